@@ -25,3 +25,7 @@ One new operation. A recall's release can wait behind those of very many files t
 
 ## Tests
 The client's stories in `crowds.rs`, the shard's story `a_batch_renews_only_the_holds_that_it_names_rightly_and_says_which`, and both cases `many_files_open_for_writing`.
+
+## Attack
+The client's three stories fail with the sweep, the batches and the limit on releases switched off. The simulator's `crowds.rs` takes 96 locks through a storm of moves, through moves whose shards
+lose sight of each other, and through a refused log, and none expires. Some thousands of random seeds passed with batches in use from the first file on. A thin link did break it: see [L6](L6-evicted-writers.md#attack).

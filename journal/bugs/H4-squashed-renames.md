@@ -15,3 +15,6 @@ None.
 
 ## Tests
 `a_squashed_client_hears_that_a_file_or_directory_is_gone_as_any_other_does` in the shard's stories, and the cases `rename_into_a_removed_directory` and `link_of_a_file_that_is_being_replaced`.
+
+## Attack
+Each place that answers `Raced` was read for a cause that a second look would not remove, such as a sticky bit that client and shard judge differently. None was found, nor did some thousands of seeds with `--squashed` hang.

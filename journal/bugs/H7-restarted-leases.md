@@ -18,3 +18,7 @@ Two new edits, and two fields in a hold. A dead mount's holds are logged about e
 ## Tests
 `takeovers_do_not_begin_a_dead_writers_lease_again` and `a_writer_that_turns_up_after_a_long_silence_has_a_whole_lease_at_a_successor` in the shard's stories,
 and the case `dead_mount_keeps_its_lease_while_a_server_keeps_crashing`.
+
+## Attack
+No way was found to end a lock sooner than a write lease after a confirmed renewal. A hold's silence moves with it, no renewal is answered while the log is refused, and witnesses cannot vouch for `Heard`,
+which `the_renewal_of_a_hold_whose_silence_is_logged_is_not_answered_early` now checks. The shard's own renewal for a client that has no room to send one did overlook inherited silence, and now counts it.

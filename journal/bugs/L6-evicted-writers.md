@@ -34,3 +34,21 @@ A modified client that answers reminders can make calls on a file that it may wr
 - The simulator's stories in `hostile.rs`, of a thin link, of stuck blocks and of a slow page.
 - `a_thief_that_keeps_a_writers_flushes_waiting_cannot_have_that_writer_evicted`, on real processes.
 - The cases `writes_kept_for_damage_are_lost_after_one_stat`, `slow_directory_evicts_a_writer` and `writer_beside_another_shards_refused_log`.
+
+## Attack
+**A thin link still cost a healthy mount its writes,** by expiry. Small files travel inside their flushes, and renewals queued behind those. In the simulator, 450 files of 15 KiB at 2 Mbit/s lost 350 holds, and `syncfs` failed.
+Answers to reminders queued there too, so a reader could have the writer evicted. Now:
+
+- Renewals go first once more requests wait than the window takes.
+- A shard sees that a client's flushes lag, since they come from before it had the answer to one of a read lease earlier. Whatever that client says then renews all of its holds, and it has sixteen leases to answer a reminder.
+- A flush of 1 KiB or more is not repeated on the same link. If it came too late, it rests while its client is in doubt. Without that, the copies filled the link and the sync never ended.
+
+Nothing was then lost at any rate that was tried, down to 40 kbit/s. But a flush that is over half a write lease on its way is sent again, so those 450 files took 56 s at 2 Mbit/s and half an hour at 400 kbit/s, and were not done by then at 80.
+A hold that its client has forgotten lasts for as long as that client's flushes lag.
+The tests are the last two of the simulator's `crowds.rs`, `a_heavy_flush_that_came_too_late_rests_until_a_renewal_is_answered` and `flushes_that_lag_keep_a_hold_whose_silence_a_successor_has_inherited`.
+
+With the first fix switched off, five of the shard's stories and the simulator's of a thin link and of stuck blocks fail. That of a slow page did not, and has been mended.
+
+**Promise D52 is broken** for a modified client that answers reminders, and stands as it was. To evict such a client is to evict a mount whose blocks are stuck, or whose writes are kept for damage, since the shard sees the same of both.
+That would break B9 and D17, and lose data. `a_rogue_that_answers_reminders_and_never_flushes_is_evicted_within_sixteen_write_leases` is expected to fail.
+D17 is not kept in full either: those who wait for stuck blocks fail after sixteen write leases, as `a_writer_keeps_its_hold_however_long_its_blocks_are_stuck` shows.

@@ -26,6 +26,8 @@ pub const REQUEST_WINDOW_BYTES: usize = 4 << 20;
 pub const REPLY_WINDOW_BYTES: usize = 1 << 20;
 /// The weight of the largest message that is not bulk.
 pub const SMALL_BYTES: usize = 8 << 10;
+/// A window of flushes that weigh this much can keep a thin link busy for long.
+pub const HEAVY_BYTES: usize = 1 << 10;
 const _: () = assert!(RENEWALS_MAX * size_of::<(Id, Token)>() <= SMALL_BYTES);
 
 impl Op {
@@ -55,6 +57,11 @@ impl Op {
             Op::FindGarbage { blocks, .. } => size_of_val(&blocks[..]),
             _ => 0,
         }
+    }
+
+    /// Whether it is a flush of at least [`HEAVY_BYTES`].
+    pub fn is_heavy(&self) -> bool {
+        matches!(self, Op::Flush(_)) && self.bytes() >= HEAVY_BYTES
     }
 
     /// Whether other clients may be waiting for it, or a write lease depends on it. Both ends keep

@@ -18,20 +18,25 @@ const URGENT_RELEASES: usize = 32;
 pub(crate) struct Size {
     is_urgent: bool,
     is_release: bool,
+    is_renewal: bool,
+    is_heavy: bool,
     bulk_bytes: usize,
 }
 
 impl Size {
-    pub fn of(op: &Op) -> Size {
+    pub fn of(op: &Op, is_withdrawn: bool) -> Size {
         let is_release = matches!(op, Op::Release { .. });
-        Size { is_urgent: op.is_urgent(), is_release, bulk_bytes: op.bulk_bytes() }
+        let is_renewal = matches!(op, Op::RenewHold { .. } | Op::RenewHolds { .. });
+        let (is_urgent, is_heavy) = (op.is_urgent(), op.is_heavy() && !is_withdrawn);
+        Size { is_urgent, is_release, is_renewal, is_heavy, bulk_bytes: op.bulk_bytes() }
     }
 
     /// Each class has a queue of its own, so one that has no room holds up no other.
     fn class(self) -> usize {
-        match self.is_release {
-            true => 4,
-            false => 2 * usize::from(!self.is_urgent) + usize::from(self.bulk_bytes > 0),
+        match (self.is_release, self.is_renewal) {
+            (true, _) => 4,
+            (_, true) => 5,
+            _ => 2 * usize::from(!self.is_urgent) + usize::from(self.bulk_bytes > 0),
         }
     }
 }
@@ -48,7 +53,7 @@ enum Stage {
 pub(crate) struct Lane {
     requests: BTreeMap<Seq, (Size, Stage)>,
     /// (place, request), by class.
-    queues: [BTreeSet<(Seq, Seq)>; 5],
+    queues: [BTreeSet<(Seq, Seq)>; 6],
     sent: usize,
     sent_bytes: usize,
     sent_releases: usize,
@@ -62,7 +67,7 @@ impl Lane {
         let place = match self.requests.get(&seq) {
             Some((_, Stage::Queued(_))) => return,
             // A link loses nothing, so a copy could only pile up behind the original.
-            Some((_, Stage::Sent)) if size.bulk_bytes > 0 => return,
+            Some((_, Stage::Sent)) if size.bulk_bytes > 0 || size.is_heavy => return,
             // It has had its turn, and goes behind those that have not.
             Some((_, Stage::Parked)) => Seq(newest.0 + 1),
             Some((_, Stage::Sent)) | None => seq,
@@ -74,6 +79,8 @@ impl Lane {
     pub fn next_to_send(&mut self) -> Option<Seq> {
         let is_surplus = |size: Size| size.is_release && self.sent_releases >= URGENT_RELEASES;
         let is_urgent = |size: Size| size.is_urgent && !is_surplus(size);
+        // The flushes of all that is buffered can take longer than a write lease.
+        let goes_first = |size: Size| size.is_renewal && self.requests.len() > IN_FLIGHT_MAX;
         let has_room = |size: Size| {
             self.sent + if is_urgent(size) { 0 } else { RESERVED } < IN_FLIGHT_MAX
                 && (size.bulk_bytes == 0 || self.sent_bytes < REQUEST_WINDOW_BYTES)
@@ -82,7 +89,9 @@ impl Lane {
         let (seq, size) = heads
             .map(|&(place, seq)| (place, seq, self.requests[&seq].0))
             .filter(|(.., size)| has_room(*size))
-            .min_by_key(|(place, seq, size)| (!is_urgent(*size), is_surplus(*size), *place, *seq))
+            .min_by_key(|(place, seq, size)| {
+                (!goes_first(*size), !is_urgent(*size), is_surplus(*size), *place, *seq)
+            })
             .map(|(_, seq, size)| (seq, size))?;
         self.set(seq, size, Stage::Sent);
         Some(seq)

@@ -56,6 +56,8 @@ pub(crate) struct Pending {
     pub is_orphaned: bool,
     /// It has been sent ahead of its time, because a call has come to wait behind it.
     pub is_hurried: bool,
+    /// It is heavy, and has come too late.
+    awaits_certainty: bool,
     /// The link that it went by, if there has been just one.
     only_link: Option<LinkId>,
     /// `None` while it rests after a redirect.
@@ -91,6 +93,8 @@ pub(crate) struct Requests {
     /// When each of them is sent again.
     by_due: BTreeSet<(Tick, Seq)>,
     lanes: BTreeMap<ShardId, Lane>,
+    /// Until then heavy flushes are sent again even while the client is in doubt.
+    answers_wanted_until: Tick,
     /// How many unanswered changes see to each capability.
     handled: BTreeMap<Cap, u32>,
     /// The permit of each handle that has one. It goes with every request about its file.
@@ -113,6 +117,7 @@ impl Requests {
             pending: BTreeMap::new(),
             by_due: BTreeSet::new(),
             lanes: BTreeMap::new(),
+            answers_wanted_until: Tick(0),
             handled: BTreeMap::new(),
             permits: BTreeMap::new(),
             stranded: BTreeSet::new(),
@@ -138,6 +143,7 @@ impl Requests {
             is_abandoned: false,
             is_orphaned: false,
             is_hurried: false,
+            awaits_certainty: false,
             only_link: None,
             lane: None,
             due: Tick(0),
@@ -192,7 +198,9 @@ impl Requests {
         let left = pending.lane.replace(shard).filter(|left| *left != shard);
         let due = turn.now + self.read_lease / 4 * (1 << pending.timeouts.min(2));
         pending.resend_at(turn, &mut self.by_due, seq, due);
-        self.lanes.entry(shard).or_default().enqueue(seq, Size::of(&pending.op), self.last);
+        pending.awaits_certainty = false;
+        let size = Size::of(&pending.op, pending.withdrawn.is_some() || pending.is_orphaned);
+        self.lanes.entry(shard).or_default().enqueue(seq, size, self.last);
         links.use_shard(turn, shard);
         self.pump(turn, links, shard);
         if let Some(left) = left {
@@ -320,12 +328,14 @@ impl Requests {
     }
 
     /// The shard would not make the change so late. While the client is in doubt, the change is
-    /// still sent now and then, because its answer may be what ends the doubt.
+    /// still sent now and then, because its answer may be what ends the doubt. A heavy flush is
+    /// not, or on a thin link its copies would keep every renewal late.
     pub fn overdue(&mut self, turn: &mut Turn, links: &mut Links, (by, seq): (LinkId, Seq)) {
         let Some(pending) = self.pending.get_mut(&seq).filter(|it| it.lane == Some(by.shard))
         else {
             return;
         };
+        pending.awaits_certainty = pending.op.is_heavy();
         pending.resend_at(turn, &mut self.by_due, seq, turn.now + self.read_lease / 8);
         self.leave_lane(seq);
         if !turn.write_lease.is_in_doubt(turn.now) {
@@ -441,6 +451,11 @@ impl Requests {
         astray.into_iter().for_each(|seq| self.dispatch(turn, links, seq));
     }
 
+    /// A renewal has been refused. Only the answer to a change under that hold can tell why.
+    pub fn want_answers(&mut self, turn: &Turn) {
+        self.answers_wanted_until = turn.now + self.read_lease / 2;
+    }
+
     pub fn poll(&mut self, turn: &mut Turn, links: &mut Links) {
         let mut due = Vec::new();
         for (_, seq) in self.by_due.iter().take_while(|(due, _)| turn.reached(*due)) {
@@ -449,7 +464,15 @@ impl Requests {
             due.push((*seq, pending.lane));
         }
         due.sort_unstable();
+        let is_no_use =
+            turn.write_lease.is_in_doubt(turn.now) && self.answers_wanted_until <= turn.now;
         for (seq, waited_at) in due {
+            if let Some(it) =
+                self.pending.get_mut(&seq).filter(|it| it.awaits_certainty && is_no_use)
+            {
+                it.resend_at(turn, &mut self.by_due, seq, turn.now + self.read_lease / 8);
+                continue;
+            }
             self.dispatch(turn, links, seq);
             // A request may rightly take long. A renewal's answer tells the driver that the shard
             // is alive, and saves it looking for a successor.

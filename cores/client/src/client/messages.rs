@@ -159,7 +159,12 @@ impl Core {
             }
             Purpose::FileChange(id) => self.files.changed(session, id, asked, answer),
             Purpose::FileRenewals => self.files.renewed(session, asked, &pending.op, answer),
-            Purpose::FileRefresh(id) => self.files.refreshed(session, id, &pending.op, answer),
+            Purpose::FileRefresh(id) => {
+                if answer.is_err() && pending.op.token().is_some() {
+                    session.requests.want_answers(&session.turn);
+                }
+                self.files.refreshed(session, id, &pending.op, answer);
+            }
         }
         for cap in pending.handled {
             if let Cap::Times(dir) = cap {

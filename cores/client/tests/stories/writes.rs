@@ -397,3 +397,37 @@ fn a_merged_write_that_waits_beyond_its_tenure_is_refused_and_the_runs_go_in_one
     let extents = [0, 2].map(|offset| Extent::inline(offset, "A".into()));
     assert_eq!(flush(&story.request(A)).extents, extents);
 }
+
+#[test]
+fn a_heavy_flush_that_came_too_late_rests_until_a_renewal_is_answered() {
+    for is_renewed in [true, false] {
+        let mut story = Story::with(|config| config.inline_bytes = 4096);
+        let (handle, _) = story.start_writing(BUFFERING);
+        let write = Write::At(0, vec![1; 2048].into());
+        story.begin(|core, ticket| core.write(ticket, handle, write, Timestamp(1)));
+        let pass = |story: &mut Story, seconds| {
+            let mut requests = Vec::new();
+            for _ in 0..seconds * 4 {
+                story.wait(250);
+                story.hear(A, ToClient::Renewed { nonce: u64::MAX, lease: LEASE });
+                requests.extend(story.requests().into_iter().map(|(_, it)| it));
+            }
+            requests.into_iter().partition::<Vec<_>, _>(|it| it.op.is_heavy())
+        };
+        let (flushes, _) = pass(&mut story, 16);
+        assert_eq!(flushes.len(), 1);
+        story.refuse(&flushes[0], Refusal::Overdue);
+        let (flushes, renewals) = pass(&mut story, 3);
+        assert_eq!(flushes, []);
+
+        let renewal = renewals.iter().find(|it| matches!(it.op, Op::RenewHold { .. })).unwrap();
+        let token = renewal.op.token().unwrap();
+        match is_renewed {
+            true => {
+                story.reply(A, renewal, Outcome::Held { token, grant: Some(BUFFERING) }, vec![])
+            }
+            false => story.refuse(renewal, Refusal::Expired),
+        }
+        assert_eq!(pass(&mut story, 1).0.len(), 1);
+    }
+}

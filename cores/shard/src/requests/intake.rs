@@ -37,6 +37,7 @@ impl Intake {
         let Some(client) = clients.sessions.get_mut(id) else { return };
         let (session, rights, target) = (client.session(), client.rights(), request.op.target());
         let heard = cx.served();
+        client.note_lag(cx, &request);
         // Even a repeat of a request that is waiting shows that the holder is alive.
         if let Some(token) = request.op.token() {
             clients.liveness.renew(cx, target, (rights.credential, session), token, heard);

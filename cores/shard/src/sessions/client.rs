@@ -44,6 +44,10 @@ pub struct ClientSession {
     pub(super) deadline: Option<Deadline>,
     /// The shard has had no room for all of the client's last watermark.
     is_watermark_cut: bool,
+    /// A flush with data, and when it came. Later ones show whether the client has had its answer.
+    sampled: Option<(Seq, ServiceTime)>,
+    /// When they last showed that it has not, a read lease on.
+    lagged: Option<ServiceTime>,
     /// Replies that wait for the log, each with the last edit that it depends on.
     pub(super) parked: Vec<((Keeper, Lsn), Reply)>,
     pub(super) early: EarlyReplies,
@@ -67,6 +71,8 @@ impl ClientSession {
             window: FlowWindow::default(),
             deadline: None,
             is_watermark_cut: false,
+            sampled: None,
+            lagged: None,
             parked: Vec::new(),
             early: EarlyReplies::default(),
             requests: 0,
@@ -147,6 +153,22 @@ impl ClientSession {
     /// So many of the client's requests are waiting here that it may have no room to send others.
     pub fn is_crowded(&self) -> bool {
         self.window.is_crowded()
+    }
+
+    /// Small writes travel inside their flushes, so on a thin link a window of them takes long to come.
+    pub fn note_lag(&mut self, cx: &Context, request: &Request) {
+        if request.op.is_heavy() {
+            match self.sampled.filter(|(seq, _)| request.answered_below <= *seq) {
+                Some((_, at)) if cx.served().since(at) < cx.timing().read_lease() => {}
+                Some(_) => self.lagged = Some(cx.served()),
+                None => self.sampled = Some((request.seq, cx.served())),
+            }
+        }
+    }
+
+    /// Its flushes are still coming, and whatever it has said since may be behind them.
+    pub fn is_lagging(&self, cx: &Context) -> bool {
+        self.lagged.is_some_and(|at| cx.served().since(at) < cx.timing().crowded_renewal())
     }
 
     /// Whether a reply that may give the client a hold on `id` is waiting for the log.

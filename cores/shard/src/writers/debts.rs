@@ -212,6 +212,10 @@ impl Debts {
         self.by_file.retain(|id, debt| debt.stands(cx, *id));
         let (timing, mut defaulters) = (cx.timing(), BTreeMap::new());
         for (&id, debt) in &mut self.by_file {
+            // Its answers are behind its flushes.
+            if sessions.of(debt.writer).is_some_and(|it| it.is_lagging(cx)) {
+                debt.overdue.iter_mut().for_each(|it| it.ignored.good = Duration::ZERO);
+            }
             if debt.overdue.as_ref().is_some_and(|it| it.ignored.is_too_long(timing.write_lease()))
             {
                 defaulters.insert(debt.writer, id);

@@ -124,6 +124,7 @@ impl Liveness {
 
     /// A client whose link is full of requests that the shard keeps waiting has no room to renew its
     /// other holds. That is the shard's doing, so whatever the client says counts for all of them.
+    /// So it does while its renewals are behind its own flushes, on a thin link.
     pub fn renew_crowded_out(
         &mut self,
         cx: &mut Context,
@@ -132,10 +133,11 @@ impl Liveness {
     ) {
         let (served, age) = (cx.served(), cx.timing().crowded_renewal());
         for key @ (_, session) in holds {
-            if let Some(client) = sessions.of(*session).filter(|it| it.is_crowded())
+            if let Some(client) =
+                sessions.of(*session).filter(|it| it.is_crowded() || it.is_lagging(cx))
                 && let Some(hold) = cx.clocks_mut().holds.get_mut(key)
                 && client.credential() == Some(hold.credential)
-                && served.since(hold.heard) > age
+                && hold.inherited + served.since(hold.heard) > age
             {
                 hold.renew(client.heard());
             }

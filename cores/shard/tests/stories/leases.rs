@@ -400,3 +400,19 @@ fn after_a_change_of_owner_those_who_cached_the_inode_catch_up_and_lose_its_name
         assert!(stage.reply(WRITER, A, &shown).is_some());
     }
 }
+
+#[test]
+fn flushes_that_lag_keep_a_hold_whose_silence_a_successor_has_inherited() {
+    let mut stage = Stage::new();
+    stage.call(WRITER, A, create(Id::ROOT, "idle", Kind::File, true));
+    stage.pass(LEASES.write * 7 / 8);
+    let reply = stage.call(WRITER, A, create(Id::ROOT, "busy", Kind::File, true));
+    let (token, id) = (Token(reply.seq.0), created(reply).id);
+    let at = fail_over(&mut stage, A, LEASES.read / 2);
+    for _ in 0..2 * LEASES.write.as_secs() {
+        let extents = vec![Extent::inline(0, vec![1; 2048].into())];
+        stage.ask(WRITER, at, Op::Flush(flush(id, token, extents)));
+        stage.pass(Duration::from_secs(1));
+    }
+    assert_eq!(stage.status(at).holds, 2);
+}

@@ -19,6 +19,8 @@ pub struct Rogue {
     pub number: usize,
     /// The watermark that it sends. `None` is an honest one.
     pub pinned: Option<Seq>,
+    /// It says that its flush is on its way whenever it is reminded.
+    pub answers_reminders: bool,
     cluster: Cluster,
     pid: Pid,
     links: BTreeMap<ShardId, Link>,
@@ -36,6 +38,7 @@ impl Rogue {
         Rogue {
             number,
             pinned: None,
+            answers_reminders: false,
             cluster,
             pid,
             links: BTreeMap::new(),
@@ -85,6 +88,10 @@ impl Rogue {
                     return None;
                 }
                 ToClient::Revoke { number, .. } => drop((link.send)(ToShard::Revoked { number })),
+                ToClient::Reminder { id } if self.answers_reminders => {
+                    _ = (link.send)(ToShard::Flushing { id, end: 0 })
+                }
+                ToClient::FlushRequest { .. } if self.answers_reminders => {}
                 ToClient::FlushRequest { id, .. }
                     if self.is_obstinate && world().dice.chance(0.5) =>
                 {

@@ -1,6 +1,7 @@
 //! A writer that neither flushes nor answers is evicted. One that is merely slow never is.
 
 use baton_client::Access;
+use baton_known_bugs::expect_failure;
 use baton_protocol::store::StoreOp;
 use baton_sim::faults::Fault;
 use baton_sim::history::{NEVER, Victim};
@@ -23,6 +24,24 @@ fn a_rogue_that_sits_on_a_file_is_evicted_after_a_write_lease() {
         assert!((WRITE_LEASE..WRITE_LEASE + 4 * READ_LEASE).contains(&took), "{took:?}");
         assert_eq!(world().trace.counted(EVICTED), 1);
     });
+}
+
+#[test]
+fn a_rogue_that_answers_reminders_and_never_flushes_is_evicted_within_sixteen_write_leases() {
+    let story = async |stage: Stage| {
+        let (mut rogue, file) = (Rogue::new(&stage.cluster), stage.file);
+        rogue.answers_reminders = true;
+        expect_errors(&stage);
+        let read = async {
+            sleep(READ_LEASE).await;
+            let file = stage.cluster.client().open(file, Access::Read);
+            assert!(within(2 * WRITE_LEASE, file.read(0..4)).await.is_some());
+        };
+        futures::join!(rogue.sit_on(file, 18 * WRITE_LEASE), read);
+        world().trace.counted(EVICTED)
+    };
+    let evicted = tell_once(0, Settings::default(), story);
+    expect_failure("L6", "it keeps the file", || assert_eq!(evicted, 1, "it keeps the file"));
 }
 
 #[test]
@@ -65,7 +84,7 @@ fn a_writer_keeps_its_hold_however_long_a_busy_store_takes_with_its_blocks() {
 }
 
 /// Those who wait for such a writer get the error of a store that refuses, so the checker is told of one.
-fn expect_errors(stage: &Stage) {
+pub fn expect_errors(stage: &Stage) {
     stage.cluster.history.borrow_mut().store_refused.push(now()..NEVER);
     stage.cluster.history.borrow_mut().store_refused_reads = true;
 }
@@ -146,7 +165,11 @@ fn a_flush_that_waits_for_the_shards_own_page_costs_neither_its_writer_nor_a_rea
             file.sync().await.unwrap();
         };
         slow.heal_after(3 * WRITE_LEASE);
-        let (took, read) = futures::join!(timed(write), read.read(0..4));
+        let read = async {
+            sleep(READ_LEASE).await;
+            read.read(0..4).await
+        };
+        let (took, read) = futures::join!(timed(write), read);
         assert!(took > 2 * WRITE_LEASE && read.is_ok(), "{took:?}");
         assert_eq!(world().trace.counted(EVICTED), 0);
     });

@@ -4,6 +4,7 @@
 
 mod checkers;
 mod crashes;
+mod crowds;
 mod defences;
 mod delegations;
 mod expiry;

@@ -4,10 +4,11 @@
 #![cfg(debug_assertions)]
 
 use baton_client::{Access, Error};
+use baton_protocol::message::{Reply, ToClient};
 use baton_protocol::sabotage::Defence;
 use baton_protocol::store::StoreOp;
 use baton_protocol::witness::Order;
-use baton_protocol::{Entry, Kind};
+use baton_protocol::{Entry, Kind, Lock, LockKind, LockMode, Outcome};
 use baton_shard::{Event, Input};
 use baton_sim::faults::{Fault, both_ways};
 use baton_sim::history::Victim;
@@ -550,5 +551,28 @@ fn every_server_witnesses_two_others_in_whatever_order_they_start() {
         }
         assert_eq!(duties, [2; 5]);
         client.sync_all().await.unwrap();
+    });
+}
+
+/// A successor would count the logged silence, and a blind fence could lose the news of its end.
+#[test]
+fn the_renewal_of_a_hold_whose_silence_is_logged_is_not_answered_early() {
+    tell_with(five_servers(), async |stage| {
+        let (kind, mode) = (LockKind::Flock, LockMode::Exclusive);
+        let holder = client(&stage).await;
+        let file = holder.open(stage.file, Access::Read);
+        file.lock(Lock { kind, mode, owner: 1, pid: 1, first: 0, last: 0 }, true).await.unwrap();
+        stage.cluster.pause_client(&holder).lasting(WRITE_LEASE * 7 / 10).await;
+
+        let appends = Gate::default();
+        let _slow = Rule::hold(&appends, is_append_by(OWNER));
+        let answers = Tally::of(sent_to(&holder, Some(A), |it| {
+            matches!(it, ToClient::Reply(Reply { outcome: Ok(Outcome::Held { .. }), .. }))
+        }));
+        sleep(ms(100)).await;
+        assert_eq!(answers.get(), 0);
+        appends.open();
+        sleep(ms(100)).await;
+        assert!(answers.get() > 0);
     });
 }
