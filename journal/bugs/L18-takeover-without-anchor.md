@@ -11,8 +11,13 @@ Heartbeats carry each shard's durable position, and a replay must reach the high
 One that begins without the anchor goes on reading it, and until then neither writes it nor gives up a block. If the anchor is then ahead of where the replay ended, the shard sets it beyond any log and stops, so that no successor serves the log either.
 
 ## Cost
-Heartbeats and anchors have one more field each. Records that are newer than the last heartbeat that the successor heard are still missed for as long as the data store is away, and for good if it dies before that ends.
+Heartbeats and anchors have one more field each. Records that are newer than the last heartbeat that the successor heard are still missed for as long as the data store is away.
 Waiting for the anchor would close that, but would stop all names and small files whenever a server fails during an outage of the data store.
 
 ## Tests
 The case `takeover_while_the_data_store_is_away`, and the story `a_takeover_without_the_data_store_refuses_a_log_that_has_lost_its_end`.
+
+## Attack
+The story fails without the heartbeat's position, and without the late comparison. If the successor died before it could compare, the next one found the log past the anchor, and the loss was never noticed.
+The state now keeps the last 64 fences, and an anchor is compared with every one of a later term (`a_lost_end_is_noticed_although_the_successor_that_grew_over_it_has_died`).
+What is left is shown by `a_lost_end_that_only_the_anchor_knows_of_is_not_served_while_the_data_store_is_away`, which is expected to fail.

@@ -19,3 +19,7 @@ The write-back of a directory takes two writes in a row, where it took one, unle
 ## Tests
 The cases `older_head_of_the_root` and `head_whose_anchor_was_not_written`, and three stories in `cores/shard/tests/stories/damage.rs`.
 `older_head_with_its_anchor` and `log_that_loses_what_its_anchor_has_yet_to_cover` are expected to fail.
+
+## Attack
+Each of the three stories fails without its part of the fix. The hurry was a hole: it forgot keys while their anchor was in doubt, for however long, and a checkpoint or a move then took them out of the log too. A head that went back was believed.
+Hurried write-back still does not wait, but the checkpoint and the move do, which costs a longer log while an anchor cannot be written (`a_head_that_was_written_in_a_hurry_loses_nothing_by_going_back_before_it_is_anchored`).

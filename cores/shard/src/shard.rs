@@ -402,6 +402,7 @@ impl Shard {
                 self.write_back_some();
             }
             Purpose::WriteHeadAnchor(home) => {
+                self.cx.set_anchored(home, true);
                 self.write_back.finish(&mut self.cx, &mut self.cache, home);
                 self.cx.waiting.wake(Wait::Log);
                 self.write_back_some();

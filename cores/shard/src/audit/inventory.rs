@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use baton_protocol::{Id, ShardId};
 
 use crate::format::{Claim, Head, PageId, open};
-use crate::log::{Record, record_key};
+use crate::log::{Record, anchor_key, record_key, term_in_anchor};
 
 #[derive(Default)]
 struct ShardObjects {
@@ -17,6 +17,8 @@ struct ShardObjects {
     /// Some record's writer knew that all positions before this were there.
     durable_below: u64,
     corrupt: BTreeSet<u64>,
+    /// The last term that has appended more than its fence.
+    served_term: u64,
 }
 
 impl ShardObjects {
@@ -57,9 +59,12 @@ impl Inventory {
                 let Some(Ok(at)) = words.next().map(|at| u64::from_str_radix(at, 16)) else {
                     return;
                 };
-                let reach = open(key, object).map(Record::reach).ok();
+                let record = open::<Record>(key, object).ok();
+                let term = record.as_ref().map_or(0, |it| it.term);
+                let reach = record.map(Record::reach);
                 let (span, durable_below) = reach.unwrap_or((1, 0));
                 let objects = self.shards.entry(shard).or_default();
+                objects.served_term = objects.served_term.max(if span == 1 { term } else { 0 });
                 objects.corrupt.extend(reach.is_none().then_some(at));
                 objects.records.insert(at, at.saturating_add(span));
                 objects.durable_below = objects.durable_below.max(durable_below);
@@ -74,6 +79,17 @@ impl Inventory {
             Some(record_key(*shard, objects.replay().last()?))
         };
         self.shards.iter().filter_map(end).collect()
+    }
+
+    /// Whether every shard has served in a later term than its anchor knows of, as when the anchors
+    /// are those of a copy from before the servers were last started.
+    pub fn has_outlived<'a>(&self, anchor: impl Fn(&str) -> Option<&'a [u8]>) -> bool {
+        let has_outlived = |(shard, objects): (&ShardId, &ShardObjects)| {
+            let key = anchor_key(*shard);
+            let term = anchor(&key).and_then(|body| term_in_anchor(&key, body));
+            objects.served_term > term.unwrap_or(0)
+        };
+        !self.shards.is_empty() && self.shards.iter().all(has_outlived)
     }
 
     /// The records that no replay reaches. A log whose end is hidden by damage has none.

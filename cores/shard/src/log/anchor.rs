@@ -9,6 +9,8 @@
 //! A successor that has heard its predecessor knows as much from its heartbeats, and so can begin
 //! while the data store is away. It leaves the anchor and all blocks alone until it has compared.
 
+use std::collections::VecDeque;
+
 use baton_protocol::codec::{seal, unseal};
 use baton_protocol::store::Condition;
 use baton_protocol::{ShardId, Tick};
@@ -24,6 +26,11 @@ pub const BEHIND: &str = "the log ends here, but it has been seen to go further:
 
 pub fn anchor_key(shard: ShardId) -> String {
     format!("data/anchor.{shard}")
+}
+
+/// The term of the anchor's writer.
+pub fn term_in_anchor(key: &str, body: &[u8]) -> Option<u64> {
+    unseal::<Note>(key, body).ok().map(|note| note.term)
 }
 
 /// What is stored. An anchor that is missing or corrupt demands nothing, and is soon written anew.
@@ -43,6 +50,12 @@ impl Note {
         let note = unseal::<Note>(&anchor_key(config.id), &body).ok();
         note.filter(|note| note.term >= config.least_term()).unwrap_or_default()
     }
+
+    /// Whether its writer had come further than where one of these later terms began.
+    pub fn is_past(&self, fences: &VecDeque<(u64, u64)>) -> bool {
+        self.position == u64::MAX
+            || fences.iter().any(|&(term, end)| self.term < term && self.position > end)
+    }
 }
 
 /// Keeps the anchor close behind the log. Nothing waits for its writes.
@@ -50,6 +63,8 @@ impl Note {
 pub struct Anchor {
     /// The term of this start of the shard, and where its replay ended.
     start: (u64, u64),
+    /// The same for earlier starts too, which may have ended before they could read the anchor.
+    fences: VecDeque<(u64, u64)>,
     verdict: Verdict,
     is_writing: bool,
     /// When the last write began, and the last edit that it covered.
@@ -68,18 +83,15 @@ enum Verdict {
 }
 
 impl Anchor {
-    pub fn after_replay(term: u64, end: u64, note: Option<Note>) -> Anchor {
-        let mut anchor =
-            Anchor { start: (term, end), verdict: Verdict::Unread, ..Anchor::default() };
+    pub fn after_replay(fences: VecDeque<(u64, u64)>, note: Option<Note>) -> Anchor {
+        let start = *fences.back().expect("every start puts a fence");
+        let mut anchor = Anchor { start, fences, verdict: Verdict::Unread, ..Anchor::default() };
         note.into_iter().for_each(|note| anchor.read(note));
         anchor
     }
 
     pub fn read(&mut self, note: Note) {
-        // A successor of ours may have written it meanwhile.
-        let (term, end) = self.start;
-        let is_missed = note.term < term && note.position > end || note.position == u64::MAX;
-        self.verdict = if is_missed { Verdict::Missed } else { Verdict::Reached };
+        self.verdict = if note.is_past(&self.fences) { Verdict::Missed } else { Verdict::Reached };
     }
 
     /// Until then, a block that looks like garbage may be one that the lost records need.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use baton_protocol::codec::{encode, seal, seal_bytes, unseal};
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::store::{Condition, Version};
-use baton_protocol::{ShardId, Tick};
+use baton_protocol::{Id, ShardId, Tick};
 
 use super::record_key;
 use crate::format::{Checkpoint, Claim, Trimmed};
@@ -78,6 +78,11 @@ pub struct Checkpoints {
     pub is_deposed: bool,
     fences: Vec<u64>,
     phase: Phase,
+    /// Homes whose keys have stopped being dirty, although their heads' anchors are not written yet.
+    /// If such a head went back, nothing but the log would still have those keys.
+    pub unanchored: BTreeSet<Id>,
+    /// Those of them whose keys the checkpoint under way lacks. It is not named before they are anchored.
+    awaited: BTreeSet<Id>,
     /// Until then a checkpoint is written only if it is long overdue.
     pub postponed_until: Tick,
     log_bytes: usize,
@@ -193,8 +198,13 @@ impl Checkpoints {
             let checkpoint = Checkpoint { position: end, term: self.claim.term, parts };
             let mut writing = Writing { checkpoint, encoded, part_bytes, sent: 0, stored: 0 };
             writing.send_parts(config.id, io);
-            self.phase = Phase::Writing(writing);
+            (self.phase, self.awaited) = (Phase::Writing(writing), self.unanchored.clone());
         }
+    }
+
+    pub fn anchored(&mut self, home: Id) {
+        self.unanchored.remove(&home);
+        self.awaited.remove(&home);
     }
 
     pub fn answered(&mut self, what: LogIo, answer: Answer, io: &mut Io) {
@@ -230,6 +240,7 @@ impl Checkpoints {
         if let Phase::Written(checkpoint @ Checkpoint { position: end, .. }) = self.phase
             && end <= durable_below
             && self.claim_damage.is_none()
+            && self.awaited.is_empty()
         {
             // The claim goes on naming what is left to trim, with the wave that is under way, so
             // that a successor finishes it.

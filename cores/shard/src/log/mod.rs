@@ -24,19 +24,19 @@ mod recovery;
 mod sealing;
 mod witnesses;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use baton_protocol::codec::{encode, seal};
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::store::Condition;
 use baton_protocol::witness::{FromWitness, TAIL_BYTES_MAX, Testimony};
-use baton_protocol::{ForeignTick, ShardId, Tick};
+use baton_protocol::{ForeignTick, Id, ShardId, Tick};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub use self::anchor::anchor_key;
 use self::anchor::{Anchor, Note};
+pub use self::anchor::{anchor_key, term_in_anchor};
 use self::checkpoint::Checkpoints;
 pub use self::checkpoint::spent_checkpoints;
 pub use self::recovery::{Recovered, Recovery};
@@ -63,7 +63,7 @@ const RECORD_OVERHEAD: usize = 64;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Record {
     /// Only one start of the shard has this term, so a record that is read back is surely its own.
-    term: u64,
+    pub term: u64,
     /// No lease that rests on this record, or on any before it, reaches a read lease beyond this.
     dated: ForeignTick,
     /// The record's writer knew that all records before this position were in the store. That tells
@@ -297,6 +297,18 @@ impl Log {
 
     pub fn postpone_checkpoints(&mut self, until: Tick) {
         self.checkpoints.postponed_until = until;
+    }
+
+    /// The homes whose last keys must stay in the log until their heads are anchored.
+    pub fn unanchored(&self) -> &BTreeSet<Id> {
+        &self.checkpoints.unanchored
+    }
+
+    pub fn set_anchored(&mut self, home: Id, is_anchored: bool) {
+        match is_anchored {
+            true => self.checkpoints.anchored(home),
+            false => _ = self.checkpoints.unanchored.insert(home),
+        }
     }
 
     /// What was wrong with the shard's claim when it was last read.

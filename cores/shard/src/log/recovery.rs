@@ -367,7 +367,8 @@ impl Recovery {
             should_be_there |= record_at(later)?.is_some_and(|it| it.durable_below > self.position);
         }
         let key = record_key(config.id, self.position);
-        let is_behind = Some(self.position) < self.least_end;
+        let is_behind = Some(self.position) < self.least_end
+            || self.anchor.is_some_and(|note| note.is_past(&self.state.terms.fences));
         if config.is_copy {
             return Err(Stop::Damaged { key, why: COPY.into() });
         } else if !should_be_there && !is_behind {
@@ -432,6 +433,7 @@ impl Recovery {
         self.news.extend((tail > 0).then_some(Event::TailRecovered { edits: tail }));
         self.news.extend(is_blind.then_some(Event::FencedBlind { kept }));
         self.state.inos_drawn = record.inos_drawn;
+        let position = self.position;
         for edit in record.edits {
             let is_fence = matches!(edit, Edit::Fence);
             if is_fence {
@@ -447,7 +449,7 @@ impl Recovery {
             }
             self.state.apply(edit, Lsn::default(), ServiceTime::START);
             if is_fence {
-                self.state.terms.begin(record.term);
+                self.state.terms.begin(record.term, position);
             }
         }
         self.position += 1;
@@ -476,7 +478,7 @@ impl Recovery {
             promised_until: started + config.leases.read,
             checkpoints: Checkpoints::new(self.claim.clone(), self.claim_version.clone(), fences),
             witnesses: Witnesses::new(state.inos_drawn),
-            anchor: Anchor::after_replay(self.claim.term, self.position - PIPELINE, self.anchor),
+            anchor: Anchor::after_replay(state.terms.fences.clone(), self.anchor),
             ..Log::default()
         };
         let mut leases_end = self.last_dated + stretch_for_drift(config.leases.read);

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 /// fence skips this many of both.
 pub const NUMBERS_AT_RISK: u64 = 1 << 18;
 const CUTS_KEPT: usize = 64;
+const FENCES_KEPT: usize = 64;
 
 pub type WitnessPair = [WitnessId; 2];
 
@@ -25,11 +26,17 @@ pub struct Terms {
     cuts: VecDeque<(u64, u64)>,
     /// Blind fences that ended terms up to this one have been forgotten.
     forgotten_through: u64,
+    /// The terms and positions of the last fences.
+    pub fences: VecDeque<(u64, u64)>,
 }
 
 impl Terms {
     /// A fence has ended the current term.
-    pub fn begin(&mut self, term: u64) {
+    pub fn begin(&mut self, term: u64, position: u64) {
+        self.fences.push_back((term, position));
+        if self.fences.len() > FENCES_KEPT {
+            self.fences.pop_front();
+        }
         (self.current, self.lsn, self.witnesses) = (term, 0, None);
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Only keys that are durable in the log are written, so a page never knows more than a successor
 //! would. A key stays dirty until its head is known to be written, and unless write-back is in a
-//! hurry, the head's anchor too.
+//! hurry, the head's anchor too. In a hurry it is the log that keeps the key until then.
 //!
 //! A head is created empty, and filled by a second write. "Only if absent" holds again once a
 //! removed directory's head is deleted, so such a write may land at any later time, and must then
@@ -27,6 +27,9 @@ use crate::waiting::{Halt, MaintenanceJob, Wait, Work};
 
 /// Bounds the pages that one turn needs in memory, and the time for which it holds the core.
 const LEAVES_PER_TURN: usize = 16;
+
+/// Write-back hurries on from no more heads than this whose anchors are not written yet.
+const UNANCHORED_MAX: usize = 1024;
 
 /// Work on more extents than this at a time is bulk work.
 pub const BULK_EXTENTS: usize = 256;
@@ -277,7 +280,9 @@ impl WriteBack {
             write_anchor(home, job.head.writes, &mut cx.io);
             // Changes are about to wait for write-back, which must not be slowed down then.
             let is_hurried = cx.writable_bytes() > cx.config.limits.dirty_bytes / 2;
-            if is_hurried && !cx.state.own.dirty.is_all_dirty(home) {
+            let may_hurry = cx.log.unanchored().len() < UNANCHORED_MAX;
+            if is_hurried && may_hurry && !cx.state.own.dirty.is_all_dirty(home) {
+                cx.set_anchored(home, false);
                 self.finish(cx, cache, home);
             }
             return;

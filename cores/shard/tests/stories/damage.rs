@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use baton_known_bugs::expect_failure;
 use baton_protocol::*;
 use baton_shard::{Event, Limits, Stop};
 
@@ -341,6 +342,78 @@ fn a_takeover_without_the_data_store_refuses_a_log_that_has_lost_its_end() {
         assert!(matches!(stage.stops[..], [(_, Stop::Damaged { .. })]));
         stage.sighting = None;
         assert!(refused_by_a_successor(&mut stage).is_some());
+    }
+}
+
+/// Shard 0 loses the end of its log, and with it `/frame`. A successor has heard nothing of that end,
+/// and serves while the data store is away.
+fn taken_over_without_the_end(log_records: u64) -> (Stage, usize) {
+    let mut stage = Stage::new();
+    stage.pass(SECOND);
+    let (older, position) = (stage.store.clone(), stage.status(A).log_position);
+    stage.make(A, Id::ROOT, "frame", Kind::File);
+    stage.pass(SECOND);
+    stage.sighting = Some(Sighting { term: 1, theirs: Tick(0).into(), ours: Tick(0), position });
+    stage.store.retain(|key, _| !key.starts_with("log/0/") || older.contains_key(key));
+    (stage.away, stage.paused, stage.limits.log_records) = (Some("data/"), vec![A], log_records);
+    let successor = stage.start(ShardId(0));
+    stage.pass(20 * SECOND);
+    (stage, successor)
+}
+
+#[test]
+fn a_lost_end_that_only_the_anchor_knows_of_is_not_served_while_the_data_store_is_away() {
+    let (mut stage, successor) = taken_over_without_the_end(1000);
+    expect_failure("L18", "a synced file is gone", || {
+        let is_refused = !stage.stops.is_empty() || stage.status(successor).log_position == 0;
+        assert!(
+            is_refused || stage.names(successor, Id::ROOT) == ["frame"],
+            "a synced file is gone"
+        );
+    });
+}
+
+#[test]
+fn a_lost_end_is_noticed_although_the_successor_that_grew_over_it_has_died() {
+    for (log_records, is_away) in [(1000, false), (10, false), (10, true)] {
+        let (mut stage, first) = taken_over_without_the_end(log_records);
+        let position = stage.status(first).log_position;
+        stage.sighting = stage.sighting.map(|it| Sighting { term: 2, position, ..it });
+        (stage.paused, stage.away) = (vec![A, first], stage.away.filter(|_| is_away));
+        let second = stage.start(ShardId(0));
+        stage.pass(3 * SECOND);
+        stage.away = None;
+        stage.pass(SECOND);
+        assert!(matches!(stage.stops[..], [(at, Stop::Damaged { .. })] if at == second));
+        assert_eq!(stage.status(second).log_position > 0, is_away);
+    }
+}
+
+#[test]
+fn a_head_that_was_written_in_a_hurry_loses_nothing_by_going_back_before_it_is_anchored() {
+    for is_moved in [false, true] {
+        let mut stage =
+            Stage::with(Limits { dirty_bytes: 1000, page_bytes: 1 << 20, ..forgetful() });
+        let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+        stage.pass(SECOND);
+        let older = stage.store[&head_of(shot)].clone();
+        stage.unwritable = Some("anchor/");
+        stage.make(A, shot, &"x".repeat(250), Kind::File);
+        stage.pass(SECOND);
+        assert!(stage.store[&head_of(shot)] != older);
+        assert_eq!(stage.status(A).dirty_bytes, 0, "it was in no hurry");
+        if is_moved {
+            stage.hand_over(shot, A, B);
+        }
+        stage.pass(20 * SECOND);
+
+        stage.store.insert(head_of(shot), older);
+        (stage.unwritable, stage.paused) = (None, vec![A, B]);
+        let successors = [0, 1].map(|shard| stage.start(ShardId(shard)));
+        stage.pass(3 * SECOND);
+        let has_moved = stage.events.iter().any(|it| matches!(it, Event::Imported { .. }));
+        let names = stage.names(successors[has_moved as usize], shot);
+        assert_eq!(names.len(), 1, "moved: {is_moved}");
     }
 }
 
