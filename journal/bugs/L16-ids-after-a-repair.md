@@ -16,3 +16,7 @@ A generation allows for 2^36 files of one shard and 2^32 subdirectories of one d
 
 ## Tests
 The four cases of L16, `procedures::a_restore_in_a_directory`, and the stories `a_directory_that_makes_do_with_an_older_head_never_repeats_an_id` and `a_new_generation_repeats_no_id_and_no_inode_number_of_the_past_that_it_gives_up`.
+
+## Attack
+The first story fails without the mark on the head, and the second without any one of a generation's terms, inode numbers and serials.
+A whole store that is put back in its own place without `adopt` still uses ids twice: `mount_that_outlives_a_store_put_back_without_adopt` is expected to fail.

@@ -17,3 +17,12 @@ A bucket's site is only its name, so all but `gc` tell a copy at another endpoin
 
 ## Tests
 The five cases of L4, and `procedures::a_drill_in_a_directory` and `procedures::every_procedure_on_two_ceph_clusters_with_the_same_pools` in `testing/cluster/tests/stores`.
+
+## Attack
+Symbolic links, bind mounts and `mv` are rightly taken for the same store (`store_by_other_paths`). Three things broke, and are mended:
+
+- A direct mount synced files into a copy of its bucket at another endpoint. It now has a server look for a probe, as `gc` does, which costs a write and a deletion at its start on S3 (`mount_that_finds_a_bucket_of_the_same_name`).
+- XFS names a disk by its device's number, so after a restart of the servers' machine a mount elsewhere waited for ever. Such a number is now left out of a site. An image of a whole XFS disk therefore passes for its original, as one of ext4 does (`store_whose_disk_gets_another_number`).
+- A store in a lower layer of an overlay was born again at its first write, and its own server then refused it. It is now touched before its site is read (`store_in_the_image_of_a_container`).
+
+NFS and FUSE were not tried. A directory store is for the processes of one machine.

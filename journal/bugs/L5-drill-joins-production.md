@@ -15,3 +15,12 @@ After `adopt`, credentials must be issued again and mounts made again. Moving th
 
 ## Tests
 The five cases of L5, and the drills and moves of `testing/cluster/tests/stores/procedures.rs`, in directories and on two Ceph clusters, with and without `adopt`.
+
+## Attack
+`adopt` was killed after each of its writes in turn. The original was never served again, and the last run gave a sound file system (`adopt_that_is_killed_at_each_of_its_writes`). Three things broke, and are mended:
+
+- `adopt` of the stopped original's metadata with a drill's unadopted data store passed for a move, and nothing could undo it. The superblock now lists its earlier ids, so that it can go back, and a copy whose anchors every log has outlived is refused (`adopt_of_the_original_with_a_drills_blocks`).
+- Once both halves had moved without `adopt`, half a copy was no longer noticed. The first server now notes the new sites (`half_a_copy_after_a_change_of_disks`).
+- A gateway with a copy of the bucket at another endpoint joined, and took blocks. On S3 it now carries none until a server has seen its probe, and ends if none does. One that may not delete leaves five bytes behind at each start (`gateway_that_finds_a_bucket_of_the_same_name`).
+
+Two cases are expected to fail. A server with such a copy still joins (`server_that_finds_a_bucket_of_the_same_name`): it has nobody to ask when it starts first. And `adopt` ends the mounts of a stopped original (`adopt_of_a_stopped_original`), whose objects are the same as those of a backup that was put in its place.

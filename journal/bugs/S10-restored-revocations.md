@@ -14,3 +14,6 @@ Every credential must be issued again after `adopt`, also after a mere move. A w
 
 ## Tests
 The case `revoked_credential_after_a_restore`, `procedures::a_restore_in_a_directory` and `procedures::a_drill_in_a_directory_with_tls`.
+
+## Attack
+A whole store that is put back in its own place without `adopt` has its old authority, and nothing outside it remembers a revocation: `whole_store_put_back_without_adopt` is expected to fail.

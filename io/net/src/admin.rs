@@ -44,8 +44,6 @@ pub enum Request {
     Settle(Vec<Unsettled>),
     /// From a server that waits for a writer's flush, to every gateway and every server.
     Delayed,
-    /// Whether the server's data store has the probe with this number, which the caller has just written.
-    SeesProbe(u64),
 }
 
 /// A shard's answer to one step of an eviction.
@@ -95,7 +93,6 @@ pub enum Reply {
     Delayed(Delayed),
     Done,
     Failed(String),
-    SeesProbe(bool),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -312,6 +309,24 @@ impl Dialer {
             }
         };
         timeout(patience, exchange).await?
+    }
+
+    /// What the first server that can read its data store says of the probe with this number.
+    pub async fn sees_probe(&self, number: u64) -> Option<bool> {
+        let cluster = self.cluster();
+        let ask = |address: String| async move {
+            self.call_at(&address, Purpose::Probe(number)).await?.recv::<Option<bool>>().await
+        };
+        let mut replies = FuturesUnordered::new();
+        for server in &cluster.servers {
+            replies.push(timeout(ORDER, ask(server.address.clone())));
+        }
+        while let Some(reply) = replies.next().await {
+            if let Ok(Ok(Some(sees))) = reply {
+                return Some(sees);
+            }
+        }
+        None
     }
 
     /// Fails only if a server refuses the question.

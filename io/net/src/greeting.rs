@@ -53,6 +53,9 @@ pub enum Purpose {
     Report,
     /// Answered by [`Welcome::Echo`]. It shows that the way carries large packets in both directions.
     Echo(Vec<u8>),
+    /// After the welcome, the server says whether its data store has the probe with this number,
+    /// which the caller has just written, or `None` if it cannot read the store.
+    Probe(u64),
 }
 
 impl Purpose {

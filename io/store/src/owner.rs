@@ -9,7 +9,8 @@ use baton_protocol::codec::unseal;
 use baton_protocol::{Identity, Sites};
 use serde::{Deserialize, Serialize};
 
-use crate::{OpenError, Store, StoreError, StoreOp, StoreReply};
+use crate::s3::S3;
+use crate::{Condition, OpenError, Store, StoreError, StoreOp, StoreReply};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Owner {
@@ -30,8 +31,12 @@ impl Owner {
 }
 
 /// Opens the data store of a running cluster. Here its URL may lead somewhere else than it does on
-/// the servers, as with another `CEPH_CONF`.
-pub async fn open_data(url: &str, cluster: &Identity) -> Result<Arc<dyn Store>, OpenError> {
+/// the servers, as with another `CEPH_CONF`. `sees` is as for [`is_shared`].
+pub async fn open_data<F: Future<Output = Option<bool>>>(
+    url: &str,
+    cluster: &Identity,
+    sees: impl FnOnce(u64) -> F,
+) -> Result<Arc<dyn Store>, OpenError> {
     let (store, Sites { data, .. }) = crate::locate(url).await?;
     let read = store.execute(StoreOp::Get { key: Owner::KEY.into() }).await;
     let owner = match read {
@@ -47,11 +52,62 @@ pub async fn open_data(url: &str, cluster: &Identity) -> Result<Arc<dyn Store>, 
     let found = match owner {
         Some(Owner { id, .. }) if id != cluster.id => format!("belongs to file system {id:016x}"),
         Some(_) if data != cluster.sites.data => "is a copy".into(),
-        Some(_) => return Ok(store),
+        Some(_) => {
+            return match is_no_namesake(&*store, cluster, sees).await {
+                Ok(false) => Err(not_shared(url, cluster)),
+                Ok(true) => Ok(store),
+                Err(error) => Err(OpenError {
+                    may_pass: true,
+                    why: format!("cannot tell whether {url} is the servers' store: {error}"),
+                }),
+            };
+        }
         None => format!("has no readable {}", Owner::KEY),
     };
     Err(OpenError::new(format!(
         "the servers run {cluster}, but here {url} leads to {data}, which {found}; \
          check this machine's CEPH_CONF, AWS_ENDPOINT or disks"
     )))
+}
+
+/// A bucket's copy at another endpoint has the site of its original, so only a probe tells them apart.
+pub async fn is_no_namesake<F: Future<Output = Option<bool>>>(
+    store: &dyn Store,
+    cluster: &Identity,
+    sees: impl FnOnce(u64) -> F,
+) -> Result<bool, StoreError> {
+    if !has_namesakes(cluster) {
+        return Ok(true);
+    }
+    match is_shared(store, sees).await {
+        // A full store must still be mounted, and so must one that we may only read.
+        Err(StoreError::Full | StoreError::Refused(_)) => Ok(true),
+        is_shared => is_shared,
+    }
+}
+
+/// Whether another data store can have the site of this one.
+pub fn has_namesakes(cluster: &Identity) -> bool {
+    cluster.sites.data.starts_with(S3::SITE)
+}
+
+/// Whether a server finds what we write. `sees` asks one for the probe with some number.
+pub async fn is_shared<F: Future<Output = Option<bool>>>(
+    store: &dyn Store,
+    sees: impl FnOnce(u64) -> F,
+) -> Result<bool, StoreError> {
+    let number = fastrand::u64(..);
+    let (key, body) = (crate::probe_key(number), "probe".into());
+    store.execute(StoreOp::Put { key: key.clone(), body, when: Condition::Always }).await?;
+    let sees = sees(number).await;
+    let _ = store.execute(StoreOp::Delete { key }).await;
+    let why = "no server can read the data store; see `baton status`";
+    sees.ok_or_else(|| StoreError::Unavailable(why.into()))
+}
+
+pub fn not_shared(url: &str, cluster: &Identity) -> OpenError {
+    OpenError::new(format!(
+        "the servers run {cluster}, but here {url} leads to a copy of their data store, or they to \
+         a copy of ours; check this machine's CEPH_CONF, AWS_ENDPOINT or disks"
+    ))
 }

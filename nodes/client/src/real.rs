@@ -52,7 +52,8 @@ impl RealHost {
     /// The cluster's data store, unless its URL leads to another on this machine.
     pub async fn open_store(dialer: &Dialer) -> Result<Arc<dyn Store>, baton_store::OpenError> {
         let cluster = dialer.cluster();
-        baton_store::open_data(&cluster.data_url, &cluster.identity).await
+        let sees = |number| dialer.sees_probe(number);
+        baton_store::open_data(&cluster.data_url, &cluster.identity, sees).await
     }
 
     /// Blocks go straight to `store`, which is from [`RealHost::open_store`], and by a gateway or a

@@ -153,6 +153,13 @@ async fn serve(
             node.problems.record_from_client(&timeout(GREETING, connection.recv()).await??);
             timeout(GREETING, connection.send(&())).await?
         }
+        Purpose::Probe(number) => {
+            let _seat = node.seats.take(rights.credential)?;
+            drop(place);
+            connection.send(&Welcome::Accepted { term: 0 }).await?;
+            let sees = ownership::has(&*node.store, &probe_key(number)).await.ok();
+            timeout(GREETING, connection.send(&sees)).await?
+        }
         Purpose::Admin => {
             connection.send(&Welcome::Accepted { term: 0 }).await?;
             let request = timeout(GREETING, connection.recv()).await??;
@@ -222,12 +229,6 @@ async fn answer(node: &Node, request: Request) -> Reply {
         }
         Request::Settle(uploads) => {
             Reply::Settled(settlement::settle(&node.dialer, &*node.store, uploads).await)
-        }
-        Request::SeesProbe(number) => {
-            match ownership::has(&*node.store, &probe_key(number)).await {
-                Ok(sees) => Reply::SeesProbe(sees),
-                Err(why) => Reply::Failed(why.to_string()),
-            }
         }
         Request::Delayed => Reply::Delayed(node.gateway.delayed()),
         Request::Order(order) => {

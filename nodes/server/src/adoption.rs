@@ -30,11 +30,17 @@ pub async fn adopt(url: &str) -> anyhow::Result<()> {
         found => found.ok().flatten(),
     };
     check_pair(store, (&old, owner.as_ref()), &sites, url).await?;
-    let mut earlier =
-        owner.as_ref().map_or(vec![old.id], |it| [&[it.id][..], &it.earlier].concat());
-    earlier.truncate(EARLIER_MAX);
+    let lineage = |id, earlier: &[u64]| {
+        Vec::from_iter([id].into_iter().chain(earlier.iter().copied()).take(EARLIER_MAX))
+    };
+    let mut earlier = owner.as_ref().map_or(Vec::new(), |it| lineage(it.id, &it.earlier));
+    if !earlier.contains(&old.id) {
+        earlier.insert(0, old.id);
+    }
     ownership::check_halves(url, &earlier).await?;
     Roster::read(store).await?;
+    let is_data_a_copy = sites.moved_since(&old.sites) == [false, true]
+        && owner.as_ref().is_some_and(|it| !it.earlier.contains(&old.id));
     let generation = old.generation.max(owner.map_or(0, |it| it.generation)) + 1;
     ensure!(generation <= baton_shard::GENERATION_MAX, "{url} has been adopted too often");
 
@@ -54,9 +60,22 @@ pub async fn adopt(url: &str) -> anyhow::Result<()> {
         !is_in_use && of_each_shard(store, Claim::key).await? == claims,
         "servers are using the metadata in {url}; stop them all first, or copy the metadata too"
     );
+    let anchor = |key: &str| match anchors.iter().find(|(it, _)| it == key) {
+        Some((_, StoreReply::Found { body, .. })) => Some(&body[..]),
+        _ => None,
+    };
+    ensure!(
+        !is_data_a_copy || anchors.is_empty() || !logs.has_outlived(anchor),
+        "the metadata in {url} has been served with its blocks in {}, and those in {} are older. \
+         Check the URL or, to give up all blocks that are not there, delete its {}",
+        old.sites.data,
+        sites.data,
+        Owner::KEY
+    );
 
     // A process that is frozen or cut off has passed for stopped. From here on it finds out.
-    let new = Superblock { id: fastrand::u64(..), generation, sites, ..old };
+    let id = fastrand::u64(..);
+    let new = Superblock { id, generation, earlier: lineage(old.id, &old.earlier), sites, ..old };
     let owner = ownership::owner_for(&new, url, earlier)?;
     objects::put(store, Owner::KEY, &owner, Condition::Always).await?;
     tokio::time::sleep(guard::TRUST).await;
@@ -96,8 +115,13 @@ async fn check_pair(
     // The two halves of a drill are a file system, and so are those of its original.
     let have_parted =
         !has_metadata_moved && has_data_moved && sites.metadata != owner.metadata_site;
+    // This very metadata has left this data store for a copy, perhaps by mistake.
+    let was_left = !has_metadata_moved
+        && has_data_moved
+        && sites.metadata == owner.metadata_site
+        && superblock.earlier.contains(&owner.id);
     ensure!(
-        owner.id == id || owner.earlier.contains(&id) && !have_parted,
+        owner.id == id || owner.earlier.contains(&id) && !have_parted || was_left,
         "the data store in {url} is another file system's: the metadata is that of {id:016x}, and \
          the blocks are those of {:016x}; check the URL",
         owner.id

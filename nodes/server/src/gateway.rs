@@ -12,7 +12,7 @@ use baton_net::problems::{DATA_STORE, Kind, Problems};
 use baton_net::{Cluster, Dialer, Error, clock};
 use baton_protocol::Tick;
 use baton_store::{Counted, Store};
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, SetOnce};
 use tokio::time::{sleep, timeout};
 
 use crate::acceptor::{self, GREETING};
@@ -40,6 +40,9 @@ pub struct GatewayProcess {
     seats: Seats,
     store: Arc<Counted>,
     guarded: Arc<Guarded>,
+    url: String,
+    /// Whether our data store is the servers', once that is known.
+    is_shared: SetOnce<bool>,
     dialer: Dialer,
     problems: Arc<Problems>,
 }
@@ -66,6 +69,7 @@ impl GatewayProcess {
 
         let establish = || security.clone().establish(&store, &me.name, bound);
         let (gate, credential) = wait_for_store(establish, say).await?;
+        let is_shared = SetOnce::new_with((!baton_store::has_namesakes(&identity)).then_some(true));
         let dialer = Dialer::knowing(Cluster::of(identity, superblock.leases), &[], credential);
         let gateway = Gateway::start(store, dialer.clone(), memory.blocks);
         let (started, seats) = (clock::tick(), memory.seats());
@@ -76,6 +80,8 @@ impl GatewayProcess {
             seats,
             store: counted,
             guarded,
+            url,
+            is_shared,
             dialer,
             problems,
         });
@@ -102,9 +108,15 @@ impl GatewayProcess {
         }
     }
 
-    /// Returns if another file system takes its store, and says so. This process must then end.
+    /// Returns if its store is another file system's, or a copy, and says so. This process must then end.
     pub async fn replaced(&self) -> anyhow::Error {
-        self.guarded.disowned().await
+        let is_astray = async { (!self.is_shared.wait().await).then_some(()) };
+        tokio::select! {
+            why = self.guarded.disowned() => why,
+            Some(()) = is_astray => {
+                baton_store::not_shared(&self.url, &self.dialer.cluster().identity).into()
+            }
+        }
     }
 
     pub async fn reaches_the_store(&self) -> bool {
@@ -121,6 +133,7 @@ impl GatewayProcess {
         };
         let is_ours = hello.cluster == Some(self.dialer.cluster().id);
         match hello.purpose {
+            Purpose::Blocks if is_ours && self.is_shared.get() != Some(&true) => Err(Error::Closed),
             Purpose::Blocks if is_ours => {
                 let _seat = self.seats.take_for_blocks(rights.credential)?;
                 drop(place);
@@ -156,7 +169,17 @@ impl GatewayProcess {
             {
                 self.dialer.learn(Cluster { revision, servers, gateways, ..Cluster::default() });
             }
-            if !has_joined && self.dialer.order(Order::AddGateway(self.me.clone())).await.is_ok() {
+            if !self.is_shared.initialized() {
+                let (cluster, sees) = (self.dialer.cluster(), |it| self.dialer.sees_probe(it));
+                // Each try leaves a probe behind if we may not delete, so a server must be up first.
+                if sees(0).await.is_some() {
+                    let probe =
+                        baton_store::is_no_namesake(&*self.guarded, &cluster.identity, sees);
+                    let _ = probe.await.map(|is_shared| self.is_shared.set(is_shared));
+                }
+            }
+            let may_join = !has_joined && self.is_shared.get() == Some(&true);
+            if may_join && self.dialer.order(Order::AddGateway(self.me.clone())).await.is_ok() {
                 has_joined = true;
                 tracing::info!(
                     name = self.me.name,

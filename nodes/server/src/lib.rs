@@ -143,6 +143,7 @@ impl Server {
         let Options { url, name, listen, advertise, memory, keyless, security } = options;
         let say = |waiting: &str| tracing::warn!("{waiting}");
         let file_system = wait_for_store(|| FileSystem::open(&url), say).await?;
+        wait_for_store(|| file_system.settle(), say).await?;
         let is_copy =
             file_system.copied_metadata().inspect(|why| tracing::error!("{why}")).is_some();
         let FileSystem { store, superblock, identity } = file_system;

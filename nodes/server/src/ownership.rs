@@ -9,13 +9,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use baton_net::Dialer;
-use baton_net::admin::{Reply, Request};
 use baton_protocol::{Identity, ShardId};
 use baton_store::{Condition, Owner, Store, StoreError, StoreOp, StoreReply};
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 
-use crate::{Superblock, objects};
+use crate::{Superblock, objects, superblock};
 
 /// A formatted store, whose two halves belong together.
 pub struct FileSystem {
@@ -53,6 +50,25 @@ impl FileSystem {
                 here.metadata, original.metadata
             )
         })
+    }
+
+    /// Once both halves are served at new sites, those are the ones that half a copy is told from.
+    pub(crate) async fn settle(&self) -> anyhow::Result<()> {
+        let sites = self.identity.sites.clone();
+        if sites.metadata == sites.data || sites.moved_since(&self.superblock.sites) != [true; 2] {
+            return Ok(());
+        }
+        // Another server, or `adopt`, may have been first.
+        if let Some((found, version)) = objects::get(&*self.store, superblock::KEY).await?
+            && self.superblock == found
+        {
+            let (settled, when) = (Superblock { sites, ..found }, Condition::Matches(version));
+            match objects::put(&*self.store, superblock::KEY, &settled, when).await {
+                Ok(()) | Err(StoreError::Lost) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
     }
 
     /// For revoking a credential and the like, which a lost superblock or owner must not hold up.
@@ -131,28 +147,9 @@ pub async fn check_halves(url: &str, ours: &[u64]) -> anyhow::Result<()> {
 /// `Ok` if a server finds what we write to this data store. A bucket's copy at another endpoint has
 /// the site of its original, and so has an image of a whole disk.
 pub async fn check_shared(dialer: &Dialer, store: &dyn Store) -> anyhow::Result<()> {
-    let (cluster, number) = (dialer.cluster(), fastrand::u64(..));
-    let key = baton_store::probe_key(number);
-    objects::put(store, &key, &(), Condition::Always).await?;
-    let ask =
-        |server| Box::pin(async move { dialer.ask(server, &Request::SeesProbe(number)).await });
-    let mut replies = FuturesUnordered::from_iter(cluster.servers.iter().map(ask));
-    let mut sees = None;
-    while sees.is_none()
-        && let Some(reply) = replies.next().await
-    {
-        if let Ok(Reply::SeesProbe(it)) = reply {
-            sees = Some(it);
-        }
-    }
-    objects::execute(store, StoreOp::Delete { key }).await?;
-    ensure!(
-        sees.context("no server can read the data store; see `baton status`")?,
-        "the servers run {}, but here {} leads to a copy of their data store, or they to a copy of \
-         ours; check this machine's CEPH_CONF, AWS_ENDPOINT or disks",
-        cluster.identity,
-        cluster.data_url
-    );
+    let (cluster, sees) = (dialer.cluster(), |number| dialer.sees_probe(number));
+    let is_shared = baton_store::is_shared(store, sees).await?;
+    ensure!(is_shared, baton_store::not_shared(&cluster.data_url, &cluster.identity));
     Ok(())
 }
 

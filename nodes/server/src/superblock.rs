@@ -23,6 +23,8 @@ pub struct Superblock {
     pub id: u64,
     /// Rises with every `baton adopt`.
     pub generation: u64,
+    /// The ids that this metadata has had before.
+    pub earlier: Vec<u64>,
     /// Where the store was when this was written.
     pub sites: Sites,
     pub leases: Leases,
@@ -50,8 +52,14 @@ pub async fn format(url: &str, leases: Leases, has_witnesses: bool) -> anyhow::R
     ensure!(leases.write >= 2 * leases.read, "choose a --write-lease of at least two read leases");
     baton_store::create(url).await?;
     let (store, sites) = baton_store::locate(url).await?;
-    let mut superblock =
-        Superblock { id: fastrand::u64(..), generation: 0, sites, leases, has_witnesses };
+    let mut superblock = Superblock {
+        id: fastrand::u64(..),
+        generation: 0,
+        earlier: Vec::new(),
+        sites,
+        leases,
+        has_witnesses,
+    };
     if Superblock::find(&*store).await?.is_none() {
         refuse_if_used(&*store, url).await?;
         // A rival's format may write its authority and its owner between our first two reads.

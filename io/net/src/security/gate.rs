@@ -162,6 +162,7 @@ fn permit(holder: &Holder, hello: &Hello) -> Result<Rights, Error> {
         | Purpose::Heartbeats { .. }
         | Purpose::Witness { .. }
         | Purpose::Echo(_)
+        | Purpose::Probe(_)
         | Purpose::Blocks
         | Purpose::Report
         | Purpose::Admin => Ok(rights),

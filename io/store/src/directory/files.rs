@@ -51,8 +51,14 @@ impl Files {
         for entry in fs::read_dir(&staging)?.flatten() {
             claim::discard_if_abandoned(&entry);
         }
-        let (folder, disk) = (fs::metadata(&staging)?, rustix::fs::statvfs(&staging)?.f_fsid);
         let is_overlay = rustix::fs::statfs(&staging)?.f_type == libc::OVERLAYFS_SUPER_MAGIC;
+        if is_overlay {
+            // A folder of a lower layer is born again at its first change, so that must come first.
+            let _ = File::open(&staging)?.set_modified(SystemTime::now());
+        }
+        let (folder, disk) = (fs::metadata(&staging)?, rustix::fs::statvfs(&staging)?.f_fsid);
+        // XFS and others give only the number of their device, which a restart may change.
+        let disk = if disk == folder.dev() { 0 } else { disk };
         let birth = Birth { inode: (!is_overlay).then(|| folder.ino()), at: folder.created().ok() };
         Ok(Self { root: root.to_owned(), staging, disk, birth })
     }
