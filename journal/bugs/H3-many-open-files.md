@@ -28,4 +28,7 @@ The client's stories in `crowds.rs`, the shard's story `a_batch_renews_only_the_
 
 ## Attack
 The client's three stories fail with the sweep, the batches and the limit on releases switched off. The simulator's `crowds.rs` takes 96 locks through a storm of moves, through moves whose shards
-lose sight of each other, and through a refused log, and none expires. Some thousands of random seeds passed with batches in use from the first file on. A thin link did break it: see [L6](L6-evicted-writers.md#attack).
+lose sight of each other, and through a refused log, and none expires. Some thousands of random seeds passed with batches in use from the first file on.
+On an overloaded machine, a case expired at 40,502 holds. By the code, a sweep took as many polls as it had steps, however seldom those came, and a file that was not at rest was renewed only by the sweep after the one that found it due.
+Now a late step makes up for its lateness, so that a sweep takes about a read lease at most, and the batches are made after the step's polls. `a_client_that_is_seldom_run_still_renews_very_many_holds_in_time` shows the first.
+That these were the case's cause has not been shown. A thin link broke it too: see [L6](L6-evicted-writers.md#attack).

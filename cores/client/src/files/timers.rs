@@ -63,9 +63,13 @@ impl Files {
         }
         if self.timers.next_at <= session.turn.now {
             let gap = sweep_time(session) / self.files.len().div_ceil(SWEPT).max(1) as u32;
+            // One that is very late makes up for it, or a starved client would renew too seldom.
+            let late = session.turn.now - self.timers.next_at;
+            let share = late.div_duration_f64(session.config.leases.read).min(1.0);
+            let most = SWEPT + (self.files.len() as f64 * share) as usize;
             // A step that is a little late does not put the others off.
             self.timers.next_at = (self.timers.next_at + gap).max(session.turn.now + gap / 2);
-            self.timers.next = self.sweep(session, self.timers.next.unwrap_or(Id::ROOT), SWEPT);
+            self.timers.next = self.sweep(session, self.timers.next.unwrap_or(Id::ROOT), most);
         }
         session.turn.wake_by(self.timers.next_at);
         self.timers.queue.first().inspect(|(due, _)| session.turn.wake_by(*due));
@@ -95,13 +99,18 @@ impl Files {
             } else {
                 busy.push(id);
             }
+        }
+        let next = files.next().map(|(id, _)| *id);
+        busy.into_iter().for_each(|id| self.poll_one(session, id));
+        for (&id, file) in
+            self.files.range_mut(from..).take_while(|(id, _)| next.is_none_or(|next| **id < next))
+        {
             if std::mem::take(&mut file.guard.awaits_batch)
                 && let Some(hold) = &file.hold
             {
                 due.entry(session.requests.map.owner(id)).or_default().push((id, hold.token));
             }
         }
-        let next = files.next().map(|(id, _)| *id);
         for holds in due.values().flat_map(|holds| holds.chunks(RENEWALS_MAX)) {
             let (id, _) = holds[0];
             for (of, _) in holds {
@@ -109,7 +118,6 @@ impl Files {
             }
             session.ask(Op::RenewHolds { id, holds: holds.to_vec() }, Purpose::FileRenewals);
         }
-        busy.into_iter().for_each(|id| self.poll_one(session, id));
         next
     }
 

@@ -83,3 +83,15 @@ fn a_call_does_not_wait_behind_the_releases_of_very_many_files() {
         serve(&mut story, Renewal::Done).iter().position(|op| matches!(op, Op::Sync { .. }));
     assert!(place.is_some_and(|place| place < 200), "{place:?}");
 }
+
+#[test]
+fn a_client_that_is_seldom_run_still_renews_very_many_holds_in_time() {
+    let mut story = Story::new();
+    write_to_many(&mut story);
+    for _ in 0..6 {
+        story.freeze(8000);
+        assert!(!story.act(|core| core.is_in_doubt()));
+        story.act(|core| core.poll());
+        serve(&mut story, Renewal::Done);
+    }
+}
