@@ -267,6 +267,18 @@ mod tests {
     }
 
     #[test]
+    fn a_siege_ends_in_its_time_if_callers_get_in_although_the_places_stay_full() {
+        let mut table = table_of(0..100);
+        assert!(wait(&mut table, START, TRUST).is_some());
+        let (mut now, end) = (START + TRUST, START + TRUST + SIEGE);
+        while now < end + TRUST {
+            now = now + LOOK_EVERY;
+            (100..107).for_each(|source| table.count_entry(source, now));
+            assert_eq!(table.least_deserving(now).is_some(), now < end);
+        }
+    }
+
+    #[test]
     fn a_stranger_cannot_put_a_siege_off_by_hanging_up_and_its_siege_ends_with_it() {
         let (mut table, mut now) = (table_of(0..100), START);
         let gives_way = (1..=4).any(|turn| {
