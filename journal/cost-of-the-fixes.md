@@ -1,0 +1,22 @@
+# What the fixes cost together
+
+Commit 8fb315c2 against 61f4243, in turn, three runs each, on a quiet machine with 32 cores and with default options. Nothing was tuned, and no answer was wrong.
+
+    scripts/bench night --tasks-per-second 15 --seconds 15
+    ONLY='git make bigdir' FILES=2000 scripts/bench everyday
+
+| Median (range) | 61f4243 | 8fb315c2 |
+|---|---:|---:|
+| A task's wait, p50, ms | 53 (48–62) | 324 (291–338) |
+| A task's wait, p99, ms | 90 (73–107) | 537 (457–590) |
+| FUSE requests for a task | 522 (517–529) | 2,917 (2,916–2,919) |
+| The clients' processor time, s | 8.2 (7.8–9.1) | 26.7 (24.3–26.9) |
+| The servers' processor time, s | 10.1 (6.5–11.3) | 9.7 (8.8–10.0) |
+| `git clone`, s | 5.71 (5.71–6.05) | 4.60 (4.35–4.70) |
+| `make`, s | 1.66 (1.61–1.83) | 1.91 (1.83–1.95) |
+| Creating a large directory, s | 6.28 (6.23–6.46) | 6.10 (5.96–6.19) |
+| `ls -l`, cold, s | 0.24 (0.21–0.27) | 0.53 (0.50–0.67) |
+| `ls -l`, warm, s | 0.27 (0.09–0.39) | 0.73 (0.47–2.09) |
+
+**A render task waits about six times as long.** An earlier set of runs gave seven. We have not measured which fix is to blame. The likeliest is [W10's](bugs/W10-loose-names.md), after which Linux asks again at each use of a name.
+The figures in [benchmarks.md](../docs/benchmarks.md) and [scale.md](../docs/scale.md) are from before these fixes.
