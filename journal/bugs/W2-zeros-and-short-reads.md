@@ -31,5 +31,5 @@ None ended short. The fix had made three hangs, which are mended.
 
 On an overloaded machine, a detached mount took up to 16 s for a read of a file that it had open for writing while another mount kept appending.
 
-Twice in about 70,000 reads there, the zeros that pad the last page were sent as the file grew. Once that page may have been the empty one which an invented size leaves, and which is now dropped. We take the cause for
-[the kernel's race](../../docs/limits.md#reads-writes-and-mappings) between finding a page and looking at the size, and have no case that shows it. `ordinary_users_mount_sends_zeros` is expected to fail.
+Twice in about 70,000 reads there, the zeros that pad the last page were sent as the file grew. Once that page may have been the empty one which an invented size leaves, and which is now dropped. The other was probably
+[W30](W30-zeros-over-an-append.md). `ordinary_users_mount_sends_zeros` is expected to fail.

@@ -27,13 +27,4 @@ A file that had grown to the very size that was once invented for it got no new 
 With 19,792 files open on a busy machine, a third had their size 4 s into an outage, and all after 7 s. The mount went on working, but until then it can miss an append. Files that are open only for writing cost nothing.
 `cut_off_mount_with_many_open_files_misses_a_synced_append`, `cut_off_appender_misses_a_synced_append` and `starved_chmod_hides_a_synced_append_from_a_writer` are expected to fail.
 
-## A wrong read that this fix may have caused
-In `scripts/check-black-box --seed 8393`, a `sendfile` through a read-write descriptor waited 8.9 s through an outage. It then gave zeros for bytes 15,160 to 16,384, which an append had just written.
-We have not reproduced it. By reading, this is the likely order:
-
-1. A fetch has the last page locked, and a size is invented.
-2. The size is lowered again. The kernel's truncate of its pages waits for that page, but `kernel/fetches.rs` looks only at the size.
-3. The append lands. The fetch reads a whole page and raises the size to that page's end.
-4. Its answer unlocks the page, and the truncate that was waiting zeroes the tail.
-
-Still to try: once the size has been lowered into a locked page, answer that fetch only up to that size, and raise it no more until the call that lowered it has returned.
+This fix made [W30](W30-zeros-over-an-append.md) likely.

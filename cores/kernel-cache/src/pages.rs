@@ -228,7 +228,8 @@ impl Pages {
 
     /// Whether the kernel may be told these attributes without anything being done first.
     pub fn may_be_told(&self, inode: &Inode) -> bool {
-        !self.would_show_padding(inode) && self.size.marked().is_none()
+        let may_cut = self.is_open() && !self.size.is_surely(inode.size);
+        !may_cut && self.size.marked().is_none()
     }
 
     /// We have written to the file, and perhaps seen to it that the pages show that.

@@ -12,6 +12,10 @@
 //!
 //! Some reads end at the kernel's size without asking. While other mounts can lengthen the file
 //! without waiting for us, we **invent** a size that is too great, so that those reads ask for a page.
+//!
+//! Attributes that change the size are followed by a **cut**: their thread waits for the page at that
+//! size, and fills the rest of it with zeros, whatever the size has become meanwhile. So the size of an
+//! open file is changed only by notices and by our own calls, whose end we see, and is not raised until then.
 
 use baton_protocol::{Inode, Timestamp};
 
@@ -52,6 +56,8 @@ pub struct Size {
     askers: u32,
     /// Requests in hand for which the kernel holds the inode's lock.
     locked: u32,
+    /// Our own threads that are asking for attributes, and where each may be about to cut the pages.
+    own_calls: Vec<(u32, Option<u64>)>,
 }
 
 /// The least and the greatest of some sizes.
@@ -110,6 +116,7 @@ impl Size {
             is_too_great: false,
             askers: 0,
             locked: 0,
+            own_calls: Vec::new(),
         }
     }
 
@@ -433,6 +440,35 @@ impl Size {
         self.locked > 0
     }
 
+    /// One of our own threads is about to make a call that may bring the kernel new attributes.
+    pub fn start_own_call(&mut self, thread: u32) {
+        self.own_calls.push((thread, None));
+    }
+
+    pub fn end_own_call(&mut self, thread: u32) {
+        self.own_calls.retain(|(it, _)| *it != thread);
+    }
+
+    pub fn is_own_call(&self, thread: u32) -> bool {
+        self.own_calls.iter().any(|(it, _)| *it == thread)
+    }
+
+    /// The thread is about to be [told](Size::told) this size.
+    pub fn may_be_cut_by(&mut self, thread: u32, size: u64) {
+        let may_change = !self.is_surely(size);
+        let call = self.own_calls.iter_mut().find(|(it, _)| *it == thread);
+        call.into_iter().for_each(|(_, cut)| *cut = may_change.then_some(size));
+    }
+
+    pub fn is_surely(&self, size: u64) -> bool {
+        (self.at_least, self.at_most) == (size, size)
+    }
+
+    /// The lowest place short of `end` at which the pages may be about to be cut.
+    pub fn cut_below(&self, end: u64) -> Option<u64> {
+        self.own_calls.iter().filter_map(|(_, cut)| *cut).filter(|cut| *cut < end).min()
+    }
+
     pub fn start_look(&mut self) {
         if self.looks == 0 {
             self.told_meanwhile = if self.lengthenings > 0 { self.at_most } else { 0 };
@@ -493,6 +529,20 @@ mod tests {
         size.will_reach(100, 7);
         size.end_look(Some(0));
         assert!(size.may_seem_longer_than(99) && !size.may_seem_longer_than(100));
+    }
+
+    #[test]
+    fn pages_may_be_cut_until_the_call_that_changed_the_size_has_returned() {
+        let mut size = Size::new(&inode(1, 100));
+        size.start_own_call(7);
+        size.may_be_cut_by(7, 100);
+        assert_eq!(size.cut_below(u64::MAX), None);
+        let (_, began) = size.before_inventing().unwrap();
+        size.start_inventing(began, 4096);
+        size.may_be_cut_by(7, 100);
+        assert_eq!([100, 101].map(|end| size.cut_below(end)), [None, Some(100)]);
+        size.end_own_call(7);
+        assert_eq!(size.cut_below(101), None);
     }
 
     #[test]

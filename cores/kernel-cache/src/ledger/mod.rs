@@ -371,6 +371,7 @@ impl Ledger {
             known.acl = acl.cloned();
         }
         let timeout = until - (now + MARGIN);
+        known.pages.size().may_be_cut_by(context.thread, inode.size);
         let may_be_read = known.pages.told(inode, until);
         self.live.stir(node);
         if timeout.is_zero()

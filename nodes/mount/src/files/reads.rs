@@ -81,6 +81,7 @@ impl Files {
             if end < asked.end {
                 self.check_end(open, end)?;
             }
+            fetching.check_cuts(end, self.may_be_stored_into(node)).await?;
             if !has_caught_up && self.may_be_behind(open) {
                 fetching.catch_up(&open.file.attr().await?.value).await?;
                 has_caught_up = true;
@@ -125,19 +126,14 @@ impl Files {
             self.caches.forget_attrs(node);
         }
         // A mapping can store into all of a page, but the write-back ends at the kernel's size.
-        Ok(self.caches.let_mappings_reach(node, data_version, bytes.end).await)
+        Ok(fetching.holds_up_a_cut(bytes.end).await
+            || self.caches.let_mappings_reach(node, data_version, bytes.end).await)
     }
 
     /// The attributes for a `stat`, or a check of permissions.
-    pub async fn prepare_to_stat(&self, node: NodeId, attr: &mut Attr) {
-        self.caches.before_telling(node, attr).await;
-        let (is_open, hides_stores) =
-            self.caches.pages(node, |pages| (pages.is_open(), pages.would_hide_stores(attr)));
-        // The caller gets this size even if the kernel ignores it, and may use a mapping up to there.
-        if is_open {
-            self.caches.let_mappings_reach(node, attr.data_version, attr.size).await;
-        }
-        if hides_stores {
+    pub async fn prepare_to_stat(&self, node: NodeId, caller: Caller, attr: &mut Attr) {
+        self.caches.before_telling((node, caller.thread), attr).await;
+        if self.caches.pages(node, |pages| pages.would_hide_stores(attr)) {
             Arc::make_mut(attr).stored = 1;
         }
     }

@@ -10,7 +10,7 @@ use tokio::time::timeout;
 use super::Files;
 use crate::caller;
 use crate::convert::Result;
-use crate::kernel::Transfer;
+use crate::kernel::{LOCK_PATIENCE, Transfer};
 
 pub(super) const CORRECTION_PATIENCE: Duration = Duration::from_millis(250);
 const RAISING_ATTEMPTS: usize = 64;
@@ -32,7 +32,7 @@ impl Files {
                 self.follow_stores(node).await;
             }
             let attr = change().await?;
-            self.caches.before_telling(node, &attr.value).await;
+            self.caches.before_telling((node, caller.thread), &attr.value).await;
             return Ok(attr);
         };
         let transfer = Transfer::truncate(&self.caches, node);
@@ -45,6 +45,8 @@ impl Files {
             }
             let attr = change().await?;
             transfer.wait_for_others(self.client.let_others_catch_up(id)).await?;
+            // A cut may be waiting for a write-back that this call holds back.
+            _ = timeout(LOCK_PATIENCE, self.caches.until_cut(node, size)).await;
             Ok(attr)
         };
         self.mappings.truncating(node, truncate).await

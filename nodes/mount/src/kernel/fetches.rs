@@ -3,23 +3,25 @@
 //! The kernel pads a short fetch with zeros, and may ignore that it was short. And a read that began
 //! without asking us ends at the kernel's size, however long it has waited for its pages. So the size
 //! must be right before the answer. Whatever sets it goes on to wait for the locked pages, so we start
-//! that and then look at the inode.
+//! that and then look at the inode. It then cuts the pages, so until it has, the size must not be raised.
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use baton_fuse::{Errno, NodeId};
 use baton_kernel_cache::{Pages, Size};
 use baton_protocol::Inode;
 use tokio::time::{sleep, timeout};
 
-use super::size::{MARK_LOOK_EVERY, MARK_PATIENCE};
+use super::size::{CUT_LOOK_EVERY, MARK_LOOK_EVERY, MARK_PATIENCE};
 use super::{Caches, LOCK_PATIENCE, Transfer};
 use crate::convert::Result;
 
 /// A fetch fails once the kernel has ignored so many corrections.
 const CORRECTIONS_MAX: u32 = 200;
+/// A cut that takes longer than this is taken to be waiting for the fetch's own pages.
+const CUT_PATIENCE: Duration = Duration::from_millis(10);
 
 /// A fetch in hand. Until it is settled, drops can go around its pages.
 pub struct Fetching<'a> {
@@ -49,13 +51,42 @@ impl<'a> Fetching<'a> {
         })
     }
 
+    /// Fails if a cut may put zeros over these bytes while the kernel shows them, or throw stores away.
+    /// That takes a size that was raised in spite of the cut. The kernel repeats a readahead that fails.
+    pub async fn check_cuts(&mut self, end: u64, may_be_stored_into: bool) -> Result<()> {
+        let (caches, node, began) = (self.caches, self.node, Instant::now());
+        self.inventions = caches.size(node, |size| size.inventions());
+        let is_harmful = |cut: &u64| may_be_stored_into || *cut > self.bytes.start;
+        while let Some(cut) = caches.size(node, |size| size.cut_below(end)).filter(is_harmful) {
+            let _sizing = Transfer::sizing(caches, node);
+            if caches.size(node, |size| size.being_invented()).is_none()
+                && caches.believed_size(node).await.is_some_and(|believed| believed <= cut)
+            {
+                break;
+            } else if began.elapsed() > MARK_PATIENCE {
+                tracing::info!(
+                    node = node.0,
+                    "a read fails, since the kernel is about to cut its page"
+                );
+                return Err(Errno::IO.into());
+            }
+            sleep(CUT_LOOK_EVERY).await;
+        }
+        Ok(())
+    }
+
+    /// Whether the size cannot be raised to this before the fetch is answered. Whoever would tell a program
+    /// of the greater size waits for the cut, and then raises it.
+    pub async fn holds_up_a_cut(&self, end: u64) -> bool {
+        let is_waiting = || self.caches.size(self.node, |size| size.cut_below(end)).is_some();
+        is_waiting() && timeout(CUT_PATIENCE, self.caches.until_cut(self.node, end)).await.is_err()
+    }
+
     /// Whether the kernel would show the zeros that it puts after this end. A mount that cannot look
     /// has no way to know, and none to mend it.
-    pub async fn would_show_padding(&mut self, end: u64) -> Result<bool> {
+    pub async fn would_show_padding(&self, end: u64) -> Result<bool> {
         let Fetching { caches, node, .. } = *self;
-        let is_in_doubt;
-        (self.inventions, is_in_doubt) =
-            caches.size(node, |size| (size.inventions(), size.may_seem_longer_than(end)));
+        let is_in_doubt = caches.size(node, |size| size.may_seem_longer_than(end));
         if end == self.bytes.end || !is_in_doubt || !caches.can_shorten() {
             return Ok(false);
         }
@@ -94,7 +125,9 @@ impl<'a> Fetching<'a> {
             let end = size.newer_than(inode.data_version).unwrap_or(inode.size);
             size.may_seem_shorter_than(end).then_some(end)
         };
-        while let Some(end) = caches.size(node, is_short) {
+        while let Some(end) = caches.size(node, is_short)
+            && !self.holds_up_a_cut(end).await
+        {
             self.count_correction()?;
             let (sender, lengthen) = (caches.clone(), move |it: &Caches| it.lengthen(node, wanted));
             tokio::spawn(async move { sender.notify_of_pages(node, lengthen).await });
@@ -133,8 +166,10 @@ impl<'a> Fetching<'a> {
     /// If so, nothing may be waited for before they are.
     pub fn settle(&mut self, data_version: u64, end: u64) -> bool {
         self.is_settled = self.caches.ledger().pages(self.node).is_none_or(|pages| {
-            if end < self.bytes.end {
-                let size = pages.size();
+            let size = pages.size();
+            if size.cut_below(end).is_some() && size.inventions() != self.inventions {
+                return false;
+            } else if end < self.bytes.end {
                 size.may_end_at(end);
                 // A short read would take back a greater size that some reader has since been told.
                 let is_overtaken = size.newer_than(data_version).is_some_and(|newer| newer > end);

@@ -117,7 +117,7 @@ impl Caches {
             let file = caches.inode_probe.as_ref()?.visit(node).ok()?;
             for _ in 0..OWNER_ATTEMPTS {
                 file.believed_owner().ok().filter(|believed| *believed != owner)?;
-                file.true_size().ok()?;
+                caches.own_call(node, || file.true_size()).ok()?;
             }
             Some(())
         };

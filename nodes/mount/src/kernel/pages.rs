@@ -234,8 +234,13 @@ impl Caches {
 
     /// The kernel pads a file's last page with zeros, and on hearing of a greater size believes the
     /// size before it drops that page. So the page must go first.
-    pub async fn before_telling(self: &Arc<Self>, node: NodeId, inode: &Inode) {
+    pub async fn before_telling(self: &Arc<Self>, (node, thread): (NodeId, u32), inode: &Inode) {
         self.outwait_late_answer(node, inode.size).await;
+        let (is_open, is_own_call) =
+            self.pages(node, |pages| (pages.is_open(), pages.size().is_own_call(thread)));
+        if is_open && !is_own_call {
+            self.forestall_cut(node, inode).await;
+        }
         match self.pages(node, |pages| (pages.would_show_padding(inode), pages.is_being_sized())) {
             (true, false) => self.drop_pages(node, Some(inode.data_version)).await,
             // A fetch may be waiting for these very attributes.
@@ -246,6 +251,14 @@ impl Caches {
                 self.pages(node, |pages| pages.unpadded(dropping, inode));
             }
             (false, _) => {}
+        }
+        // The caller gets this size even if the kernel ignores it, and may use a mapping up to there.
+        if is_open && !is_own_call {
+            self.let_mappings_reach(node, inode.data_version, inode.size).await;
+        }
+        // A fetch may be waiting for our own call, and the cut for that fetch.
+        if self.size(node, |size| size.cut_below(inode.size)).is_some() {
+            self.forget_attrs(node);
         }
     }
 

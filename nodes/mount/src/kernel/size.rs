@@ -10,6 +10,7 @@ use baton_protocol::Inode;
 use futures::future::select;
 use tokio::time::{sleep, timeout};
 
+use super::errands::this_thread;
 use super::{Caches, LOCK_PATIENCE};
 use crate::convert;
 use crate::threads::Pool;
@@ -20,6 +21,7 @@ const SHORTENING_ATTEMPTS: usize = 1000;
 pub(super) const MARK_PATIENCE: Duration = Duration::from_secs(1);
 /// After this, attributes go ahead of such a thread's answer, and a fetch for a mapping fails.
 const STARVED_PATIENCE: Duration = Duration::from_secs(20);
+pub(super) const CUT_LOOK_EVERY: Duration = Duration::from_millis(1);
 const STARVED_LOOK_EVERY: Duration = Duration::from_millis(2);
 pub(super) const MARK_LOOK_EVERY: Duration = Duration::from_micros(200);
 
@@ -267,15 +269,22 @@ impl Caches {
     }
 
     pub(super) fn lengthen(&self, node: NodeId, (data_version, wanted): (u64, u64)) {
-        let (began, wanted) = self.size(node, |size| {
-            // Buffered writes lengthen a file without changing its version.
-            let newest = size.newer_than(data_version).unwrap_or(wanted);
-            (size.start_lengthening(newest), newest)
-        });
-        // The second notice makes the kernel ignore older attributes only if it changes the size.
-        let has_grown = wanted > 0
-            && self.kernel.notify(Notice::Attributes(node))
-            && self.kernel.notify(Notice::AtLeast(node, wanted));
+        // Buffered writes lengthen a file without changing its version.
+        let newest = |size: &Size| size.newer_than(data_version).unwrap_or(wanted);
+        let (began, wanted, is_known) = loop {
+            while self.size(node, |size| size.cut_below(newest(size))).is_some() {
+                std::thread::sleep(CUT_LOOK_EVERY);
+            }
+            let (began, wanted) =
+                self.size(node, |size| (size.start_lengthening(newest(size)), newest(size)));
+            // The second notice makes the kernel ignore older attributes only if it changes the size.
+            let is_known = wanted > 0 && self.kernel.notify(Notice::Attributes(node));
+            if self.size(node, |size| size.cut_below(wanted)).is_none() {
+                break (began, wanted, is_known);
+            }
+            self.size(node, |size| size.end_lengthening(began, 0));
+        };
+        let has_grown = is_known && self.kernel.notify(Notice::AtLeast(node, wanted));
         self.size(node, |size| size.end_lengthening(began, if has_grown { wanted } else { 0 }));
         if has_grown {
             // It has left an empty page. A reader would fetch that itself and hold on to it while
@@ -290,7 +299,38 @@ impl Caches {
 
     fn visit(&self, node: NodeId) -> Result<Visited, Errno> {
         let by_handle = self.inode_probe.as_ref().map_or(Err(Errno::PERM), |it| it.visit(node));
-        by_handle.or_else(|error| self.side_door.as_ref().ok_or(error)?.visit(node))
+        by_handle.or_else(|error| {
+            let side_door = self.side_door.as_ref().ok_or(error)?;
+            self.own_call(node, || side_door.visit(node))
+        })
+    }
+
+    /// Makes a call that may bring the kernel a new size, and so cut the node's pages.
+    pub(super) fn own_call<T>(&self, node: NodeId, call: impl FnOnce() -> T) -> T {
+        self.size(node, |size| size.start_own_call(this_thread()));
+        let outcome = call();
+        self.size(node, |size| size.end_own_call(this_thread()));
+        outcome
+    }
+
+    /// Returns once the size may be raised to this. A cut waits for every page that is locked.
+    pub async fn until_cut(&self, node: NodeId, end: u64) {
+        while self.size(node, |size| size.cut_below(end)).is_some() {
+            sleep(CUT_LOOK_EVERY).await;
+        }
+    }
+
+    /// Nothing shows when another's thread has cut the pages. So we change the size ourselves, and its
+    /// attributes then change nothing.
+    pub(super) async fn forestall_cut(self: &Arc<Self>, node: NodeId, inode: &Inode) {
+        if self.size(node, |size| size.may_seem_longer_than(inode.size)) && self.can_shorten() {
+            let shorten = move |caches: &Caches| caches.shorten(node, Pages::is_being_truncated);
+            // The caller may have a lock that our call needs.
+            if timeout(MARK_PATIENCE, self.notify_of_pages(node, shorten)).await.is_err() {
+                self.forget_attrs(node);
+            }
+        }
+        self.until_cut(node, inode.size).await;
     }
 
     /// Where the kernel ends a read. The caller may have pages locked.
@@ -315,7 +355,9 @@ impl Caches {
         // So may a call that waits for the cluster, and then none is left that has had its answer.
         let passed = timeout(MARGIN, self.expire_names(node, Vec::new()));
         // The last page is padded with zeros.
-        _ = futures::join!(passed, self.drop_around_fetches(node, least));
+        let dropped = self.drop_around_fetches(node, least);
+        // Otherwise the fetch for which a cut is waiting may have to fail.
+        _ = futures::join!(passed, dropped, timeout(MARGIN, self.until_cut(node, u64::MAX)));
         let this = self.clone();
         let invent = move |caches: &Caches| {
             let page = page_size() as u64;
@@ -347,11 +389,12 @@ impl Caches {
         self.size(node, Size::start_look);
         let visited = self.visit(node);
         let seen = visited.and_then(|file| {
-            let mut size = file.true_size()?;
+            let true_size = || self.own_call(node, || file.true_size());
+            let mut size = true_size()?;
             for _ in 0..SHORTENING_ATTEMPTS {
                 let believed = file.believed_size()?;
                 if believed > size {
-                    size = file.true_size()?;
+                    size = true_size()?;
                 }
                 if believed <= size {
                     return Ok(believed);

@@ -109,10 +109,10 @@ impl Names {
     /// The kernel looks up `.` to open a handle, and `..` to find a directory's way to the root.
     pub async fn look_up_by_handle(
         &self,
-        node: NodeId,
-        mut id: Id,
+        context: &RequestContext,
         parent: bool,
     ) -> Result<(Entry, Leased<Attr>)> {
+        let RequestContext { node, mut id, thread, .. } = *context;
         if parent {
             id = self.client.getattr(id).await?.value.parent.ok_or(Errno::STALE)?;
         }
@@ -125,7 +125,8 @@ impl Names {
         if is_gone || !parent && ino != node.ino() {
             return Err(Errno::STALE.into());
         }
-        self.caches.before_telling(if parent { NodeId(ino.0) } else { node }, &attr.value).await;
+        let found = if parent { NodeId(ino.0) } else { node };
+        self.caches.before_telling((found, thread), &attr.value).await;
         Ok((Entry { id, ino, kind }, attr))
     }
 
@@ -180,9 +181,9 @@ impl Names {
                 attr => {
                     let (entry, attr) =
                         (Leased { value, valid_for }, self.unless_buffered(value.id, attr?));
-                    self.caches
-                        .before_telling(self.caches.node_for(&attr.value), &attr.value)
-                        .await;
+                    let (node, thread) =
+                        (self.caches.node_for(&attr.value), walker.map_or(0, |it| it.thread));
+                    self.caches.before_telling((node, thread), &attr.value).await;
                     return Ok(LookedUp::Found(Found { name, entry, attr }));
                 }
             }
@@ -295,7 +296,7 @@ impl Names {
         let entry = Entry { id, ino: inode.ino, kind: inode.kind };
         self.files.collect_stores_of(entry, &mut self.files.mapped_for_writing()).await?;
         let created = self.client.link(dir, &name, entry).await.map_err(in_directory)?;
-        self.caches.before_telling(target, &created.attr.value).await;
+        self.caches.before_telling((target, caller.thread), &created.attr.value).await;
         Ok(found(name, created))
     }
 }

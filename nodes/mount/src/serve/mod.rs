@@ -33,7 +33,7 @@ use crate::convert::{self, Failure, Result, name};
 use crate::expiry::{Arrivals, Expiry};
 use crate::file_handles::HandleTable;
 use crate::files::{Files, Piece};
-use crate::kernel::Caches;
+use crate::kernel::{Caches, LOCK_PATIENCE};
 use crate::locks::{Holders, Locks};
 use crate::names::Names;
 use crate::options::Options;
@@ -290,6 +290,21 @@ impl FileSystem {
         }
     }
 
+    /// This answer raises the kernel's size, so it follows any cut that is not waiting for its pages.
+    async fn wrote(
+        &self,
+        (node, is_cached): (NodeId, bool),
+        end: u64,
+        count: Option<usize>,
+    ) -> Answer {
+        let cut = self.caches.until_cut(node, end);
+        match is_cached {
+            true => _ = tokio::time::timeout(LOCK_PATIENCE, cut).await,
+            false => cut.await,
+        }
+        Answer::Wrote { node, end, count }
+    }
+
     async fn answer(
         &self,
         context: RequestContext,
@@ -316,7 +331,7 @@ impl FileSystem {
         let changing = names.begin_change(node, &operation).await;
         match operation {
             Lookup { name: it } if it == "." || it == ".." => {
-                let (entry, attr) = names.look_up_by_handle(node, id, it == "..").await?;
+                let (entry, attr) = names.look_up_by_handle(&context, it == "..").await?;
                 Ok(Answer::Nameless(entry, attr))
             }
             Lookup { name: it } => {
@@ -359,7 +374,7 @@ impl FileSystem {
                 let mut attr = names.attributes(&context, caller, handle.is_some()).await?;
                 match handle {
                     Some(handle) => files.prepare_to_read(handle, caller, &attr.value).await?,
-                    None => files.prepare_to_stat(node, &mut attr.value).await,
+                    None => files.prepare_to_stat(node, caller, &mut attr.value).await,
                 }
                 Ok(Answer::Attr(attr))
             }
@@ -401,12 +416,12 @@ impl FileSystem {
                 files
                     .write(&open, Piece { caller, offset, data, flags, is_cached, drop_setid })
                     .await?;
-                Ok(Answer::Wrote { node, end: offset + count as u64, count: Some(count) })
+                Ok(self.wrote((node, is_cached), offset + count as u64, Some(count)).await)
             }
             Fallocate { handle, offset, length, mode } => {
                 files.fallocate(&*files.get(handle)?, caller, offset, length, mode).await?;
                 Ok(match mode & libc::FALLOC_FL_KEEP_SIZE {
-                    0 => Answer::Wrote { node, end: offset + length, count: None },
+                    0 => self.wrote((node, false), offset + length, None).await,
                     _ => Answer::Done,
                 })
             }
@@ -418,9 +433,7 @@ impl FileSystem {
                 let copy = files.copy_range((&from, from_offset), (&to, to_offset), length, caller);
                 Ok(match copy.await? {
                     0 => Answer::Count(0),
-                    it => {
-                        Answer::Wrote { node: to.node, end: to_offset + it as u64, count: Some(it) }
-                    }
+                    it => self.wrote((to.node, false), to_offset + it as u64, Some(it)).await,
                 })
             }
             Fsync { handle } => done(files.fsync(&*files.get(handle)?, caller).await),

@@ -1,0 +1,21 @@
+# W30. `sendfile` and `splice` gave zeros over bytes that had just been appended
+
+## How it showed
+In `scripts/check-black-box --seed 8393`, a `sendfile` waited through an outage. It then gave 1,224 zeros, from the old end of a growing file to the end of that page.
+
+## Cause
+When attributes change a file's size, up or down, Linux sets the size and then *cuts* the pages there (`truncate_pagecache`). That waits for the last page and fills the rest of it with zeros, whatever the size has become meanwhile.
+A fetch had that page locked when [an invented size](W3-reads-that-do-not-ask.md) was taken back. An append landed, the mount raised the size and answered with the new bytes, and the cut went over them.
+The invented size only made this likely. A `stat` or a lookup that brought any new size could do the same.
+
+## Fix
+The size of an open file is now changed only by notices, which cut nothing, and by the mount's own calls, whose end it sees. Before another thread gets attributes, the mount has set that size itself, and a listing carries none that might change it.
+Until an own call has returned, nothing raises the size, and a fetch is answered without raising it (`Size::cut_below`).
+
+Three things may have to raise it all the same, since the cut can be waiting for them: a new outage, a `truncate` and, before Linux 6.6, a write through the page cache. A fetch then waits a second for the cut, and otherwise fails.
+
+## Cost
+A lookup of an open file whose size is in doubt costs a look at the inode, and a `stat` of one that has shrunk costs a second request. A fetch that holds up a cut takes 10 or 20 ms longer.
+
+## Tests
+The case `reads_that_waited_through_an_outage_give_zeros_for_an_append`, which failed in three runs of four before, and `pages_may_be_cut_until_the_call_that_changed_the_size_has_returned`.
