@@ -10,7 +10,7 @@ CASE_SECONDS = 420
 LOG_LINES_SHOWN = 15
 # Begins the verdict on a case that came to no answer of its own.
 BROKE = "it broke: "
-CLONE_NEWNS, MNT_DETACH, PR_SET_CHILD_SUBREAPER = 0x20000, 2, 36
+CLONE_NEWNS, CLONE_NEWNET, MNT_DETACH, PR_SET_CHILD_SUBREAPER = 0x20000, 0x40000000, 2, 36
 libc = ctypes.CDLL(None, use_errno=True)
 cases = {}
 
@@ -99,6 +99,15 @@ def busy_core(hogs):
     for _ in range(hogs):
         os.sched_setaffinity(child(spin), [core])
     return core
+
+
+def threads_of(pid):
+    """The name of each thread, by its id. Threads come and go, and one that ends meanwhile is left out."""
+    names = {}
+    for thread in os.listdir(f"/proc/{pid}/task"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            names[int(thread)] = get(f"/proc/{pid}/task/{thread}/comm").decode().strip()
+    return names
 
 
 def demote(pid, core):
@@ -259,8 +268,9 @@ def verdict_of(player, folder):
 
 
 def judge(name):
-    """Plays the case in a mount namespace of its own, and leaves no process, mount or file behind."""
-    assert libc.unshare(CLONE_NEWNS) == 0 and run("mount", "--make-rprivate", "/") == 0, "the cases need root"
+    """Plays the case with mounts and ports of its own, and leaves no process, mount or file behind."""
+    assert libc.unshare(CLONE_NEWNS | CLONE_NEWNET) == 0 and run("mount", "--make-rprivate", "/") == 0, "the cases need root"
+    assert run("ip", "link", "set", "lo", "up") == 0, "the cases need iproute2"
     libc.prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     folder = tempfile.mkdtemp(prefix="baton-")
