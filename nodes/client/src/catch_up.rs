@@ -3,7 +3,7 @@
 //! Linux answers some calls from the size and the pages that it remembers, without asking the
 //! mount: `copy_file_range`, `splice`, `sendfile`, asynchronous reads, and mappings. So when a shard
 //! says that a file which we flushed is open elsewhere, we send it an [`Op::CatchUp`]. A sync waits
-//! for that, and so does each write of a mount. Otherwise it follows in the
+//! for that, and so does each write. Otherwise it follows in the
 //! background, as it does when the store refuses a flush.
 //! `journal/old-sizes.md` has the reasons.
 
@@ -84,6 +84,10 @@ impl Driver {
 }
 
 impl Client {
+    pub(crate) fn has_upper_cache(&self) -> bool {
+        self.driver().options.upper_cache.is_some()
+    }
+
     /// Whether some write to the file has returned and is not committed.
     pub fn is_dirty(&self, id: Id) -> bool {
         self.driver().with(|core| core.is_dirty(id))
@@ -124,7 +128,7 @@ impl Client {
 }
 
 impl File {
-    /// A mount ends each write with this, since other mounts' kernels ask nothing before some reads. If
+    /// Each write ends with this, since other mounts' kernels ask nothing before some reads. If
     /// the file is open in any, the write is committed and they catch up. If the store says no it is
     /// kept, as it would have been a moment later.
     pub async fn show_to_watchers(&self) -> Result<()> {

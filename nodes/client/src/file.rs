@@ -83,7 +83,7 @@ impl File {
             self.change(Write::At(offset, part)).await?;
             offset += len;
         }
-        Ok(())
+        self.end_write().await
     }
 
     /// Returns where it landed. Up to 1 MiB lands in one piece, whoever else is appending.
@@ -94,20 +94,30 @@ impl File {
             first.get_or_insert(self.change(Write::Append(part)).await?);
         }
         match first {
-            Some(offset) => Ok(offset),
+            Some(offset) => self.end_write().await.map(|()| offset),
             None => Ok(self.attr().await?.value.size),
         }
     }
 
     /// Makes the file at least this long. No space is set aside, since no block is ever rewritten.
     pub async fn allocate(&self, end: u64) -> Result<()> {
-        self.change(Write::ExtendTo(end)).await.map(drop)
+        self.change(Write::ExtendTo(end)).await?;
+        self.end_write().await
     }
 
     /// Never changes the size.
     pub async fn punch_hole(&self, offset: u64, len: u64) -> Result<()> {
         let hole = offset..offset.saturating_add(len).min(FILE_SIZE_MAX);
-        if hole.is_empty() { Ok(()) } else { self.change(Write::Punch(hole)).await.map(drop) }
+        if hole.is_empty() {
+            return Ok(());
+        }
+        self.change(Write::Punch(hole)).await?;
+        self.end_write().await
+    }
+
+    /// A mount shows its writes by itself, once it has let go of what other mounts may be waiting for.
+    async fn end_write(&self) -> Result<()> {
+        if self.client.has_upper_cache() { Ok(()) } else { self.show_to_watchers().await }
     }
 
     pub(crate) async fn change(&self, write: Write) -> Result<u64> {

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_client::{Access, BlockCache, Client, Options, RealHost, RenameMode};
-use baton_protocol::{Lock, LockKind, LockMode, ShardId, WINDOW};
+use baton_protocol::{AttrChange, Lock, LockKind, LockMode, ShardId, WINDOW};
 use baton_store::{Listing, Store, StoreError, StoreOp, StoreResult, Usage};
-use baton_testing::Cluster;
+use baton_testing::{Clients, Cluster};
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use libc::{EAGAIN, EEXIST, EINVAL, EISDIR, ELOOP, ENOENT, ENOTDIR, ENOTEMPTY, ENXIO};
@@ -381,4 +381,32 @@ fn reading_a_directory_of_small_files_takes_a_few_requests_and_stays_coherent() 
         client(&host).paths().write(path(99), data(7)).await.unwrap();
         assert_eq!(cold.paths().read(path(99)).await.unwrap(), data(7));
     });
+}
+
+#[test]
+fn sendfile_on_a_mount_sees_each_change_of_the_library_that_has_returned() {
+    let cluster = Cluster::builder().mounts(1).start();
+    let (clients, scratch) = (Clients::of(&cluster), tempfile::tempdir().unwrap());
+    let file = clients.run(clients.client().paths().create_new("/log"));
+    let reader = fs::File::open(cluster.mount(0).join("log")).unwrap();
+    let sent = || {
+        let (path, mut offset) = (scratch.path().join("copy"), 0);
+        let copy = fs::File::create(&path).unwrap();
+        while rustix::fs::sendfile(&copy, &reader, Some(&mut offset), 100).unwrap() > 0 {}
+        fs::read(path).unwrap()
+    };
+    for _ in 0..5 {
+        clients.run(file.append("one".into()));
+        assert_eq!(sent(), b"one");
+        clients.run(file.write(2, "two".into()));
+        assert_eq!(sent(), b"ontwo");
+        clients.run(file.punch_hole(1, 1));
+        assert_eq!(sent(), b"o\0two");
+        clients.run(file.allocate(6));
+        assert_eq!(sent(), b"o\0two\0");
+        clients.run(file.setattr(AttrChange { size: Some(7), ..AttrChange::default() }));
+        assert_eq!(sent(), b"o\0two\0\0");
+        clients.run(file.setattr(AttrChange { size: Some(0), ..AttrChange::default() }));
+        assert_eq!(sent(), b"");
+    }
 }
