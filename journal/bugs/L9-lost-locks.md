@@ -8,17 +8,17 @@ Its calls were new, and nothing had told it of the loss. Only SQLite's journals 
 
 ## Fix
 The mount keeps the locks that it has granted, and at an expiry they become lost. While there is any, each change is checked against its caller: it fails if the process has a descriptor of the lock's old node,
-or was started by such a process while the lock was held. Unlocking, closing or locking anew ends that. A caller that the mount cannot see is judged by its user. This replaces the rule for SQLite's journals.
+or was started by such a process since it took the lock. Unlocking, closing or locking anew ends that. A caller that the mount cannot see is judged by its user. This replaces the rule for SQLite's journals.
 
-A child that is started after the expiry, and has no such descriptor, is not stopped. Nothing tells it from a new job that a long-lived supervisor starts.
+At first, a child that was started after the expiry was let through, since it could be a new job of a long-lived supervisor. But a script that locks a file and then runs `cp` looks just the same, so it is stopped too.
 
 ## Cost
-A program that holds one lock for life can change nothing after an expiry until it takes the lock again. While a lost lock lasts, each change by path on that mount reads its caller's entries in `/proc`.
+A program that holds one lock for life can change nothing after an expiry until it takes the lock again, and nor can the jobs that it starts. While a lost lock lasts, each change by path on that mount reads its caller's entries in `/proc`.
 
 ## Tests
 The case `holder_of_a_lost_lock_overwrites_its_successor`. `holders::a_process_that_has_lost_its_lock_changes_nothing_until_it_has_let_go_or_locked_anew` and
 `holders::a_shell_whose_lock_is_lost_changes_nothing_nor_do_its_children_but_others_do`. The tests in which the mount carries on now leave their lock to another process.
-The case `child_started_after_its_parent_lost_a_lock` shows what is left.
+The case `child_started_after_its_parent_lost_a_lock`.
 
 ## Attack
 A process with a lost lock tried to write to the locked file, truncate it in three ways, extend it and map it, each through a new descriptor. The mapping overwrote synced bytes, since a store has no caller.

@@ -8,14 +8,15 @@ Linux asks nothing before those calls, and other mounts were made to catch up on
 
 ## Fix
 While a file is open on another mount, each write is committed, and waits for that mount to catch up, before it returns. The shard says `Watched` ahead of a grant and of a flush request, and an `open` elsewhere
-causes such a request before it returns. If the store says no, the write is kept as before. The offset after appends that race stays wrong, since `generic_write_checks` fixes it before any request.
+causes such a request before it returns. The library does the same after its own writes and truncates. If the store says no, the write is kept as before. The offset after appends that race stays wrong, since `generic_write_checks` fixes it before any request.
 
 ## Cost
 Each write to such a file takes a commit and a round trip to its readers: 1.5 ms for 100 bytes, with the store in memory on a busy machine. It waits through an outage, and a read lease for a reader that has just frozen.
+The library pays that too, also where the other client is no mount. A writer that was evicted for ignoring reminders is not waited for, or a write behind it would pass its bound.
 An `open` to append now asks for the file's size. The wire has one more message.
 
 ## Tests
-The cases `outage_hides_an_append`, `sendfile_misses_an_append_with_no_fault`, `mapping_of_an_append_gets_sigbus` and `offset_after_an_append`.
+The cases `outage_hides_an_append`, `sendfile_misses_an_append_with_no_fault`, `mapping_of_an_append_gets_sigbus` and `offset_after_an_append`, and `sendfile_on_a_mount_sees_each_change_of_the_library_that_has_returned` in `--test library`.
 
 ## Attack
 `offset_after_an_append_that_began_before_its_mount_had_heard` shows the wrong offset that is left, and is expected to fail.

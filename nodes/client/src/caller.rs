@@ -53,4 +53,12 @@ impl Client {
             std::mem::take(&mut changes.asked)
         });
     }
+
+    /// Returns once every change that has been withdrawn is answered, or past its deadline.
+    pub async fn outwait_withdrawn_calls(&self) {
+        let driver = self.driver();
+        while driver.with(|core| core.may_orphans_be_made()) {
+            driver.host.sleep(driver.host.leases().read / 16).await;
+        }
+    }
 }

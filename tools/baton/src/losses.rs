@@ -66,9 +66,30 @@ enum State {
 }
 
 pub async fn run(Args { path, acknowledge, output }: Args) -> anyhow::Result<()> {
-    let files = ask(&path, acknowledge).await?;
+    let files = if acknowledge { accept(&path).await? } else { ask(&path, false).await? };
     output.print(&serde_json::json!({ "files": files }), || describe(&files));
     Ok(())
+}
+
+/// Linux keeps the failure of a mapping's write-back for every descriptor that is opened before some
+/// `syncfs` has reported it. So we make that call, unless it is due to a loss that is not accepted.
+async fn accept(path: &Path) -> anyhow::Result<Vec<File>> {
+    let Some(point) = mounts::find(path).map(|it| it.mount.point().to_owned()) else {
+        return ask(path, true).await;
+    };
+    let sync = || _ = std::fs::File::open(&point).map(rustix::fs::syncfs);
+    if mounts::find(&point) == mounts::find(path) {
+        // It also brings to light the lost stores that have not been written back.
+        ask(path, false).await?;
+        sync();
+        return ask(path, true).await;
+    }
+    let files = ask(path, true).await?;
+    let is_lost = |file: &File| file.state == State::Lost;
+    if !files.is_empty() && !ask(&point, false).await?.iter().any(is_lost) {
+        sync();
+    }
+    Ok(files)
 }
 
 /// The names of a mount's files whose writes it is keeping, and of those whose writes it has lost.

@@ -37,6 +37,10 @@ impl Mount {
         self.owner
     }
 
+    pub fn point(&self) -> &Path {
+        &self.point
+    }
+
     /// Where a path from the root of the file system appears in this mount, if it does.
     pub fn show(&self, path: &Path) -> Option<PathBuf> {
         Some(

@@ -68,6 +68,11 @@ impl Core {
         session.requests.orphan(turn, links, |purpose| purpose.caller() == Some(ticket));
     }
 
+    /// Whether a shard may still make a change that has been [withdrawn](Core::withdraw).
+    pub fn may_orphans_be_made(&mut self) -> bool {
+        self.session.requests.may_orphans_be_made(&mut self.session.turn)
+    }
+
     /// Done once the open file has a hold, or at once if that is long overdue.
     pub fn watch(&mut self, ticket: Ticket, id: Id) {
         self.files.watch(&mut self.session, id, Some(ticket));

@@ -1,7 +1,8 @@
 //! The changes of a file whose callers have gone. None is begun, and one that has left is withdrawn.
 //!
-//! A write that has been taken into a batch is like a buffered one, and is seen through. No lock
-//! is given up meanwhile.
+//! A write that has been taken into a batch takes the batch with it. Linux sends a mount one write
+//! of an inode at a time. Should a batch have other writers all the same, it is seen through, and no
+//! lock is given up meanwhile.
 
 use baton_protocol::LockMode;
 
@@ -18,7 +19,7 @@ impl Files {
             self.update(session, id, |file, session| file.withdraw(session, gone));
         } else if self.files.values_mut().any(|file| file.drop_request_of(gone)) {
             session.turn.done(gone, Err(Error::Lost));
-        } else if self.files.values().any(|file| file.is_writing_for(gone)) {
+        } else if self.files.values().flat_map(File::batched_writers).any(|it| it == gone) {
             session.turn.orphaned_writes.insert(gone);
         }
     }
@@ -37,14 +38,22 @@ impl Job {
 impl File {
     fn works_for(&self, caller: Ticket) -> bool {
         self.jobs.iter().any(|job| job.is_for(caller))
+            || self.is_writing_only_for(caller)
             || matches!(self.change,
                 Some(Change::SetAttr(ticket, _) | Change::Lock { ticket: Some(ticket), .. })
                     if ticket == caller)
     }
 
-    fn is_writing_for(&self, caller: Ticket) -> bool {
-        let mut waiters = self.batches.iter().flat_map(|batch| &batch.waiters);
-        waiters.any(|it| matches!(it, Waiter::Write { ticket, .. } if *ticket == caller))
+    /// The callers whose writes are in a batch.
+    fn batched_writers(&self) -> impl Iterator<Item = Ticket> {
+        self.batches.iter().flat_map(|batch| &batch.waiters).filter_map(|waiter| match waiter {
+            Waiter::Write { ticket, .. } => Some(*ticket),
+            _ => None,
+        })
+    }
+
+    fn is_writing_only_for(&self, caller: Ticket) -> bool {
+        self.may_fail_first_batch() && self.batched_writers().eq([caller])
     }
 
     /// Returns whether a request of that caller was waiting here, behind buffered names.
@@ -60,9 +69,11 @@ impl File {
         if let Some(at) = self.jobs.iter().position(|job| job.is_for(gone)) {
             self.jobs.remove(at);
             session.turn.done(gone, Err(Error::Lost));
-        } else if let Some(Change::SetAttr(..)) = self.change {
+        } else if let Some(Change::SetAttr(..) | Change::Flush { .. }) = self.change {
             let is_ours = |purpose| matches!(purpose, Purpose::FileChange(id) if id == self.id);
             session.requests.orphan(&mut session.turn, &mut session.links, is_ours);
+        } else if self.is_writing_only_for(gone) {
+            self.fail_first_batch(session, &Error::Lost);
         } else {
             self.cancel_lock(session, gone);
         }

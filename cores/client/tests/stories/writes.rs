@@ -431,3 +431,33 @@ fn a_heavy_flush_that_came_too_late_rests_until_a_renewal_is_answered() {
         assert_eq!(pass(&mut story, 1).0.len(), 1);
     }
 }
+
+#[test]
+fn a_write_whose_caller_has_gone_is_dropped_while_its_block_waits_and_withdrawn_after_that() {
+    for has_left in [false, true] {
+        let mut story = Story::new();
+        let (handle, _) = story.start_writing(Grant { buffer: false, ..BUFFERING });
+        let first = story.request(A);
+        story.commit(&first, 0, 3, 1);
+        let write = Write::At(0, "too many pixels to travel inline".into());
+        let write = story.begin(|core, ticket| core.write(ticket, handle, write, Timestamp(2)));
+        let block = story.uploads[0];
+        let upload = |story: &mut Story| {
+            story.act(|core| core.uploaded(frame().id, block, Ok(Default::default())));
+        };
+        if has_left {
+            upload(&mut story);
+            assert!(!story.request(A).is_withdrawn());
+            story.act(|core| core.withdraw(write));
+            let again = story.request(A);
+            assert!(again.is_withdrawn() && story.act(|core| core.may_orphans_be_made()));
+            story.refuse(&again, Refusal::Withdrawn);
+        } else {
+            story.act(|core| core.withdraw(write));
+            upload(&mut story);
+        }
+        assert_eq!((story.outcome(write), story.requests()), (Some(Err(Error::Lost)), vec![]));
+        assert_eq!(story.discards, [block]);
+        assert!(!story.act(|core| core.may_orphans_be_made()));
+    }
+}

@@ -42,7 +42,7 @@ pub fn expire_hold(
         // That edit is no renewal.
         cx.clocks_mut().holds.entry((id, session)).and_modify(|rest| rest.heard = heard);
         // An evicted mount is usually alive, has the file open, and is about to take a new hold.
-        if is_evicted {
+        if is_evicted && !clients.callbacks.has_defaulted(session) {
             clients.callbacks.expect_hold(cx, id, (credential, session));
         }
         cx.raise_read_barrier();

@@ -56,6 +56,8 @@ pub struct Callbacks {
     /// When the buffer of each file was last recalled.
     recalls: BTreeMap<Id, ServiceTime>,
     debts: Debts,
+    /// The writers that have lately defaulted, and when.
+    defaulters: BTreeMap<SessionId, ServiceTime>,
 }
 
 impl Callbacks {
@@ -79,7 +81,14 @@ impl Callbacks {
 
     /// See [`Debts::pursue`].
     pub fn pursue(&mut self, cx: &mut Context, sessions: &mut Sessions) -> BTreeMap<SessionId, Id> {
-        self.debts.pursue(cx, sessions, self.arrivals)
+        let defaulters = self.debts.pursue(cx, sessions, self.arrivals);
+        self.defaulters.extend(defaulters.keys().map(|it| (*it, cx.served())));
+        defaulters
+    }
+
+    /// Such a client has ignored a write lease of reminders, and would ignore a `CatchUp` too.
+    pub fn has_defaulted(&self, session: SessionId) -> bool {
+        self.defaulters.contains_key(&session)
     }
 
     /// `Ok` once every write that had returned when this read arrived is here, or its writer is
@@ -370,6 +379,7 @@ impl Callbacks {
         self.flush_requests.retain(|key, _| holds.holds.contains_key(key));
         self.expected_holds.retain(|_, since| served.since(*since) < cx.timing().read_lease());
         self.watching_all.retain(|_, since| served.since(*since) < cx.timing().read_lease());
+        self.defaulters.retain(|_, since| served.since(*since) < cx.timing().read_lease());
         let is_watching = |key: &(Id, SessionId)| {
             holds.holds.contains_key(key)
                 || self.expected_holds.contains_key(key)

@@ -3,7 +3,7 @@
 //! A program locks one file, and rewrites others by path. Such calls are new after an expiry, and
 //! nothing has told the program that its lock is gone. So its changes fail until it has given the
 //! lock up, closed the file, or locked it anew. That goes for whoever shares the descriptor too, and
-//! for the children that it started while it had the lock.
+//! for the children that it has started since it took the lock.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -31,8 +31,8 @@ struct Held {
     /// Of whoever last took a lock. The process is zero if we cannot see it.
     process: u32,
     user: u32,
-    /// From its first lock until the expiry, or until it was last locked if there has been none.
-    lasted: RangeInclusive<Moment>,
+    /// When it took its first lock.
+    since: Moment,
 }
 
 /// The locks that programs have been granted, and have not given up. Open files bound their number.
@@ -56,11 +56,10 @@ impl Holders {
 
     /// The client has begun `generation`.
     pub fn expired(&self, generation: Generation) {
-        let (state, now) = (&mut *self.state.lock(), Moment::now());
+        let state = &mut *self.state.lock();
         state.generation = generation;
         for (id, held) in state.held.drain() {
-            let ended = held.into_iter().map(|it| Held { lasted: *it.lasted.start()..=now, ..it });
-            state.lost.entry(id).or_default().extend(ended);
+            state.lost.entry(id).or_default().extend(held);
         }
     }
 
@@ -75,11 +74,11 @@ impl Holders {
         let files = if generation == state.generation { &mut state.held } else { &mut state.lost };
         let (all, Lock { kind, owner, .. }) = (files.entry(id).or_default(), lock);
         let before = all.extract_if(.., |it| (it.kind, it.owner) == (kind, owner)).next();
-        let since = before.as_ref().map_or(now, |it| *it.lasted.start());
+        let since = before.as_ref().map_or(now, |it| it.since);
         let mut ranges = before.map_or(Vec::new(), |it| without(&it.ranges, lock));
         ranges.push(lock.first..=lock.last);
         let (process, user) = (if caller.thread == 0 { 0 } else { lock.pid }, caller.uid);
-        all.push(Held { kind, owner, ranges, node, handle, process, user, lasted: since..=now });
+        all.push(Held { kind, owner, ranges, node, handle, process, user, since });
     }
 
     /// The owner no longer counts on these bytes.
@@ -202,7 +201,7 @@ impl Held {
             if anew.contains(&process.id) {
                 return false;
             }
-            let is_concerned = child.is_none_or(|child| self.lasted.contains(&child.started));
+            let is_concerned = child.is_none_or(|child| self.since <= child.started);
             if may_share && is_concerned {
                 let has_it = device.and_then(|device| process.has_open(device, self.node));
                 if has_it.unwrap_or(is_holder(process)) {

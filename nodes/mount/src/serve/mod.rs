@@ -8,6 +8,7 @@ mod patience;
 mod upper_cache;
 
 use std::path::Path;
+use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
@@ -21,7 +22,7 @@ use baton_net::clock::tick as now;
 use baton_net::latency::Recorder;
 use baton_protocol::permission::Need;
 use baton_protocol::{Kind, NewInode};
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, maybe_done, select};
 use tracing::Instrument;
 
 use self::answer::Answer;
@@ -245,9 +246,14 @@ impl FileSystem {
                 drop(answer);
                 return reply.error(wait.errno());
             }
-            waiter.iter().for_each(|waiter| this.client.withdraw_call(waiter));
+            let mut answer = pin!(maybe_done(answer));
+            if let Some(waiter) = waiter {
+                this.client.withdraw_call(&waiter);
+                // Whoever sees the process end must not meet its change afterwards.
+                select(&mut answer, pin!(this.client.outwait_withdrawn_calls())).await;
+            }
             reply.error(wait.errno());
-            drop(answer.await);
+            answer.await;
             if wait.may_take_effect() {
                 // The kernel believes that nothing has changed.
                 let recall = this.caches.ledger().revoke_all();
