@@ -29,6 +29,11 @@ impl Stamp {
     pub fn serial(self) -> u32 {
         self.0 as u32
     }
+
+    /// Whether the `Misfire` with this stamp closes its descriptor. Otherwise its thread's next uses that.
+    pub fn ends_misfiring(self) -> bool {
+        self.serial().is_multiple_of(4)
+    }
 }
 
 impl fmt::Debug for Stamp {

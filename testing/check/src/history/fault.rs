@@ -13,7 +13,7 @@ pub enum Effect {
     Harmless,
     /// Servers are lost or cut off, and the rest can go on: one takeover's worth of time.
     Takeover,
-    /// A gateway is lost, or a client cannot reach the store: as much time, and no lease starts again.
+    /// A gateway is lost, or a client cannot reach the store: as much time, and no lease stands still.
     Detour,
     /// No majority, or no store: the time that it lasts.
     Outage,

@@ -298,7 +298,7 @@ fn may_be_refused(case: &Case, op: &Op, refusal: &Fault, unstored: &Unstored) ->
         Get(Key::JobOwner(seat, job)) if is_kept(File::Job(seat, job)) => true,
         Get(_) => is_stuck(),
         _ if case.history.needs_room(op) => true,
-        _ if log_is_refused && case.borrowed_by(op).is_some() => true,
+        _ if log_is_refused && case.borrowed_by(op, op.begin).is_some() => true,
         Read(file, _) | Peek(file, _) | Tail(file, _) | Stat(file) => is_kept(file),
         // The step says that it had read the bytes, and failed only at its `fstat`.
         Reread(name)

@@ -5,6 +5,7 @@
 
 mod attributes;
 mod creates;
+mod descriptors;
 mod early;
 mod errors;
 mod exclusion;
@@ -32,6 +33,7 @@ use crate::history::{Call, File, History, Op, Reply, SECOND, Through, Time};
 use crate::load::CROWD;
 use crate::promise::Promise;
 use creates::Buffering;
+use descriptors::Descriptors;
 pub use early::undo_lost_answers;
 use fates::Fates;
 pub use known::OpenBug;
@@ -95,8 +97,7 @@ struct Case<'h> {
     buffering: Buffering,
     /// For each file, the clients that opened it to write it.
     writers: HashMap<File, BTreeSet<u32>>,
-    /// When each client first began to open each file for writing, if only for a write that must fail.
-    opened: HashMap<(File, u32), Time>,
+    descriptors: Descriptors,
     /// The open bug whose rule is not applied for now.
     condemns: Option<OpenBug>,
 }
@@ -121,15 +122,18 @@ impl<'h> Case<'h> {
             && faults.any(|fault| self.trouble.freezes(fault, read.client()))
     }
 
-    /// The file, if this is a read that may fetch a page which could be stored into. Such a page
-    /// is lent only under the right to buffer, so the read may wait and be refused as a write is.
-    fn borrowed_by(&self, read: &Op) -> Option<File> {
+    /// The file, if this is a read that may need a page which could be stored into, and whose fetch
+    /// began no sooner than `since`. Such a page is lent only under the right to buffer, so the read
+    /// may wait and be refused as a write is.
+    fn borrowed_by(&self, read: &Op, since: Time) -> Option<File> {
         let (Call::Read(file, _) | Call::Tail(file, _) | Call::Peek(file, _)) = read.call else {
             return None;
         };
-        let opened = *self.opened.get(&(file, read.client()))?;
+        // Linux tells a mount of a `close` only after that has returned.
+        let since = since.saturating_sub(self.trouble.allowance);
+        let is_open = self.descriptors.has_one(file, read.client(), (since, read.end));
         let mount = self.history.clients[&read.client()].through == Through::Mount;
-        (mount && opened < read.end && self.condemns != Some(OpenBug::H25)).then_some(file)
+        (mount && is_open && self.condemns != Some(OpenBug::H25)).then_some(file)
     }
 
     /// The calls for which `key` gives something, grouped by it, in the order in which they began.
@@ -156,16 +160,15 @@ pub fn may_lack_writes(history: &History, leases: Leases, client: u32, now: Time
 pub fn judge(history: &History, leases: Leases) -> Verdict<'_> {
     let trouble = Trouble::new(history, leases);
     let (fates, buffering) = (Fates::new(history, &trouble), Buffering::new(history));
-    let (mut writers, mut opened) = (HashMap::<File, BTreeSet<u32>>::new(), HashMap::new());
+    let mut writers = HashMap::<File, BTreeSet<u32>>::new();
     for op in &history.ops {
         if let Call::Open(file) = op.call {
             writers.entry(file).or_default().insert(op.client());
         }
-        if let Call::Open(file) | Call::Misfire(file) = op.call {
-            opened.entry((file, op.client())).or_insert(op.begin);
-        }
     }
-    let mut case = Case { history, fates, buffering, trouble, writers, opened, condemns: None };
+    let descriptors = Descriptors::new(history);
+    let mut case =
+        Case { history, fates, buffering, trouble, writers, descriptors, condemns: None };
     let mut verdict = Verdict::default();
     registers::check(&case, &mut verdict);
     logs::check(&case, &mut verdict);

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::footprint::Footprint;
 use super::queues::{Queues, Span, steps_of};
 use super::{Case, Verdict};
-use crate::history::{Call, Effect, Fault, NEVER, Op, SECOND, Time};
+use crate::history::{Call, Client, Effect, Fault, NEVER, Op, SECOND, Time};
 use crate::promise::Promise;
 
 /// The longest calls of clients that a kind of fault did not itself strike, when it came alone.
@@ -47,20 +47,11 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
         let took = (end - begin).saturating_sub(2 * case.history.clock_error);
         // Too short to have waited for anybody's lease, and too many to ask about.
         let silent = took > SECOND / 2 && {
-            let clients = case.history.clients.values();
-            let rivals = match (&op.call, op.call.writes().or(case.borrowed_by(op))) {
-                (Call::SyncAll, _) => clients.map(|client| client.number).collect(),
-                (Call::Plant(_) | Call::Settle(_) | Call::Raze(_), _) => {
-                    clients.filter(|c| c.buffers_names).map(|c| c.number).collect()
-                }
-                (&Call::Misfire(file), _) | (_, Some(file)) => {
-                    case.writers.get(&file).into_iter().flatten().copied().collect()
-                }
-                _ => Vec::new(),
-            };
-            let mut rivals = rivals.iter().filter(|&&rival| rival != op.client());
-            rivals.any(|&rival| hold_outs(case, rival, begin, end).next().is_some())
-                || meets_silent_buffer(case, op, begin, end)
+            let mut rivals = case.history.clients.values().filter(|it| it.number != op.client());
+            rivals.any(|rival| {
+                let mut silences = hold_outs(case, rival.number, begin, end);
+                silences.any(|silence| waits_for(case, op, rival, silence))
+            }) || meets_silent_buffer(case, op, begin, end)
         };
         let steps = steps_of(op, (begin, end), case.history);
         // A wait for a silent writer is that writer's cost, which is known: its write lease.
@@ -142,6 +133,20 @@ impl fmt::Display for Wait {
         let Wait { took, bound, unreachable, k, w } = *self;
         let [took, bound, u] = [took, bound, unreachable].map(|time| time as f64 / SECOND as f64);
         write!(out, "took {took:.2} s; its bound is {bound:.2} s (U = {u:.2} s, k = {k}, w = {w})")
+    }
+}
+
+/// Whether the call needs a right that the rival may have had when it fell silent.
+fn waits_for(case: &Case, op: &Op, rival: &Client, silence: &Fault) -> bool {
+    let has_written = |file| case.writers.get(&file).is_some_and(|it| it.contains(&rival.number));
+    match op.call {
+        Call::Plant(_) | Call::Settle(_) | Call::Raze(_) => rival.buffers_names,
+        Call::Misfire(file) => has_written(file),
+        // An earlier fetch that waits for the rival keeps its page locked.
+        _ => {
+            let borrowed = || case.borrowed_by(op, op.begin.min(silence.begin));
+            op.call.writes().or_else(borrowed).is_some_and(has_written)
+        }
     }
 }
 

@@ -59,12 +59,15 @@ impl<'h> Trouble<'h> {
     }
 
     /// By when a client that fell silent with this fault, and stayed so, has lost its write lease.
-    /// A lease does not run during an outage, and starts again after a takeover.
+    /// A lease stands still while servers are in trouble. A successor counts on from what was logged,
+    /// which may be two read leases old.
     pub fn lease_end(&self, silence: &Fault, known_by: Time) -> Time {
         let mut ends = silence.begin + self.write_lease;
         for fault in self.during(silence.begin, known_by) {
             if fault.begin <= ends && (fault.is_outage() || fault.effect == Effect::Takeover) {
-                ends = ends.max(fault.end.saturating_add(self.allowance + self.write_lease));
+                let resumes = fault.end.saturating_add(self.allowance);
+                let left = (ends - fault.begin + 2 * self.read_lease).min(self.write_lease);
+                ends = ends.max(resumes.saturating_add(left));
             }
         }
         ends

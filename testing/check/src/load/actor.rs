@@ -244,7 +244,7 @@ impl<'a> Actor<'a> {
                 self.writing[&file].chown((stamp.client(), stamp.serial())).map(done)
             }
             Call::Chmod(file) => self.writing[&file].chmod(0o600 | self.rng.u16(..0o100)).map(done),
-            Call::Misfire(file) => self.misfire(file),
+            Call::Misfire(file) => self.misfire(stamp, file),
             Call::Stock(name) => {
                 fs.open(&tree::spare_path(name), Access::Create).map(|_| Reply::Done)
             }
@@ -415,14 +415,14 @@ impl<'a> Actor<'a> {
         Ok(answer)
     }
 
-    fn misfire(&mut self, file: File) -> io::Result<Reply> {
+    fn misfire(&mut self, stamp: Stamp, file: File) -> io::Result<Reply> {
         let access = if self.rng.bool() { Access::Append } else { Access::Write };
         let handle = match self.misfiring.remove(&file) {
             Some(handle) => handle,
             None => self.recorder.fs.open(&file.path(), access)?,
         };
         let refused = handle.misfire(self.means).is_err();
-        if !self.one_in(4) {
+        if !stamp.ends_misfiring() {
             self.misfiring.insert(file, handle);
         }
         Ok(if refused { Reply::Taken } else { Reply::Done })

@@ -147,6 +147,23 @@ fn size_and_mtime_only_rise() {
 }
 
 #[test]
+fn a_truncate_lowers_only_a_size_that_was_seen_before_it_ended_and_no_mtime() {
+    const CUT: File = File::Cut(0);
+    let seen = Story::new().and(BOB, 20, Stat(CUT), stat(512, 7));
+    let cut = |begin, end, now| {
+        let mut story = seen.and(CAT, 40, Stat(CUT), now);
+        story.long(ANN, begin, end, Truncate(CUT), Done);
+        story
+    };
+    for (begin, end) in [(10, 20), (25, 30), (40, 50)] {
+        cut(begin, end, stat(0, 8)).is_lawful();
+        cut(begin, end, stat(0, 6)).breaks(Promise::Monotonic);
+    }
+    cut(10, 15, stat(0, 8)).breaks(Promise::Monotonic);
+    cut(45, 50, stat(0, 8)).breaks(Promise::Monotonic);
+}
+
+#[test]
 fn a_flush_past_its_grant_is_refused() {
     Story::new().and(ANN, 0, Overrun(0), Taken).is_lawful();
     Story::new().and(ANN, 0, Overrun(0), Done).breaks(Promise::Granted);
@@ -440,6 +457,21 @@ fn a_lock_is_free_once_its_holder_lets_go_or_its_lease_ends() {
         refused(&gone, 24_000).is_lawful();
         refused(&gone, 24_200).breaks(Promise::Locks);
     }
+}
+
+#[test]
+fn a_takeover_does_not_begin_a_dead_clients_lease_again() {
+    let dead = Story::new().and(ANN, 0, Lock(0), Done).under(Effect::Killed(ANN), 100, 100);
+    let taken_over = dead.under(Effect::Takeover, 18_000, 19_000);
+    taken_over.and(BOB, 33_000, Lock(0), Taken).is_lawful();
+    taken_over.and(BOB, 33_200, Lock(0), Taken).breaks(Promise::Locks);
+}
+
+#[test]
+fn a_syncfs_does_not_wait_for_a_silent_clients_write_lease() {
+    let mut story = Story::new().and(BOB, 0, Open(CELLS), Done);
+    story.long(ANN, 200, 20_000, SyncAll, Done);
+    story.under(Effect::Killed(BOB), 100, 100).breaks(Promise::Bounded);
 }
 
 #[test]

@@ -226,6 +226,27 @@ fn a_read_waits_as_a_write_does_only_on_a_mount_that_has_opened_its_file_for_wri
 }
 
 #[test]
+fn a_read_does_not_wait_or_fail_for_a_descriptor_that_was_closed_long_before() {
+    let closed = |when| {
+        let story = Story::new().and(BOB, 0, Open(CELLS), Done).and(ANN, 0, Open(CELLS), Done);
+        story.and(ANN, when, Close(CELLS), Done)
+    };
+    let waits = |when| {
+        let mut story = closed(when).under(Effect::Killed(BOB), 10_000, 10_000);
+        story.long(ANN, 20_000, 30_000, Read(CELLS, 0), Reply::Absent);
+        story
+    };
+    waits(9000).shows_only(OpenBug::H25);
+    waits(5000).breaks(Promise::NoHang);
+    let fails = |when| {
+        let story = closed(when).under(Effect::StoreFull, 10_000, 20_000);
+        story.and(ANN, 11_000, Read(CELLS, 0), Failed(libc::ENOSPC))
+    };
+    fails(7500).shows_only(OpenBug::H25);
+    fails(5000).breaks(Promise::FullStore);
+}
+
+#[test]
 fn a_refused_log_fails_the_read_of_a_quiet_file_only_on_a_mount_that_has_opened_it_for_writing() {
     let fails = |who, effect| {
         let story = Story::new().and(ANN, 0, Open(CELLS), Done).and(CAT, 0, Open(CELLS), Done);
