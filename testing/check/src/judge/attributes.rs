@@ -1,8 +1,9 @@
 //! Size and mtime of files that nobody backdates.
 
 use super::latest::Latest;
+use super::trouble::Trouble;
 use super::{Case, Verdict};
-use crate::history::{Call, Op, Reply};
+use crate::history::{Call, Op, Reply, Time};
 use crate::promise::Promise;
 
 pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
@@ -20,7 +21,7 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
             || ops.iter().filter_map(stat).filter(|(op, ..)| !case.fates.is_private(op, file));
         let cuts =
             ops.iter().filter(|op| matches!(op.call, Call::Truncate(_) | Call::TruncatePath(_)));
-        let cuts = Latest::new(cuts.map(|&op| (op.begin, case.trouble.void_by(op), ())));
+        let cuts = Latest::new(cuts.map(|&op| (op.begin, made_by(op, &case.trouble), ())));
         // When the last truncate was over, of those that had begun by the end of this `stat`.
         let era = |op: &Op| cuts.before(op.end + 1).map_or(0, |(over, ())| over);
         let uncut = public().filter(|(op, ..)| era(op) < op.begin);
@@ -49,4 +50,11 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
             }
         }
     }
+}
+
+/// A change that the store has refused may wait at its server until that can write its log again.
+fn made_by(change: &Op, trouble: &Trouble) -> Time {
+    let is_refused = !change.done() && trouble.refusals(change.begin, change.end).next().is_some();
+    let calm = if is_refused { trouble.calm_after(change.end) } else { change.end };
+    calm.max(trouble.void_by(change))
 }

@@ -88,6 +88,14 @@ impl<'h> Trouble<'h> {
         if self.during(0, op.end).any(ends) { self.dead_by(op.client()) } else { op.end }
     }
 
+    /// The first moment from this one on that no fault's allowance reaches.
+    pub fn calm_after(&self, moment: Time) -> Time {
+        self.during(moment, NEVER).fold(moment, |calm, fault| {
+            let over = fault.end.saturating_add(self.allowance);
+            if fault.begin <= calm { calm.max(over) } else { calm }
+        })
+    }
+
     pub fn relic_was_lost(&self, from: Time, to: Time) -> bool {
         let mut lost = self.history.faults.iter().filter(|fault| fault.effect == Effect::RelicLost);
         lost.any(|f| f.begin <= to && from <= f.end.saturating_add(self.allowance))

@@ -161,6 +161,14 @@ fn a_truncate_lowers_only_a_size_that_was_seen_before_it_ended_and_no_mtime() {
     }
     cut(10, 15, stat(0, 8)).breaks(Promise::Monotonic);
     cut(45, 50, stat(0, 8)).breaks(Promise::Monotonic);
+
+    let refused = Story::new().and(ANN, 10, Truncate(CUT), Failed(libc::ENOSPC));
+    let made_after = |when| {
+        let story = refused.under(Effect::StoreFull, 0, 5000);
+        story.and(BOB, when, Stat(CUT), stat(512, 7)).and(CAT, 20_000, Stat(CUT), stat(0, 8))
+    };
+    made_after(8900).is_lawful();
+    made_after(9100).breaks(Promise::Monotonic);
 }
 
 #[test]
