@@ -1,4 +1,5 @@
 use super::Case;
+use super::fates::Fate;
 use crate::history::{Op, Time};
 
 type TopTwo<R, T> = [Option<(R, T)>; 2];
@@ -39,22 +40,25 @@ impl<R: Ord + Copy, T: Copy> Latest<R, T> {
 /// Answers "of all the writes that this read must see, which ranks highest?".
 pub struct Owed<R, T> {
     due: Latest<R, T>,
+    returned: Latest<R, T>,
     synced: Latest<R, T>,
 }
 
 impl<R: Ord + Copy, T: Copy> Owed<R, T> {
-    /// Takes (when it is due, when it is synced, rank, item).
-    pub fn new(writes: impl Iterator<Item = (Time, Time, R, T)> + Clone) -> Self {
+    /// Takes (when it is due or has been seen, its fate, rank, item).
+    pub fn new<'h>(writes: impl Iterator<Item = (Time, Fate<'h>, R, T)> + Clone) -> Self {
         Owed {
             due: Latest::new(writes.clone().map(|(due, _, rank, item)| (due, rank, item))),
-            synced: Latest::new(writes.map(|(_, synced, rank, item)| (synced, rank, item))),
+            returned: Latest::new(writes.clone().map(|(_, fate, rank, it)| (fate.due, rank, it))),
+            synced: Latest::new(writes.map(|(_, fate, rank, it)| (fate.synced_by(), rank, it))),
         }
     }
 
     pub(super) fn to(&self, read: &Op, case: &Case) -> Option<(R, T)> {
         // The history has moved the beginning of a read through a mapping back by its lag.
         let begin = read.begin + read.call.lag();
-        let owed = [self.synced.before(begin), self.due.before(case.horizon(read))];
+        let returned = self.returned.before(read.begin).filter(|_| case.is_told_of_writes(read));
+        let owed = [self.synced.before(begin), returned, self.due.before(case.horizon(read))];
         owed.into_iter().flatten().max_by_key(|&(rank, _)| rank)
     }
 }

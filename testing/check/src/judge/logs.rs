@@ -115,8 +115,8 @@ fn check_lengths<'h>(
         let fate = case.fates.of(place.append);
         fate.due.min(place.read.end).min(fate.fenced_at().max(place.append.begin))
     };
-    let synced = |place: &Place<'h>| case.fates.of(place.append).synced_by();
-    let furthest = Owed::new(places.iter().map(|at| (due(at), synced(at), at.index, at)));
+    let fate = |place: &Place<'h>| case.fates.of(place.append);
+    let furthest = Owed::new(places.iter().map(|at| (due(at), fate(at), at.index, at)));
     for &read in reads.iter().filter(|read| !case.is_unreachable(read)) {
         let length = match (&read.call, &read.reply) {
             (Call::Tail(_, from), Some(Reply::Records(stamps))) => from + stamps.len() as u64,

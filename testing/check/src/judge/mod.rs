@@ -104,7 +104,8 @@ struct Case<'h> {
 
 impl<'h> Case<'h> {
     /// A read must see what was due before this moment, and all that was synced before it began.
-    /// Only one that Linux answers without asking the mount may lag behind unsynced writes.
+    /// Only one that Linux answers without asking the mount may lag behind other reads, and in
+    /// trouble behind unsynced writes.
     fn horizon(&self, read: &Op) -> Time {
         read.begin
             - if self.history.is_unasked(read) && self.condemns != Some(OpenBug::W4) {
@@ -112,6 +113,14 @@ impl<'h> Case<'h> {
             } else {
                 0
             }
+    }
+
+    /// Whether Linux may answer this read by itself, but every write has waited until it knew.
+    fn is_told_of_writes(&self, read: &Op) -> bool {
+        let since = self.horizon(read);
+        since < read.begin
+            && self.trouble.refusals(since, read.end).next().is_none()
+            && !self.trouble.hindered(read.client(), since, read.end)
     }
 
     /// Whether the read may show any old state, since nobody could tell its kernel otherwise.

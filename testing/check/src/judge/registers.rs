@@ -132,9 +132,9 @@ fn check_register<'h>(
     let is_cut = |value: &&Value| {
         matches!(value.write.call, Call::Truncate(_) | Call::TruncatePath(_) | Call::Punch(_))
     };
-    let newest = Owed::new(in_order().map(|v| (v.due(), v.fate.synced_by(), v.write.begin, v)));
+    let newest = Owed::new(in_order().map(|v| (v.due(), v.fate, v.write.begin, v)));
     let data = in_order().filter(|v| !is_cut(v));
-    let newest_data = Owed::new(data.map(|v| (v.due(), v.fate.synced_by(), v.write.begin, v)));
+    let newest_data = Owed::new(data.map(|v| (v.due(), v.fate, v.write.begin, v)));
     let last_used = Latest::new(in_order().map(|v| (v.due(), case.horizon(v.last_use), v)));
     let last_cut = Latest::new(in_order().filter(is_cut).map(|v| (v.write.begin, v.placed(), ())));
     let fenced_cuts = in_order().filter(|v| is_cut(v) && v.fate.fenced_at() < v.write.end);

@@ -618,6 +618,20 @@ fn a_punched_hole_is_seen_at_once_and_may_be_lost_until_it_is_synced() {
 }
 
 #[test]
+fn such_a_read_may_miss_an_append_that_another_has_seen_only_until_that_returns() {
+    let splices = |when| {
+        let mut story = Story::new();
+        let record = story.long(ANN, 0, 500, Append(LOG), Done);
+        story.long(CAT, 100, 110, Tail(LOG, 0), Records(vec![record]));
+        let read = story.long(BOB, when, when + 1, Tail(LOG, 0), Records(vec![]));
+        story.lines.push(Line::By(read, Means::Splice));
+        story
+    };
+    splices(490).shows_only(OpenBug::W4);
+    splices(510).breaks(Promise::Coherent);
+}
+
+#[test]
 fn a_shared_lock_keeps_out_only_an_exclusive_one() {
     let after = |held, call, reply| Story::new().and(ANN, 0, held, Done).and(BOB, 10, call, reply);
     after(Share(0), Share(0), Done).is_lawful();
@@ -669,8 +683,11 @@ fn a_read_that_linux_answers_by_itself_sees_every_synced_write_and_lags_little_b
             story.lines.push(Line::By(read, Means::Splice));
             story
         };
-        splices(&story, 2500).shows_only(OpenBug::W4);
-        splices(&story, 2700).breaks(Promise::Coherent);
+        splices(&story, 120).breaks(Promise::Coherent);
+        for trouble in [Effect::StoreFull, Effect::CutOff(BOB)] {
+            splices(&story, 2500).under(trouble, 0, 900).shows_only(OpenBug::W4);
+            splices(&story, 2700).under(trouble, 0, 900).breaks(Promise::Coherent);
+        }
         let synced = splices(&story.and(ANN, 110, SyncAll, Done), 120);
         synced.breaks(Promise::Fresh);
         synced.under(Effect::Takeover, 0, 900).breaks(Promise::Fresh);
