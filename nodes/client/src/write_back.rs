@@ -81,6 +81,11 @@ impl File {
         Ok(lent)
     }
 
+    /// A write-back has brought stores, which are a claim from now on even if it has to wait for its turn.
+    pub fn note_stores(&self) {
+        self.client.driver().with(|core| core.note_stores(self.id));
+    }
+
     pub fn is_taking_pages_back(&self) -> bool {
         self.client.driver().with(|core| core.is_taking_pages_back(self.id))
     }

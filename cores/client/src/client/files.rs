@@ -110,7 +110,15 @@ impl Core {
     ///
     /// A [`Borrower::Write`] is followed by [`Core::pages_returned`], whatever its outcome.
     pub fn borrow_pages(&mut self, ticket: Ticket, id: Id, who: Borrower) {
+        if who == Borrower::Write {
+            self.note_stores(id);
+        }
         self.files.borrow_pages(&mut self.session, ticket, id, who);
+    }
+
+    /// Some lent page has been stored into. If its hold has ended, the client expires.
+    pub fn note_stores(&mut self, id: Id) {
+        self.judge_claims(|core| core.files.note_stores(&mut core.session, id));
     }
 
     pub fn is_taking_pages_back(&self, id: Id) -> bool {
@@ -118,7 +126,7 @@ impl Core {
     }
 
     pub fn pages_returned(&mut self, id: Id) {
-        self.files.pages_returned(&mut self.session, id);
+        self.judge_claims(|core| core.files.pages_returned(&mut core.session, id));
     }
 
     /// `None` while other clients may be writing to the file.

@@ -49,13 +49,7 @@ impl Core {
                 requests.overdue(turn, links, (link, seq));
             }
             ToClient::Reply(reply) => {
-                let was_in_doubt = self.is_in_doubt();
-                self.replied(link, reply);
-                if self.session.has_expired {
-                    self.expire();
-                } else if was_in_doubt && !self.is_in_doubt() {
-                    self.files.poll_all(&mut self.session);
-                }
+                self.judge_claims(|core| core.replied(link, reply));
             }
             ToClient::Settled { kept, is_final } => self.settled(link.shard, kept, is_final),
             // The shard repeats this for as long as it is true.

@@ -75,8 +75,8 @@ impl Core {
         self.session.links.mute().into_iter().for_each(|link| self.unlinked(link));
         self.session.turn.wake = NEVER;
         self.fail_stranded_calls();
+        self.judge_claims(|core| core.files.poll(&mut core.session));
         let session = &mut self.session;
-        self.files.poll(session);
         self.files.retry(session);
         session.requests.poll(&mut session.turn, &mut session.links);
         session.unsettled.poll(&mut session.turn, &mut session.links);
@@ -163,6 +163,18 @@ impl Core {
                 self.files.set_attr(&mut self.session, ticket, id, change);
             }
             op => self.ask_in_order(op, Purpose::Call(ticket)),
+        }
+    }
+
+    /// Takes a step that may end a doubt about the client's claims, for better or for worse.
+    fn judge_claims(&mut self, step: impl FnOnce(&mut Core)) {
+        let was_in_doubt = self.is_in_doubt();
+        step(self);
+        if !self.session.has_expired && was_in_doubt && !self.is_in_doubt() {
+            self.files.poll_all(&mut self.session);
+        }
+        if self.session.has_expired {
+            self.expire();
         }
     }
 

@@ -8,6 +8,7 @@ use baton_protocol::{Id, Release, Tick};
 
 use super::Files;
 use super::file::{Change, File, Job};
+use super::loan::Lapse;
 use super::locks::Locks;
 use crate::Error;
 use crate::session::Session;
@@ -40,10 +41,15 @@ impl File {
     /// When the hold was last confirmed, if somebody would lose something by its end. A hold that
     /// only keeps an open file alive is simply taken again.
     pub fn claim(&self) -> Option<Tick> {
+        let lapse = self.loan.lapse.map(|lapse| lapse.confirmed);
+        lapse.or_else(|| self.claim_if(self.was_written || self.loan.has_pages()))
+    }
+
+    fn claim_if(&self, was_written: bool) -> Option<Tick> {
         let hold = self.hold.as_ref().filter(|_| !self.is_abandoned)?;
         // The directory's hold stands for a file whose create is still on its way to the shard.
         let is_unborn = self.unregistered > 0 && !self.id.is_directory();
-        let is_writing = hold.grant.is_some() && self.was_written && !self.writers.is_empty();
+        let is_writing = hold.grant.is_some() && was_written && !self.writers.is_empty();
         let matters = is_writing || self.may_have_lock() || self.has_unflushed();
         (matters && !is_unborn).then_some(hold.confirmed)
     }
@@ -61,7 +67,10 @@ impl File {
 
     /// The shard has ended the hold. If that was an eviction, it keeps the locks until we release them.
     pub fn hold_ended(&mut self, session: &mut Session) {
-        self.has_lost_claim = self.claim().is_some();
+        self.has_lost_claim |= self.claim_if(self.was_written).is_some();
+        if let Some(confirmed) = self.claim().filter(|_| !self.has_lost_claim) {
+            self.loan.lapse.get_or_insert(Lapse { confirmed, heard: session.turn.now });
+        }
         session.has_expired |= self.has_lost_claim;
         if self.has_buffered() {
             self.drop_batches(session, 0, Error::Lost);
@@ -89,6 +98,7 @@ impl File {
         self.is_abandoned |= may_gain || self.grant().is_some() || !self.locks.is_empty();
         self.has_old_locks |= self.may_have_lock();
         self.writers.clear();
+        self.loan.lapse = None;
         (self.locks, self.last_lock) = (Locks::default(), None);
     }
 }

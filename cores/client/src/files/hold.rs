@@ -260,6 +260,7 @@ impl File {
                 hold.recalled = true;
             }
         }
+        self.give_up_on_lapsed_loan(session);
         self.renew_if_due(session);
         self.check_cover(session);
         if self.handles > 0 {

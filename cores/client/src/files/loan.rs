@@ -4,6 +4,9 @@
 //! changes the file until it is released or has expired. It is released only after the pages have been
 //! taken back and their stores committed. After an expiry their write-backs are refused.
 //!
+//! A lent page may only have been loaded from. So if the hold of a file ends with no other claim, the
+//! loan has **lapsed**: changes go on waiting until the pages are back, and only a store expires the client.
+//!
 //! A file that keeps its writes cannot release the right, so it **gives way** to a truncate instead.
 //! That would not cut a dirty page off. So it gives way only while no page is lent, and reconciles
 //! before it lends another, which ends the offer.
@@ -54,6 +57,14 @@ pub(super) struct Loan {
     /// The recalls to which the file will give way once it has its pages back.
     pub after_return: Vec<Waiter>,
     pub has_given_way: bool,
+    pub lapse: Option<Lapse>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Lapse {
+    /// As that of the hold which has ended.
+    pub confirmed: Tick,
+    pub heard: Tick,
 }
 
 impl Loan {
@@ -80,6 +91,10 @@ impl Files {
         });
     }
 
+    pub fn note_stores(&mut self, session: &mut Session, id: Id) {
+        self.update(session, id, File::note_stores);
+    }
+
     pub fn is_taking_pages_back(&self, id: Id) -> bool {
         self.files.get(&id).is_some_and(|file| file.loan.is_returning())
     }
@@ -88,7 +103,7 @@ impl Files {
         self.update(session, id, |file, session| {
             file.loan.users -= 1;
             if file.loan.is_returning() && file.loan.users == 0 {
-                file.loan.stage = Stage::None;
+                (file.loan.stage, file.loan.lapse) = (Stage::None, None);
                 for waiter in std::mem::take(&mut file.loan.after_return) {
                     file.flush_and_wait(session, waiter);
                 }
@@ -119,6 +134,20 @@ impl File {
         self.hold.as_ref().is_some_and(|hold| hold.recalled) && !self.is_kept()
     }
 
+    fn note_stores(&mut self, session: &mut Session) {
+        self.was_written |= self.loan.has_pages();
+        self.has_lost_claim |= self.loan.lapse.is_some();
+        session.has_expired |= self.has_lost_claim;
+    }
+
+    /// The take-back may be waiting for a write or a truncate, which waits for its outcome.
+    pub fn give_up_on_lapsed_loan(&mut self, session: &mut Session) {
+        let patience = session.config.leases.write / 2;
+        if self.loan.lapse.is_some_and(|lapse| session.turn.reached(lapse.heard + patience)) {
+            self.note_stores(session);
+        }
+    }
+
     pub fn advance_loan(&mut self, session: &mut Session) {
         let has_right = self.keeps_its_buffer() && !self.is_abandoned && !self.writers.is_empty();
         let may_lend = has_right && !self.is_wanted_back();
@@ -145,7 +174,8 @@ impl File {
                 false => self.loan.stage = Stage::Out { since: session.turn.now },
             }
         }
-        self.was_written |= self.loan.has_pages();
+        let has_writes = self.loan.borrowers.iter().any(|(_, who)| *who == Borrower::Write);
+        self.was_written |= has_writes && self.loan.has_pages();
         let stage = self.loan.stage;
         // Without a writer of this generation, no write-back would be accepted.
         let needs_no_right = self.writers.is_empty();

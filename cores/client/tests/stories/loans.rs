@@ -116,3 +116,43 @@ fn kept_writes_give_way_to_a_truncate_only_between_loans() {
     story.reply(A, &reconcile, Outcome::Truncated { size: 2 }, Vec::new());
     assert_eq!(story.outcome(fetch), Some(Ok(0)));
 }
+
+/// The client is frozen, and then hears that the hold under which it had lent pages has ended.
+fn lapsed() -> (Story, Ticket) {
+    let (mut story, handle) = lent();
+    story.freeze(60_000);
+    let bytes = Write::At(0, "write".into());
+    let write = story.begin(|core, ticket| core.write(ticket, handle, bytes, Timestamp(1)));
+    for (_, request) in story.requests().into_iter().filter(|(_, it)| it.op.token().is_some()) {
+        story.refuse(&request, Error::Expired);
+    }
+    assert!(is_taking_back(&mut story) && story.act(|core| core.is_in_doubt()));
+    assert_eq!((expiries(&mut story), story.outcome(write)), (0, None));
+    (story, write)
+}
+
+fn expiries(story: &mut Story) -> u64 {
+    story.act(|core| core.generation().0)
+}
+
+#[test]
+fn a_hold_that_ends_under_pages_that_were_only_loaded_from_expires_nothing() {
+    let (mut story, _) = lapsed();
+    give_back(&mut story);
+    assert!(expiries(&mut story) == 0 && !story.act(|core| core.is_in_doubt()));
+    let acquires = |op: &Op| matches!(op, Op::Acquire { token: None, write_to: Some(_), .. });
+    assert!(story.requests().iter().any(|(_, request)| acquires(&request.op)));
+}
+
+#[test]
+fn a_store_in_one_of_them_expires_the_client_and_so_do_pages_that_do_not_come_back() {
+    for has_stores in [true, false] {
+        let (mut story, write) = lapsed();
+        match has_stores {
+            true => _ = borrow(&mut story, Borrower::Write),
+            false => story.wait(15_000),
+        }
+        assert_eq!(expiries(&mut story), 1);
+        assert_eq!(story.outcome(write), Some(Err(baton_client_core::Error::Lost)));
+    }
+}

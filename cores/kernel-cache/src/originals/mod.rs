@@ -58,7 +58,7 @@ struct File {
     shed: Option<Range<u64>>,
     allowance: u64,
     has_lost_originals: bool,
-    /// The pages that have been [given up](Originals::give_up), and not filled again.
+    /// The pages that have been [given up](Originals::give_up) or [not lent](Originals::not_lent), and not filled again.
     given_up: BTreeSet<u64>,
     /// What has been fetched since the last write through the page cache, and by which one thread.
     lately_fetched: Option<(Range<u64>, Option<u32>)>,
@@ -284,6 +284,12 @@ impl Originals {
         file.given_up = file.originals.keys().copied().collect();
     }
 
+    /// Other mounts may change the file under these pages, since no mapping was found that could store
+    /// into them. If one does, its stores will be [`Stores::unknown`] too.
+    pub fn not_lent(&mut self, node: NodeId, bytes: &Range<u64>) {
+        self.files.get_mut(&node).into_iter().for_each(|it| it.given_up.extend(indices(bytes)));
+    }
+
     /// Finds the stores in a write-back that has just arrived. Its pages are their own originals from now on.
     pub fn written_back(&mut self, node: NodeId, offset: u64, pages: &[u8]) -> Stores {
         let mut stores = Stores { found: self.now(), ..Stores::default() };
@@ -389,7 +395,10 @@ impl Originals {
             if let Some(file) = self.files.get_mut(&node) {
                 let gone =
                     file.originals.extract_if(fetch.pages, |_, it| it.fetched() == fetch.serial);
-                file.has_lost_originals |= gone.count() > 0;
+                for (index, _) in gone {
+                    file.given_up.remove(&index);
+                    file.has_lost_originals = true;
+                }
             }
         }
     }

@@ -4,6 +4,7 @@
 //! the difference matters. A mount that may not read the entry, because it runs without root or in
 //! another pid namespace, gets `None`, and `docs/limits.md` says what follows from that.
 
+mod mappers;
 mod memory;
 mod powers;
 pub mod processes;
@@ -20,6 +21,7 @@ use baton_protocol::Inode;
 use baton_protocol::acl::{self, SETGID, SETUID};
 use bytes::Bytes;
 
+pub use self::mappers::Mappers;
 pub use self::memory::{Reader, syncs_all_of};
 pub use self::powers::{Power, Powers, links_are_protected};
 pub use self::signals::{Listener, Signals, is_dying};

@@ -120,14 +120,20 @@ impl Mappings {
         Fetch { node, bytes, thread, began }
     }
 
+    /// If the file `is_unmapped`, the pages are not lent under the right to buffer.
     pub fn end_fetch(
         self: &Arc<Self>,
         Fetch { node, bytes, thread, began }: Fetch,
         data: &[Bytes],
+        is_unmapped: bool,
     ) {
         if self.may_be_stored_into(node) {
-            let data = data.concat();
-            self.originals.lock().end_fetch((node, began), bytes, &data, thread);
+            let (data, mut originals) = (data.concat(), self.originals.lock());
+            originals.end_fetch((node, began), bytes.clone(), &data, thread);
+            if is_unmapped {
+                originals.not_lent(node, &bytes);
+            }
+            drop(originals);
             self.shed();
         }
     }
@@ -240,6 +246,9 @@ impl Mappings {
         pages: &Bytes,
     ) -> Result<()> {
         let mut stores = self.originals.lock().written_back(node, offset, pages);
+        if !stores.runs.is_empty() || !stores.unknown.is_empty() {
+            file.note_stores();
+        }
         let _changing = self.caches.changing(node).await;
         let locks = self.locks(node);
         let _held = (locks.backlog.read().await, locks.turn.read().await);

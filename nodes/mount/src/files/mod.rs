@@ -26,7 +26,7 @@ mod writes;
 use std::sync::Arc;
 
 use baton_client::{Client, File, Generation};
-use baton_fuse::{Abilities, Caller, HandleId, NodeId, Opened, Operation, WriteSource};
+use baton_fuse::{Caller, HandleId, NodeId, Opened, Operation, Session, WriteSource};
 use baton_kernel_cache::duties::Driver;
 use baton_kernel_cache::{Ledger, Pages, Recall};
 use baton_net::clock::tick as now;
@@ -41,6 +41,7 @@ use self::revocations::Revocations;
 use self::truncate::CORRECTION_PATIENCE;
 pub use self::writes::Piece;
 use crate::attrs::Attrs;
+use crate::caller::Mappers;
 use crate::convert::Result;
 use crate::handles::Handles;
 use crate::kernel::{Caches, LOCK_PATIENCE, Transfer};
@@ -52,6 +53,8 @@ pub struct Files {
     handles: Handles<OpenFile>,
     mappings: Arc<Mappings>,
     revocations: Arc<Revocations>,
+    /// Only where we see every process, and a new mapping that can be stored into begins with no pages.
+    mappers: Option<Mappers>,
     kept_elsewhere: KeptElsewhere,
     /// `close` waits as `fsync` does.
     sync_close: bool,
@@ -67,10 +70,14 @@ impl Files {
         caches: Arc<Caches>,
         attrs: Attrs,
         sync_close: bool,
-        abilities: Abilities,
+        session: &Session,
         mapped_bytes: u64,
     ) -> Files {
+        let abilities = session.abilities();
+        let sees_all = abilities.sees_callers && abilities.numbers_every_caller;
+        let device = session.device().filter(|_| sees_all && abilities.maps_direct_files);
         Files {
+            mappers: device.map(Mappers::new),
             mappings: Mappings::new(caches.clone(), mapped_bytes),
             revocations: Revocations::new(caches.clone()),
             client,
@@ -265,6 +272,11 @@ impl Files {
             self.caches.hear_of_size(node, |it| it.heard_with_the_lock(at));
             Some(Transfer::locked(&self.caches, node))
         };
+        if let (Some(mappers), Open { flags } | Create { flags, .. }) = (&self.mappers, operation)
+            && flags & libc::O_ACCMODE == libc::O_RDWR
+        {
+            mappers.note_opener(caller.thread);
+        }
         match *operation {
             Write { source: WriteSource::Mapping, .. } => None,
             Write { offset, .. } => with_the_lock(node, Some(offset)),

@@ -2,14 +2,15 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use baton_client::Attr;
 use baton_fuse::{Caller, Errno, HandleId, NodeId, page_size};
 use baton_kernel_cache::{Pages, Transit};
 use baton_protocol::Inode;
 use bytes::Bytes;
-use tokio::time::timeout;
+use futures::FutureExt;
+use tokio::time::{sleep, timeout};
 
 use super::{Files, OpenFile};
 use crate::caller::{self, Reader};
@@ -18,6 +19,10 @@ use crate::kernel::{Fetching, LOCK_PATIENCE, Transfer};
 
 /// How long a caller that we cannot see waits for the inode's lock, which it may itself be holding.
 const UNSEEN_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a fetch looks for mappings before it asks for the right to buffer, and after that is refused.
+const SEARCH_HEAD_START: Duration = Duration::from_millis(100);
+const SEARCH_PATIENCE: Duration = Duration::from_secs(10);
+const SEARCH_AGAIN: Duration = Duration::from_secs(1);
 /// These take no lock.
 const READS: [i64; 5] =
     [libc::SYS_read, libc::SYS_pread64, libc::SYS_readv, libc::SYS_preadv, libc::SYS_preadv2];
@@ -66,11 +71,10 @@ impl Files {
             (Fetching::start(&self.caches, node, asked.clone()), false);
         let held = self.revocations.hold(node, Transit::Fetch, asked.clone());
         let fetch = self.mappings.begin_fetch(node, asked.clone(), caller.thread).await;
+        let (arrived, mut is_unmapped) = (Instant::now(), false);
         loop {
-            // Whichever handle fetches a page, a mapping of another can store into it.
-            if self.borrows_pages(node) {
-                self.client.prepare_to_map(open.file.id()).await?;
-                open.file.check_room_for_stores()?;
+            if self.borrows_pages(node) && !is_unmapped {
+                is_unmapped = !self.borrow_if_mapped(open, caller, arrived).await?;
             }
             if !held.begin_reading() {
                 continue;
@@ -93,9 +97,48 @@ impl Files {
                 && fetching.settle(began_at, end)
                 && held.end_reading()
             {
-                self.mappings.end_fetch(fetch, &pieces);
+                self.mappings.end_fetch(fetch, &pieces, is_unmapped);
                 return Ok(pieces);
             }
+        }
+    }
+
+    /// Whichever handle fetches a page, a mapping of another can store into it. So this takes the right
+    /// to buffer, unless it finds first that there is no such mapping, and then returns false. One that
+    /// is made after the fetch has `arrived` waits for its pages, and drops them.
+    async fn borrow_if_mapped(
+        &self,
+        open: &OpenFile,
+        caller: Caller,
+        arrived: Instant,
+    ) -> Result<bool> {
+        let borrow = async {
+            self.client.prepare_to_map(open.file.id()).await?;
+            open.file.check_room_for_stores()?;
+            Ok(true)
+        };
+        let Some(mappers) = &self.mappers else { return borrow.await };
+        let is_unmapped = mappers.has_none(open.node, arrived, caller.thread).shared();
+        let is_found_unmapped =
+            |within| timeout(within, is_unmapped.clone()).map(|it| it == Ok(true));
+        if !open.file.is_sole_writer() && is_found_unmapped(SEARCH_HEAD_START).await {
+            return Ok(false);
+        }
+        let until_unmapped = async {
+            let mut has_none = is_unmapped.clone().await;
+            while !has_none {
+                let since = Instant::now();
+                sleep(SEARCH_AGAIN).await;
+                has_none = mappers.has_none(open.node, since, caller.thread).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            borrowed = borrow => match borrowed {
+                Err(_) if is_found_unmapped(SEARCH_PATIENCE).await => Ok(false),
+                borrowed => borrowed,
+            },
+            () = until_unmapped => Ok(false),
         }
     }
 

@@ -91,7 +91,7 @@ impl FileSystem {
             caches.clone(),
             attrs.clone(),
             sync_close,
-            session.abilities(),
+            session,
             options.mapped_bytes,
         ));
         let names = Arc::new(Names::new(client.clone(), caches.clone(), files.clone()));
