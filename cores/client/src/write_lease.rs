@@ -66,7 +66,7 @@ impl WriteLease {
     }
 
     /// No shard can have ended a claim before then, except on an operator's order.
-    fn sure_until(&self) -> Tick {
+    pub fn sure_until(&self) -> Tick {
         self.by_age.first().map_or(NEVER, |(oldest, _)| *oldest + shorten_for_drift(self.length))
     }
 

@@ -16,6 +16,8 @@ use crate::{NodeId, hidden_root, sys};
 /// A length that the kernel reads as negative means "to the end".
 pub const ALL_PAGES: Range<u64> = 0..u64::MAX;
 
+const INVAL_INODE: i32 = 2;
+
 #[derive(Clone)]
 pub struct Kernel {
     pub(crate) device: Arc<OwnedFd>,
@@ -74,7 +76,6 @@ impl Kernel {
 
     /// Returns whether the kernel knew the inode or name.
     pub fn notify(&self, notice: Notice) -> bool {
-        const INVAL_INODE: i32 = 2;
         const INVAL_ENTRY: i32 = 3;
         const PRUNE: i32 = 9;
         const EXPIRE_ONLY: u32 = 1 << 0;
@@ -116,6 +117,14 @@ impl Kernel {
                 false
             }
         }
+    }
+
+    /// [`Notice::Pages`] for a regular file, for whoever may not allocate.
+    pub(crate) fn notice_of_pages(file: NodeId, bytes: &Range<u64>) -> [u8; 40] {
+        let (mut notice, words) = ([0; 40], [file.0, bytes.start, bytes.end - bytes.start]);
+        notice[..16].copy_from_slice(&header(INVAL_INODE, 0, 24));
+        notice[16..].copy_from_slice(words.map(u64::to_ne_bytes).as_flattened());
+        notice
     }
 
     /// Whether the kernel has queued a request that no thread has read yet.

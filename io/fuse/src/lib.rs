@@ -11,6 +11,7 @@
 mod abilities;
 mod attach;
 mod couriers;
+mod deputy;
 mod handshake;
 mod hidden_root;
 mod inode_probe;
@@ -30,6 +31,7 @@ mod write_backs;
 pub use abilities::Abilities;
 pub use attach::{MountError, MountOptions, node_at, unmount};
 pub use baton_kernel_cache::NodeId;
+pub use deputy::{Deputy, Post};
 pub use hidden_root::{ROOT_NAME, SideDoor};
 pub use inode_probe::{InodeProbe, Visited};
 pub use kernel::{ALL_PAGES, Kernel, Notice};

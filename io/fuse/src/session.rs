@@ -15,8 +15,8 @@ use crate::request::{Header, OWN_FILE, opcode};
 use crate::sentinel::Sentinel;
 use crate::wire::Fields;
 use crate::{
-    Abilities, Caller, InodeProbe, Kernel, NodeId, Notice, Operation, Queue, Reply, Request,
-    SideDoor, WriteBacks, abilities, hidden_root, watchdog,
+    Abilities, Caller, Deputy, InodeProbe, Kernel, NodeId, Notice, Operation, Queue, Reply,
+    Request, SideDoor, WriteBacks, abilities, hidden_root, watchdog,
 };
 
 /// There is work for two after this many requests without a pause, or with a read this long.
@@ -94,6 +94,11 @@ impl Session {
 
     pub fn kernel(&self) -> Kernel {
         self.kernel.clone()
+    }
+
+    /// Starts a process, so it is called once, and early. `None` unless the connection is aborted when we die.
+    pub fn start_deputy(&self) -> Option<Deputy> {
+        self.abilities.aborts_when_killed.then(|| Deputy::start(&self.kernel).ok())?
     }
 
     pub fn queue(&self) -> Arc<Queue> {

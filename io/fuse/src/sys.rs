@@ -5,8 +5,10 @@
 use std::ffi::{CStr, CString};
 use std::fs::File;
 use std::io;
+use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::path::PathBuf;
+use std::sync::atomic::AtomicU64;
 
 use rustix::fs::{MemfdFlags, OFlags};
 use rustix::io::Errno;
@@ -231,6 +233,87 @@ pub fn when_we_die(
             let _ = rustix::io::retry_on_intr(wait);
         }
     })
+}
+
+/// Zeroed words that are shared with the processes which we fork from now on. They are never freed.
+pub fn shared_words(count: usize) -> io::Result<&'static [AtomicU64]> {
+    let (len, access) = (count * size_of::<AtomicU64>(), libc::PROT_READ | libc::PROT_WRITE);
+    let flags = libc::MAP_SHARED | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE;
+    // SAFETY: the mapping is new, aligned and that long, and is used only through these atomics.
+    unsafe {
+        match libc::mmap(std::ptr::null_mut(), len, access, flags, -1, 0) {
+            libc::MAP_FAILED => Err(io::Error::last_os_error()),
+            words => Ok(std::slice::from_raw_parts(words.cast(), count)),
+        }
+    }
+}
+
+/// Runs `work` in a tiny process that is killed when this one dies, and is otherwise as in [`when_we_die`].
+pub fn while_we_live(
+    descriptor: OwnedFd,
+    mut work: impl FnMut(BorrowedFd) + Send + 'static,
+) -> io::Result<()> {
+    with_only(descriptor, move |descriptor| {
+        let parent = std::process::id() as libc::pid_t;
+        // SAFETY: the child makes only async-signal-safe calls, on its own stack, and never returns.
+        let child = unsafe {
+            let child = libc::fork();
+            if child == 0 {
+                let mut signals = std::mem::zeroed();
+                libc::sigfillset(&mut signals);
+                libc::sigprocmask(libc::SIG_BLOCK, &signals, std::ptr::null_mut());
+                libc::setsid();
+                libc::prctl(libc::PR_SET_NAME, c"fuse-deputy".as_ptr());
+                libc::dup2(descriptor.as_raw_fd(), 0);
+                libc::syscall(libc::SYS_close_range, 1, u32::MAX, 0);
+                libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL);
+                if libc::getppid() == parent {
+                    work(BorrowedFd::borrow_raw(0));
+                }
+                libc::_exit(0);
+            }
+            child
+        };
+        drop(descriptor);
+        if let Some(child) = Pid::from_raw(child.max(0)) {
+            let wait = || rustix::process::waitpid(Some(child), WaitOptions::empty());
+            let _ = rustix::io::retry_on_intr(wait);
+        }
+    })
+}
+
+/// Places for child processes that each make one `write`, and share our memory and descriptors.
+/// Starting one neither allocates nor locks.
+pub struct Writers(Box<[MaybeUninit<Writer>]>);
+
+#[repr(C, align(16))]
+struct Writer {
+    stack: [u8; 16 << 10],
+    errand: (i32, [u8; 40]),
+}
+
+impl Writers {
+    pub fn new(places: usize) -> Writers {
+        Writers(Box::new_uninit_slice(places))
+    }
+
+    /// The place's last child must have been waited for. If we end first, our memory outlasts us.
+    pub fn start(&mut self, place: usize, to: BorrowedFd, bytes: [u8; 40]) -> Option<Pid> {
+        extern "C" fn write(errand: *mut libc::c_void) -> i32 {
+            // SAFETY: `start` has written it, and nobody writes it again while this runs.
+            let (to, bytes) = unsafe { errand.cast::<(i32, [u8; 40])>().read() };
+            // SAFETY: it is only passed to the kernel, by a call that sets no `errno`.
+            rustix::io::write(unsafe { BorrowedFd::borrow_raw(to) }, &bytes).is_err().into()
+        }
+        let (writer, flags) = (self.0[place].as_mut_ptr(), libc::CLONE_VM | libc::CLONE_FILES);
+        // SAFETY: the stack grows down from the errand, and the child has both for itself.
+        let child = unsafe {
+            let errand = &raw mut (*writer).errand;
+            errand.write((to.as_raw_fd(), bytes));
+            libc::clone(write, errand.cast(), flags | libc::SIGCHLD, errand.cast())
+        };
+        Pid::from_raw(child.max(0))
+    }
 }
 
 /// A line for each hierarchy, such as `0::/system.slice`.

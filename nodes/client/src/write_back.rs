@@ -51,6 +51,11 @@ impl Client {
         self.borrow_pages(id, Borrower::Fetch).await
     }
 
+    /// See [`Core::lent_until`](baton_client_core::Core::lent_until).
+    pub fn lent_until(&self, id: Id) -> Option<baton_protocol::Tick> {
+        self.driver().with(|core| core.lent_until(id))
+    }
+
     async fn borrow_pages(&self, id: Id, who: Borrower) -> Result<()> {
         self.driver().begin(|core, ticket| core.borrow_pages(ticket, id, who)).1.await.map(drop)
     }

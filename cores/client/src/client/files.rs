@@ -116,6 +116,11 @@ impl Core {
         self.files.borrow_pages(&mut self.session, ticket, id, who);
     }
 
+    /// Until when no other client can change the file, if pages of it are lent.
+    pub fn lent_until(&self, id: Id) -> Option<Tick> {
+        self.files.has_lent_pages(id).then(|| self.session.turn.write_lease.sure_until())
+    }
+
     /// Some lent page has been stored into. If its hold has ended, the client expires.
     pub fn note_stores(&mut self, id: Id) {
         self.judge_claims(|core| core.files.note_stores(&mut core.session, id));

@@ -95,6 +95,12 @@ impl Files {
         self.update(session, id, File::note_stores);
     }
 
+    pub fn has_lent_pages(&self, id: Id) -> bool {
+        self.files.get(&id).is_some_and(|file| {
+            matches!(file.loan.stage, Stage::Out { .. }) && file.claim().is_some()
+        })
+    }
+
     pub fn is_taking_pages_back(&self, id: Id) -> bool {
         self.files.get(&id).is_some_and(|file| file.loan.is_returning())
     }

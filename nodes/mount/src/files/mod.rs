@@ -5,6 +5,7 @@
 //! | `reads` | the kernel's fetches of pages, and the size at which its reads end |
 //! | `writes`, `truncate` | the calls that change a file's bytes or its size |
 //! | `cover` | the files whose writers on other mounts may overlook this one |
+//! | `deadlines` | the times at which another process drops pages, if this one stands still |
 //! | `twins` | the other nodes of a file that was open through an expiry |
 //! | `kept` | the files of which another mount keeps writes |
 //! | `publish` | the stores that must be in a file before it is synced or gets another name |
@@ -13,6 +14,7 @@
 //! | `revocations` | the drops of pages that may have been stored into |
 
 mod cover;
+mod deadlines;
 mod kept;
 mod mappings;
 mod open_file;
@@ -24,6 +26,7 @@ mod twins;
 mod writes;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use baton_client::{Client, File, Generation};
 use baton_fuse::{Caller, HandleId, NodeId, Opened, Operation, Session, WriteSource};
@@ -34,6 +37,7 @@ use baton_protocol::permission::Need;
 use baton_protocol::{Id, Kind};
 use futures::future::join_all;
 
+use self::deadlines::Deadlines;
 use self::kept::KeptElsewhere;
 use self::mappings::Mappings;
 pub use self::open_file::{OpenFile, access};
@@ -55,6 +59,7 @@ pub struct Files {
     revocations: Arc<Revocations>,
     /// Only where we see every process, and a new mapping that can be stored into begins with no pages.
     mappers: Option<Mappers>,
+    deadlines: Option<Deadlines>,
     kept_elsewhere: KeptElsewhere,
     /// `close` waits as `fsync` does.
     sync_close: bool,
@@ -72,11 +77,13 @@ impl Files {
         sync_close: bool,
         session: &Session,
         mapped_bytes: u64,
+        read_lease: Duration,
     ) -> Files {
         let abilities = session.abilities();
         let sees_all = abilities.sees_callers && abilities.numbers_every_caller;
         let device = session.device().filter(|_| sees_all && abilities.maps_direct_files);
         Files {
+            deadlines: session.start_deputy().map(|deputy| Deadlines::new(deputy, read_lease)),
             mappers: device.map(Mappers::new),
             mappings: Mappings::new(caches.clone(), mapped_bytes),
             revocations: Revocations::new(caches.clone()),
@@ -191,6 +198,7 @@ impl Files {
         if let Some(mappable) = open.mappable.as_ref().filter(|_| !open.is_direct) {
             mappable.drop_older_pages().await;
         }
+        self.set_deadline(&open);
         Ok(open)
     }
 

@@ -98,6 +98,7 @@ impl Files {
                 && held.end_reading()
             {
                 self.mappings.end_fetch(fetch, &pieces, is_unmapped);
+                self.set_deadline(open);
                 return Ok(pieces);
             }
         }

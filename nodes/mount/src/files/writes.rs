@@ -92,6 +92,7 @@ impl Files {
         let write = async {
             if piece.is_cached && !filled.is_empty() {
                 lent = Some(open.file.cover_pages().await?);
+                self.set_deadline(open);
             }
             self.write_piece(open, (&piece, whole?), place).await
         };

@@ -93,6 +93,7 @@ impl FileSystem {
             sync_close,
             session,
             options.mapped_bytes,
+            leases.read,
         ));
         let names = Arc::new(Names::new(client.clone(), caches.clone(), files.clone()));
         let file_system = Arc::new(FileSystem {
@@ -149,7 +150,15 @@ impl FileSystem {
         let shed = self.long_names.then(|| self.caches.clone().shed());
         let guard = self.files.guard_open_files(self.read_lease);
         let owners = self.names.watch_owners(self.read_lease);
-        tokio::join!(sweep, guard, owners, OptionFuture::from(shed), self.client.log_losses());
+        let deadlines = self.files.keep_deadlines();
+        tokio::join!(
+            sweep,
+            guard,
+            deadlines,
+            owners,
+            OptionFuture::from(shed),
+            self.client.log_losses()
+        );
     }
 
     /// Answers the kernel's requests until the file system is unmounted. Several threads may serve at once.
