@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 use baton_fuse::page_size;
 use bytes::Bytes;
 
+use super::buffers::{Buffer, ReadCall};
+use super::processes::numbers;
 use super::{SystemCall, is_dying, system_call};
 use crate::threads::Pool;
 
@@ -89,17 +91,8 @@ impl Reader {
         pieces: &[Bytes],
         mapped: Vec<u64>,
     ) -> io::Result<()> {
-        const READS: [i64; 5] = [
-            libc::SYS_read,
-            libc::SYS_pread64,
-            libc::SYS_readv,
-            libc::SYS_preadv,
-            libc::SYS_preadv2,
-        ];
         let thread = self.thread;
-        let Some(call) = system_call(thread).await.filter(|it| READS.contains(&it.number)) else {
-            return Ok(());
-        };
+        let Some(call) = system_call(thread).await.and_then(ReadCall::of) else { return Ok(()) };
         let pieces = pieces.to_vec();
         let store = move || {
             let mut mappings = shared_mappings(thread)?;
@@ -107,23 +100,27 @@ impl Reader {
             if mappings.is_empty() {
                 return Ok(());
             }
-            let Some(mut at) = start_of_read(thread, call, ino) else { return Ok(()) };
+            let reads = call.reads_at((thread, self.memory()?), (ino, offset))?;
+            // Nothing says which of them this is, and another thread may be using one that has ended.
+            let is_in_doubt =
+                reads.len() > 1 && numbers(format!("/proc/{thread}/task")).count() > 1;
             let end = offset + pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
             let mut data = None;
-            for [address, len] in buffers_of_read(self.memory()?, call)? {
-                // This buffer is for the file's bytes from `at` on, and the answer is for some of them.
+            for Buffer { address, len, at } in reads.into_iter().flatten() {
+                // The answer is for some of the buffer's bytes.
                 let (from, to) = (at.max(offset), at.saturating_add(len).min(end));
                 for mapping in mappings.iter().filter(|_| from < to) {
                     // The caller may have changed its vector to anything.
                     let first = address.saturating_add(from - at).max(mapping.addresses.start);
                     let last = address.saturating_add(to - at).min(mapping.addresses.end);
-                    if first < last {
+                    if first < last && is_in_doubt {
+                        return Err(io::ErrorKind::InvalidInput.into());
+                    } else if first < last {
                         let data = data.get_or_insert_with(|| pieces.concat());
                         let within = (at + (first - address) - offset) as usize;
                         self.store(first, &data[within..][..(last - first) as usize])?;
                     }
                 }
-                at = at.saturating_add(len);
             }
             Ok(())
         };
@@ -163,31 +160,4 @@ impl Reader {
         self.seen_alive = Instant::now();
         is_dying(self.thread) == Some(false)
     }
-}
-
-/// Where in the file the call began, if it is one on that file. A descriptor's offset moves only
-/// when the call ends.
-fn start_of_read(thread: u32, call: SystemCall, ino: u64) -> Option<u64> {
-    let [descriptor, _, _, offset, ..] = call.arguments;
-    let info = fs::read_to_string(format!("/proc/{thread}/fdinfo/{}", descriptor as i32)).ok()?;
-    let field = |name| info.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok());
-    match call.number {
-        _ if field("ino:") != Some(ino) => None,
-        libc::SYS_read | libc::SYS_readv => field("pos:"),
-        libc::SYS_preadv2 if offset == u64::MAX => field("pos:"),
-        _ => Some(offset),
-    }
-}
-
-/// The address and the length of each.
-fn buffers_of_read(memory: &File, call: SystemCall) -> io::Result<Vec<[u64; 2]>> {
-    let [_, address, count, ..] = call.arguments;
-    if matches!(call.number, libc::SYS_read | libc::SYS_pread64) {
-        return Ok(vec![[address, count]]);
-    }
-    let mut vector =
-        vec![0; count.min(libc::UIO_MAXIOV as u64) as usize * size_of::<libc::iovec>()];
-    memory.read_exact_at(&mut vector, address)?;
-    let words = Vec::from_iter(vector.as_chunks().0.iter().map(|word| u64::from_ne_bytes(*word)));
-    Ok(words.as_chunks().0.to_vec())
 }

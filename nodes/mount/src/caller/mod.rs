@@ -4,6 +4,7 @@
 //! the difference matters. A mount that may not read the entry, because it runs without root or in
 //! another pid namespace, gets `None`, and `docs/limits.md` says what follows from that.
 
+mod buffers;
 mod mappers;
 mod memory;
 mod powers;
