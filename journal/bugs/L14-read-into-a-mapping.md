@@ -12,8 +12,12 @@ Such a read bypasses the page cache, so Linux pins its buffer and fills it when 
 While any file may have been mapped for writing, the mount looks the buffer of such a read up in `/proc`. Where it lies in a shared mapping of one of those files, the mount first stores the same
 bytes there through `/proc/PID/mem`. That is an ordinary store, which faults a dropped page in again and is written back if it is dropped later.
 
+That includes 32-bit calls, and `io_submit`, whose reads the mount tells apart by their places in the file. If several cover the same bytes, it stores for all of them. In a process with several threads it fails
+them with `EIO` instead, if one fills such a mapping, since another thread may already be using the buffer of one that has ended.
+
 ## What is left
-Nothing says where the buffer of io_uring or libaio is, nor that of a caller which the mount cannot see. And a mount hears nothing of a read on another file system.
+Nothing says where the buffer of io_uring is: a request has no address (`fuse_read_in`), and the program may use its entry of the ring again once it is submitted. The same holds for a caller which the mount cannot see.
+And a mount hears nothing of a read on another file system. A program that stores into its mapping and reads into private memory sends exactly the requests of one that reads into the mapping, so both would have to fail.
 It cannot fail just those reads either, since [it is not told of pins, or of the kernel's own drops](../stores-in-order.md#a-read-into-a-mapping).
 
 ## Cost
@@ -21,7 +25,7 @@ While a file is mapped for writing, each read that bypasses the page cache reads
 and 300 commits in SQLite's WAL mode took 1.2 s instead of 0.65 s, with the cost of L1 included.
 
 ## Tests
-The cases `read_into_a_mapping_is_lost_after_msync` and `every_call_that_reads_into_a_mapping`. The case `read_by_io_uring_into_a_mapping` is expected to fail.
+The cases `read_into_a_mapping_is_lost_after_msync`, `every_call_that_reads_into_a_mapping`, `read_by_libaio_into_a_mapping` and `read_by_a_32_bit_call_into_a_mapping`. The case `read_by_io_uring_into_a_mapping` is expected to fail.
 
 ## Attack
 - The store could come after its process had gone, and so after its locks had: the page's fetch waited for a silent writer, and the caller was killed meanwhile. The mount now loads from each page first,
@@ -29,4 +33,4 @@ The cases `read_into_a_mapping_is_lost_after_msync` and `every_call_that_reads_i
 - The caller's memory was opened only after the read, by when a killed caller's number could be another's. It is now opened first, so no other process, and no program that is executed later, can be written to.
 - Linux pins the page for a write to `/proc/PID/mem` too, so that could be lost in the same way. The mount now reads each page's bytes back, and stores them again if need be. Neither this nor the last has a test.
 - A caller that changes its vector, its descriptor or its mappings during the call can have the bytes put elsewhere, but only into its own memory.
-- A 32-bit program's calls are not recognised, so for it the bug is open.
+- A 32-bit program's calls were not recognised. They now are.

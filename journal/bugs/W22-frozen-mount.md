@@ -1,14 +1,30 @@
 # W22. A frozen mount shows replaced bytes
 
+This is fixed for pages while only the mount's own process stands still, and open otherwise.
+
 ## How it showed
 A mount's process was stopped. Another mount replaced a page and synced it, and a mapping and `sendfile` on the first still gave the old bytes.
 
 ## Cause
-Linux serves those from its page cache and consults no timeout. A sync passes a reader that has been silent for a read lease.
+Linux serves those from its page cache and consults no timeout (`filemap_map_pages`, `filemap_splice_read`). A sync passes a reader that has been silent for a read lease.
 
 ## Fix
-None is in the tree. A trial in which fanotify made every read ask mended the calls and not the mappings. It also made `cp` of a growing log fail, and cached reads a hundred times slower.
-Still to try: the watchdog could drop the pages of a mount that has stopped.
+A small process, `fuse-deputy`, shares a table with the mount. For each open file that has pages, that says until when no sync can overlook them. Pages that are lent under the right to buffer last as long as that right.
+If the mount has given no sign of life for 0.1 s, the deputy drops each file's pages an eighth of a read lease before their time. Their users then wait for the mount.
+
+A drop waits at a dirty page until the mount has answered its write-back, so no store is lost. It also waits at a page that is being fetched. So each drop has a task of its own, and one that takes over 8 ms is begun again in four parts.
+The deputy is not the watchdog, which therefore never waits, and frees those tasks if the mount is killed.
+
+## What is left
+- **The deputy is frozen too,** as with a whole container or machine. Nothing of ours runs then. A trial in which fanotify made every read ask mended the calls and not the mappings. It also made `cp` of a growing log fail,
+  and cached reads a hundred times slower. The only other way is for every sync to wait for a silent reader without end, which breaks D7.
+- **A dirty page** stays readable by `sendfile` while it waits for its write-back (`fuse_launder_folio`). It is old only once its mount has been silent for a write lease. The deputy has 128 tasks with which to go around such pages.
+- **Sizes.** `sendfile` ends at the kernel's size without a request. The deputy could [invent a greater one](W3-reads-that-do-not-ask.md), but the mount may have been stopped just before it answers a fetch of the last page.
+  The kernel then ignores that the answer is short (`fuse_short_read`), and shows zeros up to the invented size. That has not been built.
+
+## Cost
+Each mount has one more process, which wakes 40 times a second. A mount that stalls for about half a read lease loses the cached pages of its open files.
 
 ## Tests
-The cases `mapping_on_a_frozen_mount_shows_replaced_bytes` and `sendfile_on_a_frozen_mount_sends_replaced_bytes`, which are expected to fail.
+The cases `mapping_on_a_frozen_mount_shows_replaced_bytes`, `sendfile_on_a_frozen_mount_sends_replaced_bytes` and `frozen_mount_loses_its_old_pages_and_none_of_its_stores`.
+`mapping_on_a_mount_that_is_frozen_with_its_deputy` and `sendfile_on_a_frozen_mount_misses_a_synced_append` are expected to fail.
