@@ -1,9 +1,11 @@
 //! Changes of attributes, which concern open files when they set the size.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use baton_client::{Attr, Leased};
 use baton_fuse::{Caller, Errno, NodeId, SetAttr};
+use baton_kernel_cache::Pages;
 use baton_protocol::Id;
 use tokio::time::timeout;
 
@@ -44,12 +46,29 @@ impl Files {
                 return self.possible_rollback((node, id), size).await;
             }
             let attr = change().await?;
+            self.drop_page_to_be_cut(node, size).await;
             transfer.wait_for_others(self.client.let_others_catch_up(id)).await?;
             // A cut may be waiting for a write-back that this call holds back.
             _ = timeout(LOCK_PATIENCE, self.caches.until_cut(node, size)).await;
             Ok(attr)
         };
         self.mappings.truncating(node, truncate).await
+    }
+
+    /// The kernel would fill the rest of the new last page with zeros, under a reader that has found
+    /// it already. A dirty page goes only once we have answered, but the drop has it locked until then.
+    /// A fetch may be waiting for our answer too.
+    async fn drop_page_to_be_cut(&self, node: NodeId, size: u64) {
+        let is_cut = |it: &mut Pages| it.may_be_mapped() && it.size().may_seem_longer_than(size);
+        if size == 0 || !self.caches.pages(node, is_cut) {
+            return;
+        }
+        let first_to_go = size..size + 1;
+        let mut dropping = pin!(self.caches.drop_some_pages(node, vec![first_to_go]));
+        while timeout(LOCK_PATIENCE, &mut dropping).await.is_err()
+            && !self.may_be_stored_into(node)
+            && !self.caches.pages(node, |pages| pages.has_fetches())
+        {}
     }
 
     /// Answers a truncate to no bytes without making it, and fails unless the file is empty anyway.
