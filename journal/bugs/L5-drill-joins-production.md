@@ -23,4 +23,13 @@ The five cases of L5, and the drills and moves of `testing/cluster/tests/stores/
 - Once both halves had moved without `adopt`, half a copy was no longer noticed. The first server now notes the new sites (`half_a_copy_after_a_change_of_disks`).
 - A gateway with a copy of the bucket at another endpoint joined, and took blocks. On S3 it now carries none until a server has seen its probe, and ends if none does. One that may not delete leaves five bytes behind at each start (`gateway_that_finds_a_bucket_of_the_same_name`).
 
-Two cases are expected to fail. A server with such a copy still joins (`server_that_finds_a_bucket_of_the_same_name`): it has nobody to ask when it starts first. And `adopt` ends the mounts of a stopped original (`adopt_of_a_stopped_original`), whose objects are the same as those of a backup that was put in its place.
+## A server with a bucket's copy, and `adopt` on the original
+A server whose endpoint led to a copy of the bucket joined the original, and logged into the copy. Now the store lists the endpoints that servers have used. A server that starts writes a probe into each bucket. The other servers look for it,
+and if its endpoint is new, so does the server itself at the listed ones. It ends if somebody has the file system without the probe, and with a new endpoint it waits until somebody has found it. Servers that were silent are asked until one answers.
+
+`adopt` ended the mounts and credentials of a stopped original. Its objects are those of a backup that was put in its place, so no program can tell the two apart. `adopt` now refuses a store that has been served, is sound, and has not moved, unless the operator adds `--in-place`.
+
+On S3 a start costs a write and a deletion for each bucket, and up to a second for each while another server is frozen or starting. If every server is stopped and the only endpoint is renamed, an operator must delete `endpoints`.
+What is left is one endpoint that leads two machines to two stores, while no server with the original answers. Nothing that the server can see then differs from an ordinary start.
+
+The cases are `server_that_finds_a_bucket_of_the_same_name`, `first_server_that_finds_a_bucket_of_the_same_name`, `server_with_a_copy_that_starts_beside_a_frozen_one` and `adopt_of_a_stopped_original`.

@@ -56,6 +56,8 @@ pub enum Purpose {
     /// After the welcome, the server says whether its data store has the probe with this number,
     /// which the caller has just written, or `None` if it cannot read the store.
     Probe(u64),
+    /// The same for the metadata store, from another server.
+    MetadataProbe(u64),
 }
 
 impl Purpose {

@@ -45,7 +45,7 @@ use crate::rados::Rados;
 pub use crate::rados::exit;
 use crate::s3::S3;
 pub use crate::traffic::Counted;
-use crate::url::{Place, StoreUrl};
+use crate::url::{BucketUrl, Place, StoreUrl};
 
 /// An object store. One handle serves any number of tasks, and bounds its own work in flight.
 #[async_trait]
@@ -149,6 +149,33 @@ pub async fn locate(url: &str) -> Result<(Arc<dyn Store>, Sites), OpenError> {
 pub async fn open_halves(url: &str) -> Result<Option<[Arc<dyn Store>; 2]>, OpenError> {
     let StoreUrl { metadata, data: Some(data) } = StoreUrl::parse(url)? else { return Ok(None) };
     Ok(Some([open_place(&metadata).await?.0, open_place(&data).await?.0]))
+}
+
+/// A half of a store, or the whole, that is on S3.
+pub struct Bucket {
+    url: BucketUrl,
+    /// Where this process finds it.
+    pub endpoint: String,
+    pub has_blocks: bool,
+}
+
+impl Bucket {
+    /// Whatever has this bucket's name at another endpoint.
+    pub fn at(&self, endpoint: &str) -> Result<Arc<dyn Store>, OpenError> {
+        Ok(Arc::new(S3::at(&self.url, Some(endpoint))?))
+    }
+}
+
+pub fn buckets(url: &str) -> Result<Vec<Bucket>, OpenError> {
+    let StoreUrl { metadata, data } = StoreUrl::parse(url)?;
+    let halves = [(metadata, data.is_none())].into_iter().chain(data.map(|it| (it, true)));
+    let mut buckets = Vec::new();
+    for (place, has_blocks) in halves {
+        if let Place::Bucket(url) = place {
+            buckets.push(Bucket { endpoint: S3::at(&url, None)?.endpoint, url, has_blocks });
+        }
+    }
+    Ok(buckets)
 }
 
 /// Like [`open`], but first makes the directories that are missing. Touches no object.

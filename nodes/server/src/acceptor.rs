@@ -20,7 +20,7 @@ use crate::failover::News;
 use crate::greetings::{Greetings, source_of};
 use crate::host::{Command, Hosted};
 use crate::memory::{STRANGERS, Seats};
-use crate::{Node, Roster, ownership, settlement};
+use crate::{Node, Roster, namesakes, ownership, settlement};
 
 pub const GREETING: Duration = Duration::from_secs(5);
 /// Less than an operator waits for a server, so that one stalled shard does not hide the others.
@@ -153,11 +153,15 @@ async fn serve(
             node.problems.record_from_client(&timeout(GREETING, connection.recv()).await??);
             timeout(GREETING, connection.send(&())).await?
         }
-        Purpose::Probe(number) => {
+        Purpose::Probe(number) | Purpose::MetadataProbe(number) => {
+            let key = match hello.purpose {
+                Purpose::Probe(_) => probe_key(number),
+                _ => namesakes::metadata_probe_key(number),
+            };
             let _seat = node.seats.take(rights.credential)?;
             drop(place);
             connection.send(&Welcome::Accepted { term: 0 }).await?;
-            let sees = ownership::has(&*node.store, &probe_key(number)).await.ok();
+            let sees = ownership::has(&*node.store, &key).await.ok();
             timeout(GREETING, connection.send(&sees)).await?
         }
         Purpose::Admin => {

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use baton_net::security::Authority;
-use baton_protocol::{ShardId, Sites};
+use baton_protocol::{Identity, ShardId, Sites};
 use baton_shard::{Claim, Inventory};
 use baton_store::{Condition, Owner, Store, StoreError, StoreOp, StoreReply};
 use futures::{StreamExt, TryStreamExt};
 
+use crate::namesakes::{self, Inquiry};
 use crate::{Roster, Superblock, credentials, guard, objects, ownership};
 
 const EARLIER_MAX: usize = 1024;
@@ -21,7 +22,10 @@ const AT_ONCE: usize = 32;
 /// Makes the metadata at `url` the owner of the data store at `url`, however old the metadata is.
 /// Its servers will delete every block that it does not know of. If this refuses, it has changed
 /// nothing, and if it is interrupted, it can be run again.
-pub async fn adopt(url: &str) -> anyhow::Result<()> {
+///
+/// A backup that was put in its original's very place is the same as a stopped original, so only the
+/// operator can say that it `is_in_place`.
+pub async fn adopt(url: &str, is_in_place: bool) -> anyhow::Result<()> {
     let (store, sites) = baton_store::locate(url).await?;
     let store = &*store;
     let old = Superblock::find(store).await?.with_context(|| format!("{url} has no superblock"))?;
@@ -38,7 +42,13 @@ pub async fn adopt(url: &str) -> anyhow::Result<()> {
         earlier.insert(0, old.id);
     }
     ownership::check_halves(url, &earlier).await?;
-    Roster::read(store).await?;
+    let has_been_served =
+        Roster::read(store).await?.servers.iter().any(|it| !it.address.is_empty());
+    let is_at_home = sites.moved_since(&old.sites) == [false; 2]
+        && match &owner {
+            Some(it) => it.id == old.id && it.metadata == baton_store::separate_metadata(url)?,
+            None => false,
+        };
     let is_data_a_copy = sites.moved_since(&old.sites) == [false, true]
         && owner.as_ref().is_some_and(|it| !it.earlier.contains(&old.id));
     let generation = old.generation.max(owner.map_or(0, |it| it.generation)) + 1;
@@ -73,6 +83,21 @@ pub async fn adopt(url: &str) -> anyhow::Result<()> {
         Owner::KEY
     );
 
+    let is_sound = logs.are_whole(anchor)
+        && match credentials::find(store).await {
+            Err(error) if error.is::<StoreError>() => return Err(error),
+            found => found.is_ok_and(|it| it.is_some_and(|it| it.cluster() == old.id)),
+        };
+    if !is_in_place && has_been_served && is_at_home && is_sound {
+        ensure!(
+            !Inquiry::new(url, Vec::new())?.is_original(store).await?,
+            "here {url} leads to no copy, but to the very store that its servers have used: {}. \
+             Check this machine's CEPH_CONF, AWS_ENDPOINT or disks or, if a backup has been put \
+             back into that store, add --in-place",
+            Identity { id: old.id, sites }
+        );
+    }
+
     // A process that is frozen or cut off has passed for stopped. From here on it finds out.
     let id = fastrand::u64(..);
     let new = Superblock { id, generation, earlier: lineage(old.id, &old.earlier), sites, ..old };
@@ -83,6 +108,7 @@ pub async fn adopt(url: &str) -> anyhow::Result<()> {
     // The log would grow into these, and replay them.
     delete(store, logs.beyond_the_ends()).await?;
     delete(store, self::anchors(store).await?.into_iter().map(|(key, _)| key).collect()).await?;
+    delete(store, vec![namesakes::KEY.into()]).await?;
     objects::put(store, credentials::KEY, &Authority::new(new.id)?, Condition::Always).await?;
     let forget_addresses = |roster: &mut Roster| {
         roster.gateways.clear();

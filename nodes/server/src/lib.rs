@@ -20,6 +20,7 @@ mod guard;
 mod history;
 mod host;
 mod memory;
+mod namesakes;
 mod objects;
 mod ownership;
 mod patrol;
@@ -70,6 +71,7 @@ use crate::gossip::Gossip;
 use crate::history::History;
 use crate::host::Hosted;
 use crate::memory::Seats;
+use crate::namesakes::Inquiry;
 
 /// Whoever runs it also does what one server does for all: balancing, and sweeping the store.
 const FIRST_SHARD: ShardId = ShardId(0);
@@ -105,6 +107,8 @@ struct Node {
     generation: u64,
     is_copy: bool,
     guarded: Arc<Guarded>,
+    /// Unless another server vouched for its buckets at the start.
+    inquiry: Option<Inquiry>,
     started: Tick,
     store: Arc<dyn Store>,
     /// For the watchdogs. It shares no pooled connection with a shard's thread, which may be stuck.
@@ -168,6 +172,10 @@ impl Server {
         let dialer = Dialer::knowing(cluster, &[], credential);
         let earlier = wait_for_store(|| Roster::read(&*store), say).await?;
         refuse_a_namesake(&dialer, &earlier, &name, &address).await?;
+        let mut others = earlier.servers;
+        others.retain(|it| it.name != name && it.address != address && !it.address.is_empty());
+        let inquiry = Inquiry::new(&url, others)?;
+        let is_vouched = wait_for_store(|| inquiry.admit(&*store, &dialer), say).await?;
         let enrol = || Roster::update(&*store, |roster| roster.enrol(&name, &address));
         let roster = wait_for_store(enrol, say).await?;
         let me = roster.servers.iter().find(|server| server.name == name);
@@ -190,6 +198,7 @@ impl Server {
             generation,
             is_copy,
             guarded,
+            inquiry: (!is_vouched).then_some(inquiry),
             started: clock::tick(),
             gateway: Gateway::start(store.clone(), dialer.clone(), memory.blocks),
             store,
@@ -240,12 +249,14 @@ impl Server {
         }
     }
 
-    /// Returns if another process takes this server's name, or another file system its store, and
-    /// says so. This one must then end.
+    /// Returns if another process takes this server's name, or another file system its store, or if its
+    /// store turns out to be a copy, and says so. This one must then end.
     pub async fn replaced(&self) -> anyhow::Error {
-        let Node { me, roster, guarded, .. } = &*self.0;
+        let Node { me, roster, guarded, inquiry, store, dialer, .. } = &*self.0;
         let mut roster = roster.subscribe();
+        let is_astray = async { Some(inquiry.as_ref()?.follow_up(&**store, dialer).await) };
         tokio::select! {
+            Some(why) = is_astray => return why,
             why = guarded.disowned() => return why,
             _ = roster.wait_for(|roster| !roster.servers.contains(me)) => {}
         }

@@ -33,6 +33,10 @@ pub fn term_in_anchor(key: &str, body: &[u8]) -> Option<u64> {
     unseal::<Note>(key, body).ok().map(|note| note.term)
 }
 
+pub fn position_in_anchor(key: &str, body: &[u8]) -> Option<u64> {
+    unseal::<Note>(key, body).ok().map(|note| note.position)
+}
+
 /// What is stored. An anchor that is missing or corrupt demands nothing, and is soon written anew.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Note {

@@ -36,7 +36,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use self::anchor::{Anchor, Note};
-pub use self::anchor::{anchor_key, term_in_anchor};
+pub use self::anchor::{anchor_key, position_in_anchor, term_in_anchor};
 use self::checkpoint::Checkpoints;
 pub use self::checkpoint::spent_checkpoints;
 pub use self::recovery::{Recovered, Recovery};

@@ -145,7 +145,10 @@ fn permit(holder: &Holder, hello: &Hello) -> Result<Rights, Error> {
     let needs =
         |what| Err(Error::Refused(format!("this takes {what} credential, and yours is {role}")));
     match hello.purpose {
-        Purpose::Peer { .. } | Purpose::Heartbeats { .. } | Purpose::Witness { .. }
+        Purpose::Peer { .. }
+        | Purpose::Heartbeats { .. }
+        | Purpose::Witness { .. }
+        | Purpose::MetadataProbe(_)
             if role != Role::Server =>
         {
             needs("a server's")
@@ -163,6 +166,7 @@ fn permit(holder: &Holder, hello: &Hello) -> Result<Rights, Error> {
         | Purpose::Witness { .. }
         | Purpose::Echo(_)
         | Purpose::Probe(_)
+        | Purpose::MetadataProbe(_)
         | Purpose::Blocks
         | Purpose::Report
         | Purpose::Admin => Ok(rights),

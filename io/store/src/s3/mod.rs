@@ -36,6 +36,8 @@ pub struct S3 {
     lanes: Lanes,
     quota: Quota,
     site: String,
+    /// Empty for Amazon's own.
+    pub endpoint: String,
 }
 
 impl S3 {
@@ -43,7 +45,7 @@ impl S3 {
     pub const SITE: &str = "bucket ";
 
     pub async fn open(url: &BucketUrl) -> Result<Self, OpenError> {
-        let store = Self::connect(url).map_err(|why| OpenError::new(format!("{url}: {why}")))?;
+        let store = Self::at(url, None)?;
         match store.execute(StoreOp::Get { key: "probe".into() }).await {
             Ok(_) => Ok(store),
             Err(error) => Err(OpenError {
@@ -56,7 +58,12 @@ impl S3 {
         }
     }
 
-    fn connect(url: &BucketUrl) -> Result<Self, String> {
+    /// Asks the store nothing. An `endpoint` replaces the one that is set up.
+    pub fn at(url: &BucketUrl, endpoint: Option<&str>) -> Result<Self, OpenError> {
+        Self::connect(url, endpoint).map_err(|why| OpenError::new(format!("{url}: {why}")))
+    }
+
+    fn connect(url: &BucketUrl, endpoint: Option<&str>) -> Result<Self, String> {
         let mut builder = AmazonS3Builder::from_env();
         if let Some(file) = &url.conf {
             let settings = std::fs::read_to_string(file)
@@ -68,6 +75,13 @@ impl S3 {
                 builder = builder.with_config(name, value.trim());
             }
         }
+        if let Some(endpoint) = endpoint {
+            builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);
+        }
+        let endpoint = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint]
+            .iter()
+            .find_map(|key| builder.get_config_value(key))
+            .unwrap_or_default();
         let setting = |key| builder.get_config_value(&key).unwrap_or_default();
         if setting(AmazonS3ConfigKey::Endpoint).starts_with("http://")
             && setting(AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp)) == "false"
@@ -88,7 +102,7 @@ impl S3 {
         let quota = Quota::new(bucket.clone(), http);
         let bucket = PrefixStore::new(bucket, url.prefix.as_str());
         let site = format!("{}{}/{}", Self::SITE, url.bucket, url.prefix);
-        Ok(Self { bucket, lanes: Lanes::new(LANE_WIDTH), quota, site })
+        Ok(Self { bucket, lanes: Lanes::new(LANE_WIDTH), quota, site, endpoint })
     }
 
     pub fn site(&self) -> String {
