@@ -19,4 +19,11 @@ The four cases of L16, `procedures::a_restore_in_a_directory`, and the stories `
 
 ## Attack
 The first story fails without the mark on the head, and the second without any one of a generation's terms, inode numbers and serials.
-A whole store that is put back in its own place without `adopt` still uses ids twice: `mount_that_outlives_a_store_put_back_without_adopt` is expected to fail.
+
+## A whole store that is put back without `adopt`
+Its counters go back too, and a descriptor of a mount that was left running truncated another file. The store cannot know, but the mount has seen more. Every reply now has the term, the date of its fence, and the log's position.
+A new link begins with the last of those, and the shard compares it with its last 64 fences before it serves the link. A client that has seen more is turned away, and fails all calls from then on. So the numbers that are drawn again are known to no client that still works.
+One that has seen a later term than the shard's own may only have met a successor, so its link is closed, and it waits.
+
+That costs three numbers in each reply, a message on each new link, and a date for each fence in a checkpoint.
+The tests are the cases `mount_that_outlives_a_store_put_back_without_adopt` and `mount_that_outlives_a_snapshot_put_back`, and the story `a_client_that_has_seen_more_than_the_store_has_is_turned_away`.

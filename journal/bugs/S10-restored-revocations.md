@@ -16,4 +16,8 @@ Every credential must be issued again after `adopt`, also after a mere move. A w
 The case `revoked_credential_after_a_restore`, `procedures::a_restore_in_a_directory` and `procedures::a_drill_in_a_directory_with_tls`.
 
 ## Attack
-A whole store that is put back in its own place without `adopt` has its old authority, and nothing outside it remembers a revocation: `whole_store_put_back_without_adopt` is expected to fail.
+An older authority that was put back under running servers let a revoked credential in once they had been restarted. A server that reads an authority which lacks what it has seen now writes that back, at the cost of one swap (`authority_put_back_under_running_servers`).
+
+No fix is possible if the whole store is put back while every server is stopped. Take one history in which the servers stop, and start again on the same store. Take another in which the store is copied after that stop, a credential is revoked, and the copy is put back.
+Servers keep nothing outside the store, so in both a server starts from the same bytes, and the holder of the credential sends the same bytes. In the first it must be let in. A mount cannot help, since none need be running, and a server cannot take its word for a revocation.
+`whole_store_put_back_without_adopt` is expected to fail, and `adopt --in-place` is the remedy.

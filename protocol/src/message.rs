@@ -45,6 +45,8 @@
 //! 13. Buffer no more than can be flushed in a write lease. A writer that takes longer is evicted.
 //! 14. After an expiry, give up a hold that had locks only once every void change has been answered,
 //!     or the last [`Deadline`] has passed. Take no other hold on that file before then.
+//! 15. Keep the last [`Reply::reach`] of each shard, and send it in [`ToShard::Seen`] ahead of anything
+//!     else on a new link. On [`ToClient::Forgotten`], stop.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -177,6 +179,18 @@ pub enum ToShard {
         /// Where they end.
         end: u64,
     },
+    /// First on a link: how far the shard's log had come when it last replied to this session.
+    Seen(Reach),
+}
+
+/// How far a shard's log has come, in one of the courses that it could take.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reach {
+    pub term: u64,
+    /// The date of that term's fence. A store that is put back has the term again, with another date.
+    pub began: ForeignTick,
+    /// The store has all records before this one.
+    pub position: u64,
 }
 
 /// Which of a session's [guarded](Op::is_guarded) changes a shard may still make.
@@ -336,6 +350,9 @@ pub enum ToClient {
     Watched {
         id: Id,
     },
+    /// The log lacks what the session has [`ToShard::Seen`], so the ids that it knows may be other
+    /// files' now. Nothing more is heard on this link.
+    Forgotten,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -350,6 +367,7 @@ pub struct Reply {
     /// The reply depends on the edits up to this mark, which so far only the shard and its
     /// [witnesses](crate::witness) hold.
     pub early: Option<LogMark>,
+    pub reach: Reach,
 }
 
 /// A fact may answer the call that asked for it. It may be cached only if it is `granted`.

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_protocol::message::{Deadline, ToShard};
+use baton_protocol::message::{Deadline, Reach, ToShard};
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{ForeignTick, Seq, ShardId, Tick, shorten_for_drift};
 
@@ -45,6 +45,8 @@ struct Peer {
     in_use_until: Tick,
     /// The end of our lease by the shard's count, which starts from its answer and not our request.
     awaited_until: Tick,
+    /// How far its log had come when it last replied.
+    seen: Reach,
 }
 
 struct Link {
@@ -134,7 +136,14 @@ impl Links {
             told: None,
         });
         turn.wake_by(turn.now + self.read_lease / 8);
+        if peer.seen.term > 0 {
+            turn.send(id, ToShard::Seen(peer.seen));
+        }
         Heard::Greeting
+    }
+
+    pub fn saw_log(&mut self, shard: ShardId, reach: Reach) {
+        self.peers.entry(shard).or_default().seen = reach;
     }
 
     /// A lease counts from when we asked, since the answer may have been long on its way.

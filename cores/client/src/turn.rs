@@ -55,6 +55,10 @@ pub enum Effect {
     AnswersLost {
         shard: ShardId,
     },
+    /// The shard's log lacks what this client has seen of it. The driver must stop the client.
+    Forgotten {
+        shard: ShardId,
+    },
     /// The store has begun to refuse writes that had returned to their callers. They are kept.
     Keeping {
         why: Error,

@@ -304,6 +304,7 @@ impl Shard {
             ToShard::Deadline(deadline) => client.set_deadline(deadline),
             ToShard::Visiting => client.mark_visiting(),
             ToShard::Settle(mark) => clients.sessions.inquire(cx, id, mark),
+            ToShard::Seen(seen) => clients.sessions.compare_pasts(cx, id, seen),
             ToShard::WaitForStore => client.refuse_early_replies(),
         }
     }
@@ -459,6 +460,7 @@ impl Shard {
     fn recovered(&mut self, recovered: Recovered) {
         self.clients.evictions.forget_before(self.cx.now());
         self.cx.recovered(recovered);
+        self.clients.sessions.compare_early_pasts(&mut self.cx);
         Evictions::close_early_links(&mut self.cx, &mut self.clients.sessions);
         self.stage = Stage::Running;
         self.clients.liveness.recovered(&self.cx, &self.clients.sessions);

@@ -344,6 +344,16 @@ impl Driver {
                 let subject = self.options.name.clone();
                 self.host.report(Report { kind: problems::Kind::LostWrites, subject, detail });
             }
+            Effect::Forgotten { shard } => {
+                let detail = format!(
+                    "the log of shard {shard} lacks what this client has seen, as when the store has \
+                     been put back from a backup; unmount, and mount again"
+                );
+                tracing::error!("{detail}");
+                let subject = self.options.name.clone();
+                self.host.report(Report { kind: problems::Kind::LostWrites, subject, detail });
+                state.stopped = true;
+            }
             Effect::Keeping { why } => {
                 tracing::warn!("writes are being kept until the store takes them ({why})");
             }

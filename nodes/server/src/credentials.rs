@@ -44,17 +44,27 @@ impl Security {
         }
         let gate = Arc::new(Gate::new(&own, tls));
         gate.review(authority.revoked(), clock::wall());
-        tokio::spawn(follow_revocations(store.clone(), gate.clone()));
+        tokio::spawn(follow_revocations(store.clone(), gate.clone(), authority));
         Ok((gate, tls.then_some(own)))
     }
 }
 
-async fn follow_revocations(store: Arc<dyn Store>, gate: Arc<Gate>) {
+/// An authority that has gone back is brought up to date, for the processes that start later.
+async fn follow_revocations(store: Arc<dyn Store>, gate: Arc<Gate>, mut known: Authority) {
     loop {
         tokio::time::sleep(REVIEW).await;
         // Without the store, credentials still expire, and the shards soon promise nothing anyway.
-        let revoked = read(&*store).await.map(|authority| authority.revoked());
-        gate.review(revoked.unwrap_or_default(), clock::wall());
+        let mut mended = None;
+        if let Ok((mut authority, version)) = read_with_version(&*store).await {
+            mended = authority.catch_up_with(&known).then_some(version);
+            known = authority;
+        }
+        gate.review(known.revoked(), clock::wall());
+        if let Some(version) = mended
+            && objects::put(&*store, KEY, &known, Condition::Matches(version)).await.is_ok()
+        {
+            tracing::warn!("the store's {KEY} was an older one, and has been brought up to date");
+        }
     }
 }
 

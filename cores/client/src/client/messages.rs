@@ -41,6 +41,9 @@ impl Core {
         if let ToClient::Reply(Reply { lease, .. }) | ToClient::Renewed { lease, .. } = message {
             links.promised(link.shard, turn.now + lease);
         }
+        if let ToClient::Reply(Reply { reach, .. }) = message {
+            links.saw_log(link.shard, reach);
+        }
         if let ToClient::Reply(Reply { early: Some(mark), .. }) = message {
             unsettled.shown(link.shard, mark);
         }
@@ -84,6 +87,7 @@ impl Core {
             ToClient::CatchUp { id, nonce } => {
                 turn.effects.push(Effect::CatchUp(id, Some((link, nonce))));
             }
+            ToClient::Forgotten => turn.effects.push(Effect::Forgotten { shard: link.shard }),
             ToClient::Watched { id } => self.files.watched(id),
             ToClient::Recall { id } => self.files.recalled(&mut self.session, id, link),
             ToClient::Reminder { id } => {

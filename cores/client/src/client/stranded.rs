@@ -47,7 +47,10 @@ impl Core {
             session.requests.dispatch(turn, links, seq);
         } else if is_void || !pending.op.is_change() {
             let (outcome, facts, lease) = (Err(Refusal::Withdrawn), Vec::new(), Default::default());
-            self.replied(link, Reply { seq, outcome, facts, lease, early: None });
+            self.replied(
+                link,
+                Reply { seq, outcome, facts, lease, early: None, reach: Default::default() },
+            );
             if is_void {
                 // Its target may be on its way to any other shard.
                 let Session { turn, links, requests, .. } = &mut self.session;

@@ -120,6 +120,7 @@ impl Story {
                 | Effect::Unlocked { .. }
                 | Effect::Expired
                 | Effect::Refused(_)
+                | Effect::Forgotten { .. }
                 | Effect::Keeping { .. }
                 | Effect::AnswersLost { .. }
                 | Effect::TakePagesBack(_)
@@ -190,7 +191,14 @@ impl Story {
     }
 
     pub fn reply(&mut self, from: ShardId, to: &Request, outcome: Outcome, facts: Vec<Fact>) {
-        let reply = Reply { seq: to.seq, outcome: Ok(outcome), facts, lease: LEASE, early: None };
+        let reply = Reply {
+            seq: to.seq,
+            outcome: Ok(outcome),
+            facts,
+            lease: LEASE,
+            early: None,
+            reach: Default::default(),
+        };
         self.hear(from, ToClient::Reply(reply));
     }
 
@@ -201,6 +209,7 @@ impl Story {
             facts: Vec::new(),
             lease: LEASE,
             early: None,
+            reach: Default::default(),
         };
         self.hear(A, ToClient::Reply(reply));
     }

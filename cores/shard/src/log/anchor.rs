@@ -12,6 +12,7 @@
 use std::collections::VecDeque;
 
 use baton_protocol::codec::{seal, unseal};
+use baton_protocol::message::Reach;
 use baton_protocol::store::Condition;
 use baton_protocol::{ShardId, Tick};
 use serde::{Deserialize, Serialize};
@@ -56,9 +57,9 @@ impl Note {
     }
 
     /// Whether its writer had come further than where one of these later terms began.
-    pub fn is_past(&self, fences: &VecDeque<(u64, u64)>) -> bool {
+    pub fn is_past(&self, fences: &VecDeque<Reach>) -> bool {
         self.position == u64::MAX
-            || fences.iter().any(|&(term, end)| self.term < term && self.position > end)
+            || fences.iter().any(|it| self.term < it.term && self.position > it.position)
     }
 }
 
@@ -66,9 +67,9 @@ impl Note {
 #[derive(Default)]
 pub struct Anchor {
     /// The term of this start of the shard, and where its replay ended.
-    start: (u64, u64),
+    start: Reach,
     /// The same for earlier starts too, which may have ended before they could read the anchor.
-    fences: VecDeque<(u64, u64)>,
+    fences: VecDeque<Reach>,
     verdict: Verdict,
     is_writing: bool,
     /// When the last write began, and the last edit that it covered.
@@ -87,7 +88,7 @@ enum Verdict {
 }
 
 impl Anchor {
-    pub fn after_replay(fences: VecDeque<(u64, u64)>, note: Option<Note>) -> Anchor {
+    pub fn after_replay(fences: VecDeque<Reach>, note: Option<Note>) -> Anchor {
         let start = *fences.back().expect("every start puts a fence");
         let mut anchor = Anchor { start, fences, verdict: Verdict::Unread, ..Anchor::default() };
         note.into_iter().for_each(|note| anchor.read(note));
@@ -124,14 +125,17 @@ impl Anchor {
         };
         (self.is_writing, self.last) = (true, Some((now, durable)));
         let key = anchor_key(config.id);
-        let body = seal(&key, &Note { position, term: self.start.0, time: now.0 });
+        let body = seal(&key, &Note { position, term: self.start.term, time: now.0 });
         io.put(Purpose::Log(LogIo::WriteAnchor), key, body, Condition::Always);
     }
 
     pub fn written(&mut self, config: &Config, io: &mut Io) {
         self.is_writing = false;
         if self.verdict == Verdict::Condemning {
-            io.stop(Stop::Damaged { key: record_key(config.id, self.start.1), why: BEHIND.into() });
+            io.stop(Stop::Damaged {
+                key: record_key(config.id, self.start.position),
+                why: BEHIND.into(),
+            });
         }
     }
 }

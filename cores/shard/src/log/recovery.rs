@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_protocol::codec::{Damaged, decode, seal, unseal_bytes};
+use baton_protocol::message::Reach;
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::store::{Condition, Version};
 use baton_protocol::witness::{FromWitness, LogMark};
@@ -449,7 +450,7 @@ impl Recovery {
             }
             self.state.apply(edit, Lsn::default(), ServiceTime::START);
             if is_fence {
-                self.state.terms.begin(record.term, position);
+                self.state.terms.begin(Reach { term: record.term, began: record.dated, position });
             }
         }
         self.position += 1;

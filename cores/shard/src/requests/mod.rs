@@ -139,7 +139,14 @@ impl Handler<'_> {
             Ok(()) => self.read(admitted),
         };
         let Response { outcome, facts, after } = self.response_to(answer)?;
-        let reply = Reply { seq, outcome, facts, lease: Duration::ZERO, early: None };
+        let reply = Reply {
+            seq,
+            outcome,
+            facts,
+            lease: Duration::ZERO,
+            early: None,
+            reach: Default::default(),
+        };
         let keeper = if op.may_be_answered_early() { Keeper::Witnesses } else { Keeper::Store };
         if keeper == Keeper::Witnesses
             && self.cx.log.witnesses.is_named()

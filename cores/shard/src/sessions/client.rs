@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_protocol::message::{Cap, Deadline, Fact, Fate, Reply, Request, Rights, ToClient};
+use baton_protocol::message::{Cap, Deadline, Fact, Fate, Reach, Reply, Request, Rights, ToClient};
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Error, Id, Outcome, Seq, SessionId, ShardId, Tick};
 
@@ -42,6 +42,8 @@ pub struct ClientSession {
     pub(super) window: FlowWindow,
     /// The last deadline that its present link has carried.
     pub(super) deadline: Option<Deadline>,
+    /// What its present link has said that it has seen, until the log has been replayed.
+    pub(super) seen: Option<Reach>,
     /// The shard has had no room for all of the client's last watermark.
     is_watermark_cut: bool,
     /// A flush with data, and when it came. Later ones show whether the client has had its answer.
@@ -70,6 +72,7 @@ impl ClientSession {
             exported_to: Vec::new(),
             window: FlowWindow::default(),
             deadline: None,
+            seen: None,
             is_watermark_cut: false,
             sampled: None,
             lagged: None,

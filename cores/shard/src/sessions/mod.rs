@@ -13,7 +13,7 @@ mod window;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use baton_protocol::message::{Rights, ToClient};
+use baton_protocol::message::{Reach, Rights, ToClient};
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Id, MoveId, Region, SessionId, ShardId, Tick};
 use rustc_hash::FxHashMap;
@@ -158,6 +158,29 @@ impl Sessions {
         }
     }
 
+    /// Turns away a client that has seen more than the log has, as when the store has been put back.
+    pub fn compare_pasts(&mut self, cx: &mut Context, id: ClientId, seen: Reach) {
+        let Some(client) = self.all.get_mut(&id) else { return };
+        let (session, &Link::Up(link)) = (client.session, &client.link) else { return };
+        if cx.log.term == 0 {
+            client.seen = Some(seen);
+        } else if seen.term > cx.log.term {
+            // It may as well have met a successor.
+            self.close(cx, session);
+        } else if cx.state.terms.has_forgotten(seen) {
+            cx.io.send(link, ToClient::Forgotten);
+            self.unlink(link);
+        }
+    }
+
+    /// The same for those that linked during the replay.
+    pub fn compare_early_pasts(&mut self, cx: &mut Context) {
+        let early = self.all.iter_mut().filter_map(|(id, it)| Some((*id, it.seen.take()?)));
+        for (id, seen) in BTreeMap::from_iter(early) {
+            self.compare_pasts(cx, id, seen);
+        }
+    }
+
     pub fn close_revoked(&mut self, cx: &mut Context, revoked: &BTreeSet<u64>) {
         let all = self.all.values().filter(|it| revoked.contains(&it.rights.credential));
         for session in Vec::from_iter(all.map(ClientSession::session)) {
@@ -176,6 +199,7 @@ impl Sessions {
     pub fn unlink(&mut self, link: LinkId) {
         if let Some(client) = self.by_link.remove(&link).and_then(|id| self.all.get_mut(&id)) {
             (client.link, client.owed_renewal, client.deadline) = (Link::Broken, None, None);
+            client.seen = None;
             for (_, reply) in std::mem::take(&mut client.parked) {
                 self.room.dropped(client.rights.credential, &reply);
             }
@@ -313,6 +337,7 @@ mod tests {
             facts: Vec::new(),
             lease: Duration::ZERO,
             early: None,
+            reach: Default::default(),
         };
         sessions.reply(&mut cx, client, reply, (Keeper::Store, after));
         sessions.release_replies(&mut cx);

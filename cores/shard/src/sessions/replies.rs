@@ -5,7 +5,7 @@
 //! A client that has had an early reply is later told what became of it.
 
 use baton_protocol::Id;
-use baton_protocol::message::{Fact, Fate, Reply, ToClient};
+use baton_protocol::message::{Fact, Fate, Reach, Reply, ToClient};
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::witness::LogMark;
 
@@ -226,6 +226,8 @@ fn send(
             client.early.shown = client.early.shown.max(after);
             cx.io.counters.early_answers += 1;
         }
+        let fence = cx.state.terms.fences.back().copied().unwrap_or_default();
+        reply.reach = Reach { position: cx.log.position, ..fence };
         reply.lease = client.extend_lease(cx);
         let unacknowledged = client.window.reply_sent(reply.bulk_bytes());
         client.send(ToClient::Reply(reply), &mut cx.io);
@@ -258,6 +260,7 @@ mod tests {
             facts: Vec::new(),
             lease: Duration::ZERO,
             early: None,
+            reach: Default::default(),
         };
         sessions.reply(&mut cx, client, reply, (Keeper::Store, Lsn(0)));
         assert_eq!(sessions.last_lease(), heard + LEASE);

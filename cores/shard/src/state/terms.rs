@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 
+use baton_protocol::message::Reach;
 use baton_protocol::witness::WitnessId;
 use serde::{Deserialize, Serialize};
 
@@ -26,18 +27,26 @@ pub struct Terms {
     cuts: VecDeque<(u64, u64)>,
     /// Blind fences that ended terms up to this one have been forgotten.
     forgotten_through: u64,
-    /// The terms and positions of the last fences.
-    pub fences: VecDeque<(u64, u64)>,
+    /// The last fences, each at its position.
+    pub fences: VecDeque<Reach>,
 }
 
 impl Terms {
     /// A fence has ended the current term.
-    pub fn begin(&mut self, term: u64, position: u64) {
-        self.fences.push_back((term, position));
+    pub fn begin(&mut self, fence: Reach) {
+        self.fences.push_back(fence);
         if self.fences.len() > FENCES_KEPT {
             self.fences.pop_front();
         }
-        (self.current, self.lsn, self.witnesses) = (term, 0, None);
+        (self.current, self.lsn, self.witnesses) = (fence.term, 0, None);
+    }
+
+    /// Whether the log lacks something that a client has seen, in this term or an earlier one.
+    pub fn has_forgotten(&self, seen: Reach) -> bool {
+        let is_too_old = self.fences.len() == FENCES_KEPT && seen.term < self.fences[0].term;
+        let is_ours = self.fences.iter().any(|it| (it.term, it.began) == (seen.term, seen.began));
+        !is_too_old && !is_ours
+            || self.fences.iter().any(|it| seen.term < it.term && seen.position > it.position)
     }
 
     /// The current term is being ended without word from its witnesses.

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_known_bugs::expect_failure;
+use baton_protocol::message::{ToClient, ToShard};
 use baton_protocol::*;
 use baton_shard::{Event, Limits, Stop};
 
@@ -342,6 +343,41 @@ fn a_takeover_without_the_data_store_refuses_a_log_that_has_lost_its_end() {
         assert!(matches!(stage.stops[..], [(_, Stop::Damaged { .. })]));
         stage.sighting = None;
         assert!(refused_by_a_successor(&mut stage).is_some());
+    }
+}
+
+#[test]
+fn a_client_that_has_seen_more_than_the_store_has_is_turned_away() {
+    // Whether the store is put back, and how often the shard has started since its copy was made.
+    for (is_put_back, starts) in [(false, 0), (false, 1), (true, 0), (true, 1), (true, 2)] {
+        let mut stage = Stage::new();
+        let early = stage.call_once(A, chmod(Id::ROOT, 0o700)).reach;
+        let (older, mut at) = (stage.store.clone(), A);
+        for _ in 0..starts {
+            stage.paused.push(at);
+            at = stage.start(ShardId(0));
+        }
+        let seen = stage.call_once(at, create(Id::ROOT, "newer", Kind::File, false)).reach;
+        stage.paused.extend([at, B]);
+        if is_put_back {
+            stage.store = older;
+        }
+        // One client links during the replay, and one after it.
+        stage.is_store_slow = true;
+        let successor = stage.start(ShardId(0));
+        for client in [WRITER, Client(3)] {
+            stage.send(client, successor, ToShard::Seen(seen));
+            let request = stage.ask(client, successor, chmod(Id::ROOT, 0o777));
+            stage.pass(3 * SECOND);
+            assert_eq!(stage.reply(client, successor, &request).is_none(), is_put_back);
+            let told =
+                stage.take(client, successor, |it| (*it == ToClient::Forgotten).then_some(()));
+            assert_eq!(told.is_some(), is_put_back && starts < 2);
+            stage.send(client, successor, ToShard::Goodbye);
+        }
+        stage.send(Client(4), successor, ToShard::Seen(early));
+        let reply = stage.call(Client(4), successor, Op::GetAttr { id: Id::ROOT, whole: false });
+        assert_eq!(inode_in(&reply).0.mode, if is_put_back { 0o700 } else { 0o777 });
     }
 }
 

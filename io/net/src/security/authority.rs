@@ -100,6 +100,17 @@ impl Authority {
         }
     }
 
+    /// Takes in what another state of this authority has issued and revoked. Returns whether that was news.
+    pub fn catch_up_with(&mut self, other: &Authority) -> bool {
+        let before = self.issued.clone();
+        if self.key == other.key {
+            self.issued.extend(other.issued.iter().skip(before.len()).cloned());
+            let pairs = self.issued.iter_mut().zip(&other.issued);
+            pairs.for_each(|(ours, theirs)| ours.revoked |= theirs.revoked);
+        }
+        self.issued != before
+    }
+
     /// Whether this credential, as PEM, is one of ours.
     pub fn has_issued(&self, pem: &str) -> bool {
         pem.contains(&self.certificate)
