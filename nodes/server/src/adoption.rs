@@ -45,6 +45,7 @@ pub async fn adopt(url: &str, is_in_place: bool) -> anyhow::Result<()> {
     let has_been_served =
         Roster::read(store).await?.servers.iter().any(|it| !it.address.is_empty());
     let is_at_home = sites.moved_since(&old.sites) == [false; 2]
+        && !old.is_unadopted
         && match &owner {
             Some(it) => it.id == old.id && it.metadata == baton_store::separate_metadata(url)?,
             None => false,
@@ -100,7 +101,8 @@ pub async fn adopt(url: &str, is_in_place: bool) -> anyhow::Result<()> {
 
     // A process that is frozen or cut off has passed for stopped. From here on it finds out.
     let id = fastrand::u64(..);
-    let new = Superblock { id, generation, earlier: lineage(old.id, &old.earlier), sites, ..old };
+    let (past, is_unadopted) = (lineage(old.id, &old.earlier), false);
+    let new = Superblock { id, generation, earlier: past, sites, is_unadopted, ..old };
     let owner = ownership::owner_for(&new, url, earlier)?;
     objects::put(store, Owner::KEY, &owner, Condition::Always).await?;
     tokio::time::sleep(guard::TRUST).await;

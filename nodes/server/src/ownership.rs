@@ -62,7 +62,8 @@ impl FileSystem {
         if let Some((found, version)) = objects::get(&*self.store, superblock::KEY).await?
             && self.superblock == found
         {
-            let (settled, when) = (Superblock { sites, ..found }, Condition::Matches(version));
+            let settled = Superblock { sites, is_unadopted: true, ..found };
+            let when = Condition::Matches(version);
             match objects::put(&*self.store, superblock::KEY, &settled, when).await {
                 Ok(()) | Err(StoreError::Lost) => {}
                 Err(error) => return Err(error.into()),

@@ -27,6 +27,8 @@ pub struct Superblock {
     pub earlier: Vec<u64>,
     /// Where the store was when this was written.
     pub sites: Sites,
+    /// It came there as a copy, which has been served and not adopted.
+    pub is_unadopted: bool,
     pub leases: Leases,
     /// Whether shards answer early, once two other servers hold their edits.
     pub has_witnesses: bool,
@@ -57,6 +59,7 @@ pub async fn format(url: &str, leases: Leases, has_witnesses: bool) -> anyhow::R
         generation: 0,
         earlier: Vec::new(),
         sites,
+        is_unadopted: false,
         leases,
         has_witnesses,
     };
