@@ -34,6 +34,14 @@ pub enum LogIo {
     ReadDeposit,
     ReadAnchor,
     WriteAnchor,
+    ReadEnd,
+    WriteEnd,
+}
+
+impl LogIo {
+    pub fn holds_up_changes(self) -> bool {
+        matches!(self, LogIo::Append(_) | LogIo::WriteEnd)
+    }
 }
 
 /// Why a store operation was issued, which says which component gets its answer.

@@ -120,6 +120,11 @@ impl Timing {
         self.0.read / 4
     }
 
+    /// How long a shard goes on appending while it cannot note the log's end.
+    pub fn end_patience(self, append: Duration) -> Duration {
+        self.0.write / 4 + append
+    }
+
     /// How often the shard reads its claim, to see whether a successor wants it.
     pub fn claim_poll(self) -> Duration {
         self.0.read / 8

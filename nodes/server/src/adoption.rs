@@ -57,6 +57,7 @@ pub async fn adopt(url: &str, is_in_place: bool) -> anyhow::Result<()> {
 
     // A running shard rewrites its anchor, and appends to its log, at least twice in a read lease.
     let (anchors, claims) = (anchors(store).await?, of_each_shard(store, Claim::key).await?);
+    let ends = of_each_shard(store, baton_shard::end_key).await?;
     let logs = read_logs(store).await?;
     tokio::time::sleep(old.leases.read + Duration::from_secs(1)).await;
     ensure!(
@@ -71,7 +72,7 @@ pub async fn adopt(url: &str, is_in_place: bool) -> anyhow::Result<()> {
         !is_in_use && of_each_shard(store, Claim::key).await? == claims,
         "servers are using the metadata in {url}; stop them all first, or copy the metadata too"
     );
-    let anchor = |key: &str| match anchors.iter().find(|(it, _)| it == key) {
+    let anchor = |key: &str| match anchors.iter().chain(&ends).find(|(it, _)| it == key) {
         Some((_, StoreReply::Found { body, .. })) => Some(&body[..]),
         _ => None,
     };
@@ -110,7 +111,8 @@ pub async fn adopt(url: &str, is_in_place: bool) -> anyhow::Result<()> {
     // The log would grow into these, and replay them.
     delete(store, logs.beyond_the_ends()).await?;
     delete(store, self::anchors(store).await?.into_iter().map(|(key, _)| key).collect()).await?;
-    delete(store, vec![namesakes::KEY.into()]).await?;
+    delete(store, ends.into_iter().map(|(key, _)| key).chain([namesakes::KEY.into()]).collect())
+        .await?;
     objects::put(store, credentials::KEY, &Authority::new(new.id)?, Condition::Always).await?;
     let forget_addresses = |roster: &mut Roster| {
         roster.gateways.clear();

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use baton_protocol::{Id, ShardId};
 
 use crate::format::{Claim, Head, PageId, open};
-use crate::log::{Record, anchor_key, position_in_anchor, record_key, term_in_anchor};
+use crate::log::{Record, anchor_key, end_key, position_in_anchor, record_key, term_in_anchor};
 
 #[derive(Default)]
 struct ShardObjects {
@@ -92,11 +92,12 @@ impl Inventory {
         !self.shards.is_empty() && self.shards.iter().all(has_outlived)
     }
 
-    /// Whether every log can be replayed as far as it is known to have come.
-    pub fn are_whole<'a>(&self, anchor: impl Fn(&str) -> Option<&'a [u8]>) -> bool {
+    /// Whether every log can be replayed as far as it is known to have come. `note` gives the
+    /// anchors and the ends.
+    pub fn are_whole<'a>(&self, note: impl Fn(&str) -> Option<&'a [u8]>) -> bool {
         (0..ShardId::LIMIT).map(ShardId).all(|shard| {
-            let key = anchor_key(shard);
-            let anchored = anchor(&key).and_then(|body| position_in_anchor(&key, body));
+            let position = |key: String| position_in_anchor(&key, note(&key)?);
+            let anchored = position(anchor_key(shard)).max(position(end_key(shard)));
             let Some(objects) = self.shards.get(&shard) else { return anchored.is_none() };
             objects.replay().last() >= anchored.max(Some(objects.durable_below))
         })

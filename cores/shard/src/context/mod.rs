@@ -150,7 +150,7 @@ impl Context {
     pub fn log_refusal(&self) -> Option<StoreRefusal> {
         let is_recovering = self.log.term == 0;
         self.io.refusal_of(|purpose| match purpose {
-            Purpose::Log(LogIo::Append(_)) => true,
+            Purpose::Log(what) if what.holds_up_changes() => true,
             Purpose::Log(LogIo::ReadAnchor)
                 if self.config.sighting.is_some_and(|it| it.position > 0) =>
             {
@@ -163,7 +163,9 @@ impl Context {
 
     /// Whether the store has said no to the last try of an append, however briefly.
     pub fn is_append_refused(&self) -> bool {
-        self.io.has_just_refused(|purpose| matches!(purpose, Purpose::Log(LogIo::Append(_))))
+        self.io.has_just_refused(
+            |purpose| matches!(purpose, Purpose::Log(it) if it.holds_up_changes()),
+        )
     }
 
     /// How many pages the store has room to hold twice, as it must while they are written back.

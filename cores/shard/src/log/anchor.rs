@@ -8,8 +8,12 @@
 //!
 //! A successor that has heard its predecessor knows as much from its heartbeats, and so can begin
 //! while the data store is away. It leaves the anchor and all blocks alone until it has compared.
+//!
+//! The anchor lags, and nothing waits for it. So the same note is also kept beside the log, as its
+//! **end**, and no change is confirmed before that covers it.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use baton_protocol::codec::{seal, unseal};
 use baton_protocol::message::Reach;
@@ -27,6 +31,10 @@ pub const BEHIND: &str = "the log ends here, but it has been seen to go further:
 
 pub fn anchor_key(shard: ShardId) -> String {
     format!("data/anchor.{shard}")
+}
+
+pub fn end_key(shard: ShardId) -> String {
+    format!("end/{shard}")
 }
 
 /// The term of the anchor's writer.
@@ -50,9 +58,9 @@ pub struct Note {
 
 impl Note {
     /// One of an earlier generation, whose write was under way during `baton adopt`, counts as missing.
-    pub fn of(config: &Config, answer: Answer) -> Note {
+    pub fn of(config: &Config, key: fn(ShardId) -> String, answer: Answer) -> Note {
         let Answer::Found(body, _) = answer else { return Note::default() };
-        let note = unseal::<Note>(&anchor_key(config.id), &body).ok();
+        let note = unseal::<Note>(&key(config.id), &body).ok();
         note.filter(|note| note.term >= config.least_term()).unwrap_or_default()
     }
 
@@ -137,5 +145,40 @@ impl Anchor {
                 why: BEHIND.into(),
             });
         }
+    }
+}
+
+/// Keeps the note of the log's end beyond every durable edit.
+#[derive(Default)]
+pub struct End {
+    /// The last edit that it covers. `None` until it covers the replay.
+    pub noted: Option<Lsn>,
+    /// When the write that is under way began, and what it covers.
+    writing: Option<(Tick, Lsn)>,
+}
+
+impl End {
+    /// As [`Anchor::poll`], in this `term`.
+    pub fn poll(
+        &mut self,
+        now: Tick,
+        (term, position, durable): (u64, u64, Lsn),
+        config: &Config,
+        io: &mut Io,
+    ) {
+        if self.writing.is_none() && self.noted < Some(durable) {
+            self.writing = Some((now, durable));
+            let key = end_key(config.id);
+            let body = seal(&key, &Note { position, term, time: now.0 });
+            io.put(Purpose::Log(LogIo::WriteEnd), key, body, Condition::Always);
+        }
+    }
+
+    pub fn written(&mut self) {
+        self.noted = self.writing.take().map(|(_, covered)| covered);
+    }
+
+    pub fn stalled_for(&self, now: Tick) -> Duration {
+        self.writing.map_or(Duration::ZERO, |(began, _)| now - began)
     }
 }

@@ -5,6 +5,9 @@
 //! goes on beyond the few that the old owner may still write. Fences are never trimmed, which makes
 //! them hold for ever.
 //!
+//! A log that has lost its last records looks whole. So a second write notes its new end before a
+//! change is confirmed to a client, and a replay must reach that.
+//!
 //! No record is longer than a limit that every store accepts. A group that would be longer is
 //! encoded once and spread over several records, and counts only if all of them are there.
 //!
@@ -35,8 +38,8 @@ use baton_protocol::{ForeignTick, Id, ShardId, Tick};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use self::anchor::{Anchor, Note};
-pub use self::anchor::{anchor_key, position_in_anchor, term_in_anchor};
+use self::anchor::{Anchor, End, Note};
+pub use self::anchor::{anchor_key, end_key, position_in_anchor, term_in_anchor};
 use self::checkpoint::Checkpoints;
 pub use self::checkpoint::spent_checkpoints;
 pub use self::recovery::{Recovered, Recovery};
@@ -170,6 +173,10 @@ pub struct Log {
     pub room_for_records: Option<u64>,
     checkpoints: Checkpoints,
     pub anchor: Anchor,
+    pub end: End,
+    /// The end cannot be noted, so nothing is appended either. The shard then stops serving, and no
+    /// time counts against the writers that wait for their answers.
+    is_end_stuck: bool,
 }
 
 impl Log {
@@ -326,7 +333,10 @@ impl Log {
     }
 
     pub fn stalled_for(&self, now: Tick) -> Duration {
-        self.in_flight.front().map_or(Duration::ZERO, |append| now - append.started)
+        match self.is_end_stuck {
+            true => self.end.stalled_for(now),
+            false => self.in_flight.front().map_or(Duration::ZERO, |append| now - append.started),
+        }
     }
 
     pub fn untrimmed_for(&self, now: Tick) -> Duration {
@@ -339,6 +349,7 @@ impl Log {
         let spacing = SPACING_MIN.max(self.latency / PIPELINE as u32);
         let is_idle = self.open.is_empty() && self.unfinished.is_none();
         let earliest = match self.in_flight.back() {
+            _ if self.is_end_stuck => None,
             None => Some(if is_idle { self.heartbeat_due } else { Tick(0) }),
             Some(_) if is_idle || self.in_flight.len() as u64 == PIPELINE => None,
             // The parts of a long group gain nothing by waiting for one another.
@@ -378,7 +389,10 @@ impl Log {
                 || self.in_flight.front().is_some_and(|first| first.won.is_some());
             self.checkpoints.poll(now, (self.stalled_for(now), awaits_claim), config, io);
             self.anchor.poll(now, (self.position, self.durable), config, io);
+            self.end.poll(now, (self.term, self.position, self.durable), config, io);
         }
+        let patience = config.timing().end_patience(self.latency);
+        self.is_end_stuck = self.end.stalled_for(now) > patience && !self.is_deposed();
         if !self.open.is_empty() {
             self.open_since.get_or_insert(now);
         }
@@ -461,8 +475,9 @@ impl Log {
                 self.latency = (self.latency * 7 + took) / 8;
             }
             (LogIo::Append(_), _) => return io.stop(Stop::Deposed),
+            (LogIo::WriteEnd, _) => self.end.written(),
             (LogIo::WriteAnchor, _) => self.anchor.written(config, io),
-            (LogIo::ReadAnchor, answer) => self.anchor.read(Note::of(config, answer)),
+            (LogIo::ReadAnchor, answer) => self.anchor.read(Note::of(config, anchor_key, answer)),
             (LogIo::ReadClaim, answer) => {
                 if let Some(asked) = self.checkpoints.claim_read(answer, config, io) {
                     self.claim_confirmed = asked;

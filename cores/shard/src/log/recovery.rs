@@ -18,7 +18,7 @@ use baton_protocol::witness::{FromWitness, LogMark};
 use baton_protocol::{Id, SessionId, Tick, stretch_for_drift};
 use bytes::Bytes;
 
-use super::anchor::{Anchor, BEHIND, Note, anchor_key};
+use super::anchor::{Anchor, BEHIND, Note, anchor_key, end_key};
 use super::checkpoint::{Checkpoints, PARTS_IN_FLIGHT};
 use super::sealing::{Preamble, Sealing};
 use super::witnesses::Witnesses;
@@ -104,7 +104,9 @@ pub struct Recovery {
     anchor: Option<Note>,
     /// The position that replay must reach, once the anchor has been read or is done without.
     least_end: Option<u64>,
-    /// The first read of the claim, if it was answered before the anchor's.
+    /// The same by the note of the log's end, once that has been read.
+    noted_end: Option<u64>,
+    /// The first read of the claim, if it was answered before those.
     early_claim: Option<Answer>,
     fences: Vec<u64>,
     /// A position that was missing although a later one was there.
@@ -133,6 +135,7 @@ impl Recovery {
     pub fn begin(now: Tick, config: &Config, io: &mut Io) -> Recovery {
         io.get(Purpose::Log(LogIo::ReadClaim), Claim::key(config.id));
         io.get(Purpose::Log(LogIo::ReadAnchor), anchor_key(config.id));
+        io.get(Purpose::Log(LogIo::ReadEnd), end_key(config.id));
         Recovery {
             phase: Phase::ReadingClaim { log_exists: false },
             began: now,
@@ -145,6 +148,7 @@ impl Recovery {
             position: 0,
             anchor: None,
             least_end: None,
+            noted_end: None,
             early_claim: None,
             fences: Vec::new(),
             gap: None,
@@ -186,7 +190,7 @@ impl Recovery {
     pub fn do_without_anchor(&mut self, now: Tick, config: &Config) -> Option<Answer> {
         let is_overdue = self.stalled_for(now) >= config.timing().anchor_patience();
         let sighting = config.sighting.filter(|it| is_overdue && it.position > 0)?;
-        let claim = self.early_claim.take()?;
+        let claim = self.early_claim.take_if(|_| self.noted_end.is_some())?;
         self.least_end = Some(sighting.position);
         Some(claim)
     }
@@ -199,7 +203,7 @@ impl Recovery {
         io: &mut Io,
     ) -> Result<Option<Recovered>, Stop> {
         self.last_answer = now;
-        let (what, answer) = match (what, self.least_end) {
+        let (what, answer) = match (what, self.least_end.and(self.noted_end)) {
             (LogIo::Probe, _) => {
                 self.sealing.probed(now, config);
                 return Ok(None);
@@ -210,10 +214,17 @@ impl Recovery {
                 return Ok(None);
             }
             (LogIo::ReadAnchor, _) => {
-                let note = *self.anchor.insert(Note::of(config, answer));
+                let note = *self.anchor.insert(Note::of(config, anchor_key, answer));
                 let seen = config.sighting.map_or(0, |it| it.position);
                 self.least_end = Some(note.position.max(seen));
-                let Some(claim) = self.early_claim.take() else { return Ok(None) };
+                let claim = self.early_claim.take_if(|_| self.noted_end.is_some());
+                let Some(claim) = claim else { return Ok(None) };
+                (LogIo::ReadClaim, claim)
+            }
+            (LogIo::ReadEnd, _) => {
+                self.noted_end = Some(Note::of(config, end_key, answer).position);
+                let claim = self.early_claim.take_if(|_| self.least_end.is_some());
+                let Some(claim) = claim else { return Ok(None) };
                 (LogIo::ReadClaim, claim)
             }
             (_, None) => {
@@ -232,7 +243,9 @@ impl Recovery {
                 self.phase = Phase::ProbingLog;
                 io.get(Purpose::Log(LogIo::Read(0)), record_key(config.id, 0));
             }
-            (Phase::ProbingLog, _, Answer::Missing) if self.least_end == Some(0) => {
+            (Phase::ProbingLog, _, Answer::Missing)
+                if self.least_end.max(self.noted_end) == Some(0) =>
+            {
                 self.stake(Claim::default(), Condition::Absent, config, io)?;
             }
             (Phase::ProbingLog, ..) => {
@@ -368,7 +381,7 @@ impl Recovery {
             should_be_there |= record_at(later)?.is_some_and(|it| it.durable_below > self.position);
         }
         let key = record_key(config.id, self.position);
-        let is_behind = Some(self.position) < self.least_end
+        let is_behind = Some(self.position) < self.least_end.max(self.noted_end)
             || self.anchor.is_some_and(|note| note.is_past(&self.state.terms.fences));
         if config.is_copy {
             return Err(Stop::Damaged { key, why: COPY.into() });

@@ -147,8 +147,8 @@ impl Handler<'_> {
             early: None,
             reach: Default::default(),
         };
-        let keeper = if op.may_be_answered_early() { Keeper::Witnesses } else { Keeper::Store };
-        if keeper == Keeper::Witnesses
+        let keeper = Keeper::of(self.cx, op);
+        if keeper.may_be_early()
             && self.cx.log.witnesses.is_named()
             && let Some(client) = self.clients.sessions.get_mut(admitted.client)
         {

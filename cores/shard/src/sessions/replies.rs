@@ -2,12 +2,13 @@
 //!
 //! A reply comes with the last edit that it depends on. It leaves once that edit is in the store or,
 //! if the reply may be early, once both witnesses hold it. It is parked with its client until then.
+//! One that confirms a change or a sync counts the store only once the log's end has been noted.
 //! A client that has had an early reply is later told what became of it.
 
-use baton_protocol::Id;
 use baton_protocol::message::{Fact, Fate, Reach, Reply, ToClient};
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::witness::LogMark;
+use baton_protocol::{Id, Op};
 
 use super::Sessions;
 use super::client::ClientSession;
@@ -23,13 +24,49 @@ pub enum Keeper {
     Store,
     /// Both witnesses or the store, whichever is first.
     Witnesses,
+    /// The store, with the log's end noted beyond the edit.
+    End,
+    WitnessesOrEnd,
+}
+
+impl Keeper {
+    const ALL: [Keeper; 4] =
+        [Keeper::Store, Keeper::Witnesses, Keeper::End, Keeper::WitnessesOrEnd];
+
+    pub fn of(cx: &Context, op: &Op) -> Keeper {
+        let confirms = op.is_change() || matches!(op, Op::Sync { .. });
+        match (confirms, op.may_be_answered_early()) {
+            (true, true) if cx.log.witnesses.is_named() => Keeper::WitnessesOrEnd,
+            (true, _) => Keeper::End,
+            (false, true) => Keeper::Witnesses,
+            (false, false) => Keeper::Store,
+        }
+    }
+
+    pub fn may_be_early(self) -> bool {
+        self != self.without_witnesses()
+    }
+
+    fn without_witnesses(self) -> Keeper {
+        match self {
+            Keeper::Store | Keeper::Witnesses => Keeper::Store,
+            Keeper::End | Keeper::WitnessesOrEnd => Keeper::End,
+        }
+    }
+
+    fn stored(self, cx: &Context) -> Option<Lsn> {
+        match self.without_witnesses() {
+            Keeper::End => cx.log.end.noted,
+            _ => Some(cx.log.durable),
+        }
+    }
 }
 
 /// The one rule for replies: whether a client may be shown the edits up to `lsn`.
 ///
 /// Pages, deletions and messages to other shards do not ask here. They wait for the log itself.
 fn may_reveal(cx: &Context, (keeper, lsn): (Keeper, Lsn)) -> bool {
-    lsn <= cx.log.durable || keeper == Keeper::Witnesses && lsn <= cx.log.witnesses.witnessed()
+    Some(lsn) <= keeper.stored(cx) || keeper.may_be_early() && lsn <= cx.log.witnesses.witnessed()
 }
 
 impl Sessions {
@@ -47,15 +84,15 @@ impl Sessions {
         self.room.made(client.rights.credential, &reply);
         // A read of the stored state has been checked key by key.
         let declines = client.early.is_refused && cx.stored_state_since().is_none();
-        let keeper = if declines || shows_contents { Keeper::Store } else { keeper };
+        let keeper = if declines || shows_contents { keeper.without_witnesses() } else { keeper };
         if may_reveal(cx, (keeper, after)) {
-            return send(cx, (client, &mut self.room), reply, after);
+            return send(cx, (client, &mut self.room), reply, (keeper, after));
         }
-        match keeper {
-            Keeper::Store => cx.need_store(after),
-            Keeper::Witnesses => cx.need_witnesses(after),
+        match keeper.may_be_early() {
+            false => cx.need_store(after),
+            true => cx.need_witnesses(after),
         }
-        let awaits_append = keeper == Keeper::Store || !cx.log.witnesses.is_named();
+        let awaits_append = !keeper.may_be_early() || !cx.log.witnesses.is_named();
         if awaits_append && self.room.is_bystander(client.rights.credential) {
             cx.hurry_log(after);
         }
@@ -102,16 +139,17 @@ impl Sessions {
         for id in std::mem::take(&mut self.inquiring) {
             self.answer_inquiry(cx, id);
         }
-        for keeper in [Keeper::Store, Keeper::Witnesses] {
+        for keeper in Keeper::ALL {
             while let Some(&(awaited, id)) =
                 self.parked.range(((keeper, Lsn(0)), ClientId(0))..).next()
+                && awaited.0 == keeper
                 && may_reveal(cx, awaited)
             {
                 self.parked.remove(&(awaited, id));
                 let Some(client) = self.all.get_mut(&id) else { continue };
                 while let Some(at) = client.parked.iter().position(|it| may_reveal(cx, it.0)) {
-                    let ((_, after), reply) = client.parked.remove(at);
-                    send(cx, (client, &mut self.room), reply, after);
+                    let (awaited, reply) = client.parked.remove(at);
+                    send(cx, (client, &mut self.room), reply, awaited);
                 }
             }
         }
@@ -143,7 +181,7 @@ impl Sessions {
         } else {
             client.early.shown = client.early.shown.max(Lsn(mark.lsn));
             tell_what_is_stored(cx, client);
-            if mark.lsn <= cx.log.durable.0 {
+            if mark.lsn <= cx.log.end.noted.unwrap_or_default().0 {
                 client.early.inquiry = None;
             } else {
                 cx.need_store(Lsn(mark.lsn));
@@ -203,9 +241,10 @@ pub(super) struct EarlyReplies {
 /// Says how far the store has come, if that is news about an early reply. It goes along with other
 /// messages, so that most syncs have nothing left to ask.
 pub(super) fn tell_what_is_stored(cx: &mut Context, client: &mut ClientSession) {
-    if client.early.told < client.early.shown.min(cx.log.durable) {
-        client.early.told = cx.log.durable;
-        let kept = LogMark { term: cx.log.term, lsn: cx.log.durable.0 };
+    let stored = cx.log.end.noted.unwrap_or_default();
+    if client.early.told < client.early.shown.min(stored) {
+        client.early.told = stored;
+        let kept = LogMark { term: cx.log.term, lsn: stored.0 };
         client.send(ToClient::Settled { kept, is_final: false }, &mut cx.io);
     }
 }
@@ -215,13 +254,13 @@ fn send(
     cx: &mut Context,
     (client, room): (&mut ClientSession, &mut ReplyRoom),
     mut reply: Reply,
-    after: Lsn,
+    (keeper, after): (Keeper, Lsn),
 ) {
     room.sent(client.rights.credential, &reply);
     client.complete_request(reply.seq);
     if client.is_linked() {
         tell_what_is_stored(cx, client);
-        if after > cx.log.durable {
+        if after > keeper.stored(cx).unwrap_or_default() {
             reply.early = Some(LogMark { term: cx.log.term, lsn: after.0 });
             client.early.shown = client.early.shown.max(after);
             cx.io.counters.early_answers += 1;

@@ -1,12 +1,13 @@
 //! Objects that the store has lost, corrupted or rolled back.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_known_bugs::expect_failure;
-use baton_protocol::message::{ToClient, ToShard};
+use baton_protocol::message::{Cap, ToClient, ToShard};
 use baton_protocol::*;
 use baton_shard::{Event, Limits, Stop};
+use bytes::Bytes;
 
 use crate::stage::*;
 
@@ -332,7 +333,7 @@ fn a_takeover_without_the_data_store_refuses_a_log_that_has_lost_its_end() {
         let position = if has_heard_the_end { stage.status(A).log_position } else { early };
         stage.sighting =
             Some(Sighting { term: 1, theirs: Tick(0).into(), ours: Tick(0), position });
-        stage.store.retain(|key, _| !key.starts_with("log/0/") || older.contains_key(key));
+        put_the_log_back(&mut stage, &older);
 
         stage.away = Some("data/");
         assert_eq!(refused_by_a_successor(&mut stage).is_some(), has_heard_the_end);
@@ -381,7 +382,45 @@ fn a_client_that_has_seen_more_than_the_store_has_is_turned_away() {
     }
 }
 
-/// Shard 0 loses the end of its log, and with it `/frame`. A successor has heard nothing of that end,
+/// Shard 0 loses its newer records, and the note of its end goes back with them.
+fn put_the_log_back(stage: &mut Stage, older: &BTreeMap<String, (Bytes, store::Version)>) {
+    stage.store.retain(|key, _| !key.starts_with("log/0/") || older.contains_key(key));
+    stage.store.insert("end/0".into(), older["end/0"].clone());
+}
+
+#[test]
+fn a_log_that_loses_a_change_just_after_it_was_confirmed_is_refused() {
+    for (is_data_away, is_store_slow) in [(false, false), (false, true), (true, false)] {
+        let mut stage = Stage::new();
+        stage.pass(SECOND);
+        let (older, position) = (stage.store.clone(), stage.status(A).log_position);
+        (stage.unwritable, stage.is_store_slow) = (Some("data/"), is_store_slow);
+        stage.make(A, Id::ROOT, "frame", Kind::File);
+        stage.store.retain(|key, _| !key.starts_with("log/0/") || older.contains_key(key));
+        if is_data_away {
+            let sighting = Sighting { term: 1, theirs: Tick(0).into(), ours: Tick(0), position };
+            (stage.sighting, stage.away) = (Some(sighting), Some("data/"));
+        }
+        assert!(refused_by_a_successor(&mut stage).is_some());
+    }
+}
+
+#[test]
+fn while_the_end_cannot_be_noted_no_change_is_confirmed_and_no_writer_expires() {
+    let mut stage = Stage::new();
+    let reply = stage.call(WRITER, A, create(Id::ROOT, "frame", Kind::File, true));
+    let (token, id) = (Token(reply.seq.0), created(reply).id);
+    stage.unwritable = Some("end/");
+    let write = flush(id, token, vec![Extent::inline(0, "x".into())]);
+    let request = stage.ask_handling(WRITER, A, Op::Flush(write), vec![Cap::Inode(id)]);
+    stage.pass(3 * LEASES.write);
+    assert!(stage.reply(WRITER, A, &request).is_none());
+    stage.unwritable = None;
+    stage.await_reply(WRITER, A, &request).0.outcome.unwrap();
+    stage.call(WRITER, A, Op::RenewHold { id, token }).outcome.unwrap();
+}
+
+/// Shard 0 is put back, and loses `/frame`. A successor has heard nothing of that end,
 /// and serves while the data store is away.
 fn taken_over_without_the_end(log_records: u64) -> (Stage, usize) {
     let mut stage = Stage::new();
@@ -390,7 +429,7 @@ fn taken_over_without_the_end(log_records: u64) -> (Stage, usize) {
     stage.make(A, Id::ROOT, "frame", Kind::File);
     stage.pass(SECOND);
     stage.sighting = Some(Sighting { term: 1, theirs: Tick(0).into(), ours: Tick(0), position });
-    stage.store.retain(|key, _| !key.starts_with("log/0/") || older.contains_key(key));
+    put_the_log_back(&mut stage, &older);
     (stage.away, stage.paused, stage.limits.log_records) = (Some("data/"), vec![A], log_records);
     let successor = stage.start(ShardId(0));
     stage.pass(20 * SECOND);
