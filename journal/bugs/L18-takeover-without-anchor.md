@@ -11,7 +11,7 @@ Heartbeats carry each shard's durable position, and a replay must reach the high
 One that begins without the anchor goes on reading it, and until then neither writes it nor gives up a block. If the anchor is then ahead of where the replay ended, the shard sets it beyond any log and stops, so that no successor serves the log either.
 
 ## Cost
-Heartbeats and anchors have one more field each. Records that are newer than the last heartbeat that the successor heard are still missed for as long as the data store is away.
+Heartbeats and anchors have one more field each. Lost records that are newer than the last heartbeat are told by `end/N` (see [L19](L19-older-heads.md)). They are still missed, for as long as the data store is away, if that has gone back with them.
 Waiting for the anchor would close that, but would stop all names and small files whenever a server fails during an outage of the data store.
 
 ## Tests

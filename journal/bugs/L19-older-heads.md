@@ -10,15 +10,21 @@ A head's first write had no anchor, though the root's head is not blank before i
 Every write of a head has an anchor, also that of `format`. Keys stay dirty, and old leaves stay, until the anchor is written. A shard with over half of its limit of dirty keys does not wait for that: at first it did, and in seed 1123 of the simulator a sync then took 4.03 s. A head that is read ahead of its anchor has the anchor written again.
 The end of a log is also known from heartbeats (see [L18](L18-takeover-without-anchor.md)).
 
-Two parts are open. A head that goes back together with its anchor could be caught by an anchor in the data store, but then no directory could be read while that store is away. The end of a log that is lost
-along with every server that knew of it could be caught if each sync waited for the anchor, but then no small file could be synced while that store is away. Both work today, and are tested.
+A log that lost its last quarter of a second along with every server was believed too. Now the shard notes the log's end in `end/N` after each append with edits, and confirms no change and no sync before that.
+The note is kept with the metadata. Waiting for the anchor in the data store would stop every change while that store is away, which works today, and is tested.
+At first an append counted only once its end was noted. That doubled each step of a transaction, and three stories of `turns.rs` broke their bounds, so now only the replies wait.
+The slower replies showed that a change which needed a file's backlog failed if any page of the file was known to be damaged. It now fails only if the backlog's next step needs that page.
+
+What is open is an object that goes back together with its witness: a head with its anchor, or a log with `end/N` within what the anchor has yet to cover. Any further copy of a head's count can go back as well.
+Only a chain of counts from each head through its birthplace to the log would end that, and it has not been built.
 
 ## Cost
-The write-back of a directory takes two writes in a row, where it took one, unless the shard is in a hurry.
+The write-back of a directory takes two writes in a row, where it took one, unless the shard is in a hurry. So does every change that is not answered early, and it may first wait for a note that is under way.
 
 ## Tests
 The cases `older_head_of_the_root` and `head_whose_anchor_was_not_written`, and three stories in `cores/shard/tests/stories/damage.rs`.
-`older_head_with_its_anchor` and `log_that_loses_what_its_anchor_has_yet_to_cover` are expected to fail.
+For the end there are the case `log_that_loses_what_its_anchor_has_yet_to_cover`, and the stories `a_log_that_loses_a_change_just_after_it_was_confirmed_is_refused` and `while_the_end_cannot_be_noted_no_change_is_confirmed_and_no_writer_expires`.
+`older_head_with_its_anchor` is expected to fail.
 
 ## Attack
 Each of the three stories fails without its part of the fix. The hurry was a hole: it forgot keys while their anchor was in doubt, for however long, and a checkpoint or a move then took them out of the log too. A head that went back was believed.

@@ -9,6 +9,7 @@ use baton_protocol::{BlockId, Error, Extent, FILE_SIZE_MAX, Id, Inode, WINDOW};
 
 use super::draft::{Draft, read};
 use super::window::{Written, window_range};
+use crate::budget::Budget;
 use crate::format::{Key, Layer};
 use crate::state::{Backlog, BlockCheck, Cut, Edit, Layers};
 use crate::waiting::{Halt, Wait};
@@ -248,14 +249,17 @@ impl ExtentEditor<'_, '_> {
         Ok(())
     }
 
-    /// A backlog gets no further than a damaged page of its file, so nobody may wait for it then.
+    /// Nobody may wait for a backlog whose next step needs a damaged page.
     fn wait_for_backlog(&self) -> Halt {
-        let (damaged, file) = (self.draft.cache.damaged(), self.file);
-        if damaged.holds_any(file.home(), Key::extents(file)) {
-            Error::Corrupt.into()
-        } else {
-            Wait::File(file).into()
+        let (Draft { own, cache, budget, wall, .. }, file) = (&*self.draft, self.file);
+        if cache.damaged().holds_any(file.home(), Key::extents(file)) {
+            budget.charge_turn(budget.limit());
+            let budget = Budget::new(budget.limit());
+            if let Err(halt) = Draft::new(own, cache, &budget, *wall).fold(file) {
+                return halt;
+            }
         }
+        Wait::File(file).into()
     }
 
     fn entries_max(&self) -> usize {
