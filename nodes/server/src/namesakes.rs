@@ -49,9 +49,10 @@ impl Inquiry {
         for bucket in &self.buckets {
             let (mut all, version) = read(store).await?;
             let known = &mut all[usize::from(bucket.has_blocks)];
-            if known.is_empty() || known.contains(&bucket.endpoint) {
-                is_vouched &= self.ask(store, bucket, Some(dialer), &[], AT_THE_START).await?;
-            } else if self.ask(store, bucket, None, known, objects::PATIENCE).await? {
+            if known.is_empty()
+                || known.contains(&bucket.endpoint)
+                || self.ask(store, bucket, None, known, objects::PATIENCE).await?
+            {
                 is_vouched &= self.ask(store, bucket, Some(dialer), &[], AT_THE_START).await?;
             } else if !self.ask(store, bucket, Some(dialer), &[], objects::PATIENCE).await? {
                 bail!(StoreError::Unavailable(format!(
