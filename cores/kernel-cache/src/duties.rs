@@ -12,7 +12,7 @@ use crate::errands::Errand;
 use crate::gate::Gate;
 use crate::ledger::{Change, Found, Ledger, RequestContext};
 use crate::node_id::NodeId;
-use crate::places::Place;
+use crate::places::{MADE_UP, Place};
 use crate::recall::{Chore, Recall};
 use crate::renewal::Renewal;
 
@@ -22,7 +22,7 @@ const LOOK_AT_LEAST_EVERY: Duration = Duration::from_millis(50);
 /// How long walks wait for a change's lock before the names are expired without it.
 const EXPIRE_AFTER: Duration = Duration::from_millis(100);
 /// How long we hold a thread that may have the lock and may use a name.
-const UNKNOWN_THREAD_PATIENCE: Duration = Duration::from_secs(3);
+pub const UNKNOWN_THREAD_PATIENCE: Duration = Duration::from_secs(3);
 const RENEWAL_PATIENCE: Duration = Duration::from_millis(10);
 /// How long a lookup waits for a directory to be moved, before it makes do with a stand-in.
 const MOVE_PATIENCE: Duration = Duration::from_millis(100);
@@ -162,20 +162,48 @@ pub async fn make_way(driver: &impl Driver, parent: NodeId, found: &Found) {
     }
     let (dir, to) = (NodeId(found.entry.value.ino.0), (parent, found.name.clone()));
     let starts = driver.with_ledger(|ledger| {
-        // If it is trusted elsewhere, this answer is out of date. And the kernel would refuse to make a
-        // directory its own ancestor.
-        let can_move = ledger.places().has_moved(dir, parent)
-            && !ledger.is_trusted_elsewhere(dir, &to, driver.now())
-            && parent != dir
-            && !ledger.places().ancestry(parent).any(|place| place.0 == dir);
+        let can_move =
+            ledger.places().has_moved(dir, parent) && ledger.may_move(dir, &to, driver.now());
         can_move.then(|| ledger.places().start_move(dir))
     });
     let Some(starts) = starts else { return };
     let until = driver.now() + MOVE_PATIENCE;
     if starts {
-        driver.start(Chore::Move { dir, to, until });
+        driver.start(Chore::Move { dir, to, until, insists: false });
     }
     driver.wait(until, |ledger| !ledger.is_moving(dir)).await;
+}
+
+/// The directory has been found to be in `parent`, since the kernel was known to have it in these places.
+/// Returns whether the kernel's copy is there now, or `None` if something else is moving it.
+pub async fn follow(
+    driver: &impl Driver,
+    dir: NodeId,
+    places: &[Place],
+    parent: NodeId,
+) -> Option<bool> {
+    let is_there = |ledger: &mut Ledger| !ledger.places().has_moved(dir, parent);
+    if driver.with_ledger(is_there) {
+        return Some(true);
+    }
+    let there = places.iter().rfind(|place| place.0 == parent);
+    let to = (parent, there.or(places.last())?.1.clone());
+    let starts = driver.with_ledger(|ledger| {
+        ledger.places().of(dir) == places
+            && !ledger.is_being_renamed(dir)
+            && ledger.may_move(dir, &to, driver.now())
+            && ledger.places().start_move(dir)
+    });
+    starts.then_some(())?;
+    driver.start(Chore::Move { dir, to, until: driver.now() + MOVE_PATIENCE, insists: true });
+    let has_ended = |ledger: &Ledger| !ledger.is_moving(dir) || ledger.places_of(dir) != places;
+    while !driver.with_ledger(|ledger| has_ended(ledger)) {
+        driver.wait(driver.now() + LOOK_AT_LEAST_EVERY, has_ended).await;
+    }
+    driver.with_ledger(|ledger| {
+        let is_there = is_there(ledger);
+        (is_there || ledger.places().of(dir) == places).then_some(is_there)
+    })
 }
 
 /// A rename has been made, and its other name leads to `found` now. The kernel is about to move the
@@ -211,7 +239,9 @@ pub async fn do_chore(driver: &impl Driver, chore: Chore) {
             driver.run(Errand::List { dir, limit }).await;
             driver.with_ledger(|ledger| ledger.renewal_mut(dir).map(Renewal::end));
         }
-        Chore::Move { dir, to, until } => move_directory(driver, dir, to, until).await,
+        Chore::Move { dir, to, until, insists } => {
+            move_directory(driver, dir, to, until, insists).await
+        }
     }
     driver.wake();
 }
@@ -273,7 +303,7 @@ async fn renew_names(driver: &impl Driver, dir: NodeId) {
 
 /// The kernel fails a move between parents if a lock is busy, and one within a parent never. So the
 /// mount's own thread takes that risk, under a made-up name, since a lookup has the real one in hand.
-async fn move_directory(driver: &impl Driver, dir: NodeId, to: Place, until: Tick) {
+async fn move_directory(driver: &impl Driver, dir: NodeId, to: Place, until: Tick, insists: bool) {
     let (places, parent) = (driver.with_ledger(|ledger| ledger.places().of(dir).to_vec()), to.0);
     let has_left = places.iter().all(|place| place.0 != parent);
     // An old parent's lock shows that no late thread is left to give the directory a timeout.
@@ -285,9 +315,9 @@ async fn move_directory(driver: &impl Driver, dir: NodeId, to: Place, until: Tic
         }
     }
     // If it may be there already, the lookup may be a revalidation, and would not bring it back.
-    let is_made_up = !places.contains(&to);
-    let made_up = || Name::new(format!(".baton-moving-{}", dir.0)).expect("it is a valid name");
-    let name = if is_made_up { made_up() } else { to.1 };
+    let mut is_made_up = !places.contains(&to);
+    let made_up = || Name::new(format!("{MADE_UP}{}", dir.0)).expect("it is a valid name");
+    let mut name = if is_made_up { made_up() } else { to.1 };
     let is_forgotten = |ledger: &Ledger| !ledger.has_place(dir);
     let mut has_moved = false;
     while !has_moved {
@@ -297,6 +327,13 @@ async fn move_directory(driver: &impl Driver, dir: NodeId, to: Place, until: Tic
             break;
         }
         has_moved = driver.run(Errand::Move { dir, parent, name: name.clone() }).await;
+    }
+    for &(from, _) in places.iter().rev().filter(|place| insists && place.0 != parent) {
+        if has_moved || driver.with_ledger(|ledger| is_forgotten(ledger)) {
+            break;
+        }
+        (is_made_up, name) = (true, made_up());
+        has_moved = driver.run(Errand::Carry { dir, from, to: parent, name: name.clone() }).await;
     }
     let place = has_moved.then(|| (parent, name.clone()));
     driver.with_ledger(|ledger| ledger.places().end_move(dir, place));

@@ -23,6 +23,9 @@ pub enum Errand {
     Expire { dir: NodeId, name: Name, node: Option<NodeId> },
     /// Look up the name in `parent`, and be told that it leads to `dir`.
     Move { dir: NodeId, parent: NodeId, name: Name },
+    /// Rename it from one parent to the other, and be told that this is done. The name leads to `dir` in
+    /// the first, and is absent from the second. Unlike a lookup, a rename waits for its locks.
+    Carry { dir: NodeId, from: NodeId, to: NodeId, name: Name },
 }
 
 #[derive(Default)]
@@ -80,11 +83,18 @@ impl Errands {
         let progress = self.0.get_mut(&thread)?;
         let found = match progress.errand.as_ref()? {
             Errand::Move { dir, parent, name } if (*parent, name) == asked => Some(Some(*dir)),
+            Errand::Carry { dir, from, name, .. } if (*from, name) == asked => Some(Some(*dir)),
+            Errand::Carry { to, name, .. } if (*to, name) == asked => Some(None),
             Errand::Expire { dir, name, node } if (*dir, name) == asked && is_locked => Some(*node),
             _ => None,
         };
         progress.was_answered |= found.is_some();
         found
+    }
+
+    /// Whether the thread's rename is only for the kernel to make.
+    pub fn carries(&self, thread: u32) -> bool {
+        self.0.get(&thread).is_some_and(|it| matches!(it.errand, Some(Errand::Carry { .. })))
     }
 
     /// Whether the kernel has asked about the errand's name, and not just used what it had.

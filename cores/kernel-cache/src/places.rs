@@ -15,6 +15,9 @@ use crate::node_id::NodeId;
 /// Of one directory. The oldest are forgotten, which can cost a call one of its two tries.
 const PLACES_MAX: usize = 16;
 
+/// Begins the name under which the mount moves a directory.
+pub const MADE_UP: &str = ".baton-moving-";
+
 /// A name in a directory.
 pub type Place = (NodeId, Name);
 
@@ -92,6 +95,10 @@ impl Places {
 
     pub fn of(&self, dir: NodeId) -> &[Place] {
         self.places.get(&dir).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Place> {
+        self.occupants.keys()
     }
 
     /// The directory that most likely has this name.

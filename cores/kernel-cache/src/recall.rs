@@ -28,6 +28,7 @@ pub enum Chore {
     RenewNames(NodeId),
     /// Renew the attributes of so many of its files.
     RenewAttrs(NodeId, usize),
-    /// Bring the kernel's copy of `dir` to this place, trying until then.
-    Move { dir: NodeId, to: Place, until: Tick },
+    /// Bring the kernel's copy of `dir` to this place, trying until then. If it `insists`, it then
+    /// waits for the locks.
+    Move { dir: NodeId, to: Place, until: Tick, insists: bool },
 }

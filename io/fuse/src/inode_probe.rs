@@ -50,12 +50,7 @@ impl InodeProbe {
 
     /// Reaches a directory by its path, which leaves its name as it is.
     pub fn walk_to(&self, dir: NodeId, path: &Path) -> Result<Visited, Errno> {
-        let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
-        let reached = rustix::fs::open(path, flags, Mode::empty())?;
-        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-        let ino = statx(&reached, "", flags, StatxFlags::INO)?.stx_ino;
-        let is_right = device_of(&reached, "")? == self.device && ino == dir.0;
-        is_right.then_some(Visited(reached)).ok_or(Errno::NOENT)
+        Visited::directory(dir, self.device, path)
     }
 
     /// Any mount of the file system will do. The first may have been moved, or outlived by a bind mount.
@@ -94,6 +89,16 @@ fn mountpoints(mounts: &[u8], (major, minor): (u32, u32)) -> impl Iterator<Item 
 }
 
 impl Visited {
+    /// Fails unless the path leads to this directory of that device. It takes no privilege.
+    pub fn directory(dir: NodeId, device: (u32, u32), path: &Path) -> Result<Visited, Errno> {
+        let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+        let reached = rustix::fs::open(path, flags, Mode::empty())?;
+        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+        let ino = statx(&reached, "", flags, StatxFlags::INO)?.stx_ino;
+        let is_right = device_of(&reached, "")? == device && ino == dir.0;
+        is_right.then_some(Visited(reached)).ok_or(Errno::NOENT)
+    }
+
     /// Where the kernel ends a read.
     pub fn believed_size(&self) -> Result<u64, Errno> {
         self.size(AtFlags::STATX_DONT_SYNC)
@@ -164,6 +169,10 @@ impl Visited {
 
     pub fn make_directory(&self, name: &[u8]) -> Result<(), Errno> {
         rustix::fs::mkdirat(&self.0, name, Mode::empty())
+    }
+
+    pub fn rename_into(&self, other: &Visited, name: &[u8]) -> Result<(), Errno> {
+        rustix::fs::renameat(&self.0, name, &other.0, name)
     }
 
     /// Makes the kernel find a name in this directory.

@@ -350,7 +350,7 @@ impl Client {
     }
 
     /// `None` once the directory has been removed.
-    pub(crate) async fn parent(&self, dir: Id) -> Result<Option<Id>> {
+    pub async fn parent(&self, dir: Id) -> Result<Option<Id>> {
         match self.getattr(dir).await {
             Ok(attr) => Ok(attr.value.parent.filter(|_| attr.value.nlink > 0)),
             Err(Error::Refused(Refusal::Stale | Refusal::NotFound)) => Ok(None),

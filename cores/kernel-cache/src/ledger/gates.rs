@@ -145,6 +145,7 @@ impl Ledger {
         // A rename carries each name's timeout to the other.
         let carried = places.iter().fold(Life::default(), |life, it| life.or(self.life(it)));
         change.believed = places.iter().map(|place| self.believed_nodes(place, now)).collect();
+        self.renames.extend(<[Place; 2]>::try_from(places.clone()));
         for place in places {
             let (doubt, occupant) = (self.next_doubt(), self.places.occupant(&place));
             let real = self.stands_in_for(place.0);
@@ -172,6 +173,8 @@ impl Ledger {
     }
 
     pub fn end_change(&mut self, change: Change, now: Tick) {
+        let rename = self.renames.iter().position(|it| it[..] == change.places);
+        rename.into_iter().for_each(|at| drop(self.renames.swap_remove(at)));
         for (dir, name) in change.places {
             self.with_gate(dir, Gate::end_change);
             self.each(&[dir], |_, dir| dir.unrest.changed_by_us(now));

@@ -6,6 +6,7 @@
 
 mod gates;
 mod live;
+mod moves;
 mod names;
 #[cfg(test)]
 mod tests;
@@ -126,6 +127,8 @@ impl Node {
 
 pub struct Ledger {
     places: Places,
+    /// The renames that the kernel has asked for, and that we have yet to answer.
+    renames: Vec<[Place; 2]>,
     errands: Errands,
     nodes: FxHashMap<NodeId, Node>,
     /// One node of each inode. `twins` leads to any others.
@@ -156,6 +159,7 @@ impl Ledger {
     pub fn new() -> Ledger {
         let mut ledger = Ledger {
             places: Places::default(),
+            renames: Vec::new(),
             errands: Errands::default(),
             nodes: FxHashMap::default(),
             by_id: FxHashMap::default(),
@@ -362,6 +366,7 @@ impl Ledger {
         let Some(id) = self.id(node) else { return Duration::ZERO };
         let until = self.until(context, &Stale::Inode(id), valid_for);
         let is_old_or_twin = self.is_old_or_twin(node);
+        let is_misplaced = self.is_misplaced(node, inode);
         let known = self.nodes.get_mut(&node).expect("it has an id");
         let acl = acl::xattr(inode, acl::ACCESS);
         known.has_changed_hands |= !known.has_the_owner_of(inode);
@@ -377,6 +382,7 @@ impl Ledger {
         if timeout.is_zero()
             || node.0 > STAND_INS
             || is_old_or_twin
+            || is_misplaced
             || !may_be_read
             || known.attrs_withheld > 0
             || known.gate.as_ref().is_some_and(|gate| gate.is_shut())

@@ -113,6 +113,12 @@ pub async fn truncates_to(thread: u32, size: u64) -> bool {
     call.is_some_and(|it| it.number == libc::SYS_ftruncate && it.arguments[1] == size)
 }
 
+/// Whether the thread is known to be in a `chdir`, which locks nothing.
+pub async fn changes_directory(thread: u32) -> bool {
+    let call = system_call(thread).await;
+    call.is_some_and(|it| matches!(it.number, libc::SYS_chdir | libc::SYS_fchdir))
+}
+
 /// Whether the thread is in one of the `chown` calls, if we can see it.
 pub async fn changes_owner(thread: u32) -> Option<bool> {
     Some(match system_call(thread).await?.number {

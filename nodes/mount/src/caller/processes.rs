@@ -1,9 +1,13 @@
-//! The process behind a thread, its ancestors and their descriptors, and the threads that are held up.
+//! The process behind a thread, its ancestors and their descriptors, the working directories, and the threads
+//! that are held up.
 
-use std::path::Path;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use baton_fuse::{Errno, NodeId};
+use baton_protocol::Name;
+use rustc_hash::FxHashSet;
 use rustix::time::{ClockId, clock_gettime};
 
 /// No chain of processes is followed further.
@@ -89,6 +93,24 @@ pub(super) fn is_alone_and_asleep(thread: u32) -> io::Result<bool> {
     let stat = fs::read(format!("/proc/{thread}/task/{thread}/stat"))?;
     let stat = String::from_utf8_lossy(&stat);
     Ok(field(&stat, THREADS) == Some("1") && !matches!(field(&stat, STATE), Some("R" | "D")))
+}
+
+/// The processes' working directories on this device. Only those are followed whose last names
+/// `may_be_ours` picks, since the others could lead to a file system that hangs.
+pub fn working_directories(
+    device: (u32, u32),
+    may_be_ours: impl FnOnce(&FxHashSet<Name>) -> FxHashSet<Name>,
+) -> Vec<NodeId> {
+    let named = |process| {
+        let link = PathBuf::from(format!("/proc/{process}/cwd"));
+        let path = fs::read_link(&link).ok()?;
+        let name = path.file_name()?.as_bytes();
+        Some((link, Name::new(name.strip_suffix(b" (deleted)").unwrap_or(name)).ok()?))
+    };
+    let links = Vec::from_iter(numbers("/proc").filter_map(named));
+    let names = may_be_ours(&links.iter().map(|(_, name)| name.clone()).collect());
+    let links = links.iter().filter(|(_, name)| names.contains(name));
+    links.filter_map(|(link, _)| baton_fuse::node_at(link, device).ok()?).collect()
 }
 
 /// The threads of other processes that sleep as they do when they wait for a lock in the kernel.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_fuse::{Errno, NodeId, Visited};
-use baton_kernel_cache::Errand;
+use baton_kernel_cache::{Errand, Place};
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use tokio::time::timeout;
@@ -87,7 +87,25 @@ impl Caches {
                 }
                 self.ledger().errands().was_answered(thread).then_some(()).ok_or(Errno::AGAIN)
             }
+            Errand::Carry { from, to, ref name, .. } => {
+                let (from, to) = (self.reach_somehow(from)?, self.reach_somehow(to)?);
+                self.ledger().errands().arrive(thread, errand.clone());
+                from.rename_into(&to, name.as_bytes())
+            }
         }
+    }
+
+    /// Has the kernel find the name, as it would for any program.
+    pub async fn look_up(self: &Arc<Self>, (dir, name): Place) -> Result<(), Errno> {
+        let caches = self.clone();
+        let call = Pool::Requests.run(move || caches.reach_somehow(dir)?.look_up(name.as_bytes()));
+        call.await.unwrap_or(Err(Errno::IO))
+    }
+
+    /// Without privilege, only a path leads there.
+    fn reach_somehow(&self, dir: NodeId) -> Result<Visited, Errno> {
+        let by_path = |error| Visited::directory(dir, self.device.ok_or(error)?, &self.path(dir)?);
+        self.reach(dir, false).or_else(by_path)
     }
 
     /// A file handle waits for nothing, but costs the directory its name's timeout. A path does not.

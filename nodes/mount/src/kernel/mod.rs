@@ -45,6 +45,7 @@ const PRUNED_AT_ONCE: usize = 32 << 10;
 pub struct Caches {
     this: Weak<Caches>,
     mountpoint: PathBuf,
+    device: Option<(u32, u32)>,
     kernel: Kernel,
     inode_probe: Option<InodeProbe>,
     side_door: Option<SideDoor>,
@@ -73,6 +74,7 @@ impl Caches {
         Arc::new_cyclic(|this| Caches {
             this: this.clone(),
             mountpoint,
+            device: session.device(),
             kernel: session.kernel(),
             inode_probe: session.inode_probe(),
             side_door: session.side_door(),
@@ -91,6 +93,10 @@ impl Caches {
 
     pub fn inode_probe(&self) -> Option<&InodeProbe> {
         self.inode_probe.as_ref()
+    }
+
+    pub fn device(&self) -> Option<(u32, u32)> {
+        self.device
     }
 
     pub fn trial(&self) -> &Trial {

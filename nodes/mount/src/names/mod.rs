@@ -3,6 +3,7 @@
 mod changes;
 mod found;
 mod listing;
+mod moves;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use baton_kernel_cache::duties::{self, Driver};
 use baton_kernel_cache::{Found, RequestContext};
 use baton_net::clock::tick as now;
 use baton_protocol::{AttrChange, Entry, Error as Refusal, Id, Kind, Name, NewInode, acl};
+use tokio::sync::Notify;
 use tokio::time::timeout;
 
 pub use self::found::{Listed, LookedUp, enter};
@@ -43,18 +45,19 @@ pub struct Names {
     caches: Arc<Caches>,
     files: Arc<Files>,
     directories: Handles<OpenDirectory>,
+    may_have_moved: Notify,
 }
 
 impl Names {
     pub fn new(client: Client, caches: Arc<Caches>, files: Arc<Files>) -> Names {
-        Names { client, caches, files, directories: Handles::new() }
+        Names { client, caches, files, directories: Handles::new(), may_have_moved: Notify::new() }
     }
 
     /// The attributes that the kernel has asked for. Those of a directory let it use the names there,
-    /// so they wait while any of those is doubtful. `is_reading` says that the kernel is about to read the
-    /// file, or to seek to its end.
+    /// so they wait while any of those is doubtful, or `..` is wrong. `is_reading` says that the kernel is about
+    /// to read the file, or to seek to its end.
     pub async fn attributes(
-        &self,
+        self: &Arc<Self>,
         context: &RequestContext,
         caller: Caller,
         is_reading: bool,
@@ -82,6 +85,10 @@ impl Names {
         };
         let is_leased = !attr.valid_for.is_zero();
         if id.is_directory() {
+            let is_misplaced = caches.ledger().is_misplaced(context.node, &attr.value);
+            if is_misplaced && !caller.is_the_mount() {
+                self.hold_until_in_place(context, &attr.value).await?;
+            }
             let has_lease = || is_leased || self.client.has_lease_on(id);
             duties::pass_gate(caches, context, has_lease).await.map_err(|_| Errno::STALE)?;
         } else if is_leased {

@@ -150,12 +150,14 @@ impl FileSystem {
         let shed = self.long_names.then(|| self.caches.clone().shed());
         let guard = self.files.guard_open_files(self.read_lease);
         let owners = self.names.watch_owners(self.read_lease);
+        let places = self.names.watch_places(self.read_lease);
         let deadlines = self.files.keep_deadlines();
         tokio::join!(
             sweep,
             guard,
             deadlines,
             owners,
+            places,
             OptionFuture::from(shed),
             self.client.log_losses()
         );
@@ -191,6 +193,9 @@ impl FileSystem {
             }
             Operation::Interrupt(request) if self.signals.interrupt(request) => return,
             Operation::Interrupt(_) => return reply.interrupt_again(),
+            Operation::Rename { .. } if self.caches.ledger().errands().carries(caller.thread) => {
+                return reply.done();
+            }
             // These can outlive their node, or have none.
             Operation::Release { .. } | Operation::ReleaseDir { .. } | Operation::SyncFs => {
                 NodeId::ROOT

@@ -33,8 +33,9 @@ impl KernelCache {
 impl UpperCache for KernelCache {
     fn forget(&self, stale: Vec<Stale>) -> BoxFuture<'static, ()> {
         let caches = self.caches.clone();
-        let mut recall = caches.ledger().revoke(stale, now());
         let file_system = self.file_system.get().and_then(Weak::upgrade);
+        file_system.iter().for_each(|it| it.names.hear_of_revocations(&stale));
+        let mut recall = caches.ledger().revoke(stale, now());
         let mappings = file_system.as_ref().map(|it| it.files.revoke_mappings(&mut recall));
         Box::pin(async move {
             // To drop it would call back into the client, which only the future may do.

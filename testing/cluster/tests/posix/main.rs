@@ -10,6 +10,7 @@ mod long_names;
 mod mappings;
 mod model;
 mod mounting;
+mod moves;
 mod names;
 mod programs;
 mod suites;

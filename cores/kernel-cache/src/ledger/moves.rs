@@ -1,0 +1,72 @@
+//! Which directories the kernel has under a parent that they have left.
+
+use baton_client_core::Stale;
+use baton_protocol::{Inode, Name, Tick};
+use rustc_hash::FxHashSet;
+
+use super::Ledger;
+use crate::node_id::NodeId;
+use crate::places::{MADE_UP, Place};
+
+impl Ledger {
+    /// Whether `..` may lead elsewhere than these attributes say. If so they get no timeout, so that each
+    /// walk asks first.
+    pub fn is_misplaced(&self, dir: NodeId, inode: &Inode) -> bool {
+        inode.parent.is_some_and(|parent| {
+            let is_other = |place: &Place| self.id(place.0).is_some_and(|id| id != parent);
+            self.places.is_moving(dir) || self.places.of(dir).iter().any(is_other)
+        })
+    }
+
+    /// Where the kernel may have the directory. The last is the likeliest.
+    pub fn places_of(&self, dir: NodeId) -> Vec<Place> {
+        self.places.of(dir).to_vec()
+    }
+
+    /// Whether the mount may move the directory into `parent`. If it is trusted anywhere but `here`, our
+    /// news is out of date. And the kernel would refuse to make a directory its own ancestor.
+    pub(crate) fn may_move(&self, dir: NodeId, here: &Place, now: Tick) -> bool {
+        !self.is_trusted_elsewhere(dir, here, now)
+            && here.0 != dir
+            && !self.places.ancestry(here.0).any(|place| place.0 == dir)
+    }
+
+    /// Whether the kernel has asked us to change one of the directory's names, and will act on that itself.
+    pub(crate) fn is_being_renamed(&self, dir: NodeId) -> bool {
+        self.renames.iter().flatten().any(|place| self.places.of(dir).contains(place))
+    }
+
+    /// The kernel moves no directory to another parent meanwhile.
+    pub fn is_renaming_between_directories(&self) -> bool {
+        self.renames.iter().any(|[from, to]| from.0 != to.0)
+    }
+
+    pub fn has_directories(&self) -> bool {
+        self.places.all().next().is_some()
+    }
+
+    pub fn names_a_directory(&self, subject: &Stale) -> bool {
+        let Stale::Name(dir, name) = subject else { return false };
+        self.node(*dir).is_some_and(|dir| self.places.occupant(&(dir, name.clone())).is_some())
+    }
+
+    /// Those of the names that the kernel may have for some directory.
+    pub fn directories_called(&self, names: &FxHashSet<Name>) -> FxHashSet<Name> {
+        let made_up = names.iter().filter(|name| name.as_bytes().starts_with(MADE_UP.as_bytes()));
+        let known = self.places.all().map(|place| &place.1).filter(|name| names.contains(name));
+        known.chain(made_up).cloned().collect()
+    }
+
+    /// The directories, and those that the kernel has above them, but for the root.
+    pub fn with_ancestors(&self, dirs: impl Iterator<Item = NodeId>) -> FxHashSet<NodeId> {
+        let mut all = FxHashSet::default();
+        for mut dir in dirs {
+            while let Some((parent, _)) = self.places.of(dir).last()
+                && all.insert(dir)
+            {
+                dir = *parent;
+            }
+        }
+        all
+    }
+}

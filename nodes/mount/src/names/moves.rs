@@ -1,0 +1,200 @@
+//! Follows the directories that another mount has moved while they are in use here.
+//!
+//! Linux answers `..` and `getcwd` from its own copy of a directory. Before `..` it checks the directory's
+//! permissions, and the move has revoked those. So that walk is held until the copy has the right parent.
+//! `getcwd` asks nothing, so we watch the working directories, and move them as soon as we hear.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_client::{Error, Stale};
+use baton_fuse::{Errno, NodeId};
+use baton_kernel_cache::duties::{self, Driver, Position, UNKNOWN_THREAD_PATIENCE};
+use baton_kernel_cache::{Place, RequestContext};
+use baton_net::clock::tick as now;
+use baton_protocol::{Error as Refusal, Id, Inode, Name, NameHash};
+use futures::{StreamExt, stream};
+use rustc_hash::FxHashSet;
+use tokio::time::{sleep, timeout};
+
+use super::Names;
+use crate::caller::{self, processes};
+use crate::convert::Result;
+use crate::threads::Pool;
+
+const LOOK_EVERY: Duration = Duration::from_millis(5);
+/// A move that fails so often cannot be made, as when the mount's user may not search the new parent.
+const FAILURES_MAX: u32 = 16;
+const FOLLOWED_AT_ONCE: usize = 16;
+/// We look for working directories for no more than one part in so many of the time.
+const SEARCH_SHARE: u32 = 100;
+
+/// A directory on the true way from the root.
+struct Step {
+    id: Id,
+    /// `None` if it has moved on while we looked.
+    name: Option<Name>,
+    /// Where the kernel had it before we looked.
+    places: Vec<Place>,
+}
+
+#[derive(PartialEq)]
+enum Attempt {
+    InPlace,
+    /// Something else was moving a directory on the way.
+    Raced,
+    Failed,
+}
+
+impl Names {
+    /// Returns once `..` leads to a parent that the directory has had since the request was made, or the
+    /// caller is seen not to be on a walk.
+    pub(super) async fn hold_until_in_place(
+        self: &Arc<Self>,
+        context: &RequestContext,
+        inode: &Inode,
+    ) -> Result<()> {
+        let (dir, mut failures, mut last_seen) = (context.node, 0, now());
+        let start = || {
+            let this = self.clone();
+            tokio::spawn(async move { this.follow(dir).await })
+        };
+        let mut attempt = None;
+        while attempt.is_some() || self.caches.ledger().is_misplaced(dir, inode) {
+            if let Ok(outcome) = timeout(LOOK_EVERY, attempt.get_or_insert_with(start)).await {
+                match outcome.map_err(|_| Errno::IO)?? {
+                    Attempt::InPlace => break,
+                    Attempt::Raced => {}
+                    Attempt::Failed => failures += 1,
+                }
+                attempt = None;
+                sleep(LOOK_EVERY).await;
+            }
+            // The holder of a lock that the move needs makes the same request. After `ESTALE` it lets go.
+            match self.caches.position(context.thread) {
+                Position::Elsewhere if !caller::changes_directory(context.thread).await => break,
+                Position::Unknown if !self.caches.ledger().is_renaming_between_directories() => {}
+                _ => last_seen = now(),
+            }
+            if failures >= FAILURES_MAX || now() - last_seen > UNKNOWN_THREAD_PATIENCE {
+                return Err(Errno::STALE.into());
+            }
+        }
+        Ok(())
+    }
+
+    /// Has the watch look at once, if a directory may have lost its name.
+    pub fn hear_of_revocations(&self, stale: &[Stale]) {
+        let ledger = self.caches.ledger();
+        if stale.iter().any(|it| ledger.names_a_directory(it)) {
+            self.may_have_moved.notify_one();
+        }
+    }
+
+    /// Keeps the paths of working directories and open ones right. Never returns.
+    pub async fn watch_places(&self, read_lease: Duration) {
+        let (mut working, mut search_at, every) = (Vec::new(), now(), read_lease / 2);
+        loop {
+            let _ = timeout(every, self.may_have_moved.notified()).await;
+            if now() >= search_at {
+                let began = now();
+                working = self.working_directories().await;
+                search_at = began + every.min((now() - began) * SEARCH_SHARE);
+            }
+            let open = self.directories.all().into_iter().map(|(node, _)| node);
+            let watched = self.caches.ledger().with_ancestors(open.chain(working.clone()));
+            // One shard that is away must not keep us from the others' directories.
+            let watch = async |dir| drop(timeout(read_lease, self.follow_if_moved(dir)).await);
+            stream::iter(watched).for_each_concurrent(FOLLOWED_AT_ONCE, watch).await;
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    async fn working_directories(&self) -> Vec<NodeId> {
+        let Some(device) = self.caches.device().filter(|_| self.caches.ledger().has_directories())
+        else {
+            return Vec::new();
+        };
+        let caches = self.caches.clone();
+        let are_ours = move |names: &FxHashSet<Name>| caches.ledger().directories_called(names);
+        let search = move || processes::working_directories(device, are_ours);
+        Pool::Requests.run(search).await.unwrap_or_default()
+    }
+
+    async fn follow_if_moved(&self, dir: NodeId) -> Result<()> {
+        let (id, place) = (self.caches.id(dir)?, self.caches.ledger().places_of(dir).pop());
+        let (parent, name) = place.ok_or(Errno::STALE)?;
+        let found = self.client.lookup(self.caches.id(parent)?, &name).await;
+        if !found.is_ok_and(|it| it.value.is_some_and(|entry| entry.id == id)) {
+            self.follow(dir).await?;
+        }
+        Ok(())
+    }
+
+    /// Brings the kernel's copy of the directory to where it is now, from the root down.
+    async fn follow(&self, dir: NodeId) -> Result<Attempt> {
+        let (mut steps, mut id, mut node) = (Vec::<Step>::new(), self.caches.id(dir)?, Some(dir));
+        while id != Id::ROOT {
+            let places = node.map(|it| self.caches.ledger().places_of(it)).unwrap_or_default();
+            let parent = match self.client.parent(id).await? {
+                // It has been removed, and stays where it was.
+                None if steps.is_empty() => return Ok(Attempt::InPlace),
+                Some(parent) if steps.iter().all(|step| step.id != parent) => parent,
+                _ => return Ok(Attempt::Raced),
+            };
+            steps.push(Step { id, name: self.name_in(parent, id, &places).await?, places });
+            (id, node) = (parent, self.caches.ledger().node(parent));
+        }
+
+        let mut parent = NodeId::ROOT;
+        while let Some(Step { id, name, places }) = steps.pop() {
+            let real = self.caches.ledger().node(id);
+            let node = if steps.is_empty() { Some(dir) } else { real };
+            if let Some(node) = node {
+                match duties::follow(&*self.caches, node, &places, parent).await {
+                    Some(true) => {}
+                    Some(false) => return Ok(Attempt::Failed),
+                    None => return Ok(Attempt::Raced),
+                }
+            }
+            // A stand-in goes without a name, which it would take from the real directory.
+            let mut is_barred = false;
+            if let Some(place) = name.filter(|_| node == real).map(|name| (parent, name))
+                && (places.last() != Some(&place) || places.iter().any(|it| it.0 != parent))
+            {
+                is_barred = self.caches.look_up(place).await.is_err_and(|it| it != Errno::NOENT);
+            }
+            let ledger = self.caches.ledger();
+            match ledger.node(id).filter(|it| !ledger.places_of(*it).is_empty()) {
+                _ if steps.is_empty() => {}
+                Some(node) => parent = node,
+                None => return Ok(if is_barred { Attempt::Failed } else { Attempt::Raced }),
+            }
+        }
+        Ok(Attempt::InPlace)
+    }
+
+    /// A directory does not know its name. Most keep the one that they had.
+    async fn name_in(&self, parent: Id, dir: Id, places: &[Place]) -> Result<Option<Name>> {
+        let search = async {
+            if let Some((_, name)) = places.last()
+                && self.client.lookup(parent, name).await?.value.is_some_and(|it| it.id == dir)
+            {
+                return Ok(Some(name.clone()));
+            }
+            let mut after = NameHash(0);
+            loop {
+                let page = self.client.readdir(parent, after).await?;
+                after = page.names.last().map_or(after, |(name, _)| name.hashed());
+                let found = page.names.into_iter().find(|(_, entry)| entry.id == dir);
+                if found.is_some() || !page.more {
+                    return Ok(found.map(|(name, _)| name));
+                }
+            }
+        };
+        match search.await {
+            Err(Error::Refused(Refusal::Stale | Refusal::NotFound)) => Ok(None),
+            name => Ok(name?),
+        }
+    }
+}
