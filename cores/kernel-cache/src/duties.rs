@@ -239,6 +239,10 @@ pub async fn do_chore(driver: &impl Driver, chore: Chore) {
             driver.run(Errand::List { dir, limit }).await;
             driver.with_ledger(|ledger| ledger.renewal_mut(dir).map(Renewal::end));
         }
+        Chore::Unlink { dir, file } => {
+            driver.expire_names(dir, Vec::new()).await;
+            driver.with_ledger(|ledger| ledger.end_unlink(file));
+        }
         Chore::Move { dir, to, until, insists } => {
             move_directory(driver, dir, to, until, insists).await
         }

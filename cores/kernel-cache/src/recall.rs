@@ -1,6 +1,6 @@
 //! The work that the ledger hands to the mount.
 
-use baton_protocol::Tick;
+use baton_protocol::{Id, Tick};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::node_id::NodeId;
@@ -28,6 +28,8 @@ pub enum Chore {
     RenewNames(NodeId),
     /// Renew the attributes of so many of its files.
     RenewAttrs(NodeId, usize),
+    /// Wait for the lock of the directory in which this file is losing a name.
+    Unlink { dir: NodeId, file: Id },
     /// Bring the kernel's copy of `dir` to this place, trying until then. If it `insists`, it then
     /// waits for the locks.
     Move { dir: NodeId, to: Place, until: Tick, insists: bool },

@@ -5,6 +5,7 @@
 //! back and can skip the kernel altogether where nothing was promised.
 
 mod gates;
+mod links;
 mod live;
 mod moves;
 mod names;
@@ -129,6 +130,10 @@ pub struct Ledger {
     places: Places,
     /// The renames that the kernel has asked for, and that we have yet to answer.
     renames: Vec<[Place; 2]>,
+    /// The files that the kernel has, and has been told to have several names.
+    linked: FxHashSet<Id>,
+    /// One of those for each removal of a name that the kernel may have yet to take in.
+    unlinks: Vec<Id>,
     errands: Errands,
     nodes: FxHashMap<NodeId, Node>,
     /// One node of each inode. `twins` leads to any others.
@@ -160,6 +165,8 @@ impl Ledger {
         let mut ledger = Ledger {
             places: Places::default(),
             renames: Vec::new(),
+            linked: FxHashSet::default(),
+            unlinks: Vec::new(),
             errands: Errands::default(),
             nodes: FxHashMap::default(),
             by_id: FxHashMap::default(),
@@ -297,6 +304,7 @@ impl Ledger {
             self.by_id.insert(id, twin);
         } else {
             self.by_id.remove(&id);
+            self.linked.remove(&id);
         }
         self.nodes.remove(&node);
         self.live.remove(&node);
@@ -366,6 +374,7 @@ impl Ledger {
         let Some(id) = self.id(node) else { return Duration::ZERO };
         let until = self.until(context, &Stale::Inode(id), valid_for);
         let is_old_or_twin = self.is_old_or_twin(node);
+        self.linked.extend((inode.nlink > 1 && !id.is_directory()).then_some(id));
         let is_misplaced = self.is_misplaced(node, inode);
         let known = self.nodes.get_mut(&node).expect("it has an id");
         let acl = acl::xattr(inode, acl::ACCESS);
@@ -580,6 +589,7 @@ impl Ledger {
         assert!(self.live.iter().chain(self.by_id.values()).all(|it| self.nodes.contains_key(it)));
         assert!(self.by_age.len() <= 2 * self.nodes.len());
         assert!(self.recent.len() <= REVOCATIONS_KEPT);
+        assert!(self.linked.iter().all(|id| self.by_id.contains_key(id)));
         self.check_twins();
         self.places.check_invariants();
     }

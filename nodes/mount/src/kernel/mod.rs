@@ -112,6 +112,13 @@ impl Caches {
         self.kernel.notify(Notice::Attributes(node))
     }
 
+    /// Makes the kernel ignore an answer with these attributes, if it would count a removal twice.
+    pub fn keep_link_count(&self, node: NodeId, inode: &Inode) {
+        if self.ledger().would_miscount(node, inode) {
+            self.forget_attrs(node);
+        }
+    }
+
     /// The kernel tests ownership without asking us, and would refuse a file's new owner. No notice
     /// changes what it remembers, so we have it ask until we see that it has listened.
     pub async fn show_owner(self: &Arc<Self>, node: NodeId, inode: &Inode) {

@@ -2,7 +2,8 @@
 
 use baton_client::{Leased, RenameMode};
 use baton_fuse::{Errno, NodeId, Operation};
-use baton_kernel_cache::{Change, Place, duties};
+use baton_kernel_cache::duties::{self, Driver};
+use baton_kernel_cache::{Change, Chore, Place};
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Name};
 
@@ -11,11 +12,12 @@ use crate::convert::Result;
 use crate::kernel::Caches;
 
 /// While this lasts, the kernel is promised no names in the directories that a request changes.
-pub struct ChangingNames<'a>(&'a Caches, Change);
+pub struct ChangingNames<'a>(&'a Caches, Change, Option<Chore>);
 
 impl Drop for ChangingNames<'_> {
     fn drop(&mut self) {
         self.0.ledger().end_change(std::mem::take(&mut self.1), now());
+        self.2.take().into_iter().for_each(|chore| self.0.start(chore));
     }
 }
 
@@ -27,10 +29,20 @@ impl Names {
         operation: &Operation,
     ) -> Option<ChangingNames<'_>> {
         let places = changed_by(dir, operation)?;
+        let unlinked = places.last().filter(|_| may_unlink(operation)).cloned();
         let (change, recall) = self.caches.ledger().begin_change(places, now());
-        let changing = ChangingNames(&self.caches, change);
+        let mut changing = ChangingNames(&self.caches, change, None);
         self.caches.recall(recall).await;
+        if let Some(place) = unlinked.filter(|_| self.caches.ledger().has_linked_files()) {
+            changing.2 = self.begin_unlink(place).await;
+        }
         Some(changing)
+    }
+
+    /// If the name is one of several of a file, returns the chore that must follow its removal.
+    async fn begin_unlink(&self, (dir, name): Place) -> Option<Chore> {
+        let file = self.client.lookup(self.caches.id(dir).ok()?, &name).await.ok()?.value?.id;
+        self.caches.ledger().begin_unlink(file).then_some(Chore::Unlink { dir, file })
     }
 
     pub async fn rename(
@@ -92,6 +104,11 @@ impl Names {
         }
         Ok(())
     }
+}
+
+/// Whether the kernel will take a link from the file that the request's last name leads to.
+fn may_unlink(operation: &Operation) -> bool {
+    matches!(operation, Operation::Unlink { .. } | Operation::Rename { flags: 0, .. })
 }
 
 fn changed_by(dir: NodeId, operation: &Operation) -> Option<Vec<Place>> {

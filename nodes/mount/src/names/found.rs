@@ -45,8 +45,9 @@ impl Listed {
             }
             // Only a lookup can wait for a directory's old name, or a file's last page, to go.
             let found = found.filter(|found| {
-                let pages = ledger.pages(ledger.node_for(entry.ino));
-                pages.is_none_or(|pages| pages.may_be_told(&found.attr.value))
+                let (node, inode) = (ledger.node_for(entry.ino), &found.attr.value);
+                ledger.pages(node).is_none_or(|pages| pages.may_be_told(inode))
+                    && !ledger.would_miscount(node, inode)
                     && !ledger.has_moved(entry, &(context.node, name.clone()), now)
             });
             // Only a revalidation causes a chore.

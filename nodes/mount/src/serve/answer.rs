@@ -94,6 +94,15 @@ impl FileSystem {
         if let Some(table) = self.handle_table.as_ref().filter(|it| it.outlives_the_mount()) {
             answer.for_each_entry(|entry| table.record(NodeId(entry.ino.0), entry.id));
         }
+        match &answer {
+            Answer::Attr(attr) | Answer::Nameless(_, attr) => {
+                caches.keep_link_count(context.node, &attr.value)
+            }
+            Answer::Found(Found { attr, .. }) => {
+                caches.keep_link_count(caches.node_for(&attr.value), &attr.value)
+            }
+            _ => {}
+        }
         match answer {
             Answer::Done => reply.done(),
             Answer::Data(data) => reply.data(&data),

@@ -375,3 +375,34 @@ fn extended_attributes_outlast_a_move_and_a_takeover() {
     farm.move_and_kill_the_owner();
     assert_eq!(farm.bash("cd $THERE; getfattr -d f"), "# file: f\nuser.shot=\"010\"\n\n");
 }
+
+/// The kernel subtracts a link for each removal, from whatever count it has heard by then.
+#[test]
+fn a_file_can_be_linked_while_others_look_at_it_and_its_other_names_are_removed_or_replaced() {
+    let farm = Farm::start();
+    farm.bash("mkdir kept links; touch kept/f");
+    let [file, link, other] = ["kept/f", "links/l", "links/other"].map(|it| farm.here.join(it));
+    let (open, over) = (File::open(&file).unwrap(), AtomicBool::new(false));
+    in_parallel(4, |role| {
+        while role > 0 && !over.load(SeqCst) {
+            match role {
+                1 => drop(open.metadata().unwrap()),
+                2 => drop(fs::metadata(&file).unwrap()),
+                _ => fs::read_dir(farm.here.join("kept")).unwrap().for_each(drop),
+            }
+        }
+        let round = |round: usize| {
+            fs::hard_link(&file, &link)?;
+            if round.is_multiple_of(2) {
+                File::create(&other)?;
+                fs::rename(&other, &link)?;
+            }
+            fs::remove_file(&link)
+        };
+        if role == 0 {
+            let outcome = (0..size(400)).try_for_each(round);
+            over.store(true, SeqCst);
+            outcome.unwrap();
+        }
+    });
+}
