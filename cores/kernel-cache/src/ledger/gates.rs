@@ -168,7 +168,7 @@ impl Ledger {
     }
 
     /// Whether the kernel has the directory locked for a change that we have yet to answer.
-    pub(crate) fn is_locked_for_us(&self, dir: NodeId) -> bool {
+    pub fn is_locked_for_us(&self, dir: NodeId) -> bool {
         self.gate(dir).is_some_and(Gate::is_changing)
     }
 

@@ -220,6 +220,10 @@ impl Ledger {
         Some(self.nodes.get(&node)?.id)
     }
 
+    pub fn nodes(&self) -> Vec<NodeId> {
+        self.nodes.keys().copied().collect()
+    }
+
     pub fn node(&self, id: Id) -> Option<NodeId> {
         self.by_id.get(&id).copied()
     }

@@ -45,6 +45,12 @@ impl Ledger {
         self.places.all().next().is_some()
     }
 
+    /// Those that the kernel may have in the root.
+    pub fn top_directories(&self) -> Vec<NodeId> {
+        let tops = self.places.all().filter(|place| place.0 == NodeId::ROOT);
+        tops.filter_map(|place| self.places.occupant(place)).collect()
+    }
+
     pub fn names_a_directory(&self, subject: &Stale) -> bool {
         let Stale::Name(dir, name) = subject else { return false };
         self.node(*dir).is_some_and(|dir| self.places.occupant(&(dir, name.clone())).is_some())

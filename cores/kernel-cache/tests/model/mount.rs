@@ -114,7 +114,7 @@ impl Driver for Mount {
                 Errand::Expire { dir, name, .. } => {
                     caller.walk(&(dir, name)).await.is_ok() && trusts_no_name(&task)
                 }
-                Errand::Carry { .. } => unreachable!("no move insists here"),
+                Errand::Carry { .. } | Errand::Pass { .. } => unreachable!("{errand:?}"),
                 Errand::Move { parent, name, .. } => {
                     caller.walk(&(parent, name)).await.is_ok_and(|it| it.inode.is_some())
                         && task.ledger.borrow_mut().errands().was_answered(number)

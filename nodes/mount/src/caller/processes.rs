@@ -2,6 +2,7 @@
 //! that are held up.
 
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -122,6 +123,22 @@ pub fn held_up() -> Vec<u32> {
         stat.is_ok_and(|stat| field(&stat, STATE) == Some("D"))
     };
     threads.filter(is_held_up).collect()
+}
+
+/// A thread of ours, whatever number `/proc` has for it.
+pub struct OwnThread(fs::File);
+
+impl OwnThread {
+    pub fn this() -> Option<OwnThread> {
+        fs::File::open("/proc/thread-self/stat").ok().map(OwnThread)
+    }
+
+    /// Whether it sleeps as it does when it waits for a lock in the kernel.
+    pub fn is_held_up(&self) -> Option<bool> {
+        let mut stat = [0; 128];
+        let len = self.0.read_at(&mut stat, 0).ok()?;
+        Some(field(str::from_utf8(&stat[..len]).ok()?, STATE)? == "D")
+    }
 }
 
 /// What tells one of a thread's system calls from most others: its number, its arguments, and where

@@ -9,6 +9,7 @@ use baton_client::Generation;
 use baton_fuse::{Kernel, Operation, Session};
 
 use super::held_back::HeldBack;
+use super::queues::Queues;
 use crate::kernel::Caches;
 
 const QUEUE_LOOK_EVERY: Duration = Duration::from_millis(1);
@@ -26,6 +27,8 @@ pub struct Arrivals {
     mountpoint: PathBuf,
     /// `None` if `/proc` does not have the callers.
     held_back: Option<Arc<HeldBack>>,
+    /// `None` if it has them all.
+    queues: Option<Queues>,
     generation: AtomicU64,
     /// The thread whose request is the marker. It is [`NO_THREAD`] again once that has been read.
     marker: AtomicU32,
@@ -39,7 +42,18 @@ impl Arrivals {
             (session.kernel(), session.abilities().sees_callers.then(Arc::default));
         let (generation, marker) = (AtomicU64::new(0), AtomicU32::new(NO_THREAD));
         let caught_up = Generation(0).into();
-        Arc::new(Arrivals { kernel, caches, mountpoint, held_back, generation, marker, caught_up })
+        let sees_everybody = held_back.is_some() && session.abilities().numbers_every_caller;
+        let queues = (!sees_everybody).then(|| Queues::new(caches.clone()));
+        Arc::new(Arrivals {
+            kernel,
+            caches,
+            mountpoint,
+            held_back,
+            queues,
+            generation,
+            marker,
+            caught_up,
+        })
     }
 
     /// For the request that is about to be read.
@@ -55,6 +69,11 @@ impl Arrivals {
             }
             _ => stamp,
         }
+    }
+
+    /// What tells whether a lock has held this thread back, if `/proc` does not.
+    pub(super) fn queues_for(&self, thread: u32) -> Option<&Queues> {
+        self.queues.as_ref().filter(|_| thread == 0)
     }
 
     /// The thread's call fails, so its next is a new one, however like this it is.
@@ -85,6 +104,9 @@ impl Arrivals {
         }
         if let Some(held_back) = &self.held_back {
             held_back.note_all(*caught_up).await;
+        }
+        if let Some(queues) = &self.queues {
+            queues.join_all().await;
         }
         if self.kernel.has_unread_requests() {
             self.send_marker().await;

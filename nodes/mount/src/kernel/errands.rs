@@ -6,17 +6,21 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_fuse::{Errno, NodeId, Visited};
+use baton_fuse::{Errno, NodeId, Notice, Visited};
 use baton_kernel_cache::{Errand, Place};
+use baton_protocol::Name;
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use tokio::time::timeout;
 
 use super::Caches;
+use super::driver::NO_NAME;
 use crate::caller::stacks;
 use crate::threads::Pool;
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
+/// A mount without privilege may be unable to search some.
+const DIRECTORIES_TRIED: usize = 16;
 
 /// The number by which our own thread's requests come.
 pub(super) fn this_thread() -> u32 {
@@ -92,7 +96,31 @@ impl Caches {
                 self.ledger().errands().arrive(thread, errand.clone());
                 from.rename_into(&to, name.as_bytes())
             }
+            Errand::Pass { to, ref name } => {
+                self.ledger().errands().arrive(thread, errand.clone());
+                let (root, to) = (self.reach_somehow(NodeId::ROOT)?, self.reach_somehow(to)?);
+                let _ = root.rename_into(&to, name.as_bytes());
+                self.ledger().errands().was_answered(thread).then_some(()).ok_or(Errno::AGAIN)
+            }
         }
+    }
+
+    /// Blocks until we have had the lock that all renames between directories share, if any two
+    /// directories can be reached.
+    pub fn pass_lock_of_renames(&self) {
+        if !self.ledger().errands().begin(this_thread()) {
+            return;
+        }
+        let (name, tops) =
+            (Name::new(NO_NAME).expect("it is valid"), self.ledger().top_directories());
+        let pass = |to| self.make_call(&Errand::Pass { to, name: name.clone() }).is_ok();
+        tops.into_iter().take(DIRECTORIES_TRIED).any(pass);
+        self.ledger().errands().end(this_thread());
+    }
+
+    /// Blocks until we have had the lock of this file or directory.
+    pub fn pass_inode_lock(&self, node: NodeId) {
+        self.kernel.notify(Notice::Name(node, NO_NAME));
     }
 
     /// Has the kernel find the name, as it would for any program.

@@ -66,6 +66,8 @@ impl Names {
         if caches.trial().is_on(context.thread) {
             caches.trial().asked_for_attrs();
             return Ok(self.to_be_ignored(context.node).ok_or(Errno::STALE)?);
+        } else if caches.ledger().errands().passes(context.thread) {
+            return Ok(self.to_be_ignored(context.node).ok_or(Errno::STALE)?);
         }
         let attr = loop {
             let attr = match is_reading {

@@ -202,6 +202,8 @@ impl FileSystem {
             }
             _ => node,
         };
+        let passes = self.caches.ledger().errands().passes(caller.thread);
+        let began = if passes { self.client.generation() } else { began };
         let known = self.caches.ledger().begin(node, caller.thread, now());
         let by_handle = || {
             let is_dot = matches!(&operation, Operation::Lookup { name } if name == ".");
@@ -237,6 +239,9 @@ impl FileSystem {
                 let answer = this.answer(context, caller, operation, for_a_lock.as_deref());
                 let answer = Client::acting_as(who, answer).await;
                 OptionFuture::from(rewritten.map(|node| this.files.show_to_twins(node))).await;
+                if let Ok(Answer::Found(_)) = answer {
+                    this.expiry.review_found(node, caller.thread).await?;
+                }
                 this.expiry.review(admitted, answer).await
             });
             Client::called_by(its_waiter, call).await

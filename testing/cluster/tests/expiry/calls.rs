@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::Write;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::process::Command;
@@ -9,6 +10,7 @@ use std::time::Duration;
 
 use baton_test_stores::Disk;
 use baton_testing::{Cluster, eventually};
+use rustix::fs::{AtFlags, Mode, OFlags};
 use rustix::io::Errno;
 
 use crate::{Farm, Frozen, Job, assert_holds, assert_refused, farm, farm_on, lock, put, truncate};
@@ -73,7 +75,7 @@ fn a_lookup_that_an_expiry_fails_detaches_nothing_and_spoils_no_later_call() {
     let (_job, dir) = (Job::start(&farm.here), &File::open(&farm.here).unwrap());
     dir.metadata().unwrap();
     // The kernel always looks a name up again before it makes a directory there.
-    let make = |name| rustix::fs::mkdirat(dir, name, rustix::fs::Mode::RWXU);
+    let make = |name| rustix::fs::mkdirat(dir, name, Mode::RWXU);
     std::thread::scope(|scope| {
         let frozen = Frozen::new(&farm);
         let calls = scope.spawn(|| [make("scratch"), make("scratch"), make("taken")]);
@@ -93,12 +95,9 @@ fn calls_that_waited_for_the_kernels_locks_through_an_expiry_change_nothing() {
     wait_for_the_kernels_locks(farm());
 }
 
-/// It passes only where the job cannot be another user's.
 #[test]
 fn nor_do_they_on_a_mount_that_cannot_see_them() {
-    baton_known_bugs::allow_failure("L8", "Ok(())", || {
-        wait_for_the_kernels_locks(farm_on(Cluster::builder().mounts_in_pid_namespaces()))
-    });
+    wait_for_the_kernels_locks(farm_on(Cluster::builder().mounts_in_pid_namespaces()));
 }
 
 fn wait_for_the_kernels_locks(farm: Farm) {
@@ -135,6 +134,41 @@ fn wait_for_the_kernels_locks(farm: Farm) {
         dirs[0][0].set_permissions(Permissions::from_mode(0o750)).unwrap();
         fs::set_permissions(here, Permissions::from_mode(0o755)).unwrap();
     }
+}
+
+/// A lookup shares its directory's lock, and `chmod` and `truncate` wait for that of their file.
+#[test]
+fn nor_do_removals_walks_and_changes_of_attributes_that_were_in_such_a_queue() {
+    let farm = farm_on(Cluster::builder().mounts_in_pid_namespaces());
+    let (here, there) = (&farm.here, &farm.there);
+    fs::create_dir_all(there.join("shot/take")).unwrap();
+    let frames = ["shot/one", "shot/two", "shot/take/three", "four"];
+    frames.iter().for_each(|frame| put(&there.join(frame), b'0'));
+    let _job = Job::start(here);
+    let point_at = |path| rustix::fs::open(here.join(path), OFlags::PATH, Mode::empty()).unwrap();
+    let [shot, four] = ["shot", "four"].map(point_at);
+    [&shot, &four].into_iter().for_each(|it| _ = rustix::fs::fstat(it).unwrap());
+    let four = format!("/proc/self/fd/{}", four.as_raw_fd());
+    let remove = |name| Ok(rustix::fs::unlinkat(&shot, name, AtFlags::empty())?);
+    let calls: [&(dyn Fn() -> std::io::Result<()> + Sync); 5] = [
+        &|| remove("one"),
+        &|| fs::set_permissions(&four, Permissions::from_mode(0o600)),
+        &|| remove("two"),
+        &|| remove("take/three"),
+        &|| truncate(four.as_ref(), 1),
+    ];
+    std::thread::scope(|scope| {
+        let frozen = Frozen::new(&farm);
+        let waiting = calls.map(|call| {
+            std::thread::sleep(Duration::from_millis(20));
+            scope.spawn(call)
+        });
+        let _successor = lock(there);
+        frames.iter().for_each(|frame| put(&there.join(frame), b'B'));
+        drop(frozen);
+        waiting.into_iter().for_each(|call| assert_refused(call.join().unwrap()));
+    });
+    frames.iter().for_each(|frame| assert_holds(&there.join(frame), b'B'));
 }
 
 /// A shard whose log is refused renews no lease, so the mount cannot tell whether it has expired.
