@@ -39,7 +39,8 @@ pub use lock::{Eviction, Lock, LockKind, LockMode};
 pub use name::{Name, NameHash};
 pub use op::{
     ANCESTRY_MAX, AsyncCreate, BATCH_BYTES_MAX, Delegation, FLUSH_EXTENTS_MAX, FLUSH_INLINE_MAX,
-    Flush, GARBAGE_BLOCKS_MAX, Grant, Holder, Op, Outcome, RENEWALS_MAX, Release, Rename, Renewal,
+    Flush, GARBAGE_BLOCKS_MAX, Grant, Holder, Op, Outcome, Owns, RENEWALS_MAX, Release, Rename,
+    Renewal,
 };
 pub use properties::{Needs, Properties};
 pub use region::Region;

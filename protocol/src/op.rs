@@ -161,6 +161,7 @@ pub enum Op {
         dir: Id,
         name: Name,
         entry: Entry,
+        owns: Option<Owns>,
     },
     Rename(Box<Rename>),
     /// A change of size or mtime first recalls another session's buffer; the sender flushes its
@@ -235,6 +236,8 @@ pub struct Rename {
     /// The client [finds `to_dir` sticky](crate::permission::Identities::find_sticky), and so must
     /// own `replaced`. It says so because the two may be on different shards.
     pub into_sticky: bool,
+    /// For taking `entry` out of `from_dir`, and `replaced` out of `to_dir`.
+    pub owns: [Option<Owns>; 2],
     /// When a directory gets a new parent: (directory, its parent) for each step from `from_dir`
     /// and from `to_dir` up to their lowest common ancestor. The shards hold these steps still
     /// while the rename commits, which is what rules out a cycle.
@@ -258,9 +261,19 @@ impl Rename {
             replaced: None,
             exchange: false,
             into_sticky: false,
+            owns: [None; 2],
             ancestry: Vec::new(),
         }
     }
+}
+
+/// Why a client has let this user take a name out of a sticky directory. If that holds no more, the
+/// answer is `Error::Denied`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Owns {
+    Directory(u32),
+    /// What the name leads to.
+    Entry(u32),
 }
 
 /// A file or symlink that a client has created by itself, under its hold on `dir`.

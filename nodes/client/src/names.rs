@@ -191,7 +191,7 @@ impl Client {
     async fn try_remove(&self, dir: Id, name: &Name, directory: bool) -> Result<()> {
         let entry = self.lookup(dir, name).await?.value.ok_or(Refusal::NotFound)?;
         check_kind(entry, directory)?;
-        self.change_names(Op::Unlink { dir, name: name.clone(), entry }).await?;
+        self.change_names(Op::Unlink { dir, name: name.clone(), entry, owns: None }).await?;
         drop(self.check_unless_removed(entry.id).await);
         Ok(())
     }
@@ -291,12 +291,15 @@ impl Client {
 
     /// Makes a link, an unlink or a rename. One that spans shards does not wait for the recall of a
     /// delegation, because it would keep others from all that it has prepared. So that wait is here.
-    async fn change_names(&self, op: Op) -> Result<Answer> {
+    async fn change_names(&self, mut op: Op) -> Result<Answer> {
         self.check_permission(&op).await?;
         loop {
-            self.check_user(&op).await?;
+            self.check_user(&mut op).await?;
             match self.driver().ask(op.clone()).await {
                 Err(Error::Refused(Refusal::Delegated)) => {}
+                Err(Error::Refused(Refusal::Denied)) if self.has_changed_hands(&op).await? => {
+                    return Err(Refusal::Raced.into());
+                }
                 outcome => return outcome,
             }
             let touched = match &op {

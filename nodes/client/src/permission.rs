@@ -5,8 +5,9 @@
 
 use std::sync::Arc;
 
+use baton_protocol::acl::STICKY;
 use baton_protocol::permission::{Identities, Need};
-use baton_protocol::{ANCESTRY_MAX, Error as Refusal, Id, Inode, Op, Outcome};
+use baton_protocol::{ANCESTRY_MAX, Error as Refusal, Id, Inode, Op, Outcome, Owns};
 
 use crate::{Client, Error, File, Result};
 
@@ -18,10 +19,9 @@ tokio::task_local! {
 /// The real user behind a call that removes or replaces a name. No shard knows that user, so each
 /// attempt is put to this, with the very inodes that its request names.
 pub trait User: Send + Sync {
-    /// Whether the directory's sticky bit holds for this user.
-    fn is_held_by(&self, dir: &Inode) -> bool;
-    /// Refuses to take this inode's name out of such a directory.
-    fn may_unname(&self, inode: &Inode) -> std::result::Result<(), Refusal>;
+    fn uid(&self) -> u32;
+    /// Whether the user may take this inode's name out of a sticky directory, without owning either.
+    fn may_unname(&self, inode: &Inode) -> bool;
     /// Refuses to give this directory another parent.
     fn may_reparent(&self, dir: &Inode) -> std::result::Result<(), Refusal>;
 }
@@ -53,16 +53,18 @@ impl Client {
         USER.scope(user, call)
     }
 
-    /// Refuses an attempt to remove or rename what the call's [`User`] may not.
-    pub(crate) async fn check_user(&self, op: &Op) -> Result<()> {
+    /// Refuses an attempt to remove or rename what the call's [`User`] may not. Otherwise has it say
+    /// what that user must still own when it is made.
+    pub(crate) async fn check_user(&self, op: &mut Op) -> Result<()> {
         let Some(user) = USER.try_with(Clone::clone).ok().flatten() else { return Ok(()) };
         // Each with its directory, and whether it goes to another.
         let leaving = match op {
-            Op::Unlink { dir, entry, .. } => vec![(*dir, *entry, false)],
+            Op::Unlink { dir, entry, owns, .. } => vec![(*dir, *entry, false, owns)],
             Op::Rename(it) => {
-                let moves = it.from_dir != it.to_dir;
-                let replaced = it.replaced.map(|other| (it.to_dir, other, moves && it.exchange));
-                [(it.from_dir, it.entry, moves)].into_iter().chain(replaced).collect()
+                let (moves, [from, to]) = (it.from_dir != it.to_dir, &mut it.owns);
+                let replaced =
+                    it.replaced.map(|other| (it.to_dir, other, moves && it.exchange, to));
+                [(it.from_dir, it.entry, moves, from)].into_iter().chain(replaced).collect()
             }
             _ => return Ok(()),
         };
@@ -70,15 +72,51 @@ impl Client {
             Err(Error::Refused(Refusal::Stale)) => Err(Error::from(if_gone)),
             attr => Ok(attr?.value),
         };
-        for (dir, entry, moves) in leaving {
-            if user.is_held_by(&*inode(dir, Refusal::NotFound).await?) {
-                user.may_unname(&*inode(entry.id, Refusal::Raced).await?)?;
+        for (dir, entry, moves, owns) in leaving {
+            let (dir, uid) = (inode(dir, Refusal::NotFound).await?, user.uid());
+            *owns = if dir.mode & STICKY == 0 {
+                None
+            } else if dir.uid == uid {
+                Some(Owns::Directory(uid))
+            } else {
+                match inode(entry.id, Refusal::Raced).await? {
+                    it if it.uid == uid => Some(Owns::Entry(uid)),
+                    it if user.may_unname(&it) => None,
+                    _ => return Err(Refusal::Denied.into()),
+                }
+            };
+            if matches!(owns, Some(Owns::Entry(_))) && self.has_delegation(entry.id) {
+                // The `chown` that has made it the user's may be in our own buffer.
+                drop(self.driver().flush_for_reading(entry.id).await);
             }
             if moves && entry.id.is_directory() {
                 user.may_reparent(&*inode(entry.id, Refusal::Raced).await?)?;
             }
         }
         Ok(())
+    }
+
+    /// The shard has denied this attempt. Returns true if that may be only because an owner has changed
+    /// since [`Client::check_user`], so that another is worth making.
+    pub(crate) async fn has_changed_hands(&self, op: &Op) -> Result<bool> {
+        let names = match op {
+            Op::Unlink { dir, name, entry, owns: Some(_) } => vec![(*dir, name, Some(*entry))],
+            Op::Rename(it) if it.owns != [None; 2] => {
+                vec![
+                    (it.from_dir, &it.from_name, Some(it.entry)),
+                    (it.to_dir, &it.to_name, it.replaced),
+                ]
+            }
+            _ => return Ok(false),
+        };
+        for (dir, name, entry) in names {
+            if self.lookup(dir, name).await?.value != entry {
+                return Ok(true);
+            }
+        }
+        let mut again = op.clone();
+        self.check_user(&mut again).await?;
+        Ok(again != *op)
     }
 
     /// Refuses a call that is [acting as](Client::acting_as) somebody who lacks this permission.

@@ -112,12 +112,12 @@ pub fn for_user<F: Future>(caller: Caller, call: F) -> impl Future<Output = F::O
 }
 
 impl User for Powers {
-    fn is_held_by(&self, dir: &Inode) -> bool {
-        dir.mode & STICKY != 0 && !self.is_user(dir.uid)
+    fn uid(&self) -> u32 {
+        self.user()
     }
 
-    fn may_unname(&self, inode: &Inode) -> std::result::Result<(), Refusal> {
-        if self.owns(inode) { Ok(()) } else { Err(Refusal::Denied) }
+    fn may_unname(&self, inode: &Inode) -> bool {
+        self.has(Power::ActAsOwner, inode)
     }
 
     fn may_reparent(&self, dir: &Inode) -> std::result::Result<(), Refusal> {

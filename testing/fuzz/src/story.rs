@@ -111,7 +111,7 @@ fn tell() -> Story {
     teller.ask(Op::Link { dir: root.id, name: name("poster"), entry: frames[0] });
     teller.rename(frames[1], (shot, "1.exr"), (root, "1.exr"), &[]);
     teller.rename(cache, (shot, "cache"), (root, "cache"), &[(shot.id, root.id)]);
-    teller.ask(Op::Unlink { dir: shot.id, name: name("2.exr"), entry: frames[2] });
+    teller.ask(Op::Unlink { dir: shot.id, name: name("2.exr"), entry: frames[2], owns: None });
     let xattr = Some(("user.take".into(), Some("2".into()), XattrMode::Any));
     let change = AttrChange { size: Some(500), xattr, ..AttrChange::default() };
     teller.ask(Op::SetAttr { id: frames[3].id, change });

@@ -4,7 +4,8 @@
 use std::collections::BTreeMap;
 
 use baton_protocol::message::Cap;
-use baton_protocol::{ANCESTRY_MAX, Entry, Error, Id, Inode, Kind, Name, Op, Rename};
+use baton_protocol::permission::{Identities, Ids, Need};
+use baton_protocol::{ANCESTRY_MAX, Entry, Error, Id, Inode, Kind, Name, Op, Owns, Rename};
 
 use super::draft::Draft;
 use super::permission::open_to_its_owner;
@@ -26,13 +27,16 @@ pub fn plan(op: &Op) -> Result<Plan, Error> {
             (*dir, name(new, None, Some(*entry), Error::Exists)),
             (entry.id, Step::Relink { entry: *entry, by: 1 }),
         ],
-        Op::Unlink { dir, name: old, entry } => {
-            vec![(*dir, name(old, Some(*entry), None, Error::Raced)), unnamed(*entry)]
+        Op::Unlink { dir, name: old, entry, owns } => {
+            let steps = [(*dir, name(old, Some(*entry), None, Error::Raced)), unnamed(*entry)];
+            owned(*dir, *entry, *owns).into_iter().chain(steps).collect()
         }
         Op::Rename(rename) => {
             let Rename { from_dir, entry, to_dir, replaced, exchange, .. } = **rename;
             let returning = replaced.filter(|_| exchange);
             let mut steps = check_rename(rename)?;
+            steps.extend(owned(from_dir, entry, rename.owns[0]));
+            steps.extend(replaced.and_then(|it| owned(to_dir, it, rename.owns[1])));
             steps.extend([
                 (from_dir, name(&rename.from_name, Some(entry), returning, Error::Raced)),
                 (to_dir, name(&rename.to_name, replaced, Some(entry), Error::Raced)),
@@ -58,6 +62,15 @@ pub fn trial(op: &Op, plan: &Plan) -> Option<(Id, Vec<Step>)> {
         rename.replaced.filter(|it| it.id < rename.to_dir).map(|_| &plan[&rename.to_dir])?;
     let claims = steps.iter().filter(|it| matches!(it, Step::Needs(..) | Step::Name { .. }));
     Some((rename.to_dir, claims.cloned().chain([Step::Trial]).collect()))
+}
+
+fn owned(dir: Id, entry: Entry, owns: Option<Owns>) -> Option<(Id, Step)> {
+    let (id, user) = match owns? {
+        Owns::Directory(user) => (dir, user),
+        Owns::Entry(user) => (entry.id, user),
+    };
+    let who = Identities { users: Ids::only(user), ..Identities::default() };
+    Some((id, Step::Needs(Need::Own, who.into())))
 }
 
 fn renamed(entry: Entry, into: Id) -> (Id, Step) {

@@ -67,11 +67,14 @@ fn a_removed_directory_is_not_damage_wherever_it_dies_or_is_moved_to() {
         let mut stage = Stage::with(forgetful());
         let entry = stage.make(A, Id::ROOT, "shot", Kind::Directory);
         let take = stage.make(A, entry.id, "take", Kind::Directory);
-        stage.call_once(A, Op::Unlink { dir: entry.id, name: name("take"), entry: take });
+        stage.call_once(
+            A,
+            Op::Unlink { dir: entry.id, name: name("take"), entry: take, owns: None },
+        );
         stage.hand_over(entry.id, A, dies_at);
         stage.pass(SECOND);
         stage.losing = Some("offer");
-        stage.call_once(A, Op::Unlink { dir: Id::ROOT, name: name("shot"), entry });
+        stage.call_once(A, Op::Unlink { dir: Id::ROOT, name: name("shot"), entry, owns: None });
         stage.pass(LEASES.write * 2);
         assert_eq!(stage.keys("dir/"), 1);
         assert_eq!(stage.inode(dies_at, take.id), Err(Error::Stale));
@@ -226,7 +229,7 @@ fn an_older_head_is_believed_once_an_operator_has_deleted_its_anchor() {
     stage.call_once(A, chmod(shot, 0o700)).outcome.unwrap();
     stage.pass(SECOND);
     assert!(stage.store.contains_key(&anchor));
-    stage.call_once(A, Op::Unlink { dir: Id::ROOT, name: name("shot"), entry });
+    stage.call_once(A, Op::Unlink { dir: Id::ROOT, name: name("shot"), entry, owns: None });
     stage.pass(LEASES.write * 2);
     assert!(!stage.store.contains_key(&anchor), "it goes with its head");
 }

@@ -85,7 +85,10 @@ fn no_inode_number_of_a_delegation_is_used_twice_even_after_a_takeover_or_a_move
     };
     let reply = stage.call(THIEF, A, register("first", 9, true));
     let (hold, entry) = (Token(reply.seq.0), created(reply));
-    stage.call(THIEF, A, Op::Unlink { dir, name: name("first"), entry }).outcome.unwrap();
+    stage
+        .call(THIEF, A, Op::Unlink { dir, name: name("first"), entry, owns: None })
+        .outcome
+        .unwrap();
     let freed = stage.call(THIEF, A, Op::Reconcile { id: entry.id, token: hold, is_closed: true });
     assert_eq!(freed.outcome, Ok(Outcome::Removed));
 

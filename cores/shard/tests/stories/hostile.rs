@@ -445,7 +445,7 @@ fn a_removed_file_is_not_freed_while_a_request_for_its_hold_waits_for_the_store(
     let mut stage = Stage::with(Limits { dirty_age: SECOND, ..Limits::default() });
     let dir = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
     let entry = stage.make(A, dir, "frame", Kind::File);
-    stage.call_once(A, Op::Unlink { dir, name: name("frame"), entry });
+    stage.call_once(A, Op::Unlink { dir, name: name("frame"), entry, owns: None });
     stage.pass(LEASES.read);
     stage.are_pages_stuck = true;
     stage.hand_over(dir, A, B);

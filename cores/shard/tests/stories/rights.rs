@@ -62,7 +62,7 @@ fn a_squashed_client_can_plant_nothing_that_acts_as_root() {
         set(tool.id, AttrChange { size: Some(0), ..AttrChange::default() }),
         write(tool.id),
         Op::OpenForWriting { id: tool.id },
-        Op::Unlink { dir: Id::ROOT, name: name("tool"), entry: tool },
+        Op::Unlink { dir: Id::ROOT, name: name("tool"), entry: tool, owns: None },
         Op::Link { dir: Id::ROOT, name: name("other"), entry: own },
     ];
     for op in attempts {
@@ -87,6 +87,7 @@ fn a_squashed_client_cannot_rename_into_a_directory_of_roots_on_another_shard() 
         replaced: None,
         exchange: false,
         into_sticky: false,
+        owns: [None; 2],
         ancestry: Vec::new(),
     }));
 
@@ -99,7 +100,7 @@ fn a_squashed_client_cannot_rename_into_a_directory_of_roots_on_another_shard() 
 fn a_read_only_client_can_hold_a_file_and_change_nothing() {
     let mut stage = stage();
     let file = stage.make(A, Id::ROOT, "frame", Kind::File);
-    let unlink = Op::Unlink { dir: Id::ROOT, name: name("frame"), entry: file };
+    let unlink = Op::Unlink { dir: Id::ROOT, name: name("frame"), entry: file, owns: None };
     for op in [create_as(1000, Id::ROOT, Kind::File), chmod(file.id, 0), write(file.id), unlink] {
         assert_eq!(stage.call(READER, A, op).outcome, Err(Error::ReadOnly));
     }
@@ -130,6 +131,7 @@ fn rename(from: (Id, &str, Entry), to: (Id, &str, Option<Entry>), into_sticky: b
         replaced,
         exchange,
         into_sticky,
+        owns: [None; 2],
         ancestry,
     };
     Op::Rename(Box::new(rename))
@@ -146,7 +148,7 @@ fn a_client_can_do_only_what_its_listed_users_could() {
         Op::Create { dir: scratch, name: name("new"), new, write: false }
     };
     let attempts = [
-        (Op::Unlink { dir: home, name: name("scene"), entry: scene }, Error::NoAccess),
+        (Op::Unlink { dir: home, name: name("scene"), entry: scene, owns: None }, Error::NoAccess),
         (create_as(1000, home, Kind::File), Error::NoAccess),
         (write(home), Error::NoAccess),
         (write(scene.id), Error::NoAccess),
@@ -162,6 +164,41 @@ fn a_client_can_do_only_what_its_listed_users_could() {
     let own = created(stage.call(ARTIST, A, create(1000, 0, 0o755)));
     assert_eq!(stage.call(ARTIST, A, chmod(own.id, 0o2755)).outcome, Err(Error::Denied));
     assert!(stage.call(SQUASHED, A, write(scene.id)).outcome.is_ok());
+}
+
+#[test]
+fn a_name_stays_if_its_user_no_longer_owns_what_the_client_relied_on() {
+    for is_across_shards in [false, true] {
+        let mut stage = stage();
+        let tmp = owned_by(&mut stage, 5, (Id::ROOT, "tmp"), Kind::Directory, 0o1777).id;
+        let open = owned_by(&mut stage, 0, (Id::ROOT, "open"), Kind::Directory, 0o777).id;
+        let [one, two] = [(1, "one"), (2, "two")].map(|(uid, it)| {
+            let entry = owned_by(&mut stage, uid, (open, it), Kind::File, 0o666);
+            stage.call_once(A, rename((open, it, entry), (tmp, it, None), false));
+            entry
+        });
+        if is_across_shards {
+            stage.hand_over(open, A, B);
+        }
+        let unlink = |owns| Op::Unlink { dir: tmp, name: name("two"), entry: one, owns };
+        let replace = |owns| {
+            let plain = Rename::plain((tmp, name("one")), one, (tmp, name("two")));
+            Op::Rename(Box::new(Rename { replaced: Some(two), owns, ..plain }))
+        };
+        let (entry, dir) = (|uid| Some(Owns::Entry(uid)), |uid| Some(Owns::Directory(uid)));
+        let attempts = [
+            (replace([entry(2), entry(2)]), Err(Error::Denied)),
+            (replace([entry(1), entry(1)]), Err(Error::Denied)),
+            (replace([dir(1), dir(1)]), Err(Error::Denied)),
+            (replace([entry(1), entry(2)]), Ok(Outcome::Done)),
+            (unlink(entry(2)), Err(Error::Denied)),
+            (unlink(dir(1)), Err(Error::Denied)),
+            (unlink(dir(5)), Ok(Outcome::Done)),
+        ];
+        for (op, outcome) in attempts {
+            assert_eq!(stage.call(Client(1), A, op.clone()).outcome, outcome, "{op:?}");
+        }
+    }
 }
 
 #[test]
@@ -184,7 +221,7 @@ fn a_sticky_directory_protects_others_files_on_whichever_shards_they_are() {
             B
         });
         let replace = |it, old, sticky| rename((open, "new", new), (tmp, it, Some(old)), sticky);
-        let unlink = Op::Unlink { dir: tmp, name: name("theirs"), entry: theirs };
+        let unlink = Op::Unlink { dir: tmp, name: name("theirs"), entry: theirs, owns: None };
         let attempts = [
             (at_tmp, unlink, Err(Error::Denied)),
             (at_tmp, rename((tmp, "theirs", theirs), (open, "x", None), false), Err(Error::Denied)),
@@ -341,7 +378,7 @@ fn only_a_writer_can_have_a_removed_file_freed_at_once() {
         .call(ARTIST, A, Op::Acquire { id, token: None, write_to: None, to_keep: false })
         .outcome;
     let Ok(Outcome::Held { token, .. }) = held else { panic!("{held:?}") };
-    stage.call_once(A, Op::Unlink { dir: Id::ROOT, name: name("scene"), entry });
+    stage.call_once(A, Op::Unlink { dir: Id::ROOT, name: name("scene"), entry, owns: None });
     let reconcile = Op::Reconcile { id, token, is_closed: true };
     assert_eq!(stage.call(ARTIST, A, reconcile).outcome, Ok(Outcome::Done));
 }
@@ -359,7 +396,7 @@ fn a_squashed_client_hears_that_a_file_or_directory_is_gone_as_any_other_does() 
         let own = created(stage.call(SQUASHED, A, create_as(1000, here, Kind::File)));
         let [dir, file] = [Kind::Directory, Kind::File].map(|kind| {
             let entry = stage.make(A, there, "gone", kind);
-            stage.call_once(A, Op::Unlink { dir: there, name: name("gone"), entry });
+            stage.call_once(A, Op::Unlink { dir: there, name: name("gone"), entry, owns: None });
             entry
         });
         if is_across_shards {

@@ -176,7 +176,10 @@ fn a_loser_that_stays_away_loses_its_turn_however_often_the_name_changes() {
     let lost = stage.call(READER, A, rename((root, "slow"), slow, (root, "latest"), Vec::new()));
     assert_eq!(lost.outcome, Err(Error::Raced));
     for _ in 0..LEASES.read.as_millis() / 100 {
-        stage.call_once(A, Op::Unlink { dir: root, name: name("latest"), entry: latest });
+        stage.call_once(
+            A,
+            Op::Unlink { dir: root, name: name("latest"), entry: latest, owns: None },
+        );
         latest = stage.make(A, root, "latest", Kind::File);
         stage.pass(Duration::from_millis(100));
     }

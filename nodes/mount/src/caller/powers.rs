@@ -61,12 +61,12 @@ impl Powers {
             && is_mapped("gid_map", inode.gid)
     }
 
-    pub fn is_user(&self, uid: u32) -> bool {
-        self.caller.uid == uid
+    pub fn user(&self) -> u32 {
+        self.caller.uid
     }
 
     pub fn owns(&self, inode: &Inode) -> bool {
-        self.is_user(inode.uid) || self.has(Power::ActAsOwner, inode)
+        self.user() == inode.uid || self.has(Power::ActAsOwner, inode)
     }
 
     /// `None` if we cannot tell.

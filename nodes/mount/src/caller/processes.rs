@@ -133,11 +133,13 @@ impl OwnThread {
         fs::File::open("/proc/thread-self/stat").ok().map(OwnThread)
     }
 
-    /// Whether it sleeps as it does when it waits for a lock in the kernel.
+    /// Whether it sleeps as it does when it waits for a lock in the kernel. `None` if it is in another
+    /// kind of sleep, as while a courier waits in its place.
     pub fn is_held_up(&self) -> Option<bool> {
         let mut stat = [0; 128];
         let len = self.0.read_at(&mut stat, 0).ok()?;
-        Some(field(str::from_utf8(&stat[..len]).ok()?, STATE)? == "D")
+        let state = field(str::from_utf8(&stat[..len]).ok()?, STATE)?;
+        matches!(state, "D" | "R").then_some(state == "D")
     }
 }
 

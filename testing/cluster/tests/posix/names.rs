@@ -382,12 +382,14 @@ fn a_file_can_be_linked_while_others_look_at_it_and_its_other_names_are_removed_
     let farm = Farm::start();
     farm.bash("mkdir kept links; touch kept/f");
     let [file, link, other] = ["kept/f", "links/l", "links/other"].map(|it| farm.here.join(it));
-    let (open, over) = (File::open(&file).unwrap(), AtomicBool::new(false));
-    in_parallel(4, |role| {
+    let (open, over) = (File::create(&file).unwrap(), AtomicBool::new(false));
+    in_parallel(5, |role| {
         while role > 0 && !over.load(SeqCst) {
             match role {
                 1 => drop(open.metadata().unwrap()),
                 2 => drop(fs::metadata(&file).unwrap()),
+                // The kernel keeps no attributes of a file that is being written.
+                3 => _ = rustix::io::pwrite(&open, b"x", 0).unwrap(),
                 _ => fs::read_dir(farm.here.join("kept")).unwrap().for_each(drop),
             }
         }
