@@ -197,6 +197,15 @@ impl Gate {
         }
     }
 
+    /// The kernel may only now be taking in some short name.
+    pub fn prolong(&mut self, until: Tick) {
+        self.short.values_mut().for_each(|promise| promise.0 = promise.0.max(until));
+        let batches = self.dropping.iter_mut().chain(&mut self.waiting);
+        for batch in batches.filter(|batch| !batch.short.is_empty()) {
+            batch.short_until = batch.short_until.max(until);
+        }
+    }
+
     /// A rename may be about to bring a long timeout to a name that has been expired.
     pub fn end_change(&mut self) {
         self.changing = self.changing.saturating_sub(1);

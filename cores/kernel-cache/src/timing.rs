@@ -7,7 +7,7 @@ use std::time::Duration;
 pub const MARGIN: Duration = Duration::from_millis(150);
 /// The longest that the kernel may keep a short name without asking.
 pub const NAME_TIMEOUT: Duration = Duration::from_millis(250);
-/// A short name counts as gone this long after it was given. The rest is its margin, for a late thread.
+/// A short name counts as gone this long after it was given, if its thread has been seen to run.
 pub const NAME_LEASE: Duration = Duration::from_millis(900);
 /// A name has timed out this long after the kernel took it in, even if the kernel's tick is late.
 pub const NAME_IS_GONE_IN: Duration = NAME_TIMEOUT.saturating_add(Duration::from_millis(50));

@@ -50,6 +50,11 @@ impl Ledger {
         self.nodes.get(&dir)?.gate.as_deref()
     }
 
+    /// Whether the directory has doubtful names.
+    pub fn is_shut(&self, dir: NodeId) -> bool {
+        self.gate(dir).is_some_and(Gate::is_shut)
+    }
+
     /// Acts on the directory's gate, which is kept only while it has something in it.
     pub(crate) fn with_gate<T>(
         &mut self,
@@ -142,6 +147,7 @@ impl Ledger {
     /// wait until the kernel has let go of the lock.
     pub fn begin_change(&mut self, places: Vec<Place>, now: Tick) -> (Change, Recall) {
         let (mut change, mut recall) = (Change::default(), Recall::default());
+        places.iter().for_each(|place| self.all_have_run_in(place.0, now));
         // A rename carries each name's timeout to the other.
         let carried = places.iter().fold(Life::default(), |life, it| life.or(self.life(it)));
         change.believed = places.iter().map(|place| self.believed_nodes(place, now)).collect();

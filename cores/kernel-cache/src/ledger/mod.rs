@@ -9,6 +9,7 @@ mod links;
 mod live;
 mod moves;
 mod names;
+mod takers;
 #[cfg(test)]
 mod tests;
 mod twins;
@@ -25,6 +26,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 pub use self::gates::Change;
 use self::live::{Live, Standing};
 pub use self::names::{Found, Naming, Occasion, Terms};
+use self::takers::Taker;
 use self::twins::Users;
 use crate::errands::Errands;
 use crate::gate::{Doubt, Gate};
@@ -134,6 +136,8 @@ pub struct Ledger {
     linked: FxHashSet<Id>,
     /// One of those for each removal of a name that the kernel may have yet to take in.
     unlinks: Vec<Id>,
+    /// The threads of the machine bound these.
+    takers: FxHashMap<u32, Taker>,
     errands: Errands,
     nodes: FxHashMap<NodeId, Node>,
     /// One node of each inode. `twins` leads to any others.
@@ -167,6 +171,7 @@ impl Ledger {
             renames: Vec::new(),
             linked: FxHashSet::default(),
             unlinks: Vec::new(),
+            takers: FxHashMap::default(),
             errands: Errands::default(),
             nodes: FxHashMap::default(),
             by_id: FxHashMap::default(),
@@ -213,6 +218,7 @@ impl Ledger {
         thread: u32,
         at: Tick,
     ) -> RequestContext {
+        self.has_run(thread, at);
         RequestContext { node, id, thread, at, revocations_before: self.revocations }
     }
 

@@ -85,7 +85,7 @@ impl Ledger {
         let until = self.name_lease(context, Occasion::Lookup, &name.value, name.valid_for, now);
         // Each create is preceded by the lookup of an absent name.
         match until.filter(|_| !self.is_unsettled(context.node, now)) {
-            Some(until) => self.promise_name(context.node, (&name.value, None), until, now),
+            Some(until) => self.promise_name(context, (&name.value, None), until, now),
             None => Duration::ZERO,
         }
     }
@@ -136,7 +136,7 @@ impl Ledger {
             if occasion == Occasion::Lookup && !is_new {
                 terms.chore = self.revalidate(dir, found, now);
             } else if is_directory || self.is_file_worth_caching(dir, occasion, now) {
-                terms.name_timeout = self.promise_name(dir, (name, Some(node)), until, now);
+                terms.name_timeout = self.promise_name(context, (name, Some(node)), until, now);
             }
         }
         terms
@@ -209,7 +209,7 @@ impl Ledger {
     /// For an answer that the kernel takes in under the directory's lock.
     fn promise_name(
         &mut self,
-        dir: NodeId,
+        &RequestContext { node: dir, thread, .. }: &RequestContext,
         (name, node): (&Name, Option<NodeId>),
         until: Tick,
         now: Tick,
@@ -221,12 +221,14 @@ impl Ledger {
             known.gate.get_or_insert_default().promise_long(name, node);
             return LONG_NAME_TIMEOUT;
         }
-        if self.naming == Naming::Uncached || known.unrest.is_jammed(now) {
+        // Nothing would tell us when a thread that we cannot see has run.
+        if self.naming == Naming::Uncached || thread == 0 || known.unrest.is_jammed(now) {
             return Duration::ZERO;
         }
         let gone_by = until.min(now + NAME_LEASE);
         known.gate.get_or_insert_default().promise_short(name, (gone_by, node));
         self.live.insert(dir);
+        self.gave_short_name(thread, dir, now);
         NAME_TIMEOUT.min(until - (now + MARGIN))
     }
 

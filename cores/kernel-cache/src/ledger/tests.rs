@@ -204,3 +204,36 @@ fn a_kernel_that_forgets_the_surplus_keeps_the_ledger_bounded() {
     }
     ledger.check_invariants();
 }
+
+#[test]
+fn a_short_name_is_not_taken_for_gone_while_its_thread_may_be_starved() {
+    let (mut ledger, ran_for) = (ledger(Naming::Short), Duration::from_secs(5));
+    absent(&mut ledger, "a");
+    let mut now = NOW;
+    let mut pass_time = |ledger: &mut Ledger, ran_for| {
+        now = now + NAME_LEASE / 2;
+        for thread in ledger.late_takers(now) {
+            assert_eq!(ledger.hear_of_taker(thread, Some(ran_for), now), None);
+        }
+        ledger.sweep(now);
+        now
+    };
+    (0..4).for_each(|_| _ = pass_time(&mut ledger, ran_for));
+    assert!(revoke(&mut ledger, "a").gates.contains(&ROOT));
+
+    let is_barred =
+        |it: &Ledger, now| it.gate(ROOT).unwrap().bars_until(it.last_doubt()) > Some(now);
+    for ran_for in [ran_for, ran_for, ran_for, 2 * ran_for] {
+        let now = pass_time(&mut ledger, ran_for);
+        assert!(is_barred(&ledger, now + NAME_TIMEOUT));
+    }
+    let now = pass_time(&mut ledger, 2 * ran_for);
+    assert!(!is_barred(&ledger, now) && ledger.late_takers(now).is_empty());
+}
+
+#[test]
+fn a_thread_that_cannot_be_seen_gets_no_short_name() {
+    let mut ledger = ledger(Naming::Short);
+    let context = ledger.begin(ROOT, 0, NOW).unwrap();
+    assert_eq!(ledger.tell_absent(&context, &leased(name("a")), NOW), Duration::ZERO);
+}

@@ -4,6 +4,7 @@
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use std::{fs, io};
 
 use baton_fuse::{Errno, NodeId};
@@ -123,6 +124,15 @@ pub fn held_up() -> Vec<u32> {
         stat.is_ok_and(|stat| field(&stat, STATE) == Some("D"))
     };
     threads.filter(is_held_up).collect()
+}
+
+/// All the processor time that the thread has had, if it wants more, or is held up where `is_inside` says.
+pub fn time_unless_past(thread: u32, is_inside: impl FnOnce() -> bool) -> Option<Duration> {
+    let read = |file| fs::read_to_string(format!("/proc/{thread}/task/{thread}/{file}")).ok();
+    // Unlike `stat`, these wait for no `execve`.
+    let state = read("status")?.split_once("\nState:\t")?.1.chars().next()?;
+    (state == 'R' || state == 'D' && is_inside()).then_some(())?;
+    Some(Duration::from_nanos(read("schedstat")?.split(' ').next()?.parse().ok()?))
 }
 
 /// A thread of ours, whatever number `/proc` has for it.

@@ -17,7 +17,8 @@ use std::time::Duration;
 
 use baton_client::Client;
 use baton_fuse::{Errno, InodeProbe, Kernel, NodeId, Notice, Session, SideDoor, WriteBacks};
-use baton_kernel_cache::{Ledger, MARGIN, NAME_LEASE, Recall, duties};
+use baton_kernel_cache::duties::{self, Position};
+use baton_kernel_cache::{Ledger, MARGIN, NAME_LEASE, Recall};
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Inode};
 use futures::future::join_all;
@@ -30,6 +31,7 @@ pub use self::fetches::Fetching;
 pub use self::pages::Transfer;
 use self::pages::Try;
 use self::trial::Trial;
+use crate::caller::processes;
 use crate::convert::Result;
 use crate::threads::Pool;
 
@@ -178,12 +180,26 @@ impl Caches {
         }
     }
 
+    /// Keeps short names on the books while their threads may be starved. Returns the directories in which
+    /// that has come too late to hold the walks.
+    pub fn look_at_late_takers(&self) -> Vec<NodeId> {
+        let late = self.ledger().late_takers(now());
+        let look = |thread| {
+            // It may sleep while it takes an answer in, to drop a file's pages.
+            let is_inside = || self.trial.position(thread) != Position::Unknown;
+            let has_run_for = processes::time_unless_past(thread, is_inside);
+            self.ledger().hear_of_taker(thread, has_run_for, now())
+        };
+        late.into_iter().filter_map(look).collect()
+    }
+
     /// Looks after what no revocation announces. Never returns.
     pub async fn sweep(self: Arc<Self>, client: Client) {
         loop {
             let asleep_at = now();
             tokio::time::sleep(SWEEP_EVERY).await;
             let woken_at = now();
+            self.look_at_late_takers();
             // The kernel's timeouts stand still while the machine is suspended, and start late if
             // we are frozen just before we send one.
             if woken_at - asleep_at > MARGIN {

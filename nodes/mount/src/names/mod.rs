@@ -92,7 +92,13 @@ impl Names {
                 self.hold_until_in_place(context, &attr.value).await?;
             }
             let has_lease = || is_leased || self.client.has_lease_on(id);
-            duties::pass_gate(caches, context, has_lease).await.map_err(|_| Errno::STALE)?;
+            loop {
+                duties::pass_gate(caches, context, has_lease).await.map_err(|_| Errno::STALE)?;
+                let is_shut = caches.ledger().is_shut(context.node);
+                if !is_shut || !caches.look_at_late_takers().contains(&context.node) {
+                    break;
+                }
+            }
         } else if is_leased {
             let renewal = caches.ledger().asked_for_attrs(context, now());
             renewal.into_iter().for_each(|chore| caches.start(chore));
