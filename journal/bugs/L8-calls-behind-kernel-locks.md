@@ -11,14 +11,18 @@ Before it fails any old request, the mount notes each thread of the machine that
 That covers any lock, also the one that renames between directories share, which no call of the mount's own on one directory would pass.
 [An earlier form of this](../old-nodes.md) took a thread's later, identical call for the old one. So a note now ends when its call fails, or is seen to be over.
 
-**It is not fixed where the mount cannot see its callers,** as in a pid namespace of its own, unless the caller's user has lost a lock there ([L9](L9-lost-locks.md)). The judge keeps its excuse for such mounts alone, and
-`calls::nor_do_they_on_a_mount_that_cannot_see_them` shows it. What is left to try is a call of the mount's own through each lock.
+A mount that cannot see its callers, as in a pid namespace of its own, goes through every lock itself before it fails any old request (`expiry/queues.rs`): by a notice for each inode, and by a rename of a name that is absent.
+Where a lock is held, its thread joins the end of the queue, and another goes on. While that thread waits, each change under that lock fails, and so does a lookup there that finds something. The judge's excuse for such mounts is gone.
+
+**Still open:** a waiter that has been woken and has not run shows in neither way, since Linux lets a running thread take the lock before it. And from Linux 6.19 to 7.0 the notice takes no lock. We could provoke neither.
 
 ## Cost
-An expiry reads the state of every thread of the machine, and calls count as old until that is done.
+An expiry reads the state of every thread of the machine, and calls count as old until that is done. If some caller may be unseen, it also sends a notice for each inode that the kernel has.
+A new call that takes a lock ahead of the mount's thread fails with the old ones.
 
 ## Tests
 The case `renames_behind_a_directorys_lock_outlive_an_expiry`. `calls::calls_that_waited_for_the_kernels_locks_through_an_expiry_change_nothing` is back, with renames between directories too, and with the lock in another process.
+`calls::nor_do_they_on_a_mount_that_cannot_see_them` and the test that follows it are for unseen callers.
 The judge's `a_truncate_by_path_is_old_although_another_call_held_its_path_through_the_expiry`.
 
 ## Attack

@@ -8,17 +8,16 @@ The kernel judged the entry that it had looked up, or its absence. The client lo
 
 ## Fix
 Every attempt of a removal or a rename is put to the caller's own user, with the inodes that its request names: the sticky bit for both names, and the right to write a directory that gets another parent.
-The request fails if a name leads elsewhere by the time that it arrives.
+The request fails if a name leads elsewhere by the time that it arrives. In a sticky directory it also says what the user must own, the directory or the file, and the shard that has that inode checks it.
+Without that, a removal that was under way when another mount's `chown` returned still succeeded.
 
 ## Cost
 A user other than root needs the attributes of the directories for each attempt, and in a sticky one those of the file. The kernel has just asked for them, so they are usually cached.
+The wire changes. With `buffer_names`, a file that is still being buffered is flushed before its owner removes it from a sticky directory.
 
 ## Tests
-The case `rename_replaces_anothers_file_in_a_sticky_folder`.
+The cases `rename_replaces_anothers_file_in_a_sticky_folder` and `a_removal_races_with_a_chown_in_a_sticky_folder`, and the story `a_name_stays_if_its_user_no_longer_owns_what_the_client_relied_on`.
 
 ## Attack
 The random calls of [S3](S3-former-owner.md#attack) included removals and renames in a sticky directory whose files changed hands, and showed no difference.
 On Linux 6.1 with `fs.protected_regular = 2`, two users raced to create 300 names. The loser never opened the winner's file.
-
-**Still open:** the request does not presume the owner. So a removal that is already under way when another mount's `chown` returns can still succeed.
-`a_removal_races_with_a_chown_in_a_sticky_folder` showed that in 3 runs of 3, and is expected to fail. The remedy is a precondition in `Unlink` and `Rename`, as `SetAttr` has.

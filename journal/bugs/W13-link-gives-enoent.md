@@ -1,16 +1,17 @@
-# W13: `link` of a file that exists gives `ENOENT`
+# W13: `link` of a file that exists gave `ENOENT`
 
 ## How it showed
-While one process calls `fstat` on a file, and another links it and removes the new name again, some of the links fail.
+While one process called `fstat` on a file, and another linked it and removed the new name again, some of the links failed.
 
 ## Cause
-It seems that an answer with the lowered link count overtakes the answer to the `unlink`. Linux then lowers the count once more, believes zero, and refuses `link` without asking.
+An answer with the lowered link count overtook the answer to the `unlink`. Linux then lowered the count once more, believed zero, and refused `link` without asking.
 
 ## Fix
-None yet. Until the kernel has taken in an `unlink`, or a rename that replaces a file, no other answer should give it that file's lowered count.
+From the start of a removal, or of a rename that replaces a file, until the mount has passed the directory's lock, the kernel is made to ignore that file's attributes, and listings leave them out.
+`stat` still shows what the answer says. An answer with another mode or owner is not ignored. This is done only for files that the kernel has been told to have several names.
 
 ## Cost
-None.
+Removing a name of such a file takes one more notice. While the kernel has any such file, a removal or a rename first looks its last name up, which is a request if that is not cached.
 
 ## Tests
-The cases `link_of_a_file_that_exists_gives_enoent` and `link_beside_a_stat`, which are expected to fail.
+The cases `link_of_a_file_that_exists_gives_enoent` and `link_beside_a_stat`, and `names::a_file_can_be_linked_while_others_look_at_it_and_its_other_names_are_removed_or_replaced`.
