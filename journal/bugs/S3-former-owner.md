@@ -16,6 +16,8 @@ The kernel refuses a new owner before it asks us, so a `chown` makes the other k
 - A lookup for a call that tests ownership waits for the attributes, however slow they are.
 
 **Still open:** a new owner is refused until a `stat` if it gets to the inode in another way, such as an `O_PATH` descriptor, on a mount that no longer cached the attributes. Linux tells us of no such descriptor.
+With `default_permissions`, which ACLs require, `setattr_prepare` refuses the call before any request is made, however old the attributes are, and no notice sets an owner. So only a `chown` that reached every mount whose kernel has the inode would be exact,
+and none can reach one that is frozen or cut off. For idle mounts it would take a hold on each cached inode, which we have not built. The call changes nothing, and succeeds after a `stat`.
 
 ## Cost
 The wire changes. A `chown` that changes a file's owner or group takes one more round trip, and waits up to half a read lease for a mount that has it open or cached and is slow.

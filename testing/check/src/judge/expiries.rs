@@ -5,10 +5,9 @@
 
 use std::collections::HashMap;
 
-use super::footprint::Footprint;
 use super::trouble::Trouble;
 use super::{Case, Verdict};
-use crate::history::{Call, Effect, History, NEVER, Op, SECOND, Through, Time};
+use crate::history::{Call, Effect, History, NEVER, Op, Through, Time};
 use crate::promise::Promise;
 
 #[derive(Clone, Copy)]
@@ -66,28 +65,8 @@ impl<'h> Expiries<'h> {
             _ => open?.end,
         };
         let later = self.0.get(&change.client())?.iter().filter(|expiry| since < expiry.earliest);
-        let expiry = later.min_by_key(|expiry| expiry.latest).copied()?;
-        (!counts_as_new(change, expiry, history)).then_some(expiry)
+        later.min_by_key(|expiry| expiry.latest).copied()
     }
-}
-
-/// Whether a lock in the kernel may have kept this call by path from its mount until after the expiry.
-/// A mount that cannot see its callers cannot tell it from a new one. That takes another call of that mount which was
-/// ahead of it, had the file or a directory on its path locked, and itself waited through the expiry.
-/// A lookup holds back no other, since lookups share their directory's lock.
-fn counts_as_new(change: &Op, expiry: Expiry, history: &History) -> bool {
-    let Call::TruncatePath(file) = change.call else { return false };
-    let (waited, footprint) = (|op: &Op| expiry.latest < op.end, Footprint::of(change, history));
-    // The machine can stand still for half a second without the history knowing.
-    let ahead = history.ops.iter().take_while(|op| op.begin < change.begin + SECOND / 2);
-    let mut ahead = ahead.filter(|op| op.client() == change.client() && op.stamp != change.stamp);
-    let locks_it = |op: &Op| {
-        op.call.writes() == Some(file) || footprint.waits_for(&Footprint::of(op, history))
-    };
-    history.clients[&change.client()].unseen
-        && change.done()
-        && waited(change)
-        && ahead.any(|op| waited(op) && locks_it(op))
 }
 
 /// Each call that took a lock, with the first by which another client got it while it was held.
