@@ -7,11 +7,11 @@ A process stored into bytes that another mount had appended, `msync` returned 0,
 The kernel takes over the size in a change's answer whenever its thread runs, and cuts off the pages beyond it. A `stat` and a fetch waited a second for that, and then raised the size all the same.
 
 ## Fix
-Attributes with a greater size wait until the answer's mark shows that it has been taken in, and so does a fetch of pages beyond it that can be stored into. After 20 s the attributes go ahead, and the fetch fails.
+Attributes with a greater size wait until the answer's mark shows that it has been taken in, and so does a fetch of pages beyond it that can be stored into. After 20 s the fetch fails. The attributes used to go ahead then, and the size went back under mappings that reached as far as `fstat` had said. They now go on waiting.
 It was not enough to make only the fetch wait: once the size has been raised, the late thread waits for that very page, and cuts it off after the store.
 
 ## Cost
-A starved thread holds up `stat` of its file on its own mount for up to 20 s, if another mount has lengthened that file meanwhile.
+A starved thread holds up `stat` of its file on its own mount until it runs, if another mount has lengthened that file meanwhile.
 
 ## Tests
-The case `starved_chmod_loses_stores_before_msync`, and `an_answer_whose_mark_is_overdue_can_still_cut_the_file_short`.
+The cases `starved_chmod_loses_stores_before_msync` and `size_goes_ahead_of_a_chmod_that_is_starved_for_long`, and `an_answer_whose_mark_is_overdue_can_still_cut_the_file_short`.

@@ -11,13 +11,14 @@ The mount answered fetches before it had set that size right. A detached mount c
 A short fetch is answered only once a look at the inode shows that the kernel believes no more (`nodes/mount/src/kernel/fetches.rs`). It fails if 200 corrections are ignored. After a gap in the file's cover,
 any fetch first drops the other pages and raises the size, and so do direct reads and copies. A detached mount reaches its inodes by the side door, which now opens on a loop device too.
 The independent check found a sibling: during its own `ftruncate`, a mount showed the old size after others had shown the new one. Attributes now get no timeout until the kernel has taken the truncate in.
-A mount that has neither file handles nor the side door, as that of an ordinary user, still cannot see its kernel's size.
+A mount that has neither file handles nor the side door, as that of an ordinary user, goes by the path on which the file was last found. If that leads elsewhere, it still cannot see its kernel's size.
+To fail the fetch then would fail every later one too, since nothing would end the doubt.
 
 ## Cost
 The last page of a file that may have shrunk costs a look at the inode. A fetch past the end waits for its own mount's truncate. After a gap, each fetch reads twice until the mount has caught up.
 
 ## Tests
-The cases `sendfile_invents_zeros_after_a_pause`, `sendfile_misses_a_synced_append_after_a_pause`, `read_invents_zeros_in_place_of_lost_writes` and `detached_mount_reads_zeros`, and `no_attributes_are_trusted_until_the_kernel_has_taken_in_a_truncate`.
+The cases `sendfile_invents_zeros_after_a_pause`, `sendfile_misses_a_synced_append_after_a_pause`, `read_invents_zeros_in_place_of_lost_writes`, `detached_mount_reads_zeros` and `ordinary_users_mount_sends_zeros`, and `no_attributes_are_trusted_until_the_kernel_has_taken_in_a_truncate`.
 
 ## Attack
 Readers on two mounts followed growing files by `sendfile`, `splice`, `copy_file_range`, io_uring, libaio, mappings, `read`, `lseek` and `fstat`, through outages, moves, takeovers, pauses of their own mount and `umount -l`.
@@ -32,4 +33,4 @@ None ended short. The fix had made three hangs, which are mended.
 On an overloaded machine, a detached mount took up to 16 s for a read of a file that it had open for writing while another mount kept appending.
 
 Twice in about 70,000 reads there, the zeros that pad the last page were sent as the file grew. Once that page may have been the empty one which an invented size leaves, and which is now dropped. The other was probably
-[W30](W30-zeros-over-an-append.md). `ordinary_users_mount_sends_zeros` is expected to fail.
+[W30](W30-zeros-over-an-append.md). `ordinary_users_mount_sends_zeros_of_a_renamed_file` is expected to fail.

@@ -10,14 +10,17 @@ Those calls ask nothing at the end of a file, and a sync elsewhere passes a moun
 Just before a file's cover ends, the mount drops its last page and gives the kernel a size that is too great, so that every read asks (`nodes/mount/src/files/cover.rs`). [W2](W2-zeros-and-short-reads.md) keeps that size from
 showing as zeros, and `lseek` waits until it is taken back. A file that gets no hold [goes on being watched](W1-overlooked-readers.md). Beside a starved thread the size is raised at once, and again after its answer.
 
-Three parts are left. No size is invented for a file that is open with `O_APPEND` on that mount, since the offset after its next append would be wrong. None is raised ahead of a starved answer for a file that is open
-for reading and writing, since that answer would [throw stores away](L11-starved-chmod.md). And for a moment after such an answer is taken in, the size is the old one again.
+That answer would [throw stores away](L11-starved-chmod.md), so a fetch of pages that can be stored into waits until it has [cut the pages](W30-zeros-over-an-append.md).
+
+Two parts are left. For a moment after such an answer is taken in, the size is the old one again (`fuse_do_setattr` believes it, however old). And no size is invented for a file that is open with `O_APPEND` on that mount.
+An append takes its offset from that same size before it sends any request (`generic_write_checks`), so every outage would leave the offset after the next append wrong, even with no other writer.
+The append could be failed with `EINTR`, which most programs in C do not repeat, or be kept out by the inode's lock, where it could not be killed. We built neither.
 
 ## Cost
 While a file has no cover, those calls wait at its end as `read` does, and `statx` with `AT_STATX_DONT_SYNC` shows the invented size, which is a page greater each time.
 
 ## Tests
-The cases `cut_off_mount_misses_a_synced_append`, `open_file_without_a_hold_misses_a_synced_append` and `starved_chmod_hides_a_synced_append`. `outage_changes_what_an_untouched_file_seems_to_hold`
+The cases `cut_off_mount_misses_a_synced_append`, `open_file_without_a_hold_misses_a_synced_append`, `starved_chmod_hides_a_synced_append` and `starved_chmod_hides_a_synced_append_from_a_writer`. `outage_changes_what_an_untouched_file_seems_to_hold`
 and `no_size_is_invented_behind_a_padded_page_or_under_a_seek` guard against the fix itself.
 
 ## Attack
@@ -25,6 +28,6 @@ Through seven outages, no store into a mapping was lost or let past the end, and
 A file that had grown to the very size that was once invented for it got no new one, and so missed the next append. That is mended (`cut_off_mount_misses_an_append_after_the_size_that_it_once_invented`).
 
 With 19,792 files open on a busy machine, a third had their size 4 s into an outage, and all after 7 s. The mount went on working, but until then it can miss an append. Files that are open only for writing cost nothing.
-`cut_off_mount_with_many_open_files_misses_a_synced_append`, `cut_off_appender_misses_a_synced_append` and `starved_chmod_hides_a_synced_append_from_a_writer` are expected to fail.
+`cut_off_mount_with_many_open_files_misses_a_synced_append` and `cut_off_appender_misses_a_synced_append` are expected to fail.
 
 This fix made [W30](W30-zeros-over-an-append.md) likely.

@@ -11,6 +11,7 @@ The invented size only made this likely. A `stat` or a lookup that brought any n
 ## Fix
 The size of an open file is now changed only by notices, which cut nothing, and by the mount's own calls, whose end it sees. Before another thread gets attributes, the mount has set that size itself, and a listing carries none that might change it.
 Until an own call has returned, nothing raises the size, and a fetch is answered without raising it (`Size::cut_below`).
+The answer to a `truncate` or a `chmod` cuts too, after its mark can be seen. Only the inode's lock shows the end of that, so the size, or else the next fetch, waits for it.
 
 Three things may have to raise it all the same, since the cut can be waiting for them: a new outage, a `truncate` and, before Linux 6.6, a write through the page cache. A fetch then waits a second for the cut, and otherwise fails.
 
@@ -18,4 +19,4 @@ Three things may have to raise it all the same, since the cut can be waiting for
 A lookup of an open file whose size is in doubt costs a look at the inode, and a `stat` of one that has shrunk costs a second request. A fetch that holds up a cut takes 10 or 20 ms longer.
 
 ## Tests
-The case `reads_that_waited_through_an_outage_give_zeros_for_an_append`, which failed in three runs of four before, and `pages_may_be_cut_until_the_call_that_changed_the_size_has_returned`.
+The case `reads_that_waited_through_an_outage_give_zeros_for_an_append`, which failed in three runs of four before, `the_mark_of_an_answer_that_changes_the_size_does_not_show_that_it_has_cut_the_pages` and `pages_may_be_cut_until_the_call_that_changed_the_size_has_returned`.

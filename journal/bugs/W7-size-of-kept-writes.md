@@ -7,14 +7,16 @@ While another mount kept writes, a 32-bit `stat` and `statx` with `AT_STATX_DONT
 Every system call that the mount did not know as a `stat` passed for a check of permissions. And the kernel is given that size on purpose, so that `sendfile` asks and fails.
 
 ## Fix
-The mount now knows the 32-bit calls, which fail as `stat` does. The rest is open: `AT_STATX_DONT_SYNC` sends no request and shows the very size at which `sendfile` ends, so one of the two is wrong.
-To fail the write instead of keeping it would mend this case, but not that of a file which is opened afterwards.
+The mount now knows the 32-bit calls, which fail as `stat` does. A write to a file that is open elsewhere is written through, so it fails if the store refuses it, and is never kept.
+And only a file that is open for reading gets the size of kept writes, which nobody can open it for while they are kept.
+
+What is left is a reader whose mount was not heard when the writes were made, and [the size that a cut-off mount invents](W3-reads-that-do-not-ask.md). There the kernel has one number for two uses, and asks before neither.
+`sendfile` ends at `i_size` (`filemap_splice_read`), and `AT_STATX_DONT_SYNC` and `FIONREAD` show it (`fuse_update_get_attr`, `do_vfs_ioctl`). If it is the last known size, `sendfile` misses synced bytes. If it is greater, those two show a size that goes back.
+We keep the second, since a program that passes that flag has asked for a size that may be wrong. Only fanotify can hold up `sendfile` itself. Our trial of that made a cached read take 142 µs in place of 1.3, and failed 27 to 50 of 100 copies of a growing file.
 
 ## Cost
-The few 64-bit calls that have the same numbers, such as `removexattr`, fail on such a file too.
+The few 64-bit calls that have the same numbers, such as `removexattr`, fail on such a file too. An append to a file that is open elsewhere goes through the log, as those of several writers do, and no longer straight into a block.
 
 ## Tests
-The case `size_of_kept_writes_goes_back`, which is still expected to fail.
-
-## Attack
-`FIONREAD` asks nothing either. `invented_size_is_shown` has both calls show [an invented size](W3-reads-that-do-not-ask.md), and is expected to fail.
+The cases `size_of_kept_writes_goes_back` and `size_of_refused_writes_is_shown`, and `a_write_to_a_file_that_is_open_elsewhere_returns_only_with_its_result`. `invented_size_is_shown` is expected to fail.
+`no_program_takes_a_file_with_kept_writes_for_shorter_than_it_is` now freezes and evicts its reader first, since its writes would otherwise not be kept.

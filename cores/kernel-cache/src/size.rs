@@ -58,6 +58,16 @@ pub struct Size {
     locked: u32,
     /// Our own threads that are asking for attributes, and where each may be about to cut the pages.
     own_calls: Vec<(u32, Option<u64>)>,
+    /// A late answer's mark has been seen, but its thread may still have the lock, and the pages to cut.
+    late_cut: Option<LateCut>,
+}
+
+#[derive(Clone, Copy)]
+struct LateCut {
+    thread: u32,
+    at: u64,
+    /// A greater size was shown ahead of the answer, and must come back without waiting for the cut.
+    is_overrun: bool,
 }
 
 /// The least and the greatest of some sizes.
@@ -81,6 +91,10 @@ struct LateAnswer {
     size: u64,
     /// It sets the size. Otherwise it only raises it.
     sets: bool,
+    /// The kernel surely had that size already.
+    was_believed: bool,
+    /// A notice has raised the size ahead of it.
+    is_overrun: bool,
     /// The least and the greatest of `size` and of all that has been told since.
     span: Span,
     /// The false atime by which it can be seen in the kernel.
@@ -117,6 +131,7 @@ impl Size {
             askers: 0,
             locked: 0,
             own_calls: Vec::new(),
+            late_cut: None,
         }
     }
 
@@ -216,8 +231,10 @@ impl Size {
 
     /// The thread is being answered a change, and will take over this size whatever it has heard since.
     pub fn will_be_set(&mut self, size: u64, thread: u32) {
+        let was_believed = self.is_surely(size);
         self.may_end_at(size);
         self.answered(size, true, thread);
+        self.late.iter_mut().for_each(|late| late.was_believed = was_believed);
     }
 
     /// Changes the atime in the answer that is about to be sent by one or two nanoseconds,
@@ -241,12 +258,15 @@ impl Size {
 
     fn answered(&mut self, size: u64, sets: bool, thread: u32) {
         self.may_grow_to(size);
+        self.late_cut = None;
         self.is_too_great &= size < self.invented;
         self.late_answers += 1;
         self.late = Some(LateAnswer {
             thread,
             size,
             sets,
+            was_believed: false,
+            is_overrun: false,
             span: (size, size),
             is_beyond_proof: false,
             sweeps: 0,
@@ -258,6 +278,7 @@ impl Size {
     /// A request has arrived for which the kernel holds the inode's lock, and which is a write if
     /// it has an offset. Returns whether somebody is waiting for this news.
     pub fn heard_with_the_lock(&mut self, offset: Option<u64>) -> bool {
+        self.late_cut = None;
         match &mut self.late {
             // The kernel raises the size once, after the last piece.
             Some(late) if !late.sets && offset == Some(late.size) => {
@@ -270,6 +291,7 @@ impl Size {
 
     /// A request has arrived that no thread makes in the middle of a write or a change. Returns as above.
     pub fn heard_from(&mut self, thread: u32) -> bool {
+        self.late_cut.take_if(|cut| thread != 0 && cut.thread == thread);
         thread != 0 && self.late.as_ref().is_some_and(|late| late.thread == thread) && self.settle()
     }
 
@@ -300,6 +322,10 @@ impl Size {
             return false;
         };
         late.mark = None;
+        if was_found && !(late.was_believed && late.span == (late.size, late.size)) {
+            self.late_cut =
+                Some(LateCut { thread: late.thread, at: late.size, is_overrun: late.is_overrun });
+        }
         was_found && self.settle()
     }
 
@@ -339,6 +365,7 @@ impl Size {
     pub fn end_pass(&mut self, has_had_the_lock: bool) {
         let Some((answer, (least, most))) = self.pass.take() else { return };
         let is_behind_it = answer == Late(self.late_answers);
+        self.late_cut.take_if(|_| is_behind_it);
         if has_had_the_lock {
             self.lately = (self.lately.0.max(least), self.lately.1.min(most));
             _ = is_behind_it && self.settle();
@@ -363,6 +390,7 @@ impl Size {
     /// A notice is about to make the file at least this long.
     pub fn start_lengthening(&mut self, size: u64) -> Mark {
         self.lengthenings += 1;
+        self.late.iter_mut().for_each(|late| late.is_overrun |= size > late.size);
         self.may_grow_to(size);
         Mark(self.ends_told)
     }
@@ -466,7 +494,28 @@ impl Size {
 
     /// The lowest place short of `end` at which the pages may be about to be cut.
     pub fn cut_below(&self, end: u64) -> Option<u64> {
-        self.own_calls.iter().filter_map(|(_, cut)| *cut).filter(|cut| *cut < end).min()
+        let late = self.late_cut.filter(|cut| !cut.is_overrun).map(|cut| cut.at);
+        self.own_calls.iter().filter_map(|(_, cut)| *cut).chain(late).filter(|cut| *cut < end).min()
+    }
+
+    /// The same for a cut that is no reason to keep the size down.
+    pub fn overrun_cut_below(&self, end: u64) -> Option<u64> {
+        self.late_cut.filter(|cut| cut.is_overrun && cut.at < end).map(|cut| cut.at)
+    }
+
+    /// Whether there is a cut whose end only the inode's lock can show.
+    pub fn has_late_cut(&self) -> bool {
+        self.late_cut.is_some()
+    }
+
+    /// The size is needed by a caller that may have that lock. Fetches go on waiting for it.
+    pub fn overrun_late_cut(&mut self) {
+        self.late_cut.iter_mut().for_each(|cut| cut.is_overrun = true);
+    }
+
+    /// Whether a call that has the inode's lock is in hand, or may not have ended.
+    pub fn may_be_changing(&self) -> bool {
+        self.locked > 0 || self.late.is_some()
     }
 
     pub fn start_look(&mut self) {
@@ -543,6 +592,25 @@ mod tests {
         assert_eq!([100, 101].map(|end| size.cut_below(end)), [None, Some(100)]);
         size.end_own_call(7);
         assert_eq!(size.cut_below(101), None);
+    }
+
+    #[test]
+    fn the_mark_of_an_answer_that_changes_the_size_does_not_show_that_it_has_cut_the_pages() {
+        for (answered, ahead, cuts) in [
+            (100, None, [None, None]),
+            (50, None, [Some(50), None]),
+            (100, Some(200), [None, Some(100)]),
+        ] {
+            let mut size = Size::new(&inode(1, 100));
+            size.will_be_set(answered, 7);
+            size.mark_answer(&mut Timestamp(0));
+            ahead.into_iter().for_each(|it| _ = size.start_lengthening(it));
+            size.looked_for(size.marked().unwrap().0, true);
+            assert_eq!([size.cut_below(200), size.overrun_cut_below(200)], cuts);
+            size.start_pass();
+            size.end_pass(true);
+            assert!(!size.has_late_cut());
+        }
     }
 
     #[test]

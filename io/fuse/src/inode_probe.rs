@@ -91,11 +91,20 @@ fn mountpoints(mounts: &[u8], (major, minor): (u32, u32)) -> impl Iterator<Item 
 impl Visited {
     /// Fails unless the path leads to this directory of that device. It takes no privilege.
     pub fn directory(dir: NodeId, device: (u32, u32), path: &Path) -> Result<Visited, Errno> {
-        let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
-        let reached = rustix::fs::open(path, flags, Mode::empty())?;
+        Visited::at(path, OFlags::DIRECTORY, (device, dir.0))
+    }
+
+    /// The same for a file, by its inode number.
+    pub fn file(ino: u64, device: (u32, u32), path: &Path) -> Result<Visited, Errno> {
+        Visited::at(path, OFlags::NOFOLLOW, (device, ino))
+    }
+
+    fn at(path: &Path, flags: OFlags, wanted: ((u32, u32), u64)) -> Result<Visited, Errno> {
+        let reached =
+            rustix::fs::open(path, flags | OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
         let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
         let ino = statx(&reached, "", flags, StatxFlags::INO)?.stx_ino;
-        let is_right = device_of(&reached, "")? == device && ino == dir.0;
+        let is_right = (device_of(&reached, "")?, ino) == wanted;
         is_right.then_some(Visited(reached)).ok_or(Errno::NOENT)
     }
 

@@ -164,8 +164,15 @@ impl Client {
             return Ok((attr, Outcome::Done));
         } else if let Outcome::Kept { is_full, end } = outcome {
             let (why, inode) = (Error::of_kept_writes(is_full), Arc::make_mut(&mut attr.value));
-            inode.size = inode.size.max(end);
-            self.driver().options.upper_cache.iter().for_each(|it| it.kept_elsewhere(id, &why));
+            if self
+                .driver()
+                .options
+                .upper_cache
+                .as_ref()
+                .is_none_or(|it| it.kept_elsewhere(id, &why))
+            {
+                inode.size = inode.size.max(end);
+            }
         }
         Ok((attr, outcome))
     }

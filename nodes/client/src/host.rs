@@ -155,9 +155,11 @@ pub trait UpperCache: Send + Sync + 'static {
         Box::pin(async {})
     }
 
-    /// The client is about to give a size that includes another client's kept writes. Reads that need
-    /// them fail with `why`. Nobody will say so if they are lost, or if their writer falls silent.
-    fn kept_elsewhere(&self, _file: Id, _why: &crate::Error) {}
+    /// Another client keeps writes to the file, and reads that need them fail with `why`. Returns whether
+    /// the size must include them. Nobody will say so if they are lost, or if their writer falls silent.
+    fn kept_elsewhere(&self, _file: Id, _why: &crate::Error) -> bool {
+        true
+    }
 
     /// The names by which the file was last reached, to tell a person when the servers cannot.
     fn last_path(&self, _file: Id) -> Option<Vec<baton_protocol::Name>> {

@@ -12,6 +12,7 @@ use super::buffer::{Batch, Buffer, Marks, Standing, Waiter};
 use super::file::{Change, File, Job, Progress};
 use super::hold::{Hold, flush_time};
 use super::kept::Step;
+use super::watch::Watchers;
 use super::{Answered, Write};
 use crate::extents::Extents;
 use crate::losses::Missing;
@@ -98,7 +99,9 @@ impl File {
             Write::Punch(_) | Write::ExtendTo(_) => (write.end(), None),
         };
         let granted = self.grant().is_some_and(|grant| end <= grant.size);
-        let may_buffer = granted && data.is_some() && self.may_buffer(session);
+        // Other kernels must know the size that it gives the file, so it must never be kept and then lost.
+        let is_shown = self.watchers != Watchers::None && !matches!(write, Write::Back(_));
+        let may_buffer = granted && data.is_some() && !is_shown && self.may_buffer(session);
 
         if let (true, Some(data), Some((_, old_mtime))) = (may_buffer, data, known) {
             // The room may all be taken by writes that wait for a client which is waiting for these pages.

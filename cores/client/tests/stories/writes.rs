@@ -461,3 +461,19 @@ fn a_write_whose_caller_has_gone_is_dropped_while_its_block_waits_and_withdrawn_
         assert!(!story.act(|core| core.may_orphans_be_made()));
     }
 }
+
+#[test]
+fn a_write_to_a_file_that_is_open_elsewhere_returns_only_with_its_result() {
+    let mut story = Story::new();
+    let (handle, _) = story.start_writing(BUFFERING);
+    story.hear(A, ToClient::Watched { id: frame().id });
+    let second = story.append(handle, "two");
+    let older = story.request(A);
+    let (mtime, watched) = (Timestamp(9), true);
+    let flushed = Outcome::Flushed { offset: 0, size: 3, mtime, data_version: 1, watched };
+    story.reply(A, &older, flushed, vec![frame_fact(3, 1)]);
+    let own = story.request(A);
+    assert_eq!(story.outcome(second), None);
+    story.commit(&own, 3, 6, 2);
+    assert_eq!(story.outcome(second), Some(Ok(3)));
+}

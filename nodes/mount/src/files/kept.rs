@@ -1,6 +1,6 @@
 //! Files of which another mount keeps writes, because the store does not take them.
 //!
-//! `splice` and its like stop at the kernel's size and ask nothing first. So the kernel is given the
+//! `splice` and its like stop at the kernel's size and ask nothing first. So if the file is open for reading, the kernel is given the
 //! size that includes those writes. They then ask for a page, and we fail that. If the writes are
 //! lost instead, that size is too great and nobody tells us, so we keep asking until it is right.
 
@@ -30,12 +30,13 @@ struct Kept {
 
 impl Files {
     /// See [`UpperCache::kept_elsewhere`](baton_client::UpperCache::kept_elsewhere).
-    pub fn hear_of_kept_writes(self: &Arc<Self>, id: Id, why: &Error) {
+    pub fn hear_of_kept_writes(self: &Arc<Self>, id: Id, why: &Error) -> bool {
         self.nodes_of(id).into_iter().for_each(|it| self.caches.pages(it, Pages::missed_a_write));
         let kept = Kept { why: why.clone(), is_confirmed: true };
         if self.kept_elsewhere.0.lock().insert(id, kept).is_none() {
             tokio::spawn(self.clone().follow_kept_writes(id));
         }
+        self.nodes_of(id).into_iter().any(|node| self.any_of(node, OpenFile::uses_pages))
     }
 
     async fn follow_kept_writes(self: Arc<Self>, id: Id) {

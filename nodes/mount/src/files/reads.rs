@@ -177,6 +177,19 @@ impl Files {
     /// The attributes for a `stat`, or a check of permissions.
     pub async fn prepare_to_stat(&self, node: NodeId, caller: Caller, attr: &mut Attr) {
         self.caches.before_telling((node, caller.thread), attr).await;
+        // While a call of ours may change the size, a recent kernel shows its own, and not that in the answer.
+        let (is_short, is_changing) = self.caches.pages(node, |pages| {
+            (
+                !pages.is_open() && pages.size().may_seem_shorter_than(attr.size),
+                pages.size().may_be_changing(),
+            )
+        });
+        if is_short
+            && (is_changing || self.any_of(node, OpenFile::is_writable))
+            && caller::may_see_size(caller).await
+        {
+            self.caches.let_mappings_reach(node, attr.data_version, attr.size).await;
+        }
         if self.caches.pages(node, |pages| pages.would_hide_stores(attr)) {
             Arc::make_mut(attr).stored = 1;
         }

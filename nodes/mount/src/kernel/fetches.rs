@@ -22,6 +22,7 @@ use crate::convert::Result;
 const CORRECTIONS_MAX: u32 = 200;
 /// A cut that takes longer than this is taken to be waiting for the fetch's own pages.
 const CUT_PATIENCE: Duration = Duration::from_millis(10);
+const WALK_PATIENCE: Duration = Duration::from_secs(10);
 
 /// A fetch in hand. Until it is settled, drops can go around its pages.
 pub struct Fetching<'a> {
@@ -32,12 +33,22 @@ pub struct Fetching<'a> {
     corrections: u32,
     /// How many sizes had been invented when we last looked at the kernel's.
     inventions: u64,
+    /// A cut short of this takes the pages away whole, and no stores with them.
+    harmless_below: u64,
 }
 
 impl<'a> Fetching<'a> {
     pub fn start(caches: &'a Arc<Caches>, node: NodeId, bytes: Range<u64>) -> Fetching<'a> {
         caches.pages(node, |pages| pages.start_fetch(bytes.clone()));
-        Fetching { caches, node, bytes, is_settled: false, corrections: 0, inventions: 0 }
+        Fetching {
+            caches,
+            node,
+            bytes,
+            is_settled: false,
+            corrections: 0,
+            inventions: 0,
+            harmless_below: 0,
+        }
     }
 
     /// Returns a data version that is no newer than what will be read.
@@ -56,11 +67,23 @@ impl<'a> Fetching<'a> {
     pub async fn check_cuts(&mut self, end: u64, may_be_stored_into: bool) -> Result<()> {
         let (caches, node, began) = (self.caches, self.node, Instant::now());
         self.inventions = caches.size(node, |size| size.inventions());
-        let is_harmful = |cut: &u64| may_be_stored_into || *cut > self.bytes.start;
-        while let Some(cut) = caches.size(node, |size| size.cut_below(end)).filter(is_harmful) {
+        self.harmless_below = if may_be_stored_into { 0 } else { self.bytes.start + 1 };
+        let is_harmful = |cut: &u64| *cut >= self.harmless_below;
+        loop {
+            let (cut, is_overrun) = caches.size(node, |size| {
+                (
+                    size.cut_below(end).filter(is_harmful),
+                    size.overrun_cut_below(end).filter(is_harmful).is_some(),
+                )
+            });
+            if cut.is_none() && !is_overrun {
+                break;
+            }
             let _sizing = Transfer::sizing(caches, node);
-            if caches.size(node, |size| size.being_invented()).is_none()
-                && caches.believed_size(node).await.is_some_and(|believed| believed <= cut)
+            caches.follow_late_cut(node);
+            if !is_overrun
+                && caches.size(node, |size| size.being_invented()).is_none()
+                && self.look().await?.is_some_and(|believed| Some(believed) <= cut)
             {
                 break;
             } else if began.elapsed() > MARK_PATIENCE {
@@ -82,12 +105,12 @@ impl<'a> Fetching<'a> {
         is_waiting() && timeout(CUT_PATIENCE, self.caches.until_cut(self.node, end)).await.is_err()
     }
 
-    /// Whether the kernel would show the zeros that it puts after this end. A mount that cannot look
-    /// has no way to know, and none to mend it.
+    /// Whether the kernel would show the zeros that it puts after this end. An ordinary user's mount
+    /// has no way to know if no path leads to the file, and none to mend it.
     pub async fn would_show_padding(&self, end: u64) -> Result<bool> {
         let Fetching { caches, node, .. } = *self;
         let is_in_doubt = caches.size(node, |size| size.may_seem_longer_than(end));
-        if end == self.bytes.end || !is_in_doubt || !caches.can_shorten() {
+        if end == self.bytes.end || !is_in_doubt {
             return Ok(false);
         }
         let _sizing = Transfer::sizing(caches, node);
@@ -97,7 +120,19 @@ impl<'a> Fetching<'a> {
                 return Err(Errno::IO.into());
             }
         }
-        Ok(caches.believed_size(node).await.ok_or(Errno::IO)? > end)
+        match self.look().await? {
+            None if caches.can_shorten() => Err(Errno::IO.into()),
+            believed => Ok(believed > Some(end)),
+        }
+    }
+
+    /// A look that goes by a path may wait for a directory whose holder is waiting for these pages.
+    async fn look(&self) -> Result<Option<u64>> {
+        let look = self.caches.believed_size(self.node);
+        match self.caches.can_shorten() {
+            true => Ok(look.await),
+            false => Ok(timeout(WALK_PATIENCE, look).await.map_err(|_| Errno::IO)?),
+        }
     }
 
     /// Has the kernel ask for the size, and gives it a moment to come down to this one.
@@ -147,17 +182,8 @@ impl<'a> Fetching<'a> {
         if !caches.size(node, |size| size.may_fall_below(end)) {
             return Ok(());
         }
-        let was_overdue = caches.size(node, |size| size.is_overdue());
         if !caches.outwait_late_answer(node, end).await {
             return Err(Errno::IO.into());
-        }
-        // If the size was raised ahead of the answer, its thread is now waiting to cut our pages off.
-        let began = Instant::now();
-        while was_overdue && caches.size(node, |size| size.is_passing()) {
-            if began.elapsed() > MARK_PATIENCE {
-                return Err(Errno::IO.into());
-            }
-            sleep(MARK_LOOK_EVERY).await;
         }
         Ok(())
     }
@@ -167,7 +193,9 @@ impl<'a> Fetching<'a> {
     pub fn settle(&mut self, data_version: u64, end: u64) -> bool {
         self.is_settled = self.caches.ledger().pages(self.node).is_none_or(|pages| {
             let size = pages.size();
-            if size.cut_below(end).is_some() && size.inventions() != self.inventions {
+            let is_overrun =
+                size.overrun_cut_below(end).is_some_and(|cut| cut >= self.harmless_below);
+            if is_overrun || size.cut_below(end).is_some() && size.inventions() != self.inventions {
                 return false;
             } else if end < self.bytes.end {
                 size.may_end_at(end);
@@ -195,7 +223,7 @@ impl<'a> Fetching<'a> {
     /// Returns whether the kernel's size has passed the test within a moment.
     async fn watch_for(&self, test: impl Fn(u64) -> bool) -> Result<bool> {
         let began = Instant::now();
-        while !test(self.caches.believed_size(self.node).await.ok_or(Errno::IO)?) {
+        while !test(self.look().await?.ok_or(Errno::IO)?) {
             if began.elapsed() > LOCK_PATIENCE {
                 return Ok(false);
             }

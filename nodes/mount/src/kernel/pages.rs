@@ -235,7 +235,7 @@ impl Caches {
     /// The kernel pads a file's last page with zeros, and on hearing of a greater size believes the
     /// size before it drops that page. So the page must go first.
     pub async fn before_telling(self: &Arc<Self>, (node, thread): (NodeId, u32), inode: &Inode) {
-        self.outwait_late_answer(node, inode.size).await;
+        while !self.outwait_late_answer(node, inode.size).await {}
         let (is_open, is_own_call) =
             self.pages(node, |pages| (pages.is_open(), pages.size().is_own_call(thread)));
         if is_open && !is_own_call {

@@ -1,5 +1,7 @@
 //! Sets right the size that the kernel believes a file to have, by means that it cannot ignore.
 
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -19,7 +21,7 @@ use crate::threads::Pool;
 const SHORTENING_ATTEMPTS: usize = 1000;
 /// A thread that takes longer than this to run leaves its answer late, until the lock proves otherwise.
 pub(super) const MARK_PATIENCE: Duration = Duration::from_secs(1);
-/// After this, attributes go ahead of such a thread's answer, and a fetch for a mapping fails.
+/// After this, a fetch for a mapping fails. Attributes go on waiting for such a thread.
 const STARVED_PATIENCE: Duration = Duration::from_secs(20);
 pub(super) const CUT_LOOK_EVERY: Duration = Duration::from_millis(1);
 const STARVED_LOOK_EVERY: Duration = Duration::from_millis(2);
@@ -141,6 +143,13 @@ impl Caches {
             Some(false) => self.size(node, |size| size.missed_mark(answer)),
             _ => self.hear_of_size(node, |size| size.looked_for(answer, was_found.is_some())),
         }
+        self.follow_late_cut(node);
+    }
+
+    pub(super) fn follow_late_cut(self: &Arc<Self>, node: NodeId) {
+        if self.size(node, |size| size.has_late_cut()) {
+            self.pass_lock(node);
+        }
     }
 
     /// The kernel is about to read or seek, as far as it believes the file to go.
@@ -160,7 +169,7 @@ impl Caches {
     }
 
     /// A sync does not wait for a starved thread, so this shows the new bytes ahead of its answer. That
-    /// answer then cuts them off again, so they must not be stored into.
+    /// answer then cuts them off again, so a fetch of pages that can be stored into waits for it.
     pub async fn show_ahead_of_late_answer(self: &Arc<Self>, node: NodeId, inode: &Inode) {
         if timeout(LOCK_PATIENCE, self.until_settled(node, inode)).await.is_err()
             && self.size(node, |size| size.may_fall_below(inode.size))
@@ -272,7 +281,8 @@ impl Caches {
         // Buffered writes lengthen a file without changing its version.
         let newest = |size: &Size| size.newer_than(data_version).unwrap_or(wanted);
         let (began, wanted, is_known) = loop {
-            while self.size(node, |size| size.cut_below(newest(size))).is_some() {
+            let mut since = Instant::now();
+            while self.must_wait_for_cut(node, self.size(node, |size| newest(size)), &mut since) {
                 std::thread::sleep(CUT_LOOK_EVERY);
             }
             let (began, wanted) =
@@ -299,10 +309,20 @@ impl Caches {
 
     fn visit(&self, node: NodeId) -> Result<Visited, Errno> {
         let by_handle = self.inode_probe.as_ref().map_or(Err(Errno::PERM), |it| it.visit(node));
-        by_handle.or_else(|error| {
-            let side_door = self.side_door.as_ref().ok_or(error)?;
-            self.own_call(node, || side_door.visit(node))
+        by_handle.or_else(|error| match &self.side_door {
+            Some(side_door) => self.own_call(node, || side_door.visit(node)),
+            None if self.can_shorten() => Err(error),
+            None => self.own_call(node, || self.walk_to_file(node)),
         })
+    }
+
+    /// The only way for an ordinary user. It may wait for a directory's lock, and the file may have gone.
+    fn walk_to_file(&self, node: NodeId) -> Result<Visited, Errno> {
+        let names = self.ledger().last_path(node).ok_or(Errno::NOENT)?;
+        let mut path = self.mountpoint.clone();
+        path.extend(names.iter().map(|name| OsStr::from_bytes(name.as_bytes())));
+        let file = Visited::file(node.ino().0, self.device.ok_or(Errno::NODEV)?, &path)?;
+        (self.ledger().node_for(node.ino()) == node).then_some(file).ok_or(Errno::STALE)
     }
 
     /// Makes a call that may bring the kernel a new size, and so cut the node's pages.
@@ -315,9 +335,25 @@ impl Caches {
 
     /// Returns once the size may be raised to this. A cut waits for every page that is locked.
     pub async fn until_cut(&self, node: NodeId, end: u64) {
-        while self.size(node, |size| size.cut_below(end)).is_some() {
+        let mut since = Instant::now();
+        while self.must_wait_for_cut(node, end, &mut since) {
             sleep(CUT_LOOK_EVERY).await;
         }
+    }
+
+    /// Our caller may have the lock that would show the end of a late answer's cut. So once no fetch has
+    /// held that up for a while, we leave the wait to the fetches that follow.
+    fn must_wait_for_cut(&self, node: NodeId, end: u64, since: &mut Instant) -> bool {
+        let must_wait = self.pages(node, |pages| {
+            if pages.has_fetches() {
+                *since = Instant::now();
+            } else if since.elapsed() > LOCK_PATIENCE {
+                pages.size().overrun_late_cut();
+            }
+            pages.size().cut_below(end).is_some()
+        });
+        self.this.upgrade().filter(|_| must_wait).inspect(|this| this.follow_late_cut(node));
+        must_wait
     }
 
     /// Nothing shows when another's thread has cut the pages. So we change the size ourselves, and its

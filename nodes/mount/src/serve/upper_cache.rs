@@ -74,8 +74,8 @@ impl UpperCache for KernelCache {
         })
     }
 
-    fn kept_elsewhere(&self, id: Id, why: &Error) {
+    fn kept_elsewhere(&self, id: Id, why: &Error) -> bool {
         let file_system = self.file_system.get().and_then(Weak::upgrade);
-        file_system.inspect(|it| it.files.hear_of_kept_writes(id, why));
+        file_system.is_some_and(|it| it.files.hear_of_kept_writes(id, why))
     }
 }

@@ -295,12 +295,16 @@ fn no_program_takes_a_file_with_kept_writes_for_shorter_than_it_is() {
     let sink = File::create("/dev/null").unwrap();
     let send_the_rest = || rustix::fs::sendfile(&sink, &reader, Some(&mut (SIZE as u64)), SIZE);
     assert_eq!(send_the_rest(), Ok(0));
-    // The reader has the log flushed at once, and a mount that is keeping writes buffers no more.
+    // Writes are kept only if their mount knows of no reader, and one that is keeping any buffers no more.
+    cluster.pause("mount-1");
+    cluster.baton(&["evict", "mount-1"]);
+    std::thread::sleep(Duration::from_secs(3));
     let files = ["frame", "log"].map(|name| read_write(&here.join(name)));
     files[1].write_all_at(b"0", 0).unwrap();
     fill(&disk, &here);
     files.iter().for_each(|file| file.write_all_at(&vec![b'A'; 512 << 10], SIZE as u64).unwrap());
     files.iter().for_each(|file| assert_no_space(file.sync_all()));
+    cluster.resume("mount-1");
 
     eventually("the reader's kernel is told", || send_the_rest().is_err());
     // Each lookup gives the kernel a size again.
