@@ -12,7 +12,7 @@ And only a file that is open for reading gets the size of kept writes, which nob
 
 What is left is a reader whose mount was not heard when the writes were made, and [the size that a cut-off mount invents](W3-reads-that-do-not-ask.md). There the kernel has one number for two uses, and asks before neither.
 `sendfile` ends at `i_size` (`filemap_splice_read`), and `AT_STATX_DONT_SYNC` and `FIONREAD` show it (`fuse_update_get_attr`, `do_vfs_ioctl`). If it is the last known size, `sendfile` misses synced bytes. If it is greater, those two show a size that goes back.
-We keep the second, since a program that passes that flag has asked for a size that may be wrong. Only fanotify can hold up `sendfile` itself. Our trial of that made a cached read take 142 µs in place of 1.3, and failed 27 to 50 of 100 copies of a growing file.
+We keep the second, since a program that passes that flag has asked for a size that may be wrong. Only fanotify can hold up `sendfile` itself. Our trial of that made every cached read wait for the mount, and `cp` of a growing file often failed.
 
 ## Cost
 The few 64-bit calls that have the same numbers, such as `removexattr`, fail on such a file too. An append to a file that is open elsewhere goes through the log, as those of several writers do, and no longer straight into a block.

@@ -16,6 +16,7 @@ mod handshake;
 mod hidden_root;
 mod inode_probe;
 mod kernel;
+mod last_fetches;
 mod loop_device;
 mod own_file;
 mod queue;
@@ -35,6 +36,7 @@ pub use deputy::{Deputy, Post};
 pub use hidden_root::{ROOT_NAME, SideDoor};
 pub use inode_probe::{InodeProbe, Visited};
 pub use kernel::{ALL_PAGES, Kernel, Notice};
+pub use last_fetches::{Fetch, Fetches};
 pub use queue::Queue;
 pub use reply::{Attr, Entry, Listing, Opened, Reply, Space};
 pub use request::{

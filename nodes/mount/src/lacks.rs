@@ -31,8 +31,8 @@ pub fn report(abilities: Abilities) {
         ),
         (
             abilities.shortens_files,
-            "this mount cannot make its kernel take in a smaller size, so after another mount has \
-             truncated a file that this one is writing, splice, sendfile and copy_file_range can \
+            "this mount cannot always make its kernel take in a smaller size, so after another mount has \
+             truncated a file and renamed or removed it, splice, sendfile and copy_file_range can \
              give zeros beyond its end; mount as root, be it only of a user namespace",
         ),
         (

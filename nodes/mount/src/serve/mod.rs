@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use baton_client::{Client, Generation, Host};
 use baton_fuse::{
-    Abilities, Caller, Errno, NodeId, Operation, Reply, Request, Session, WriteSource,
+    Abilities, Caller, Errno, Fetches, NodeId, Operation, Reply, Request, Session, WriteSource,
 };
 use baton_kernel_cache::{Naming, RequestContext};
 use baton_net::clock::tick as now;
@@ -55,6 +55,7 @@ pub struct FileSystem {
     arrivals: Arc<Arrivals>,
     expiry: Expiry,
     signals: Arc<Signals>,
+    fetches: Arc<Fetches>,
     patience: Patience,
     handle_table: Option<Arc<HandleTable>>,
     waits: Arc<Recorder>,
@@ -100,6 +101,7 @@ impl FileSystem {
             locks: Locks::new(client.clone(), session.queue(), files.clone(), holders),
             expiry: Expiry::new(client.clone(), caches.clone(), arrivals.clone(), files.clone()),
             signals: Arc::default(),
+            fetches: Fetches::watch(session.kernel()),
             patience: Patience::new(client.clone(), leases),
             handle_table: options
                 .handle_table
@@ -215,6 +217,7 @@ impl FileSystem {
         };
         let wait = Wait::of(&operation);
         let is_fetch = matches!(operation, Operation::Read { fills_pages: true, .. });
+        let fetch = is_fetch.then(|| self.fetches.begin(reply.id()));
         let listen = || Arc::new(self.signals.listen(reply.id()));
         let listener = (wait == Wait::Lock).then(listen);
         let (this, for_a_lock) = (self.clone(), listener.clone());
@@ -251,6 +254,7 @@ impl FileSystem {
         }
         let (this, listener, arrived) = (self.clone(), listener.unwrap_or_else(listen), now());
         let waiting = async move {
+            let _fetch = fetch;
             tokio::select! {
                 biased;
                 answer = &mut answer => {

@@ -298,7 +298,7 @@ fn no_program_takes_a_file_with_kept_writes_for_shorter_than_it_is() {
     // Writes are kept only if their mount knows of no reader, and one that is keeping any buffers no more.
     cluster.pause("mount-1");
     cluster.baton(&["evict", "mount-1"]);
-    std::thread::sleep(Duration::from_secs(3));
+    std::thread::sleep(std::time::Duration::from_secs(3));
     let files = ["frame", "log"].map(|name| read_write(&here.join(name)));
     files[1].write_all_at(b"0", 0).unwrap();
     fill(&disk, &here);
