@@ -11,7 +11,8 @@ The invented size only made this likely. A `stat` or a lookup that brought any n
 ## Fix
 The size of an open file is now changed only by notices, which cut nothing, and by the mount's own calls, whose end it sees. Before another thread gets attributes, the mount has set that size itself, and a listing carries none that might change it.
 Until an own call has returned, nothing raises the size, and a fetch is answered without raising it (`Size::cut_below`).
-The answer to a `truncate` or a `chmod` cuts too, after its mark can be seen. Only the inode's lock shows the end of that, so the size, or else the next fetch, waits for it.
+The answer to a `truncate` or a `chmod` cuts too, after its mark can be seen. Only the inode's lock shows the end of that, so the size waits for it. A caller that needs the size may have that lock, so this wait ends after a second in which no page was locked.
+To fail fetches in that doubt too gave `EIO` to plain reads beside a `chmod`, so they fail only if its thread has been starved for a second.
 
 Three things may have to raise it all the same, since the cut can be waiting for them: a new outage, a `truncate` and, before Linux 6.6, a write through the page cache. A fetch then waits a second for the cut, and otherwise fails.
 

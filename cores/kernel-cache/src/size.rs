@@ -66,7 +66,7 @@ pub struct Size {
 struct LateCut {
     thread: u32,
     at: u64,
-    /// A greater size was shown ahead of the answer, and must come back without waiting for the cut.
+    /// A greater size was shown ahead of the answer, which was overdue, and must come back without waiting for the cut.
     is_overrun: bool,
 }
 
@@ -323,8 +323,11 @@ impl Size {
         };
         late.mark = None;
         if was_found && !(late.was_believed && late.span == (late.size, late.size)) {
-            self.late_cut =
-                Some(LateCut { thread: late.thread, at: late.size, is_overrun: late.is_overrun });
+            self.late_cut = Some(LateCut {
+                thread: late.thread,
+                at: late.size,
+                is_overrun: late.is_overrun && late.is_overdue,
+            });
         }
         was_found && self.settle()
     }
@@ -495,7 +498,12 @@ impl Size {
     /// The lowest place short of `end` at which the pages may be about to be cut.
     pub fn cut_below(&self, end: u64) -> Option<u64> {
         let late = self.late_cut.filter(|cut| !cut.is_overrun).map(|cut| cut.at);
-        self.own_calls.iter().filter_map(|(_, cut)| *cut).chain(late).filter(|cut| *cut < end).min()
+        self.own_cut_below(end).into_iter().chain(late).filter(|cut| *cut < end).min()
+    }
+
+    /// The same for our own calls alone.
+    pub fn own_cut_below(&self, end: u64) -> Option<u64> {
+        self.own_calls.iter().filter_map(|(_, cut)| *cut).filter(|cut| *cut < end).min()
     }
 
     /// The same for a cut that is no reason to keep the size down.
@@ -508,9 +516,9 @@ impl Size {
         self.late_cut.is_some()
     }
 
-    /// The size is needed by a caller that may have that lock. Fetches go on waiting for it.
-    pub fn overrun_late_cut(&mut self) {
-        self.late_cut.iter_mut().for_each(|cut| cut.is_overrun = true);
+    /// The size is needed by a caller that may have that lock, and no page has been locked for long.
+    pub fn give_up_late_cut(&mut self) {
+        self.late_cut.take_if(|cut| !cut.is_overrun);
     }
 
     /// Whether a call that has the inode's lock is in hand, or may not have ended.
@@ -604,7 +612,10 @@ mod tests {
             let mut size = Size::new(&inode(1, 100));
             size.will_be_set(answered, 7);
             size.mark_answer(&mut Timestamp(0));
-            ahead.into_iter().for_each(|it| _ = size.start_lengthening(it));
+            if let Some(ahead) = ahead {
+                size.missed_mark(size.marked().unwrap().0);
+                size.start_lengthening(ahead);
+            }
             size.looked_for(size.marked().unwrap().0, true);
             assert_eq!([size.cut_below(200), size.overrun_cut_below(200)], cuts);
             size.start_pass();

@@ -242,7 +242,9 @@ impl Files {
             if attr.value.kind != Kind::File {
                 return;
             }
-            self.caches.show_ahead_of_late_answer(node, &attr.value).await;
+            self.caches
+                .show_ahead_of_late_answer(node, &attr.value, self.may_be_stored_into(node))
+                .await;
             self.caches.show_file(node, &attr.value).await;
             cover.iter().for_each(|cover| self.caches.pages(node, |pages| pages.caught_up(cover)));
         }

@@ -72,7 +72,7 @@ impl<'a> Fetching<'a> {
         loop {
             let (cut, is_overrun) = caches.size(node, |size| {
                 (
-                    size.cut_below(end).filter(is_harmful),
+                    size.own_cut_below(end).filter(is_harmful),
                     size.overrun_cut_below(end).filter(is_harmful).is_some(),
                 )
             });
@@ -195,7 +195,9 @@ impl<'a> Fetching<'a> {
             let size = pages.size();
             let is_overrun =
                 size.overrun_cut_below(end).is_some_and(|cut| cut >= self.harmless_below);
-            if is_overrun || size.cut_below(end).is_some() && size.inventions() != self.inventions {
+            if is_overrun
+                || size.own_cut_below(end).is_some() && size.inventions() != self.inventions
+            {
                 return false;
             } else if end < self.bytes.end {
                 size.may_end_at(end);

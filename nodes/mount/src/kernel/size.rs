@@ -170,10 +170,26 @@ impl Caches {
 
     /// A sync does not wait for a starved thread, so this shows the new bytes ahead of its answer. That
     /// answer then cuts them off again, so a fetch of pages that can be stored into waits for it.
-    pub async fn show_ahead_of_late_answer(self: &Arc<Self>, node: NodeId, inode: &Inode) {
-        if timeout(LOCK_PATIENCE, self.until_settled(node, inode)).await.is_err()
-            && self.size(node, |size| size.may_fall_below(inode.size))
-        {
+    /// Since that fetch may then fail, such a file waits until the answer is overdue.
+    pub async fn show_ahead_of_late_answer(
+        self: &Arc<Self>,
+        node: NodeId,
+        inode: &Inode,
+        may_be_stored_into: bool,
+    ) {
+        let may_cut = || self.size(node, |size| size.may_fall_below(inode.size));
+        self.size(node, |size| size.rely_on(inode));
+        if !may_cut() {
+            return;
+        }
+        // The mark comes first if the thread has run, and is waiting for a page.
+        let patience = if may_be_stored_into { MARK_PATIENCE * 2 } else { LOCK_PATIENCE };
+        _ = timeout(
+            patience,
+            select(pin!(self.look_for_mark(node)), pin!(self.until_settled(node, inode))),
+        )
+        .await;
+        if may_cut() && (!may_be_stored_into || self.size(node, |size| size.is_overdue())) {
             self.drop_and_lengthen(node, inode).await;
         }
     }
@@ -342,13 +358,13 @@ impl Caches {
     }
 
     /// Our caller may have the lock that would show the end of a late answer's cut. So once no fetch has
-    /// held that up for a while, we leave the wait to the fetches that follow.
+    /// held that up for a while, we take it to be over.
     fn must_wait_for_cut(&self, node: NodeId, end: u64, since: &mut Instant) -> bool {
         let must_wait = self.pages(node, |pages| {
             if pages.has_fetches() {
                 *since = Instant::now();
-            } else if since.elapsed() > LOCK_PATIENCE {
-                pages.size().overrun_late_cut();
+            } else if since.elapsed() > MARK_PATIENCE {
+                pages.size().give_up_late_cut();
             }
             pages.size().cut_below(end).is_some()
         });

@@ -296,8 +296,19 @@ fn no_program_takes_a_file_with_kept_writes_for_shorter_than_it_is() {
     let send_the_rest = || rustix::fs::sendfile(&sink, &reader, Some(&mut (SIZE as u64)), SIZE);
     assert_eq!(send_the_rest(), Ok(0));
     // Writes are kept only if their mount knows of no reader, and one that is keeping any buffers no more.
+    // A new process closes its copy of the reader, which takes an answer, so this one starts now.
+    let mut evict = Command::new("sh");
+    evict.args(["-c", "echo; read go; exec \"$0\" evict mount-1"]).arg(baton_testing::binary());
+    let mut evict = evict
+        .env("BATON_CLUSTER", cluster.dir())
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    BufReader::new(evict.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
     cluster.pause("mount-1");
-    cluster.baton(&["evict", "mount-1"]);
+    drop(evict.stdin.take());
+    assert!(evict.wait().unwrap().success());
     std::thread::sleep(std::time::Duration::from_secs(3));
     let files = ["frame", "log"].map(|name| read_write(&here.join(name)));
     files[1].write_all_at(b"0", 0).unwrap();
