@@ -9,12 +9,14 @@ The majority counted that server as lost. Its one ally vouched for everybody, so
 ## Fix
 A server in a minority does not prevail while one of its allies is in touch with a majority. And only a member of a majority takes its shard from a host that it cannot ask.
 
+That left the only server with the store idle if its one ally was in a majority without it. Now such an ally does not count as a majority, and vouches for nobody: the server watches the store heartbeats of all that it
+cannot hear, and takes the shards of those that stand still. Trying every set of cables with lost stores showed two more faults. Two camps of one size that shared their lowest server each waited for the other,
+so the whole camps are compared. And a server could ask a crowded host to resign a shard that it was not first in line for, every ten seconds.
+
 ## Cost
-Such a server runs no shard until it reaches a majority again.
+Such a server runs no shard until it reaches a majority again, unless that has lost the store. While a server is without the store, its allies read the store heartbeats of those that they cannot hear.
 
 ## Tests
 `a_server_that_reaches_only_one_peer_loses_its_shard_once` in `cores/failover/tests/takeovers.rs`, and beside it a test of all 1,024 ways to break the cables between five servers.
 The case is `server_that_reaches_one_peer`.
-
-## Attack
-By reading only: if the whole majority loses the store, a server outside it that reaches one of its members and the store takes no shard.
+`shards_come_to_rest_on_servers_with_the_store_whichever_cables_are_broken` takes the store from some servers in each of those 1,024 networks. In 283 of them a shard stayed without the store, or never came to rest.

@@ -14,14 +14,18 @@ Each of these faults is turned into one that takeovers already handle, so the fa
 - **New connections.** Servers dial each other afresh every second. After three failures a server stops sending heartbeats to the other, as if a cable had broken, unless that is true of half of
   the cluster (`gossip.rs`).
 - **Clocks.** A server whose clock is over five minutes from a majority's goes by theirs, for credentials and for all else (`clocks.rs`).
+  Half of the servers are enough for a time on which a majority has agreed before, so of two servers the one whose clock jumps goes by the other.
 - **A stopped thread.** A shard that has not reported for a second, while its thread was not ready to run, is given up and taken over (`failover.rs`).
 
 ## Cost
-Heartbeats carry the time, and there are two new messages between servers, so the wire's version is 11. Two servers alone cannot outvote a clock, nor give each other up for taking no connections.
-A thread that spins is still left to the quarantine, which takes half a minute.
+Heartbeats carry the time, and there are two new messages between servers, so the wire's version is 11. Two servers alone cannot give each other up for taking no connections.
+
+Two parts are open. One of two servers that starts with a wrong clock has nothing to tell it which is right. And a thread that spins is left to the quarantine, which takes half a minute.
+To give it up within the bound would hand the same work to the next server every two seconds, until the first strike is written after ten, so one request could stop five servers where it now stops one.
 
 ## Tests
-The test in `clocks.rs`, and the cases `server_cut_from_one_store_daemon`, `server_takes_no_new_connections`, `clock_of_one_server_jumps` and `stuck_shard_thread`.
+The tests in `clocks.rs`, and the cases `server_cut_from_one_store_daemon`, `server_takes_no_new_connections`, `clock_of_one_server_jumps` and `stuck_shard_thread`.
+`so_does_one_that_starts_with_a_wrong_clock` and the case `spinning_shard_thread` are expected to fail.
 
 ## Attack
 Five servers with TLS shared four cores with sixteen spinning processes for 40 s. No detector fired, and no shard changed hands. A busy Ceph was not tried.

@@ -8,6 +8,7 @@
 //! | Killed | Its port refuses them | The least loaded of the majority |
 //! | Paused, or cut off from the majority | 0.8 s without a heartbeat | The same |
 //! | Cut off from the store | It says so, while their own writes succeed | The same |
+//! | The same, and heard only by others that are too | Its store heartbeat stands still | The same |
 //! | Gone with most of the cluster | Its store heartbeat in the store stands still | The largest camp left |
 //! | Nothing, but it stands in for a server that is back | That server asks it to resign | That server |
 //! | The store stalls for all | Their own writes stall too | Nobody |
@@ -277,9 +278,7 @@ impl FailoverMonitor {
     /// Reads the claim of each shard that it is this server's turn to take.
     fn decide(&mut self, out: &mut Vec<Effect>) {
         let now = self.now;
-        let strangers =
-            if self.peers.is_majority(now) { Vec::new() } else { self.peers.strangers(now) };
-        self.store_heartbeats.watch(now, &strangers, out);
+        self.store_heartbeats.watch(now, &self.peers.strangers(now), out);
         let fit = self.prevails() && self.store_heartbeats.outage(now) < OUTAGE;
         self.fit_since = fit.then(|| self.fit_since.unwrap_or(now));
 
@@ -368,7 +367,10 @@ impl FailoverMonitor {
         }
         let trouble = match self.peers.ally(now, ward.host.server) {
             None if ward.host.server == me => Some(Reason::Abandoned),
-            None => self.peers.is_lost(now, ward.host.server).then_some(Reason::HostSilent),
+            None if self.peers.is_lost(now, ward.host.server) => Some(Reason::HostSilent),
+            None => {
+                self.store_heartbeats.is_still(ward.host.server).then_some(Reason::HostWithoutStore)
+            }
             Some(host) => match host.runs.get(&shard) {
                 None => Some(Reason::Abandoned),
                 Some(run) => self.lacks_store(ward, host, run).then_some(Reason::HostWithoutStore),
@@ -414,7 +416,7 @@ impl FailoverMonitor {
             && now - self.shards[&shard].since >= self.config.leases.read * CONVALESCENCE
             && self.runs.get(&me).is_some_and(|_| self.runs.values().all(|run| run.serving))
             && crowded.runs.keys().find(is_orphan) == Some(&shard)
-            && self.loads().into_iter().min_by_key(|&(_, load)| load).map(|(id, _)| id) == Some(me)
+            && queue_for(shard, me, &mut self.loads()) == 0
     }
 
     /// How many shards each server of this camp runs. One that cannot take any counts as full.

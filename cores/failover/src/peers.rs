@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use baton_protocol::{ShardId, Tick};
 
+use crate::store_heartbeats::OUTAGE;
 use crate::{Heartbeat, SILENCE};
 
 /// The servers of a cluster that starts do not all start at once.
@@ -102,9 +103,11 @@ impl Peers {
         2 * (self.allies(now).count() + 1) > self.peers.len() + 1
     }
 
-    /// Whether an ally is in touch with most of the cluster.
+    /// Whether an ally that has the store is in touch with most of the cluster.
     pub fn knows_of_a_majority(&self, now: Tick) -> bool {
-        self.allies(now).any(|(_, ally)| 2 * ally.camp.len() > self.peers.len() + 1)
+        self.allies(now).any(|(_, ally)| {
+            ally.store_outage < OUTAGE && 2 * ally.camp.len() > self.peers.len() + 1
+        })
     }
 
     /// Whether any server has missed a few heartbeats, or says that it has missed ours.
@@ -125,10 +128,15 @@ impl Peers {
         2 * (accusers + 1) > others + 1
     }
 
-    /// Those that are not in touch, and that this camp cannot vouch for either.
+    /// Those that are not in touch, and of which only the store can tell. A minority asks it about those
+    /// that its camp cannot vouch for. And an ally without the store cannot take the shards of those
+    /// that it does vouch for, which may be without the store too.
     pub fn strangers(&self, now: Tick) -> Vec<ShardId> {
+        let is_minority = !self.is_majority(now);
+        let is_store_lost = self.allies(now).any(|(_, ally)| ally.store_outage >= OUTAGE);
         let is_stranger = |(id, peer): &(&ShardId, &Peer)| {
-            now >= peer.in_touch_until && (now < peer.expected_until || self.is_lost(now, **id))
+            let is_vouched_for = || now >= peer.expected_until && !self.is_lost(now, **id);
+            now >= peer.in_touch_until && if is_vouched_for() { is_store_lost } else { is_minority }
         };
         self.peers.iter().filter(is_stranger).map(|(&id, _)| id).collect()
     }

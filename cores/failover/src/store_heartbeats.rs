@@ -117,10 +117,14 @@ impl StoreHeartbeats {
         }
     }
 
+    pub fn is_still(&self, server: ShardId) -> bool {
+        self.watched.get(&server).is_some_and(|watch| watch.still)
+    }
+
     /// Whether each watched server is either gone, or in a lesser camp. Of two camps of one size,
-    /// the one with the lowest id prevails.
+    /// the one with the lowest id that is not in both prevails.
     pub fn prevails(&self, camp: &BTreeSet<ShardId>) -> bool {
-        let strength = |camp: &BTreeSet<ShardId>| (camp.len(), Reverse(camp.first().copied()));
+        let strength = |camp: &BTreeSet<ShardId>| (camp.len(), Reverse(camp.clone()));
         self.watched.values().all(|watch| match &watch.seen {
             _ if watch.still => true,
             Some((Some(store_heartbeat), _)) if watch.beating => {

@@ -389,3 +389,45 @@ fn shards_come_to_rest_whichever_cables_between_five_servers_are_broken() {
     }
     assert!(restless.is_empty(), "{} of them, such as {:?}", restless.len(), restless[0]);
 }
+
+#[test]
+fn the_only_server_with_the_store_takes_every_shard_although_it_reaches_only_one_peer() {
+    let mut farm = Farm::of(5);
+    farm.separate(&[4], &[1, 2, 3]);
+    farm.run(10.0);
+    (0..4).for_each(|id| farm.stall(id, true));
+    farm.run(2.7);
+    assert_eq!(farm.hosts(), [4; 5]);
+    (0..4).for_each(|id| farm.stall(id, false));
+    farm.run(30.0);
+    let before = farm.takeovers;
+    farm.run(30.0);
+    assert_eq!((&farm.hosts()[..4], farm.takeovers), (&[0, 1, 2, 3][..], before));
+}
+
+#[test]
+fn shards_come_to_rest_on_servers_with_the_store_whichever_cables_are_broken() {
+    let cables = Vec::from_iter((0..5).flat_map(|a| (0..a).map(move |b| (a, b))));
+    let mut stranded = Vec::new();
+    for broken in 0..1 << cables.len() {
+        let mut farm = Farm::of(5);
+        let cut = cables.iter().enumerate().filter(|(cable, _)| broken >> cable & 1 == 1);
+        cut.for_each(|(_, &(a, b))| farm.separate(&[a], &[b]));
+        // Each set of cables meets another set of servers, of which there are 30.
+        let storeless = Vec::from_iter((0..5).filter(|id| (broken % 30 + 1) >> id & 1 == 1));
+        farm.run(5.0);
+        storeless.iter().for_each(|&id| farm.stall(id, true));
+        farm.run(35.0);
+        let before = farm.takeovers;
+        farm.run(15.0);
+        if farm.takeovers > before || farm.hosts().iter().any(|it| storeless.contains(it)) {
+            stranded.push((farm.takeovers - before, farm.hosts(), storeless, farm.cut));
+        }
+    }
+    assert!(
+        stranded.is_empty(),
+        "{} of them, such as {:?}",
+        stranded.len(),
+        &stranded[..stranded.len().min(8)]
+    );
+}

@@ -16,6 +16,8 @@ const MEMORY: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub struct Clocks {
     heard: BTreeMap<ShardId, (Timestamp, Tick)>,
+    /// What a majority last agreed on.
+    agreed: Option<Timestamp>,
     overruling: Option<Timestamp>,
 }
 
@@ -25,20 +27,20 @@ impl Clocks {
     }
 
     /// The time to go by, if it is not our own. While no majority agrees, the last verdict stands.
+    /// Half of the servers are enough for a time on which a majority has agreed, so of two servers
+    /// the one whose clock has jumped goes by the other.
     pub fn review(&mut self, now: Tick, own: Timestamp, servers: usize) -> Option<Timestamp> {
         self.heard.retain(|_, (_, at)| now - *at < MEMORY);
         let own = at_tick_zero(own, now);
         let all = || self.heard.values().map(|(wall, _)| *wall).chain([own]);
         let agree = |one: Timestamp, other: Timestamp| one.0.abs_diff(other.0) < TOLERANCE;
-        let has_majority =
-            |one: &Timestamp| 2 * all().filter(|it| agree(*one, *it)).count() > servers;
+        let votes = |one: &Timestamp| 2 * all().filter(|it| agree(*one, *it)).count();
         // One that has been chosen is kept, so that the time does not jitter with the heartbeats.
-        if let Some(agreed) =
-            [own].into_iter().chain(self.overruling).chain(all()).find(has_majority)
-        {
-            self.overruling = Some(agreed);
-        }
-        self.overruling.take_if(|agreed| agree(*agreed, own));
+        let mut candidates = [own].into_iter().chain(self.overruling).chain(all());
+        let majority = candidates.find(|it| votes(it) > servers);
+        self.agreed = majority.or(self.agreed);
+        let verdict = majority.or(self.agreed.filter(|it| votes(it) == servers));
+        self.overruling = verdict.or(self.overruling).filter(|it| !agree(*it, own));
         self.overruling
     }
 }
@@ -51,9 +53,37 @@ fn at_tick_zero(wall: Timestamp, now: Tick) -> Timestamp {
 mod tests {
     use super::*;
 
+    fn day(number: i64) -> Timestamp {
+        Timestamp(number * 86_400_000_000_000)
+    }
+
+    /// The last verdict of one of two servers, whose clocks show these days one after another.
+    fn verdict_of_two(days: &[(i64, i64)]) -> Option<Timestamp> {
+        let mut clocks = Clocks::default();
+        days.iter().fold(None, |_, &(own, other)| {
+            clocks.hear(Tick(0), ShardId(1), day(other));
+            clocks.review(Tick(0), day(own), 2)
+        })
+    }
+
+    #[test]
+    fn of_two_servers_the_one_whose_clock_has_jumped_goes_by_the_other() {
+        assert_eq!(verdict_of_two(&[(70, 70), (800, 70)]), Some(day(70)));
+        assert_eq!(verdict_of_two(&[(70, 70), (70, 800)]), None);
+        assert_eq!(verdict_of_two(&[(70, 70), (800, 70), (70, 70)]), None);
+        // Both were wrong, and are set right one after the other.
+        assert_eq!(verdict_of_two(&[(1, 1), (70, 1), (70, 70)]), None);
+    }
+
+    #[test]
+    fn so_does_one_that_starts_with_a_wrong_clock() {
+        baton_known_bugs::expect_failure("H9", "goes by its own", || {
+            assert!(verdict_of_two(&[(800, 70)]).is_some(), "it goes by its own clock");
+        });
+    }
+
     #[test]
     fn only_a_majority_that_agrees_overrules_a_servers_clock() {
-        let day = |number: i64| Timestamp(number * 86_400_000_000_000);
         let verdict = |own, others: &[i64], servers| {
             let mut clocks = Clocks::default();
             (1..).zip(others).for_each(|(from, it)| clocks.hear(Tick(0), ShardId(from), day(*it)));
