@@ -10,15 +10,18 @@ A shard's lease runs from the start of an append, so it was over when that appen
 After an append has succeeded, for as long as the last two took (up to a quarter of a write lease) and half a read lease more, the lease that a read of the claim gives is good for changes too (`Log::serving_until`). A successor already waits that lease out, and a reply
 still waits for its own append. Nothing changes while appends take less than a quarter of a read lease, or while none succeeds.
 
-## Cost
-None.
+That left a store that also takes over a quarter of a read lease for every read, on which the leases from the claim have gaps, and at ⅝ none is left. There each record now extends the shard's lease by about
+two appends (`log/extension.rs`). A successor waits the extension out between its fence and its first answer, so from then on all is as if the record had been written that much later. Its fence carries what is left, for
+its own successor, and no checkpoint hides such a record. Serving without a lease would have changed every answer, vote and clock of the shard; this changes only the log.
 
-A part of this bug is open. If the store also takes over a quarter of a read lease for every read, the leases from the claim have gaps, and at ⅝ there are none. Calls can then wait until it is quicker, or the file system has a longer read lease.
-To serve without a lease, each request would have to wait for a read of the claim that began after it came, and so would votes, imports and the clocks of holds. That has not been tried.
+## Cost
+Records have a new field, so the store's format is 11. Once a store has become that slow, a shard stands still for two appends before it extends its lease. A takeover waits for up to two slow appends longer,
+unless the store has been quick for one append since.
 
 ## Tests
 `a_store_that_takes_longer_than_a_read_lease_for_each_write_only_slows_calls` in `testing/sim/tests/stories/takeovers.rs`, and the case `store_that_takes_longer_than_a_read_lease`.
-`so_does_one_that_is_as_slow_to_read` is expected to fail.
+For slow reads, `so_does_one_that_is_as_slow_to_read` and the two stories of a dead writer and of a later takeover beside it, and the case `store_that_is_as_slow_to_read`.
+`a_successor_waits_out_a_lease_that_a_slow_store_has_extended` in `defences.rs` finds a stale read if the successor does not wait. The simulator's `--slow-store` adds such a store to all its other faults.
 
 ## Attack
 Changes are taken only within a lease that a successor waits out, as reads were. But holds now age between slow appends. So a writer with unsynced writes was run in the simulator through writes of 0.7 to 15 s and reads

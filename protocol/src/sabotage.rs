@@ -25,6 +25,7 @@ defences! {
     RevocationsMove,
     SuccessorWaits,
     SuccessorWaitsFromItsClaim,
+    SuccessorWaitsOutExtensions,
     ResignerWaits,
     BrokenLinksDropTheCache,
     CompletionRecords,

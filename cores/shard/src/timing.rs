@@ -98,6 +98,15 @@ impl Timing {
         self.0.read / 2 + usual.min(self.0.write / 4)
     }
 
+    /// What a record adds to the shard's lease, if an append and a read of the claim take so long. It is
+    /// nothing unless the leases from both have gaps. As above, it covers the next append too.
+    pub fn lease_extension(self, append: Duration, claim_read: Duration) -> Duration {
+        match append > self.0.read / 2 && claim_read > self.0.read / 4 {
+            true => append + append.min(self.0.write / 4),
+            false => Duration::ZERO,
+        }
+    }
+
     /// The store may say no for this long before calls fail, as while keys are replaced or a server
     /// gives up its ballast. A call may have waited a read lease for something else before.
     pub fn refusal_patience(self) -> Duration {

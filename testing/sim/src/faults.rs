@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use baton_protocol::store::StoreOp;
 use baton_protocol::{Eviction, ShardId, Timestamp, Token};
 use baton_shard::Input;
 
@@ -11,7 +12,8 @@ use crate::history::{NEVER, Victim};
 use crate::nodes::{Actor, Cluster, Running, session_of};
 use crate::trace;
 use crate::world::{
-    Gate, Machine, Pid, Refusing, Room, Rule, Traffic, Weather, ms, now, secs, sleep, world,
+    Gate, Machine, Pid, Refusing, Room, Rule, Traffic, Verdict, Weather, ms, now, secs, sleep,
+    world,
 };
 
 /// When TCP gives up on a connection that is cut.
@@ -223,6 +225,30 @@ impl Cluster {
         let stalled_until = &world().store.stalled_until;
         stalled_until.set(stalled_until.get().max(now() + duration));
         self.fault("fault: store stalled", Victim::Store, || {})
+    }
+
+    /// Every write and every read takes so long, whoever makes it.
+    pub fn slow_store(&self, writes: Duration, reads: Duration) -> Fault {
+        let rule = Rule::new(move |traffic| {
+            let took = match traffic {
+                Traffic::Store { op: StoreOp::Put { .. } | StoreOp::Delete { .. }, .. } => writes,
+                Traffic::Store { .. } => reads,
+                _ => return Verdict::Pass,
+            };
+            let gate = Gate::default();
+            let opened = gate.clone();
+            Pid::DIRECTOR.detach(async move {
+                sleep(took).await;
+                opened.open();
+            });
+            gate.hold()
+        });
+        let over = self.trouble(Victim::Store);
+        self.fault("fault: store slower than a lease", Victim::Store, move || {
+            drop(rule);
+            // What is already on its way stays slow, and the leases on it are long.
+            Fault(Box::new(over)).heal_after(2 * writes.max(reads));
+        })
     }
 
     pub fn fill_store(&self, room: Room) -> Fault {

@@ -37,13 +37,18 @@ struct Arguments {
     /// Give clients root-squashed credentials.
     #[arg(long, conflicts_with_all = ["buffer_names", "digest", "damage", "gateways"])]
     squashed: bool,
+    /// Begin each run with a store that takes about a read lease for everything.
+    #[arg(long, conflicts_with_all = ["buffer_names", "digest", "damage", "gateways", "squashed"])]
+    slow_store: bool,
 }
 
-async fn workload(Arguments { buffer_names, damage, gateways, squashed, .. }: Arguments) {
+async fn workload(arguments: Arguments) {
+    let Arguments { buffer_names, damage, gateways, squashed, slow_store, .. } = arguments;
     match (damage, gateways) {
         (true, _) => workload::damage::run().await,
         (_, true) => workload::run_through_gateways().await,
         _ if squashed => workload::run_squashed().await,
+        _ if slow_store => workload::run_on_a_slow_store().await,
         _ => workload::run(buffer_names).await,
     }
 }
@@ -109,6 +114,8 @@ fn campaign(arguments: &Arguments) -> bool {
             " --gateways"
         } else if arguments.squashed {
             " --squashed"
+        } else if arguments.slow_store {
+            " --slow-store"
         } else {
             ""
         };

@@ -233,12 +233,13 @@ impl Checkpoints {
         }
     }
 
-    pub fn advance(&mut self, durable_below: u64, config: &Config, io: &mut Io) {
+    /// A checkpoint may stand in for the records below `coverable`.
+    pub fn advance(&mut self, coverable: u64, config: &Config, io: &mut Io) {
         if let Phase::Writing(writing) = &mut self.phase {
             writing.send_parts(config.id, io);
         }
         if let Phase::Written(checkpoint @ Checkpoint { position: end, .. }) = self.phase
-            && end <= durable_below
+            && end <= coverable
             && self.claim_damage.is_none()
             && self.awaited.is_empty()
         {

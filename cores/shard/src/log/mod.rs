@@ -14,7 +14,8 @@
 //! The log is also the shard's own lease: it promises nothing beyond one read lease after the start
 //! of its last successful append, and that is how long a successor waits. While appends stall, reads
 //! of the claim keep shorter leases going, which a successor waits out from when it has claimed.
-//! Those also let it take changes just after an append that was slow.
+//! Those also let it take changes just after an append that was slow. If those reads are slow
+//! too, records extend the lease, and a successor waits for that much longer.
 //! An append that ends outside both leases counts only once the claim has been read again. So an owner
 //! that was frozen answers nothing when it wakes, even if the store has lost its successor's fence.
 //!
@@ -23,6 +24,7 @@
 
 mod anchor;
 mod checkpoint;
+mod extension;
 mod recovery;
 mod sealing;
 mod witnesses;
@@ -42,6 +44,7 @@ use self::anchor::{Anchor, End, Note};
 pub use self::anchor::{anchor_key, end_key, position_in_anchor, term_in_anchor};
 use self::checkpoint::Checkpoints;
 pub use self::checkpoint::spent_checkpoints;
+use self::extension::{Delays, EXTENSION_MAX};
 pub use self::recovery::{Recovered, Recovery};
 use self::witnesses::Witnesses;
 use crate::format::{Stored, are_counts};
@@ -67,8 +70,10 @@ const RECORD_OVERHEAD: usize = 64;
 pub struct Record {
     /// Only one start of the shard has this term, so a record that is read back is surely its own.
     pub term: u64,
-    /// No lease that rests on this record, or on any before it, reaches a read lease beyond this.
+    /// No lease that rests on this record, or on any before it, reaches a read lease and the
+    /// extension beyond this.
     dated: ForeignTick,
+    extension: Duration,
     /// The record's writer knew that all records before this position were in the store. That tells
     /// a lost record from a late one.
     durable_below: u64,
@@ -101,7 +106,9 @@ impl Stored for Record {
             Edit::Backlog { backlog: Some(backlog), .. } => !backlog.is_sound(),
             _ => false,
         };
-        are_counts([self.term, self.inos_drawn]) && !self.edits.iter().any(is_unsound)
+        are_counts([self.term, self.inos_drawn])
+            && self.extension <= 2 * EXTENSION_MAX
+            && !self.edits.iter().any(is_unsound)
     }
 }
 
@@ -119,7 +126,9 @@ pub fn record_key(shard: ShardId, position: u64) -> String {
 
 struct Append {
     started: Tick,
-    dated: Tick,
+    /// How far the shard's lease reaches once it counts.
+    promises: Tick,
+    is_extended: bool,
     /// The last edit and the epoch of the group that it completes, if it completes one.
     completes: Option<(Lsn, u64)>,
     /// When it was known to be in the store.
@@ -150,6 +159,11 @@ pub struct Log {
     pub warned_until: Tick,
     /// The date of the last record. Dates never go back.
     dated: Tick,
+    /// What that record added to the lease.
+    extension: Duration,
+    /// The last record that counts has an extension, of which a successor learns only by replaying it.
+    ends_extended: bool,
+    delays: Delays,
     /// No lease may reach beyond this. It is set when the shard resigns.
     last_promise: Option<Tick>,
     /// The shard has been deposed, and has no clients any more.
@@ -408,9 +422,16 @@ impl Log {
             None => self.close_group(now, state),
         };
         let dated = self.date(now, group.has_imports, config.timing());
-        let (term, durable_below, inos_drawn) = (self.term, self.position, state.inos_drawn);
-        let mut record =
-            Record { term, dated: dated.into(), durable_below, inos_drawn, edits, part: None };
+        let promises = self.extend(now, config.timing());
+        let mut record = Record {
+            term: self.term,
+            dated: dated.into(),
+            extension: self.extension,
+            durable_below: self.position,
+            inos_drawn: state.inos_drawn,
+            edits,
+            part: None,
+        };
         let mut body = seal(&key, &record);
         let bytes = body.len();
         if bytes > limit {
@@ -429,7 +450,9 @@ impl Log {
         io.put(Purpose::Log(LogIo::Append(position)), key, body, when);
         self.heartbeat_due = now + config.timing().heartbeat();
         let completes = group.parts.is_empty().then_some((group.through, group.epoch));
-        self.in_flight.push_back(Append { started: now, dated, completes, won: None });
+        let is_extended = !self.extension.is_zero();
+        let append = Append { started: now, promises, is_extended, completes, won: None };
+        self.in_flight.push_back(append);
         self.unfinished = completes.is_none().then_some(group);
         // A successor learns of a resignation only by replaying it, so no checkpoint may cover it.
         if is_new && !self.is_deposed() && self.last_promise.is_none() {
@@ -455,8 +478,21 @@ impl Log {
         } else {
             Duration::ZERO
         };
-        self.dated = self.dated.max(now.earlier_by(back));
+        // Under an extension, clients have been given whole leases.
+        self.dated = (self.dated + self.extension).clamp(now.earlier_by(back), now);
         self.dated
+    }
+
+    /// Returns how far the lease may reach on the record that has just been dated. A successor may find
+    /// that record last, so what the earlier ones promised beyond it is taken back at once.
+    fn extend(&mut self, now: Tick, timing: Timing) -> Tick {
+        let expects_successor = now < self.warned_until || self.last_promise.is_some();
+        self.extension =
+            if expects_successor { Duration::ZERO } else { self.delays.extension(timing) };
+        let until = self.dated + timing.read_lease() + self.extension;
+        let earlier = self.in_flight.iter_mut().map(|append| &mut append.promises);
+        earlier.chain([&mut self.promised_until]).for_each(|it| *it = until.min(*it));
+        until
     }
 
     pub fn answered(
@@ -481,6 +517,7 @@ impl Log {
             (LogIo::ReadClaim, answer) => {
                 if let Some(asked) = self.checkpoints.claim_read(answer, config, io) {
                     self.claim_confirmed = asked;
+                    self.delays.read_claim(asked, now);
                     self.unclaimed_until = asked + config.timing().claim_lease();
                 }
             }
@@ -488,7 +525,8 @@ impl Log {
         }
         self.count_appends(now, config);
         if !self.is_deposed() {
-            self.checkpoints.advance(self.position, config, io);
+            let coverable = self.position - u64::from(self.ends_extended);
+            self.checkpoints.advance(coverable, config, io);
         }
     }
 
@@ -517,7 +555,9 @@ impl Log {
                 (self.durable, self.durable_epoch) = (through, epoch);
                 self.witnesses.stored(through);
             }
-            let until = append.dated + config.leases.read;
+            self.delays.appended(append.started, now);
+            self.ends_extended = append.is_extended;
+            let until = append.promises;
             self.promised_until = self.last_promise.map_or(until, |last| last.min(until));
         }
     }

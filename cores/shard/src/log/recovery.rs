@@ -6,6 +6,7 @@
 //!
 //! The old owner's leases run from its last append, not from our fence. Each record is dated by its
 //! writer's clock, so most of the wait for them is over by the time that the failure has been noticed.
+//! If the last record has extended them, that is waited out between the fence and the confirmation.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,6 +21,7 @@ use bytes::Bytes;
 
 use super::anchor::{Anchor, BEHIND, Note, anchor_key, end_key};
 use super::checkpoint::{Checkpoints, PARTS_IN_FLIGHT};
+use super::extension::EXTENSION_MAX;
 use super::sealing::{Preamble, Sealing};
 use super::witnesses::Witnesses;
 use super::{Log, PIPELINE, Record, record_key};
@@ -49,6 +51,10 @@ enum Phase {
     Fencing {
         started: Tick,
         fence: Option<Record>,
+    },
+    /// The old owner may be serving under an extension of its lease.
+    Outwaiting {
+        fence_started: Tick,
     },
     Confirming {
         fence_started: Tick,
@@ -99,6 +105,8 @@ pub struct Recovery {
     claimed: Tick,
     /// No record before `position` is dated later than this.
     last_dated: Tick,
+    /// By then the extension of the last of them has passed, if it has one.
+    extended_until: Tick,
     state: State,
     position: u64,
     anchor: Option<Note>,
@@ -144,6 +152,7 @@ impl Recovery {
             claim_version: None,
             claimed: now,
             last_dated: now,
+            extended_until: Tick(0),
             state: State::new(config.id),
             position: 0,
             anchor: None,
@@ -170,8 +179,10 @@ impl Recovery {
 
     /// Called at every tick.
     pub fn poll(&mut self, now: Tick, config: &Config, io: &mut Io) {
-        if matches!(self.phase, Phase::Sealing) {
-            self.seal_or_fence(now, config, io);
+        match self.phase {
+            Phase::Sealing => self.seal_or_fence(now, config, io),
+            Phase::Outwaiting { fence_started } => self.confirm(now, fence_started, config, io),
+            _ => {}
         }
     }
 
@@ -297,7 +308,7 @@ impl Recovery {
             (&mut Phase::Fencing { started, ref mut fence }, _, Answer::Won(_)) => {
                 let fence = fence.take().expect("a fence is won once");
                 self.apply(fence);
-                self.read_claim(Phase::Confirming { fence_started: started }, config, io);
+                self.confirm(now, started, config, io);
             }
             (Phase::Fencing { .. }, ..) => self.read_ahead(config, io),
             (phase, LogIo::ReadClaim, Answer::Found(body, _))
@@ -317,6 +328,14 @@ impl Recovery {
             _ => return Err(Stop::Deposed),
         }
         Ok(None)
+    }
+
+    fn confirm(&mut self, now: Tick, fence_started: Tick, config: &Config, io: &mut Io) {
+        if now < self.extended_until {
+            (self.phase, self.last_answer) = (Phase::Outwaiting { fence_started }, now);
+        } else {
+            self.read_claim(Phase::Confirming { fence_started }, config, io);
+        }
     }
 
     fn read_claim(&mut self, phase: Phase, config: &Config, io: &mut Io) {
@@ -366,6 +385,11 @@ impl Recovery {
             }
             let sighting = config.sighting.filter(|it| it.term == record.term);
             self.last_dated = sighting.map_or(now, |it| it.latest(record.dated).min(now));
+            self.extended_until = match record.extension {
+                Duration::ZERO => Tick(0),
+                _ if is_off(Defence::SuccessorWaitsOutExtensions) => Tick(0),
+                extension => self.last_dated + stretch_for_drift(extension),
+            };
             self.join_parts(&mut record).map_err(|why| Stop::Damaged {
                 key: record_key(config.id, self.position),
                 why: why.to_string(),
@@ -414,9 +438,16 @@ impl Recovery {
         let inos_drawn = inos_drawn.max(config.least_inos_drawn());
         edits.push(Edit::Fence);
         self.sealing.pause(io);
-        let (term, durable_below) = (self.claim.term, self.position);
-        let fence =
-            Record { term, dated: now.into(), durable_below, inos_drawn, edits, part: None };
+        let fence = Record {
+            term: self.claim.term,
+            dated: now.into(),
+            // Our own successor may have to wait in our place.
+            extension: (self.extended_until - now).min(2 * EXTENSION_MAX),
+            durable_below: self.position,
+            inos_drawn,
+            edits,
+            part: None,
+        };
         let key = record_key(config.id, self.position);
         let body = seal(&key, &fence);
         io.put(Purpose::Log(LogIo::Append(self.position)), key, body, Condition::Absent);
@@ -488,14 +519,15 @@ impl Recovery {
             term: self.claim.term,
             position: self.position,
             durable_epoch: state.epoch,
-            dated: started,
+            dated: started.max(self.extended_until),
             promised_until: started + config.leases.read,
             checkpoints: Checkpoints::new(self.claim.clone(), self.claim_version.clone(), fences),
             witnesses: Witnesses::new(state.inos_drawn),
             anchor: Anchor::after_replay(state.terms.fences.clone(), self.anchor),
             ..Log::default()
         };
-        let mut leases_end = self.last_dated + stretch_for_drift(config.leases.read);
+        let last_dated = self.last_dated.max(self.extended_until);
+        let mut leases_end = last_dated + stretch_for_drift(config.leases.read);
         if !is_off(Defence::SuccessorWaitsFromItsClaim) {
             leases_end =
                 leases_end.max(self.claimed + stretch_for_drift(config.timing().claim_lease()));

@@ -4,6 +4,7 @@ mod chase;
 pub mod damage;
 mod farm;
 mod gateways;
+mod slow_store;
 
 use std::time::Duration;
 
@@ -69,28 +70,42 @@ fn fair_weather() -> Weather {
 
 /// With `buffer_names`, clients buffer creates and attributes, and unpack small trees.
 pub async fn run(buffer_names: bool) {
-    run_with(buffer_names, false, false).await;
+    run_with(buffer_names, Mode::Plain).await;
 }
 
 /// Clients may not act as root, so shards judge every change. Every other pair of seeds buffers names.
 pub async fn run_squashed() {
-    run_with(world().seed % 4 >= 2, false, true).await;
+    run_with(world().seed % 4 >= 2, Mode::Squashed).await;
 }
 
 /// Clients have no keys to the store. Every other pair of seeds buffers names.
 pub async fn run_through_gateways() {
-    run_with(world().seed % 4 >= 2, true, false).await;
+    run_with(world().seed % 4 >= 2, Mode::Gateways).await;
 }
 
-async fn run_with(buffer_names: bool, has_gateways: bool, squashed: bool) {
-    let world = world();
+/// The store is at first slower than a lease. Every other pair of seeds buffers names.
+pub async fn run_on_a_slow_store() {
+    run_with(world().seed % 4 >= 2, Mode::SlowStore).await;
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Mode {
+    Plain,
+    Squashed,
+    Gateways,
+    SlowStore,
+}
+
+async fn run_with(buffer_names: bool, mode: Mode) {
+    let (world, squashed) = (world(), mode == Mode::Squashed);
     world.limit_steps(STEPS_MAX);
     let (dice, settings) = (&world.dice, Settings { squashed, ..settings(buffer_names) });
     world.net.weather.set(Weather { lossy: dice.pick(&[0.0, 0.0, 0.03]), ..fair_weather() });
     world.store.weather.set(fair_weather());
     world.store.etags.set(dice.chance(0.3));
 
-    let is_chase = dice.chance(0.3) && !buffer_names && !has_gateways;
+    let is_chase =
+        dice.chance(0.3) && !buffer_names && matches!(mode, Mode::Plain | Mode::Squashed);
     let cluster = Cluster::start(if is_chase { chase::adapt(settings) } else { settings });
     let (net, store) = (world.net.weather.get(), world.store.weather.get());
     trace!(Machine::Director, "{:?}, network {net:?}, store {store:?}", cluster.settings);
@@ -103,9 +118,10 @@ async fn run_with(buffer_names: bool, has_gateways: bool, squashed: bool) {
             root.client.setattr(Id::ROOT, change).await.expect("no fault has begun");
             root.client.shutdown().await.expect("no fault has begun");
         }
-        match (is_chase, has_gateways) {
+        match (is_chase, mode) {
             (true, _) => chase::run(&cluster).await,
-            (_, true) => gateways::run(&cluster).await,
+            (_, Mode::Gateways) => gateways::run(&cluster).await,
+            (_, Mode::SlowStore) => slow_store::run(&cluster).await,
             _ => farm::run(&cluster).await,
         }
     };

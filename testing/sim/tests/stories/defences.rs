@@ -8,9 +8,10 @@ use baton_protocol::message::ToClient;
 use baton_protocol::sabotage::{self, Defence};
 use baton_protocol::store::StoreOp;
 use baton_shard::Limits;
+use baton_sim::faults::both_ways;
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Rogue, Settings};
-use baton_sim::world::{Gate, Rule, Traffic, ms, secs, sleep, world};
+use baton_sim::world::{Gate, Machine, Rule, Traffic, ms, secs, sleep, world};
 
 use crate::stage::*;
 use crate::traps;
@@ -180,6 +181,58 @@ fn a_successor_also_waits_out_what_was_promised_by_reading_the_claim() {
         over();
         dead.heal();
     });
+}
+
+/// The owner is left with its reader just as the store gets quick, and appends no more. A checkpoint
+/// may be about to cover its last record, and a first successor may die before it has served.
+#[test]
+fn a_successor_waits_out_a_lease_that_a_slow_store_has_extended() {
+    let story = |last: &'static str, successor_dies: bool| {
+        async move |stage: Stage| {
+            let (reader, (writer, file)) = (stage.reader().await, stage.writer());
+            let (cluster, old) = (&stage.cluster, Machine::Server(stage.server_of(A)));
+            let slow = cluster.slow_store(ms(4500), ms(2000));
+            sleep(secs(25)).await;
+            let (stored, appends) = (Gate::default(), Gate::default());
+            let seen = stored.clone();
+            let _watching = Rule::watch(move |traffic| {
+                if matches!(traffic, Traffic::Stored { op: StoreOp::Put { key, .. }, .. }
+                    if key.starts_with(last))
+                {
+                    seen.hold();
+                }
+            });
+            stored.reached().await;
+            slow.heal();
+            let stalled = Rule::hold(&appends, move |traffic| {
+                matches!(traffic, Traffic::Store { by, op: StoreOp::Put { key, .. } }
+                    if by == old && key.starts_with("log/"))
+            });
+            sleep(ms(100)).await;
+            let others = || cluster.servers().filter(|it| *it != old);
+            let mut ways = both_ways(old, others().chain([Machine::Store, writer.machine()]));
+            ways.extend(both_ways(reader.machine(), others()));
+            let cut = cluster.cut("fault: server left with its reader", Victim::AllClients, ways);
+            if successor_dies {
+                sleep(ms(1200)).await;
+                let mut hosts = cluster.hosts(A).into_iter().map(|it| it.server);
+                let successor = hosts.find(|it| Machine::Server(*it) != old).unwrap();
+                cluster.kill_server(successor).heal_after(secs(10));
+            }
+            file.write(0..4).await.and(file.sync().await).unwrap();
+            cut.lasting(secs(1)).await;
+            drop(stalled);
+            appends.open();
+        }
+    };
+    for (log_records, last, successor_dies) in
+        [(1000, "log/1/", false), (1, "snap/1/", false), (1000, "log/1/", true)]
+    {
+        let limits = Limits { log_records, ..Limits::default() };
+        let settings = Settings { limits, servers: 5, rumour: secs(15), ..Settings::default() };
+        let defence = Defence::SuccessorWaitsOutExtensions;
+        needs_with(settings, defence, "stale read", story(last, successor_dies));
+    }
 }
 
 #[test]

@@ -5,7 +5,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use baton_client::RenameMode;
-use baton_known_bugs::expect_failure;
 use baton_protocol::store::{Condition, StoreOp, StoreReply};
 use baton_shard::{Claim, Event, Input, Limits};
 use baton_sim::faults::{Fault, both_ways};
@@ -228,12 +227,14 @@ fn a_store_that_takes_longer_than_a_read_lease_for_each_write_only_slows_calls()
 
 #[test]
 fn so_does_one_that_is_as_slow_to_read() {
-    expect_failure("H15", "waits for ever", || only_slows_calls(ms(2200), ms(2200)));
+    for (writes, reads) in [(2200, 2200), (1100, 1100), (1900, 1300), (2200, 700), (4500, 4500)] {
+        only_slows_calls(ms(writes), ms(reads));
+    }
 }
 
 #[test]
 fn a_writer_keeps_its_writes_however_slow_the_appends_are() {
-    for (writes, reads) in [(2200, 1100), (6000, 0), (15_000, 600)] {
+    for (writes, reads) in [(2200, 1100), (6000, 0), (15_000, 600), (2200, 2200), (4500, 4500)] {
         tell(async move |stage| {
             let (actor, file) = stage.writer();
             file.write(0..4).await.unwrap();
@@ -251,4 +252,29 @@ fn a_writer_keeps_its_writes_however_slow_the_appends_are() {
             work.await.unwrap();
         });
     }
+}
+
+#[test]
+fn a_dead_writers_lease_runs_out_on_a_store_that_is_slow_for_everything() {
+    tell(async |stage| {
+        let (actor, file) = stage.writer();
+        file.write(0..4).await.unwrap();
+        let slow = stage.cluster.slow_store(ms(3000), ms(3000));
+        sleep(secs(20)).await;
+        stage.cluster.kill_client(&actor);
+        within(3 * WRITE_LEASE, stage.publish()).await.expect("the sync waits for ever");
+        slow.heal();
+    });
+}
+
+#[test]
+fn a_takeover_costs_no_more_for_a_store_that_was_slow_a_moment_ago() {
+    tell(async |stage| {
+        stage.cluster.slow_store(ms(4500), ms(4500)).lasting(secs(40)).await;
+        sleep(ms(4500) + READ_LEASE / 2).await;
+        let killed = stage.cluster.kill_server(stage.server_of(A));
+        let took = stage.publish().await;
+        assert!(took < ONE_LEASE, "the sync took {took:?}");
+        killed.heal();
+    });
 }

@@ -36,8 +36,16 @@ pub struct Farm {
 }
 
 pub async fn run(cluster: &Cluster) {
+    run_after(cluster, async { Duration::ZERO }).await;
+}
+
+/// `prelude` runs once the tree is laid out, and before the first client is hired. The farm then
+/// runs for as much longer as it says.
+pub async fn run_after(cluster: &Cluster, prelude: impl Future<Output = Duration>) {
     let dice = &world().dice;
-    let farm = Rc::new(Farm::lay_out(cluster).await);
+    let mut farm = Farm::lay_out(cluster).await;
+    farm.mix.duration += prelude.await;
+    let farm = Rc::new(farm);
     (0..dice.among(2..6)).for_each(|_| farm.hire());
     let until = now() + farm.mix.duration;
     let chores = [
