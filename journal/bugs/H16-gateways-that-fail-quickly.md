@@ -15,3 +15,7 @@ A block whose own gateway fails quickly is still sent there first. While the sto
 
 ## Tests
 `retries_reach_the_one_route_that_works_and_then_go_to_it_at_the_second_attempt` in `cores/router`, and the case `two_of_three_gateways_lose_the_store`.
+
+## Attack
+A route that had been away was taken back only if its probe was about as quick as the others' last ones, even if those had since lost the store. So two quick gateways could still keep every block from a slower
+server. A route that has failed in the last minute now sets no standard. `a_slow_route_that_was_away_is_taken_back_once_the_quick_ones_have_lost_the_store` shows it.

@@ -280,8 +280,10 @@ impl Router {
 
     /// A probe has ended. It succeeds if the route reaches the store.
     pub fn probed(&mut self, now: Tick, id: RouteId, has_succeeded: bool) {
-        // A route is taken back if it is about as quick as the others, however slow they are.
-        let trusted = self.routes.values().filter(|route| route.avoided.is_none());
+        // A route is taken back if it is about as quick as the others, however slow they are. Those that
+        // have since lost the store set no standard.
+        let trusted =
+            self.routes.values().filter(|it| it.avoided.is_none() && it.failure(now).is_none());
         let usual = trusted.filter_map(|route| route.last_probe).max().map(|(_, took)| took);
         let prompt = (usual.unwrap_or(self.read_lease) * MARGIN).max(GATEWAY_PATIENCE / 2);
         let Some(route) = self.routes.get_mut(&id) else { return };
@@ -420,6 +422,10 @@ impl Router {
 }
 
 impl Route {
+    fn failure(&self, now: Tick) -> Option<Tick> {
+        self.failed.filter(|at| now - *at < FAILURE_MEMORY)
+    }
+
     fn may_probe(&self, now: Tick) -> bool {
         self.avoided.is_none_or(|next_probe| next_probe <= now)
     }
@@ -428,8 +434,7 @@ impl Route {
 impl Trip {
     /// The lowest is the best.
     fn rank(&self, now: Tick, id: RouteId, route: &Route) -> impl Ord + use<> {
-        let failed =
-            route.failed.filter(|at| self.store_failures > 0 && now - *at < FAILURE_MEMORY);
+        let failed = route.failure(now).filter(|_| self.store_failures > 0);
         (failed, route.tier, Reverse(xxh3_64_with_seed(&self.block.to_le_bytes(), id.0)))
     }
 }
@@ -481,6 +486,28 @@ mod tests {
         };
         assert!((0..routes.len()).any(|_| arrives("data/a")));
         assert!((0..100).all(|block| arrives(&format!("data/{block}"))));
+    }
+
+    #[test]
+    fn a_slow_route_that_was_away_is_taken_back_once_the_quick_ones_have_lost_the_store() {
+        let [slow, one, other] = ["slow", "one", "other"].map(RouteId::of);
+        let (mut router, mut now) = (Router::new(Leases::default()), Tick(1));
+        router.set_routes([(slow, Tier::Server), (one, Tier::Gateway), (other, Tier::Gateway)]);
+        router.route(one).last_probe = Some((now, LOOK));
+        router.route(slow).avoided = Some(now);
+        let arrives = |_| {
+            now = now + RECOVERY_GAP;
+            let mut trip = router.begin("data/a", Weight::SmallUpload);
+            loop {
+                match router.next(now, &mut trip) {
+                    Step::Send(route) if route == slow => return true,
+                    Step::Send(route) => router.ended(now, &mut trip, route, Ending::StoreFailed),
+                    Step::Probe(route) => router.probed(now + GATEWAY_PATIENCE, route, true),
+                    Step::Wait(_) | Step::GiveUp => return false,
+                }
+            }
+        };
+        assert!((0..10).any(arrives));
     }
 
     #[test]

@@ -21,8 +21,6 @@ use crate::request::{Header, opcode};
 use crate::{HandleId, Kernel, NodeId, Operation, Reply, WriteSource};
 
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
-/// How long we wait for a file's lock while none of its requests shows what the holder is waiting for.
-const UNKNOWN_HOLDER_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct WriteBacks {
     kernel: Kernel,
@@ -148,9 +146,9 @@ impl WriteBacks {
     /// Blocks until the kernel has let go of the write-backs that it is now holding back for this file.
     ///
     /// That takes the file's lock, which the caller of the very request that is being served may
-    /// hold: a rename does not say which inodes it has locked. So if the holder stays unknown this
-    /// fails with `ESTALE`, after which the kernel unlocks them, and makes its call again.
-    pub fn wait_for_release(&self, file: NodeId) -> Result<(), Errno> {
+    /// hold: a rename does not say which inodes it has locked. So if the holder stays unknown for
+    /// `patience` this fails with `ESTALE`, after which the kernel unlocks them, and makes its call again.
+    pub fn wait_for_release(&self, file: NodeId, patience: Duration) -> Result<(), Errno> {
         if self.state().has(file, Role::OtherHolder) {
             return Ok(());
         }
@@ -166,7 +164,7 @@ impl WriteBacks {
                 break;
             } else if state.has(file, Role::Truncate) || state.has(file, Role::WriteBack) {
                 explained_at = Instant::now();
-            } else if explained_at.elapsed() > UNKNOWN_HOLDER_PATIENCE {
+            } else if explained_at.elapsed() > patience {
                 return Err(Errno::STALE);
             }
         }

@@ -114,7 +114,11 @@ impl Files {
         arrived: Instant,
     ) -> Result<bool> {
         let borrow = async {
-            self.client.prepare_to_map(open.file.id()).await?;
+            tokio::select! {
+                biased;
+                lent = self.client.prepare_to_map(open.file.id()) => lent?,
+                () = self.revocations.until_paused(open.node) => {}
+            }
             open.file.check_room_for_stores()?;
             Ok(true)
         };

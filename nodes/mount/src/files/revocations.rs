@@ -3,6 +3,8 @@
 //! Their stores must be in the file before the right to buffer is given up, or they could undo what
 //! comes next. So unlike other drops a **take-back** never gives up. A fetch may be waiting for it with
 //! a page locked, so it goes around the pages that [`InHand`] knows of.
+//! Under an old kernel it must also pass the file's lock, whose holder may be waiting for such a page.
+//! So it can **pause**: fetches go on under the right that we still have, and then it begins again.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,17 +14,23 @@ use baton_fuse::{ALL_PAGES, NodeId};
 use baton_kernel_cache::{InHand, Transit, Turn};
 use baton_net::clock::tick as now;
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use rustc_hash::FxHashSet;
+use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
 
-use crate::kernel::{Caches, LOCK_PATIENCE};
+use crate::kernel::{Caches, LOCK_PATIENCE, UNKNOWN_HOLDER_PATIENCE};
 
 /// How soon a revocation looks again at what it is waiting for.
 const FIRST_LOOK: Duration = Duration::from_millis(1);
+/// A take-back that has paused so often lets no more fetches pass, or truncates could starve it.
+const PAUSES_MAX: u32 = 32;
 
 pub struct Revocations {
     caches: Arc<Caches>,
     in_hand: Mutex<InHand>,
+    paused: Mutex<FxHashSet<NodeId>>,
+    /// Notified whenever a take-back pauses.
+    pausing: Notify,
 }
 
 /// A request that revocations must reckon with for as long as this lasts.
@@ -52,7 +60,8 @@ impl Drop for Held<'_> {
 
 impl Revocations {
     pub fn new(caches: Arc<Caches>) -> Arc<Revocations> {
-        Arc::new(Revocations { caches, in_hand: Mutex::default() })
+        let (in_hand, paused, pausing) = Default::default();
+        Arc::new(Revocations { caches, in_hand, paused, pausing })
     }
 
     pub fn hold(&self, node: NodeId, transit: Transit, pages: Range<u64>) -> Held<'_> {
@@ -78,11 +87,45 @@ impl Revocations {
     /// those whose fetches are waiting for that right. No write or truncate of ours waits meanwhile,
     /// so this need go around nothing else. It returns whether all write-backs are sure to have come.
     pub fn take_back(self: &Arc<Self>, node: NodeId) -> impl Future<Output = bool> + use<> {
-        let (this, began) = (self.clone(), self.in_hand.lock().now());
+        let (this, mut began) = (self.clone(), self.in_hand.lock().now());
         async move {
-            this.let_fetches_finish(node, began).await;
-            this.drop_around_fetches(node, ALL_PAGES).await;
-            this.caches.until_released_and_written_back(node).await
+            let (mut pauses_left, mut last_patience) = (PAUSES_MAX, UNKNOWN_HOLDER_PATIENCE);
+            loop {
+                this.let_fetches_finish(node, began).await;
+                this.drop_around_fetches(node, ALL_PAGES).await;
+                let patience = if pauses_left > 0 { LOCK_PATIENCE } else { last_patience };
+                let is_sure = this.caches.until_released_and_written_back(node, patience).await;
+                if is_sure || pauses_left == 0 {
+                    return is_sure;
+                }
+                pauses_left -= 1;
+                if !this.pause(node).await {
+                    // The holder is waiting for something else, and has had its time.
+                    (pauses_left, last_patience) = (0, LOCK_PATIENCE);
+                }
+                began = this.in_hand.lock().now();
+            }
+        }
+    }
+
+    /// Returns whether the file's lock has passed meanwhile.
+    async fn pause(&self, node: NodeId) -> bool {
+        self.paused.lock().insert(node);
+        self.pausing.notify_waiters();
+        let has_passed =
+            self.caches.until_released_and_written_back(node, UNKNOWN_HOLDER_PATIENCE).await;
+        self.paused.lock().remove(&node);
+        has_passed
+    }
+
+    /// Once this returns, a fetch is as well off as if it had just been lent its pages.
+    pub async fn until_paused(&self, node: NodeId) {
+        loop {
+            let pausing = self.pausing.notified();
+            if self.paused.lock().contains(&node) {
+                return;
+            }
+            pausing.await;
         }
     }
 

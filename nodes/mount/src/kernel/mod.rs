@@ -37,6 +37,8 @@ use crate::threads::Pool;
 
 /// How long we wait for a kernel lock whose holder may itself be waiting for us.
 pub const LOCK_PATIENCE: Duration = Duration::from_millis(50);
+/// How long we wait for a file's lock while none of its requests shows what the holder is waiting for.
+pub const UNKNOWN_HOLDER_PATIENCE: Duration = Duration::from_secs(2);
 /// Each fails only if something else touches the inode at that very time.
 const OWNER_ATTEMPTS: usize = 16;
 pub const SWEEP_EVERY: Duration = Duration::from_millis(50);

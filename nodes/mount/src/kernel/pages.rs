@@ -13,7 +13,7 @@ use futures::FutureExt;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use super::Caches;
+use super::{Caches, UNKNOWN_HOLDER_PATIENCE};
 use crate::convert::Result;
 use crate::threads::Pool;
 
@@ -143,8 +143,8 @@ impl Caches {
     pub async fn until_collected(&self, node: NodeId) -> Result<()> {
         let mut released = Ok(());
         if let Some(write_backs) = self.write_backs.clone() {
-            let releasing = Pool::Pages.run(move || write_backs.wait_for_release(node));
-            released = releasing.await.unwrap_or(Err(Errno::IO));
+            let wait = move || write_backs.wait_for_release(node, UNKNOWN_HOLDER_PATIENCE);
+            released = Pool::Pages.run(wait).await.unwrap_or(Err(Errno::IO));
         }
         self.until_written_back(node).await;
         Ok(released?)
@@ -218,13 +218,18 @@ impl Caches {
     /// `close`, although their pages have gone. It has a thread of its own, as the drop has.
     ///
     /// Returns false if some may be left. The file's lock then has a holder that makes no request: as a
-    /// rule a write or a rename, which hold nothing back and may be waiting for our caller.
-    pub async fn until_released_and_written_back(self: &Arc<Self>, node: NodeId) -> bool {
+    /// rule a write, a rename or a truncate that has had its answer. Those hold nothing back, and may be
+    /// waiting for our caller.
+    pub async fn until_released_and_written_back(
+        self: &Arc<Self>,
+        node: NodeId,
+        patience: Duration,
+    ) -> bool {
         let Some(write_backs) = self.write_backs.clone() else { return true };
         let (caches, (says, is_done)) = (self.clone(), oneshot::channel());
         std::thread::spawn(move || {
             caches.pages(node, Pages::start_notice);
-            let released = write_backs.wait_for_release(node);
+            let released = write_backs.wait_for_release(node, patience);
             let written_back = write_backs.wait_for(&[node].into());
             caches.pages(node, Pages::end_notice);
             _ = says.send(released.and(written_back).is_ok());
