@@ -4,7 +4,8 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use baton_client::RenameMode;
+use baton_client::{Access, RenameMode};
+use baton_known_bugs::expect_failure;
 use baton_protocol::store::{Condition, StoreOp, StoreReply};
 use baton_shard::{Claim, Event, Input, Limits};
 use baton_sim::faults::{Fault, both_ways};
@@ -276,5 +277,24 @@ fn a_takeover_costs_no_more_for_a_store_that_was_slow_a_moment_ago() {
         let took = stage.publish().await;
         assert!(took < ONE_LEASE, "the sync took {took:?}");
         killed.heal();
+    });
+}
+
+/// The end of the grace renews every hold, and an importer takes that for a sign of life.
+#[test]
+fn a_move_just_after_a_takeover_gives_a_dead_writer_no_second_read_lease() {
+    expect_failure("H56", "the read took", || {
+        tell(async |stage| {
+            let (writer, file) = stage.writer();
+            file.write(0..4).await.unwrap();
+            stage.cluster.kill_client(&writer);
+            sleep(secs(1)).await;
+            let file = stage.cluster.client().open(stage.file, Access::Read);
+            sleep(secs(1)).await;
+            let paused = stage.cluster.pause_server(stage.server_of(A));
+            let (took, ()) = futures::join!(timed(file.read(0..4)), stage.move_to(B));
+            assert!(took < ms(3500), "the read took {took:?}");
+            paused.heal();
+        });
     });
 }
