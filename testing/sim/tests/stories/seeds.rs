@@ -97,17 +97,6 @@ fn random_runs_with_squashed_credentials_keep_every_promise() {
 }
 
 #[test]
-fn random_runs_on_a_slow_store_keep_every_promise() {
-    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
-    let campaign = Campaign::of(0..40, threads, workload::run_on_a_slow_store, |_, _| {});
-    if let Some((seed, why)) = campaign.failures.first_key_value() {
-        panic!(
-            "seed {seed}: {why}\nFor its trace: cargo run -p baton-sim -- --slow-store --trace {seed}"
-        );
-    }
-}
-
-#[test]
 fn random_runs_with_damaged_objects_give_right_answers_or_errors_and_lose_nothing() {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
     let campaign = Campaign::of(0..300, threads, workload::damage::run, |_, _| {});

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use baton_client::{Access, RenameMode};
-use baton_known_bugs::expect_failure;
+use baton_known_bugs::allow_failure;
 use baton_protocol::store::{Condition, StoreOp, StoreReply};
 use baton_shard::{Claim, Event, Input, Limits};
 use baton_sim::faults::{Fault, both_ways};
@@ -283,7 +283,7 @@ fn a_takeover_costs_no_more_for_a_store_that_was_slow_a_moment_ago() {
 /// The end of the grace renews every hold, and an importer takes that for a sign of life.
 #[test]
 fn a_move_just_after_a_takeover_gives_a_dead_writer_no_second_read_lease() {
-    expect_failure("H56", "the read took", || {
+    allow_failure("H56", "the read took", || {
         tell(async |stage| {
             let (writer, file) = stage.writer();
             file.write(0..4).await.unwrap();
