@@ -18,5 +18,7 @@ Commit 8fb315c2 against 61f4243, in turn, three runs each, on a quiet machine wi
 | `ls -l`, cold, s | 0.24 (0.21–0.27) | 0.53 (0.50–0.67) |
 | `ls -l`, warm, s | 0.27 (0.09–0.39) | 0.73 (0.47–2.09) |
 
-**A render task waits about six times as long.** An earlier set of runs gave seven. We have not measured which fix is to blame. The likeliest is [W10's](bugs/W10-loose-names.md), after which Linux asks again at each use of a name.
+**A render task waits about six times as long.** An earlier set of runs gave seven. Nearly all of the new requests come from [W10's fix](bugs/W10-loose-names.md), after which Linux asks again at each use of a name.
+With one binary and one run each of `scripts/bench night --tasks-per-second 5 --seconds 10`, a task made 2,965 requests, and 624 with a switch that gave a revalidation its 0.25 s again.
+That was a debug build on a loaded machine, so its waits (121 ms and 46 ms at p50) say little.
 The figures in [benchmarks.md](../docs/benchmarks.md) and [scale.md](../docs/scale.md) are from before these fixes.

@@ -15,7 +15,7 @@ by its next request, by a change that has the directory's lock, or because `/pro
 A mount that cannot read stacks takes any sleep for proof, though a thread can sleep while it takes an answer in.
 
 ## Cost
-Without `-o long_names`, each name in a path costs a request to the mount once the kernel has had it for 0.25 s. The mount answers from its own cache.
+Without `-o long_names`, each name in a path costs a request to the mount once the kernel has had it for 0.25 s. The mount answers from its own cache. A render task makes [nearly five times as many requests](../cost-of-the-fixes.md).
 In return, no change waits for a name to time out. For callers that the mount cannot see, each name in a path costs a request from the start, also one that is absent.
 
 ## Tests
