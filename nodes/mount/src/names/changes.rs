@@ -6,10 +6,11 @@ use baton_kernel_cache::duties::{self, Driver};
 use baton_kernel_cache::{Change, Chore, Place};
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Name};
+use futures::future::OptionFuture;
 
 use super::{Names, in_directory};
 use crate::convert::Result;
-use crate::kernel::Caches;
+use crate::kernel::{Caches, Changing};
 
 /// While this lasts, the kernel is promised no names in the directories that a request changes.
 pub struct ChangingNames<'a>(&'a Caches, Change, Option<Chore>);
@@ -62,6 +63,10 @@ impl Names {
         let moved = 0..1 + usize::from(mode == RenameMode::Exchange);
         self.collect_stores(&names[moved.clone()]).await?;
         let [(from_dir, from), (to_dir, to)] = names;
+        let mut reparented = Vec::new();
+        for &(dir, name) in names[moved.clone()].iter().filter(|_| from_dir != to_dir) {
+            reparented.extend(self.begin_reparenting(dir, name).await);
+        }
         self.client.rename(from_dir, from, to_dir, to, mode).await.map_err(in_directory)?;
         for to in moved.clone().map(|source| 1 - source).filter(|_| from_dir != to_dir) {
             let entry = self.client.cached_name(names[to].0, names[to].1).and_then(|it| it.value);
@@ -83,6 +88,15 @@ impl Names {
         let [from, to] = places;
         self.caches.ledger().renamed(from, to, mode == RenameMode::Exchange);
         Ok(())
+    }
+
+    /// The kernel may be about to move a stand-in, and leave its real copy of the directory behind. So a walk
+    /// from there must ask before it follows `..`.
+    async fn begin_reparenting(&self, dir: Id, name: &Name) -> Option<Changing<'_>> {
+        let id = self.client.lookup(dir, name).await.ok()?.value?.id;
+        let node = self.caches.ledger().node(id)?;
+        let has_place = !self.caches.ledger().places_of(node).is_empty();
+        OptionFuture::from(has_place.then(|| self.caches.changing(node))).await
     }
 
     /// Has the kernel write back the mappings that a rename of these names publishes. Directories
