@@ -476,10 +476,15 @@ fn a_takeover_does_not_begin_a_dead_clients_lease_again() {
 }
 
 #[test]
-fn a_syncfs_does_not_wait_for_a_silent_clients_write_lease() {
-    let mut story = Story::new().and(BOB, 0, Open(CELLS), Done);
-    story.long(ANN, 200, 20_000, SyncAll, Done);
-    story.under(Effect::Killed(BOB), 100, 100).breaks(Promise::Bounded);
+fn a_syncfs_waits_for_a_silent_writer_only_behind_a_page_that_its_mount_is_fetching() {
+    let beside = |call| {
+        let mut story = Story::new().and(BOB, 0, Open(CELLS), Done).and(ANN, 0, Open(CELLS), Done);
+        story.long(ANN, 150, 20_000, call, Done);
+        story.long(ANN, 200, 20_000, SyncAll, Done);
+        story.under(Effect::Killed(BOB), 100, 100)
+    };
+    beside(Write(CELLS, 0..1)).breaks(Promise::Bounded);
+    beside(Store(CELLS)).shows_only(OpenBug::H25);
 }
 
 #[test]
