@@ -18,6 +18,7 @@ Three things may have to raise it all the same, since the cut can be waiting for
 
 ## Cost
 A lookup of an open file whose size is in doubt costs a look at the inode, and a `stat` of one that has shrunk costs a second request. A fetch that holds up a cut takes 10 or 20 ms longer.
+In an overloaded emulator, where the mount kept losing touch after an outage, two reads of the case below failed, at least one with `EIO`. The case allows six such failures in 288 reads.
 
 ## Tests
 The case `reads_that_waited_through_an_outage_give_zeros_for_an_append`, which failed in three runs of four before, `the_mark_of_an_answer_that_changes_the_size_does_not_show_that_it_has_cut_the_pages` and `pages_may_be_cut_until_the_call_that_changed_the_size_has_returned`.
