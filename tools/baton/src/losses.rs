@@ -10,9 +10,10 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use baton_client::{Client, Unstored};
-use baton_protocol::Id;
+use baton_net::clock;
+use baton_protocol::{Id, Tick};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
@@ -103,10 +104,9 @@ pub async fn kept_and_lost(mountpoint: &Path) -> anyhow::Result<[Vec<String>; 2]
 async fn ask(path: &Path, acknowledge: bool) -> anyhow::Result<Vec<File>> {
     let Inside { mount, path: below } = mounts::find(path)
         .with_context(|| format!("{} is not in a batonfs mount", path.display()))?;
-    let mut stream = UnixStream::connect(socket_of(&mount))
+    let mut stream = connect(&mount)
         .await
         .context("the mount's process does not answer; is it in this network namespace?")?;
-    ensure!(is_trusted(&stream, &mount), "another user's process answers for the mount");
     let below = below.into_os_string().into_encoded_bytes();
     let mut answer = Vec::new();
     let exchange = async {
@@ -139,6 +139,27 @@ fn socket_of(mount: &Mount) -> String {
     format!("\0baton/losses/{}", mount.device())
 }
 
+/// Any user can take a name first. The mount then adds the time to it, and a number that nobody can guess.
+async fn connect(mount: &Mount) -> Option<UnixStream> {
+    let usual = socket_of(mount);
+    if let Some(stream) = connect_at(&usual, mount).await {
+        return Some(stream);
+    }
+    let (sockets, prefix) = (std::fs::read("/proc/net/unix").ok()?, format!(" @{}/", &usual[1..]));
+    let sockets = String::from_utf8_lossy(&sockets);
+    let endings = sockets.lines().filter_map(|line| Some(line.split_once(&prefix)?.1));
+    for ending in BTreeSet::from_iter(endings).into_iter().rev() {
+        if let Some(stream) = connect_at(&format!("{usual}/{ending}"), mount).await {
+            return Some(stream);
+        }
+    }
+    None
+}
+
+async fn connect_at(name: &str, mount: &Mount) -> Option<UnixStream> {
+    UnixStream::connect(name).await.ok().filter(|stream| is_trusted(stream, mount))
+}
+
 fn is_trusted(stream: &UnixStream, mount: &Mount) -> bool {
     stream.peer_cred().is_ok_and(|peer| [0, mount.owner()].contains(&peer.uid()))
 }
@@ -147,11 +168,17 @@ fn is_trusted(stream: &UnixStream, mount: &Mount) -> bool {
 pub fn answer_for(mountpoint: &Path, client: Client) {
     let Some(Inside { mount, .. }) = mounts::find(mountpoint) else { return };
     tokio::spawn(async move {
+        let mut name = socket_of(&mount);
         let listener = loop {
-            match UnixListener::bind(socket_of(&mount)) {
+            match UnixListener::bind(&name) {
                 Ok(listener) => break listener,
                 // The last mount that had this device may still be flushing.
-                Err(_) => sleep(PAUSE).await,
+                Err(_) if connect_at(&name, &mount).await.is_some() => sleep(PAUSE).await,
+                Err(_) => {
+                    let (Tick(now), secret) = (clock::tick(), fastrand::u64(..));
+                    name = format!("{}/{now:016x}{secret:016x}", socket_of(&mount));
+                    sleep(PAUSE).await;
+                }
             }
         };
         loop {

@@ -64,23 +64,40 @@ mod tests {
     use super::*;
     use crate::Usage;
 
+    const CAPACITY: u64 = 2_500_000_000;
+    const BLOCK: u64 = 4 << 20;
+
+    /// How much so many processes upload before all of them are refused.
+    fn uploaded_by(writers: usize) -> u64 {
+        let (start, mut uploads) = (Instant::now(), Vec::new());
+        let mut writers = Vec::from_iter((0..writers).map(|_| (start, Pace::new(start))));
+        while let Some(next) = (0..writers.len()).min_by_key(|it| writers[*it].0) {
+            let (now, pace) = &mut writers[next];
+            if pace.wants_figures(*now) {
+                let counted = uploads.iter().filter(|at| **at + Duration::from_secs(8) < *now);
+                let free = CAPACITY.saturating_sub(counted.count() as u64 * BLOCK);
+                pace.learn(*now, Usage::short_of_reserve(CAPACITY, free).available);
+            }
+            match pace.admit(*now, BLOCK) {
+                Ok(wait) => {
+                    *now += wait.max(Duration::from_millis(1));
+                    uploads.push(*now);
+                }
+                Err(_) => _ = writers.remove(next),
+            }
+        }
+        uploads.len() as u64 * BLOCK
+    }
+
     #[test]
     fn a_fast_writer_stops_within_the_reserve_although_the_figures_are_eight_seconds_old() {
-        const CAPACITY: u64 = 2_500_000_000;
-        const BLOCK: u64 = 4 << 20;
-        let mut now = Instant::now();
-        let (mut pace, mut uploads) = (Pace::new(now), Vec::new());
-        loop {
-            if pace.wants_figures(now) {
-                let counted = uploads.iter().filter(|at| **at + Duration::from_secs(8) < now);
-                let free = CAPACITY - counted.count() as u64 * BLOCK;
-                pace.learn(now, Usage::short_of_reserve(CAPACITY, free).available);
-            }
-            let Ok(wait) = pace.admit(now, BLOCK) else { break };
-            now += wait.max(Duration::from_millis(1));
-            uploads.push(now);
-            assert!(uploads.len() as u64 * BLOCK < CAPACITY, "the disk has run out");
-        }
-        assert!(uploads.len() as u64 * BLOCK > CAPACITY * 3 / 4);
+        assert!((CAPACITY * 3 / 4 + 1..CAPACITY).contains(&uploaded_by(1)));
+    }
+
+    #[test]
+    fn so_do_several() {
+        baton_known_bugs::expect_failure("K47", "the disk has run out", || {
+            assert!(uploaded_by(4) < CAPACITY, "the disk has run out");
+        });
     }
 }
