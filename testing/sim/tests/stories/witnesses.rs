@@ -129,9 +129,10 @@ fn a_witness_that_has_restarted_empty_cannot_be_sealed() {
         kill(&stage, [WITNESSES[0]]).heal();
         kill(&stage, [OWNER]).heal_after(secs(4));
         drop(no_appends);
+        // The server that has restarted also seals the witnesses of its own shard.
         let _the_other_is_slow = Rule::hold(&slow, |traffic| {
             matches!(traffic, Traffic::ToWitness { to, message, .. }
-                if to == Machine::Server(WITNESSES[1]) && message.order == Order::Seal)
+                if to == Machine::Server(WITNESSES[1]) && message.shard == A && message.order == Order::Seal)
         });
         slow.reached().await;
         sleep(ms(200)).await;
