@@ -13,7 +13,8 @@ The end of a log is also known from heartbeats (see [L18](L18-takeover-without-a
 A log that lost its last quarter of a second along with every server was believed too. Now the shard notes the log's end in `end/N` after each append with edits, and confirms no change and no sync before that.
 The note is kept with the metadata. Waiting for the anchor in the data store would stop every change while that store is away, which works today, and is tested.
 At first an append counted only once its end was noted. That doubled each step of a transaction, and three stories of `turns.rs` broke their bounds, so now only the replies wait.
-The slower replies showed that a change which needed a file's backlog failed if any page of the file was known to be damaged. It now fails only if the backlog's next step needs that page.
+Such a reply could then follow the news of a move, and grant what the importer had revoked already, so a move now takes those grants out (`a_reply_that_a_move_has_overtaken_grants_nothing_of_its_region`).
+The slower replies also showed that a change which needed a file's backlog failed if any page of the file was known to be damaged. It now fails only if the backlog's next step needs that page.
 
 What is open is an object that goes back together with its witness: a head with its anchor, or a log with `end/N` within what the anchor has yet to cover. Any further copy of a head's count can go back as well.
 Only a chain of counts from each head through its birthplace to the log would end that, and it has not been built.

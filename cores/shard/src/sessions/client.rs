@@ -1,10 +1,11 @@
 //! One client's session with this shard: its link, its read lease, and its unanswered requests.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_protocol::message::{Cap, Deadline, Fact, Fate, Reach, Reply, Request, Rights, ToClient};
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{Error, Id, Outcome, Seq, SessionId, ShardId, Tick};
+use baton_protocol::{Error, Id, Outcome, Region, Seq, SessionId, ShardId, Tick};
 
 use super::replies::{EarlyReplies, Keeper};
 use super::window::{Admission, FlowWindow};
@@ -298,6 +299,19 @@ impl ClientSession {
                 (Fact::Listing { dir, granted, .. }, _) => *granted &= *dir != home,
                 _ => {}
             }
+        }
+    }
+
+    /// The news of a move overtakes the replies that wait for the log's end. The importer's revocations
+    /// may do so too, so those must grant nothing of the region.
+    pub(super) fn withdraw_region(&mut self, region: &Region) {
+        let facts = self.parked.iter().flat_map(|(_, reply)| &reply.facts);
+        let homes = facts.map(|fact| match fact {
+            Fact::Inode { id, .. } => id.home(),
+            Fact::Name { dir, .. } | Fact::Listing { dir, .. } => *dir,
+        });
+        for home in BTreeSet::from_iter(homes.filter(|home| region.contains(home))) {
+            self.withdraw(Cap::Home(home));
         }
     }
 

@@ -272,6 +272,7 @@ impl Sessions {
         (id, region, to): (MoveId, &Region, ShardId),
     ) -> Option<ExportedClient> {
         let client = self.all.get_mut(&client)?;
+        client.withdraw_region(region);
         client.send(ToClient::Moved { id, region: region.clone(), to }, &mut cx.io);
         if !client.exported_to.contains(&to) {
             client.exported_to.push(to);

@@ -29,6 +29,25 @@ fn an_append_sent_again_after_a_move_lands_once() {
 }
 
 #[test]
+fn a_reply_that_a_move_has_overtaken_grants_nothing_of_its_region() {
+    let mut stage = Stage::new();
+    let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+    let reply = stage.call(WRITER, A, create(shot, "log", Kind::File, true));
+    let (token, id) = (Token(reply.seq.0), created(reply).id);
+    stage.unwritable = Some("end/0");
+    let write = flush(id, token, vec![Extent::inline(0, "line\n".into())]);
+    let request = stage.ask_handling(WRITER, A, Op::Flush(write), vec![Cap::Inode(id)]);
+    stage.hand_over(shot, A, B);
+    stage.pass(Duration::from_millis(500));
+    assert!(
+        stage.take(WRITER, A, |it| matches!(it, ToClient::Moved { .. }).then_some(())).is_some()
+    );
+    stage.unwritable = None;
+    let (_, is_granted) = inode_in(&stage.await_reply(WRITER, A, &request).0);
+    assert!(!is_granted, "the importer's revocation may have come and gone");
+}
+
+#[test]
 fn a_shard_owns_up_to_a_hold_that_has_slipped_past_an_eviction() {
     let mut stage = Stage::new();
     let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
