@@ -14,11 +14,12 @@ Until an own call has returned, nothing raises the size, and a fetch is answered
 The answer to a `truncate` or a `chmod` cuts too, after its mark can be seen. Only the inode's lock shows the end of that, so the size waits for it. A caller that needs the size may have that lock, so this wait ends after a second in which no page was locked.
 To fail fetches in that doubt too gave `EIO` to plain reads beside a `chmod`, so they fail only if its thread has been starved for a second.
 
-Three things may have to raise it all the same, since the cut can be waiting for them: a new outage, a `truncate` and, before Linux 6.6, a write through the page cache. A fetch then waits a second for the cut, and otherwise fails.
+No size is invented meanwhile either. That was tried, and on a busy mount that kept losing touch it failed many reads.
+Two things may have to raise it all the same, since the cut can be waiting for them: a `truncate` and, before Linux 6.6, a write through the page cache. A fetch then waits a second for the cut, and otherwise fails.
 
 ## Cost
 A lookup of an open file whose size is in doubt costs a look at the inode, and a `stat` of one that has shrunk costs a second request. A fetch that holds up a cut takes 10 or 20 ms longer.
-In an overloaded emulator, where the mount kept losing touch after an outage, two reads of the case below failed, at least one with `EIO`. The case allows six such failures in 288 reads.
+If a new outage catches such a fetch, no size is invented until it ends, so `sendfile` and its like can miss an append then.
 
 ## Tests
 The case `reads_that_waited_through_an_outage_give_zeros_for_an_append`, which failed in three runs of four before, `the_mark_of_an_answer_that_changes_the_size_does_not_show_that_it_has_cut_the_pages` and `pages_may_be_cut_until_the_call_that_changed_the_size_has_returned`.

@@ -408,11 +408,12 @@ impl Size {
         }
     }
 
-    /// `None` if the kernel is sure to believe an invented size already. Otherwise the least size that
+    /// `None` if the kernel is sure to believe an invented size already, or a cut is to come first. Otherwise the least size that
     /// it may believe, from which on its pages must be dropped, and a mark for [`Size::start_inventing`].
     pub fn before_inventing(&self) -> Option<(u64, Mark)> {
         let is_believed = self.is_too_great && self.at_least == self.invented;
-        (!is_believed && !self.is_inventing).then_some((self.at_least, Mark(self.ends_told)))
+        let must_wait = self.is_inventing || self.own_cut_below(u64::MAX).is_some();
+        (!is_believed && !must_wait).then_some((self.at_least, Mark(self.ends_told)))
     }
 
     /// The size to give the kernel, unless it has been told of the file's end meanwhile or is about to be.

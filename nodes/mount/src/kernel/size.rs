@@ -408,8 +408,7 @@ impl Caches {
         let passed = timeout(MARGIN, self.expire_names(node, Vec::new()));
         // The last page is padded with zeros.
         let dropped = self.drop_around_fetches(node, least);
-        // Otherwise the fetch for which a cut is waiting may have to fail.
-        _ = futures::join!(passed, dropped, timeout(MARGIN, self.until_cut(node, u64::MAX)));
+        _ = futures::join!(passed, dropped);
         let this = self.clone();
         let invent = move |caches: &Caches| {
             let page = page_size() as u64;
