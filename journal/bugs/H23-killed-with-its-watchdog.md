@@ -20,3 +20,6 @@ The case `mount_killed_with_its_watchdog_hangs_its_callers`, under Linux 6.1.
 
 ## Attack
 `mount_killed_with_its_watchdog_and_an_unread_request` shows what is left, under Linux 6.1: a page is read ahead while the mount is stopped, and the courier goes on to wait for that.
+
+That cannot be mended from inside. `fuse_dev_release` fails unread requests only when the last descriptor of the connection goes, a notice keeps its descriptor until it returns, and its wait for a page ignores signals.
+Linux can lock a page and queue its read at any time, also while the mount is stopped, and we know of no other way to take a mapped page from another process.

@@ -21,5 +21,12 @@ The cases `append_by_io_uring_overwrites_synced_appends` and `append_in_a_contai
 With no race at all, 93 of 1,000 plain writes by io_uring failed with `EINTR` when two mounts took turns, and 106 of 800 plain writes in a pid namespace. The mount had raised the kernel's size, but had not yet proved that
 no call still had the old one. It now passes the inode's lock before the other mount's write returns, unless a call of its own has that lock, and waits 0.25 s at most. None of 1,000 failed then (`plain_write_by_io_uring_fails_with_no_race`).
 
-The error is left for a write that begins before its mount has heard. Its request is the same as that of an append, so either way of making it would put the other in the wrong place, and Linux makes no write again.
-`plain_write_by_io_uring_gets_eintr` and `append_by_io_uring_lands_in_a_hole` are expected to fail.
+## Reading the flags
+That left a write that begins before its mount has heard. If its offset is not the file's end, the mount now looks for it among the arguments of `io_submit`, or the entries of the caller's rings. It believes the entries that hold
+these very bytes, if they agree and one is for this file. That costs a look through the caller's mappings and rings, only in such a race.
+`plain_write_by_io_uring_gets_eintr`, `append_by_io_uring_lands_in_a_hole` and `submitted_writes_land_right_before_their_mount_has_heard` failed before, and pass now.
+
+## What cannot be mended
+A caller that the mount cannot see shows no flags, nor does an entry that has been used again, and a registered file does not say which it is. `generic_write_checks` turns an append into a write at the kernel's size, and `fuse_write_flags`
+passes on only the descriptor's flags and those of a sync. So the two calls send the same request, and have different right outcomes. Nor can we have Linux make the call again: `fuse_dev_do_write` refuses `ERESTARTSYS`.
+Where bytes would be replaced, the write fails. In a hole it is taken for a plain one, since programs that fill one file from several mounts make just such writes. `unseen_append_lands_in_a_hole` is expected to fail.

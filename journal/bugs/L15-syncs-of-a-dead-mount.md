@@ -18,3 +18,8 @@ One more process for each mount on those kernels, which looks about it ten times
 ## Tests
 The case `syncfs_after_the_mounts_death`, and `syncing::syncfs_fails_on_a_mount_that_died_with_unsynced_writes`, which now calls twenty times. Both under Linux 6.1.
 The case `syncfs_after_the_death_of_a_mount_and_its_heir` shows what is left.
+
+## Without a survivor
+On these kernels `syncfs` has two sources of errors. One is the superblock's sequence, which each descriptor reports once. The other is the write of the device's dirty pages, after which they are clean, and its error is cleared by the first
+who sees it. `fuse_sync_fs` returns 0 before it looks at the connection. So a second failure needs a page that has been dirtied since the first, and with every process dead nothing does that.
+Only having nothing to lose would make the answer true. For writes that means writing through, and for mappings refusing them.

@@ -23,6 +23,8 @@ The case `child_started_after_its_parent_lost_a_lock`.
 ## Attack
 A process with a lost lock tried to write to the locked file, truncate it in three ways, extend it and map it, each through a new descriptor. The mapping overwrote synced bytes, since a store has no caller.
 Now the fetch of its page is refused. That does not reach a page which another process has fetched, nor Linux before 6.6, where the fetch cannot be told from that of a `read`.
+So a write-back is refused too, if it comes through a descriptor that such a process has opened (`holder_of_a_lost_lock_stores_into_a_page_that_another_has_fetched`). Linux names the descriptor that was mapped last, and nothing says
+whose the stores in a page are. They therefore stand if another process has mapped the file for writing later, and we let them stand if one has locked it anew, since they may be its own.
 A lock of an open file description was forgotten once its taker had gone, as after `flock --fcntl 9`. It now stops those who share it, as a `flock` does.
 
 Of honest programs, another process of the same user went on, and so did a SQLite program with a log once it had closed its connection. A shell that repeated `exec 9>lock; flock 9` was stopped for good,

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use baton_client_core::{Core, Handle, Tenure, Ticket, Write};
 use baton_protocol::{
@@ -44,6 +45,10 @@ impl File {
 
     pub fn id(&self) -> Id {
         self.id
+    }
+
+    pub fn read_lease(&self) -> Duration {
+        self.client.driver().host.leases().read
     }
 
     /// See [`Client::getattr_for_reading`].

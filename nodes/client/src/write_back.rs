@@ -62,11 +62,11 @@ impl Client {
 }
 
 /// While this lasts, no other client changes the file, unless this one expires.
-pub struct LentPages<'a>(&'a File);
+pub struct LentPages(Client, Id);
 
-impl Drop for LentPages<'_> {
+impl Drop for LentPages {
     fn drop(&mut self) {
-        self.0.client.driver().with(|core| core.pages_returned(self.0.id));
+        self.0.driver().with(|core| core.pages_returned(self.1));
     }
 }
 
@@ -79,9 +79,9 @@ impl File {
     /// As [`Client::prepare_to_map`], for pages that the upper cache has already. This does not wait
     /// for a take-back. If one [is under way](File::is_taking_pages_back) it may have missed them, and
     /// the caller must drop them itself before it lets go of the result.
-    pub async fn cover_pages(&self) -> Result<LentPages<'_>> {
+    pub async fn cover_pages(&self) -> Result<LentPages> {
         self.check_generation()?;
-        let lent = LentPages(self);
+        let lent = LentPages(self.client.clone(), self.id);
         self.client.borrow_pages(self.id, Borrower::Write).await?;
         Ok(lent)
     }

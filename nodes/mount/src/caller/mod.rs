@@ -11,9 +11,9 @@ mod powers;
 pub mod processes;
 mod signals;
 pub mod stacks;
+mod submissions;
 
 use std::fs::File;
-use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
@@ -26,10 +26,13 @@ pub use self::mappers::Mappers;
 pub use self::memory::{Reader, syncs_all_of};
 pub use self::powers::{Power, Powers, links_are_protected};
 pub use self::signals::{Listener, Signals, is_dying};
+pub use self::submissions::{Submitted, submitted};
 use crate::threads::Pool;
 
 /// A thread that has a processor is asleep before we have looked so often.
 const QUICK_TRIES: u32 = 8;
+/// For a look into a caller's memory.
+const MEMORY_PATIENCE: Duration = Duration::from_secs(10);
 
 /// The system call in which a thread is waiting for us.
 #[derive(Clone, Copy, PartialEq)]
@@ -107,10 +110,11 @@ pub async fn writes(thread: u32) -> bool {
     system_call(thread).await.is_some_and(|call| WRITES.contains(&call.number))
 }
 
-/// Whether the thread is known to be in an `ftruncate` to this size.
+/// Whether the thread is known to be in an `ftruncate` to this size, or in the like by io_uring.
 pub async fn truncates_to(thread: u32, size: u64) -> bool {
     let call = system_call(thread).await;
     call.is_some_and(|it| it.number == libc::SYS_ftruncate && it.arguments[1] == size)
+        || stacks::changes_attributes(thread)
 }
 
 /// Whether the thread is known to be in a `chdir`, which locks nothing.
@@ -142,44 +146,62 @@ pub async fn acts_as_owner(thread: u32) -> bool {
     })
 }
 
-/// All that the thread is writing, if its call begins with `piece` and has more to come, but no
-/// more than `at_most` in all.
+/// What is known of the call to which a piece of a write belongs.
+pub enum WholeWrite {
+    /// All that it writes, which begins with the piece.
+    Bytes(Bytes),
+    TooLong,
+    Unknown,
+}
+
+/// All that the thread is writing, if its call begins with `piece` and has no more than `at_most`.
 ///
 /// The caller's memory may be a mapping of the very page that the kernel has locked for this write,
 /// and then cannot be read until we answer. That gives `EINTR`, since nothing has been written.
-pub async fn whole_write(thread: u32, piece: &[u8], at_most: u64) -> Result<Option<Bytes>, Errno> {
-    const PATIENCE: Duration = Duration::from_secs(10);
-    let Some(call) = system_call(thread).await else { return Ok(None) };
-    let lengths = piece.len() as u64 + 1..=at_most;
+pub async fn whole_write(thread: u32, piece: &Bytes, at_most: u64) -> Result<WholeWrite, Errno> {
+    let Some(call) = system_call(thread).await else { return Ok(WholeWrite::Unknown) };
     let is_plain = matches!(call.number, libc::SYS_write | libc::SYS_pwrite64);
-    if is_plain && !lengths.contains(&call.arguments[2]) {
-        return Ok(None);
+    if is_plain && call.arguments[2] == piece.len() as u64 {
+        return Ok(WholeWrite::Bytes(piece.clone()));
     }
-    let read = Pool::Callers.run(move || bytes_of_write(thread, call, lengths));
-    let data = tokio::time::timeout(PATIENCE, read).await.map_err(|_| Errno::INTR)?;
-    Ok(data.ok().flatten().filter(|data| data.starts_with(piece)).map(Bytes::from))
+    let piece = piece.clone();
+    let read = Pool::Callers.run(move || bytes_of_write(thread, call, piece, at_most));
+    let whole = tokio::time::timeout(MEMORY_PATIENCE, read).await.map_err(|_| Errno::INTR)?;
+    Ok(whole.ok().flatten().unwrap_or(WholeWrite::Unknown))
 }
 
-fn bytes_of_write(thread: u32, call: SystemCall, lengths: RangeInclusive<u64>) -> Option<Vec<u8>> {
-    const VECTORED: [i64; 3] = [libc::SYS_writev, libc::SYS_pwritev, libc::SYS_pwritev2];
+fn bytes_of_write(thread: u32, call: SystemCall, piece: Bytes, at_most: u64) -> Option<WholeWrite> {
     let memory = File::open(format!("/proc/{thread}/mem")).ok()?;
-    let read = |&[address, len]: &[u64; 2]| {
-        let mut bytes = vec![0; len as usize];
-        memory.read_exact_at(&mut bytes, address).ok().map(|()| bytes)
-    };
     let [_, address, count, ..] = call.arguments;
-    let words = match call.number {
-        libc::SYS_write | libc::SYS_pwrite64 => vec![address, count],
-        number if VECTORED.contains(&number) && count <= libc::UIO_MAXIOV as u64 => {
-            let vector = read(&[address, count * size_of::<libc::iovec>() as u64])?;
-            vector.as_chunks().0.iter().map(|word| u64::from_ne_bytes(*word)).collect()
+    let buffers = match call.number {
+        libc::SYS_write | libc::SYS_pwrite64 => vec![[address, count]],
+        libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => {
+            vector_at(&memory, address, count)?
         }
         _ => return None,
     };
-    let (buffers, _) = words.as_chunks();
-    let len = buffers.iter().try_fold(0u64, |sum, [_, len]| sum.checked_add(*len));
-    len.filter(|len| lengths.contains(len))?;
-    Some(buffers.iter().map(read).collect::<Option<Vec<_>>>()?.concat())
+    let len = buffers.iter().try_fold(0u64, |sum, [_, len]| sum.checked_add(*len))?;
+    if len > at_most {
+        return Some(WholeWrite::TooLong);
+    } else if len == piece.len() as u64 {
+        return Some(WholeWrite::Bytes(piece));
+    }
+    let read = |&[address, len]: &[u64; 2]| bytes_at(&memory, address, len);
+    let data = buffers.iter().map(read).collect::<Option<Vec<_>>>()?.concat();
+    data.starts_with(&piece).then(|| WholeWrite::Bytes(data.into()))
+}
+
+fn bytes_at(memory: &File, address: u64, len: u64) -> Option<Vec<u8>> {
+    let mut bytes = vec![0; len as usize];
+    memory.read_exact_at(&mut bytes, address).ok().map(|()| bytes)
+}
+
+/// The address and the length of each buffer.
+fn vector_at(memory: &File, address: u64, count: u64) -> Option<Vec<[u64; 2]>> {
+    let count = Some(count).filter(|it| *it <= libc::UIO_MAXIOV as u64)?;
+    let vector = bytes_at(memory, address, count * size_of::<libc::iovec>() as u64)?;
+    let words = Vec::from_iter(vector.as_chunks().0.iter().map(|word| u64::from_ne_bytes(*word)));
+    Some(words.as_chunks().0.to_vec())
 }
 
 /// What a write's own flags say, which override its descriptor's `O_APPEND`.

@@ -33,6 +33,12 @@ fn position_in(stack: &str) -> Position {
     }
 }
 
+/// Whether a program has asked for the change that the thread is waiting for. The kernel's own truncate,
+/// after a write that has failed, does not come this way.
+pub fn changes_attributes(thread: u32) -> bool {
+    stack_of_sleeper(thread).is_ok_and(|stack| stack.contains("notify_change"))
+}
+
 /// Whether a walk has found no name in the kernel's cache, and is waiting for the lock to ask us.
 pub fn waits_to_look_up(thread: u32) -> bool {
     stack_of_sleeper(thread).is_ok_and(|stack| is_before_lookup(&stack))

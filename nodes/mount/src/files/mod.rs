@@ -10,12 +10,14 @@
 //! | `kept` | the files of which another mount keeps writes |
 //! | `publish` | the stores that must be in a file before it is synced or gets another name |
 //! | `open_file` | one handle |
+//! | `long_appends` | the right to buffer, between the pieces of an append |
 //! | `mappings` | the originals of pages, and the order of writes and write-backs |
 //! | `revocations` | the drops of pages that may have been stored into |
 
 mod cover;
 mod deadlines;
 mod kept;
+mod long_appends;
 mod mappings;
 mod open_file;
 mod publish;

@@ -1,12 +1,11 @@
 //! One file that the kernel has open.
 
-use std::ops::Range;
-
 use baton_client::{Access, File};
-use baton_fuse::{Errno, NodeId};
+use baton_fuse::{Caller, Errno, NodeId};
 use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 
+use super::long_appends::LongAppends;
 use super::mappings::Mappable;
 use crate::convert::Result;
 
@@ -20,8 +19,11 @@ pub struct OpenFile {
     pub(super) creation: Mutex<Option<Creation>>,
     flags: i32,
     appended: Mutex<Option<Appended>>,
-    /// The thread and the end of the last piece, unless it was appended.
-    written_to: Mutex<Option<(u32, u64)>>,
+    /// The thread and the end of the last piece, unless it is known to have ended an append.
+    last_piece: Mutex<Option<((u32, u64), Made)>>,
+    pub(super) long_appends: LongAppends,
+    /// Who opened it to read and write, if that process had lost a lock on the file.
+    pub opened_after_loss: Option<Caller>,
 }
 
 /// The kernel takes over the size in the answer to `CREATE` whenever this thread next runs. Until
@@ -30,6 +32,13 @@ pub struct OpenFile {
 pub(super) struct Creation {
     pub dir: NodeId,
     pub thread: u32,
+}
+
+/// How a piece of a write was made.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Made {
+    AtItsOffset,
+    AtTheEnd,
 }
 
 /// The rest of an append that we have made whole, and whose further pieces the kernel has yet to send.
@@ -62,7 +71,9 @@ impl OpenFile {
             creation: Mutex::default(),
             flags,
             appended: Mutex::default(),
-            written_to: Mutex::default(),
+            last_piece: Mutex::default(),
+            long_appends: LongAppends::default(),
+            opened_after_loss: None,
         }
     }
 
@@ -101,10 +112,15 @@ impl OpenFile {
             (!rest.is_empty()).then_some(Appended { thread, offset, landed, rest });
     }
 
-    /// Returns whether this piece begins where one ended that was not appended.
-    pub(super) fn note_piece(&self, thread: u32, bytes: Range<u64>, appends: bool) -> bool {
-        let this = (!appends).then_some((thread, bytes.end));
-        std::mem::replace(&mut *self.written_to.lock(), this) == Some((thread, bytes.start))
+    /// The thread's call may go on from `end`.
+    pub(super) fn note_piece(&self, thread: u32, end: u64, made: Made) {
+        *self.last_piece.lock() = Some(((thread, end), made));
+    }
+
+    /// How the last piece was made, if this one may be of the same call.
+    pub(super) fn take_piece_before(&self, thread: u32, offset: u64) -> Option<Made> {
+        let (end, made) = self.last_piece.lock().take()?;
+        (end == (thread, offset)).then_some(made)
     }
 
     pub(super) fn has_appended(&self, thread: u32, offset: u64, piece: &[u8]) -> bool {

@@ -11,18 +11,21 @@ use bytes::Bytes;
 use futures::future::OptionFuture;
 use tokio::time::timeout;
 
+use super::open_file::Made;
 use super::truncate::CORRECTION_PATIENCE;
 use super::{Files, OpenFile};
-use crate::caller::{self, Appending};
+use crate::caller::{self, Appending, Submitted, WholeWrite};
 use crate::convert::Result;
 use crate::kernel::Transfer;
 
 /// The most that one `copy_file_range` copies. Callers loop.
 const COPY_MAX: u64 = 4 << 20;
-/// An append of up to this much lands whole.
+/// An append of up to this much is made at its first piece.
 const WHOLE_APPEND_MAX: u64 = 64 << 20;
 /// A request has room for so many of a vector's buffers, each of at least a byte.
 const BUFFERS_IN_A_REQUEST: usize = 256;
+/// Linux cuts a call after a shorter piece than this only if it has that many small buffers.
+const FULL_PIECE_MIN: usize = 256 << 10;
 
 /// Where a write is to land.
 #[derive(Clone, Copy, PartialEq)]
@@ -47,6 +50,13 @@ pub struct Piece {
     pub drop_setid: bool,
 }
 
+/// What is written for a piece.
+struct Whole {
+    data: Bytes,
+    /// It is of an append, which may have more to come.
+    may_go_on: bool,
+}
+
 impl Piece {
     fn bytes(&self) -> Range<u64> {
         self.offset..self.offset + self.data.len() as u64
@@ -66,12 +76,17 @@ impl Piece {
     /// What to write for it. Other mounts could append between the pieces of an append that has been
     /// cut, so the first piece brings the rest along. Any other write is taken as it is sent: nothing
     /// marks a piece as its call's first, and the rest of a later one would land beyond the call's end.
-    async fn whole(&self, appends: bool) -> Result<Bytes> {
+    async fn whole(&self, appends: bool, is_first: bool) -> Result<Whole> {
+        let at_most = if is_first { WHOLE_APPEND_MAX } else { self.data.len() as u64 };
+        let alone = |may_go_on| Whole { data: self.data.clone(), may_go_on };
         if !appends || !self.is_cached && self.data.len() < BUFFERS_IN_A_REQUEST {
-            return Ok(self.data.clone());
+            return Ok(alone(false));
         }
-        let whole = caller::whole_write(self.caller.thread, &self.data, WHOLE_APPEND_MAX).await?;
-        Ok(whole.unwrap_or_else(|| self.data.clone()))
+        Ok(match caller::whole_write(self.caller.thread, &self.data, at_most).await? {
+            WholeWrite::Bytes(data) => Whole { data, may_go_on: false },
+            WholeWrite::TooLong => alone(true),
+            WholeWrite::Unknown => alone(self.data.len() >= FULL_PIECE_MIN),
+        })
     }
 }
 
@@ -81,11 +96,12 @@ impl Files {
         let transfer = piece.is_cached.then(|| Transfer::start(&self.caches, node));
         let _held =
             piece.is_cached.then(|| self.revocations.hold(node, Transit::Write, piece.last_page()));
-        let place = self.place(open, &piece).await;
-        // A `pwritev2` whose first piece we took for a plain write may go on with this one.
-        let may_go_on = open.note_piece(thread, piece.bytes(), place == Place::End);
-        let is_first = !may_go_on && !open.has_appended(thread, piece.offset, &piece.data);
-        let whole = piece.whole(place == Place::End && is_first).await;
+        // A `pwritev2` whose first piece we took for a plain write may go on with this one too.
+        let before = open.take_piece_before(thread, piece.offset);
+        let place = self.place(open, &piece, before).await;
+        let appends = place == Place::End && !open.has_appended(thread, piece.offset, &piece.data);
+        let whole = piece.whole(appends, before.is_none()).await;
+        let is_last = !whole.as_ref().is_ok_and(|it| it.may_go_on);
         let changing = self.caches.changing(node).await;
         // The pages that it has filled can be stored into, and so need the right to buffer.
         let (filled, mut lent) = (piece.whole_pages(), None);
@@ -107,24 +123,30 @@ impl Files {
             self.revocations.drop_around_fetches(node, filled).await;
         }
         drop(lent);
+        if is_last || landed.is_err() {
+            open.long_appends.end();
+        }
         if landed?.start != piece.offset {
             self.misplaced(open, piece.is_cached).await;
         }
         drop(changing);
-        // The kernel follows up with an `fsync` only if the handle uses its pages.
-        match (piece.flags & libc::O_DSYNC != 0, transfer) {
-            (true, _) if open.is_direct => self.sync_with_stores(open).await,
-            (true, _) => Ok(()),
-            (false, Some(it)) => it.wait_for_others(open.file.show_to_watchers()).await,
-            (false, None) => Ok(open.file.show_to_watchers().await?),
-        }
+        let finish = async {
+            // The kernel follows up with an `fsync` only if the handle uses its pages.
+            match (piece.flags & libc::O_DSYNC != 0, transfer) {
+                (true, _) if open.is_direct => self.sync_with_stores(open).await,
+                (true, _) => Ok(()),
+                (false, Some(it)) => it.wait_for_others(open.file.show_to_watchers()).await,
+                (false, None) => Ok(open.file.show_to_watchers().await?),
+            }
+        };
+        open.long_appends.giving_way(&open.file, finish).await
     }
 
     /// Returns where the piece has landed.
     async fn write_piece(
         &self,
         open: &OpenFile,
-        (piece, whole): (&Piece, Bytes),
+        (piece, Whole { data: whole, mut may_go_on }): (&Piece, Whole),
         mut place: Place,
     ) -> Result<Range<u64>> {
         let Piece { caller, offset, ref data, .. } = *piece;
@@ -140,9 +162,13 @@ impl Files {
         }
         if let Place::Both(tenure) = place {
             if open.file.write_in(tenure, offset, whole.clone()).await? {
+                open.note_piece(caller.thread, piece.bytes().end, Made::AtTheEnd);
                 return Ok(at(offset));
             }
-            place = Files::ask_for_place(piece).await;
+            (place, may_go_on) = (Files::ask_for_place(piece).await, true);
+        }
+        if may_go_on && place == Place::End {
+            open.long_appends.keep_others_out(&open.file, open.node, self.caches.clone()).await?;
         }
         // Meanwhile no other mount changes the file.
         let must_be_alone = place == Place::Either
@@ -150,13 +176,17 @@ impl Files {
         let _alone =
             OptionFuture::from(must_be_alone.then(|| open.file.cover_pages())).await.transpose()?;
         if place == Place::Either {
-            self.refuse_unless_harmless(open, offset..offset + whole.len() as u64).await?;
+            place = self.settle_place(open, piece).await?;
         }
         if place != Place::End {
             open.file.write(offset, whole).await?;
+            open.note_piece(caller.thread, piece.bytes().end, Made::AtItsOffset);
             return Ok(at(offset));
         }
         let landed = at(open.file.append(whole.clone()).await?);
+        if may_go_on {
+            open.note_piece(caller.thread, piece.bytes().end, Made::AtTheEnd);
+        }
         open.note_appended(
             caller.thread,
             (piece.bytes().end, landed.end),
@@ -168,16 +198,30 @@ impl Files {
     /// The kernel passes on `O_APPEND`, but not the flags of `pwritev2` that override it. It only
     /// puts an append at the size that it remembers. So we ask the caller when the offset and
     /// `O_APPEND` disagree, unless the offset is sure to be the end of the file either way.
-    async fn place(&self, open: &OpenFile, piece: &Piece) -> Place {
+    async fn place(&self, open: &OpenFile, piece: &Piece, before: Option<Made>) -> Place {
         let by_descriptor = piece.flags & libc::O_APPEND != 0;
         let by_offset = self.caches.size(open.node, |size| size.may_be_believed(piece.offset));
         let has_appended = open.has_appended(piece.caller.thread, piece.offset, &piece.data);
         match (by_descriptor, by_offset) {
             _ if has_appended => Place::End,
             (true, true) => Place::End,
+            // The offsets of an append's later pieces count from the first, wherever that has landed.
+            (false, false)
+                if before == Some(Made::AtTheEnd)
+                    && Files::ask_for_place(piece).await == Place::End =>
+            {
+                Place::End
+            }
             (false, false) => Place::Offset,
             _ => match open.file.ends_at(piece.offset) {
                 Some(_) if by_descriptor => Place::End,
+                // If it is an append, its other pieces must follow it whoever writes meanwhile.
+                Some(_)
+                    if piece.data.len() >= FULL_PIECE_MIN
+                        && Files::ask_for_place(piece).await == Place::End =>
+                {
+                    Place::End
+                }
                 Some(tenure) => Place::Both(tenure),
                 None => Files::ask_for_place(piece).await,
             },
@@ -194,11 +238,24 @@ impl Files {
         }
     }
 
-    /// Fails a write that may be an append, if it would replace bytes that the kernel has not heard of
-    /// or leave a gap after an invented size. Once the kernel has heard, the next try is in no doubt.
-    async fn refuse_unless_harmless(&self, open: &OpenFile, bytes: Range<u64>) -> Result<()> {
+    /// Where a write that may be an append is to land, while no other mount changes the file. If nothing
+    /// shows that, it fails rather than replace bytes that the kernel has not heard of or leave a gap
+    /// after an invented size. Once the kernel has heard, the next try is in no doubt.
+    async fn settle_place(&self, open: &OpenFile, piece: &Piece) -> Result<Place> {
         let (caches, node, inode) = (self.caches.clone(), open.node, open.file.attr().await?.value);
+        let (bytes, at) = (piece.bytes(), (node.ino().0, piece.offset));
+        if bytes.start == inode.size {
+            return Ok(Place::Offset);
+        }
+        let submitted = caller::submitted(piece.caller.thread, at, piece.data.clone()).await;
+        match submitted {
+            Some(Submitted::AtItsOffset) => return Ok(Place::Offset),
+            Some(Submitted::Append) => return Ok(Place::End),
+            // Nothing would show that its other pieces are to follow it.
+            Some(Submitted::LongAppend) | None => {}
+        }
         let is_harmless = match open.file.seek_data(bytes.start).await {
+            _ if submitted.is_some() => false,
             Ok(data) => data >= bytes.end,
             Err(Error::NoData) => {
                 bytes.start <= inode.size || !caches.size(node, |it| it.is_invented(bytes.start))
@@ -206,7 +263,7 @@ impl Files {
             Err(error) => return Err(error.into()),
         };
         if is_harmless {
-            return Ok(());
+            return Ok(Place::Offset);
         }
         let correcting = tokio::spawn(async move { caches.prepare_to_read(node, &inode).await });
         _ = timeout(CORRECTION_PATIENCE, correcting).await;
@@ -217,13 +274,10 @@ impl Files {
     /// An append has not landed where the kernel meant it to, so its size and pages are wrong.
     async fn misplaced(&self, open: &OpenFile, is_cached: bool) {
         let (caches, node) = (self.caches.clone(), open.node);
-        let (is_open, has_pages) = caches.pages(node, |pages| {
+        let has_pages = caches.pages(node, |pages| {
             pages.wrote(false);
-            (pages.is_open(), pages.may_be_mapped())
+            pages.is_open() && pages.may_be_mapped()
         });
-        if !is_open {
-            return;
-        }
         let (client, id) = (self.client.clone(), open.file.id());
         let correcting = tokio::spawn(async move {
             if has_pages {
@@ -239,12 +293,19 @@ impl Files {
         }
     }
 
-    pub async fn write_back(&self, open: &OpenFile, offset: u64, pages: &Bytes) -> Result<()> {
+    /// Unless it `is_allowed`, the stores in these pages are lost.
+    pub async fn write_back(
+        &self,
+        open: &OpenFile,
+        (offset, pages): (u64, &Bytes),
+        is_allowed: bool,
+    ) -> Result<()> {
         let _transfer = Transfer::start(&self.caches, open.node);
         let bytes = offset..offset + pages.len() as u64;
         let _held = self.revocations.hold(open.node, Transit::WriteBack, bytes);
         // No writers of different generations share a node, so the handle is as old as the mapping.
-        let outcome = self.mappings.write_back(open.node, &open.file, offset, pages).await;
+        let outcome =
+            self.mappings.write_back(open.node, &open.file, (offset, pages), is_allowed).await;
         if open.file.check_room_for_stores().is_err() {
             // The next store must fault, so that it can be refused.
             self.caches.try_to_drop_pages(open.node, Duration::ZERO).await;

@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 use super::Locks;
 use crate::caller::processes::{self, Moment, Process};
 use crate::convert::Result;
-use crate::files::access;
+use crate::files::{OpenFile, access};
 use crate::threads::Pool;
 
 /// What one owner holds of one file, or believes that it does.
@@ -162,6 +162,22 @@ impl Locks {
     pub fn may_reopen(&self, id: Id, operation: &Operation) -> bool {
         matches!(operation, Operation::SetAttr(it) if it.size == Some(0) && it.handle.is_none())
             && self.holders.state.lock().lost.contains_key(&id)
+    }
+
+    /// Notes whether the caller could store into a new mapping on the strength of a lost lock.
+    pub async fn note_opener(&self, open: &mut OpenFile, caller: Caller) {
+        let lost = self.holders.lost(|it| it == open.file.id() && open.may_be_stored_into());
+        open.opened_after_loss = self.relied_on(caller, lost).await.map(|_| caller);
+    }
+
+    /// A page that is cached already can be stored into without a fetch. But its write-back comes
+    /// through the descriptor that was last mapped for writing. The stores may be those of whoever
+    /// has locked the file anew, and then they stand.
+    pub async fn allows_stores(&self, open: &OpenFile) -> bool {
+        let Some(opener) = open.opened_after_loss else { return true };
+        let mut lost = self.holders.lost(|it| it == open.file.id());
+        lost.retain(|(_, anew)| anew.is_empty());
+        self.relied_on(opener, lost).await.is_none()
     }
 
     /// Whether this descriptor can change its file, and has pages fetched only for mappings and `splice`.

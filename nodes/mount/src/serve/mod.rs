@@ -426,7 +426,9 @@ impl FileSystem {
 
             Open { flags } => {
                 files.until_created(node, caller.thread).await;
-                files.open(node, id, flags).await.map(Answer::File)
+                let mut open = files.open(node, id, flags).await?;
+                locks.note_opener(&mut open, caller).await;
+                Ok(Answer::File(open))
             }
             Read { handle, offset, size, fills_pages } => {
                 let open = files.get(handle)?;
@@ -436,7 +438,8 @@ impl FileSystem {
                 }))
             }
             Write { handle, offset, data, source: WriteSource::Mapping, .. } => {
-                files.write_back(&*files.get(handle)?, offset, &data).await?;
+                let open = files.get(handle)?;
+                files.write_back(&open, (offset, &data), locks.allows_stores(&open).await).await?;
                 Ok(Answer::Count(data.len()))
             }
             Write { handle, offset, data, flags, source, drop_setid } => {

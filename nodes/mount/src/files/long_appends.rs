@@ -1,0 +1,84 @@
+//! Keeps other mounts from appending between the pieces of one call.
+//!
+//! No piece is marked as the last. But the call has the inode's lock throughout, so the right to buffer
+//! is kept until somebody else has had that lock.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use baton_client::File;
+use baton_fuse::NodeId;
+use baton_kernel_cache::duties::Driver;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use crate::convert::Result;
+use crate::kernel::Caches;
+
+/// Each takes a thread. One is not enough, since it may have had the lock before the call began.
+const WAITS_MAX: usize = 8;
+/// How long a piece waits for another mount to be given its turn, in case it begins a call.
+const TURN_PATIENCE: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+pub(super) struct LongAppends {
+    /// Has the waits for the lock give the right up at once.
+    let_go: watch::Sender<()>,
+    /// Until then the right is not kept, since another mount could not catch up without it.
+    gives_way_until: Mutex<Option<Instant>>,
+}
+
+impl LongAppends {
+    /// Lets no other mount change the file until the call in hand has ended.
+    pub async fn keep_others_out(
+        &self,
+        file: &File,
+        node: NodeId,
+        caches: Arc<Caches>,
+    ) -> Result<()> {
+        let (LongAppends { let_go, gives_way_until }, began) = (self, Instant::now());
+        if gives_way_until.lock().is_some_and(|until| began < until) {
+            return Ok(());
+        }
+        // Otherwise one call after another could keep them out for ever.
+        while file.is_taking_pages_back() && began.elapsed() < TURN_PATIENCE {
+            sleep(Duration::from_millis(1)).await;
+        }
+        if let_go.receiver_count() < WAITS_MAX {
+            let (alone, mut told) = (file.cover_pages().await?, let_go.subscribe());
+            tokio::spawn(async move {
+                tokio::select! {
+                    () = caches.expire_names(node, Vec::new()) => {}
+                    _ = told.changed() => {}
+                }
+                drop((told, alone));
+            });
+        }
+        Ok(())
+    }
+
+    /// The piece in hand is the last of its call.
+    pub fn end(&self) {
+        self.let_go.send_replace(());
+    }
+
+    /// Runs a wait for other mounts to catch up. One may be unable to, because a page is locked
+    /// there whose fetch waits for the right. So that is given up before the shard stops waiting.
+    pub async fn giving_way<T>(&self, file: &File, wait: impl Future<Output = T>) -> T {
+        let (mut wait, read_lease) = (pin!(wait), file.read_lease());
+        while self.let_go.receiver_count() > 0 {
+            match timeout(read_lease * 3 / 4, &mut wait).await {
+                Ok(outcome) => return outcome,
+                Err(_) if file.is_taking_pages_back() => {
+                    *self.gives_way_until.lock() = Some(Instant::now() + 4 * read_lease);
+                    self.end();
+                    break;
+                }
+                Err(_) => {}
+            }
+        }
+        wait.await
+    }
+}
