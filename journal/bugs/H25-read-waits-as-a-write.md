@@ -23,7 +23,9 @@ Two mounts would then each accept a change of one byte without hearing of the ot
 For the same reason others must wait a write lease for a silent mount that has such pages.
 
 ## Cost
-A fetch of a file that is open for reading and writing, and that its mount is not writing, reads every process's mappings. After 0.1 s of that it asks for the right as well, and takes whichever comes first.
+A fetch of a file that is open for reading and writing, and that its mount is not writing, reads every process's mappings. After 20 ms of that it asks for the right as well, and takes whichever comes first.
+Where the last search was slower than that, it asks first, and searches only once it has waited 0.1 s or been refused. Such a mount still holds writers up for a write lease if it falls silent.
+After a refusal, a fetch that may be a fault waits only half a second for the search, which may need a lock of its own process.
 Each `open` for reading and writing opens one file in `/proc`.
 
 ## Tests

@@ -10,7 +10,7 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use baton_fuse::{Errno, NodeId};
 use tokio::sync::Mutex;
@@ -34,6 +34,7 @@ pub struct Mappers {
 struct Search {
     node: NodeId,
     began: Instant,
+    took: Duration,
     found_none: bool,
 }
 
@@ -51,6 +52,11 @@ impl Mappers {
         }
     }
 
+    /// Whether a search that began now could be expected to end within this time.
+    pub fn is_quick(&self, within: Duration) -> bool {
+        self.last.try_lock().is_ok_and(|last| last.as_ref().is_none_or(|it| it.took < within))
+    }
+
     /// True only if every such mapping that was made, or was being made, before `since` has gone.
     /// The likeliest to have one is `thread`.
     pub async fn has_none(&self, node: NodeId, since: Instant, thread: u32) -> bool {
@@ -63,7 +69,7 @@ impl Mappers {
             let began = Instant::now();
             let found_none = maps_through(thread, device, node).ok().flatten() != Some(true)
                 && finds_none(device, node, strangers_before);
-            *last = Some(Search { node, began, found_none });
+            *last = Some(Search { node, began, took: began.elapsed(), found_none });
             found_none
         };
         Pool::Callers.run(search).await.unwrap_or(false)

@@ -19,9 +19,14 @@ use crate::kernel::{Fetching, LOCK_PATIENCE, Transfer};
 
 /// How long a caller that we cannot see waits for the inode's lock, which it may itself be holding.
 const UNSEEN_PATIENCE: Duration = Duration::from_secs(1);
-/// How long a fetch looks for mappings before it asks for the right to buffer, and after that is refused.
-const SEARCH_HEAD_START: Duration = Duration::from_millis(100);
+/// How long a fetch looks for mappings before it asks for the right to buffer, unless searches are slow.
+const SEARCH_HEAD_START: Duration = Duration::from_millis(20);
+/// How long it waits for that right before it begins a slow one.
+const SEARCH_DELAY: Duration = Duration::from_millis(100);
+/// How long it looks once the right is refused. Any call but `sendfile` and `splice` may be in a fault,
+/// for which its process may have the lock that the search needs.
 const SEARCH_PATIENCE: Duration = Duration::from_secs(10);
+const FAULT_SEARCH_PATIENCE: Duration = Duration::from_millis(500);
 const SEARCH_AGAIN: Duration = Duration::from_secs(1);
 /// These take no lock.
 const READS: [i64; 5] =
@@ -126,10 +131,21 @@ impl Files {
         let is_unmapped = mappers.has_none(open.node, arrived, caller.thread).shared();
         let is_found_unmapped =
             |within| timeout(within, is_unmapped.clone()).map(|it| it == Ok(true));
-        if !open.file.is_sole_writer() && is_found_unmapped(SEARCH_HEAD_START).await {
+        if !open.file.is_sole_writer()
+            && mappers.is_quick(SEARCH_HEAD_START)
+            && is_found_unmapped(SEARCH_HEAD_START).await
+        {
             return Ok(false);
         }
+        let patience = async || {
+            let call = timeout(FAULT_SEARCH_PATIENCE, caller::system_call(caller.thread)).await;
+            match call.ok().flatten().map(|call| call.number) {
+                Some(libc::SYS_sendfile | libc::SYS_splice) => SEARCH_PATIENCE,
+                _ => FAULT_SEARCH_PATIENCE,
+            }
+        };
         let until_unmapped = async {
+            sleep(SEARCH_DELAY).await;
             let mut has_none = is_unmapped.clone().await;
             while !has_none {
                 let since = Instant::now();
@@ -140,7 +156,7 @@ impl Files {
         tokio::select! {
             biased;
             borrowed = borrow => match borrowed {
-                Err(_) if is_found_unmapped(SEARCH_PATIENCE).await => Ok(false),
+                Err(_) if is_found_unmapped(patience().await).await => Ok(false),
                 borrowed => borrowed,
             },
             () = until_unmapped => Ok(false),
