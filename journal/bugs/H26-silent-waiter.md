@@ -1,16 +1,17 @@
-# H26. A writer that falls silent in a queue is given a whole lease
+# H26. A writer that fell silent in a queue was given a whole lease
 
 ## How it showed
 `baton-check` saw writes and syncs wait 26.6 s of their 24. One mount had died while it wrote a file, and another was cut off while its own write waited for that one. That breaks B7, B10 and D15.
 
 ## Cause
-The waiter's `Acquire` is carried out when the dead writer's hold ends, and `Edit::Hold` starts a hold's clock then, however long ago its request came. So the two leases run one after the other.
+The waiter's `Acquire` is carried out when the dead writer's hold ends, and `Edit::Hold` started a hold's clock then, however long ago its client had last spoken. So the two leases ran one after the other.
 
 ## Fix
-None yet. It is open. The clock could start when the request arrived, or the shard could pass over a waiter that it has not heard for a read lease.
+Whenever a request makes or changes a hold or its locks, the hold's lease runs from the last word of its client, or from its last renewal if that is later. That is safe, since a client counts from when it first sent the request.
+A client that is waiting speaks at least once in a read lease, so it loses no more than that.
 
 ## Cost
-None.
+A mount that is frozen while its write waits expires a write lease after it froze, and no longer a write lease after it was served.
 
 ## Tests
-The case `waiter_that_has_fallen_silent_gets_a_whole_lease`, which is expected to fail. A third mount's write takes 35 s with a lease of 20 s, and did on 61f4243 too.
+`a_writer_that_falls_silent_behind_a_dead_one_holds_others_up_for_one_lease_from_then` in the shard's stories, and the case `waiter_that_has_fallen_silent_gets_a_whole_lease`, which took 35 s with a lease of 20 s.

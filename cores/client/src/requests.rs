@@ -105,7 +105,7 @@ pub(crate) struct Requests {
     /// The unanswered changes whose callers have gone, and the last deadline that any of them had.
     orphans: BTreeSet<Seq>,
     orphans_until: Tick,
-    /// Some change has been taken as refused on a shard's word alone, without a stored record.
+    /// Some change has been taken as refused on a shard's word alone, or as lost, without a stored record.
     has_voided: bool,
     read_lease: Duration,
 }
@@ -251,7 +251,7 @@ impl Requests {
     /// The shard has a new link, so whatever went by the old one goes again.
     pub fn relinked(&mut self, turn: &mut Turn, links: &mut Links, shard: ShardId) {
         if let Some(link) = links.current(shard).filter(|_| self.has_voided) {
-            self.tell_of_voided(turn, link);
+            self.tell_watermark(turn, link);
         }
         let lane = self.lanes.entry(shard).or_default();
         lane.relinked();
@@ -375,6 +375,10 @@ impl Requests {
     /// may have no record of such a change, so every later link begins with the watermark too.
     pub fn tell_of_voided(&mut self, turn: &mut Turn, link: LinkId) {
         self.has_voided = true;
+        self.tell_watermark(turn, link);
+    }
+
+    pub fn tell_watermark(&self, turn: &mut Turn, link: LinkId) {
         turn.send(link, ToShard::Answered(watermark(&self.pending, Seq(self.last.0 + 1))));
     }
 

@@ -106,13 +106,14 @@ impl Unsettled {
         }
     }
 
-    /// A new link may lead to a successor, which then answers this before anything else.
-    pub fn relinked(&self, turn: &mut Turn, link: LinkId) {
-        if let Some(early) = self.shards.get(&link.shard)
-            && !is_off(Defence::NewLinksSettleFirst)
-        {
+    /// A new link may lead to a successor, which then answers this before anything else. Returns
+    /// whether that could have lost the record of a change.
+    pub fn relinked(&self, turn: &mut Turn, link: LinkId) -> bool {
+        let Some(early) = self.shards.get(&link.shard) else { return false };
+        if !is_off(Defence::NewLinksSettleFirst) {
             turn.send(link, ToShard::Settle(early.last));
         }
+        true
     }
 
     /// A reply has shown this client the shard's edits up to `mark`.

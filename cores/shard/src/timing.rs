@@ -231,7 +231,13 @@ impl Timing {
         self.0.read * 3 / 2
     }
 
-    /// The most of a logged silence that a successor counts. The rest lets the holder find it.
+    /// The same for a session that a successor has not heard at all, from the end of its grace.
+    pub fn absence(self) -> Duration {
+        self.0.read / 8
+    }
+
+    /// The most silence that a shard logs unless it has inherited as much. The rest of the lease lets the
+    /// holder find a successor.
     pub fn inherited_silence(self) -> Duration {
         self.0.write.saturating_sub(self.0.read * 2)
     }

@@ -35,7 +35,9 @@ impl Core {
             if config.waits_for_store {
                 turn.send(link, ToShard::WaitForStore);
             }
-            unsettled.relinked(turn, link);
+            if unsettled.relinked(turn, link) {
+                requests.tell_watermark(turn, link);
+            }
             requests.relinked(turn, links, link.shard);
         }
         if let ToClient::Reply(Reply { lease, .. }) | ToClient::Renewed { lease, .. } = message {

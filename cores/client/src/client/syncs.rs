@@ -8,6 +8,7 @@ use baton_protocol::{Id, ShardId};
 
 use super::{Core, Moment};
 use crate::losses::Missing;
+use crate::session::Session;
 use crate::{Effect, Error, Handle, Ticket, Unstored};
 
 impl Core {
@@ -119,6 +120,9 @@ impl Core {
         session.turn.stats.lost_answers += 1;
         session.turn.effects.push(Effect::AnswersLost { shard });
         session.cache.clear();
+        // The records of the lost changes are lost too, and their targets may have moved anywhere.
+        let Session { turn, links, requests, .. } = session;
+        links.all().for_each(|link| requests.tell_of_voided(turn, link));
         session.losses.record_unplaced(&Error::Lost);
         self.files.fail_next_syncs(&Error::Lost);
         for (id, missing) in lost {

@@ -147,6 +147,7 @@ impl File {
         self.was_written &= !self.writers.is_empty();
         self.handles += 1;
         self.writers.extend(is_writer.then_some(handle));
+        self.say_it_is_open(session);
         session.turn.wake_by(session.turn.now + session.config.leases.read / 4);
     }
 

@@ -265,6 +265,7 @@ impl File {
         self.check_cover(session);
         if self.handles > 0 {
             self.guard_open_file(session);
+            self.say_it_is_open(session);
         }
         session.turn.wake_by(session.turn.now + leases.read / 4);
     }

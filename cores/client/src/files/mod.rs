@@ -244,7 +244,8 @@ impl Files {
             Cap::Name(..) | Cap::Times(_) => return,
         };
         let below = files.take_while(|(id, _)| id.is_under(&cap.home()));
-        let bared = below.filter(|(id, file)| cap.covers_inode(**id) && file.lacks_a_hold(session));
+        let bared =
+            below.filter(|(id, file)| cap.covers_inode(**id) && file.is_open_without_a_hold());
         for id in Vec::from_iter(bared.map(|(id, _)| *id)) {
             self.update(session, id, |file, session| {
                 file.say_watching(session, link);
@@ -272,7 +273,7 @@ impl Files {
         if was_of_names && self.files.get(&id).is_some_and(File::is_kept) {
             self.update(session, id, File::reconcile_if_overtaken);
         }
-        if self.files.get(&id).is_some_and(|file| file.lacks_a_hold(session)) {
+        if self.files.get(&id).is_some_and(File::is_open_without_a_hold) {
             self.update(session, id, |file, session| file.watch_unless_cached(session));
         }
     }

@@ -5,6 +5,9 @@
 //! which makes a writer's sync wait until the cache has caught up. For as long as it has neither, we
 //! keep telling the shard that we are watching, which does as a hold does. Each counts only while the
 //! file's shard hears from us. After any time without cover, the cache catches up by itself.
+//!
+//! A client without an upper cache says so too, though it is in no hurry for a hold. Otherwise a writer
+//! could have a removed file freed under it, to be rid of its kept writes.
 
 use std::ops::Range;
 
@@ -74,8 +77,23 @@ impl File {
         self.hold.is_some() && !self.is_abandoned && !is_releasing
     }
 
-    pub fn lacks_a_hold(&self, session: &Session) -> bool {
-        self.is_watching(session) && !self.keeps_its_hold()
+    pub fn is_open_without_a_hold(&self) -> bool {
+        self.handles > 0 && !self.id.is_directory() && !self.keeps_its_hold()
+    }
+
+    fn lacks_a_hold(&self, session: &Session) -> bool {
+        session.config.has_upper_cache && self.is_open_without_a_hold()
+    }
+
+    /// Tells the shard that the file is open, if neither a hold nor a revocation would.
+    pub fn say_it_is_open(&mut self, session: &mut Session) {
+        let Session { turn, links, cache, .. } = session;
+        if self.is_open_without_a_hold()
+            && self.unregistered == 0
+            && cache.inode(turn, links, self.id).is_none()
+        {
+            self.keep_watching(session);
+        }
     }
 
     /// Has the file take a hold as soon as it can, and takes the `caller` if that is to wait for it.
@@ -121,6 +139,7 @@ impl File {
         if !session.cache.has_inode(self.id) {
             self.watch(session, &mut None);
         }
+        self.say_it_is_open(session);
     }
 
     /// Asks for the hold that is wanted, or tells those who wanted it that it has come.

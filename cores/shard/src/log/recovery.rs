@@ -505,7 +505,7 @@ impl Recovery {
         state.hold_counts = HoldCounts::of(&state.own.holds);
         state.own.clocks().for_each(|clock| *clock = ServiceTime::START);
         for hold in state.own.holds.values_mut() {
-            hold.inherited = hold.silence.min(config.timing().inherited_silence());
+            hold.inherited = hold.silence;
         }
         for (key, silence) in self.silences.iter().filter(|_| self.resigned) {
             if let Some(hold) = state.own.holds.get_mut(key) {

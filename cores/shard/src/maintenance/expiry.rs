@@ -103,7 +103,12 @@ pub fn fold_backlog(
         return Ok(());
     }
     cx.may_change()?;
-    pace_freeing(cx, write_back, file)?;
+    // A search for garbage dirties no key, so it need not give way to write-back. A change may be waiting for it.
+    if Draft::of(cx, cache).folds_cuts_next(file) {
+        pace_freeing(cx, write_back, file)?;
+    } else if cx.state.garbage.len() >= GARBAGE_MAX || cx.log.has_a_full_record(&cx.config) {
+        return Err(Wait::Log.into());
+    }
     let mut draft = Draft::of(cx, cache);
     draft.fold(file)?;
     clients.commit(cx, draft.change, SessionId(0), |_| None)?;

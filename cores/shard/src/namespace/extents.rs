@@ -142,12 +142,22 @@ impl<'a> Draft<'a> {
         Ok((reached < range.end && !blocks.is_empty()).then_some(reached))
     }
 
+    /// Cuts go first, since a change may be waiting for a layer. But they add checks.
+    pub fn folds_cuts_next(&self, file: Id) -> bool {
+        self.own.backlogs.get(&file).is_some_and(|it| {
+            !it.cuts.is_empty() && it.entries() - it.cuts.len() < self.entries_max() / 2
+        })
+    }
+
+    fn entries_max(&self) -> usize {
+        BACKLOG_MIN.max(self.budget.limit() / BACKLOG_SHARE)
+    }
+
     /// Takes one step through the file's backlog.
     pub fn fold(&mut self, file: Id) -> Result<(), Halt> {
+        let folds_cuts = self.folds_cuts_next(file);
         let mut editor = self.edit_extents(file);
-        // Cuts go first, since a change may be waiting for a layer. But they add checks.
-        let Backlog { cuts, .. } = &editor.backlog;
-        if !cuts.is_empty() && editor.backlog.entries() - cuts.len() < editor.entries_max() / 2 {
+        if folds_cuts {
             editor.fold_cuts()?;
         } else {
             editor.check_blocks()?;
@@ -241,7 +251,8 @@ impl ExtentEditor<'_, '_> {
         self.collect(written)?;
         let backlogs = &self.draft.own.backlogs;
         let before = backlogs.get(&self.file).map_or(0, Backlog::entries);
-        let is_full = before >= self.entries_max() || before == 0 && backlogs.len() >= BACKLOGS_MAX;
+        let is_full =
+            before >= self.draft.entries_max() || before == 0 && backlogs.len() >= BACKLOGS_MAX;
         if is_full && self.backlog.entries() > before {
             return Err(self.wait_for_backlog());
         }
@@ -260,10 +271,6 @@ impl ExtentEditor<'_, '_> {
             }
         }
         Wait::File(file).into()
-    }
-
-    fn entries_max(&self) -> usize {
-        BACKLOG_MIN.max(self.draft.budget.limit() / BACKLOG_SHARE)
     }
 
     fn log_backlog(self) {

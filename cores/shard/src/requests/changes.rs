@@ -14,7 +14,7 @@ use crate::commit::Clients;
 use crate::ids::ClientId;
 use crate::namespace::{Change, Written, plan};
 use crate::quarantine::{Action, Task};
-use crate::state::{Completion, Edit, Hold, Progress, SESSION_MEMORY, Step};
+use crate::state::{Completion, Edit, Hold, Progress, SESSION_MEMORY, ServiceTime, Step};
 use crate::storage::BULK_EXTENTS;
 use crate::waiting::{Admitted, Halt, Wait};
 use crate::writers::next_delegation;
@@ -69,9 +69,12 @@ impl Handler<'_> {
                     // Taking the right to buffer changes nothing that the taker caches.
                     let takes_hold = matches!(op, Op::Acquire { .. });
                     let is_spared = |cap| takes_hold || handled.contains(&cap);
+                    let Clients { liveness, sessions, .. } = &*self.clients;
+                    let leases = liveness.leases_in(self.cx, sessions, &change.edits, call.session);
                     self.clients.commit(self.cx, change, call.session, |cap| {
                         is_spared(cap).then_some(admitted.client)
                     })?;
+                    self.clients.liveness.begin_leases(self.cx, call.session, leases);
                     (Ok(outcome), written)
                 }
                 // A refusal is logged too, or a stray copy of the request could succeed later.
@@ -221,7 +224,9 @@ impl Handler<'_> {
                 }
             }
             Op::Reconcile { id, token, is_closed } => {
+                // Who watches a file is not logged, so a successor must give them time to say it again.
                 let is_unused = is_closed
+                    && self.cx.served().since(ServiceTime::START) >= self.cx.timing().read_lease()
                     && self.clients.callbacks.expected_holders(id).all(|it| it == session);
                 outcome = draft.reconcile((id, session), token, is_unused)?;
             }

@@ -81,11 +81,13 @@ impl Intake {
         }
         let (Request { seq, op, .. }, credential) = (&request.request, request.rights.credential);
         let is_dispensable = op.bulk_bytes() > 0 && !op.is_urgent();
+        // A change loses nothing by being forgotten, but a read that starts again must ask for another
+        // flush, and is forgotten again before that comes. So the last of the room is for reads.
+        let most = cx.config.limits.waiting_bytes;
+        let room = if op.is_change() { 2 * most - most / 4 } else { 2 * most };
         let is_over = wait == Wait::Share
-            || is_dispensable
-                && self.waiting.of(credential)
-                    >= cx.config.limits.waiting_bytes / DISPENSABLE_SHARE
-            || !self.waiting.has_room(credential, 2 * cx.config.limits.waiting_bytes);
+            || is_dispensable && self.waiting.of(credential) >= most / DISPENSABLE_SHARE
+            || !self.waiting.has_room(credential, room);
         // Keeping those that have begun is what bounds the transactions that one session can have.
         if is_over && !cx.state.own.transactions.contains_key(&(op.target(), request.call())) {
             let client = clients.sessions.get_mut(request.client);

@@ -91,16 +91,15 @@ impl RecordShares {
         let free = had.max(Watermark::FEW_STRAGGLERS);
         let growth = watermark.stragglers.len().saturating_sub(free);
         let weight = watermark.stragglers.len().saturating_sub(had) / STRAGGLERS_PER_RECORD;
-        if !watermark.is_well_formed()
-            || weight > FEW_RECORDS && !self.records.has_room(credential, limit(cx))
-        {
+        if !watermark.is_well_formed() {
             return Err(Error::TooLarge);
         }
         if !self.admits(cx, owner) {
             return Ok(true);
         }
         let most = STRAGGLERS_MAX.min(limit(cx).saturating_mul(STRAGGLERS_PER_RECORD)) / shards;
-        let is_whole = growth == 0 || self.stragglers.has_room(credential, most);
+        let is_whole = (growth == 0 || self.stragglers.has_room(credential, most))
+            && (weight <= FEW_RECORDS || self.records.has_room(credential, limit(cx)));
         if is_whole {
             self.stragglers.take(credential, growth);
             self.records.take(credential, weight);

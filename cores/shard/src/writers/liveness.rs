@@ -40,13 +40,40 @@ impl Liveness {
 
     /// Anything that the session says counts, whether or not it names this hold.
     fn is_unheard(&self, cx: &Context, sessions: &Sessions, id: Id, writer: SessionId) -> bool {
-        let heard = sessions.of(writer).map(ClientSession::heard).unwrap_or_default();
+        let heard = last_heard(sessions, writer);
         // The end of the grace renews a hold, and gives its writer no read lease to buffer under.
         let renewed = match cx.state.own.holds[&(id, writer)].heard {
             at if at == cx.grace_ended() => ServiceTime::START,
             at => at,
         };
         cx.served().since(heard.max(renewed)) >= cx.timing().writer_silence()
+    }
+
+    /// When the leases begin of the holds that these edits give to the session. That is with its last
+    /// word, since its request may have waited long. Call [`Liveness::begin_leases`] once they are logged.
+    pub fn leases_in(
+        &self,
+        cx: &Context,
+        sessions: &Sessions,
+        edits: &[Edit],
+        session: SessionId,
+    ) -> Vec<(Id, ServiceTime)> {
+        let lease = |edit: &Edit| match *edit {
+            Edit::Hold { id, session: of, .. } | Edit::Lock { id, session: of, .. }
+                if of == session =>
+            {
+                let renewed = cx.state.own.holds.get(&(id, session)).map(|hold| hold.heard);
+                Some((id, last_heard(sessions, session).max(renewed.unwrap_or_default())))
+            }
+            _ => None,
+        };
+        edits.iter().filter_map(lease).collect()
+    }
+
+    pub fn begin_leases(&self, cx: &mut Context, of: SessionId, leases: Vec<(Id, ServiceTime)>) {
+        for (id, began) in leases {
+            cx.clocks_mut().holds.entry((id, of)).and_modify(|hold| hold.heard = began);
+        }
     }
 
     /// How long ago a request last named the session's hold on `id`, which must exist.
@@ -107,18 +134,29 @@ impl Liveness {
         let timing = cx.timing();
         let if_notable = |&key: &(Id, SessionId)| {
             let (id, session) = key;
-            let (hold, silence) = (&cx.state.own.holds[&key], self.unrenewed_for(cx, id, session));
-            let is_away = || {
-                let heard = sessions.of(session).map(ClientSession::heard).unwrap_or_default();
-                cx.served().since(heard.max(hold.heard)) >= timing.notable_silence()
+            let (hold, heard) = (&cx.state.own.holds[&key], last_heard(sessions, session));
+            let silence = self.unrenewed_for(cx, id, session);
+            // The rest of the lease is for finding a successor, and only successors may use it up.
+            let most = match hold.inherited < timing.inherited_silence() {
+                true => timing.inherited_silence(),
+                false => timing.write_lease(),
             };
-            let is_notable = silence >= hold.silence + timing.read_lease()
-                && (!hold.silence.is_zero() || silence >= timing.overdue_renewal() || is_away());
-            is_notable.then_some((key, silence))
+            // This server may be about to fail too, so it logs soon, and then ever more rarely.
+            let logged_here = hold.silence.saturating_sub(hold.inherited);
+            let step = (logged_here / 2).clamp(timing.absence(), timing.read_lease());
+            let unheard_for = cx.served().since(heard.max(hold.heard).max(cx.grace_ended()));
+            let is_absent = heard == ServiceTime::default() && hold.heard <= cx.grace_ended();
+            let is_away =
+                unheard_for >= if is_absent { timing.absence() } else { timing.notable_silence() };
+            let is_notable = silence >= hold.silence + step
+                && hold.silence < most
+                && (!hold.silence.is_zero() || silence >= timing.overdue_renewal() || is_away);
+            is_notable.then_some((key, silence.min(most)))
         };
         let silences = Vec::from_iter(holds.iter().filter_map(if_notable));
         if !silences.is_empty() && cx.may_change().is_ok() {
             cx.log(Edit::Unheard(silences));
+            cx.need_store(cx.log.latest);
         }
     }
 
@@ -229,6 +267,10 @@ impl Liveness {
         assert!(cx.state.own.holds.values().all(|hold| hold.heard <= cx.served()));
         assert!(self.unnotified.iter().all(|it| it.since <= cx.served() && !it.writers.is_empty()));
     }
+}
+
+fn last_heard(sessions: &Sessions, session: SessionId) -> ServiceTime {
+    sessions.of(session).map(ClientSession::heard).unwrap_or_default()
 }
 
 /// Service time stands still while the store refuses the log, but the shard still listens. The

@@ -404,3 +404,18 @@ fn a_change_fails_rather_than_wait_for_a_backlog_that_lost_pages_have_stopped() 
     });
     assert!(matches!(refusal, Some((30.., Error::Corrupt))), "{refusal:?}");
 }
+
+#[test]
+fn a_search_for_garbage_does_not_wait_for_its_directory_to_be_written_back() {
+    let mut file =
+        Modelled::with(Limits { dirty_bytes: 128 << 10, record_bytes: 4 << 20, ..small() });
+    file.stage.unwritable = Some("dir/");
+    file.shred();
+    file.write([(1, 2)].into_iter());
+    file.stage.pass(10 * SECOND);
+    file.stage.events.clear();
+    file.write([(1, 2)].into_iter());
+    file.stage.pass(SECOND / 4);
+    assert!(file.stage.events.iter().any(|it| matches!(it, Event::Freed { .. })));
+    file.check();
+}

@@ -416,13 +416,31 @@ fn long_watermarks_count_as_completion_records() {
     let mut stage = with_thieves(Limits { records: 10_000, ..Limits::default() });
     let stragglers = Vec::from_iter((0..40_000).map(Seq));
     let watermark = ToShard::Answered(Watermark { below: Seq(1 << 20), stragglers });
-    let mut keeps_its_link = |client| {
+    let mut is_taken_whole = |client| {
         stage.send(client, A, watermark.clone());
         stage.pass(LEASES.read / 4);
-        is_answered(&mut stage, client, LOCATE)
+        assert!(is_answered(&mut stage, client, LOCATE), "an honest client may send as much");
+        let (seq, op) = (Seq(40_000), chmod(Id::ROOT, 0o700));
+        let stray =
+            Request { seq, answered_below: Seq(0), age: 0, handled: Vec::new(), permit: None, op };
+        stage.send(client, A, ToShard::Request(stray.clone()));
+        stage.reply(client, A, &stray).is_some_and(|it| it.outcome == Err(Error::Forgotten))
     };
-    assert_eq!((100..110).filter(|it| keeps_its_link(Client(*it))).count(), 2);
-    assert!(keeps_its_link(OTHER));
+    assert_eq!((100..110).filter(|it| is_taken_whole(Client(*it))).count(), 2);
+    assert!(is_taken_whole(OTHER));
+}
+
+#[test]
+fn a_read_that_waits_for_a_flush_is_kept_though_changes_have_used_up_its_credentials_share() {
+    let mut stage = with_thieves(Limits { waiting_bytes: 64 << 10, ..Limits::default() });
+    let id = created(stage.call(OTHER, A, create(Id::ROOT, "frame", Kind::File, true))).id;
+    let mut is_kept = |client, op| {
+        let request = stage.ask(client, A, op);
+        !is_forgotten(&mut stage, client, &request)
+    };
+    let acquire = Op::Acquire { id, token: None, write_to: Some(1), to_keep: false };
+    assert!(!(0..1000).all(|number| is_kept(Client(100 + number % 50), acquire.clone())));
+    assert!(is_kept(Client(199), Op::GetAttr { id, whole: false }));
 }
 
 /// The store takes a step of the clock for each append, and the clock stands still.

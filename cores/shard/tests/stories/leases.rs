@@ -351,6 +351,49 @@ fn takeovers_do_not_begin_a_dead_writers_lease_again() {
 }
 
 #[test]
+fn nor_do_servers_that_each_fail_within_a_second_of_their_grace() {
+    let mut stage = Stage::new();
+    stage.call(Client(21), A, create(Id::ROOT, "frame", Kind::File, true));
+    let (mut at, mut terms) = (A, 0);
+    while stage.status(at).holds == 1 {
+        at = fail_over(&mut stage, at, LEASES.read * 3 / 2);
+        terms += 1;
+        assert!(terms <= 40, "half of each second must count");
+    }
+    assert!(terms >= 20, "no more than a second may count");
+}
+
+#[test]
+fn a_writer_whose_lease_is_all_but_over_has_two_read_leases_to_find_a_successor() {
+    let mut stage = Stage::new();
+    stage.call(Client(21), A, create(Id::ROOT, "frame", Kind::File, true));
+    stage.pass(LEASES.write - LEASES.read / 8);
+    let at = fail_over(&mut stage, A, LEASES.read * 23 / 8);
+    assert_eq!(stage.status(at).holds, 1);
+}
+
+#[test]
+fn a_writer_that_falls_silent_behind_a_dead_one_holds_others_up_for_one_lease_from_then() {
+    for silent_from in [LEASES.write / 4, LEASES.write - LEASES.read] {
+        let (mut stage, waiter, third) = (Stage::new(), Client(22), Client(23));
+        let id = created(stage.call(Client(21), A, create(Id::ROOT, "log", Kind::File, true))).id;
+        let acquire = Op::Acquire { id, token: None, write_to: Some(1), to_keep: false };
+        let mut wait = |client, most| {
+            let (request, mut waited) = (stage.ask(client, A, acquire.clone()), Duration::ZERO);
+            while waited < most && stage.reply(client, A, &request).is_none() {
+                stage.pass(LEASES.read / 4);
+                stage.send(client, A, ToShard::Request(request.clone()));
+                waited += LEASES.read / 4;
+            }
+            waited
+        };
+        wait(waiter, silent_from);
+        let waited = wait(third, 2 * LEASES.write);
+        assert!((LEASES.write..=LEASES.write + LEASES.read / 4).contains(&waited), "{waited:?}");
+    }
+}
+
+#[test]
 fn a_writer_that_turns_up_after_a_long_silence_has_a_whole_lease_at_a_successor() {
     for is_batch in [false, true] {
         let (mut stage, writer) = (Stage::new(), Client(21));

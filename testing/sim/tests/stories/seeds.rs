@@ -109,12 +109,3 @@ fn random_runs_with_damaged_objects_give_right_answers_or_errors_and_lose_nothin
         assert!(campaign.counts.contains_key(path), "never reached: {path}");
     }
 }
-
-/// Any change of the cores' timing may take this seed past the bug.
-#[test]
-fn a_removed_file_stays_usable_for_a_reader_when_anothers_kept_writes_to_it_are_discarded() {
-    baton_known_bugs::allow_failure("W24", "an open file vanished", || {
-        let ending = baton_sim::world::simulate(32_012_787, false, workload::run_squashed());
-        ending.result.unwrap_or_else(|why| panic!("{why}"));
-    });
-}

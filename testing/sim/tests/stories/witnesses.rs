@@ -3,12 +3,15 @@
 
 #![cfg(debug_assertions)]
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use baton_client::{Access, Error};
-use baton_protocol::message::{Reply, ToClient};
+use baton_protocol::message::{Reply, ToClient, ToShard};
 use baton_protocol::sabotage::Defence;
 use baton_protocol::store::StoreOp;
 use baton_protocol::witness::Order;
-use baton_protocol::{Entry, Kind, Lock, LockKind, LockMode, Outcome};
+use baton_protocol::{Entry, Kind, Lock, LockKind, LockMode, Op, Outcome};
 use baton_shard::{Event, Input};
 use baton_sim::faults::{Fault, both_ways};
 use baton_sim::history::Victim;
@@ -358,6 +361,33 @@ fn a_lost_name_fails_every_sync_of_its_directory_until_it_is_made_again() {
         client.sync_all().await.and(bystander.sync_all().await).unwrap();
         assert_eq!(client.client.stats().lost_answers, 1);
     });
+}
+
+#[test]
+fn a_stray_copy_of_a_lost_change_does_not_make_it_after_all() {
+    for owner in [A, ROOT] {
+        tell_with(five_servers(), async move |stage| {
+            let (client, sent) = (client(&stage).await, Rc::new(RefCell::new(None)));
+            for &anchor in &stage.anchors {
+                drop(client.client.getattr(anchor).await);
+            }
+            let copy = sent.clone();
+            let _listening = Rule::watch(move |traffic| {
+                if let Traffic::Up { message: message @ ToShard::Request(request), .. } = traffic
+                    && matches!(request.op, Op::Create { .. })
+                {
+                    copy.replace(Some(message.clone()));
+                }
+            });
+            lose_all_three(&stage, make_early(&stage, &client, Kind::File).await.1).await;
+            assert_eq!(client.sync_all().await, Err(Error::Lost));
+            stage.move_to(owner).await;
+            client.stat(stage.file).await.unwrap();
+            stage.cluster.inject(client.number, &sent.take().unwrap());
+            sleep(READ_LEASE).await;
+            assert_eq!(stage.operator.lookup(stage.shot, &name("new")).await, Ok(None));
+        });
+    }
 }
 
 #[test]
