@@ -61,6 +61,8 @@ enum Stage {
     Running,
     /// Another server has had the claim since then, and some early answers are not stored yet.
     Deposed(Tick),
+    /// See [`Shard::standing_in`].
+    StandingIn,
 }
 
 impl Shard {
@@ -84,6 +86,14 @@ impl Shard {
             ticks: 0,
             cx: Context::new(config),
         }
+    }
+
+    /// Takes the place of a shard that cannot start, until it is [deposed](Input::Deposed). It leaves the
+    /// store alone. To clients and other shards it is one whose log is refused, so nothing waits for it.
+    pub fn standing_in(config: Config) -> Shard {
+        let mut shard = Shard { stage: Stage::StandingIn, ..Shard::new(config) };
+        shard.cx.do_without_a_log();
+        shard
     }
 
     /// The bytes that the store can take before only its reserve for deletions is left.
@@ -231,6 +241,7 @@ impl Shard {
                     self.forget_old_links();
                     self.do_without_anchor();
                 }
+                Stage::StandingIn => self.forget_old_links(),
                 Stage::New => unreachable!("recovery has begun"),
             }
         }
@@ -680,7 +691,7 @@ impl Shard {
 
     pub fn status(&self, now: Now) -> Status {
         let (term, stalled_for) = match &self.stage {
-            Stage::New => (0, Duration::ZERO),
+            Stage::New | Stage::StandingIn => (0, Duration::ZERO),
             Stage::Recovering(recovery) => (recovery.term(), recovery.stalled_for(now.tick)),
             Stage::Running | Stage::Deposed(_) => {
                 (self.cx.log.term, self.cx.log.stalled_for(now.tick))

@@ -204,6 +204,7 @@ async fn hand_over(
     command: impl FnOnce(Connection) -> Command,
 ) -> Result<(), Error> {
     let hosted = node.shards.lock().get(&shard).cloned();
+    let hosted = hosted.or_else(|| node.stand_ins.of(shard));
     let Some(hosted) = hosted else { return direct(node, connection).await };
     let Some(term) = hosted.claimed().await else { return direct(node, connection).await };
     // A claimant's links last until somebody wins the claim.

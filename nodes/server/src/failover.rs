@@ -111,6 +111,7 @@ pub async fn run(node: Arc<Node>, main: Handle, mut news: mpsc::Receiver<News>) 
         let only_beats = watch.effects.iter().all(|effect| matches!(effect, Effect::Broadcast(_)));
         std::mem::take(&mut watch.effects).into_iter().for_each(|effect| watch.carry_out(effect));
         watch.publish_hosts();
+        watch.node.stand_ins.review(&watch.node);
         if only_beats && watch.monitor.is_calm() {
             // Lets the heartbeats go out first.
             tokio::task::yield_now().await;
@@ -294,6 +295,7 @@ async fn read_claim(node: &Node, shard: ShardId) -> Result<Option<Host>, NoAnswe
         warn!(%shard, %error, "cannot read the shard's claim");
         if !error.is::<StoreError>() {
             node.problems.raise_for(2 * ROSTER_CHECK, Kind::Damaged, &Claim::key(shard), error);
+            node.stand_ins.cannot_start(shard);
         }
         NoAnswer
     })?

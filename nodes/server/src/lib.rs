@@ -29,6 +29,7 @@ mod reach;
 mod room;
 mod roster;
 mod settlement;
+mod stand_ins;
 mod store;
 mod superblock;
 mod sweep;
@@ -124,6 +125,7 @@ struct Node {
     dialer: Dialer,
     roster: tokio::sync::watch::Sender<Roster>,
     shards: Mutex<BTreeMap<ShardId, Hosted>>,
+    stand_ins: stand_ins::StandIns,
     history: Mutex<History>,
     problems: Arc<Problems>,
     space: Mutex<BTreeMap<String, Space>>,
@@ -209,6 +211,7 @@ impl Server {
             dialer,
             roster: Default::default(),
             shards: Mutex::default(),
+            stand_ins: Default::default(),
             history: Mutex::default(),
             problems,
             space: Mutex::default(),

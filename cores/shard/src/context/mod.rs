@@ -55,6 +55,7 @@ pub struct Context {
     pub budget: Budget,
     configured: Limits,
     store_is_full: bool,
+    has_no_log: bool,
     /// This shard's share of the room that is left in the store, in bytes.
     share_of_room: usize,
     /// Changes wait at so many dirty bytes. A store can fill in a moment, and what was dirty by then
@@ -85,6 +86,7 @@ impl Context {
             waiting: Waiting::default(),
             quarantine: Quarantine::default(),
             store_is_full: false,
+            has_no_log: false,
             share_of_room: usize::MAX,
             stranded_bytes: 0,
             now: Now::default(),
@@ -148,6 +150,9 @@ impl Context {
 
     /// Why the log cannot go on, if that is because the store says no.
     pub fn log_refusal(&self) -> Option<StoreRefusal> {
+        if self.has_no_log {
+            return Some(StoreRefusal::Denied);
+        }
         let is_recovering = self.log.term == 0;
         self.io.refusal_of(|purpose| match purpose {
             Purpose::Log(what) if what.holds_up_changes() => true,
@@ -318,6 +323,10 @@ impl Context {
         limits.dirty_bytes = share.min(self.configured.dirty_bytes);
         limits.log_records = (share as u64 / RECORD_ROOM).min(self.configured.log_records);
         self.fit_dirty_ceiling(self.dirty_ceiling.min(self.configured.dirty_bytes));
+    }
+
+    pub fn do_without_a_log(&mut self) {
+        self.has_no_log = true;
     }
 
     pub fn begin_recovery(&mut self) -> Recovery {

@@ -8,7 +8,7 @@ use baton_protocol::{BlockId, Id, SessionId, Watermark};
 
 use super::Context;
 use crate::format::Key;
-use crate::state::{Lsn, SubtreeState};
+use crate::state::{Call, Lsn, SubtreeState};
 
 impl Context {
     /// Every log record carries the count of inode numbers drawn, so it needs no edit of its own.
@@ -59,5 +59,10 @@ impl Context {
     /// For the clocks that are kept beside the logged records. A successor starts them afresh.
     pub fn clocks_mut(&mut self) -> &mut SubtreeState {
         &mut self.state.0.own
+    }
+
+    /// A successor finds that out again when it is given the verdict.
+    pub fn note_stuck_intent(&mut self, key: (Id, Call)) {
+        self.state.0.own.intents.entry(key).and_modify(|intent| intent.is_stuck = true);
     }
 }

@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use crate::budget::Budget;
 use crate::context::Context;
 use crate::format::{Key, are_counts, overlay};
-use crate::state::{Edit, Lsn, SubtreeState};
+use crate::state::{Edit, Intent, Lsn, SubtreeState};
 use crate::storage::Cache;
 use crate::waiting::{Halt, Wait};
 
@@ -230,8 +230,14 @@ impl<'a> Draft<'a> {
 
     /// Waits for any transaction that has declared a matching step on `id`.
     fn heed(&self, id: Id, hides: impl Fn(Cap) -> bool) -> Result<(), Halt> {
-        let mut ended = self.own.intents_on(id).filter_map(|step| step.ends(id));
-        if self.heeds_intents && ended.any(hides) { Err(Wait::File(id).into()) } else { Ok(()) }
+        let is_in_the_way =
+            |it: &&Intent| it.steps.iter().filter_map(|step| step.ends(id)).any(&hides);
+        let in_the_way = self.own.intents_filed_under(id).filter(is_in_the_way);
+        match in_the_way.map(|it| it.is_stuck).max().filter(|_| self.heeds_intents) {
+            Some(true) => Err(Error::Corrupt.into()),
+            Some(false) => Err(Wait::File(id).into()),
+            None => Ok(()),
+        }
     }
 
     pub fn inode(&self, id: Id) -> Result<Inode, Halt> {

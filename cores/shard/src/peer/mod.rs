@@ -95,6 +95,7 @@ impl PeerMessage {
             Message::Txn { txn_message: TxnMessage::Command(_), .. } => "order",
             Message::Txn { txn_message: TxnMessage::Prepared { .. }, .. } => "prepared",
             Message::Txn { txn_message: TxnMessage::Finished { .. }, .. } => "finished",
+            Message::Txn { txn_message: TxnMessage::Stuck { .. }, .. } => "stuck",
             Message::Goodbye(_) => "goodbye",
         }
     }

@@ -42,4 +42,9 @@ pub enum TxnMessage {
         call: Call,
         part: u16,
     },
+    /// A part cannot carry out the verdict until damage or a quarantine has ended.
+    Stuck {
+        txn: TxnId,
+        call: Call,
+    },
 }

@@ -31,6 +31,9 @@ pub struct Intent {
     /// The id whose owner coordinates the transaction.
     pub coordinator: Id,
     pub part: u16,
+    /// Its verdict has met damage or the quarantine, so nobody may wait for it. That is not logged.
+    #[serde(skip)]
+    pub is_stuck: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -163,6 +163,9 @@ impl Cache {
             self.vanished.insert(home, leaf);
             return Loaded::Also(PageId::head(home));
         };
+        if self.vanished.get(&home) == Some(&leaf) {
+            self.vanished.remove(&home);
+        }
         match open(&page.key(), &body) {
             Ok(page) => self.set_leaf(home, leaf, page),
             Err(why) => self.damage(page, why.to_string(), dirty, io),

@@ -13,7 +13,7 @@ use crate::namespace::Plan;
 use crate::peer::{Phase, TxnCommand, TxnMessage};
 use crate::routing::Routing;
 use crate::shared_map::SharedMap;
-use crate::state::{Call, Completion, Edit, ServiceTime, Step, Transaction, TxnId};
+use crate::state::{Call, Completion, Edit, Progress, ServiceTime, Step, Transaction, TxnId};
 use crate::waiting::Wait;
 
 /// A command to prepare brings so many of the next parts, in case the same shard owns them.
@@ -188,8 +188,7 @@ impl Coordinator {
         }
     }
 
-    /// A part has carried out the verdict. The client hears only after the last, so its watermark
-    /// cannot pass a part that is unfinished.
+    /// A part has carried out the verdict. The client hears only after the last, unless one is stuck.
     pub fn finished(
         &mut self,
         cx: &mut Context,
@@ -213,6 +212,19 @@ impl Coordinator {
         cx.io.counters.changes += 1;
         cx.io.report(Event::Transacted { committed: verdict.is_ok() });
         cx.waiting.wake(Wait::File(id));
+    }
+
+    /// A part cannot carry out the verdict for now. That stands all the same, and the part's intent
+    /// hides what it will change, so the client can have its answer.
+    pub fn stuck(&mut self, cx: &mut Context, key @ (id, call): (Id, Call), txn: TxnId) {
+        let transaction = cx.state.own.transactions.get(&key).filter(|it| it.txn == txn);
+        let Some(verdict) = transaction.and_then(|it| it.verdict) else { return };
+        let answered_below = cx.state.own.watermark(call.session).floor();
+        if matches!(cx.state.own.progress(call, None, answered_below), Progress::New) {
+            let record = Completion { id, outcome: verdict.map(|()| Outcome::Done) };
+            cx.log(Edit::Completed { call, part: None, answered_below, record });
+            cx.waiting.wake(Wait::File(id));
+        }
     }
 
     pub fn export(&mut self, region: &Region) {

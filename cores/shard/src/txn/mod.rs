@@ -10,7 +10,8 @@
 //! holds nothing. An intent that only holds a directory still gives way to a change that waits.
 //!
 //! Nothing waits for a shard whose log the store refuses. A transaction that needs one is aborted
-//! unless it has its verdict, and whatever meets an intent that only such a shard can end fails.
+//! unless it has its verdict, and whatever meets an intent that only such a shard can end fails. So does
+//! whatever meets an intent whose verdict needs a damaged page.
 
 mod coordinator;
 mod mailbox;
@@ -98,6 +99,7 @@ impl Transactions {
             TxnMessage::Finished { txn, call, part } => {
                 self.coordinator.finished(cx, (to, call), (txn, part))
             }
+            TxnMessage::Stuck { txn, call } => self.coordinator.stuck(cx, (to, call), txn),
         }
     }
 

@@ -92,7 +92,14 @@ impl Participant {
                     match self.finish(cx, cache, clients, (id, &command), has_room) {
                         Ok(()) => TxnMessage::Finished { txn, call, part },
                         // Only damage or the quarantine can refuse now, and the verdict stands until that ends.
-                        Err(Halt::Refuse(_)) => return Err(Wait::File(id)),
+                        // The coordinator gives it again and again.
+                        Err(Halt::Refuse(_)) => {
+                            if intent_of(cx, id, &command).is_some_and(|it| !it.is_stuck) {
+                                cx.note_stuck_intent((id, call));
+                                cx.waiting.wake(Wait::File(id));
+                            }
+                            TxnMessage::Stuck { txn, call }
+                        }
                         Err(Halt::Wait(wait)) => return Err(wait),
                     }
                 }
@@ -169,7 +176,9 @@ impl Participant {
     /// Any client can have any directory held still, by saying that it lies above its own. So such an
     /// intent takes back its consent if it has lingered, and a change is waiting for the directory.
     pub fn repeat_votes(&mut self, cx: &Context, clients: &Clients, mailbox: &mut Mailbox) {
-        for (&(by, call), &Intent { txn, coordinator, part, ref steps }) in &cx.state.own.intents {
+        for (&(by, call), &Intent { txn, coordinator, part, ref steps, .. }) in
+            &cx.state.own.intents
+        {
             if !self.lingering.insert((by, call)) {
                 let gives_way = is_in_the_way(cx, clients, by, steps);
                 let vote = if gives_way { Err(Error::Raced) } else { Ok(()) };
@@ -215,6 +224,7 @@ fn lets_settle(cx: &Context, routing: &Routing, (dir, call): (Id, Call), steps: 
         && !retires(steps)
         && !cx.state.own.intents.contains_key(&(dir, call))
         && refusal_of_verdicts(cx, routing, dir).is_none()
+        && cx.state.own.intents_filed_under(dir).all(|it| !it.is_stuck)
 }
 
 fn retires(steps: &[Step]) -> bool {
@@ -260,7 +270,7 @@ fn prepare(
     ends.retain(|cap| !matches!(cap, Cap::Times(_)));
     // A recall can take a write lease, and the earlier parts' intents would stay all that time.
     clients.recall_directories(cx, &ends, call.session).map_err(|_| Error::Delegated)?;
-    let intent = Intent { txn, steps: steps.to_vec(), coordinator, part };
+    let intent = Intent { txn, steps: steps.to_vec(), coordinator, part, is_stuck: false };
     let edits = vec![Edit::Intent { id, call, intent: Some(intent) }];
     Ok(clients.commit(cx, Change { edits, ends, ..Change::default() }, call.session, |_| None)?)
 }

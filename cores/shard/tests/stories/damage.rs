@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_known_bugs::expect_failure;
-use baton_protocol::message::{Cap, ToClient, ToShard};
+use baton_protocol::message::{Cap, Fate, ToClient, ToShard};
 use baton_protocol::*;
-use baton_shard::{Event, Limits, Stop};
+use baton_shard::{Event, Input, Limits, Shard, Stop};
 use bytes::Bytes;
 
 use crate::stage::*;
@@ -163,6 +163,87 @@ fn a_lost_leaf_fails_only_the_keys_that_it_held() {
     stage.pass(2 * SECOND);
     assert_eq!(stage.status(at).dirty_bytes, 0);
     assert_eq!(stage.inode(at, files[30]).unwrap().mode, 0o600);
+}
+
+#[test]
+fn a_leaf_that_is_put_back_while_nobody_wants_it_is_not_taken_for_missing_later() {
+    let mut stage = Stage::with(forgetful());
+    let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+    (0..60).for_each(|frame| _ = stage.make(A, shot, &frame.to_string(), Kind::File));
+    stage.pass(SECOND);
+    let leaves = Vec::from_iter(stage.store.extract_if(.., |key, _| key.starts_with("leaf/")));
+    let listing = Op::ReadDir { dir: shot, after: NameHash(3) };
+    assert_eq!(stage.call_once(A, listing).outcome, Err(Error::Corrupt));
+    stage.pass(6 * SECOND);
+    stage.store.extend(leaves);
+    stage.pass(6 * SECOND);
+    assert_eq!(stage.names(A, shot).len(), 60);
+}
+
+#[test]
+fn a_decided_rename_that_meets_a_damaged_page_is_answered_and_keeps_nobody_waiting() {
+    let mut stage = Stage::with(forgetful());
+    let [drafts, shot] =
+        ["drafts", "shot"].map(|name| stage.make(A, Id::ROOT, name, Kind::Directory).id);
+    let draft = stage.make(A, drafts, "draft", Kind::File);
+    stage.hand_over(shot, A, B);
+    stage.pass(SECOND);
+    let rename = Rename::plain((drafts, name("draft")), draft, (shot, name("final")));
+    stage.is_store_slow = true;
+    let appends = stage.keys("log/1/");
+    let rename = stage.ask(WRITER, A, Op::Rename(Box::new(rename)));
+    let has_intent = |stage: &Stage| {
+        let mut records = stage.store.iter().filter(|(key, _)| key.starts_with("log/1/"));
+        records.any(|(_, (body, _))| body.windows(5).any(|it| it == b"final"))
+    };
+    while !has_intent(&stage) {
+        stage.pass(SECOND / 100);
+    }
+    assert!(stage.keys("log/1/") > appends);
+    stage.paused.push(A);
+    let head = stage.store.remove(&head_of(shot)).unwrap();
+    stage.pass(SECOND / 2);
+    stage.paused.clear();
+    assert_eq!(stage.await_reply(WRITER, A, &rename).0.outcome, Ok(Outcome::Done));
+
+    let lookup = Op::Lookup { dir: shot, name: name("final"), whole: false };
+    assert_eq!(stage.call_once(B, lookup).outcome, Err(Error::Corrupt));
+    stage.send(WRITER, A, ToShard::Answered(Watermark::at(Seq(rename.seq.0 + 1))));
+
+    stage.store.insert(head_of(shot), head);
+    stage.pass(6 * SECOND);
+    assert_eq!((stage.names(A, drafts), stage.names(B, shot)), (vec![], vec!["final".into()]));
+    assert_eq!(stage.status(A).transactions_in_flight, 0);
+}
+
+fn dropped(stage: &mut Stage, client: Client, at: usize) -> Option<(Seq, Fate)> {
+    stage.take(client, at, |message| match *message {
+        ToClient::StoreRefuses { seq, fate, .. } => Some((seq, fate)),
+        _ => None,
+    })
+}
+
+#[test]
+fn a_stand_in_fails_the_calls_that_need_its_shard_and_says_nothing_of_their_fate() {
+    let mut stage = Stage::new();
+    let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+    let draft = stage.make(A, Id::ROOT, "draft", Kind::File);
+    stage.hand_over(shot, A, B);
+    stage.pass(SECOND);
+    stage.paused.push(B);
+    let rename = Rename::plain((Id::ROOT, name("draft")), draft, (shot, name("final")));
+    let rename = stage.ask(WRITER, A, Op::Rename(Box::new(rename)));
+    let stored = stage.store.get("shard/1").cloned();
+    let stand_in = stage.start_with(ShardId(1), Shard::standing_in);
+    stage.pass(SECOND);
+    assert_eq!(dropped(&mut stage, WRITER, A), Some((rename.seq, Fate::Unknown)));
+    assert_eq!(stage.names(A, Id::ROOT), ["draft", "shot"]);
+
+    let mkdir = stage.ask(WRITER, stand_in, create(shot, "take", Kind::Directory, false));
+    assert_eq!(dropped(&mut stage, WRITER, stand_in), Some((mkdir.seq, Fate::Unknown)));
+    assert_eq!(stage.store.get("shard/1").cloned(), stored);
+    stage.tell(stand_in, Input::Deposed);
+    assert_eq!(stage.stops, [(stand_in, Stop::Deposed)]);
 }
 
 #[test]

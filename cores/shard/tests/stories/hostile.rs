@@ -61,7 +61,7 @@ fn write(id: Id) -> Op {
 
 fn prompt(took: Duration, delayed: &[Client]) -> Canary {
     let sessions = delayed.iter().map(|client| SessionId(client.0)).collect();
-    Canary::Prompt { took, delayed: Delayed { sessions, is_incomplete: false } }
+    Canary::Prompt { took, delayed: Delayed { sessions, ..Delayed::default() } }
 }
 
 fn ready() -> Canary {
@@ -174,11 +174,28 @@ fn is_flushing(message: &ToClient) -> Option<ToShard> {
     Some(ToShard::Flushing { id, end: 1 })
 }
 
+/// The store is prompt, and a gateway has seen the writer try.
+fn uploading() -> Canary {
+    let delayed = Delayed { uploading: [SessionId(WRITER.0)].into(), ..Delayed::default() };
+    Canary::Prompt { took: Duration::ZERO, delayed }
+}
+
+#[test]
+fn a_writer_that_only_says_that_it_is_flushing_is_evicted_within_sixteen_leases() {
+    for wanted in [read, write] {
+        let (mut it, request) = Standoff::new(wanted);
+        assert_about(it.last(16 * LEASES.write, &ready(), is_flushing), 15 * LEASES.write);
+        let refusal = it.stage.reply(OTHER, A, &request).map(|it| it.outcome);
+        assert_eq!(refusal, Some(Err(Error::Kept { is_full: false })));
+        assert!(it.stage.call(OTHER, A, wanted(it.id)).outcome.is_ok());
+    }
+}
+
 #[test]
 fn a_writer_that_answers_keeps_its_hold_and_those_who_wait_get_an_error_instead() {
     let truncate =
         |id| Op::SetAttr { id, change: AttrChange { size: Some(0), ..AttrChange::default() } };
-    for (canary, leases) in [(ready(), 1), (prompt(Duration::ZERO, &[WRITER]), 16)] {
+    for (canary, leases) in [(uploading(), 1), (prompt(Duration::ZERO, &[WRITER]), 16)] {
         for wanted in [read, write, truncate] {
             let (mut it, request) = Standoff::new(wanted);
             assert_eq!(it.last(leases * LEASES.write, &canary, is_flushing), None);

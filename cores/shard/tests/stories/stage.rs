@@ -79,9 +79,13 @@ impl Stage {
 
     /// Also a takeover, if the shard is running already.
     pub fn start(&mut self, id: ShardId) -> usize {
+        self.start_with(id, Shard::new)
+    }
+
+    pub fn start_with(&mut self, id: ShardId, new: impl FnOnce(Config) -> Shard) -> usize {
         let nonce = self.starts.len() as u64;
         let (host, limits) = (format!("server-{nonce}"), self.limits);
-        let mut shard = Shard::new(Config {
+        let mut shard = new(Config {
             permit_key: baton_protocol::permission::PermitKey::derived_from(b""),
             is_copy: false,
             generation: self.generation,

@@ -85,11 +85,11 @@ pub struct Driver {
 impl Driver {
     pub fn new(
         node: Arc<Node>,
-        config: Config,
+        (config, new): (Config, fn(Config) -> Shard),
         commands: mpsc::Sender<Command>,
         reading: watch::Sender<Reading>,
     ) -> Driver {
-        let (id, nonce, shard) = (config.id, config.nonce, Shard::new(config));
+        let (id, nonce, shard) = (config.id, config.nonce, new(config));
         Driver {
             fatal: watchdog::start(node.clone(), id, shard.current_task()),
             node,
@@ -132,6 +132,7 @@ impl Driver {
         let (shard, nonce) = (self.id, self.nonce);
         if let Stop::Damaged { key, why } = &stop {
             self.node.problems.raise_for(STOPPED_FOR, Kind::Damaged, key, why);
+            self.node.stand_ins.cannot_start(shard);
         }
         let damaged = matches!(stop, Stop::Damaged { .. });
         match damaged {

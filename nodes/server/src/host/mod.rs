@@ -20,7 +20,7 @@ use baton_net::Connection;
 use baton_net::admin::Evicted;
 use baton_protocol::message::Rights;
 use baton_protocol::{Eviction, SessionId, ShardId, Sighting};
-use baton_shard::{ClientStatus, Config, Input};
+use baton_shard::{ClientStatus, Config, Input, Shard};
 pub use meter::Reading;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::timeout;
@@ -70,6 +70,20 @@ impl Hosted {
         succeeds: u64,
         sighting: Option<Sighting>,
     ) -> std::io::Result<Hosted> {
+        Hosted::run(node, id, (succeeds, sighting), Shard::new)
+    }
+
+    /// See [`Shard::standing_in`].
+    pub fn stand_in(node: Arc<Node>, id: ShardId) -> std::io::Result<Hosted> {
+        Hosted::run(node, id, (0, None), Shard::standing_in)
+    }
+
+    fn run(
+        node: Arc<Node>,
+        id: ShardId,
+        (succeeds, sighting): (u64, Option<Sighting>),
+        new: fn(Config) -> Shard,
+    ) -> std::io::Result<Hosted> {
         let config = Config {
             id,
             host: node.me.name.clone(),
@@ -97,7 +111,7 @@ impl Hosted {
             if let Ok(own) = std::fs::read_link("/proc/thread-self") {
                 thread.get_or_init(|| Path::new("/proc").join(own).join("stat"));
             }
-            let driver = driver::Driver::new(node, config, commands.clone(), publish);
+            let driver = driver::Driver::new(node, (config, new), commands.clone(), publish);
             tokio::spawn(async move {
                 stop.notified().await;
                 commands.send(Command::Input(Input::Deposed)).await.is_ok()

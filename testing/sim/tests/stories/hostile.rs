@@ -1,11 +1,11 @@
-//! A writer that neither flushes nor answers is evicted. One that is merely slow never is.
+//! A writer that does not try to flush is evicted. One that is merely slow never is.
 
 use baton_client::Access;
 use baton_known_bugs::expect_failure;
 use baton_protocol::store::StoreOp;
 use baton_sim::faults::Fault;
 use baton_sim::history::{NEVER, Victim};
-use baton_sim::nodes::{Rogue, Settings};
+use baton_sim::nodes::{Opened, Rogue, Settings, name};
 use baton_sim::world::{Gate, Machine, Rule, Traffic, now, secs, sleep, within, world};
 
 use crate::stage::*;
@@ -40,8 +40,73 @@ fn a_rogue_that_answers_reminders_and_never_flushes_is_evicted_within_sixteen_wr
         futures::join!(rogue.sit_on(file, 18 * WRITE_LEASE), read);
         world().trace.counted(EVICTED)
     };
+    assert_eq!(tell_once(0, Settings::default(), story), 1, "it keeps the file");
+}
+
+#[test]
+fn a_rogue_that_also_says_that_it_keeps_its_writes_is_evicted_within_sixteen_write_leases() {
+    let story = async |stage: Stage| {
+        let (mut rogue, file) = (Rogue::new(&stage.cluster), stage.file);
+        (rogue.answers_reminders, rogue.blames_the_store) = (true, true);
+        expect_errors(&stage);
+        let read = async {
+            sleep(READ_LEASE).await;
+            let file = stage.cluster.client().open(file, Access::Read);
+            assert!(within(2 * WRITE_LEASE, file.read(0..4)).await.is_some());
+        };
+        futures::join!(rogue.sit_on(file, 18 * WRITE_LEASE), read);
+        world().trace.counted(EVICTED)
+    };
     let evicted = tell_once(0, Settings::default(), story);
     expect_failure("L6", "it keeps the file", || assert_eq!(evicted, 1, "it keeps the file"));
+}
+
+/// Somebody asks for the file, and its writer cannot flush until the fault is healed.
+async fn outlast_sixteen_leases(stage: &Stage, file: &Opened, fault: Fault) {
+    let read = stage.cluster.client().open(stage.file, Access::Read);
+    assert!(within(18 * WRITE_LEASE, read.read(0..4)).await.is_some_and(|it| it.is_err()));
+    sleep(18 * WRITE_LEASE).await;
+    fault.heal();
+    sleep(4 * READ_LEASE).await;
+    file.sync().await.unwrap();
+    assert_eq!(world().trace.counted(EVICTED), 0);
+}
+
+#[test]
+fn a_writer_whose_link_is_too_thin_for_any_block_keeps_its_hold() {
+    tell_once(0, Settings::default(), async |stage| {
+        let (writer, file) = stage.writer();
+        expect_errors(&stage);
+        world().store.are_links_thin.set(true);
+        let machine = writer.machine();
+        let is_its = move |it: Traffic| matches!(it, Traffic::Store { by, .. } if by == machine);
+        let thin = stage.cluster.hold("fault: blocks stuck", Victim::Store, is_its);
+        file.write(0..20).await.unwrap();
+        outlast_sixteen_leases(&stage, &file, thin).await;
+    });
+}
+
+#[test]
+fn a_writer_that_is_in_doubt_because_another_shard_is_away_keeps_its_hold() {
+    let settings = Settings { inline_bytes: 16 << 10, ..Settings::default() };
+    tell_once(0, settings, async |stage| {
+        let (writer, file) = stage.writer();
+        expect_errors(&stage);
+        let other = writer.create_open(stage.anchors[2], &name("other")).await.unwrap();
+        other.write(0..1).await.unwrap();
+        file.write(0..1).await.unwrap();
+        let away = stage.cluster.hold("fault: one log stalled", Victim::Store, |it| {
+            matches!(it, Traffic::Store { op: StoreOp::Put { key, .. }, .. } if key.starts_with("log/2/"))
+        });
+        // Its flush is held up until its deadline has passed.
+        let late = Rule::lose(sent_by(&writer, Some(A), is_flush));
+        file.write(0..1000).await.unwrap();
+        sleep(2 * WRITE_LEASE).await;
+        drop(late);
+        stage.cluster.break_client_links(&writer, |host| host.id == A);
+        sleep(READ_LEASE).await;
+        outlast_sixteen_leases(&stage, &file, away).await;
+    });
 }
 
 #[test]
