@@ -25,6 +25,10 @@ pub enum Action {
     Reap,
     /// Any other background job.
     Maintain,
+    /// To refuse one of these stops much, so each is refused only once it has been fatal in two terms.
+    Replay,
+    Import,
+    Checkpoint,
 }
 
 /// Names one piece of work, in the same way on every server that tries it.
@@ -32,7 +36,8 @@ pub enum Action {
 pub struct Task {
     pub action: Action,
     pub target: Id,
-    /// The request that it is done for. A background job has none.
+    /// The request that it is done for. A background job has none, and the work of a term has that
+    /// term for a number.
     pub call: Option<(SessionId, Seq)>,
 }
 
@@ -44,12 +49,20 @@ impl Task {
     pub(crate) fn background(action: Action, target: Id) -> Task {
         Task { action, target, call: None }
     }
+
+    pub fn of_term(action: Action, target: Id, term: u64) -> Task {
+        Task { action, target, call: Some((SessionId(0), Seq(term))) }
+    }
 }
 
 impl fmt::Display for Task {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:?} of {}", self.action, self.target)?;
-        self.call.map_or(Ok(()), |(session, seq)| write!(f, " for request {seq} of {session}"))
+        match self.call {
+            Some((SessionId(0), Seq(term))) => write!(f, " in term {term}"),
+            Some((session, seq)) => write!(f, " for request {seq} of {session}"),
+            None => Ok(()),
+        }
     }
 }
 

@@ -21,7 +21,7 @@ use crate::maintenance::{
 };
 use crate::migration::{Exporter, Importer};
 use crate::peer::Message;
-use crate::quarantine::{CurrentTask, Task};
+use crate::quarantine::{Action, CurrentTask, Task};
 use crate::requests::{Handler, Intake};
 use crate::resignation::Resignation;
 use crate::routing::Routing;
@@ -359,7 +359,11 @@ impl Shard {
             Message::Goodbye(session) => clients.goodbye(cx, session),
             // Its region can be read here even before the import is stored.
             Message::Bundle(bundle) if cx.now() < cx.log.lease_until() => {
-                importer.import(cx, (routing, clients, transactions), from, bundle)
+                let task = Task::of_term(Action::Import, bundle.exported.region.root, cx.log.term);
+                if cx.quarantine.begin(task).is_ok() {
+                    importer.import(cx, (routing, clients, transactions), from, bundle);
+                    cx.quarantine.end();
+                }
             }
             Message::Bundle(_) => {}
             _ if !cx.is_serving() => {}
@@ -447,7 +451,17 @@ impl Shard {
     fn logged(&mut self, what: LogIo, answer: Answer) {
         let (now, had_lease) = (self.cx.now(), self.cx.now() < self.cx.log.lease_until());
         if let Stage::Recovering(recovery) = &mut self.stage {
-            match recovery.answered(now, (what, answer), &self.cx.config, &mut self.cx.io) {
+            // It claims the shard even so, since that is how clients find its stand-in.
+            let (term, shard) = (recovery.term(), self.cx.config.id);
+            if term > 0
+                && self.cx.quarantine.begin(Task::of_term(Action::Replay, Id::ROOT, term)).is_err()
+            {
+                let why = "its replay has killed two servers, and is in quarantine".into();
+                return self.cx.io.stop(Stop::Damaged { key: format!("log/{shard}/"), why });
+            }
+            let answered = recovery.answered(now, (what, answer), &self.cx.config, &mut self.cx.io);
+            self.cx.quarantine.end();
+            match answered {
                 Ok(Some(recovered)) => self.recovered(recovered),
                 Ok(None) => return,
                 Err(why) => return self.cx.io.stop(why),

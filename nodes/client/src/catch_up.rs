@@ -137,8 +137,12 @@ impl File {
             // No sync need follow to make up for a failure.
             return driver.announce(self.id).await.map_err(Error::after_a_change);
         } else if driver.with(|core| core.is_watched(self.id)) {
+            let was_buffered = self.client.is_dirty(self.id);
             _ = driver.flush_for_reading(self.id).await;
-            self.check().or_else(|_| self.check_generation())?;
+            // A write that was committed has succeeded, even if the client has expired since.
+            if was_buffered && driver.with(|core| core.check_complete(self.id)).is_err() {
+                self.check().or_else(|_| self.check_generation())?;
+            }
             _ = driver.announce(self.id).await;
         }
         Ok(())

@@ -97,6 +97,33 @@ fn a_background_job_that_panics_kills_one_server_until_an_operator_releases_it()
 }
 
 #[test]
+fn an_import_that_panics_kills_two_servers_and_no_third() {
+    baton_testing::use_own_build();
+    let builder =
+        Cluster::builder().servers(5).mounts(1).env("BATON_TEST_POISON", "panic:Import of i05 ");
+    let cluster = builder.leases(Duration::from_secs(1), Duration::from_secs(10)).start();
+    cluster.baton(&["balancer", "off"]);
+    fs::create_dir(cluster.mount(0).join("poisoned")).unwrap();
+    let store = cluster.dir().join("store");
+    let deaths =
+        || cluster.baton(&["quarantine", store.to_str().unwrap()]).matches("Import").count();
+    // The move never ends, so its command is not waited for.
+    cluster.spawn("mover", cluster.command(&["move", "/poisoned", "--to", "server-1"]));
+    eventually("it has been fatal twice", || deaths() >= 2);
+    eventually("every shard is served again", || {
+        let output = cluster.command(&["status", "--json"]).output().unwrap();
+        serde_json::from_slice::<baton_net::admin::Status>(&output.stdout).is_ok_and(|status| {
+            let up = status.servers.iter().filter(|server| server.up);
+            up.flat_map(|server| &server.shards).filter(|shard| shard.serving).count() == 5
+        })
+    });
+    // The exporter sends its bundle twice in a read lease at least.
+    std::thread::sleep(Duration::from_secs(2));
+    fs::create_dir(cluster.mount(0).join("sound")).unwrap();
+    assert_eq!(deaths(), 2);
+}
+
+#[test]
 fn no_request_is_blamed_for_servers_that_are_killed_from_outside() {
     let cluster = cluster("");
     let store = cluster.dir().join("store");

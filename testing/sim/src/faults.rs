@@ -2,8 +2,11 @@
 //!
 //! A fault tells the history whom it troubles. The checkers excuse nothing else.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
+use baton_protocol::message::ToShard;
 use baton_protocol::store::StoreOp;
 use baton_protocol::{Eviction, ShardId, Timestamp, Token};
 use baton_shard::Input;
@@ -123,6 +126,32 @@ impl Cluster {
             world().net.set_lag(machine, Duration::ZERO);
             // What is already on its way stays slow.
             Fault(Box::new(over)).heal_after(2 * lag);
+        })
+    }
+
+    /// The client's requests and blocks leave at so many bytes a second, all together.
+    pub fn thin_link(&self, actor: &Actor, rate: u32) -> Fault {
+        let (number, machine, mut busy_until) = (actor.number, actor.machine(), now());
+        let queue = Rc::new(RefCell::new(Vec::new()));
+        let queued = queue.clone();
+        let rule = Rule::new(move |traffic| {
+            let bytes = match traffic {
+                Traffic::Up { client, message: ToShard::Request(it), .. } if client == number => {
+                    it.op.bytes()
+                }
+                Traffic::Store { by, op: StoreOp::Put { body, .. } } if by == machine => body.len(),
+                _ => return Verdict::Pass,
+            };
+            busy_until = busy_until.max(now()) + secs(bytes as u64 + 50) / rate;
+            let gate = Gate::default();
+            queued.borrow_mut().push(gate.clone());
+            let verdict = gate.hold();
+            Fault::new(move || gate.open()).heal_after(busy_until - now());
+            verdict
+        });
+        self.fault("fault: link thin", Victim::Client(number), move || {
+            drop(rule);
+            queue.take().iter().for_each(Gate::open);
         })
     }
 

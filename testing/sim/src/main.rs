@@ -40,13 +40,18 @@ struct Arguments {
     /// Begin each run with a store that takes about a read lease for everything.
     #[arg(long, conflicts_with_all = ["buffer_names", "digest", "damage", "gateways", "squashed"])]
     slow_store: bool,
+    /// Add thin links, stalls of single logs and pages, and credentials with tiny shares.
+    #[arg(long, conflicts_with_all = ["buffer_names", "digest", "damage", "gateways", "squashed", "slow_store"])]
+    strained: bool,
 }
 
 async fn workload(arguments: Arguments) {
-    let Arguments { buffer_names, damage, gateways, squashed, slow_store, .. } = arguments;
+    let Arguments { buffer_names, damage, gateways, squashed, slow_store, strained, .. } =
+        arguments;
     match (damage, gateways) {
         (true, _) => workload::damage::run().await,
         (_, true) => workload::run_through_gateways().await,
+        _ if strained => workload::run_strained().await,
         _ if squashed => workload::run_squashed().await,
         _ if slow_store => workload::run_on_a_slow_store().await,
         _ => workload::run(buffer_names).await,
@@ -116,6 +121,8 @@ fn campaign(arguments: &Arguments) -> bool {
             " --squashed"
         } else if arguments.slow_store {
             " --slow-store"
+        } else if arguments.strained {
+            " --strained"
         } else {
             ""
         };

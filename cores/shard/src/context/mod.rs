@@ -375,7 +375,7 @@ impl Context {
         if self.waiting.has(Wait::Log) {
             self.need_store(self.log.latest);
         }
-        self.log.0.poll(self.now.tick, &self.config, &self.state, &mut self.io);
+        self.log.0.poll(self.now.tick, &self.config, (&self.state, &self.quarantine), &mut self.io);
     }
 
     pub fn log_answered(&mut self, what: LogIo, answer: Answer) {

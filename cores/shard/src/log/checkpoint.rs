@@ -14,6 +14,7 @@ use super::record_key;
 use crate::format::{Checkpoint, Claim, Trimmed};
 use crate::interface::{Config, Event};
 use crate::io::{Answer, Io, LogIo, Purpose};
+use crate::quarantine::{Action, Quarantine, Task};
 use crate::state::State;
 
 /// Records are deleted in waves that end at multiples of this. RADOS keeps such a stretch in a few
@@ -168,7 +169,7 @@ impl Checkpoints {
         now: Tick,
         (end, bytes): (u64, usize),
         config: &Config,
-        state: &State,
+        (state, quarantine): (&State, &Quarantine),
         io: &mut Io,
     ) {
         self.log_bytes += bytes;
@@ -188,7 +189,8 @@ impl Checkpoints {
         let is_long = records >= limits.log_records || self.log_bytes >= limits.dirty_bytes;
         let may_write =
             self.trimming.records.is_empty() || is_long && self.trimming.checkpoint.is_none();
-        if due && may_write && matches!(self.phase, Phase::Idle) {
+        let task = Task::of_term(Action::Checkpoint, Id::ROOT, self.claim.term);
+        if due && may_write && matches!(self.phase, Phase::Idle) && quarantine.begin(task).is_ok() {
             let encoded = encode(state);
             (self.log_bytes, self.checkpoint_bytes) = (0, encoded.len());
             (self.checkpoint_dirty_bytes, self.checkpoint_began) = (dirty_bytes, Some(now));
@@ -198,6 +200,7 @@ impl Checkpoints {
             let checkpoint = Checkpoint { position: end, term: self.claim.term, parts };
             let mut writing = Writing { checkpoint, encoded, part_bytes, sent: 0, stored: 0 };
             writing.send_parts(config.id, io);
+            quarantine.end();
             (self.phase, self.awaited) = (Phase::Writing(writing), self.unanchored.clone());
         }
     }

@@ -50,6 +50,7 @@ use self::witnesses::Witnesses;
 use crate::format::{Stored, are_counts};
 use crate::interface::{Config, Stop};
 use crate::io::{Answer, Io, LogIo, Purpose};
+use crate::quarantine::Quarantine;
 use crate::state::{Edit, Lsn, State};
 use crate::timing::Timing;
 
@@ -395,7 +396,13 @@ impl Log {
     }
 
     /// Appends all that was pushed since the last append, or a heartbeat.
-    pub fn poll(&mut self, now: Tick, config: &Config, state: &State, io: &mut Io) {
+    pub fn poll(
+        &mut self,
+        now: Tick,
+        config: &Config,
+        (state, quarantine): (&State, &Quarantine),
+        io: &mut Io,
+    ) {
         if self.is_deposed() {
             self.count_appends(now, config);
         } else {
@@ -457,7 +464,7 @@ impl Log {
         // A successor learns of a resignation only by replaying it, so no checkpoint may cover it.
         if is_new && !self.is_deposed() && self.last_promise.is_none() {
             // Only now does the state match a whole number of groups.
-            self.checkpoints.appended(now, (end, bytes), config, state, io);
+            self.checkpoints.appended(now, (end, bytes), config, (state, quarantine), io);
         }
     }
 

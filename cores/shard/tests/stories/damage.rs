@@ -6,7 +6,7 @@ use std::time::Duration;
 use baton_known_bugs::expect_failure;
 use baton_protocol::message::{Cap, Fate, ToClient, ToShard};
 use baton_protocol::*;
-use baton_shard::{Event, Input, Limits, Shard, Stop};
+use baton_shard::{Action, Config, Event, Input, Limits, Shard, Stop, Task};
 use bytes::Bytes;
 
 use crate::stage::*;
@@ -661,5 +661,42 @@ fn an_inventory_names_each_object_that_is_needed_and_missing() {
         let mut keys = stage.store.keys().rev().filter(|key| key.starts_with(prefix));
         let key = keys.nth(from_the_end).unwrap();
         assert_eq!(missing_without(key), std::slice::from_ref(key));
+    }
+}
+
+/// The shard, with work that has been fatal in so many of its terms.
+fn after_deaths(action: Action, target: Id, deaths: u64) -> impl FnOnce(Config) -> Shard {
+    move |config| {
+        let mut shard = Shard::new(config);
+        shard
+            .set_quarantine((0..deaths).map(|it| Task::of_term(action, target, 90 + it)).collect());
+        shard
+    }
+}
+
+#[test]
+fn a_replay_an_import_or_a_checkpoint_is_not_tried_again_once_it_has_killed_two_servers() {
+    for deaths in [1, 2] {
+        let mut stage = Stage::with(forgetful());
+        let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+        let at = stage.start_with(ShardId(1), after_deaths(Action::Replay, Id::ROOT, deaths));
+        stage.pass(3 * SECOND);
+        let is_refused = |it: &_| matches!(it, (of, Stop::Damaged { .. }) if *of == at);
+        assert_eq!(stage.stops.iter().any(is_refused), deaths == 2);
+
+        let at = stage.start_with(ShardId(1), after_deaths(Action::Import, shot, deaths));
+        stage.pass(3 * SECOND);
+        stage.hand_over(shot, A, at);
+        stage.pass(SECOND);
+        assert_eq!(stage.status(at).subtrees.is_empty(), deaths == 2);
+
+        let at = stage.start_with(ShardId(1), after_deaths(Action::Checkpoint, Id::ROOT, deaths));
+        stage.pass(3 * SECOND);
+        stage.paused.push(A);
+        stage.events.clear();
+        stage.pass(15 * SECOND);
+        assert_eq!(stage.names(at, shot), [""; 0]);
+        let has_written = stage.events.iter().any(|it| matches!(it, Event::Checkpointed { .. }));
+        assert_eq!(has_written, deaths == 1);
     }
 }

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use baton_client::Error;
+
 use super::file::{Change, File, seen};
 use super::{Verdict, violation};
 use crate::history::{Ask, Call, Cell, NEVER, Stamp, Told};
@@ -22,7 +24,11 @@ pub(super) fn check(file: &File) -> Verdict {
             let what = "a write was applied twice, or in the wrong place";
             return violation(what, [source.call, read]);
         }
-        if matches!(source.call.told, Told::Failed(_)) {
+        // A write to a watched file waits in its client's buffer, where it shows until it is lost.
+        let was_buffered = matches!(source.call.told, Told::Failed(Error::Lost))
+            && source.call.client == read.client
+            && read.start < source.call.end;
+        if matches!(source.call.told, Told::Failed(_)) && !was_buffered {
             return violation("a write that was refused has appeared", [source.call, read]);
         }
         if source.call.client != read.client {

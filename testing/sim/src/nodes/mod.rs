@@ -46,6 +46,8 @@ pub struct Settings {
     pub witnesses: bool,
     /// Clients share three root-squashed credentials, after a first that has given them the root.
     pub squashed: bool,
+    /// Random runs also have thin links, and stalls of single logs and pages.
+    pub is_strained: bool,
     pub cached_facts: usize,
     pub dirty_bytes: usize,
     pub inline_bytes: usize,
@@ -66,6 +68,7 @@ impl Default for Settings {
             buffer_names: false,
             witnesses: false,
             squashed: false,
+            is_strained: false,
             cached_facts,
             dirty_bytes,
             inline_bytes: 64,

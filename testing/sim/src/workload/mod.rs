@@ -54,6 +54,7 @@ fn settings(buffer_names: bool) -> Settings {
         buffer_names,
         witnesses: world().seed % 2 == 1,
         squashed: false,
+        is_strained: false,
         cached_facts: dice.pick(&[8, 40, 10_000, 10_000]),
         dirty_bytes: dice.pick(&[16 * cell as usize, 1 << 20]),
         inline_bytes: dice.pick(&[0, 24, 16 << 10]),
@@ -78,6 +79,12 @@ pub async fn run_squashed() {
     run_with(world().seed % 4 >= 2, Mode::Squashed).await;
 }
 
+/// Links grow thin, and single logs and pages stall. In half of the seeds clients are squashed, and in
+/// half of those their three credentials have tiny shares. Every other pair of seeds buffers names.
+pub async fn run_strained() {
+    run_with(world().seed % 4 >= 2, Mode::Strained).await;
+}
+
 /// Clients have no keys to the store. Every other pair of seeds buffers names.
 pub async fn run_through_gateways() {
     run_with(world().seed % 4 >= 2, Mode::Gateways).await;
@@ -94,12 +101,18 @@ enum Mode {
     Squashed,
     Gateways,
     SlowStore,
+    Strained,
 }
 
 async fn run_with(buffer_names: bool, mode: Mode) {
-    let (world, squashed) = (world(), mode == Mode::Squashed);
+    let (world, is_strained) = (world(), mode == Mode::Strained);
     world.limit_steps(STEPS_MAX);
-    let (dice, settings) = (&world.dice, Settings { squashed, ..settings(buffer_names) });
+    let (dice, squashed) =
+        (&world.dice, mode == Mode::Squashed || is_strained && world.seed % 8 >= 4);
+    let mut settings = Settings { squashed, is_strained, ..settings(buffer_names) };
+    if is_strained && squashed && dice.chance(0.5) {
+        settings.limits = Limits { waiting_bytes: 32 << 10, records: 400, ..settings.limits };
+    }
     world.net.weather.set(Weather { lossy: dice.pick(&[0.0, 0.0, 0.03]), ..fair_weather() });
     world.store.weather.set(fair_weather());
     world.store.etags.set(dice.chance(0.3));

@@ -137,7 +137,11 @@ fn the_importer_honours_the_lease_left_at_the_exporter() {
 #[test]
 fn a_revocation_under_way_moves_with_its_deadline() {
     needs(Defence::RevocationsMove, "stale read", async |stage| {
-        let (reader, cut) = (stage.reader().await, Gate::default());
+        let (reader, cut) = (stage.bystander().await, Gate::default());
+        // One that opens the file with no capability says so, and writers wait for it on that ground too.
+        reader.stat(stage.file).await.unwrap();
+        stage.keep_reading(&reader);
+        sleep(ms(200)).await;
         stage.blame(&reader);
         let _deaf = Rule::hold(&cut, sent_to(&reader, None, anything));
         let moving = async {

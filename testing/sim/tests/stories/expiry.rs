@@ -14,7 +14,7 @@ use baton_shard::Event;
 use baton_sim::faults::both_ways;
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Actor, Opened, Settings, name};
-use baton_sim::world::{Machine, Rule, Traffic, ms, now, secs, sleep};
+use baton_sim::world::{Gate, Machine, Rule, Traffic, ms, now, secs, sleep};
 
 use crate::defences::needs;
 use crate::stage::*;
@@ -326,5 +326,32 @@ fn an_evicted_client_that_is_alive_gives_its_lock_up_long_before_the_lease_ends(
         stage.cluster.evict(&old);
         worker(&stage).await;
         assert!(now() - began < READ_LEASE);
+    });
+}
+
+#[test]
+fn a_write_that_was_committed_succeeds_although_its_client_expires_before_it_hears_of_that() {
+    tell(async |stage| {
+        let (reader, (writer, file)) = (stage.cluster.client(), stage.writer());
+        let other = writer.create_open(stage.shot, &name("other")).await.unwrap();
+        other.write(0..1).await.unwrap();
+        stage.keep_reading(&reader);
+        for _ in 0..3 {
+            sleep(READ_LEASE).await;
+            file.write(0..1).await.unwrap();
+        }
+        let gate = Gate::default();
+        let cut_off = Rule::hold(&gate, sent_to(&writer, None, anything));
+        stage.blame(&writer);
+        let expire = async {
+            sleep(ms(100)).await;
+            let cut = stage.cluster.isolate_client(&writer);
+            sleep(2 * WRITE_LEASE).await;
+            drop(cut_off);
+            gate.open();
+            cut.heal();
+        };
+        let (written, ()) = futures::join!(file.write(0..4), expire);
+        assert!(written.is_ok() && writer.client.stats().expiries == 1, "{written:?}");
     });
 }

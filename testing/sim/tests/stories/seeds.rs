@@ -97,6 +97,22 @@ fn random_runs_with_squashed_credentials_keep_every_promise() {
 }
 
 #[test]
+fn random_runs_with_thin_links_and_stalled_logs_and_pages_keep_every_promise() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let campaign = Campaign::of(0..120, threads, workload::run_strained, |_, _| {});
+    if let Some((seed, why)) = campaign.failures.first_key_value() {
+        panic!(
+            "seed {seed}: {why}\nFor its trace: cargo run -p baton-sim -- --strained --trace {seed}"
+        );
+    }
+    for path in
+        ["fault: link thin", "fault: one log stalled", "fault: one directory's pages stalled"]
+    {
+        assert!(campaign.counts.contains_key(path), "never reached: {path}");
+    }
+}
+
+#[test]
 fn random_runs_with_damaged_objects_give_right_answers_or_errors_and_lose_nothing() {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
     let campaign = Campaign::of(0..300, threads, workload::damage::run, |_, _| {});

@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use baton_client::{Access, Error};
-use baton_protocol::message::{Reply, ToClient, ToShard};
+use baton_protocol::message::{Deadline, Reply, ToClient, ToShard};
 use baton_protocol::sabotage::Defence;
 use baton_protocol::store::StoreOp;
 use baton_protocol::witness::Order;
@@ -383,6 +383,8 @@ fn a_stray_copy_of_a_lost_change_does_not_make_it_after_all() {
             assert_eq!(client.sync_all().await, Err(Error::Lost));
             stage.move_to(owner).await;
             client.stat(stage.file).await.unwrap();
+            // Any other change would bring a deadline, and an older call could hold its watermark back.
+            stage.cluster.inject(client.number, &ToShard::Deadline(Deadline::UNLIMITED));
             stage.cluster.inject(client.number, &sent.take().unwrap());
             sleep(READ_LEASE).await;
             assert_eq!(stage.operator.lookup(stage.shot, &name("new")).await, Ok(None));

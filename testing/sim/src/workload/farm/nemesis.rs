@@ -48,6 +48,11 @@ enum Kind {
     StallWrite,
     /// All writes of pages or of checkpoints are, while the log works.
     StallWrites,
+    /// All appends of one shard are, whichever server makes them.
+    StallLog,
+    /// So are all reads of one directory's pages.
+    StallPages,
+    ThinLink,
     Evict,
     Replay,
     JumpClock,
@@ -61,7 +66,7 @@ enum Kind {
 impl Kind {
     fn can_cost_a_buffer(self) -> bool {
         use Kind::*;
-        let cuts = [IsolateServer, CutClient, StallLink, UnsettleNetwork];
+        let cuts = [IsolateServer, CutClient, StallLink, ThinLink, UnsettleNetwork];
         cuts.contains(&self)
             || [KillClient, PauseClient, SlowClient, Blink, Evict, FillStore, RefusingStore]
                 .contains(&self)
@@ -115,6 +120,9 @@ pub async fn run(farm: &Rc<Farm>, until: Duration) {
     let settings = &farm.cluster.settings;
     if settings.witnesses && dice.chance(0.5) {
         kinds.push((LoseWitnesses, 6));
+    }
+    if settings.is_strained {
+        kinds.extend([StallLog, StallPages, ThinLink].map(|kind| (kind, dice.among(2..12) as _)));
     }
     let is_risky = settings.strands_clients() || kinds.iter().any(|it| it.0.can_cost_a_buffer());
     farm.cluster.history.borrow_mut().names_at_risk |= settings.buffer_names && is_risky;
@@ -283,6 +291,24 @@ impl Nemesis {
                     Victim::Store,
                     is_such,
                 ));
+            }
+            Kind::StallLog => {
+                let log = format!("log/{}/", self.farm.any_shard());
+                let is_such = move |it: Traffic| matches!(it, Traffic::Store { op: StoreOp::Put { key, .. }, .. } if key.starts_with(&log));
+                return Some(cluster.hold("fault: one log stalled", Victim::Store, is_such));
+            }
+            Kind::StallPages => {
+                let home = dice.pick(&[self.farm.any_dir(), dice.pick(&self.farm.hot).id.home()]);
+                let (head, leaves) = (format!("dir/{home}"), format!("leaf/{home}."));
+                let is_such = move |it: Traffic| matches!(it, Traffic::Store { op: StoreOp::Get { key }, .. } if *key == head || key.starts_with(&leaves));
+                return Some(cluster.hold(
+                    "fault: one directory's pages stalled",
+                    Victim::Store,
+                    is_such,
+                ));
+            }
+            Kind::ThinLink => {
+                return Some(cluster.thin_link(actor, dice.pick(&[500, 5_000, 50_000])));
             }
             Kind::CutServerFromStore => {
                 let pairs = some_ways(server, vec![Machine::Store]);

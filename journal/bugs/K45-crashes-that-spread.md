@@ -1,0 +1,19 @@
+# K45. A crash in a replay, an import or a checkpoint would spread
+
+## How it showed
+By reading. No such crash is known.
+
+## Cause
+The quarantine knew only requests, the steps of transactions and background jobs. Each successor would have done the same work, and died of it.
+
+## Fix
+These three are tasks too, each named with its term. Refusing one stops much, so it takes two deaths, by the rule that already holds for requests.
+A shard whose replay is refused stops as a damaged one does, and [its calls fail](K46-waits-on-damage.md). A refused bundle stays in its exporter's outbox. Without checkpoints the log is not trimmed.
+
+A kill for memory is still not covered. It leaves no time for a strike, and cannot be told from any other kill, after which no task may be blamed.
+
+## Cost
+Three new actions in the stored strikes. Calls on a directory whose import is refused wait until an operator clears the quarantine.
+
+## Tests
+`a_replay_an_import_or_a_checkpoint_is_not_tried_again_once_it_has_killed_two_servers` in the shard's `damage.rs`, and `an_import_that_panics_kills_two_servers_and_no_third` on real processes.
