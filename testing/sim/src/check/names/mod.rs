@@ -22,6 +22,7 @@ use crate::history::{Ask, Call, History, NEVER, Told};
 
 /// A search that visits more states than this fails the run, rather than stalling a campaign.
 const STATES_MAX: usize = 200_000;
+const STATES_AT_FIRST: usize = 2_000;
 
 struct Op<'a> {
     call: &'a Call,
@@ -43,6 +44,8 @@ struct Choice {
     untried: Vec<Next>,
     placed: Vec<usize>,
     undo: Edits,
+    /// How many of the choices up to this one were guesses.
+    guesses: usize,
 }
 
 struct Search<'a> {
@@ -54,6 +57,18 @@ struct Search<'a> {
 }
 
 pub(super) fn check(history: &History) -> Verdict {
+    // After a wrong turn, hundreds of unknown outcomes can be tried in vain in every combination. So
+    // orders that need few of them are looked for first. Any order that is found will do.
+    let mut tries = [usize::MAX, 0, 1, 2, 3].into_iter();
+    if tries.any(|guesses| search(history, guesses, history.calls.len() + STATES_AT_FIRST).is_ok())
+    {
+        return Ok(());
+    }
+    search(history, usize::MAX, STATES_MAX)
+}
+
+/// Makes no more than so many `guesses`: changes that did not return, and whose result nobody saw.
+fn search(history: &History, guesses: usize, states_max: usize) -> Verdict {
     let mut ops = ops(history);
     births::allow_for_silence(history, &mut ops);
     let mut search = Search {
@@ -74,13 +89,18 @@ pub(super) fn check(history: &History) -> Verdict {
         if horizon > furthest.0 {
             furthest = (horizon, blocker);
         }
-        if visited.len() > STATES_MAX {
+        if visited.len() > states_max {
             let open = search.bearing_on(furthest.1).into_iter().map(|it| search.ops[it].call);
             return violation("the search for an order of these calls was given up", open);
         }
         match choice.untried.pop() {
             Some(next) => {
-                let mut next = search.choose(Some(next));
+                let made =
+                    choice.guesses + usize::from(guesses < usize::MAX && search.is_guess(next));
+                if made > guesses {
+                    continue;
+                }
+                let mut next = Choice { guesses: made, ..search.choose(Some(next)) };
                 if !visited.insert((search.fingerprint, search.tree.fingerprint)) {
                     next.untried.clear();
                 }
@@ -131,7 +151,12 @@ impl Search<'_> {
                 break;
             }
         }
-        Choice { untried: self.candidates(), placed, undo }
+        Choice { untried: self.candidates(), placed, undo, guesses: 0 }
+    }
+
+    fn is_guess(&self, next: Next) -> bool {
+        matches!(next, Next::Make(index)
+            if matches!(self.ops[index].call.told, Told::Nothing) && !self.was_seen(index))
     }
 
     /// What may come next, the likeliest last.
