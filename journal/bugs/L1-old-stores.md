@@ -21,7 +21,7 @@ Three more ways led to the same loss.
 - The protocol has changed.
 - Linux does not say whether a page is loaded from or stored into. So any fetch of a file that the mount has open for reading and writing waits and fails as a write does: for a write lease beside a dead writer,
   and with `SIGBUS` or an error while the right cannot be logged. A mount that is frozen with such pages holds writers up for a write lease, and expires.
-  That is [H25](H25-read-waits-as-a-write.md), whose fix has since narrowed it.
+  That is [H25](H25-read-waits-as-a-write.md), of which only the expiry has since been mended.
 - Before 6.16, a take-back waits up to two seconds for a `write` to the file whose buffer is being fetched.
 - Mounts that keep touching such pages of one file take turns. Before 6.6 that includes `read`. Since 6.6, a reader that opens the file beside such a descriptor bypasses the page cache instead.
 

@@ -58,7 +58,7 @@ struct File {
     shed: Option<Range<u64>>,
     allowance: u64,
     has_lost_originals: bool,
-    /// The pages that have been [given up](Originals::give_up) or [not lent](Originals::not_lent), and not filled again.
+    /// The pages that have been [given up](Originals::give_up), and not filled again.
     given_up: BTreeSet<u64>,
     /// What has been fetched since the last write through the page cache, and by which one thread.
     lately_fetched: Option<(Range<u64>, Option<u32>)>,
@@ -282,12 +282,6 @@ impl Originals {
     pub fn give_up(&mut self, node: NodeId) {
         let Some(file) = self.files.get_mut(&node) else { return };
         file.given_up = file.originals.keys().copied().collect();
-    }
-
-    /// Other mounts may change the file under these pages, since no mapping was found that could store
-    /// into them. If one does, its stores will be [`Stores::unknown`] too.
-    pub fn not_lent(&mut self, node: NodeId, bytes: &Range<u64>) {
-        self.files.get_mut(&node).into_iter().for_each(|it| it.given_up.extend(indices(bytes)));
     }
 
     /// Finds the stores in a write-back that has just arrived. Its pages are their own originals from now on.

@@ -20,34 +20,28 @@ const STORING_ATTEMPTS: usize = 100;
 const LOOK_FOR_DEATH: Duration = Duration::from_millis(10);
 
 /// One line of `/proc/PID/maps`, of a shared mapping.
-pub(super) struct Mapping {
-    pub addresses: Range<u64>,
-    pub is_writable: bool,
+struct Mapping {
+    addresses: Range<u64>,
+    is_writable: bool,
     offset: u64,
-    pub device: (u32, u32),
-    pub ino: u64,
+    ino: u64,
 }
 
 fn shared_mappings(thread: u32) -> io::Result<Vec<Mapping>> {
-    Ok(shared_mappings_in(&fs::read(format!("/proc/{thread}/maps"))?))
-}
-
-pub(super) fn shared_mappings_in(maps: &[u8]) -> Vec<Mapping> {
     let parse = |line: &str| {
         let hex = |word| u64::from_str_radix(word, 16).ok();
         let mut words = line.split(' ');
         let (start, end) = words.next()?.split_once('-')?;
         let access = words.next().filter(|it| it.ends_with('s'))?;
-        let (offset, (major, minor)) = (words.next()?, words.next()?.split_once(':')?);
         Some(Mapping {
             addresses: hex(start)?..hex(end)?,
             is_writable: access.contains('w'),
-            offset: hex(offset)?,
-            device: (hex(major)? as u32, hex(minor)? as u32),
-            ino: words.next()?.parse().ok()?,
+            offset: hex(words.next()?)?,
+            ino: words.nth(1)?.parse().ok()?,
         })
     };
-    String::from_utf8_lossy(maps).lines().filter_map(parse).collect()
+    let maps = fs::read(format!("/proc/{thread}/maps"))?;
+    Ok(String::from_utf8_lossy(&maps).lines().filter_map(parse).collect())
 }
 
 /// Whether the thread is known to be in a call that has written back all pages of this file.

@@ -5,7 +5,6 @@
 //! another pid namespace, gets `None`, and `docs/limits.md` says what follows from that.
 
 mod buffers;
-mod mappers;
 mod memory;
 mod powers;
 pub mod processes;
@@ -22,7 +21,6 @@ use baton_protocol::Inode;
 use baton_protocol::acl::{self, SETGID, SETUID};
 use bytes::Bytes;
 
-pub use self::mappers::Mappers;
 pub use self::memory::{Reader, syncs_all_of};
 pub use self::powers::{Power, Powers, links_are_protected};
 pub use self::signals::{Listener, Signals, is_dying};

@@ -1,11 +1,11 @@
 //! The process behind a thread, its ancestors and their descriptors, the working directories, and the threads
 //! that are held up.
 
+use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
-use std::{fs, io};
 
 use baton_fuse::{Errno, NodeId};
 use baton_protocol::Name;
@@ -61,40 +61,29 @@ pub fn lineage(thread: u32) -> Vec<Process> {
 impl Process {
     /// Whether it has a descriptor of this node of that device. `None` if we may not look.
     pub fn has_open(&self, device: (u32, u32), node: NodeId) -> Option<bool> {
-        has_open(self.thread, device, node)
-    }
-}
-
-pub(super) fn has_open(thread: u32, device: (u32, u32), node: NodeId) -> Option<bool> {
-    let (thread, ino) = (format!("/proc/{thread}"), node.ino().0.to_string());
-    for entry in fs::read_dir(format!("{thread}/fdinfo")).ok()?.flatten() {
-        // Nothing else is followed, since it could lead to a file system that hangs.
-        let info = fs::read_to_string(entry.path()).unwrap_or_default();
-        if info.lines().find_map(|line| line.strip_prefix("ino:")).map(str::trim) != Some(&ino) {
-            continue;
+        let (thread, ino) = (format!("/proc/{}", self.thread), node.ino().0.to_string());
+        for entry in fs::read_dir(format!("{thread}/fdinfo")).ok()?.flatten() {
+            // Nothing else is followed, since it could lead to a file system that hangs.
+            let info = fs::read_to_string(entry.path()).unwrap_or_default();
+            if info.lines().find_map(|line| line.strip_prefix("ino:")).map(str::trim) != Some(&ino)
+            {
+                continue;
+            }
+            let link = Path::new(&thread).join("fd").join(entry.file_name());
+            match baton_fuse::node_at(&link, device) {
+                Ok(found) if found == Some(node) => return Some(true),
+                Ok(_) | Err(Errno::NOENT) => {}
+                Err(_) => return None,
+            }
         }
-        let link = Path::new(&thread).join("fd").join(entry.file_name());
-        match baton_fuse::node_at(&link, device) {
-            Ok(found) if found == Some(node) => return Some(true),
-            Ok(_) | Err(Errno::NOENT) => {}
-            Err(_) => return None,
-        }
+        Some(false)
     }
-    Some(false)
 }
 
 /// The processes or the threads that this directory lists.
 pub(super) fn numbers(dir: impl AsRef<Path>) -> impl Iterator<Item = u32> {
     let entries = fs::read_dir(dir).into_iter().flatten().flatten();
     entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok())
-}
-
-/// Whether the thread is its process's only one, and neither runs nor waits for a lock in the kernel.
-pub(super) fn is_alone_and_asleep(thread: u32) -> io::Result<bool> {
-    const THREADS: usize = 20;
-    let stat = fs::read(format!("/proc/{thread}/task/{thread}/stat"))?;
-    let stat = String::from_utf8_lossy(&stat);
-    Ok(field(&stat, THREADS) == Some("1") && !matches!(field(&stat, STATE), Some("R" | "D")))
 }
 
 /// The processes' working directories on this device. Only those are followed whose last names

@@ -120,20 +120,14 @@ impl Mappings {
         Fetch { node, bytes, thread, began }
     }
 
-    /// If the file `is_unmapped`, the pages are not lent under the right to buffer.
     pub fn end_fetch(
         self: &Arc<Self>,
         Fetch { node, bytes, thread, began }: Fetch,
         data: &[Bytes],
-        is_unmapped: bool,
     ) {
         if self.may_be_stored_into(node) {
-            let (data, mut originals) = (data.concat(), self.originals.lock());
-            originals.end_fetch((node, began), bytes.clone(), &data, thread);
-            if is_unmapped {
-                originals.not_lent(node, &bytes);
-            }
-            drop(originals);
+            let data = data.concat();
+            self.originals.lock().end_fetch((node, began), bytes, &data, thread);
             self.shed();
         }
     }

@@ -47,7 +47,6 @@ use self::revocations::Revocations;
 use self::truncate::CORRECTION_PATIENCE;
 pub use self::writes::Piece;
 use crate::attrs::Attrs;
-use crate::caller::Mappers;
 use crate::convert::Result;
 use crate::handles::Handles;
 use crate::kernel::{Caches, LOCK_PATIENCE, Transfer};
@@ -59,8 +58,6 @@ pub struct Files {
     handles: Handles<OpenFile>,
     mappings: Arc<Mappings>,
     revocations: Arc<Revocations>,
-    /// Only where we see every process, and a new mapping that can be stored into begins with no pages.
-    mappers: Option<Mappers>,
     deadlines: Option<Deadlines>,
     kept_elsewhere: KeptElsewhere,
     /// `close` waits as `fsync` does.
@@ -82,11 +79,8 @@ impl Files {
         read_lease: Duration,
     ) -> Files {
         let abilities = session.abilities();
-        let sees_all = abilities.sees_callers && abilities.numbers_every_caller;
-        let device = session.device().filter(|_| sees_all && abilities.maps_direct_files);
         Files {
             deadlines: session.start_deputy().map(|deputy| Deadlines::new(deputy, read_lease)),
-            mappers: device.map(Mappers::new),
             mappings: Mappings::new(caches.clone(), mapped_bytes),
             revocations: Revocations::new(caches.clone()),
             client,
@@ -282,11 +276,6 @@ impl Files {
             self.caches.hear_of_size(node, |it| it.heard_with_the_lock(at));
             Some(Transfer::locked(&self.caches, node))
         };
-        if let (Some(mappers), Open { flags } | Create { flags, .. }) = (&self.mappers, operation)
-            && flags & libc::O_ACCMODE == libc::O_RDWR
-        {
-            mappers.note_opener(caller.thread);
-        }
         match *operation {
             Write { source: WriteSource::Mapping, .. } => None,
             Write { offset, .. } => with_the_lock(node, Some(offset)),

@@ -2,15 +2,14 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use baton_client::Attr;
 use baton_fuse::{Caller, Errno, HandleId, NodeId, page_size};
 use baton_kernel_cache::{Pages, Transit};
 use baton_protocol::Inode;
 use bytes::Bytes;
-use futures::FutureExt;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::{Files, OpenFile};
 use crate::caller::{self, Reader};
@@ -19,15 +18,6 @@ use crate::kernel::{Fetching, LOCK_PATIENCE, Transfer};
 
 /// How long a caller that we cannot see waits for the inode's lock, which it may itself be holding.
 const UNSEEN_PATIENCE: Duration = Duration::from_secs(1);
-/// How long a fetch looks for mappings before it asks for the right to buffer, unless searches are slow.
-const SEARCH_HEAD_START: Duration = Duration::from_millis(20);
-/// How long it waits for that right before it begins a slow one.
-const SEARCH_DELAY: Duration = Duration::from_millis(100);
-/// How long it looks once the right is refused. Any call but `sendfile` and `splice` may be in a fault,
-/// for which its process may have the lock that the search needs.
-const SEARCH_PATIENCE: Duration = Duration::from_secs(10);
-const FAULT_SEARCH_PATIENCE: Duration = Duration::from_millis(500);
-const SEARCH_AGAIN: Duration = Duration::from_secs(1);
 /// These take no lock.
 const READS: [i64; 5] =
     [libc::SYS_read, libc::SYS_pread64, libc::SYS_readv, libc::SYS_preadv, libc::SYS_preadv2];
@@ -76,10 +66,15 @@ impl Files {
             (Fetching::start(&self.caches, node, asked.clone()), false);
         let held = self.revocations.hold(node, Transit::Fetch, asked.clone());
         let fetch = self.mappings.begin_fetch(node, asked.clone(), caller.thread).await;
-        let (arrived, mut is_unmapped) = (Instant::now(), false);
         loop {
-            if self.borrows_pages(node) && !is_unmapped {
-                is_unmapped = !self.borrow_if_mapped(open, caller, arrived).await?;
+            // Whichever handle fetches a page, a mapping of another can store into it.
+            if self.borrows_pages(node) {
+                tokio::select! {
+                    biased;
+                    lent = self.client.prepare_to_map(open.file.id()) => lent?,
+                    () = self.revocations.until_paused(node) => {}
+                }
+                open.file.check_room_for_stores()?;
             }
             if !held.begin_reading() {
                 continue;
@@ -102,64 +97,10 @@ impl Files {
                 && fetching.settle(began_at, end)
                 && held.end_reading()
             {
-                self.mappings.end_fetch(fetch, &pieces, is_unmapped);
+                self.mappings.end_fetch(fetch, &pieces);
                 self.set_deadline(open);
                 return Ok(pieces);
             }
-        }
-    }
-
-    /// Whichever handle fetches a page, a mapping of another can store into it. So this takes the right
-    /// to buffer, unless it finds first that there is no such mapping, and then returns false. One that
-    /// is made after the fetch has `arrived` waits for its pages, and drops them.
-    async fn borrow_if_mapped(
-        &self,
-        open: &OpenFile,
-        caller: Caller,
-        arrived: Instant,
-    ) -> Result<bool> {
-        let borrow = async {
-            tokio::select! {
-                biased;
-                lent = self.client.prepare_to_map(open.file.id()) => lent?,
-                () = self.revocations.until_paused(open.node) => {}
-            }
-            open.file.check_room_for_stores()?;
-            Ok(true)
-        };
-        let Some(mappers) = &self.mappers else { return borrow.await };
-        let is_unmapped = mappers.has_none(open.node, arrived, caller.thread).shared();
-        let is_found_unmapped =
-            |within| timeout(within, is_unmapped.clone()).map(|it| it == Ok(true));
-        if !open.file.is_sole_writer()
-            && mappers.is_quick(SEARCH_HEAD_START)
-            && is_found_unmapped(SEARCH_HEAD_START).await
-        {
-            return Ok(false);
-        }
-        let patience = async || {
-            let call = timeout(FAULT_SEARCH_PATIENCE, caller::system_call(caller.thread)).await;
-            match call.ok().flatten().map(|call| call.number) {
-                Some(libc::SYS_sendfile | libc::SYS_splice) => SEARCH_PATIENCE,
-                _ => FAULT_SEARCH_PATIENCE,
-            }
-        };
-        let until_unmapped = async {
-            sleep(SEARCH_DELAY).await;
-            let mut has_none = is_unmapped.clone().await;
-            while !has_none {
-                let since = Instant::now();
-                sleep(SEARCH_AGAIN).await;
-                has_none = mappers.has_none(open.node, since, caller.thread).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            borrowed = borrow => match borrowed {
-                Err(_) if is_found_unmapped(patience().await).await => Ok(false),
-                borrowed => borrowed,
-            },
-            () = until_unmapped => Ok(false),
         }
     }
 
