@@ -21,7 +21,9 @@ The cases `outage_hides_an_append`, `sendfile_misses_an_append_with_no_fault`, `
 ## Attack
 `offset_after_an_append_that_began_before_its_mount_had_heard` shows the wrong offset that is left, and is expected to fail.
 
-After such a race, the size of a file that was open only for writing stayed short, so the next append's offset was wrong too. It is now raised before the first returns (`offset_of_a_lone_append_after_a_race`).
+On the writer's own mount, `sendfile` can end short of an append that has not returned, though a `read` on another mount has shown it (`sendfile_misses_a_running_append_that_a_read_has_shown`, expected to fail). No fix has been tried.
+
+After appends that race, the size of a file that was open only for writing stayed short, so the next append's offset was wrong too. It is now raised before the first returns (`offset_of_a_lone_append_after_a_race`).
 
 The offset of the racing append itself cannot be mended. It is the kernel's size from before the request, plus the count in our answer, which may not exceed what was sent. `SEEK_CUR` asks us nothing, and `fuse_dev_do_write` refuses `ERESTARTSYS`.
 We tried setting it from outside, through a copy of the descriptor from `pidfd_getfd`. Set before the answer, it was overwritten 3 times of 3. Set after it, the program had read it first, 3 times of 3.
