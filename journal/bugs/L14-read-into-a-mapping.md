@@ -34,3 +34,5 @@ The cases `read_into_a_mapping_is_lost_after_msync`, `every_call_that_reads_into
 - Linux pins the page for a write to `/proc/PID/mem` too, so that could be lost in the same way. The mount now reads each page's bytes back, and stores them again if need be. Neither this nor the last has a test.
 - A caller that changes its vector, its descriptor or its mappings during the call can have the bytes put elsewhere, but only into its own memory.
 - A 32-bit program's calls were not recognised. They now are.
+- The reads of one `io_submit` were matched by their files' numbers alone, which two clusters give out alike. A read of the other cluster's file then ended with the bytes of ours.
+  The device is now compared too. The case is `libaio_beside_a_file_with_the_same_number_elsewhere`.

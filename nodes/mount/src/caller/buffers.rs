@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 
 use super::SystemCall;
 
@@ -61,10 +62,11 @@ impl ReadCall {
         Some(ReadCall { kind, word, descriptor: descriptor as i32, address, count, offset })
     }
 
-    /// The buffers of each of the call's reads that takes in this byte of the file `ino`.
+    /// The buffers of each of the call's reads that takes in this byte of the file `ino` of our `device`.
     pub fn reads_at(
         self,
         (thread, memory): (u32, &File),
+        device: Option<(u32, u32)>,
         (ino, byte): (u64, u64),
     ) -> io::Result<Vec<Vec<Buffer>>> {
         let Kind::Submit = self.kind else {
@@ -76,7 +78,11 @@ impl ReadCall {
             let read = self.submitted(memory, block).filter(|it| it.offset <= byte)?;
             let buffers = read.buffers(memory, read.offset).ok()?;
             buffers.last().filter(|it| byte < it.at.saturating_add(it.len))?;
-            read.start(thread, ino).map(|_| buffers)
+            read.start(thread, ino)?;
+            // A file of another file system can have the same number.
+            let link = format!("/proc/{thread}/fd/{}", read.descriptor);
+            let node = device.map(|device| baton_fuse::node_at(Path::new(&link), device));
+            (node != Some(Ok(None))).then_some(buffers)
         };
         Ok(self
             .words(memory, self.count.min(SUBMITTED_MAX))?

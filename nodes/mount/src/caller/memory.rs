@@ -81,6 +81,7 @@ impl Reader {
     /// them into those parts of its buffers that are shared mappings of the files `mapped`.
     pub async fn store_what_is_read(
         mut self,
+        device: Option<(u32, u32)>,
         (ino, offset): (u64, u64),
         pieces: &[Bytes],
         mapped: Vec<u64>,
@@ -94,7 +95,7 @@ impl Reader {
             if mappings.is_empty() {
                 return Ok(());
             }
-            let reads = call.reads_at((thread, self.memory()?), (ino, offset))?;
+            let reads = call.reads_at((thread, self.memory()?), device, (ino, offset))?;
             // Nothing says which of them this is, and another thread may be using one that has ended.
             let is_in_doubt =
                 reads.len() > 1 && numbers(format!("/proc/{thread}/task")).count() > 1;

@@ -175,7 +175,8 @@ impl Files {
         let pieces = open.file.read_pieces(offset, len).await?;
         self.prepare_for_next_read(open).await?;
         if let Some(reader) = reader {
-            let stored = reader.store_what_is_read((open.node.ino().0, offset), &pieces, mapped);
+            let place = (open.node.ino().0, offset);
+            let stored = reader.store_what_is_read(self.caches.device(), place, &pieces, mapped);
             stored.await.map_err(|_| Errno::IO)?;
         }
         Ok(pieces)
