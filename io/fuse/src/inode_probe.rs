@@ -135,7 +135,7 @@ impl Visited {
     /// Returns once the kernel has given us the inode's lock. Every call that had it before has then
     /// taken in its answer. Removing an attribute is the cheapest call that takes the lock.
     pub fn pass_lock(&self) -> Result<(), Errno> {
-        let path = format!("/proc/self/fd/{}", self.0.as_raw_fd());
+        let path = format!("/proc/thread-self/fd/{}", self.0.as_raw_fd());
         match rustix::fs::removexattr(path, LOCK_XATTR) {
             Ok(()) | Err(Errno::NODATA) => Ok(()),
             Err(error) => Err(error),

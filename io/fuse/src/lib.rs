@@ -45,6 +45,7 @@ pub use request::{
 pub use rustix::io::Errno;
 pub use rustix::param::page_size;
 pub use session::{REQUEST_COUNT_XATTR, Session};
+pub use sys::apart;
 pub use sys::memory_file;
 pub use sys::own_control_groups;
 pub use write_backs::WriteBacks;

@@ -148,6 +148,23 @@ pub fn with_only(
     outcome.recv().map_err(io::Error::other)?
 }
 
+/// Makes a call on our own mount from a thread that has only the three standard descriptors. No signal
+/// ends the wait for a request that we have read, so a thread that shared the connection's descriptor
+/// would keep that open for good if we were killed. If no thread can be started, this one makes the call.
+///
+/// `call` must use no descriptor that it has not opened, hand none on, and wake no task.
+pub fn apart<T: Send>(call: impl Fn() -> T + Sync) -> T {
+    let alone = || {
+        // SAFETY: it closes only copies, in a table that no other thread has, or else nothing.
+        unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) };
+        call()
+    };
+    std::thread::scope(|scope| match std::thread::Builder::new().spawn_scoped(scope, alone) {
+        Ok(thread) => thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
+        Err(_) => call(),
+    })
+}
+
 /// Dirties the first page of a file through a shared mapping, in a child process.
 ///
 /// The store can wait for a write-back of that page, with its address space locked. If that space

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_fuse::{Errno, NodeId, Notice, Visited};
+use baton_fuse::{Errno, NodeId, Notice, Visited, apart};
 use baton_kernel_cache::{Errand, Place};
 use baton_protocol::Name;
 use parking_lot::Mutex;
@@ -33,13 +33,16 @@ impl Caches {
         let (caches, running) = (self.clone(), Arc::new(Mutex::new(None)));
         let (is_expiry, thread) = (matches!(errand, Errand::Expire { .. }), running.clone());
         let mut call = Pool::Requests.run(move || {
-            if !caches.ledger().errands().begin(this_thread()) {
-                return false;
-            }
-            *thread.lock() = Some(this_thread());
-            let outcome = caches.make_call(&errand);
-            *thread.lock() = None;
-            caches.ledger().errands().end(this_thread());
+            let outcome = apart(|| {
+                if !caches.ledger().errands().begin(this_thread()) {
+                    return Err(Errno::AGAIN);
+                }
+                *thread.lock() = Some(this_thread());
+                let outcome = caches.make_call(&errand);
+                *thread.lock() = None;
+                caches.ledger().errands().end(this_thread());
+                outcome
+            });
             outcome
                 .inspect_err(|error| tracing::debug!(%error, ?errand, "an errand failed"))
                 .is_ok()
@@ -126,8 +129,8 @@ impl Caches {
     /// Has the kernel find the name, as it would for any program.
     pub async fn look_up(self: &Arc<Self>, (dir, name): Place) -> Result<(), Errno> {
         let caches = self.clone();
-        let call = Pool::Requests.run(move || caches.reach_somehow(dir)?.look_up(name.as_bytes()));
-        call.await.unwrap_or(Err(Errno::IO))
+        let call = move || caches.reach_somehow(dir)?.look_up(name.as_bytes());
+        Pool::Requests.run(|| apart(call)).await.unwrap_or(Err(Errno::IO))
     }
 
     /// Without privilege, only a path leads there.

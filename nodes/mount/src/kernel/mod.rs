@@ -16,7 +16,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use baton_client::Client;
-use baton_fuse::{Errno, InodeProbe, Kernel, NodeId, Notice, Session, SideDoor, WriteBacks};
+use baton_fuse::{Errno, InodeProbe, Kernel, NodeId, Notice, Session, SideDoor, WriteBacks, apart};
 use baton_kernel_cache::duties::{self, Position};
 use baton_kernel_cache::{Ledger, MARGIN, NAME_LEASE, Recall};
 use baton_net::clock::tick as now;
@@ -138,7 +138,7 @@ impl Caches {
             }
             Some(())
         };
-        let _ = Pool::Requests.run(show).await;
+        let _ = Pool::Requests.run(|| apart(show)).await;
     }
 
     /// Nobody revokes our own change from us, and others may see it before the kernel hears that

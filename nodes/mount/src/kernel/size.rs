@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use baton_fuse::{Errno, NodeId, Notice, Visited, page_size};
+use baton_fuse::{Errno, NodeId, Notice, Visited, apart, page_size};
 use baton_kernel_cache::{MARGIN, Pages, Size, duties::Driver};
 use baton_protocol::Inode;
 use futures::future::select;
@@ -70,8 +70,7 @@ impl Caches {
             let caches = self.clone();
             Pool::Locks.run(move || {
                 let probe = caches.inode_probe.as_ref();
-                let passed =
-                    probe.is_some_and(|it| it.visit(node).and_then(|it| it.pass_lock()).is_ok());
+                let passed = probe.is_some_and(|it| apart(|| it.visit(node)?.pass_lock()).is_ok());
                 caches.size(node, |size| size.end_pass(passed));
                 caches.settled.notify_waiters();
             });
@@ -136,7 +135,7 @@ impl Caches {
             Some(true)
         };
         let was_found = match self.inode_probe {
-            Some(_) => Pool::Looks.run(look).await.ok().flatten(),
+            Some(_) => Pool::Looks.run(|| apart(look)).await.ok().flatten(),
             None => None,
         };
         match was_found {
@@ -290,7 +289,7 @@ impl Caches {
     async fn believes_at_least(self: &Arc<Self>, node: NodeId, size: u64) -> bool {
         let caches = self.clone();
         let look = move || caches.inode_probe.as_ref()?.visit(node).ok()?.believed_size().ok();
-        matches!(Pool::Looks.run(look).await, Ok(Some(believed)) if believed >= size)
+        matches!(Pool::Looks.run(|| apart(look)).await, Ok(Some(believed)) if believed >= size)
     }
 
     pub(super) fn lengthen(&self, node: NodeId, (data_version, wanted): (u64, u64)) {
@@ -323,12 +322,18 @@ impl Caches {
         self.inode_probe.is_some() || self.side_door.is_some()
     }
 
-    fn visit(&self, node: NodeId) -> Result<Visited, Errno> {
-        let by_handle = self.inode_probe.as_ref().map_or(Err(Errno::PERM), |it| it.visit(node));
-        by_handle.or_else(|error| match &self.side_door {
-            Some(side_door) => self.own_call(node, || side_door.visit(node)),
+    /// `act` is bound by the rules of [`apart`].
+    fn visit<T: Send>(
+        &self,
+        node: NodeId,
+        act: impl Fn(Visited) -> Result<T, Errno> + Sync,
+    ) -> Result<T, Errno> {
+        let by_handle = self.inode_probe.as_ref().map(|it| apart(|| it.visit(node).map(&act)));
+        by_handle.unwrap_or(Err(Errno::PERM)).unwrap_or_else(|error| match &self.side_door {
+            // It takes the connection's descriptor.
+            Some(side_door) => act(self.own_call(node, || side_door.visit(node))?),
             None if self.can_shorten() => Err(error),
-            None => self.own_call(node, || self.walk_to_file(node)),
+            None => apart(|| act(self.own_call(node, || self.walk_to_file(node))?)),
         })
     }
 
@@ -391,7 +396,7 @@ impl Caches {
         let mut patience = LOCK_PATIENCE;
         loop {
             let caches = self.clone();
-            let look = Pool::Looks.run(move || caches.visit(node)?.believed_size());
+            let look = Pool::Looks.run(move || caches.visit(node, |it| it.believed_size()));
             if let Ok(seen) = timeout(patience, look).await {
                 return seen.ok()?.ok();
             }
@@ -438,8 +443,7 @@ impl Caches {
     /// No notice shortens a file, so we have the kernel ask until we see that it has listened.
     pub(super) fn shorten(&self, node: NodeId, gives_way: fn(&Pages) -> bool) {
         self.size(node, Size::start_look);
-        let visited = self.visit(node);
-        let seen = visited.and_then(|file| {
+        let seen = self.visit(node, |file| {
             let true_size = || self.own_call(node, || file.true_size());
             let mut size = true_size()?;
             for _ in 0..SHORTENING_ATTEMPTS {
