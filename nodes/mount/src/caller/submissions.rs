@@ -3,6 +3,7 @@
 //! A thread stays in `io_submit` until its writes are answered, so they are among that call's arguments.
 //! An entry of a ring stays in memory until the program uses its place again. Neither says which write
 //! is in hand, so we look for those that write these very bytes, and believe them only if they agree.
+//! A ring's vector may be used again at once, so its entry may be the one whatever bytes it now leads to.
 
 use std::fs::{self, File};
 
@@ -42,14 +43,19 @@ pub async fn submitted(thread: u32, (ino, offset): (u64, u64), piece: Bytes) -> 
     let call = system_call(thread).await;
     let look = move || {
         let memory = File::open(format!("/proc/{thread}/mem")).ok()?;
-        let entries = match call {
-            Some(call) if call.number == libc::SYS_io_submit => of_libaio(&memory, call)?,
-            _ => of_rings(thread, &memory)?,
-        };
+        let libaio = call.filter(|it| it.number == libc::SYS_io_submit);
+        let entries =
+            libaio.map_or_else(|| of_rings(thread, &memory), |it| of_libaio(&memory, it))?;
         let found = entries.iter().filter_map(|it| Some((it, it.judge(&memory, offset, &piece)?)));
         let found = Vec::from_iter(found);
         let (_, verdict) = found.iter().find(|(entry, _)| entry.is_for(thread, ino))?;
-        found.iter().all(|(_, other)| other == verdict).then_some(*verdict)
+        let may_differ = |it: &Entry| {
+            it.is_vector
+                && it.appends() == (*verdict == Submitted::AtItsOffset)
+                && (it.descriptor.is_none() || it.is_for(thread, ino))
+        };
+        let is_in_doubt = libaio.is_none() && entries.iter().any(may_differ);
+        (!is_in_doubt && found.iter().all(|(_, other)| other == verdict)).then_some(*verdict)
     };
     tokio::time::timeout(MEMORY_PATIENCE, Pool::Callers.run(look)).await.ok()?.ok()?
 }
@@ -113,9 +119,13 @@ fn ring_in(line: &str) -> Option<(u64, u64)> {
 }
 
 impl Entry {
+    fn appends(&self) -> bool {
+        self.flags & libc::RWF_APPEND as u32 != 0
+    }
+
     /// `None` unless the piece may be a part of this write.
     fn judge(&self, memory: &File, offset: u64, piece: &[u8]) -> Option<Submitted> {
-        let appends = self.flags & libc::RWF_APPEND as u32 != 0;
+        let appends = self.appends();
         let begins_here = appends || self.offset == u64::MAX;
         let mut skip = if begins_here { 0 } else { offset.checked_sub(self.offset)? };
         let buffers = match self.is_vector {

@@ -39,7 +39,8 @@ impl LongAppends {
         caches: Arc<Caches>,
     ) -> Result<()> {
         let (LongAppends { let_go, gives_way_until }, began) = (self, Instant::now());
-        if gives_way_until.lock().is_some_and(|until| began < until) {
+        gives_way_until.lock().take_if(|until| *until <= began);
+        if self.gave_way() {
             return Ok(());
         }
         // Otherwise one call after another could keep them out for ever.
@@ -57,6 +58,11 @@ impl LongAppends {
             });
         }
         Ok(())
+    }
+
+    /// Whether other mounts may have been let in since the last piece.
+    pub fn gave_way(&self) -> bool {
+        self.gives_way_until.lock().is_some()
     }
 
     /// The piece in hand is the last of its call.

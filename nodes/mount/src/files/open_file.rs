@@ -38,7 +38,8 @@ pub(super) struct Creation {
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Made {
     AtItsOffset,
-    AtTheEnd,
+    /// Which it left here.
+    AtTheEnd(u64),
 }
 
 /// The rest of an append that we have made whole, and whose further pieces the kernel has yet to send.

@@ -110,7 +110,7 @@ impl Files {
                 lent = Some(open.file.cover_pages().await?);
                 self.set_deadline(open);
             }
-            self.write_piece(open, (&piece, whole?), place).await
+            self.write_piece(open, (&piece, whole?), (place, before)).await
         };
         let landed = match piece.is_cached {
             true => {
@@ -147,7 +147,7 @@ impl Files {
         &self,
         open: &OpenFile,
         (piece, Whole { data: whole, mut may_go_on }): (&Piece, Whole),
-        mut place: Place,
+        (mut place, before): (Place, Option<Made>),
     ) -> Result<Range<u64>> {
         let Piece { caller, offset, ref data, .. } = *piece;
         if piece.drop_setid {
@@ -162,19 +162,31 @@ impl Files {
         }
         if let Place::Both(tenure) = place {
             if open.file.write_in(tenure, offset, whole.clone()).await? {
-                open.note_piece(caller.thread, piece.bytes().end, Made::AtTheEnd);
+                open.note_piece(
+                    caller.thread,
+                    piece.bytes().end,
+                    Made::AtTheEnd(piece.bytes().end),
+                );
                 return Ok(at(offset));
             }
             (place, may_go_on) = (Files::ask_for_place(piece).await, true);
         }
+        let must_follow = before.filter(|_| place == Place::End && open.long_appends.gave_way());
         if may_go_on && place == Place::End {
             open.long_appends.keep_others_out(&open.file, open.node, self.caches.clone()).await?;
         }
         // Meanwhile no other mount changes the file.
         let must_be_alone = place == Place::Either
+            || must_follow.is_some()
             || place == Place::End && whole.len() > FLUSH_INLINE_MAX as usize;
         let _alone =
             OptionFuture::from(must_be_alone.then(|| open.file.cover_pages())).await.transpose()?;
+        // Another mount has appended since the last piece, so the call ends with a short count.
+        if let Some(Made::AtTheEnd(end)) = must_follow
+            && open.file.attr().await?.value.size != end
+        {
+            return Err(Errno::INTR.into());
+        }
         if place == Place::Either {
             place = self.settle_place(open, piece).await?;
         }
@@ -185,7 +197,7 @@ impl Files {
         }
         let landed = at(open.file.append(whole.clone()).await?);
         if may_go_on {
-            open.note_piece(caller.thread, piece.bytes().end, Made::AtTheEnd);
+            open.note_piece(caller.thread, piece.bytes().end, Made::AtTheEnd(landed.end));
         }
         open.note_appended(
             caller.thread,
@@ -207,7 +219,7 @@ impl Files {
             (true, true) => Place::End,
             // The offsets of an append's later pieces count from the first, wherever that has landed.
             (false, false)
-                if before == Some(Made::AtTheEnd)
+                if matches!(before, Some(Made::AtTheEnd(_)))
                     && Files::ask_for_place(piece).await == Place::End =>
             {
                 Place::End
