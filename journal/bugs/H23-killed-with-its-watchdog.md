@@ -10,7 +10,7 @@ A thread that sent a notice was waiting, beyond the reach of any signal, for a p
 On such kernels, notices that can block are written by couriers: threads whose only descriptor is a clone of the connection. The process's own descriptor then closes at its death, which fails the requests that it had read.
 That frees the courier, and the connection ends.
 
-**It is fixed in part.** A courier that waits for a request which had not been read stays stuck, and so does a thread that is in a call on the mount itself. Whoever writes a notice keeps the connection open, so only a survivor can end those.
+**It is fixed in part.** A courier that waits for a request which had not been read stays stuck. Whoever writes a notice keeps the connection open, so only a survivor can end that.
 
 ## Cost
 On those kernels, and on a mount without a loop device, each such notice passes between two threads, and a waiting one holds two.
@@ -23,3 +23,7 @@ The case `mount_killed_with_its_watchdog_hangs_its_callers`, under Linux 6.1.
 
 That cannot be mended from inside. `fuse_dev_release` fails unread requests only when the last descriptor of the connection goes, a notice keeps its descriptor until it returns, and its wait for a page ignores signals.
 Linux can lock a page and queue its read at any time, also while the mount is stopped, and we know of no other way to take a mapped page from another process.
+
+The first case still failed about half the time on busy cores. A thread that shared our descriptors was in a call on the mount itself, whose request for the root's attributes had been read and was waiting for the cluster.
+Looks at sizes and errands are now made by a thread that has none of our descriptors, which costs the start of a thread for each. With four mounts killed at once, three hung in each of two runs before, and none in two runs after.
+The side door needs the connection's descriptor, so its calls still share them. So do the few that are made at a mount's start, at an expiry and after a failed sync.

@@ -26,6 +26,10 @@ That left a write that begins before its mount has heard. If its offset is not t
 these very bytes, if they agree and one is for this file. That costs a look through the caller's mappings and rings, only in such a race.
 `plain_write_by_io_uring_gets_eintr`, `append_by_io_uring_lands_in_a_hole` and `submitted_writes_land_right_before_their_mount_has_heard` failed before, and pass now.
 
+A ring's vector may be used again as soon as it is submitted. An append's entry then no longer led to its bytes, a plain entry with the same buffer was believed, and 100 synced bytes were overwritten.
+Now nothing is believed while any entry with a vector, which may be for this file, has the other flag (`append_by_io_uring_is_taken_for_another_entry`).
+An entry that has been used again can still be mistaken for one with the same bytes, in a program that makes both kinds of write to one file.
+
 ## What cannot be mended
 A caller that the mount cannot see shows no flags, nor does an entry that has been used again, and a registered file does not say which it is. `generic_write_checks` turns an append into a write at the kernel's size, and `fuse_write_flags`
 passes on only the descriptor's flags and those of a sync. So the two calls send the same request, and have different right outcomes. Nor can we have Linux make the call again: `fuse_dev_do_write` refuses `ERESTARTSYS`.

@@ -32,3 +32,6 @@ because the `open` truncates before the old descriptor is closed. Such a truncat
 A process that merely had the locked file open through the expiry is still stopped until it or the holder closes that.
 
 The cases are `holder_of_a_lost_lock_maps_the_locked_file_anew`, `lost_lock_of_a_description_outlives_its_taker` and `shell_takes_a_lost_lock_anew`. Each failed before its fix.
+
+`shell_takes_a_lost_lock_anew` failed on crowded cores, 8 times of 8 beside 90 busy loops. A mount takes every call for an old one until it has looked at all of the machine's threads, and with 8,000 of them that took nearly 7 s.
+The case gave it 2 s, and now waits until it has.

@@ -12,7 +12,7 @@ The pieces of a longer append, and those of 256 KiB or more whose call cannot be
 
 A call that cannot be seen, and has over 256 small buffers, can still be torn. Its first piece looks like any append of 256 bytes or more. We tried keeping the right for all of those, which mended it. But beside a reader on another mount that kept
 mapping the file for writing, each append of 700 bytes then took 2.07 s instead of 0.02 s: the piece waits for that mount to catch up, which waits for a page, whose fetch waits for the right.
-Long appends meet that cycle too. So one that has waited three quarters of a read lease for other mounts, while one of them wants the right, gives it up, and for four read leases that descriptor's appends can be torn as before.
+Long appends meet that cycle too. So one that has waited three quarters of a read lease for other mounts, while one of them wants the right, gives it up, and for four read leases that descriptor's appends keep nobody out.
 
 ## Cost
 Each append of 256 bytes or more costs a look in `/proc`, and a long one a copy in the mount's memory. Other mounts' writes to the file wait for the whole of a long append, and while one does, each piece waits 20 ms for it.
@@ -24,3 +24,6 @@ The cases `appends_by_writev`, `appending_writev_is_torn` and `long_appends_are_
 An append of 72 MiB, and one of 8 MiB in a pid namespace, were torn. `very_long_append_is_torn`, `long_append_in_a_container_is_torn` and `long_appends_in_a_container_keep_others_out` pass now.
 A sole writer's long `RWF_APPEND` was taken for a plain write, and torn if another mount began meanwhile. Once, its later pieces also overwrote that mount's append. The piece after an appended one is now asked about unless its offset is the file's end, and is never taken for a call's first. Any piece of 256 KiB or more at the end of a file now costs a look in `/proc` (`long_pwritev2_of_a_sole_writer_is_torn`).
 `writev_in_a_container_is_torn` is expected to fail.
+
+A reader's mount was frozen during an append of 72 MiB. The append gave way, another mount's byte landed inside it, and it returned its whole length. Now a piece that follows such a wait is made only if the file still ends where the last one did.
+Otherwise the call ends with a short count (`long_append_is_torn_while_a_reader_stands_still`). Nothing marks a call's first piece, so within those four read leases a new call can get `EINTR` instead.
