@@ -30,6 +30,9 @@ A ring's vector may be used again as soon as it is submitted. An append's entry 
 Now nothing is believed while any entry with a vector, which may be for this file, has the other flag (`append_by_io_uring_is_taken_for_another_entry`).
 An entry that has been used again can still be mistaken for one with the same bytes, in a program that makes both kinds of write to one file.
 
+The later pieces of an unseen `RWF_APPEND` of 30 MiB overwrote a byte that another mount had appended and synced meanwhile, since their offsets were not the kernel's size (`long_unseen_append_overwrites_another`).
+A piece that follows one of 256 KiB or more which may have been an append is now in the same doubt, so the call ends with a short count where it would replace bytes. A plain write of such a caller can get `EINTR` there once.
+
 ## What cannot be mended
 A caller that the mount cannot see shows no flags, nor does an entry that has been used again, and a registered file does not say which it is. `generic_write_checks` turns an append into a write at the kernel's size, and `fuse_write_flags`
 passes on only the descriptor's flags and those of a sync. So the two calls send the same request, and have different right outcomes. Nor can we have Linux make the call again: `fuse_dev_do_write` refuses `ERESTARTSYS`.

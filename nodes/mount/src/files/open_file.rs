@@ -40,6 +40,8 @@ pub(super) enum Made {
     AtItsOffset,
     /// Which it left here.
     AtTheEnd(u64),
+    /// At its offset, though it may be of an append that has more to come.
+    InDoubt,
 }
 
 /// The rest of an append that we have made whole, and whose further pieces the kernel has yet to send.

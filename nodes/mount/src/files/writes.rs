@@ -62,6 +62,10 @@ impl Piece {
         self.offset..self.offset + self.data.len() as u64
     }
 
+    fn is_full(&self) -> bool {
+        self.data.len() >= FULL_PIECE_MIN
+    }
+
     fn whole_pages(&self) -> Range<u64> {
         let page = page_size() as u64;
         self.offset.next_multiple_of(page)..self.bytes().end / page * page
@@ -85,7 +89,7 @@ impl Piece {
         Ok(match caller::whole_write(self.caller.thread, &self.data, at_most).await? {
             WholeWrite::Bytes(data) => Whole { data, may_go_on: false },
             WholeWrite::TooLong => alone(true),
-            WholeWrite::Unknown => alone(self.data.len() >= FULL_PIECE_MIN),
+            WholeWrite::Unknown => alone(self.is_full()),
         })
     }
 }
@@ -162,11 +166,9 @@ impl Files {
         }
         if let Place::Both(tenure) = place {
             if open.file.write_in(tenure, offset, whole.clone()).await? {
-                open.note_piece(
-                    caller.thread,
-                    piece.bytes().end,
-                    Made::AtTheEnd(piece.bytes().end),
-                );
+                let end = piece.bytes().end;
+                let made = if piece.is_full() { Made::InDoubt } else { Made::AtTheEnd(end) };
+                open.note_piece(caller.thread, end, made);
                 return Ok(at(offset));
             }
             (place, may_go_on) = (Files::ask_for_place(piece).await, true);
@@ -187,12 +189,14 @@ impl Files {
         {
             return Err(Errno::INTR.into());
         }
+        let is_in_doubt = place == Place::Either && piece.is_full();
         if place == Place::Either {
             place = self.settle_place(open, piece).await?;
         }
         if place != Place::End {
             open.file.write(offset, whole).await?;
-            open.note_piece(caller.thread, piece.bytes().end, Made::AtItsOffset);
+            let made = if is_in_doubt { Made::InDoubt } else { Made::AtItsOffset };
+            open.note_piece(caller.thread, piece.bytes().end, made);
             return Ok(at(offset));
         }
         let landed = at(open.file.append(whole.clone()).await?);
@@ -212,7 +216,8 @@ impl Files {
     /// `O_APPEND` disagree, unless the offset is sure to be the end of the file either way.
     async fn place(&self, open: &OpenFile, piece: &Piece, before: Option<Made>) -> Place {
         let by_descriptor = piece.flags & libc::O_APPEND != 0;
-        let by_offset = self.caches.size(open.node, |size| size.may_be_believed(piece.offset));
+        let by_offset = self.caches.size(open.node, |size| size.may_be_believed(piece.offset))
+            || !by_descriptor && before == Some(Made::InDoubt);
         let has_appended = open.has_appended(piece.caller.thread, piece.offset, &piece.data);
         match (by_descriptor, by_offset) {
             _ if has_appended => Place::End,
@@ -228,10 +233,7 @@ impl Files {
             _ => match open.file.ends_at(piece.offset) {
                 Some(_) if by_descriptor => Place::End,
                 // If it is an append, its other pieces must follow it whoever writes meanwhile.
-                Some(_)
-                    if piece.data.len() >= FULL_PIECE_MIN
-                        && Files::ask_for_place(piece).await == Place::End =>
-                {
+                Some(_) if piece.is_full() && Files::ask_for_place(piece).await == Place::End => {
                     Place::End
                 }
                 Some(tenure) => Place::Both(tenure),
