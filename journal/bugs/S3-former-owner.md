@@ -34,3 +34,6 @@ Three users made random calls through two mounts, by path and through old descri
 That was done with the defaults, with `long_names`, and with every fast path. No former owner got through. The new owner of an open directory was refused if its mode had been changed just before the `chown`, which is mended.
 After that, 40 s in each of the three settings showed no difference. The first fix had also left the new owner refused by a cached name, by another link, in an open directory and behind a slow server. Each of those has its case.
 Two mounts that gave the same directories away by turns, amid moves, never waited more than 0.1 s, and a file system mounted on such a directory stayed.
+
+The black box then found the new owner refused with `buffer_names`. A `chown` told nobody while its mount could still buffer the file's changes, though another had the file open or its name cached.
+Now it tells nobody only if the directory is still delegated too, and the file is open nowhere else. The case is `new_owner_of_a_file_that_was_created_in_a_buffer`.

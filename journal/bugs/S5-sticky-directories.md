@@ -21,3 +21,4 @@ The cases `rename_replaces_anothers_file_in_a_sticky_folder` and `a_removal_race
 ## Attack
 The random calls of [S3](S3-former-owner.md#attack) included removals and renames in a sticky directory whose files changed hands, and showed no difference.
 On Linux 6.1 with `fs.protected_regular = 2`, two users raced to create 300 names. The loser never opened the winner's file.
+With `buffer_names`, a user made, linked, renamed and removed files, symlinks and directories in a sticky directory without an error, and another user was refused.

@@ -24,3 +24,13 @@ A mount whose kernel has any directory reads each process's `cwd` link twice in 
 
 ## Tests
 The cases `working_directory_keeps_its_old_parent` and `own_rename_leaves_the_real_directory_behind`, and those of `posix/moves.rs`. The last of these shows the lag of `getcwd`, and is allowed to fail.
+
+## Attack
+Two mounts moved six directories into each other while processes worked in them. `make`, `git`, `rsync`, `tar` and `cp -al` ran in a project that both kept moving. Directories were moved below a mount point, under a bind mount and after `umount -l`.
+No call hung or gave `ESTALE`, and every `..` was right. `git` and `rsync` failed now and then on an absolute path that they had taken before a move. Two things broke:
+
+- **A rename waited for its own lock,** on a mount that cannot see its callers. Linux checks permissions again under the lock, and that request was held for a move which needed the lock: 3 s, and `ESTALE` the second time.
+  Nothing tells such a caller from a walk. So it is let through once one of our threads has been seen ten times to wait for a lock that no request explains. A walk that is held at the same moment is let through too, and can then find the old parent.
+  The case is `unseen_rename_waits_for_its_own_lock`.
+- **The watch detached what was mounted below a working directory,** because the move dropped its old name and then the made-up one. A move that is followed by a lookup of the true name now drops neither.
+  The test is `a_working_directory_takes_along_what_is_mounted_below_it`.

@@ -12,8 +12,8 @@ use crate::errands::Errand;
 use crate::gate::Gate;
 use crate::ledger::{Change, Found, Ledger, RequestContext};
 use crate::node_id::NodeId;
-use crate::places::{MADE_UP, Place};
-use crate::recall::{Chore, Recall};
+use crate::places::{Place, made_up_name};
+use crate::recall::{Chore, Mover, Recall};
 use crate::renewal::Renewal;
 
 /// Most waits are over before it is worth looking why they are not.
@@ -169,7 +169,7 @@ pub async fn make_way(driver: &impl Driver, parent: NodeId, found: &Found) {
     let Some(starts) = starts else { return };
     let until = driver.now() + MOVE_PATIENCE;
     if starts {
-        driver.start(Chore::Move { dir, to, until, insists: false });
+        driver.start(Chore::Move { dir, to, until, mover: Mover::Lookup });
     }
     driver.wait(until, |ledger| !ledger.is_moving(dir)).await;
 }
@@ -181,6 +181,7 @@ pub async fn follow(
     dir: NodeId,
     places: &[Place],
     parent: NodeId,
+    is_named_next: bool,
 ) -> Option<bool> {
     let is_there = |ledger: &mut Ledger| !ledger.places().has_moved(dir, parent);
     if driver.with_ledger(is_there) {
@@ -195,7 +196,8 @@ pub async fn follow(
             && ledger.places().start_move(dir)
     });
     starts.then_some(())?;
-    driver.start(Chore::Move { dir, to, until: driver.now() + MOVE_PATIENCE, insists: true });
+    let (until, mover) = (driver.now() + MOVE_PATIENCE, Mover::User { is_named_next });
+    driver.start(Chore::Move { dir, to, until, mover });
     let has_ended = |ledger: &Ledger| !ledger.is_moving(dir) || ledger.places_of(dir) != places;
     while !driver.with_ledger(|ledger| has_ended(ledger)) {
         driver.wait(driver.now() + LOOK_AT_LEAST_EVERY, has_ended).await;
@@ -204,6 +206,14 @@ pub async fn follow(
         let is_there = is_there(ledger);
         (is_there || ledger.places().of(dir) == places).then_some(is_there)
     })
+}
+
+/// Must come after a [`follow`] that was to be named next, in case it has not been.
+pub async fn drop_made_up_name(driver: &impl Driver, dir: NodeId, parent: NodeId) {
+    let place = (parent, made_up_name(dir));
+    if driver.with_ledger(|ledger| ledger.places().of(dir).last() == Some(&place)) {
+        driver.drop_name(place.0, place.1).await;
+    }
 }
 
 /// A rename has been made, and its other name leads to `found` now. The kernel is about to move the
@@ -243,8 +253,8 @@ pub async fn do_chore(driver: &impl Driver, chore: Chore) {
             driver.expire_names(dir, Vec::new()).await;
             driver.with_ledger(|ledger| ledger.end_unlink(file));
         }
-        Chore::Move { dir, to, until, insists } => {
-            move_directory(driver, dir, to, until, insists).await
+        Chore::Move { dir, to, until, mover } => {
+            move_directory(driver, dir, to, until, mover).await
         }
     }
     driver.wake();
@@ -307,12 +317,15 @@ async fn renew_names(driver: &impl Driver, dir: NodeId) {
 
 /// The kernel fails a move between parents if a lock is busy, and one within a parent never. So the
 /// mount's own thread takes that risk, under a made-up name, since a lookup has the real one in hand.
-async fn move_directory(driver: &impl Driver, dir: NodeId, to: Place, until: Tick, insists: bool) {
+async fn move_directory(driver: &impl Driver, dir: NodeId, to: Place, until: Tick, mover: Mover) {
+    // To drop a name detaches what is mounted below it.
+    let (insists, keeps_mounts) =
+        (mover != Mover::Lookup, mover == Mover::User { is_named_next: true });
     let (places, parent) = (driver.with_ledger(|ledger| ledger.places().of(dir).to_vec()), to.0);
-    let has_left = places.iter().all(|place| place.0 != parent);
+    let may_drop = !keeps_mounts && places.iter().all(|place| place.0 != parent);
     // An old parent's lock shows that no late thread is left to give the directory a timeout.
     for old in places.iter().filter(|place| place.0 != parent) {
-        if has_left && driver.with_ledger(|ledger| ledger.places().occupant(old)) == Some(dir) {
+        if may_drop && driver.with_ledger(|ledger| ledger.places().occupant(old)) == Some(dir) {
             driver.drop_name(old.0, old.1.clone()).await;
         } else {
             driver.expire_names(old.0, Vec::new()).await;
@@ -320,8 +333,7 @@ async fn move_directory(driver: &impl Driver, dir: NodeId, to: Place, until: Tic
     }
     // If it may be there already, the lookup may be a revalidation, and would not bring it back.
     let mut is_made_up = !places.contains(&to);
-    let made_up = || Name::new(format!("{MADE_UP}{}", dir.0)).expect("it is a valid name");
-    let mut name = if is_made_up { made_up() } else { to.1 };
+    let mut name = if is_made_up { made_up_name(dir) } else { to.1 };
     let is_forgotten = |ledger: &Ledger| !ledger.has_place(dir);
     let mut has_moved = false;
     while !has_moved {
@@ -336,12 +348,12 @@ async fn move_directory(driver: &impl Driver, dir: NodeId, to: Place, until: Tic
         if has_moved || driver.with_ledger(|ledger| is_forgotten(ledger)) {
             break;
         }
-        (is_made_up, name) = (true, made_up());
+        (is_made_up, name) = (true, made_up_name(dir));
         has_moved = driver.run(Errand::Carry { dir, from, to: parent, name: name.clone() }).await;
     }
     let place = has_moved.then(|| (parent, name.clone()));
     driver.with_ledger(|ledger| ledger.places().end_move(dir, place));
-    if has_moved && is_made_up {
+    if has_moved && is_made_up && !keeps_mounts {
         driver.wake();
         // The lookup may have given up, and `getcwd` had better fail than give this name.
         driver.drop_name(parent, name).await;

@@ -41,6 +41,6 @@ pub use node_id::NodeId;
 pub use originals::{Originals, Serial, Stores};
 pub use pages::{Dropping, Pages};
 pub use places::Place;
-pub use recall::{Chore, Recall};
+pub use recall::{Chore, Mover, Recall};
 pub use size::{Late, Mark, Size};
 pub use timing::*;

@@ -18,6 +18,10 @@ const PLACES_MAX: usize = 16;
 /// Begins the name under which the mount moves a directory.
 pub const MADE_UP: &str = ".baton-moving-";
 
+pub fn made_up_name(dir: NodeId) -> Name {
+    Name::new(format!("{MADE_UP}{}", dir.0)).expect("it is a valid name")
+}
+
 /// A name in a directory.
 pub type Place = (NodeId, Name);
 

@@ -30,7 +30,16 @@ pub enum Chore {
     RenewAttrs(NodeId, usize),
     /// Wait for the lock of the directory in which this file is losing a name.
     Unlink { dir: NodeId, file: Id },
-    /// Bring the kernel's copy of `dir` to this place, trying until then. If it `insists`, it then
-    /// waits for the locks.
-    Move { dir: NodeId, to: Place, until: Tick, insists: bool },
+    /// Bring the kernel's copy of `dir` to this place, trying until then.
+    Move { dir: NodeId, to: Place, until: Tick, mover: Mover },
+}
+
+/// For whose sake a directory is moved.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Mover {
+    /// A walk by the new path, which can make do with a stand-in.
+    Lookup,
+    /// Whoever is using the directory. The move waits for its locks. If the directory `is_named_next`, by a
+    /// lookup of its true name, it keeps what is mounted below it.
+    User { is_named_next: bool },
 }

@@ -118,8 +118,11 @@ impl Client {
     /// long, and cannot fail.
     pub async fn show_new_owner(&self, id: Id, place: Option<(Id, Name)>) {
         let driver = self.driver();
-        // No other mount has opened a file whose changes are still being buffered.
-        if id.is_directory() || !self.has_delegation(id) {
+        // Another mount that looks for the name ends its directory's delegation, though not the file's.
+        let is_unseen = self.has_delegation(id)
+            && place.as_ref().is_some_and(|(dir, _)| self.has_delegation(*dir))
+            && !driver.with(|core| core.is_watched(id));
+        if id.is_directory() || !is_unseen {
             let recall = place.map(|(dir, name)| driver.ask(Op::RecallName { dir, name }));
             let shown = join(self.let_others_catch_up(id), OptionFuture::from(recall));
             select(pin!(shown), driver.host.sleep(driver.host.leases().read / 2)).await;

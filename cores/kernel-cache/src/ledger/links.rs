@@ -2,7 +2,8 @@
 //!
 //! The kernel subtracts one when it takes in our answer to a removal, or to a rename that replaces the
 //! file. If it has been told the lower count by then, it may come to believe zero, and then refuses
-//! `link` without asking. So meanwhile it is made to ignore what it is told.
+//! `link` without asking. So meanwhile it is made to ignore what it is told, or, where it needs the size, is
+//! told a count from which the removals have yet to be subtracted.
 
 use baton_protocol::{Id, Inode};
 
@@ -27,6 +28,11 @@ impl Ledger {
     pub fn end_unlink(&mut self, file: Id) {
         let at = self.unlinks.iter().position(|it| *it == file).expect("it has begun");
         self.unlinks.swap_remove(at);
+    }
+
+    /// How many links the kernel may have yet to subtract.
+    pub fn unlinks_of(&self, file: Id) -> u32 {
+        self.unlinks.iter().filter(|it| **it == file).count() as u32
     }
 
     /// Whether the kernel must ignore these attributes of the node. A new mode or owner matters more.

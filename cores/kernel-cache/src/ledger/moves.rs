@@ -41,6 +41,11 @@ impl Ledger {
         self.renames.iter().any(|[from, to]| from.0 != to.0)
     }
 
+    /// Whether a change that we have yet to answer has locked a parent that the kernel may have for the directory.
+    pub fn is_below_a_change(&self, dir: NodeId) -> bool {
+        self.places.of(dir).iter().any(|place| self.is_locked_for_us(place.0))
+    }
+
     pub fn has_directories(&self) -> bool {
         self.places.all().next().is_some()
     }

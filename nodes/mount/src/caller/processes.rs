@@ -124,6 +124,16 @@ pub fn time_unless_past(thread: u32, is_inside: impl FnOnce() -> bool) -> Option
     Some(Duration::from_nanos(read("schedstat")?.split(' ').next()?.parse().ok()?))
 }
 
+/// Whether some thread of ours sleeps as it does when it waits for a lock in the kernel, or we cannot tell.
+pub fn is_any_own_thread_held_up() -> bool {
+    let is_held_up = |thread| {
+        let stat = fs::read_to_string(format!("/proc/self/task/{thread}/stat"));
+        stat.is_ok_and(|it| field(&it, STATE) == Some("D"))
+    };
+    let mut threads = numbers("/proc/self/task").peekable();
+    threads.peek().is_none() || threads.any(is_held_up)
+}
+
 /// A thread of ours, whatever number `/proc` has for it.
 pub struct OwnThread(fs::File);
 

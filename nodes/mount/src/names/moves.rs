@@ -5,6 +5,8 @@
 //! `getcwd` asks nothing, so we watch the working directories, and move them as soon as we hear.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use baton_client::{Error, Stale};
@@ -25,6 +27,8 @@ use crate::threads::Pool;
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// A move that fails so often cannot be made, as when the mount's user may not search the new parent.
 const FAILURES_MAX: u32 = 16;
+/// A caller that we cannot see is taken to have the lock for which a move has been seen to wait so often.
+const STUCK_LOOKS_MAX: u32 = 10;
 const FOLLOWED_AT_ONCE: usize = 16;
 /// We look for working directories for no more than one part in so many of the time.
 const SEARCH_SHARE: u32 = 100;
@@ -48,16 +52,18 @@ enum Attempt {
 
 impl Names {
     /// Returns once `..` leads to a parent that the directory has had since the request was made, or the
-    /// caller is seen not to be on a walk.
+    /// caller is seen not to be on a walk, or seems to have a lock that the move needs.
     pub(super) async fn hold_until_in_place(
         self: &Arc<Self>,
         context: &RequestContext,
         inode: &Inode,
     ) -> Result<()> {
         let (dir, mut failures, mut last_seen) = (context.node, 0, now());
+        let (is_asking, mut stuck_looks) = (Arc::new(AtomicBool::new(true)), 0);
         let start = || {
-            let this = self.clone();
-            tokio::spawn(async move { this.follow(dir).await })
+            let (this, is_asking) = (self.clone(), is_asking.clone());
+            is_asking.store(true, SeqCst);
+            tokio::spawn(async move { this.follow(dir, || is_asking.store(false, SeqCst)).await })
         };
         let mut attempt = None;
         while attempt.is_some() || self.caches.ledger().is_misplaced(dir, inode) {
@@ -73,7 +79,12 @@ impl Names {
             // The holder of a lock that the move needs makes the same request. After `ESTALE` it lets go.
             match self.caches.position(context.thread) {
                 Position::Elsewhere if !caller::changes_directory(context.thread).await => break,
-                Position::Unknown if !self.caches.ledger().is_renaming_between_directories() => {}
+                Position::Unknown if !self.caches.ledger().is_renaming_between_directories() => {
+                    stuck_looks += u32::from(!is_asking.load(SeqCst) && self.is_stuck(dir));
+                    if stuck_looks >= STUCK_LOOKS_MAX {
+                        break;
+                    }
+                }
                 _ => last_seen = now(),
             }
             if failures >= FAILURES_MAX || now() - last_seen > UNKNOWN_THREAD_PATIENCE {
@@ -81,6 +92,12 @@ impl Names {
             }
         }
         Ok(())
+    }
+
+    /// Whether we are waiting for a lock in the kernel, and no change that is with us explains that.
+    fn is_stuck(&self, dir: NodeId) -> bool {
+        let is_explained = self.caches.ledger().is_below_a_change(dir);
+        !is_explained && processes::is_any_own_thread_held_up()
     }
 
     /// Has the watch look at once, if a directory may have lost its name.
@@ -126,13 +143,14 @@ impl Names {
         let (parent, name) = place.ok_or(Errno::STALE)?;
         let found = self.client.lookup(self.caches.id(parent)?, &name).await;
         if !found.is_ok_and(|it| it.value.is_some_and(|entry| entry.id == id)) {
-            self.follow(dir).await?;
+            self.follow(dir, || ()).await?;
         }
         Ok(())
     }
 
-    /// Brings the kernel's copy of the directory to where it is now, from the root down.
-    async fn follow(&self, dir: NodeId) -> Result<Attempt> {
+    /// Brings the kernel's copy of the directory to where it is now, from the root down. `has_asked` is
+    /// called once the shards have said where that is.
+    async fn follow(&self, dir: NodeId, has_asked: impl FnOnce()) -> Result<Attempt> {
         let (mut steps, mut id, mut node) = (Vec::<Step>::new(), self.caches.id(dir)?, Some(dir));
         while id != Id::ROOT {
             let places = node.map(|it| self.caches.ledger().places_of(it)).unwrap_or_default();
@@ -146,23 +164,28 @@ impl Names {
             (id, node) = (parent, self.caches.ledger().node(parent));
         }
 
+        has_asked();
         let mut parent = NodeId::ROOT;
         while let Some(Step { id, name, places }) = steps.pop() {
             let real = self.caches.ledger().node(id);
             let node = if steps.is_empty() { Some(dir) } else { real };
+            // A stand-in goes without a name, which it would take from the real directory.
+            let name = name.filter(|_| node == real);
             if let Some(node) = node {
-                match duties::follow(&*self.caches, node, &places, parent).await {
+                match duties::follow(&*self.caches, node, &places, parent, name.is_some()).await {
                     Some(true) => {}
                     Some(false) => return Ok(Attempt::Failed),
                     None => return Ok(Attempt::Raced),
                 }
             }
-            // A stand-in goes without a name, which it would take from the real directory.
             let mut is_barred = false;
-            if let Some(place) = name.filter(|_| node == real).map(|name| (parent, name))
+            if let Some(place) = name.map(|name| (parent, name))
                 && (places.last() != Some(&place) || places.iter().any(|it| it.0 != parent))
             {
                 is_barred = self.caches.look_up(place).await.is_err_and(|it| it != Errno::NOENT);
+                if let Some(node) = node {
+                    duties::drop_made_up_name(&*self.caches, node, parent).await;
+                }
             }
             let ledger = self.caches.ledger();
             match ledger.node(id).filter(|it| !ledger.places_of(*it).is_empty()) {

@@ -33,6 +33,8 @@ pub enum Answer {
     Lock(fuse::Lock),
     Space(fuse::Space),
     Attr(Leased<Attr>),
+    /// For a read, a seek or a call of our own. The kernel must take the size in, and shows nobody the rest.
+    Size(Leased<Attr>),
     /// From `setattr`.
     Changed(Leased<Attr>),
     Absent(Leased<Name>),
@@ -122,6 +124,16 @@ impl FileSystem {
                 let about = (context.node, &*value);
                 let timeout = caches.ledger().promise_attrs(context, about, true, valid_for, now());
                 reply.attr(&convert::attr(&value), timeout);
+            }
+            Answer::Size(Leased { value, valid_for }) => {
+                let (mut ledger, mut attr) = (caches.ledger(), convert::attr(&value));
+                let unlinks = if value.nlink > 0 { ledger.unlinks_of(context.id) } else { 0 };
+                let valid_for = if unlinks > 0 { Duration::ZERO } else { valid_for };
+                let about = (context.node, &*value);
+                let timeout = ledger.promise_attrs(context, about, true, valid_for, now());
+                drop(ledger);
+                attr.nlink = attr.nlink.saturating_add(unlinks);
+                reply.attr(&attr, timeout);
             }
             Answer::Changed(mut attr) => {
                 let mut ledger = caches.ledger();

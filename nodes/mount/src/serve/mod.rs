@@ -405,7 +405,8 @@ impl FileSystem {
                     Some(handle) => files.prepare_to_read(handle, caller, &attr.value).await?,
                     None => files.prepare_to_stat(node, caller, &mut attr.value).await,
                 }
-                Ok(Answer::Attr(attr))
+                let is_for_the_size = handle.is_some() || caller.is_the_mount();
+                Ok(if is_for_the_size { Answer::Size(attr) } else { Answer::Attr(attr) })
             }
             SetAttr(change) => files.setattr((node, id), caller, change).await.map(Answer::Changed),
             ReadLink => Ok(Answer::Data(client.getattr(id).await?.value.target.clone())),

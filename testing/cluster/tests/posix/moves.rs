@@ -143,6 +143,21 @@ fn an_idle_working_directory_and_an_open_one_get_their_new_paths() {
 }
 
 #[test]
+fn a_working_directory_takes_along_what_is_mounted_below_it() {
+    let farm = Farm::start();
+    let (here, there) = (&farm.here, &farm.there);
+    farm.bash(
+        "mkdir -p a/shot/scratch b; mount -t tmpfs none a/shot/scratch; touch a/shot/scratch/f",
+    );
+    let (idler, shot) = (Idler::start(&here.join("a/shot")), point_at(&here.join("a/shot")));
+    fs::rename(there.join("a/shot"), there.join("b/final")).unwrap();
+    eventually("the working directory has its new path", || idler.is_in(&here.join("b/final")));
+    let found = statat(&shot, "scratch/f", AtFlags::empty());
+    farm.bash("umount b/final/scratch || true");
+    found.unwrap();
+}
+
+#[test]
 fn a_move_is_followed_by_a_mount_that_slept_through_it_and_expired() {
     let cluster = Cluster::builder().option("--write-lease", "6s").time_limit(TIME_LIMIT);
     let farm = Farm::on(cluster.start());

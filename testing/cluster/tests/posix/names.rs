@@ -376,6 +376,32 @@ fn extended_attributes_outlast_a_move_and_a_takeover() {
     assert_eq!(farm.bash("cd $THERE; getfattr -d f"), "# file: f\nuser.shot=\"010\"\n\n");
 }
 
+/// The kernel is kept from hearing the file's link count meanwhile, and must still hear its size.
+#[test]
+fn a_seek_finds_the_new_end_of_a_file_while_its_other_names_are_removed() {
+    let farm = Farm::start();
+    farm.bash("touch f; mkdir 1 2");
+    let (file, over) = (farm.here.join("f"), AtomicBool::new(false));
+    let (ours, theirs) = (File::open(&file).unwrap(), crate::read_write(&farm.there.join("f")));
+    in_parallel(3, |role| {
+        let link = farm.here.join(format!("{role}/link"));
+        while role > 0 && !over.load(SeqCst) {
+            fs::hard_link(&file, &link).and_then(|()| fs::remove_file(&link)).unwrap();
+        }
+        if role == 0 {
+            let seek = |size| {
+                let end = rustix::fs::ftruncate(&theirs, size)
+                    .and_then(|()| rustix::fs::seek(&ours, rustix::fs::SeekFrom::End(0)));
+                (end, Ok(size))
+            };
+            let sizes = (1..300).map(|round| round * 7919 % 20_000);
+            let wrong = sizes.map(seek).find(|(end, size)| end != size);
+            over.store(true, SeqCst);
+            assert_eq!(wrong, None);
+        }
+    });
+}
+
 /// The kernel subtracts a link for each removal, from whatever count it has heard by then.
 #[test]
 fn a_file_can_be_linked_while_others_look_at_it_and_its_other_names_are_removed_or_replaced() {
