@@ -103,7 +103,13 @@ impl Quarantine {
     fn refuses(&self, task: Task) -> bool {
         let mut alike =
             self.fatal.iter().filter(|it| (it.action, it.target) == (task.action, task.target));
-        alike.clone().any(|it| *it == task) || alike.nth(1).is_some()
+        match task.action {
+            // A strike in this very term is for a step that was slow, and has ended after all.
+            Action::Replay | Action::Import | Action::Checkpoint => {
+                alike.filter(|it| **it != task).nth(1).is_some()
+            }
+            _ => alike.clone().any(|it| *it == task) || alike.nth(1).is_some(),
+        }
     }
 
     /// The directories whose dirty keys may not be written back.

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_known_bugs::expect_failure;
-use baton_protocol::message::{Cap, Fate, ToClient, ToShard};
+use baton_protocol::message::{Cap, Fate, Request, ToClient, ToShard};
+use baton_protocol::store::Version;
 use baton_protocol::*;
 use baton_shard::{Action, Config, Event, Input, Limits, Shard, Stop, Task};
 use bytes::Bytes;
@@ -180,8 +181,8 @@ fn a_leaf_that_is_put_back_while_nobody_wants_it_is_not_taken_for_missing_later(
     assert_eq!(stage.names(A, shot).len(), 60);
 }
 
-#[test]
-fn a_decided_rename_that_meets_a_damaged_page_is_answered_and_keeps_nobody_waiting() {
+/// A rename from A's `drafts` to B's `shot`, whose head was taken away between the two phases.
+fn stuck_rename() -> (Stage, [Id; 2], Request, (Bytes, Version)) {
     let mut stage = Stage::with(forgetful());
     let [drafts, shot] =
         ["drafts", "shot"].map(|name| stage.make(A, Id::ROOT, name, Kind::Directory).id);
@@ -204,6 +205,12 @@ fn a_decided_rename_that_meets_a_damaged_page_is_answered_and_keeps_nobody_waiti
     let head = stage.store.remove(&head_of(shot)).unwrap();
     stage.pass(SECOND / 2);
     stage.paused.clear();
+    (stage, [drafts, shot], rename, head)
+}
+
+#[test]
+fn a_decided_rename_that_meets_a_damaged_page_is_answered_and_keeps_nobody_waiting() {
+    let (mut stage, [drafts, shot], rename, head) = stuck_rename();
     assert_eq!(stage.await_reply(WRITER, A, &rename).0.outcome, Ok(Outcome::Done));
 
     let lookup = Op::Lookup { dir: shot, name: name("final"), whole: false };
@@ -214,6 +221,50 @@ fn a_decided_rename_that_meets_a_damaged_page_is_answered_and_keeps_nobody_waiti
     stage.pass(6 * SECOND);
     assert_eq!((stage.names(A, drafts), stage.names(B, shot)), (vec![], vec!["final".into()]));
     assert_eq!(stage.status(A).transactions_in_flight, 0);
+}
+
+#[test]
+fn a_stuck_rename_outlasts_takeovers_moves_and_its_callers_goodbye() {
+    for plan in 0..32 {
+        let is_planned = |step: u32| plan & (1 << step) != 0;
+        let (mut stage, [drafts, shot], rename, head) = stuck_rename();
+        assert_eq!(stage.await_reply(WRITER, A, &rename).0.outcome, Ok(Outcome::Done));
+        if is_planned(0) {
+            for at in [A, B] {
+                stage.send(WRITER, at, ToShard::Answered(Watermark::at(Seq(rename.seq.0 + 1))));
+                stage.send(WRITER, at, ToShard::Goodbye);
+            }
+        }
+        let mut hosts = [A, B];
+        for shard in [0, 1].into_iter().filter(|it| is_planned(1 + it)) {
+            stage.paused.push(hosts[shard as usize]);
+            hosts[shard as usize] = stage.start(ShardId(shard as _));
+            stage.pass(3 * SECOND);
+        }
+        let ([a, b], [mut source, mut target]) = (hosts, hosts);
+        if is_planned(3) {
+            stage.hand_over(drafts, a, b);
+            source = b;
+        }
+        if is_planned(4) {
+            stage.hand_over(shot, b, a);
+        }
+        stage.pass(3 * SECOND);
+        if !stage.status(b).subtrees.contains(&shot) {
+            target = a;
+        }
+        let lookup = Op::Lookup { dir: shot, name: name("final"), whole: false };
+        assert_eq!(stage.call_once(target, lookup).outcome, Err(Error::Corrupt), "{plan}");
+
+        stage.store.insert(head_of(shot), head);
+        stage.pass(6 * SECOND);
+        let names = (stage.names(source, drafts), stage.names(target, shot));
+        assert_eq!(names, (vec![], vec!["final".into()]), "{plan}");
+        for at in hosts {
+            assert_eq!(stage.status(at).transactions_in_flight, 0, "{plan}");
+            stage.check_invariants(at);
+        }
+    }
 }
 
 fn dropped(stage: &mut Stage, client: Client, at: usize) -> Option<(Seq, Fate)> {
@@ -698,5 +749,25 @@ fn a_replay_an_import_or_a_checkpoint_is_not_tried_again_once_it_has_killed_two_
         assert_eq!(stage.names(at, shot), [""; 0]);
         let has_written = stage.events.iter().any(|it| matches!(it, Event::Checkpointed { .. }));
         assert_eq!(has_written, deaths == 1);
+    }
+}
+
+#[test]
+fn a_replay_goes_on_after_a_step_that_was_so_slow_that_it_got_a_strike() {
+    for earlier_deaths in [0, 1] {
+        let mut stage = Stage::new();
+        stage.make(A, Id::ROOT, "shot", Kind::Directory);
+        stage.pass(SECOND);
+        let term = stage.status(A).term;
+        let at = stage.start_with(ShardId(0), |config| {
+            let (mut shard, terms) = (Shard::new(config), term + 1 - earlier_deaths..=term + 1);
+            shard.set_quarantine(
+                terms.map(|it| Task::of_term(Action::Replay, Id::ROOT, it)).collect(),
+            );
+            shard
+        });
+        stage.pass(3 * SECOND);
+        assert!(stage.stops.iter().all(|(of, _)| *of != at), "{:?}", stage.stops);
+        assert_eq!(stage.names(at, Id::ROOT), ["shot"]);
     }
 }

@@ -260,11 +260,17 @@ fn a_removal_by_anybody_discards_kept_writes_unless_the_file_is_open() {
 
 #[test]
 fn a_removed_file_is_not_freed_under_a_reader_that_has_had_no_time_to_take_a_hold() {
-    for mounts in [0.0, 1.0] {
+    for (mounts, has_looked) in [(0.0, true), (0.0, false), (1.0, true), (1.0, false)] {
         tell_with(Settings { mounts, ..Settings::default() }, async move |stage| {
             let reader = stage.bystander().await;
             let (writer, file, stamp, full) = keep_a_write(&stage, No::RoomForBlocks).await;
+            if has_looked {
+                reader.lookup(stage.shot, &name("file")).await.unwrap();
+            }
             let open = reader.open(stage.file, Access::Read);
+            if has_looked {
+                sleep(2 * READ_LEASE).await;
+            }
             drop(file);
             stage.operator.unlink(stage.shot, &name("file")).await.unwrap();
             assert!(is_refused(writer.sync_all()).await);
