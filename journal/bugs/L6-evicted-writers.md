@@ -49,14 +49,20 @@ The tests are the last two of the simulator's `crowds.rs`, `a_heavy_flush_that_c
 
 With the first fix switched off, five of the shard's stories and the simulator's of a thin link and of stuck blocks fail. That of a slow page did not, and has been mended.
 
-## A writer that only says that it is flushing
-A modified client that answered reminders was never evicted, which broke D52. But a mount that is let flush always leaves a trace: it hands a late block to a gateway or a server, and those now report every session from which any part of an upload has come.
-So a writer is evicted after fifteen write leases of good time on end in which it has committed nothing, no upload of its has been seen, no request of its has been put off, and it has said neither that it keeps its writes nor that its deadline has passed.
-That costs one more set in a gateway's report. A mount whose kernel withholds its pages for all that time, or that can reach the shard but no gateway, server or store with a block, is evicted too.
-
-The tests are `a_rogue_that_answers_reminders_and_never_flushes_is_evicted_within_sixteen_write_leases`, `a_writer_whose_link_is_too_thin_for_any_block_keeps_its_hold` and `a_writer_that_is_in_doubt_because_another_shard_is_away_keeps_its_hold`
-in the simulator, and `a_writer_that_only_says_that_it_is_flushing_is_evicted_within_sixteen_leases` in the shard's stories. `a_writer_that_answers_keeps_its_hold_and_those_who_wait_get_an_error_instead` now has a gateway see its writer try.
-
-**Promise D52 is still broken** for a modified client that gives one of those signs, and stands as it was. The shard sees the same of a mount on a thin link, of one whose own keys the store refuses, and of one that waits for another shard.
-To evict those would break B9 and D17, and lose data. `a_rogue_that_also_says_that_it_keeps_its_writes_is_evicted_within_sixteen_write_leases` is expected to fail.
+**Promise D52 is broken** for a modified client that answers reminders, and stands as it was. To evict such a client is to evict a mount whose blocks are stuck, or whose writes are kept for damage, since the shard sees the same of both.
+That would break B9 and D17, and lose data. `a_rogue_that_answers_reminders_and_never_flushes_is_evicted_within_sixteen_write_leases` is expected to fail.
 D17 is not kept in full either: those who wait for stuck blocks fail after sixteen write leases, as `a_writer_keeps_its_hold_however_long_its_blocks_are_stuck` shows.
+
+## An attempt that was undone
+4921a1c7 had gateways and servers report every session from which any part of an upload had come. It evicted a writer after fifteen write leases in which it had committed nothing, had been seen to upload nothing, and had given no reason.
+That failed in both directions.
+
+- An honest mount gives none of those signs if its kernel withholds its pages, or if it reaches the shard but nobody who takes its blocks. It lost its writes.
+  `a_writer_that_answers_keeps_its_hold_and_those_who_wait_get_an_error_instead` is such a writer, and had to be changed for that commit. It is as it was again.
+- A rogue only had to say that the store refuses its writes, or that it is in doubt, or to trickle an upload.
+
+The simulator keeps two stories from the attempt: `a_writer_whose_link_is_too_thin_for_any_block_keeps_its_hold` and `a_writer_that_is_in_doubt_because_another_shard_is_away_keeps_its_hold`.
+
+## A log that has just become slow
+In the simulator's seed 51006864 with `--slow-store`, those who waited for a writer got `EIO` while that writer's own grant was waiting for the log, whose appends took 4 s. The canaries were prompt, as they can be on another store,
+and the log's mean latency rises by only an eighth with each append. The age of the oldest append in flight now counts too. The test is `a_writer_is_not_late_while_the_log_is_slow_although_blocks_are_not`.

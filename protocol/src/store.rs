@@ -93,8 +93,6 @@ pub type StoreResult = Result<StoreReply, StoreError>;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delayed {
     pub sessions: BTreeSet<SessionId>,
-    /// Those from which any part of an upload has come, however slowly.
-    pub uploading: BTreeSet<SessionId>,
     /// There were too many to list.
     pub is_incomplete: bool,
 }
@@ -106,7 +104,6 @@ impl Delayed {
 
     pub fn merge(&mut self, other: Delayed) {
         self.sessions.extend(other.sessions);
-        self.uploading.extend(other.uploading);
         self.is_incomplete |= other.is_incomplete;
     }
 }

@@ -50,15 +50,6 @@ impl Delays {
         }
     }
 
-    /// Some of an upload has come from the session.
-    pub fn hear(&mut self, now: Tick, session: SessionId) {
-        self.age(now);
-        match self.newer.uploading.len() < SESSIONS_MAX {
-            true => _ = self.newer.uploading.insert(session),
-            false => self.newer.is_incomplete = true,
-        }
-    }
-
     pub fn lately(&mut self, now: Tick) -> Delayed {
         self.age(now);
         let waiting = self.waits.iter().filter(|(_, counts_from)| **counts_from <= now);

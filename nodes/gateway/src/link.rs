@@ -13,7 +13,6 @@ use std::time::Duration;
 use baton_net::blocks::{
     Answer, Call, FrameReader, FrameWriter, HEARTBEAT, Progress, Reply, Request,
 };
-use baton_net::clock;
 use baton_net::greeting::Welcome;
 use baton_net::{Connection, Error};
 use baton_protocol::block::OBJECT_MAX;
@@ -179,12 +178,8 @@ impl<'a> Link<'a> {
                     (room, may_run)
                 }
             };
-            let uploader = call.request.uploader().map(|secret| secret.session());
-            let hear = || uploader.map(|it| self.gateway.delays.lock().hear(clock::tick(), it));
-            hear();
             if may_run {
                 let count = |Progress { bytes, took }| {
-                    hear();
                     let sum = &mut *self.received.lock();
                     (sum.bytes, sum.took) = (sum.bytes + bytes, sum.took + took);
                 };

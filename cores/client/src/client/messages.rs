@@ -93,8 +93,6 @@ impl Core {
             ToClient::Watched { id } => self.files.watched(id),
             ToClient::Recall { id } => self.files.recalled(&mut self.session, id, link),
             ToClient::Reminder { id } => {
-                // It shows whether we are in doubt, and so could not flush.
-                links.tell_deadline(turn, link.shard);
                 turn.send(link, ToShard::Flushing { id, end: self.files.buffered_end(id) });
             }
             ToClient::Unlocked { id, owner } => turn.effects.push(Effect::Unlocked { id, owner }),

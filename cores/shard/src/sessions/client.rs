@@ -92,11 +92,6 @@ impl ClientSession {
         self.deadline = Some(deadline);
     }
 
-    /// Whether it has said that no change of its own may be made now, as when another shard is away.
-    pub fn is_in_doubt(&self, now: Tick) -> bool {
-        self.deadline.is_some_and(|it| it.until.has_come(now))
-    }
-
     /// The client no longer wants a change that is waiting here.
     pub fn withdraw_request(&mut self, seq: Seq) {
         self.window.withdraw(seq);

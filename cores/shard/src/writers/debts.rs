@@ -7,14 +7,10 @@
 //!
 //! After a write lease of good time in which it has committed nothing, the writer is **late**, and those
 //! who wait for it get an error. It keeps its writes, since no shard can tell a thin link from ill will.
-//! A writer **defaults**, and is evicted, if it has not even answered a reminder in such a time.
+//! A writer **defaults**, and is evicted, only if it has not even answered a reminder in such a time.
 //!
 //! A thief can trickle, or have a gateway or the shard keep it waiting. So those excuse a writer for
 //! only so long.
-//!
-//! A writer that answers defaults only if it is **idle** for fifteen write leases of good time on end:
-//! it commits nothing, no server or gateway sees it try, and it gives no reason. A mount that is let
-//! flush is never idle, since it hands a late block to one of those.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -31,7 +27,6 @@ use crate::waiting::Wait;
 /// Links take turns at a gateway, so this is time for some thousands of honest mounts to empty their
 /// buffers through one.
 const LEASES_WHEN_DELAYED: u32 = 16;
-const LEASES_WHEN_IDLE: u32 = LEASES_WHEN_DELAYED - 1;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Owed {
@@ -55,8 +50,6 @@ struct Overdue {
     /// Since the first reminder, or since the writer last answered one.
     ignored: Counted,
     answered: Option<ServiceTime>,
-    /// The good time since the first reminder, or since it last tried to flush or could not.
-    idle: Duration,
     /// No canary has told of the time since then.
     until: ServiceTime,
     /// Since then, the shard has put off a change of the writer's.
@@ -80,12 +73,8 @@ impl Counted {
 
 impl Overdue {
     fn starting(cx: &Context) -> Overdue {
-        let (waited, ignored, idle) = Default::default();
-        Overdue { waited, ignored, idle, answered: None, until: cx.served(), is_put_off: false }
-    }
-
-    fn has_defaulted(&self, write_lease: Duration) -> bool {
-        self.ignored.is_too_long(write_lease) || self.idle >= write_lease * LEASES_WHEN_IDLE
+        let (waited, ignored) = Default::default();
+        Overdue { waited, ignored, answered: None, until: cx.served(), is_put_off: false }
     }
 
     fn count(&mut self, cx: &Context, writer: SessionId, canary: &Canary) {
@@ -93,18 +82,17 @@ impl Overdue {
         let was_put_off = std::mem::take(&mut self.is_put_off);
         match canary {
             Canary::Prompt { took, delayed } => {
-                let (timing, one_block) = (cx.timing(), cx.log.latency.max(*took));
+                // The log's mean latency is slow to rise, and the writer's answers wait for the log.
+                let one_append = cx.log.latency.max(cx.log.stalled_for(cx.now()));
+                let (timing, one_block) = (cx.timing(), one_append.max(*took));
                 let scale = timing.write_lease().div_duration_f64(timing.flush_limit(one_block));
                 let counted = passed.min(timing.canary_reach()).mul_f64(scale);
-                let is_good = !was_put_off && !delayed.may_include(writer);
                 for time in [&mut self.waited, &mut self.ignored] {
                     time.store_was_ready += counted;
-                    if is_good {
+                    if !was_put_off && !delayed.may_include(writer) {
                         time.good += counted;
                     }
                 }
-                let is_idle = is_good && !delayed.uploading.contains(&writer);
-                self.idle = if is_idle { self.idle + counted } else { Duration::ZERO };
             }
             Canary::Slow => {}
             // A store that is all but full takes a block now and then, and may never take the writer's.
@@ -160,9 +148,7 @@ impl Debts {
 
     /// The writer has said that it cannot flush, so nobody is waiting for it.
     pub fn keeping(&mut self, id: Id, writer: SessionId) {
-        if let Some(overdue) = self.overdue_of(id, writer) {
-            (overdue.waited, overdue.idle) = Default::default();
-        }
+        self.overdue_of(id, writer).into_iter().for_each(|it| it.waited = Counted::default());
     }
 
     /// The session has committed writes to some file, so those that it owes may be next.
@@ -211,7 +197,7 @@ impl Debts {
             let Some(overdue) = overdue else { continue };
             overdue.count(cx, *writer, canary);
             if self.debtors.get(writer) == Some(&true) {
-                (overdue.waited.good, overdue.idle) = Default::default();
+                overdue.waited.good = Duration::ZERO;
             }
         }
         self.debtors.values_mut().for_each(|has_committed| *has_committed = false);
@@ -228,15 +214,12 @@ impl Debts {
         self.by_file.retain(|id, debt| debt.stands(cx, *id));
         let (timing, mut defaulters) = (cx.timing(), BTreeMap::new());
         for (&id, debt) in &mut self.by_file {
-            if let (Some(client), Some(overdue)) = (sessions.of(debt.writer), &mut debt.overdue) {
-                if client.is_lagging(cx) {
-                    // Its answers are behind its flushes.
-                    (overdue.ignored.good, overdue.idle) = Default::default();
-                } else if client.is_in_doubt(cx.now()) {
-                    overdue.idle = Duration::ZERO;
-                }
+            // Its answers are behind its flushes.
+            if sessions.of(debt.writer).is_some_and(|it| it.is_lagging(cx)) {
+                debt.overdue.iter_mut().for_each(|it| it.ignored.good = Duration::ZERO);
             }
-            if debt.overdue.as_ref().is_some_and(|it| it.has_defaulted(timing.write_lease())) {
+            if debt.overdue.as_ref().is_some_and(|it| it.ignored.is_too_long(timing.write_lease()))
+            {
                 defaulters.insert(debt.writer, id);
             } else if cx.served().since(debt.asked) >= timing.reminder() {
                 debt.remind(cx, sessions, id, nonce);

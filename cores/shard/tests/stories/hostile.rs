@@ -61,7 +61,7 @@ fn write(id: Id) -> Op {
 
 fn prompt(took: Duration, delayed: &[Client]) -> Canary {
     let sessions = delayed.iter().map(|client| SessionId(client.0)).collect();
-    Canary::Prompt { took, delayed: Delayed { sessions, ..Delayed::default() } }
+    Canary::Prompt { took, delayed: Delayed { sessions, is_incomplete: false } }
 }
 
 fn ready() -> Canary {
@@ -174,28 +174,11 @@ fn is_flushing(message: &ToClient) -> Option<ToShard> {
     Some(ToShard::Flushing { id, end: 1 })
 }
 
-/// The store is prompt, and a gateway has seen the writer try.
-fn uploading() -> Canary {
-    let delayed = Delayed { uploading: [SessionId(WRITER.0)].into(), ..Delayed::default() };
-    Canary::Prompt { took: Duration::ZERO, delayed }
-}
-
-#[test]
-fn a_writer_that_only_says_that_it_is_flushing_is_evicted_within_sixteen_leases() {
-    for wanted in [read, write] {
-        let (mut it, request) = Standoff::new(wanted);
-        assert_about(it.last(16 * LEASES.write, &ready(), is_flushing), 15 * LEASES.write);
-        let refusal = it.stage.reply(OTHER, A, &request).map(|it| it.outcome);
-        assert_eq!(refusal, Some(Err(Error::Kept { is_full: false })));
-        assert!(it.stage.call(OTHER, A, wanted(it.id)).outcome.is_ok());
-    }
-}
-
 #[test]
 fn a_writer_that_answers_keeps_its_hold_and_those_who_wait_get_an_error_instead() {
     let truncate =
         |id| Op::SetAttr { id, change: AttrChange { size: Some(0), ..AttrChange::default() } };
-    for (canary, leases) in [(uploading(), 1), (prompt(Duration::ZERO, &[WRITER]), 16)] {
+    for (canary, leases) in [(ready(), 1), (prompt(Duration::ZERO, &[WRITER]), 16)] {
         for wanted in [read, write, truncate] {
             let (mut it, request) = Standoff::new(wanted);
             assert_eq!(it.last(leases * LEASES.write, &canary, is_flushing), None);
@@ -210,6 +193,23 @@ fn a_writer_that_answers_keeps_its_hold_and_those_who_wait_get_an_error_instead(
             assert!(it.stage.call(OTHER, A, wanted(id)).outcome.is_ok());
         }
     }
+}
+
+#[test]
+fn a_writer_is_not_late_while_the_log_is_slow_although_blocks_are_not() {
+    let (mut it, request) = Standoff::new(read);
+    let (id, token) = (it.id, it.token);
+    for _ in 0..2 * LEASES.write.as_secs() {
+        it.stage.stalled.push(A);
+        it.stage.ask(WRITER, A, Op::RenewHold { id, token });
+        it.stage.send(WRITER, A, ToShard::Flushing { id, end: 1 });
+        it.stage.ask(OTHER, A, chmod(Id::ROOT, 0o700));
+        it.stage.pass(SECOND / 2);
+        it.stage.tell(A, Input::Canary(ready()));
+        it.stage.stalled.clear();
+        it.stage.pass(SECOND / 2);
+    }
+    assert_eq!(it.stage.reply(OTHER, A, &request), None);
 }
 
 #[test]

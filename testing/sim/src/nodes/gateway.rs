@@ -218,7 +218,6 @@ impl Gateway {
         Upload { file, block, body, overdraft }: Upload,
     ) -> Result<Uploaded, StoreError> {
         let (key, bytes) = (block.key(file), body.len() as u64);
-        self.delays.borrow_mut().hear(self.tick(), block.session);
         if !self.uploads.borrow_mut().begin(
             self.tick(),
             credential,

@@ -21,8 +21,6 @@ pub struct Rogue {
     pub pinned: Option<Seq>,
     /// It says that its flush is on its way whenever it is reminded.
     pub answers_reminders: bool,
-    /// It also says, now and then, that the store has refused its writes.
-    pub blames_the_store: bool,
     cluster: Cluster,
     pid: Pid,
     links: BTreeMap<ShardId, Link>,
@@ -41,7 +39,6 @@ impl Rogue {
             number,
             pinned: None,
             answers_reminders: false,
-            blames_the_store: false,
             cluster,
             pid,
             links: BTreeMap::new(),
@@ -94,14 +91,13 @@ impl Rogue {
                 ToClient::Reminder { id } if self.answers_reminders => {
                     _ = (link.send)(ToShard::Flushing { id, end: 0 })
                 }
-                ToClient::FlushRequest { .. }
-                    if self.answers_reminders && !self.blames_the_store => {}
+                ToClient::FlushRequest { .. } if self.answers_reminders => {}
                 ToClient::FlushRequest { id, .. }
                     if self.is_obstinate && world().dice.chance(0.5) =>
                 {
                     _ = (link.send)(ToShard::Keeping {
                         id,
-                        is_full: !self.blames_the_store,
+                        is_full: true,
                         end: u64::MAX,
                         gives_way: true,
                     })

@@ -122,7 +122,6 @@ impl Store {
         op: StoreOp,
     ) -> impl Future<Output = StoreResult> + Send + 'static {
         let put = Pid::DIRECTOR.spawn(async move {
-            world().store.delays.borrow_mut().hear(Tick(0) + now(), session);
             let wait = world().store.delays.borrow_mut().begin(session, Tick(0) + now() + SLOW);
             let result = Store::execute(by, op).await;
             world().store.delays.borrow_mut().end(Tick(0) + now(), wait);
@@ -174,11 +173,9 @@ impl Store {
 
     /// What would become of a block, were it not for the network, if it waited so long in a gateway.
     pub fn canary(&self, queued: Duration, mut delayed: Delayed) -> Canary {
-        let mut lately = self.delays.borrow_mut().lately(Tick(0) + now());
-        if self.are_links_thin.get() {
-            lately.sessions.clear();
+        if !self.are_links_thin.get() {
+            delayed.merge(self.delays.borrow_mut().lately(Tick(0) + now()));
         }
-        delayed.merge(lately);
         let is_refused = self.refusing.get().is_some_and(|it| !matches!(it, Refusing::Log(_)));
         if is_refused || self.room.get() != Room::Plenty {
             Canary::Refused

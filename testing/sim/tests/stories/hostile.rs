@@ -1,4 +1,4 @@
-//! A writer that does not try to flush is evicted. One that is merely slow never is.
+//! A writer that neither flushes nor answers is evicted. One that is merely slow never is.
 
 use baton_client::Access;
 use baton_known_bugs::expect_failure;
@@ -31,23 +31,6 @@ fn a_rogue_that_answers_reminders_and_never_flushes_is_evicted_within_sixteen_wr
     let story = async |stage: Stage| {
         let (mut rogue, file) = (Rogue::new(&stage.cluster), stage.file);
         rogue.answers_reminders = true;
-        expect_errors(&stage);
-        let read = async {
-            sleep(READ_LEASE).await;
-            let file = stage.cluster.client().open(file, Access::Read);
-            assert!(within(2 * WRITE_LEASE, file.read(0..4)).await.is_some());
-        };
-        futures::join!(rogue.sit_on(file, 18 * WRITE_LEASE), read);
-        world().trace.counted(EVICTED)
-    };
-    assert_eq!(tell_once(0, Settings::default(), story), 1, "it keeps the file");
-}
-
-#[test]
-fn a_rogue_that_also_says_that_it_keeps_its_writes_is_evicted_within_sixteen_write_leases() {
-    let story = async |stage: Stage| {
-        let (mut rogue, file) = (Rogue::new(&stage.cluster), stage.file);
-        (rogue.answers_reminders, rogue.blames_the_store) = (true, true);
         expect_errors(&stage);
         let read = async {
             sleep(READ_LEASE).await;
