@@ -15,3 +15,7 @@ A mount that is frozen while its write waits expires a write lease after it froz
 
 ## Tests
 `a_writer_that_falls_silent_behind_a_dead_one_holds_others_up_for_one_lease_from_then` in the shard's stories, and the case `waiter_that_has_fallen_silent_gets_a_whole_lease`, which took 35 s with a lease of 20 s.
+
+## Attack
+A mount was frozen while its write or its `flock` waited for a frozen holder, and woken before or after the hold that it was given had ended. Its call and its `fsync` succeeded each time, and it did not expire.
+A client dates a hold, and the read lease under which it buffers, from a message that the shard has heard, so neither outlasts what the shard counts.

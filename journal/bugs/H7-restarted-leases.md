@@ -31,3 +31,5 @@ Those still made no headway, for two reasons. A successor logged nothing before 
 
 So a live mount that has not linked by then has its holds logged twice more, as `Unheard` and as `Heard`. A term that ends within about a quarter of a read lease of its grace counts for nothing.
 The tests are `nor_do_servers_that_each_fail_within_a_second_of_their_grace` and `a_writer_whose_lease_is_all_but_over_has_two_read_leases_to_find_a_successor`.
+
+With a write lease of 6 s, all three servers were killed and started again 22 times in a minute. A live mount with two locks and buffered writes did not expire, and lost nothing.

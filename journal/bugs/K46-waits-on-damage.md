@@ -17,3 +17,11 @@ If the claim is what is damaged, no server claims the shard, so calls still wait
 
 ## Tests
 `a_stand_in_fails_the_calls_that_need_its_shard_and_says_nothing_of_their_fate` and `a_decided_rename_that_meets_a_damaged_page_is_answered_and_keeps_nobody_waiting` in the shard's `damage.rs`, and the case `calls_wait_for_ever_on_a_damaged_log`.
+
+## Attack
+Three servers were killed, a log record was damaged, and they were started again, with and without witnesses. Calls failed after about 5 s, and at once from then on. About 3 s after the repair all worked again,
+no failed call had been made after all, and a locked file's buffered writes were saved. A server with a stand-in stops when it is told to.
+`a_stuck_rename_outlasts_takeovers_moves_and_its_callers_goodbye` tries 32 combinations of those, and found nothing.
+
+With the claim damaged in the same way, calls waited until the repair, since no restarted server knows that it ran the shard. A server could stand in whenever it knows of no host, but would then fail calls on a shard that is running elsewhere.
+The case `calls_wait_on_a_damaged_claim_whose_server_is_down` is expected to fail.

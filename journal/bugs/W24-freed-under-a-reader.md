@@ -18,3 +18,6 @@ One message for each such file, and a writer's sync now also waits for a library
 
 ## Tests
 `a_removed_file_is_not_freed_under_a_reader_that_has_had_no_time_to_take_a_hold` in the simulator's `kept.rs` replaces the test of that one seed.
+
+## Attack
+The story also has a reader that has looked the file up, and has had it open for two read leases when it is removed. That one keeps its file too.
