@@ -16,3 +16,6 @@ Such an unmount takes up to three seconds. Each mount has one more thread, and e
 
 ## Tests
 The case `unmount_hangs_behind_the_readahead_of_a_killed_reader`, which hung in three runs of three before.
+
+## Attack
+Fetches were kept in hand through outages on mounts that were paused again and again, or detached. None was failed as if by an unmount.

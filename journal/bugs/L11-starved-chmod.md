@@ -15,3 +15,7 @@ A starved thread holds up `stat` of its file on its own mount until it runs, if 
 
 ## Tests
 The cases `starved_chmod_loses_stores_before_msync` and `size_goes_ahead_of_a_chmod_that_is_starved_for_long`, and `an_answer_whose_mark_is_overdue_can_still_cut_the_file_short`.
+
+## Attack
+The wait without a limit was read for a cycle, and none was found: the late thread needs nothing more from the mount, and a caller that has the inode's lock proves that it has run.
+`stat` beside constant `chmod` and another mount's appends never took over half a second.

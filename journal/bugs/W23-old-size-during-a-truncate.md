@@ -16,3 +16,6 @@ Such a `stat` of a file that has grown costs a look in `/proc` and one at the in
 
 ## Tests
 The cases `size_goes_back_during_a_truncate_after_an_expiry` and `size_goes_back_during_a_change_of_a_file_that_nobody_reads`.
+
+## Attack
+`stat` by path followed files that both mounts appended to and truncated, beside `chmod` and through outages. None that overlapped no truncate was short. Both cases passed eight runs at once.

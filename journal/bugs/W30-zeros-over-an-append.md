@@ -23,3 +23,7 @@ If a new outage catches such a fetch, no size is invented until it ends, so `sen
 
 ## Tests
 The case `reads_that_waited_through_an_outage_give_zeros_for_an_append`, which failed in three runs of four before, `the_mark_of_an_answer_that_changes_the_size_does_not_show_that_it_has_cut_the_pages` and `pages_may_be_cut_until_the_call_that_changed_the_size_has_returned`.
+
+## Attack
+Readers followed files by `read`, `sendfile`, `stat` and mappings, through descriptors of both kinds, while both mounts appended to them and truncated them, beside `chmod` and through outages.
+No read that overlapped no truncate gave zeros or ended short. None failed, but for mappings beside a truncate, which were not judged.

@@ -20,3 +20,6 @@ The few 64-bit calls that have the same numbers, such as `removexattr`, fail on 
 ## Tests
 The cases `size_of_kept_writes_goes_back` and `size_of_refused_writes_is_shown`, and `a_write_to_a_file_that_is_open_elsewhere_returns_only_with_its_result`. `invented_size_is_shown` is expected to fail.
 `no_program_takes_a_file_with_kept_writes_for_shorter_than_it_is` now freezes and evicts its reader first, since its writes would otherwise not be kept.
+
+## Attack
+A write that fails where it used to be kept breaks no promise: only writes that have returned must be kept. SQLite in both modes, a rename and `baton down` were tried on a full store, and lost nothing.

@@ -195,6 +195,23 @@ impl Caches {
         late.into_iter().filter_map(look).collect()
     }
 
+    /// A starved mount does this again and again. Each drop of all pages would wait for a fetch, until
+    /// no thread was left for the notices that the fetch needs. So only one for each file may wait.
+    fn recall_timeouts(self: &Arc<Self>) {
+        let (caches, mut recall) = (self.clone(), self.ledger().revoke_timeouts());
+        let (held_up, free): (Vec<_>, _) =
+            recall.pages.into_iter().partition(|node| self.pages(*node, |it| it.has_fetches()));
+        recall.pages = free;
+        tokio::spawn(async move {
+            let (caches, at_once) = (&caches, Duration::ZERO);
+            let drops = held_up.into_iter().map(|node| async move {
+                caches.try_to_drop_pages(node, at_once).await;
+                caches.drop_around_fetches(node, 0).await;
+            });
+            futures::join!(caches.recall(recall), join_all(drops));
+        });
+    }
+
     /// Looks after what no revocation announces. Never returns.
     pub async fn sweep(self: Arc<Self>, client: Client) {
         loop {
@@ -205,8 +222,7 @@ impl Caches {
             // The kernel's timeouts stand still while the machine is suspended, and start late if
             // we are frozen just before we send one.
             if woken_at - asleep_at > MARGIN {
-                let (caches, recall) = (self.clone(), self.ledger().revoke_timeouts());
-                tokio::spawn(async move { caches.recall(recall).await });
+                self.recall_timeouts();
             }
             let doubtful = self.ledger().sweep(woken_at);
             for file in doubtful {
