@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use baton_protocol::message::{Cap, Deadline, Fact, Fate, Reach, Reply, Request, Rights, ToClient};
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{Error, Id, Outcome, Region, Seq, SessionId, ShardId, Tick};
+use baton_protocol::{Error, Id, Outcome, Region, Seq, SessionId, ShardId, Tick, Token};
 
 use super::replies::{EarlyReplies, Keeper};
 use super::window::{Admission, FlowWindow};
@@ -173,6 +173,11 @@ impl ClientSession {
     /// Its flushes are still coming, and whatever it has said since may be behind them.
     pub fn is_lagging(&self, cx: &Context) -> bool {
         self.lagged.is_some_and(|at| cx.served().since(at) < cx.timing().crowded_renewal())
+    }
+
+    /// Whether the request that has made the hold with this token is here, and unanswered.
+    pub fn awaits_token(&self, token: Token) -> bool {
+        self.window.has(Seq(token.0))
     }
 
     /// Whether a reply that may give the client a hold on `id` is waiting for the log.

@@ -162,7 +162,8 @@ impl Liveness {
 
     /// A client whose link is full of requests that the shard keeps waiting has no room to renew its
     /// other holds. That is the shard's doing, so whatever the client says counts for all of them.
-    /// So it does while its renewals are behind its own flushes, on a thin link.
+    /// So it does while its renewals are behind its own flushes, on a thin link, and for a hold that
+    /// it cannot name yet, because the answer that grants it is waiting.
     pub fn renew_crowded_out(
         &mut self,
         cx: &mut Context,
@@ -171,9 +172,10 @@ impl Liveness {
     ) {
         let (served, age) = (cx.served(), cx.timing().crowded_renewal());
         for key @ (_, session) in holds {
-            if let Some(client) =
-                sessions.of(*session).filter(|it| it.is_crowded() || it.is_lagging(cx))
+            if let Some(client) = sessions.of(*session)
+                && let is_lagging = client.is_lagging(cx)
                 && let Some(hold) = cx.clocks_mut().holds.get_mut(key)
+                && (client.is_crowded() || is_lagging || client.awaits_token(hold.token))
                 && client.credential() == Some(hold.credential)
                 && hold.inherited + served.since(hold.heard) > age
             {

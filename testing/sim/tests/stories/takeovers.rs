@@ -7,6 +7,7 @@ use std::time::Duration;
 use baton_client::{Access, RenameMode};
 use baton_known_bugs::allow_failure;
 use baton_protocol::store::{Condition, StoreOp, StoreReply};
+use baton_protocol::{Kind, Leases};
 use baton_shard::{Claim, Event, Input, Limits};
 use baton_sim::faults::{Fault, both_ways};
 use baton_sim::history::Victim;
@@ -14,6 +15,7 @@ use baton_sim::nodes::{Settings, name};
 use baton_sim::world::{
     Gate, Machine, Pid, Refusing, Rule, Traffic, Verdict, ms, secs, sleep, within, world,
 };
+use futures::future::join_all;
 
 use crate::stage::*;
 
@@ -251,6 +253,26 @@ fn a_writer_keeps_its_writes_however_slow_the_appends_are() {
             sleep(4 * WRITE_LEASE).await;
             drop(slow);
             work.await.unwrap();
+        });
+    }
+}
+
+/// A client cannot name a hold before it has had the answer that grants it, which waits for up to three
+/// writes. These clients' appends overlap, so the shard serves all the while.
+#[test]
+fn a_new_hold_outlasts_the_wait_for_its_answer() {
+    for (buffer_names, writes) in [(true, 2100), (false, 2400)] {
+        let leases = Leases { read: secs(1), write: secs(6) };
+        tell_with(Settings { buffer_names, leases, ..Settings::default() }, async move |stage| {
+            let slow = stage.cluster.slow_store(ms(writes), ms(writes / 2));
+            let render = async |number: u32| {
+                sleep(ms(6 * writes) + ms(450) * number).await;
+                let (actor, take) = (stage.cluster.client(), name(&format!("take{number}")));
+                let dir = actor.create(stage.shot, &take, Kind::Directory).await.unwrap().id;
+                let file = actor.create_open(dir, &name("frame")).await.unwrap();
+                file.write(0..4).await.and(file.sync().await).unwrap();
+            };
+            futures::join!(join_all((0..24).map(render)), slow.lasting(secs(60)));
         });
     }
 }
