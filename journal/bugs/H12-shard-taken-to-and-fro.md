@@ -20,3 +20,7 @@ Such a server runs no shard until it reaches a majority again, unless that has l
 `a_server_that_reaches_only_one_peer_loses_its_shard_once` in `cores/failover/tests/takeovers.rs`, and beside it a test of all 1,024 ways to break the cables between five servers.
 The case is `server_that_reaches_one_peer`.
 `shards_come_to_rest_on_servers_with_the_store_whichever_cables_are_broken` takes the store from some servers in each of those 1,024 networks. In 283 of them a shard stayed without the store, or never came to rest.
+
+## Attack
+The new reasons only choose who tries a takeover, and the claim and the fence still decide it, so a wrong verdict costs a takeover and no more. The store's heartbeat of a server that only an ally can hear
+may stand still for a second on a busy Ceph. That was not tried.

@@ -27,3 +27,6 @@ For slow reads, `so_does_one_that_is_as_slow_to_read` and the two stories of a d
 Changes are taken only within a lease that a successor waits out, as reads were. But holds now age between slow appends. So a writer with unsynced writes was run in the simulator through writes of 0.7 to 15 s and reads
 of up to 1.1 s. It lost nothing, and `a_writer_keeps_its_writes_however_slow_the_appends_are` keeps three of those runs.
 The story of slow writes fails with the fix taken out.
+
+With the guard against a checkpoint over an extended record taken out, the story in `defences.rs` finds a stale read. No run with `--slow-store` has found one, or two owners.
+They found two other faults of a shard that now serves on such a store: [H57](H57-hold-ages-before-its-grant.md) and [H58](H58-writer-blamed-for-a-slow-log.md).

@@ -10,10 +10,17 @@ And [the take-back](L1-old-stores.md) waited for the file's lock. No request exp
 
 ## Fix
 A take-back that has met an unknown holder for 50 ms pauses. The mount still has the right, so fetches go on under it until the lock has passed, and then the take-back begins again, and drops their pages too.
-It pauses at most 32 times, and then waits as before.
+After two seconds it pauses no more, and waits as before.
 
 ## Cost
 Such a take-back drops the pages once more.
 
 ## Tests
 The case `write_beside_a_mount_that_maps_and_truncates`.
+
+## Attack
+Four workers each stored into a byte on the mount without a loop device, overwrote and synced it on the other, and read it back. Meanwhile the file was truncated a hundred times a second, or written and synced by six starved processes.
+No old store came back and no synced one was lost, also on Linux 6.1 and 6.12. A fetch that a pause lets through is older than the next round, which drops its pages.
+
+But the pauses were bounded only by their number, 32, and each slow holder of the lock began another round. Beside the starved processes the other mount's longest write took 7.6 s, where it had taken 4.2 s without pauses.
+Beside the truncates, on an emulated Linux 6.12 of a crowded machine, it took 38 s where it had taken 6.7 s. Bounded by time, those took 3.5 s and 16 s. No test has these figures, since they rest on the machine's speed.

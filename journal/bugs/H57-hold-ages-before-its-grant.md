@@ -1,7 +1,7 @@
 # H57. On a very slow store a hold expired before its client had heard of it
 
 ## How it showed
-In 2 of 3,200 runs of the simulator with `--slow-store`. With a write lease of 6 s and writes of 2 s, a healthy client expired, and lost the writes to a file whose create it had buffered.
+In about one of a thousand runs of the simulator with `--slow-store`. With a write lease of 6 s and writes of 2 s, a healthy client expired, and lost the writes to a file whose create it had buffered.
 
 ## Cause
 The hold was taken when its request arrived. The answer then waited for an append, for a note of the log's end that was under way, and for the next note: three writes, or a write lease.
@@ -19,4 +19,4 @@ None.
 
 ## Attack
 The answer to a batch of renewals does not wait for the log. A client kept 70 holds through a minute of writes of 4.5 s under a write lease of 6 s.
-An operation that takes over five seconds times out, and the store then counts as away: calls wait, and no hold ages.
+An operation that takes over ten seconds, or five in the simulator, times out, and the store then counts as away: calls wait, and no hold ages.

@@ -347,6 +347,11 @@ impl Log {
         self.open_bytes >= config.limits.record_bytes
     }
 
+    /// How long an append may be expected to take. The latency is slow to rise.
+    pub fn append_time(&self) -> Duration {
+        self.latency.max(self.last_took)
+    }
+
     pub fn stalled_for(&self, now: Tick) -> Duration {
         match self.is_end_stuck {
             true => self.end.stalled_for(now),

@@ -82,8 +82,8 @@ impl Overdue {
         let was_put_off = std::mem::take(&mut self.is_put_off);
         match canary {
             Canary::Prompt { took, delayed } => {
-                // The log's mean latency is slow to rise, and the writer's answers wait for the log.
-                let one_append = cx.log.latency.max(cx.log.stalled_for(cx.now()));
+                // The writer's answers wait for the log.
+                let one_append = cx.log.append_time().max(cx.log.stalled_for(cx.now()));
                 let (timing, one_block) = (cx.timing(), one_append.max(*took));
                 let scale = timing.write_lease().div_duration_f64(timing.flush_limit(one_block));
                 let counted = passed.min(timing.canary_reach()).mul_f64(scale);
@@ -263,5 +263,31 @@ impl Debt {
             client.send(request, &mut cx.io);
             client.send(ToClient::Reminder { id }, &mut cx.io);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::Now;
+
+    use super::*;
+    use crate::testkit::*;
+
+    /// Blocks may have a store of their own, and a flush waits for the answer to the one before it.
+    #[test]
+    fn a_log_that_has_just_become_slow_excuses_a_writer_although_blocks_are_quick() {
+        let mut cx = context();
+        let mut overdue = Overdue::starting(&cx);
+        let canary = Canary::Prompt { took: Duration::ZERO, delayed: Default::default() };
+        for _ in 0..15 {
+            for _ in 0..4 {
+                cx.set_time(Now { tick: cx.now() + LEASE / 8, wall: cx.wall() });
+                cx.poll_log();
+            }
+            make_durable(&mut cx);
+            overdue.count(&cx, SessionId(1), &canary);
+        }
+        let counted = overdue.waited.good;
+        assert!((LEASE..3 * LEASE).contains(&counted), "{counted:?} of 15 s have counted");
     }
 }

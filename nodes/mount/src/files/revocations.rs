@@ -22,8 +22,8 @@ use crate::kernel::{Caches, LOCK_PATIENCE, UNKNOWN_HOLDER_PATIENCE};
 
 /// How soon a revocation looks again at what it is waiting for.
 const FIRST_LOOK: Duration = Duration::from_millis(1);
-/// A take-back that has paused so often lets no more fetches pass, or truncates could starve it.
-const PAUSES_MAX: u32 = 32;
+/// A take-back that has lasted so long pauses no more, or each starved holder could make it begin again.
+const PAUSING_MAX: Duration = UNKNOWN_HOLDER_PATIENCE;
 
 pub struct Revocations {
     caches: Arc<Caches>,
@@ -89,20 +89,21 @@ impl Revocations {
     pub fn take_back(self: &Arc<Self>, node: NodeId) -> impl Future<Output = bool> + use<> {
         let (this, mut began) = (self.clone(), self.in_hand.lock().now());
         async move {
-            let (mut pauses_left, mut last_patience) = (PAUSES_MAX, UNKNOWN_HOLDER_PATIENCE);
+            let (since, mut is_holder_stuck) = (now(), false);
             loop {
                 this.let_fetches_finish(node, began).await;
                 this.drop_around_fetches(node, ALL_PAGES).await;
-                let patience = if pauses_left > 0 { LOCK_PATIENCE } else { last_patience };
+                let is_last = is_holder_stuck || now() - since >= PAUSING_MAX;
+                // One that has outlasted a pause is waiting for something else, and has had its time.
+                let patience = match is_last && !is_holder_stuck {
+                    true => UNKNOWN_HOLDER_PATIENCE,
+                    false => LOCK_PATIENCE,
+                };
                 let is_sure = this.caches.until_released_and_written_back(node, patience).await;
-                if is_sure || pauses_left == 0 {
+                if is_sure || is_last {
                     return is_sure;
                 }
-                pauses_left -= 1;
-                if !this.pause(node).await {
-                    // The holder is waiting for something else, and has had its time.
-                    (pauses_left, last_patience) = (0, LOCK_PATIENCE);
-                }
+                is_holder_stuck = !this.pause(node).await;
                 began = this.in_hand.lock().now();
             }
         }
