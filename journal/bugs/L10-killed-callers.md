@@ -31,3 +31,5 @@ A mount that cannot see its callers does not know that one was killed. There the
 That cannot be mended. `request_wait_answer` sends one interrupt, for the first signal of any kind, and nothing when a fatal one ends its second wait. It sends none of the signal's details, and a reply of
 `ERESTARTSYS` is refused by `fuse_dev_do_write`. So a mount could only give a change up at every signal, and fail the calls of any program with a timer or a child. The thread is held until its change is made or no longer can be,
 so whoever waits for the process or for its locks is safe there too.
+
+A rename, a truncate, a link, a `chmod` and a `mkdir` each got `SIGTERM` while their server was frozen. Nothing changed after the process had been reaped.

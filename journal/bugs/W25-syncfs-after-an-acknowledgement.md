@@ -14,3 +14,6 @@ The command waits as `syncfs` does. Descriptors that were open before it still f
 
 ## Tests
 The case `acknowledged_loss_fails_a_later_syncfs`.
+
+## Attack
+On a full store, with writes that were kept and not lost, the command returned in 0.1 s and listed them, and `syncfs` still failed.
