@@ -27,3 +27,5 @@ One that has seen a later term than the shard's own may only have met a successo
 
 That costs three numbers in each reply, a message on each new link, and a date for each fence in a checkpoint.
 The tests are the cases `mount_that_outlives_a_store_put_back_without_adopt` and `mount_that_outlives_a_snapshot_put_back`, and the story `a_client_that_has_seen_more_than_the_store_has_is_turned_away`.
+
+A client that claims to have seen any term or position, during a replay or after it, only loses its own link (`a_client_that_lies_about_what_it_has_seen_costs_nobody_else_anything`).

@@ -30,3 +30,5 @@ For the end there are the case `log_that_loses_what_its_anchor_has_yet_to_cover`
 ## Attack
 Each of the three stories fails without its part of the fix. The hurry was a hole: it forgot keys while their anchor was in doubt, for however long, and a checkpoint or a move then took them out of the log too. A head that went back was believed.
 Hurried write-back still does not wait, but the checkpoint and the move do, which costs a longer log while an anchor cannot be written (`a_head_that_was_written_in_a_hurry_loses_nothing_by_going_back_before_it_is_anchored`).
+
+Waiting for the end made [honest writers pass for late](L6-evicted-writers.md) on a slow store, which is mended. A deposed owner's late write can lower `end/N` until the next change, but never raise it beyond the log. The anchor still guards the log then.

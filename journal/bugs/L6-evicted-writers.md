@@ -66,3 +66,8 @@ The simulator keeps two stories from the attempt: `a_writer_whose_link_is_too_th
 ## A log that has just become slow
 In the simulator's seed 51006864 with `--slow-store`, those who waited for a writer got `EIO` while that writer's own grant was waiting for the log, whose appends took 4 s. The canaries were prompt, as they can be on another store,
 and the log's mean latency rises by only an eighth with each append. The age of the oldest append in flight now counts too. The test is `a_writer_is_not_late_while_the_log_is_slow_although_blocks_are_not`.
+So does the age of a write of [the log's end](L19-older-heads.md), for which the writer's answers wait too (`a_writer_is_not_late_for_the_time_that_the_log_takes_to_confirm_a_change`).
+
+## A writer that was cut off
+In seed 92000010 a writer was cut off for nearly a write lease, and its first answer made it late at once, so that others got `EIO`. Its time now counts from that answer.
+A thief that puts off its first answer gains up to a write lease, within the same sixteen. The test is `a_writer_that_was_cut_off_has_its_time_from_its_first_answer`.

@@ -83,7 +83,8 @@ impl Overdue {
         match canary {
             Canary::Prompt { took, delayed } => {
                 // The writer's answers wait for the log.
-                let one_append = cx.log.append_time().max(cx.log.stalled_for(cx.now()));
+                let stalled = cx.log.stalled_for(cx.now()).max(cx.log.end.stalled_for(cx.now()));
+                let one_append = cx.log.append_time().max(stalled);
                 let (timing, one_block) = (cx.timing(), one_append.max(*took));
                 let scale = timing.write_lease().div_duration_f64(timing.flush_limit(one_block));
                 let counted = passed.min(timing.canary_reach()).mul_f64(scale);
@@ -142,6 +143,10 @@ impl Debts {
     /// The writer has answered a reminder. Returns whether it owes anything.
     pub fn answered(&mut self, cx: &Context, id: Id, writer: SessionId) -> bool {
         let Some(overdue) = self.overdue_of(id, writer) else { return false };
+        if overdue.answered.is_none() {
+            // It may have been cut off until now.
+            overdue.waited.good = Duration::ZERO;
+        }
         (overdue.ignored, overdue.answered) = (Counted::default(), Some(cx.served()));
         true
     }

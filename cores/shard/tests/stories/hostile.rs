@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_protocol::message::{Request, Rights, ToClient, ToShard};
+use baton_protocol::message::{Reach, Request, Rights, ToClient, ToShard};
 use baton_protocol::store::Delayed;
 use baton_protocol::*;
 use baton_shard::{Canary, Event, Input, Limits};
@@ -222,6 +222,46 @@ fn a_writer_that_goes_on_committing_is_waited_for_but_for_sixteen_leases_at_most
         it.stage.reply(OTHER, A, &request).is_some()
     });
     assert_eq!(halves, Some(33));
+}
+
+#[test]
+fn a_writer_that_was_cut_off_has_its_time_from_its_first_answer() {
+    let (mut it, request) = Standoff::new(read);
+    assert_eq!(it.last(LEASES.write - LEASES.read, &ready(), |_| None), None);
+    assert_eq!(it.last(LEASES.write - LEASES.read, &ready(), is_flushing), None);
+    assert_eq!(it.stage.reply(OTHER, A, &request), None);
+    assert_eq!(it.last(2 * LEASES.read, &ready(), is_flushing), None);
+    assert!(it.stage.reply(OTHER, A, &request).unwrap().outcome.is_err());
+}
+
+#[test]
+fn a_writer_is_not_late_for_the_time_that_the_log_takes_to_confirm_a_change() {
+    let (mut it, request) = Standoff::new(read);
+    for mode in 0..12 {
+        it.stage.unwritable = Some("end/");
+        let change = it.stage.ask(Client(3), A, chmod(Id::ROOT, mode));
+        it.stage.pass(SECOND / 2);
+        assert_eq!(it.last(3 * SECOND, &ready(), is_flushing), None);
+        it.stage.unwritable = None;
+        it.stage.await_reply(Client(3), A, &change).0.outcome.unwrap();
+    }
+    assert_eq!(it.stage.reply(OTHER, A, &request), None);
+}
+
+#[test]
+fn a_client_that_lies_about_what_it_has_seen_costs_nobody_else_anything() {
+    let mut stage = Stage::new();
+    stage.call(OTHER, A, LOCATE);
+    let successor = stage.start(ShardId(0));
+    let lies = [0, 1, 2, 3, u64::MAX].map(|term| [0, u64::MAX].map(|position| (term, position)));
+    for (liar, (term, position)) in (10..).map(Client).zip(lies.concat().repeat(2)) {
+        let seen = Reach { term, began: Tick(position).into(), position };
+        stage.ask(liar, successor, create(Id::ROOT, &liar.0.to_string(), Kind::File, true));
+        stage.send(liar, successor, ToShard::Seen(seen));
+        stage.check_invariants(successor);
+        stage.call(OTHER, successor, chmod(Id::ROOT, liar.0 as u16)).outcome.unwrap();
+    }
+    assert!(stage.stops.iter().all(|(at, _)| *at != successor));
 }
 
 #[test]
