@@ -92,17 +92,22 @@ fn a_write_whose_flush_meets_damage_is_kept_until_that_is_mended() {
     cluster.baton(&["balancer", "off"]);
     let (here, there) = (cluster.mount(0), cluster.mount(1));
     fs::create_dir(here.join("shot")).unwrap();
-    let mut log = File::create(here.join("shot/log")).unwrap();
-    let key = format!("dir/{}+", cluster.json(&["where", "/shot"])["id"].as_str().unwrap());
-    let object = cluster.dir().join("store").join(key);
-    eventually("it is written back", || object.exists());
+    let log = File::create(here.join("shot/log")).unwrap();
+    let name = format!("{}+", cluster.json(&["where", "/shot"])["id"].as_str().unwrap());
+    let [object, anchor] =
+        ["store/dir", "store/anchor"].map(|it| cluster.dir().join(it).join(&name));
+    // Until then the head may be the empty one, which nobody would miss.
+    eventually("it is written back", || anchor.exists());
     let saved = fs::read(&object).unwrap();
     fs::remove_file(&object).unwrap();
-    // A writer that keeps writing keeps its right to buffer, until a flush is refused.
+    // A writer that keeps writing keeps its right to buffer, until a flush is refused. It overwrites,
+    // since an append needs no page once a flush has come ahead of the move.
     let mut written = 0;
     std::thread::scope(|scope| {
         scope.spawn(|| cluster.move_to("/shot", "server-1"));
-        eventually("a write is refused", || log.write_all(b"!").map(|()| written += 1).is_err());
+        eventually("a write is refused", || {
+            log.write_all_at(&b"!".repeat(written + 1), 0).map(|()| written += 1).is_err()
+        });
     });
 
     // The hold outlasts a write lease of this.
