@@ -33,3 +33,7 @@ On S3 a start costs a write and a deletion for each bucket, and up to a second f
 What is left is one endpoint that leads two machines to two stores, while no server with the original answers. Nothing that the server can see then differs from an ordinary start.
 
 The cases are `server_that_finds_a_bucket_of_the_same_name`, `first_server_that_finds_a_bucket_of_the_same_name`, `server_with_a_copy_that_starts_beside_a_frozen_one` and `adopt_of_a_stopped_original`.
+
+That refusal also met a backup of the metadata that had been copied over its original before the log was trimmed, since the log was then whole. A claim that is older than its log now shows that it is no original (`restore_on_top_of_a_log_that_has_not_been_trimmed`).
+
+A drill's test failed once on a starved machine, because a command gave its server only 3 s to greet it. A server that has taken the connection now has 10 s, which is how long a command waits if all its servers are frozen (`a_first_survey_outwaits_a_server_that_is_busy_for_some_seconds`).

@@ -33,6 +33,8 @@ const SURVEY_GAP: Duration = Duration::from_millis(50);
 /// How long a server has to answer a survey before another is asked too.
 const HEDGE: Duration = Duration::from_millis(100);
 const SURVEY: Duration = Duration::from_secs(3);
+/// The first survey is not repeated, so it must outwait a busy server that has taken the connection.
+const FIRST_SURVEY: Duration = Duration::from_secs(10);
 /// A client asks for news about this often even if all is well. Otherwise every server could have
 /// moved to a new address by the time that it has a reason to ask.
 const SURVEY_EVERY: Duration = Duration::from_secs(4);
@@ -400,7 +402,8 @@ async fn survey(
     fastrand::shuffle(&mut addresses);
     let ask = async |address: String| {
         let hello = Hello { cluster, purpose: Purpose::Survey, secret: None };
-        match greeting::call(names::connect(&address).await?, None, credential, &hello).await? {
+        let stream = timeout(SURVEY, names::connect(&address)).await??;
+        match greeting::call(stream, None, credential, &hello).await? {
             (_, Welcome::Cluster(news)) if cluster.is_none_or(|id| id == news.id) => Ok(news),
             _ => Err(Error::Junk),
         }
@@ -410,7 +413,7 @@ async fn survey(
         if cluster.is_none() {
             names::resolved(&address).await;
         }
-        timeout(SURVEY, ask(address)).await
+        timeout(if cluster.is_none() { FIRST_SURVEY } else { SURVEY }, ask(address)).await
     };
     let mut asking = FuturesUnordered::new();
     loop {

@@ -251,6 +251,19 @@ async fn a_large_backlog_does_not_close_a_link_whose_other_end_reads() {
 }
 
 #[tokio::test]
+async fn a_first_survey_outwaits_a_server_that_is_busy_for_some_seconds() {
+    let farm = Farm::start().await;
+    let listener = baton_net::listen("127.0.0.1:0").await.unwrap();
+    let seeds = [listener.local_addr().unwrap().to_string()];
+    tokio::spawn(async move {
+        let (stream, _) = listener.accept().await.unwrap();
+        tokio::time::sleep(Duration::from_millis(3500)).await;
+        farm.serve(ShardId(0), stream).await
+    });
+    Dialer::connect(&seeds).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_dial_outlives_a_connection_that_dies_while_its_server_is_well() {
     let farm = Farm::start().await;
     *farm.swallows_a_dial.lock() = true;

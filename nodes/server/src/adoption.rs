@@ -86,6 +86,7 @@ pub async fn adopt(url: &str, is_in_place: bool) -> anyhow::Result<()> {
     );
 
     let is_sound = logs.are_whole(anchor)
+        && !logs.has_an_older_claim()
         && match credentials::find(store).await {
             Err(error) if error.is::<StoreError>() => return Err(error),
             found => found.is_ok_and(|it| it.is_some_and(|it| it.cluster() == old.id)),

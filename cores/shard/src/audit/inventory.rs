@@ -10,6 +10,8 @@ use crate::log::{Record, anchor_key, end_key, position_in_anchor, record_key, te
 #[derive(Default)]
 struct ShardObjects {
     has_claim: bool,
+    /// The term of the claim, if that can be read.
+    claimed_term: u64,
     /// Where replay starts, if the claim can be read.
     replay_from: Option<u64>,
     /// For each record, where replay goes on after it.
@@ -51,6 +53,7 @@ impl Inventory {
                 let claim = open::<Claim>(key, object).ok();
                 let objects = self.shards.entry(shard).or_default();
                 objects.has_claim = true;
+                objects.claimed_term = claim.as_ref().map_or(0, |it| it.term);
                 objects.replay_from = claim.as_ref().map(Claim::replay_from);
                 let checkpoint = claim.and_then(|it| it.checkpoint);
                 self.needed.extend(checkpoint.into_iter().flat_map(|it| it.keys(shard)));
@@ -101,6 +104,11 @@ impl Inventory {
             let Some(objects) = self.shards.get(&shard) else { return anchored.is_none() };
             objects.replay().last() >= anchored.max(Some(objects.durable_below))
         })
+    }
+
+    /// Whether some claim is older than its log, as when a backup has been copied over a store.
+    pub fn has_an_older_claim(&self) -> bool {
+        self.shards.values().any(|it| it.claimed_term < it.served_term)
     }
 
     /// The records that no replay reaches. A log whose end is hidden by damage has none.
