@@ -24,3 +24,7 @@ A truncate into a cached page sends one more notice, and takes 50 ms longer if t
 
 ## Tests
 The case `read_beside_a_truncate_gives_zeros`. `read_beside_the_truncate_of_a_dirty_page_gives_zeros` rests on those 50 ms, and is expected to fail sometimes.
+
+## Attack
+A mapping was filled, cut and lengthened 165 times beside `sendfile` and another mount's reads, while its mount was stopped for up to 0.12 s at a time, so that the 50 ms could run out.
+No store before a cut was lost, none beyond it came back, and no truncate took over half a second.

@@ -28,3 +28,10 @@ Each mount has one more process, which wakes 40 times a second. A mount that sta
 ## Tests
 The cases `mapping_on_a_frozen_mount_shows_replaced_bytes`, `sendfile_on_a_frozen_mount_sends_replaced_bytes` and `frozen_mount_loses_its_old_pages_and_none_of_its_stores`.
 `mapping_on_a_mount_that_is_frozen_with_its_deputy` and `sendfile_on_a_frozen_mount_misses_a_synced_append` are expected to fail.
+
+## Attack
+A mount was frozen until its deputy's tasks waited at a dirty page, or at one that was being fetched. It was then killed, told to stop, unmounted by force, or killed with all of its processes.
+On Linux 7.3 no process was left and no caller stuck. A mount that was frozen past its write lease, with some write-backs already queued, reported its stores as lost and undid nothing.
+
+**On 6.12 the deputy widens [H23](H23-killed-with-its-watchdog.md).** If the watchdog is killed too, the waiting tasks keep the connection open, and callers stay stuck until `umount -f`. Killing only the mount frees them.
+The deputy stays, since old bytes are worse. This way to H23 has no case of its own.
