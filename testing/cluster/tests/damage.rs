@@ -100,13 +100,14 @@ fn a_write_whose_flush_meets_damage_is_kept_until_that_is_mended() {
     eventually("it is written back", || anchor.exists());
     let saved = fs::read(&object).unwrap();
     fs::remove_file(&object).unwrap();
-    // A writer that keeps writing keeps its right to buffer, until a flush is refused. It overwrites,
-    // since an append needs no page once a flush has come ahead of the move.
+    // A writer that keeps writing keeps its right to buffer, until a flush is refused. It overwrites
+    // too, since an append needs no page once a flush has come ahead of the move.
     let mut written = 0;
     std::thread::scope(|scope| {
         scope.spawn(|| cluster.move_to("/shot", "server-1"));
         eventually("a write is refused", || {
-            log.write_all_at(&b"!".repeat(written + 1), 0).map(|()| written += 1).is_err()
+            let appended = log.write_all_at(b"!", written as u64).map(|()| written += 1);
+            appended.and_then(|()| log.write_all_at(b"!", 0)).is_err()
         });
     });
 
