@@ -19,5 +19,6 @@ The case `two_mounts_that_store_hold_up_an_fsync`.
 See [L1](L1-old-stores.md#attack), whose cases sync beside three storing mounts.
 
 ## It has come back
-On b966ef9b, with the store on a disk, the case failed in CI at 8 s, and then in two of three runs beside each other. On 4a702828 its slowest call took 0.3 s on the same busy disk. With the store in memory it passes.
+On b966ef9b, with the store on a disk, the case failed in CI at 8 s, and then in two of nine runs, three at a time. On 4a702828 its slowest call took 0.3 s on the same busy disk. With the store in memory it passes.
 The case is unchanged, and is expected to fail sometimes.
+Builds of about 29516fb1 were quick, and those of about 385f183c were slow. The fixes of W7 and of L19's log came between them, and are the suspects.
