@@ -72,7 +72,7 @@ impl File {
     /// As [`File::write`], of at most 4 MiB. Writes nothing and returns false if the tenure is over.
     pub async fn write_in(&self, tenure: Tenure, offset: u64, data: Bytes) -> Result<bool> {
         let bytes = offset..offset + data.len() as u64;
-        match self.change(Write::Merged(offset, data, tenure)).await {
+        match self.change(Write::Within(offset, data, tenure)).await {
             Err(Error::Refused(Refusal::Raced)) => return Ok(false),
             outcome => outcome?,
         };

@@ -252,7 +252,9 @@ impl File {
                 }
                 return Progress::Waiting;
             }
-            Job::Write(_, Write::Merged(.., tenure), _) if self.tenure() != Some(*tenure) => {
+            Job::Write(_, Write::Within(.., tenure) | Write::Merged(.., tenure), _)
+                if self.tenure() != Some(*tenure) =>
+            {
                 self.fail_next_job(session, Refusal::Raced.into());
                 return Progress::Done;
             }

@@ -66,12 +66,15 @@ impl File {
         marks.fold(committed, |older, marks| marks.mtime_over(older))
     }
 
-    /// Whether the grant allows buffering, and nothing in flight could end it or be overtaken.
     pub fn may_buffer(&self, session: &Session) -> bool {
+        !session.config.write_through && self.could_buffer(session)
+    }
+
+    /// Whether the grant allows buffering, and nothing in flight could end it or be overtaken.
+    fn could_buffer(&self, session: &Session) -> bool {
         let lease = shorten_for_drift(session.config.leases.write);
         self.has_buffer()
             && self.hold.as_ref().is_some_and(|hold| session.turn.now < hold.confirmed + lease)
-            && !session.config.write_through
             && !session.turn.write_lease.is_in_doubt(session.turn.now)
             && session.losses.has_room()
             // While the store refuses some writes, every other had better hear its own fate.
@@ -94,14 +97,21 @@ impl File {
         let size = self.size_over(known.map_or(0, |(size, _)| size));
         let (end, data) = match write {
             Write::Append(data) => (size + write.end(), Some(data)),
-            Write::At(_, data) | Write::Merged(_, data, _) => (write.end(), Some(data)),
+            Write::At(_, data) | Write::Within(_, data, _) | Write::Merged(_, data, _) => {
+                (write.end(), Some(data))
+            }
             Write::Back(runs) => (write.end(), runs.last().map(|(_, data)| data)),
             Write::Punch(_) | Write::ExtendTo(_) => (write.end(), None),
         };
         let granted = self.grant().is_some_and(|grant| end <= grant.size);
-        // Other kernels must know the size that it gives the file, so it must never be kept and then lost.
-        let is_shown = self.watchers != Watchers::None && !matches!(write, Write::Back(_));
-        let may_buffer = granted && data.is_some() && !is_shown && self.may_buffer(session);
+        let must_go_through = match write.is_of_a_mapping() {
+            // Another client is waiting for all of the pages, and their commit follows the last.
+            true => session.config.write_through && !self.loan.is_returning(),
+            // Other kernels must know the size that it gives the file, so it must never be kept and then lost.
+            false => session.config.write_through || self.watchers != Watchers::None,
+        };
+        let may_buffer =
+            granted && data.is_some() && !must_go_through && self.could_buffer(session);
 
         if let (true, Some(data), Some((_, old_mtime))) = (may_buffer, data, known) {
             // The room may all be taken by writes that wait for a client which is waiting for these pages.
@@ -186,7 +196,7 @@ impl File {
                     offset = *at;
                     data.write(session.turn.now, offset, bytes.clone(), *mtime);
                 }
-                Write::Merged(at, bytes, _) if alone => {
+                Write::Within(at, bytes, _) | Write::Merged(at, bytes, _) if alone => {
                     batch.mends = false;
                     offset = *at;
                     data.write(session.turn.now, offset, bytes.clone(), *mtime);

@@ -19,7 +19,7 @@ use baton_protocol::{Id, Tick};
 
 use super::Files;
 use super::buffer::Waiter;
-use super::file::File;
+use super::file::{File, Job};
 use crate::session::Session;
 use crate::{Answer, Effect, Error, Stale, Ticket};
 
@@ -206,6 +206,7 @@ impl File {
 
     /// Whether the next job is a write-back that others may be waiting for.
     pub fn is_write_back_awaited(&self) -> bool {
-        self.loan.has_pages() && self.jobs.front().is_some_and(|job| job.is_write_back())
+        self.loan.has_pages()
+            && matches!(self.jobs.front(), Some(Job::Write(_, write, _)) if write.is_of_a_mapping())
     }
 }

@@ -49,8 +49,10 @@ pub enum Write {
     Back(Vec<(u64, Bytes)>),
     /// At most [`Write::APPEND_MAX`] bytes.
     Append(Bytes),
-    /// As `At`, of bytes that were partly read from the file in this tenure. If that is over, they
-    /// might undo another client's write, and this fails with `Raced`. It mends no loss either.
+    /// As `At`, but fails with `Raced` if this tenure is over. It mends no loss either.
+    Within(u64, Bytes, Tenure),
+    /// As `Within`, of a mapping's runs and the bytes between them. Those were read from the file in
+    /// this tenure, and might undo another client's write in a later one.
     Merged(u64, Bytes, Tenure),
     Punch(Range<u64>),
     ExtendTo(u64),
@@ -66,11 +68,18 @@ impl Write {
     pub const RUNS_MAX: usize = buffer::PIECES_MAX;
     pub const APPEND_MAX: usize = FLUSH_INLINE_MAX as usize;
 
+    /// Whether its bytes were stored into a mapping. The kernel hands those over a page at a time.
+    fn is_of_a_mapping(&self) -> bool {
+        matches!(self, Write::Back(_) | Write::Merged(..))
+    }
+
     /// How large the file must be allowed to be. An append needs its length on top of the size.
     fn end(&self) -> u64 {
         let end_of = |offset: u64, data: &Bytes| offset.saturating_add(data.len() as u64);
         match self {
-            Write::At(offset, data) | Write::Merged(offset, data, _) => end_of(*offset, data),
+            Write::At(offset, data)
+            | Write::Within(offset, data, _)
+            | Write::Merged(offset, data, _) => end_of(*offset, data),
             Write::Back(runs) => runs.last().map_or(0, |(offset, data)| end_of(*offset, data)),
             Write::Append(data) => data.len() as u64,
             Write::Punch(_) => 0,

@@ -156,3 +156,24 @@ fn a_store_in_one_of_them_expires_the_client_and_so_do_pages_that_do_not_come_ba
         assert_eq!(story.outcome(write), Some(Err(baton_client_core::Error::Lost)));
     }
 }
+
+#[test]
+fn the_merged_pages_of_a_take_back_share_a_commit_though_the_file_is_open_elsewhere() {
+    for is_revoked in [false, true] {
+        let (mut story, handle) = lent();
+        story.hear(A, ToClient::Watched { id: frame().id });
+        recall(&mut story);
+        if is_revoked {
+            story.hear(A, ToClient::Revoke { number: 7, cap: Cap::Inode(frame().id) });
+        }
+        let tenure = story.act(|core| core.tenure(frame().id)).unwrap();
+        for at in [0, 4096] {
+            let page = Write::Merged(at, "A.A".into(), tenure);
+            let write = story.begin(|core, ticket| core.write(ticket, handle, page, Timestamp(1)));
+            assert_eq!(story.outcome(write), Some(Ok(at)));
+        }
+        assert!(story.requests().is_empty());
+        give_back(&mut story);
+        assert!(releases(&story.request(A)));
+    }
+}
