@@ -1,17 +1,18 @@
-# H56. A move just after a takeover gives a dead writer a second read lease
+# H56. A move just after a takeover gave a dead writer a second read lease
 
 ## How it showed
 In `baton-check` with seed 4791, a server was paused a few seconds after a power cut. Most waiting calls ended after 2.15 s, and about 45 in one subtree after 4.23 s.
 
 ## Cause
-Not proven for that run. The end of a successor's grace renews every hold, and `Liveness::is_unheard` knows that renewal by its time, and does not count it as a sign of life. A bundle does not carry that time,
-so an importer takes the writer to have been heard when the grace ended.
+Not proven for that run. The end of a successor's grace renews every hold. The successor knew that renewal by its time, and did not count it as a sign of life. A bundle did not carry that time,
+so an importer took the writer to have been heard when the grace ended. So did whoever followed a successor that resigned.
 
 ## Fix
-None yet. A hold needs one time for its expiry and another for its writer's last word, and a bundle must carry both.
+A hold has two times: its holder's last word, and the end of a grace. It expires by the later one, and readers wait by the first. Bundles and resignations carry both.
+An importer hears only of the sessions that have capabilities, so an export first writes into the holds which writers were heard in the grace, or were still excused (`Liveness::export`).
 
 ## Cost
-None.
+A hold and `Silences` have a new field, so the store's format is 12 and the wire's version 13. No hold ends sooner than it did.
 
 ## Tests
-`a_move_just_after_a_takeover_gives_a_dead_writer_no_second_read_lease` in `testing/sim/tests/stories/takeovers.rs` is expected to fail.
+`a_move_just_after_a_takeover_gives_a_dead_writer_no_second_read_lease` in `testing/sim/tests/stories/takeovers.rs`, and the two stories after it.

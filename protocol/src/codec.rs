@@ -8,9 +8,9 @@ use serde::{Deserialize, Deserializer, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Raise with any change to a message. Both ends of a connection must agree on it.
-pub const WIRE_VERSION: u16 = 12;
+pub const WIRE_VERSION: u16 = 13;
 /// Raise with any change to a stored record.
-pub const STORE_VERSION: u16 = 11;
+pub const STORE_VERSION: u16 = 12;
 
 const SEAL: usize = 10;
 

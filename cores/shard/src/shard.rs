@@ -698,7 +698,7 @@ impl Shard {
         } = self;
         write_back.export(&region);
         compaction.export(&region);
-        clients.export(&region);
+        clients.export(cx, &region);
         transactions.export(&region);
         exporter.commit(cx, to, region);
     }

@@ -186,7 +186,8 @@ impl Clients {
 
     /// The region is leaving. Its capabilities stay until the export is durable, and then go in the
     /// bundle. Callbacks and queues of renames are not carried, and lapse by themselves.
-    pub fn export(&mut self, region: &Region) {
+    pub fn export(&mut self, cx: &mut Context, region: &Region) {
+        self.liveness.export(cx, &self.sessions, region);
         self.listings.export(region);
     }
 

@@ -296,8 +296,8 @@ impl Context {
             // Until now a deposed owner may have been confirming renewals, of which the log says nothing.
             self.grace_ended = self.served;
             let holds = self.state.0.own.holds.values_mut();
-            let lively = holds.filter(|hold| hold.heard >= ServiceTime::START);
-            lively.for_each(|hold| hold.heard = self.served);
+            let lively = holds.filter(|hold| hold.renewed() >= ServiceTime::START);
+            lively.for_each(|hold| hold.graced = Some(self.served));
             self.waiting.wake(Wait::Grace);
         }
     }

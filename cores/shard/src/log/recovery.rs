@@ -28,7 +28,7 @@ use super::{Log, PIPELINE, Record, record_key};
 use crate::format::{Checkpoint, Claim, Stored, open};
 use crate::interface::{Config, Event, Stop};
 use crate::io::{Answer, Io, LogIo, Purpose};
-use crate::state::{Edit, HoldCounts, Lsn, ServiceTime, State};
+use crate::state::{Edit, HoldCounts, Lsn, ServiceTime, Silence, State};
 
 const READ_AHEAD: u64 = 64;
 const MISSING: &str = "it is missing";
@@ -121,7 +121,7 @@ pub struct Recovery {
     gap: Option<u64>,
     /// Whether the last owner to put a fence before ours has resigned.
     resigned: bool,
-    silences: Vec<((Id, SessionId), Duration)>,
+    silences: Vec<((Id, SessionId), Silence)>,
     /// The parts so far of a group that is spread over several records.
     parts: Vec<u8>,
     sealing: Sealing,
@@ -510,8 +510,8 @@ impl Recovery {
         for (key, silence) in self.silences.iter().filter(|_| self.resigned) {
             if let Some(hold) = state.own.holds.get_mut(key) {
                 hold.inherited = Duration::ZERO;
-                hold.heard =
-                    ServiceTime(ServiceTime::START.0.saturating_sub(silence.as_nanos() as u64));
+                hold.heard = ServiceTime::START.earlier_by(silence.unheard);
+                hold.graced = Some(ServiceTime::START.earlier_by(silence.unrenewed));
             }
         }
         let fences = std::mem::take(&mut self.fences);

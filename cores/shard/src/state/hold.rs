@@ -26,6 +26,8 @@ pub struct Hold {
     pub used_inos: Vec<u8>,
     /// When a request last named the hold. Renewals are not logged.
     pub heard: ServiceTime,
+    /// When a successor's grace ended. That renews the hold, but is no sign of life from its holder.
+    pub graced: Option<ServiceTime>,
     /// The log says that it has gone unrenewed for so long. No renewal is answered before that is undone.
     pub silence: Duration,
     /// How much of that had passed before a takeover, and so before `heard`.
@@ -47,6 +49,7 @@ impl Hold {
             next_block: 0,
             used_inos: Vec::new(),
             heard: ServiceTime::default(),
+            graced: None,
             silence: Duration::ZERO,
             inherited: Duration::ZERO,
             is_evicted: false,
@@ -56,6 +59,11 @@ impl Hold {
 
     pub(super) fn without_locks(&self) -> Hold {
         Hold { locks: Vec::new(), used_inos: self.used_inos.clone(), ..*self }
+    }
+
+    /// Where its write lease runs from, but for what it has inherited.
+    pub fn renewed(&self) -> ServiceTime {
+        self.heard.max(self.graced.unwrap_or_default())
     }
 
     pub fn renew(&mut self, heard: ServiceTime) {

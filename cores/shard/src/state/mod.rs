@@ -119,7 +119,7 @@ pub enum Edit {
     /// The shard that logged this serves no more, and every lease that it knew of has run out.
     Resign,
     /// For how long each hold had gone unrenewed when its shard resigned.
-    Silences(Vec<((Id, SessionId), Duration)>),
+    Silences(Vec<((Id, SessionId), Silence)>),
     /// The session's hold on `id` can no longer commit blocks with lower numbers.
     NextBlock {
         id: Id,
@@ -186,6 +186,13 @@ impl ServiceTime {
     pub fn rebased(self, there: ServiceTime, here: ServiceTime) -> ServiceTime {
         ServiceTime(here.0.saturating_sub(there.0.saturating_sub(self.0)))
     }
+}
+
+/// How long ago a hold was [renewed](Hold::renewed), and how long ago by its holder.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Silence {
+    pub unrenewed: Duration,
+    pub unheard: Duration,
 }
 
 /// The durable state that belongs to ids, and goes where they go.
@@ -439,7 +446,8 @@ impl SubtreeState {
 
     /// Renewals are not logged, so after a replay every one of these clocks must start afresh.
     pub fn clocks(&mut self) -> impl Iterator<Item = &mut ServiceTime> {
-        let holds = self.holds.values_mut().map(|hold| &mut hold.heard);
+        let holds = self.holds.values_mut();
+        let holds = holds.flat_map(|hold| [&mut hold.heard].into_iter().chain(&mut hold.graced));
         let sessions = self.sessions.values_mut().map(|session| &mut session.heard);
         holds.chain(sessions).chain(self.orphans.values_mut())
     }

@@ -15,7 +15,7 @@ use baton_protocol::{Id, Region, SessionId, ShardId, Token};
 
 use crate::context::Context;
 use crate::sessions::{ClientSession, Sessions};
-use crate::state::{Edit, ExportedState, ServiceTime};
+use crate::state::{Edit, ExportedState, Hold, ServiceTime, Silence};
 
 /// The buffering writers that came with one move, and have not linked here yet.
 struct Unnotified {
@@ -41,12 +41,9 @@ impl Liveness {
     /// Anything that the session says counts, whether or not it names this hold.
     fn is_unheard(&self, cx: &Context, sessions: &Sessions, id: Id, writer: SessionId) -> bool {
         let heard = last_heard(sessions, writer);
-        // The end of the grace renews a hold, and gives its writer no read lease to buffer under.
-        let renewed = match cx.state.own.holds[&(id, writer)].heard {
-            at if at == cx.grace_ended() => ServiceTime::START,
-            at => at,
-        };
-        cx.served().since(heard.max(renewed)) >= cx.timing().writer_silence()
+        // The end of a grace does not count: it gives the writer no read lease to buffer under.
+        let named = cx.state.own.holds[&(id, writer)].heard;
+        cx.served().since(heard.max(named)) >= cx.timing().writer_silence()
     }
 
     /// When the leases begin of the holds that these edits give to the session. That is with its last
@@ -62,7 +59,7 @@ impl Liveness {
             Edit::Hold { id, session: of, .. } | Edit::Lock { id, session: of, .. }
                 if of == session =>
             {
-                let renewed = cx.state.own.holds.get(&(id, session)).map(|hold| hold.heard);
+                let renewed = cx.state.own.holds.get(&(id, session)).map(Hold::renewed);
                 Some((id, last_heard(sessions, session).max(renewed.unwrap_or_default())))
             }
             _ => None,
@@ -79,7 +76,7 @@ impl Liveness {
     /// How long ago a request last named the session's hold on `id`, which must exist.
     pub fn unrenewed_for(&self, cx: &Context, id: Id, session: SessionId) -> Duration {
         let hold = &cx.state.own.holds[&(id, session)];
-        hold.inherited + cx.served().since(hold.heard)
+        hold.inherited + cx.served().since(hold.renewed())
     }
 
     /// Whether the session has a hold on `id` that is due to be ended, or to lose all but its locks.
@@ -144,8 +141,8 @@ impl Liveness {
             // This server may be about to fail too, so it logs soon, and then ever more rarely.
             let logged_here = hold.silence.saturating_sub(hold.inherited);
             let step = (logged_here / 2).clamp(timing.absence(), timing.read_lease());
-            let unheard_for = cx.served().since(heard.max(hold.heard).max(cx.grace_ended()));
-            let is_absent = heard == ServiceTime::default() && hold.heard <= cx.grace_ended();
+            let unheard_for = cx.served().since(heard.max(hold.renewed()).max(cx.grace_ended()));
+            let is_absent = heard == ServiceTime::default() && hold.renewed() <= cx.grace_ended();
             let is_away =
                 unheard_for >= if is_absent { timing.absence() } else { timing.notable_silence() };
             let is_notable = silence >= hold.silence + step
@@ -177,7 +174,7 @@ impl Liveness {
                 && let Some(hold) = cx.clocks_mut().holds.get_mut(key)
                 && (client.is_crowded() || is_lagging || client.awaits_token(hold.token))
                 && client.credential() == Some(hold.credential)
-                && hold.inherited + served.since(hold.heard) > age
+                && hold.inherited + served.since(hold.renewed()) > age
             {
                 hold.renew(client.heard());
             }
@@ -194,11 +191,25 @@ impl Liveness {
                 hold.renew(writer.heard());
             }
         }
-        let holds = cx.state.own.holds.iter();
-        let silences = holds
-            .map(|(key, hold)| (*key, hold.inherited + cx.served().since(hold.heard)))
-            .collect();
+        let silence = |hold: &Hold| {
+            let unrenewed = hold.inherited + cx.served().since(hold.renewed());
+            Silence { unrenewed, unheard: unrenewed.max(cx.served().since(hold.heard)) }
+        };
+        let silences = cx.state.own.holds.iter().map(|(key, it)| (*key, silence(it))).collect();
         cx.log(Edit::Silences(silences));
+    }
+
+    /// An importer hears only of the sessions that have capabilities, and nobody gets one in a grace.
+    /// So the holds must say which writers were heard in it, or were excused.
+    pub fn export(&self, cx: &mut Context, sessions: &Sessions, region: &Region) {
+        let holds = cx.clocks_mut().holds.range_mut((region.root, SessionId(0))..);
+        for (&(id, writer), hold) in holds.take_while(|((id, _), _)| id.is_under(&region.root)) {
+            if let Some(graced) = hold.graced.filter(|_| region.contains(&id)) {
+                let is_excused = self.unnotified.iter().any(|it| it.writers.contains(&writer));
+                let heard = if is_excused { graced } else { last_heard(sessions, writer) };
+                hold.heard = hold.heard.max(heard.min(graced));
+            }
+        }
     }
 
     /// Sets the clocks of a bundle that the exporter's successor has sent after serving for `age`.
@@ -210,7 +221,7 @@ impl Liveness {
         // served, so readers need not give it a whole lease more to turn up.
         let waited = age.min(cx.served().since(ServiceTime::START));
         let heard = served.earlier_by(waited.min(cx.timing().writer_silence()));
-        subtree.holds.values_mut().for_each(|hold| hold.heard = heard);
+        subtree.holds.values_mut().for_each(|hold| (hold.heard, hold.graced) = (heard, None));
     }
 
     /// Excuses the region's buffering writers that were answering when it moved, and have no link here.
@@ -266,7 +277,7 @@ impl Liveness {
     }
 
     pub fn check_invariants(&self, cx: &Context) {
-        assert!(cx.state.own.holds.values().all(|hold| hold.heard <= cx.served()));
+        assert!(cx.state.own.holds.values().all(|hold| hold.renewed() <= cx.served()));
         assert!(self.unnotified.iter().all(|it| it.since <= cx.served() && !it.writers.is_empty()));
     }
 }
@@ -294,7 +305,7 @@ mod tests {
     const WRITER: SessionId = SessionId(1);
 
     fn buffered_file(cx: &mut Context) -> Id {
-        let (id, mut hold) = (directory().file(Ino(3)), crate::state::Hold::new(Token(1)));
+        let (id, mut hold) = (directory().file(Ino(3)), Hold::new(Token(1)));
         hold.allow(0, true);
         cx.log(Edit::Hold { id, session: WRITER, hold: Some(hold) });
         id

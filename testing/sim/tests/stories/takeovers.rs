@@ -5,7 +5,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use baton_client::{Access, RenameMode};
-use baton_known_bugs::allow_failure;
 use baton_protocol::store::{Condition, StoreOp, StoreReply};
 use baton_protocol::{Kind, Leases};
 use baton_shard::{Claim, Event, Input, Limits};
@@ -302,21 +301,59 @@ fn a_takeover_costs_no_more_for_a_store_that_was_slow_a_moment_ago() {
     });
 }
 
-/// The end of the grace renews every hold, and an importer takes that for a sign of life.
+/// The end of the grace renews every hold, and an importer must not take that for a sign of life.
 #[test]
 fn a_move_just_after_a_takeover_gives_a_dead_writer_no_second_read_lease() {
-    allow_failure("H56", "the read took", || {
-        tell(async |stage| {
-            let (writer, file) = stage.writer();
-            file.write(0..4).await.unwrap();
-            stage.cluster.kill_client(&writer);
-            sleep(secs(1)).await;
-            let file = stage.cluster.client().open(stage.file, Access::Read);
-            sleep(secs(1)).await;
-            let paused = stage.cluster.pause_server(stage.server_of(A));
-            let (took, ()) = futures::join!(timed(file.read(0..4)), stage.move_to(B));
-            assert!(took < ms(3500), "the read took {took:?}");
-            paused.heal();
-        });
+    tell(async |stage| {
+        let (writer, file) = stage.writer();
+        file.write(0..4).await.unwrap();
+        stage.cluster.kill_client(&writer);
+        sleep(secs(1)).await;
+        let file = stage.cluster.client().open(stage.file, Access::Read);
+        sleep(secs(1)).await;
+        let paused = stage.cluster.pause_server(stage.server_of(A));
+        let (took, ()) = futures::join!(timed(file.read(0..4)), stage.move_to(B));
+        assert!(took < ms(3500), "the read took {took:?}");
+        paused.heal();
     });
+}
+
+#[test]
+fn nor_does_a_resignation_just_after_a_takeover() {
+    tell(async |stage| {
+        let (writer, file) = stage.writer();
+        file.write(0..4).await.unwrap();
+        stage.cluster.kill_client(&writer);
+        sleep(secs(1)).await;
+        let file = stage.cluster.client().open(stage.file, Access::Read);
+        sleep(secs(1)).await;
+        let killed = stage.cluster.kill_server(stage.server_of(A));
+        sleep(ms(600)).await;
+        // The shard waits for its grace to end, and then resigns.
+        let leave = stage.cluster.stop_server(stage.server_of(A), secs(10));
+        let (left, ()) = futures::join!(leave, sleep(READ_LEASE));
+        let took = timed(file.read(0..4)).await;
+        assert!(took < READ_LEASE / 4, "the read took {took:?}");
+        Fault::all([killed, left]).heal();
+    });
+}
+
+/// The writer is heard only in the grace, and so has no capability that would go with the move.
+#[test]
+fn a_move_just_after_a_takeover_still_waits_for_a_writer_that_was_heard_in_the_grace() {
+    for pause in [ms(1200), ms(1600), ms(1900)] {
+        tell(async move |stage| {
+            let (writer, file) = stage.writer();
+            let stamp = file.write(0..4).await.unwrap();
+            let killed = stage.cluster.kill_server(stage.server_of(A));
+            let read = async {
+                sleep(pause).await;
+                stage.cluster.pause_client(&writer).heal_after(ms(1200));
+                stage.move_to(B).await;
+                stage.cluster.client().open(stage.file, Access::Read).read(0..1).await
+            };
+            assert_eq!(read.await, Ok(vec![stamp]));
+            killed.heal();
+        });
+    }
 }
