@@ -26,10 +26,8 @@ pub trait Host: Send + Sync + 'static {
 
     fn leases(&self) -> Leases;
 
-    /// Whether the file system was formatted to answer early, ahead of the store.
-    fn has_witnesses(&self) -> bool {
-        false
-    }
+    /// Whether the file system was formatted to answer early, ahead of the store. Syncs rely on it.
+    fn has_witnesses(&self) -> bool;
 
     /// What the credential allows.
     fn rights(&self) -> Rights {

@@ -47,6 +47,8 @@ impl Unproven {
 #[derive(Default)]
 struct Concerns {
     opened: HashMap<(u8, File), Time>,
+    /// When each descriptor was opened, or last had the chance to report a loss that it reports once.
+    reported: HashMap<(u8, File), Time>,
     /// By file, or for all of them.
     unsynced: HashMap<Option<File>, Unproven>,
     locked: HashMap<u8, Time>,
@@ -69,6 +71,22 @@ impl Concerns {
             unproven.prove(op);
         }
         since
+    }
+
+    /// If the call syncs or closes a descriptor: since when that may have had a lost answer to report.
+    fn unreported_since(&mut self, op: &Op, durable: bool) -> Option<Time> {
+        use Call::{Close, Open, Plant, Put, Sync, SyncDir, Try};
+        let Some(file) = op.call.writes() else {
+            let has_one = matches!(op.call, Put(Key::Published(_) | Key::Saved(_)))
+                || matches!(op.call, Plant(_) | SyncDir(_) | Try(_));
+            return has_one.then_some(op.begin);
+        };
+        let reported = self.reported.entry((op.actor, file)).or_insert(op.begin);
+        let since = *reported;
+        if matches!(op.call, Open(_) | Sync(_)) || durable && op.reply == Some(Reply::Failed(EIO)) {
+            *reported = op.begin;
+        }
+        (durable || matches!(op.call, Sync(_) | Close(_))).then_some(since)
     }
 
     /// `durable`: the call promises what a sync does, and so may report what one would.
@@ -122,8 +140,10 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
     for op in history.ops.iter().filter(|op| !op.implied && !op.call.is_program()) {
         verdict.count(Promise::NoFailure);
         let client = op.client();
-        let since =
-            concerns.entry(client).or_default().since(op, history.durable.contains_key(&op.stamp));
+        let (concerns, durable) =
+            (concerns.entry(client).or_default(), history.durable.contains_key(&op.stamp));
+        let (since, unreported) =
+            (concerns.since(op, durable), concerns.unreported_since(op, durable));
         let makers = own_name(op).map(|name| makers.entry(name).or_default()).map(|makers| {
             makers.push(op);
             &makers[..makers.len() - 1]
@@ -142,7 +162,10 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
         if op.stamp.serial() == Stamp::UNMOUNT {
             // Its own end, which is noted as a kill, is no cause for a loss.
             let alive_until = op.end.min(trouble.killed_at(client) - 1);
-            if !trouble.may_have_expired(client, since, alive_until) && refusal.is_none() {
+            if !trouble.may_have_expired(client, since, alive_until)
+                && !trouble.may_learn_of_lost_times(client, 0, alive_until)
+                && refusal.is_none()
+            {
                 verdict.broken(
                     Promise::NoFailure,
                     "an unmount reported a loss with no cause",
@@ -167,7 +190,11 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
                     expired_since(since) || trouble.relic_was_lost(since, op.end)
                 }
                 EIO => {
-                    expired_since(since) || locked_since(op, &tenures).is_some_and(expired_since)
+                    expired_since(since)
+                        || locked_since(op, &tenures).is_some_and(expired_since)
+                        || unreported.is_some_and(|since| {
+                            trouble.may_learn_of_lost_times(client, since, op.end)
+                        })
                 }
                 // A lookup that waited through an expiry must fail so, or Linux would make it again.
                 ENOMEM => {

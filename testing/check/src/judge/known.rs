@@ -20,7 +20,9 @@ pub enum OpenBug {
 impl OpenBug {
     pub fn symptom(self) -> &'static str {
         match self {
-            OpenBug::H25 => "a read or syncfs waited or was refused as a write is (D15, D31)",
+            OpenBug::H25 => {
+                "a read or syncfs waited, was refused or kept others waiting as a write does (D15, D31)"
+            }
             OpenBug::K43 => "ftruncate gave EINTR to a caller that the mount cannot see (D19)",
             OpenBug::L12 => "a write whose flags the mount cannot see gave EINTR (D19)",
             OpenBug::W4 => "sendfile or its like missed an unsynced write, for a moment",

@@ -138,7 +138,16 @@ impl fmt::Display for Wait {
 
 /// Whether the call needs a right that the rival may have had when it fell silent.
 fn waits_for(case: &Case, op: &Op, rival: &Client, silence: &Fault) -> bool {
-    let has_written = |file| case.writers.get(&file).is_some_and(|it| it.contains(&rival.number));
+    // The descriptor of a misfire has written nothing, but lets the mount's reads borrow that right.
+    let has_borrowed = |file| {
+        let lately = (silence.begin.saturating_sub(case.trouble.allowance), silence.begin);
+        case.condemns != Some(OpenBug::H25)
+            && rival.through == Through::Mount
+            && case.descriptors.has_one(file, rival.number, lately)
+    };
+    let has_written = |file| {
+        case.writers.get(&file).is_some_and(|it| it.contains(&rival.number)) || has_borrowed(file)
+    };
     match op.call {
         Call::Plant(_) | Call::Settle(_) | Call::Raze(_) => rival.buffers_names,
         Call::Misfire(file) => has_written(file),

@@ -109,15 +109,28 @@ impl<'h> Trouble<'h> {
     /// The losses of early answers on which the client may not yet have acted. It finds out once the
     /// faults that came with the loss are over.
     fn lost_answers(&self, client: u32, from: Time, to: Time) -> impl Iterator<Item = &Loser<'h>> {
-        self.losers.iter().filter(move |loser| {
-            let extend = |end: Time, fault: &Fault| {
-                if fault.begin <= end { end.max(fault.end) } else { end }
-            };
-            let over = || self.during(loser.loss.begin, NEVER).fold(loser.loss.end, extend);
-            loser.client == client
-                && loser.loss.begin <= to
-                && from <= over().saturating_add(self.allowance)
-        })
+        let theirs = self.losers.iter().filter(move |loser| loser.client == client);
+        theirs.filter(move |loser| self.may_be_learnt(loser.loss, from, to))
+    }
+
+    fn may_be_learnt(&self, loss: &Fault, from: Time, to: Time) -> bool {
+        let extend =
+            |end: Time, fault: &Fault| if fault.begin <= end { end.max(fault.end) } else { end };
+        let over = || self.during(loss.begin, NEVER).fold(loss.end, extend);
+        loss.begin <= to && from <= over().saturating_add(self.allowance)
+    }
+
+    /// While the store refuses the log, even a mount that gets no early answers is shown the times
+    /// that an early change has given a directory. If three servers die then, it reports their loss.
+    pub fn may_learn_of_lost_times(&self, client: u32, from: Time, to: Time) -> bool {
+        let client = &self.history.clients[&client];
+        let mut losses = self.history.faults.iter().filter(|f| f.effect == Effect::WitnessesLost);
+        client.no_loop
+            && losses.any(|loss| {
+                client.started < loss.end
+                    && self.refusals(loss.begin, loss.end).any(|f| f.effect != Effect::ReserveOnly)
+                    && self.may_be_learnt(loss, from, to)
+            })
     }
 
     pub fn may_have_lost_answers(&self, client: u32, from: Time, to: Time) -> bool {

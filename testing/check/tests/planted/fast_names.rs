@@ -153,3 +153,22 @@ fn three_servers_take_no_synced_bytes_and_no_inode_number_and_fail_no_later_call
     numbered.and(ANN, 30_010, Probe(FrameName(other, 0)), Value(Stamp(8))).is_lawful();
     numbered.and(ANN, 30_010, Probe(FrameName(other, 0)), Value(Stamp(9))).breaks(Promise::Names);
 }
+
+#[test]
+fn a_mount_without_early_answers_reports_a_loss_once_and_only_if_the_log_was_refused() {
+    let opened = Story::new().and(BOB, 0, Open(CELLS), Done);
+    let refused = |effect| lose_three(&opened.under(effect, 9000, 12_000));
+    let fails = |story: &Story, when, call| story.and(BOB, when, call, Failed(EIO));
+    let story = refused(Effect::StoreRefuses);
+    let reported = fails(&story, 58_000, Sync(CELLS));
+    reported.is_lawful();
+    fails(&story, 58_000, Close(CELLS)).is_lawful();
+    fails(&reported, 59_000, Sync(CELLS)).breaks(Promise::FullStore);
+    fails(&story, 21_000, Stock(FRAME)).breaks(Promise::NoFailure);
+    let reopened = story.and(BOB, 30_000, Open(LOG), Done);
+    fails(&reopened, 31_000, Sync(LOG)).breaks(Promise::NoFailure);
+    fails(&lose_three(&opened), 21_000, Sync(CELLS)).breaks(Promise::NoFailure);
+    fails(&refused(Effect::ReserveOnly), 21_000, Sync(CELLS)).breaks(Promise::FullStore);
+    let won = won_twice(BOB, 8900).under(Effect::StoreRefuses, 9000, 12_000);
+    lose_three(&won).breaks(Promise::Names);
+}

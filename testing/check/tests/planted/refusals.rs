@@ -226,6 +226,17 @@ fn a_read_waits_as_a_write_does_only_on_a_mount_that_has_opened_its_file_for_wri
 }
 
 #[test]
+fn a_write_waits_for_a_dead_mount_that_has_written_nothing_only_if_its_reads_could_borrow() {
+    let waits = |call| {
+        let mut story = Story::new().and(BOB, 0, call, Reply::Taken).and(ANN, 0, Open(CELLS), Done);
+        story.long(ANN, 1100, 21_000, Write(CELLS, 0..1), Done);
+        story.under(Effect::Killed(BOB), 1000, 1000)
+    };
+    waits(Misfire(CELLS)).shows_only(OpenBug::H25);
+    waits(Misfire(LOG)).breaks(Promise::NoHang);
+}
+
+#[test]
 fn a_read_does_not_wait_or_fail_for_a_descriptor_that_was_closed_long_before() {
     let closed = |when| {
         let story = Story::new().and(BOB, 0, Open(CELLS), Done).and(ANN, 0, Open(CELLS), Done);

@@ -9,7 +9,7 @@ use baton_protocol::sabotage::Defence;
 use baton_protocol::store::StoreOp;
 use baton_protocol::{Id, Kind, Timestamp};
 use baton_shard::Input;
-use baton_sim::faults::both_ways;
+use baton_sim::faults::{Fault, both_ways};
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Actor, Settings, name};
 use baton_sim::world::{
@@ -307,6 +307,32 @@ fn a_client_that_wants_no_early_answers_is_shown_nothing_that_is_not_stored() {
         assert!(stage.operator.lookup(shot, &name("new")).await.unwrap().is_some());
         full.heal();
     });
+}
+
+#[test]
+fn such_a_client_reports_the_loss_of_a_directorys_times_only_if_it_was_shown_them() {
+    for looks in [false, true] {
+        tell_with(Settings { witnesses: true, ..Settings::default() }, async move |stage| {
+            let (maker, shot) = (stage.bystander().await, stage.shot);
+            let reader = stage.cluster.client_with(0, |options| options.write_through = true);
+            let file = reader.open(stage.file, Access::Read);
+            sleep(2 * READ_LEASE).await;
+            let full = stage.cluster.fill_store(Room::None);
+            maker.create(shot, &name("new"), Kind::File).await.unwrap();
+            sleep(READ_LEASE).await;
+            file.read(0..4).await.unwrap();
+            if looks {
+                reader.stat(shot).await.unwrap();
+            }
+            let servers = 0..stage.cluster.servers().count();
+            let deaths = Fault::all(servers.map(|server| stage.cluster.kill_server(server)));
+            Fault::all([full, deaths]).heal();
+            sleep(4 * READ_LEASE).await;
+            assert_eq!(reader.lookup(shot, &name("new")).await, Ok(None));
+            assert_eq!(file.sync().await, if looks { Err(Error::Lost) } else { Ok(()) });
+            assert_eq!(file.sync().await, Ok(()));
+        });
+    }
 }
 
 #[test]
