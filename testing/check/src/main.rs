@@ -35,7 +35,7 @@ enum Command {
         #[arg(long)]
         history: PathBuf,
         /// takeover, detour, outage, witnesses-lost, store-full, reserve-only, store-refuses, harmless, or
-        /// with :SEAT hindered, silent, cut-off, evicted, revoked or killed
+        /// with :SEAT hindered, silent, stopped, cut-off, evicted, revoked or killed
         #[arg(long, required_unless_present = "mended")]
         effect: Option<Effect>,
         #[arg(long, conflicts_with = "effect")]

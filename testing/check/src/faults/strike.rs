@@ -328,7 +328,7 @@ impl<'a> Strike<'a> {
     /// Of a mount only the daemon is frozen, so its applications go on asking the kernel's caches.
     pub fn pause_client(&self, seat: Seat, length: Duration) -> Result<()> {
         let process = self.cluster.client_process(seat);
-        self.noted(Effect::Silent(seat), &format!("seat {seat}"), || {
+        self.noted(Effect::Stopped(seat), &format!("seat {seat}"), || {
             self.pause(&[&process], length)
         })
     }
@@ -441,7 +441,7 @@ impl<'a> Strike<'a> {
     /// TCP's back-off can then silence anybody for a while.
     pub fn lose_packets(&self) -> Result<()> {
         self.noted(Effect::Outage, "one in twenty", || {
-            self.noted_as(WITH_THE_REST.into(), Effect::Stall, || {
+            self.noted_as(WITH_THE_REST.into(), Effect::Lossy, || {
                 let loss = Partition::lossy(format!("cut-{}", self.kind), 5)?;
                 wait(self.past_takeover().min(self.cluster.options.leases.write_lease / 3))?;
                 loss.mend()

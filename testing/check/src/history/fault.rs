@@ -19,6 +19,8 @@ pub enum Effect {
     Outage,
     /// The machine itself stood still, clients included.
     Stall,
+    /// Packets are lost, so that any client may be silent for a while, though it is running.
+    Lossy,
     /// The moment at which three or more servers with witnesses die. It comes with an `Outage`.
     WitnessesLost,
     /// The store has no room at all. Calls that need it fail, within the bound, and nothing is lost.
@@ -33,6 +35,8 @@ pub enum Effect {
     Hindered(Seat),
     /// The client is frozen, or reaches nobody.
     Silent(Seat),
+    /// The same, except that only its own process is frozen. A mount's deputy runs, and drops its pages.
+    Stopped(Seat),
     /// The same, except that it is known to be running, and so can drop what is mapped.
     CutOff(Seat),
     /// An operator ends the client's write lease.
@@ -60,6 +64,7 @@ impl FromStr for Effect {
             "reserve-only" => Effect::ReserveOnly,
             "hindered" => Effect::Hindered(seat()?),
             "silent" => Effect::Silent(seat()?),
+            "stopped" => Effect::Stopped(seat()?),
             "cut-off" => Effect::CutOff(seat()?),
             "evicted" => Effect::Evicted(seat()?),
             "revoked" => Effect::Revoked(seat()?),

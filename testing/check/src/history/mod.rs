@@ -45,6 +45,8 @@ pub enum Line {
     LockedOut(Stamp, Time),
     /// The call was made by other means than `read` or `write`.
     By(Stamp, Means),
+    /// The read was through a descriptor with `O_DIRECT`.
+    Direct(Stamp),
     /// The call gave `EINTR`, and was made again.
     Interrupted(Stamp),
     End(Stamp, Time, Reply),
@@ -173,6 +175,7 @@ pub struct History {
     /// When each of these reads was seen to wait for its inode's lock.
     pub locked_out: HashMap<Stamp, Vec<Time>>,
     pub means: HashMap<Stamp, Means>,
+    pub direct: HashSet<Stamp>,
     pub interrupted: HashSet<Stamp>,
     /// By unmount.
     pub lacking: HashMap<Stamp, Vec<String>>,
@@ -228,6 +231,7 @@ impl History {
                 Line::Pathless(stamp) => _ = history.pathless.insert(stamp),
                 Line::LockedOut(stamp, at) => history.locked_out.entry(stamp).or_default().push(at),
                 Line::By(stamp, means) => _ = history.means.insert(stamp, means),
+                Line::Direct(stamp) => _ = history.direct.insert(stamp),
                 Line::Interrupted(stamp) => _ = history.interrupted.insert(stamp),
                 Line::Lacking(stamp, paths) => _ = history.lacking.insert(stamp, paths),
                 Line::End(stamp, at, reply) => {

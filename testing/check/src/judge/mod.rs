@@ -17,6 +17,7 @@ mod known;
 mod latest;
 mod locks;
 mod logs;
+mod pages;
 mod programs;
 mod queues;
 mod registers;
@@ -29,7 +30,7 @@ mod unstored;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
-use crate::history::{Call, File, History, Op, Reply, SECOND, Through, Time};
+use crate::history::{Call, Effect, Fault, File, History, Op, Reply, SECOND, Time};
 use crate::load::CROWD;
 use crate::promise::Promise;
 use creates::Buffering;
@@ -37,6 +38,7 @@ use descriptors::Descriptors;
 pub use early::undo_lost_answers;
 use fates::Fates;
 pub use known::OpenBug;
+use pages::Pages;
 pub use report::Figures;
 pub use timing::Cost;
 use timing::Wait;
@@ -89,6 +91,10 @@ impl<'h> Verdict<'h> {
 /// history knowing.
 const UNASKED_LAG: Time = 2 * SECOND + SECOND / 2;
 
+/// For how long a mount may not yet have acted on a `close`, which Linux tells it of only afterwards, or on
+/// its own waking. Half of it is the time for which a machine can stand still without the history knowing.
+const MOMENT: Time = SECOND;
+
 /// What every check works from.
 struct Case<'h> {
     history: &'h History,
@@ -98,6 +104,7 @@ struct Case<'h> {
     /// For each file, the clients that opened it to write it.
     writers: HashMap<File, BTreeSet<u32>>,
     descriptors: Descriptors,
+    pages: Pages<'h>,
     /// The open bug whose rule is not applied for now.
     condemns: Option<OpenBug>,
 }
@@ -123,26 +130,49 @@ impl<'h> Case<'h> {
             && !self.trouble.hindered(read.client(), since, read.end)
     }
 
-    /// Whether the read may show any old state, since nobody could tell its kernel otherwise.
+    /// Whether the read may show an old state, since nobody could tell its kernel otherwise.
     fn is_unreachable(&self, read: &Op) -> bool {
         let mut faults = self.trouble.during(read.begin, read.end);
         self.condemns != Some(OpenBug::W22)
             && (matches!(read.call, Call::Peek(..)) || self.history.is_unasked(read))
-            && faults.any(|fault| self.trouble.freezes(fault, read.client()))
+            && faults.any(|fault| match fault.effect {
+                _ if !self.trouble.freezes(fault, read.client()) => false,
+                Effect::Stopped(_) => {
+                    read.begin <= fault.end.saturating_add(MOMENT)
+                        && self.escapes_the_deputy(read, fault)
+                }
+                _ => true,
+            })
     }
 
-    /// The file, if this is a read that may need a page which could be stored into, and whose fetch
-    /// began no sooner than `since`. Such a page is lent only under the right to buffer, so the read
-    /// may wait and be refused as a write is.
+    /// A deputy drops the pages of its frozen mount, unless they are dirty or lie near one that is dirty or
+    /// being fetched. It raises no size.
+    fn escapes_the_deputy(&self, read: &Op, freeze: &Fault) -> bool {
+        let (Call::Read(file, _) | Call::Peek(file, _)) = read.call else { return true };
+        if read.reply == Some(Reply::Absent) && self.history.is_unasked(read) {
+            return true;
+        }
+        // A readahead outlasts the call that began it.
+        let span = (freeze.begin - SECOND / 10, read.end);
+        let mut uses = self.pages.uses(file, read.client(), span);
+        let is_fetching =
+            uses.any(|it| it.stamp != read.stamp && !(freeze.begin..freeze.end).contains(&it.end));
+        let may_be_dirty = matches!(file, File::Mapped(..) | File::Job(..))
+            && self.descriptors.has_one(file, read.client(), span);
+        pages::used_by(read, self.history).is_some() && (is_fetching || may_be_dirty)
+    }
+
+    /// The file, if this read may need a page which could be stored into, and which it or another call has
+    /// asked for since `since`. Such a page is lent only under the right to buffer, so the read may wait
+    /// and be refused as a write is.
     fn borrowed_by(&self, read: &Op, since: Time) -> Option<File> {
-        let (Call::Read(file, _) | Call::Tail(file, _) | Call::Peek(file, _)) = read.call else {
-            return None;
+        let file = pages::used_by(read, self.history).filter(|_| read.call.only_reads())?;
+        let could_be_stored_into = |fetch: &Op| {
+            let span = (fetch.begin.saturating_sub(MOMENT), fetch.end.min(read.end));
+            self.descriptors.has_one(file, read.client(), span)
         };
-        // Linux tells a mount of a `close` only after that has returned.
-        let since = since.saturating_sub(self.trouble.allowance);
-        let is_open = self.descriptors.has_one(file, read.client(), (since, read.end));
-        let mount = self.history.clients[&read.client()].through == Through::Mount;
-        (mount && is_open && self.condemns != Some(OpenBug::H25)).then_some(file)
+        let mut fetches = self.pages.uses(file, read.client(), (since, read.end));
+        (self.condemns != Some(OpenBug::H25) && fetches.any(could_be_stored_into)).then_some(file)
     }
 
     /// The calls for which `key` gives something, grouped by it, in the order in which they began.
@@ -175,9 +205,9 @@ pub fn judge(history: &History, leases: Leases) -> Verdict<'_> {
             writers.entry(file).or_default().insert(op.client());
         }
     }
-    let descriptors = Descriptors::new(history);
+    let (descriptors, pages) = (Descriptors::new(history), Pages::new(history));
     let mut case =
-        Case { history, fates, buffering, trouble, writers, descriptors, condemns: None };
+        Case { history, fates, buffering, trouble, writers, descriptors, pages, condemns: None };
     let mut verdict = Verdict::default();
     registers::check(&case, &mut verdict);
     logs::check(&case, &mut verdict);

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::footprint::Footprint;
 use super::queues::{Queues, Span, steps_of};
-use super::{Case, OpenBug, Verdict};
-use crate::history::{Call, Client, Effect, Fault, File, NEVER, Op, SECOND, Through, Time};
+use super::{Case, OpenBug, Verdict, pages};
+use crate::history::{Call, Client, Effect, Fault, NEVER, Op, SECOND, Time};
 use crate::promise::Promise;
 
 /// The longest calls of clients that a kind of fault did not itself strike, when it came alone.
@@ -153,17 +153,13 @@ fn waits_for(case: &Case, op: &Op, rival: &Client, silence: &Fault) -> bool {
         Call::Misfire(file) => has_written(file),
         // It collects the stores of its mount, and so meets the pages that such a fetch has locked.
         Call::SyncAll if case.condemns != Some(OpenBug::H25) => {
-            let is_mount = case.history.clients[&op.client()].through == Through::Mount;
             let begun = case.history.ops.iter().take_while(|other| other.begin < op.end);
             let mut beside = begun.filter(|it| it.client() == op.client() && op.begin < it.end);
-            is_mount
-                && beside.any(|other| {
-                    let maps =
-                        matches!(other.call, Call::Store(_) | Call::Write(File::Mapped(..), _));
-                    (maps || other.call.only_reads())
-                        && other.end - other.begin > SECOND / 2
-                        && waits_for(case, other, rival, silence)
-                })
+            beside.any(|other| {
+                pages::used_by(other, case.history).is_some()
+                    && other.end - other.begin > SECOND / 2
+                    && waits_for(case, other, rival, silence)
+            })
         }
         // An earlier fetch that waits for the rival keeps its page locked.
         _ => {

@@ -42,14 +42,15 @@ impl<'h> Trouble<'h> {
     /// Whether the fault keeps this client from answering anybody.
     pub fn silences(&self, fault: &Fault, client: u32) -> bool {
         self.freezes(fault, client)
+            || fault.effect == Effect::Lossy
             || fault.effect == Effect::CutOff(self.history.clients[&client].seat)
             || self.revokes(fault, client)
     }
 
     /// Whether the fault may keep this client from running at all.
     pub fn freezes(&self, fault: &Fault, client: u32) -> bool {
-        fault.effect == Effect::Silent(self.history.clients[&client].seat)
-            || fault.effect == Effect::Stall
+        let seat = self.history.clients[&client].seat;
+        [Effect::Silent(seat), Effect::Stopped(seat), Effect::Stall].contains(&fault.effect)
             || self.kills(fault, client)
     }
 

@@ -26,7 +26,7 @@ pub struct Actor<'a> {
     pub means: Means,
     writing: HashMap<File, Box<dyn Handle>>,
     /// Kept open for a while, so that reads find the kernel's cache as it was left.
-    reading: HashMap<File, Box<dyn Handle>>,
+    reading: HashMap<File, (Access, Box<dyn Handle>)>,
     /// Those of `writing` that were opened with `O_SYNC`.
     synchronous: HashSet<File>,
     gripped: HashMap<FrameName, Box<dyn Handle>>,
@@ -400,8 +400,13 @@ impl<'a> Actor<'a> {
         let direct = self.roundabout && !matches!(file, File::Mapped(..));
         let access = if direct { Access::DirectRead } else { Access::Read };
         let (was_open, begin) = (self.reading.contains_key(&file), now());
-        let handle = match self.reading.remove(&file) {
-            Some(handle) => handle,
+        let kept = self.reading.remove(&file);
+        let access = kept.as_ref().map_or(access, |&(access, _)| access);
+        if access == Access::DirectRead {
+            self.recorder.writer.write(&Line::Direct(stamp));
+        }
+        let handle = match kept {
+            Some((_, handle)) => handle,
             None => self.recorder.fs.open(&file.path(), access)?,
         };
         handle.choose(self.means);
@@ -410,7 +415,7 @@ impl<'a> Actor<'a> {
             self.recorder.writer.write(&Line::Pathless(stamp));
         }
         if !self.one_in(10) {
-            self.reading.insert(file, handle);
+            self.reading.insert(file, (access, handle));
         }
         Ok(answer)
     }

@@ -6,7 +6,7 @@ use std::io::{self, Read, Write};
 use std::mem::MaybeUninit;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::Context;
 use memmap2::{Mmap, MmapMut};
@@ -27,9 +27,26 @@ pub struct Mounted {
     root_handle: File,
 }
 
+/// Longer than any fault of the check makes the store say no. A refusal that lasts ends the round.
+const REFUSAL_PATIENCE: Duration = Duration::from_secs(20);
+
+fn is_refusal(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::ENOSPC | libc::EIO))
+}
+
 impl Mounted {
     pub fn new(root: &Path, options: &Options) -> anyhow::Result<Mounted> {
-        let opened = File::open(root).with_context(|| format!("cannot open {}", root.display()));
+        // A store that says no fails the call while the root's shard has no server, as is lawful.
+        let deadline = Instant::now() + REFUSAL_PATIENCE;
+        let opened = loop {
+            match File::open(root) {
+                Err(error) if is_refusal(&error) && Instant::now() < deadline => {
+                    eprintln!("cannot open {} yet: {error}", root.display());
+                    std::thread::sleep(Duration::from_millis(200));
+                }
+                opened => break opened.with_context(|| format!("cannot open {}", root.display())),
+            }
+        };
         let (client, is_unseen) = (options.client, options.unseen);
         Ok(Mounted { root: root.to_owned(), client, is_unseen, root_handle: opened? })
     }

@@ -775,3 +775,39 @@ fn a_kernel_that_nobody_can_reach_may_give_an_old_value_but_no_invented_one() {
     splices(old).shows_only(OpenBug::W22);
     splices(Stamp::GARBAGE).breaks(Promise::Intact);
 }
+
+#[test]
+fn beside_its_deputy_a_frozen_mount_shows_old_bytes_only_near_a_fetch() {
+    let (story, old, _) = overwritten();
+    let story = story.and(ANN, 110, Sync(CELLS), Done);
+    let splices = |when, effect| {
+        let mut story = story.under(effect, 50, 900);
+        let read = story.long(BOB, when, when + 1, Read(CELLS, 0), Value(old));
+        story.lines.push(Line::By(read, Means::Splice));
+        story
+    };
+    let beside_a_fetch = |when| {
+        let mut story = splices(when, Effect::Stopped(BOB));
+        story.long(BOB, 60, 901, Read(CELLS, 9), Reply::Absent);
+        story
+    };
+    splices(120, Effect::Stopped(BOB)).breaks(Promise::Fresh);
+    splices(120, Effect::Lossy).breaks(Promise::Fresh);
+    beside_a_fetch(120).shows_only(OpenBug::W22);
+    beside_a_fetch(2500).breaks(Promise::Fresh);
+}
+
+#[test]
+fn a_deputy_does_not_keep_a_frozen_mount_from_missing_an_append() {
+    let story = Story::new().and(ANN, 100, Append(LOG), Done).and(ANN, 110, Sync(LOG), Done);
+    let appended = Stamp::new(ANN.into(), 3);
+    let story = story.and(CAT, 115, Tail(LOG, 0), Reply::Records(vec![appended]));
+    let splices = |when| {
+        let mut story = story.under(Effect::Stopped(BOB), 50, 900);
+        let read = story.long(BOB, when, when + 1, Tail(LOG, 0), Reply::Records(vec![]));
+        story.lines.push(Line::By(read, Means::Splice));
+        story
+    };
+    splices(120).shows_only(OpenBug::W22);
+    splices(2500).breaks(Promise::Fresh);
+}

@@ -247,14 +247,31 @@ fn a_read_does_not_wait_or_fail_for_a_descriptor_that_was_closed_long_before() {
         story.long(ANN, 20_000, 30_000, Read(CELLS, 0), Reply::Absent);
         story
     };
-    waits(9000).shows_only(OpenBug::H25);
-    waits(5000).breaks(Promise::NoHang);
+    waits(19_500).shows_only(OpenBug::H25);
+    waits(18_500).breaks(Promise::NoHang);
+    // That read may have left a readahead waiting.
+    let behind_a_fetch = |when| waits(when).and(ANN, 11_000, Read(CELLS, 1), Reply::Absent);
+    behind_a_fetch(10_500).shows_only(OpenBug::H25);
+    behind_a_fetch(9500).breaks(Promise::NoHang);
     let fails = |when| {
         let story = closed(when).under(Effect::StoreFull, 10_000, 20_000);
         story.and(ANN, 11_000, Read(CELLS, 0), Failed(libc::ENOSPC))
     };
-    fails(7500).shows_only(OpenBug::H25);
-    fails(5000).breaks(Promise::FullStore);
+    fails(10_500).shows_only(OpenBug::H25);
+    fails(7500).breaks(Promise::FullStore);
+}
+
+#[test]
+fn a_read_that_bypasses_the_page_cache_neither_waits_nor_fails_as_a_write_does() {
+    let reads = |end, reply| {
+        let mut story = Story::new().and(BOB, 0, Open(CELLS), Done).and(ANN, 0, Open(CELLS), Done);
+        let read = story.long(ANN, 11_000, end, Read(CELLS, 0), reply);
+        story.lines.push(Line::Direct(read));
+        story
+    };
+    reads(30_000, Reply::Absent).under(Effect::Killed(BOB), 10_000, 10_000).breaks(Promise::NoHang);
+    let fails = reads(11_001, Failed(libc::ENOSPC));
+    fails.under(Effect::StoreFull, 10_000, 20_000).breaks(Promise::FullStore);
 }
 
 #[test]
