@@ -207,6 +207,24 @@ fn a_writer_that_dies_while_the_log_is_refused_falls_silent() {
 }
 
 #[test]
+fn so_does_one_whose_directory_the_store_has_stopped_in_a_move() {
+    baton_known_bugs::expect_failure("H70", "a synced file cannot be read", || {
+        tell(async |stage| {
+            let ((writer, file), shot) = (stage.writer(), stage.shot);
+            file.write(0..1).await.and(file.sync().await).unwrap();
+            let full = stage.cluster.fill_store(Room::None);
+            drop(stage.operator.spawn(async move |it| it.client.move_dir(shot, B).await));
+            stage.cluster.kill_client(&writer);
+            sleep(2 * READ_LEASE).await;
+            let reader = stage.cluster.client();
+            let read = within(secs(4), reader.open(stage.file, Access::Read).read(0..1)).await;
+            read.expect("the read is still waiting").expect("a synced file cannot be read");
+            full.heal();
+        });
+    });
+}
+
+#[test]
 fn names_that_exist_are_found_beside_creates_that_are_kept() {
     tell_with(Settings { buffer_names: true, ..Settings::default() }, async |stage| {
         let maker = stage.cluster.client();
