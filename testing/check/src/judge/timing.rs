@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::footprint::Footprint;
 use super::queues::{Queues, Span, steps_of};
 use super::{Case, OpenBug, Verdict, pages};
-use crate::history::{Call, Client, Effect, Fault, NEVER, Op, SECOND, Time};
+use crate::history::{Call, Client, Effect, Fault, NEVER, Op, SECOND, Through, Time};
 use crate::promise::Promise;
 
 /// The longest calls of clients that a kind of fault did not itself strike, when it came alone.
