@@ -1,23 +1,25 @@
-# K11. Before Linux 6.6, a write through the page cache has three races
+# K11. Before Linux 6.6, a write through the page cache had three races
 
-This is open. So is K10, in which [Linux 6.1 itself loses a store](../mapped-pages.md#a-store-that-linux-61-loses), on ext4 too.
+This is fixed. K10, in which [Linux 6.1 itself loses a store](../mapped-pages.md#a-store-that-linux-61-loses), on ext4 too, is open.
 
 ## How it showed
 Under Linux 6.1, on a mount with a pid namespace of its own, appends of 6,000 bytes through a descriptor that had got `O_APPEND` from `fcntl` had another mount's bytes inside them.
-The other two we have from reading the kernel. A mapping can show bytes that a `write` has replaced, and a `write` that fails can take a mapping's stores with it.
+And while the mount's threads were held up, a `write` failed with `ENOSPC` and a mapping went on showing its bytes. By our reading it could also undo the mapping's stores, and one that succeeded could leave the old bytes there.
 
 ## Cause
 Such a kernel cannot map a descriptor that bypasses the page cache, so one that can read and write goes through it.
-- The kernel cuts a write after a first page that it has not cached, and marks no piece as the last (`fuse_fill_write_pages`). Only `/proc` tells how long the call is.
+- The kernel cuts a write after a page that it has not cached, or whose buffer has gone missing, and marks no piece as the last (`fuse_fill_write_pages`). Only `/proc` tells how long the call is.
 - It changes its pages before the mount hears of the write, and after a failure fetches them again over their stores (`fuse_send_write_pages`). The mount drops those pages before it answers.
-  But the write may have its last page locked, and nothing says so, so the mount waits only 50 ms for that drop.
+  But the write may have its last page locked, so the mount waited only 50 ms for the whole drop.
 
 ## Fix
-None is in the tree. Bypassing the page cache would end all three, and with them every shared mapping that can be stored into, which SQLite's WAL mode needs.
-Still to try: only a last page that is written in part can be locked, so the mount could wait for the others without a limit.
+- Any piece of such an append may have more to come, unless `/proc` shows that it has not. So it keeps other mounts out until its call has ended, as a [long append](W11-torn-appends.md) does.
+- Only the last page can be locked by the write. The mount waits for the others without a limit, and goes around their fetches, which read again.
+  At the last it waits until the drop has ended, or its thread is seen asleep in the kernel, as for [K37](K37-zeros-beside-a-truncate.md). The page is then the write's own, which nobody can use, or is being written back under the drop's lock.
+  A third party that has it locked just then looks the same, and the drop is next in line. So the page is still not trusted afterwards.
 
 ## Cost
-None.
+Each such append takes the right to buffer. A write that fails, or races with a fetch, starts one or two threads.
 
 ## Tests
-The case `short_append_in_a_container_is_torn`, under Linux 6.1, is expected to fail. The other two races have no test.
+The cases `short_append_in_a_container_is_torn` and `failed_write_stays_in_its_pages_or_takes_their_stores`, both under Linux 6.1.

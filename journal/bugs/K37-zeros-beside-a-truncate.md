@@ -12,19 +12,27 @@ Linux fills the rest of a file's new last page with zeros, and a reader holds no
 ## Fix
 A truncate drops that page before it is answered. If the page is dirty, the drop waits with the page locked, and so still comes first.
 
-## What is left
-- Nothing shows that a drop has locked its page. So if the file could be stored into, or a fetch is in hand, the truncate waits only 50 ms. A page that is fetched just then is not dropped either.
-- A reader that is interrupted between finding a growing file's last page and looking at the size gets that page's padding (`filemap_read`). It makes no request in between, and we have never seen it.
-- A truncate gives up waiting for other mounts after 0.25 s if they are waiting for it.
+At first it waited only 50 ms for that if the file could be stored into, or a fetch was in hand. It now waits until the drop has ended, or `/proc` shows the drop's thread asleep in the kernel.
+That thread then has the page's lock, or is in line for it before the truncate's own. A fetch that had read the page before the truncate reads again, finds the file shorter, and waits until the kernel knows that.
 
-All would end if every descriptor bypassed the page cache. Each small read would then be a request, and before Linux 6.6 nothing could be mapped shared.
+That drop also passed for a sign that another mount was waiting for us, so the truncate of a dirty page waited only 0.25 s for the others to catch up. It no longer counts.
+
+## What is left
+- A reader that is interrupted between finding a growing file's last page and looking at the size gets that page's padding. `filemap_read` and `filemap_splice_read` take the page, read the size and copy, with no lock and no request in between.
+  A drop leaves the reader its page, and no notice can fill a page that has been dropped. The size must rise before the other mount's sync returns. So the mount cannot prevent it while a last page can be cached,
+  and `splice` and, before Linux 6.6, every file that can be mapped need that. We have never seen it.
+- A truncate gives up waiting for other mounts after 0.25 s if another drop is waiting for it, since they may be too. Each kernel holds its write-backs until its own truncate is answered (`fuse_set_nowrite`), and a drop waits for them, so one of the two must be answered first.
+
+No fix is left to try for either. The second could be made rarer, by not counting the drops that only the mount's own syncs wait for.
 
 ## Cost
-A truncate into a cached page sends one more notice, and takes 50 ms longer if that page is dirty.
+A truncate into a cached page starts a thread and sends one more notice, and takes 50 ms longer if that page is dirty.
 
 ## Tests
-The case `read_beside_a_truncate_gives_zeros`. `read_beside_the_truncate_of_a_dirty_page_gives_zeros` rests on those 50 ms, and is expected to fail sometimes.
+The cases `read_beside_a_truncate_gives_zeros`, `read_beside_the_truncate_of_a_dirty_page_gives_zeros` and `read_beside_a_truncate_whose_drop_is_late_gives_zeros`, which holds the mount's threads for a second.
+`a_fetch_that_its_own_mount_has_overtaken_reads_again` covers the fetch, and `truncate_of_a_dirty_page_leaves_a_slow_mount_behind` the wait for others.
+`truncate_that_a_sync_waits_for_leaves_a_slow_mount_behind` is expected to fail.
 
 ## Attack
-A mapping was filled, cut and lengthened 165 times beside `sendfile` and another mount's reads, while its mount was stopped for up to 0.12 s at a time, so that the 50 ms could run out.
+A mapping was filled, cut and lengthened 165 times beside `sendfile` and another mount's reads, while its mount was stopped for up to 0.12 s at a time, so that the first fix's 50 ms could run out.
 No store before a cut was lost, none beyond it came back, and no truncate took over half a second.

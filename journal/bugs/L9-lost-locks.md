@@ -24,7 +24,7 @@ The case `child_started_after_its_parent_lost_a_lock`.
 A process with a lost lock tried to write to the locked file, truncate it in three ways, extend it and map it, each through a new descriptor. The mapping overwrote synced bytes, since a store has no caller.
 Now the fetch of its page is refused. That does not reach a page which another process has fetched, nor Linux before 6.6, where the fetch cannot be told from that of a `read`.
 So a write-back is refused too, if it comes through a descriptor that such a process has opened (`holder_of_a_lost_lock_stores_into_a_page_that_another_has_fetched`). Linux names the descriptor that was mapped last, and nothing says
-whose the stores in a page are. They therefore stand if another process has mapped the file for writing later, and we let them stand if one has locked it anew, since they may be its own.
+whose the stores in a page are. [The last section](#stores-beside-a-successor-on-the-same-mount) has the rest.
 A lock of an open file description was forgotten once its taker had gone, as after `flock --fcntl 9`. It now stops those who share it, as a `flock` does.
 
 Of honest programs, another process of the same user went on, and so did a SQLite program with a log once it had closed its connection. A shell that repeated `exec 9>lock; flock 9` was stopped for good,
@@ -37,3 +37,16 @@ The cases are `holder_of_a_lost_lock_maps_the_locked_file_anew`, `lost_lock_of_a
 The case gave it 2 s, and now waits until it has.
 
 Grandchildren of a process with a lost `fcntl` lock tried 27 commands that change files, some in new sessions or namespaces or under another lock. All failed, and changed nothing.
+
+## Stores beside a successor on the same mount
+Stores stood if another process had locked the file anew, or had mapped it for writing later. They are now refused whoever holds the lock, once the process with the lost lock is known to have mapped the file anew.
+A write-back through its descriptor shows that. So does a look at its mappings, which each fetch makes while it has the file open anew. The successor's stores are then refused too, with `EIO`, since nothing tells them apart.
+Merely to open the file again, or to keep the old mapping, costs the successor nothing. A fetch fails if that look takes two seconds. The case is `holder_of_a_lost_lock_stores_beside_its_successors_mapping`.
+
+On Linux 6.1 a refused `write` had already put its bytes into the page, and they were written back as the successor's stores. The mount now notes those bytes and drops the page, as for any write that fails.
+The case is `holder_of_a_lost_lock_writes_into_a_page_with_stores`.
+
+**What is left has no sound fix that lets honest programs go on.** A mapping that the look misses still lets a store through: that of a child which has inherited the new descriptor, for one.
+`child_of_the_holder_of_a_lost_lock_stores_into_a_mapping_that_only_it_has` is expected to fail. Linux reports neither `mmap` nor a store, and a search of all processes [misses mappings too](H25-read-waits-as-a-write.md#attack). That leaves two ways.
+- Refuse to open the locked file for reading and writing. That is how a lock is taken anew, and SQLite would fall back to a connection that only reads.
+- Refuse every store, or every page, while such a descriptor is open. A process that waits to lock anew would then lose its successor's stores, or stop it for good.

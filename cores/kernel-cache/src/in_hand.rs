@@ -128,6 +128,13 @@ impl InHand {
         }
     }
 
+    /// Our own mount has changed these bytes, so the fetches that may have read them must start again.
+    pub fn overtake(&mut self, node: NodeId, bytes: &Range<u64>) {
+        let overlaps = |it: &Request| it.bytes.start < bytes.end && bytes.start < it.bytes.end;
+        let reading = self.of_mut(node).filter(|it| it.stage == Stage::Reading && overlaps(it));
+        reading.for_each(|fetch| fetch.stage = Stage::Void);
+    }
+
     /// All of the file but the pages that these kinds of request have locked.
     pub fn around(&self, node: NodeId, kinds: &[Transit]) -> Vec<Range<u64>> {
         let locked = self.of(node).filter(|it| kinds.contains(&it.transit));
@@ -169,6 +176,17 @@ mod tests {
         assert!(!in_hand.end_reading(NODE, fetch));
         assert_eq!(in_hand.around(NODE, FETCHES), [0..4096, 8192..u64::MAX]);
         assert!(in_hand.begin_reading(NODE, fetch) && in_hand.end_reading(NODE, fetch));
+    }
+
+    #[test]
+    fn a_fetch_that_its_own_mount_has_overtaken_reads_again() {
+        let mut in_hand = InHand::default();
+        let [ours, other] =
+            [0, 4096].map(|at| in_hand.arrived(NODE, Transit::Fetch, at..at + 4096));
+        assert!(in_hand.begin_reading(NODE, ours) && in_hand.begin_reading(NODE, other));
+        in_hand.overtake(NODE, &(100..101));
+        assert!(!in_hand.end_reading(NODE, ours) && in_hand.end_reading(NODE, other));
+        assert!(in_hand.begin_reading(NODE, ours) && in_hand.end_reading(NODE, ours));
     }
 
     #[test]

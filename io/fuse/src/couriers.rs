@@ -16,8 +16,8 @@ use crate::sys;
 /// Our own threads that wait for a notice bound the busy ones.
 const IDLE_MAX: usize = 16;
 
-type Write = fn(&OwnedFd, &[u8]) -> Result<(), Errno>;
-type Errand = (Write, Vec<u8>, Sender<Result<(), Errno>>);
+type Write = Box<dyn FnOnce(&OwnedFd) -> Result<(), Errno> + Send>;
+type Errand = (Write, Sender<Result<(), Errno>>);
 
 #[derive(Default)]
 pub(crate) struct Couriers {
@@ -30,11 +30,15 @@ impl Couriers {
     }
 
     /// Blocks until the notice has been written. Without a courier, this thread writes it.
-    pub fn send(&self, device: &OwnedFd, write: Write, notice: Vec<u8>) -> Result<(), Errno> {
+    pub fn send(
+        &self,
+        device: &OwnedFd,
+        write: impl FnOnce(&OwnedFd) -> Result<(), Errno> + Send + 'static,
+    ) -> Result<(), Errno> {
         let idle = self.idle().pop();
-        let Some(courier) = idle.or_else(|| hire(device)) else { return write(device, &notice) };
+        let Some(courier) = idle.or_else(|| hire(device)) else { return write(device) };
         let (tell, told) = mpsc::channel();
-        courier.send((write, notice, tell)).expect("a courier stays while it can be reached");
+        courier.send((Box::new(write), tell)).expect("a courier stays while it can be reached");
         let outcome = told.recv().expect("a courier answers");
         let mut idle = self.idle();
         if idle.len() < IDLE_MAX {
@@ -47,7 +51,7 @@ impl Couriers {
 fn hire(device: &OwnedFd) -> Option<Sender<Errand>> {
     let (courier, errands) = mpsc::channel::<Errand>();
     let work = move |clone: OwnedFd| {
-        errands.into_iter().for_each(|(write, notice, tell)| _ = tell.send(write(&clone, &notice)));
+        errands.into_iter().for_each(|(write, tell)| _ = tell.send(write(&clone)));
     };
     sys::with_only(sys::clone_connection(device).ok()?, work).ok().map(|()| courier)
 }

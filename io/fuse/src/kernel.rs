@@ -76,6 +76,11 @@ impl Kernel {
 
     /// Returns whether the kernel knew the inode or name.
     pub fn notify(&self, notice: Notice) -> bool {
+        self.notify_after(notice, || ())
+    }
+
+    /// `prelude` runs on the thread that then sends the notice, which may have none of our descriptors.
+    pub fn notify_after(&self, notice: Notice, prelude: impl FnOnce() + Send + 'static) -> bool {
         const INVAL_ENTRY: i32 = 3;
         const PRUNE: i32 = 9;
         const EXPIRE_ONLY: u32 = 1 << 0;
@@ -102,12 +107,14 @@ impl Kernel {
                 (INVAL_ENTRY, out.bytes(name).zeros(1))
             }
         };
-        let write = |device: &OwnedFd, bytes: &[u8]| rustix::io::write(device, bytes).map(drop);
+        let bytes = [&header(code, 0, out.0.len())[..], &out.0].concat();
+        let write = move |device: &OwnedFd| {
+            prelude();
+            rustix::io::write(device, &bytes).map(drop)
+        };
         let sent = match self.couriers.get().filter(|_| !matches!(notice, Notice::Attributes(_))) {
-            Some(it) => {
-                it.send(&self.device, write, [&header(code, 0, out.0.len())[..], &out.0].concat())
-            }
-            None => self.send(code, 0, &[&out.0]),
+            Some(it) => it.send(&self.device, write),
+            None => write(&self.device),
         };
         match sent {
             Ok(()) => true,
@@ -166,9 +173,10 @@ impl Kernel {
             .u64(size - 1)
             .u32(1)
             .zeros(4);
+        let write = move |device: &OwnedFd| sys::write_with_unreadable_byte(device, &out.0);
         let sent = match self.couriers.get() {
-            Some(it) => it.send(&self.device, sys::write_with_unreadable_byte, out.0.to_vec()),
-            None => sys::write_with_unreadable_byte(&self.device, &out.0),
+            Some(it) => it.send(&self.device, write),
+            None => write(&self.device),
         };
         sent == Err(Errno::FAULT)
     }

@@ -52,12 +52,14 @@ impl<T> Handles<T> {
         Some(table.open[&HandleId(*handle)].1.clone())
     }
 
-    /// Whether `test` holds for any handle of the node. It runs with the table unlocked.
-    pub fn any_of(&self, node: NodeId, test: impl Fn(&T) -> bool) -> bool {
+    pub fn all_of(&self, node: NodeId) -> Vec<Arc<T>> {
         let table = self.0.lock();
         let handles = table.by_node.range((node.0, 0)..=(node.0, u64::MAX));
-        let opened: Vec<_> = handles.map(|(_, it)| table.open[&HandleId(*it)].1.clone()).collect();
-        drop(table);
-        opened.iter().any(|it| test(it))
+        handles.map(|(_, it)| table.open[&HandleId(*it)].1.clone()).collect()
+    }
+
+    /// Whether `test` holds for any handle of the node. It runs with the table unlocked.
+    pub fn any_of(&self, node: NodeId, test: impl Fn(&T) -> bool) -> bool {
+        self.all_of(node).iter().any(|it| test(it))
     }
 }

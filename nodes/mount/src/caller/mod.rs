@@ -21,7 +21,7 @@ use baton_protocol::Inode;
 use baton_protocol::acl::{self, SETGID, SETUID};
 use bytes::Bytes;
 
-pub use self::memory::{Reader, syncs_all_of};
+pub use self::memory::{Reader, may_store_into, syncs_all_of};
 pub use self::powers::{Power, Powers, links_are_protected};
 pub use self::signals::{Listener, Signals, is_dying};
 pub use self::submissions::{Submitted, submitted};

@@ -152,6 +152,21 @@ impl OwnThread {
     }
 }
 
+/// The same for a thread that may not share our descriptors.
+pub struct NamedThread(Option<PathBuf>);
+
+impl NamedThread {
+    pub fn this() -> NamedThread {
+        NamedThread(fs::read_link("/proc/thread-self").ok())
+    }
+
+    /// Whether it sleeps as it does when it waits for a lock in the kernel. `None` if we cannot see it.
+    pub fn is_held_up(&self) -> Option<bool> {
+        let stat = Path::new("/proc").join(self.0.as_ref()?).join("stat");
+        Some(fs::read_to_string(stat).is_ok_and(|it| field(&it, STATE) == Some("D")))
+    }
+}
+
 /// What tells one of a thread's system calls from most others: its number, its arguments, and where
 /// it was made. It is empty if we may not look, and `None` while the thread runs.
 pub fn call_of(thread: u32) -> Option<String> {

@@ -15,6 +15,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, RwLock};
 use tokio::time::timeout;
 
+use super::revocations::Revocations;
 use crate::convert::Result;
 use crate::kernel::{Caches, LOCK_PATIENCE};
 
@@ -200,7 +201,7 @@ impl Mappings {
     pub async fn write_through<T>(
         self: &Arc<Self>,
         (node, thread): (NodeId, u32),
-        file: &File,
+        (file, revocations): (&File, &Revocations),
         (offset, data): (u64, &[u8]),
         write: impl Future<Output = Result<T>>,
     ) -> Result<T> {
@@ -218,14 +219,10 @@ impl Mappings {
         let may_have_missed = self.originals.lock().may_have_missed(node, &bytes, thread);
         drop(turn);
         // After a failure the kernel would fetch the pages again, over the stores that they hold.
-        if may_have_missed || outcome.is_err() {
-            // If it has no copy of the last page, it keeps that locked until we answer, and
-            // nothing tells that from a slow drop. So we stop waiting, and trust the pages no more.
-            let dropping = self.caches.drop_some_pages(node, vec![bytes.clone()]);
-            if timeout(LOCK_PATIENCE, dropping).await.is_err() {
-                self.originals.lock().not_dropped(node, &bytes);
-                self.caches.pages(node, |pages| pages.wrote(false));
-            }
+        let must_drop = may_have_missed || outcome.is_err();
+        if must_drop && !revocations.drop_under_a_write(node, &bytes).await {
+            self.originals.lock().not_dropped(node, &bytes);
+            self.caches.pages(node, |pages| pages.wrote(false));
         }
         outcome
     }

@@ -42,7 +42,7 @@ use futures::future::join_all;
 use self::deadlines::Deadlines;
 use self::kept::KeptElsewhere;
 use self::mappings::Mappings;
-pub use self::open_file::{OpenFile, access};
+pub use self::open_file::{OpenFile, Suspect, access};
 use self::revocations::Revocations;
 use self::truncate::CORRECTION_PATIENCE;
 pub use self::writes::Piece;
@@ -136,6 +136,10 @@ impl Files {
             keep_pages: true,
             flush_on_close,
         })
+    }
+
+    pub fn all_of(&self, node: NodeId) -> Vec<Arc<OpenFile>> {
+        self.handles.all_of(node)
     }
 
     /// Whether `test` holds for any of the node's open files.

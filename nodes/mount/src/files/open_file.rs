@@ -1,5 +1,8 @@
 //! One file that the kernel has open.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
 use baton_client::{Access, File};
 use baton_fuse::{Caller, Errno, NodeId};
 use bytes::{Buf, Bytes};
@@ -23,7 +26,13 @@ pub struct OpenFile {
     last_piece: Mutex<Option<((u32, u64), Made)>>,
     pub(super) long_appends: LongAppends,
     /// Who opened it to read and write, if that process had lost a lock on the file.
-    pub opened_after_loss: Option<Caller>,
+    pub opened_after_loss: Option<Arc<Suspect>>,
+}
+
+pub struct Suspect {
+    pub opener: Caller,
+    /// It is known to have mapped the file for writing since.
+    pub has_mapped: AtomicBool,
 }
 
 /// The kernel takes over the size in the answer to `CREATE` whenever this thread next runs. Until

@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_fuse::{ALL_PAGES, NodeId};
+use baton_fuse::{ALL_PAGES, NodeId, page_size};
 use baton_kernel_cache::{InHand, Transit, Turn};
 use baton_net::clock::tick as now;
 use parking_lot::Mutex;
@@ -67,6 +67,23 @@ impl Revocations {
     pub fn hold(&self, node: NodeId, transit: Transit, pages: Range<u64>) -> Held<'_> {
         let name = self.in_hand.lock().arrived(node, transit, pages);
         Held { in_hand: &self.in_hand, node, name }
+    }
+
+    /// See [`InHand::overtake`].
+    pub fn overtake_fetches(&self, node: NodeId, bytes: &Range<u64>) {
+        self.in_hand.lock().overtake(node, bytes);
+    }
+
+    /// Drops the pages of a write through the page cache that is still in hand. If the kernel has no copy
+    /// of the last, it keeps that locked until we answer. Returns false if the drop is waiting there.
+    pub async fn drop_under_a_write(&self, node: NodeId, bytes: &Range<u64>) -> bool {
+        let page = page_size() as u64;
+        let last = bytes.end.saturating_sub(1) / page * page;
+        self.overtake_fetches(node, bytes);
+        if bytes.start < last {
+            self.drop_around_fetches(node, bytes.start..last).await;
+        }
+        self.caches.drop_page_or_wait_at_it((node, last), || true).await
     }
 
     /// The node's capability has just gone. The future ends when its pages have gone too, or once that

@@ -1,6 +1,5 @@
 //! Changes of attributes, which concern open files when they set the size.
 
-use std::pin::pin;
 use std::time::Duration;
 
 use baton_client::{Attr, Leased};
@@ -57,18 +56,20 @@ impl Files {
 
     /// The kernel would fill the rest of the new last page with zeros, under a reader that has found
     /// it already. A dirty page goes only once we have answered, but the drop has it locked until then.
-    /// A fetch may be waiting for our answer too.
+    /// A fetch may be waiting for our answer too, and brings the page only once the kernel has the size.
     async fn drop_page_to_be_cut(&self, node: NodeId, size: u64) {
-        let is_cut = |it: &mut Pages| it.may_be_mapped() && it.size().may_seem_longer_than(size);
-        if size == 0 || !self.caches.pages(node, is_cut) {
+        if size == 0 {
             return;
         }
-        let first_to_go = size..size + 1;
-        let mut dropping = pin!(self.caches.drop_some_pages(node, vec![first_to_go]));
-        while timeout(LOCK_PATIENCE, &mut dropping).await.is_err()
-            && !self.may_be_stored_into(node)
-            && !self.caches.pages(node, |pages| pages.has_fetches())
-        {}
+        self.revocations.overtake_fetches(node, &(size..size + 1));
+        let is_cut = |it: &mut Pages| it.may_be_mapped() && it.size().may_seem_longer_than(size);
+        if self.caches.pages(node, is_cut) {
+            let may_need_the_answer = || {
+                self.may_be_stored_into(node)
+                    || self.caches.pages(node, |pages| pages.has_fetches())
+            };
+            self.caches.drop_page_or_wait_at_it((node, size), may_need_the_answer).await;
+        }
     }
 
     /// Answers a truncate to no bytes without making it, and fails unless the file is empty anyway.

@@ -89,7 +89,8 @@ impl Piece {
         Ok(match caller::whole_write(self.caller.thread, &self.data, at_most).await? {
             WholeWrite::Bytes(data) => Whole { data, may_go_on: false },
             WholeWrite::TooLong => alone(true),
-            WholeWrite::Unknown => alone(self.is_full()),
+            // The page cache can cut a call anywhere.
+            WholeWrite::Unknown => alone(self.is_full() || self.is_cached),
         })
     }
 }
@@ -118,8 +119,9 @@ impl Files {
         };
         let landed = match piece.is_cached {
             true => {
-                let bytes = (piece.offset, &piece.data[..]);
-                self.mappings.write_through((node, thread), &open.file, bytes, write).await
+                let (to, bytes) =
+                    ((&open.file, &*self.revocations), (piece.offset, &piece.data[..]));
+                self.mappings.write_through((node, thread), to, bytes, write).await
             }
             false => self.mappings.bypass(node, write).await,
         };
@@ -144,6 +146,15 @@ impl Files {
             }
         };
         open.long_appends.giving_way(&open.file, finish).await
+    }
+
+    /// For a write that is refused, but whose bytes the kernel has already put into its pages. They
+    /// must neither pass for stores, nor take those of others with them.
+    pub async fn unwrite(&self, open: &OpenFile, caller: Caller, bytes: (u64, &[u8])) {
+        let (node, to) = (open.node, (&open.file, &*self.revocations));
+        let _transfer = Transfer::start(&self.caches, node);
+        let refusal = async { Result::<()>::Err(Errno::IO.into()) };
+        _ = self.mappings.write_through((node, caller.thread), to, bytes, refusal).await;
     }
 
     /// Returns where the piece has landed.

@@ -1,7 +1,7 @@
 //! Keeps the pages that the kernel has of a file from going stale.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use baton_client::{Client, Stale};
@@ -13,7 +13,8 @@ use futures::FutureExt;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use super::{Caches, UNKNOWN_HOLDER_PATIENCE};
+use super::{Caches, LOCK_PATIENCE, UNKNOWN_HOLDER_PATIENCE};
+use crate::caller::processes::NamedThread;
 use crate::convert::Result;
 use crate::threads::Pool;
 
@@ -187,6 +188,31 @@ impl Caches {
             }
         };
         self.notify_of_pages(node, drop).await;
+    }
+
+    /// Drops the page of this byte, for a request whose own answer that `may_need`. Returns false if the
+    /// drop has reached the page and sleeps there, with the page's lock or in line for it. It then goes on.
+    pub async fn drop_page_or_wait_at_it(
+        self: &Arc<Self>,
+        (node, at): (NodeId, u64),
+        may_need: impl Fn() -> bool,
+    ) -> bool {
+        let (caches, (says, mut is_done)) = (self.clone(), oneshot::channel());
+        let sender = Arc::new(OnceLock::new());
+        let its_sender = sender.clone();
+        // The pool's threads may all be waiting for that answer. No other mount waits for this notice,
+        // so it is not counted among those for which the request would stop waiting for them.
+        std::thread::spawn(move || {
+            let introduce = move || _ = its_sender.set(NamedThread::this());
+            caches.kernel.notify_after(Notice::Pages(node, at..at + 1), introduce);
+            _ = says.send(());
+        });
+        while timeout(LOCK_PATIENCE, &mut is_done).await.is_err() {
+            if may_need() && sender.get().is_some_and(|it| it.is_held_up() != Some(false)) {
+                return false;
+            }
+        }
+        true
     }
 
     /// Drops these pages and waits for their write-backs. The pool's threads may all be waiting for

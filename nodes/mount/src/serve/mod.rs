@@ -228,6 +228,18 @@ impl FileSystem {
             let call = Client::began_in(began, async move {
                 let admitted = this.expiry.admit((node, caller.thread), &operation, began).await?;
                 if let Err(refusal) = this.locks.guard(context.id, caller, &operation).await {
+                    if let Operation::Write {
+                        handle,
+                        offset,
+                        data,
+                        source: WriteSource::Pages,
+                        ..
+                    } = &operation
+                    {
+                        this.files
+                            .unwrite(&*this.files.get(*handle)?, caller, (*offset, data))
+                            .await;
+                    }
                     let answer = match this.locks.may_reopen(context.id, &operation) {
                         true => this.files.truncate_nothing((node, context.id)).await,
                         false => Err(refusal),
@@ -434,7 +446,10 @@ impl FileSystem {
             Read { handle, offset, size, fills_pages } => {
                 let open = files.get(handle)?;
                 Ok(Answer::Pieces(match fills_pages {
-                    true => files.fetch(&open, offset, size as usize, caller).await?,
+                    true => {
+                        locks.look_for_mappings(&open).await?;
+                        files.fetch(&open, offset, size as usize, caller).await?
+                    }
                     false => files.read(&open, offset, size as usize, caller).await?,
                 }))
             }
