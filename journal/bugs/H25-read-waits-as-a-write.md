@@ -22,6 +22,10 @@ For the same reason others must wait a write lease for a silent mount that has s
 
 Where the descriptor has not been mapped, the wait is needless, but the mount cannot know that: `mmap` sends no request (`fuse_file_mmap`).
 
+We have looked again at the reads that fail while the store refuses the log, and found no sound remedy.
+- A page that is handed out without the right, and dropped at once, can be stored into meanwhile. That store could only be refused afterwards, which is a loss.
+- A node of its own for the read-only descriptors would need no right. But a mapping through one of them would then miss the stores of its own mount.
+
 ## Cost
 A mount whose hold has ended makes no change until those pages are back.
 

@@ -24,3 +24,7 @@ No old store came back and no synced one was lost, also on Linux 6.1 and 6.12. A
 
 But the pauses were bounded only by their number, 32, and each slow holder of the lock began another round. Beside the starved processes the other mount's longest write took 7.6 s, where it had taken 4.2 s without pauses.
 Beside the truncates, on an emulated Linux 6.12 of a crowded machine, it took 38 s where it had taken 6.7 s. Bounded by time, those took 3.5 s and 16 s. No test has these figures, since they rest on the machine's speed.
+
+## What is left
+A truncate that has had its answer keeps the file's lock until its thread runs again, and holds the write-backs back until then (`fuse_set_nowrite`). They may bring stores, and nothing shows whether they do.
+To give the right up sooner would lose those, so other mounts wait for a starved thread. Writes took 4 to 11 s in the case `write_beside_a_truncate_that_gets_no_processor`, which is expected to fail. No fix is left to try.

@@ -20,6 +20,12 @@ Nothing says where the buffer of io_uring is: a request has no address (`fuse_re
 And a mount hears nothing of a read on another file system. A program that stores into its mapping and reads into private memory sends exactly the requests of one that reads into the mapping, so both would have to fail.
 It cannot fail just those reads either, since [it is not told of pins, or of the kernel's own drops](../stores-in-order.md#a-read-into-a-mapping).
 
+**No fix is possible for these.** We have read the three places again.
+- `fuse_direct_io` pins the buffer before it sends the request, which carries no address.
+- A drop takes a pinned page out of its file all the same (`folio_unmap_invalidate`, formerly `invalidate_complete_folio2`), and `fuse_file_mmap` makes one with no request. So to hold our own drops back would not do.
+- An entry of a ring is the program's again once it has been submitted (`io_commit_sqring`), and old entries look like live ones. [For a write](L12-unseen-appends.md) the mount can check an entry against the bytes in the request. A read has none.
+  To store where an entry points could therefore overwrite a buffer that the program has since used for something else. To fail whenever one points into a mapping would fail every such read, also with no drop, and still miss some.
+
 ## Cost
 While a file is mapped for writing, each read that bypasses the page cache reads its caller's `syscall` and `maps`. On a busy machine, a cached `pread` of a page then took 461 µs instead of 17 µs,
 and 300 commits in SQLite's WAL mode took 1.2 s instead of 0.65 s, with the cost of L1 included.

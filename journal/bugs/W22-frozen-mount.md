@@ -22,6 +22,10 @@ The deputy is not the watchdog, which therefore never waits, and frees those tas
 - **Sizes.** `sendfile` ends at the kernel's size without a request. The deputy could [invent a greater one](W3-reads-that-do-not-ask.md), but the mount may have been stopped just before it answers a fetch of the last page.
   The kernel then ignores that the answer is short (`fuse_short_read`), and shows zeros up to the invented size. That has not been built.
 
+**The first two have no fix.** `filemap_splice_read` looks only at the size and at whether a page is up to date, so only a running task can stop it, and a dirty page cannot go before the mount has answered.
+**The third has a fix left to try.** The deputy and the mount would have to agree, in their shared table, that no answer about a file is on its way before a size is invented, and the mount would have to take that size back before its next answer.
+The deputy would also have to drop the padded last page and pass the file's lock first, as the mount does. A mistake in any of that puts zeros into a file's copy, which is worse than a copy that ends early. And it would not help a frozen container.
+
 ## Cost
 Each mount has one more process, which wakes 40 times a second. A mount that stalls for about half a read lease loses the cached pages of its open files.
 
