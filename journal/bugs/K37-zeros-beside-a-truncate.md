@@ -23,7 +23,7 @@ That drop also passed for a sign that another mount was waiting for us, so the t
   and `splice` and, before Linux 6.6, every file that can be mapped need that. We have never seen it.
 - A truncate gives up waiting for other mounts after 0.25 s if another drop is waiting for it, since they may be too. Each kernel holds its write-backs until its own truncate is answered (`fuse_set_nowrite`), and a drop waits for them, so one of the two must be answered first.
 
-No fix is left to try for either. The second could be made rarer, by not counting the drops that only the mount's own syncs wait for.
+No fix is left to try for either. The second could be made rarer, if a mount knew which others are waiting for it.
 
 ## Cost
 A truncate into a cached page starts a thread and sends one more notice, and takes 50 ms longer if that page is dirty.
@@ -31,7 +31,7 @@ A truncate into a cached page starts a thread and sends one more notice, and tak
 ## Tests
 The cases `read_beside_a_truncate_gives_zeros`, `read_beside_the_truncate_of_a_dirty_page_gives_zeros` and `read_beside_a_truncate_whose_drop_is_late_gives_zeros`, which holds the mount's threads for a second.
 `a_fetch_that_its_own_mount_has_overtaken_reads_again` covers the fetch, and `truncate_of_a_dirty_page_leaves_a_slow_mount_behind` the wait for others.
-`truncate_that_a_sync_waits_for_leaves_a_slow_mount_behind` is expected to fail.
+`truncate_that_a_third_mount_waits_for_leaves_a_slow_mount_behind` is expected to fail.
 
 ## Attack
 A mapping was filled, cut and lengthened 165 times beside `sendfile` and another mount's reads, while its mount was stopped for up to 0.12 s at a time, so that the first fix's 50 ms could run out.
