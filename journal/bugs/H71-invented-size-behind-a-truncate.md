@@ -1,0 +1,12 @@
+# H71. A truncate and a read of one mount wait for each other
+
+## How it showed
+In the round `directory-defaults-2` with seed 4792, an `ftruncate` and a cached `read` of one file on one mount took 126 s, and the read gave `EIO`. Writes of that file on other mounts took up to 33 s, and some failed.
+
+## Cause
+The truncate had its answer, and its thread waited in `truncate_pagecache` for the page that the read was fetching. Until that thread ends, Linux ignores all attributes (`FUSE_I_SIZE_UNSTABLE`).
+The mount then raised the kernel's size. In the case it invents one, since `Size::before_inventing` waits for the cuts of its own calls and not for that of a late answer.
+The fetch is short, and must have the size lowered before it answers. That cannot happen, so it goes on until its 200 corrections are spent.
+
+## Test
+The case `size_is_invented_behind_a_truncate_that_waits_for_a_fetch` is expected to fail.
