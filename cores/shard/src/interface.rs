@@ -131,6 +131,17 @@ impl Limits {
     /// What a shard takes, besides its cache of pages, when it is at all of the default limits at once.
     const BYTES: u128 = 3800 << 20;
 
+    /// Removed files and directories that are not freed yet. Any further removal waits. It is more than
+    /// holds can keep alive.
+    pub(crate) fn orphans(&self) -> usize {
+        self.holds.saturating_mul(4)
+    }
+
+    /// Unused blocks that are yet to be deleted. Any more are left to the sweep.
+    pub(crate) fn garbage(&self) -> usize {
+        self.holds.max(1 << 16)
+    }
+
     /// The default limits, made smaller alike until the shard takes no more than this besides its cache.
     pub fn within(bytes: usize) -> Limits {
         let most = Limits::default();

@@ -88,6 +88,10 @@ impl Clients {
             };
             match edit {
                 Edit::Put { home, .. } => self.listings.forget(home),
+                // A client can invent blocks faster than any store deletes them.
+                Edit::Garbage { .. } if cx.state.garbage.len() >= cx.config.limits.garbage() => {
+                    continue;
+                }
                 Edit::Hold { id, .. } => {
                     self.listings.forget(id.home());
                     self.callbacks.hold_changed(cx, id);

@@ -285,7 +285,10 @@ impl Recovery {
                 let added = unseal_bytes(&key, &body)
                     .and_then(|bytes| loading.add(part, &body.slice_ref(bytes)));
                 match added.map_err(|why| Stop::Damaged { key, why: why.to_string() })? {
-                    Some(state) => {
+                    Some(mut state) => {
+                        // The checkpoint was made no earlier than this.
+                        let made = state.own.sessions.values().map(|it| it.heard).max();
+                        state.own.rebase_sessions(made.unwrap_or_default(), ServiceTime::START);
                         self.state = state;
                         self.read_ahead(config, io);
                     }

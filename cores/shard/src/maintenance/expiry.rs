@@ -60,6 +60,11 @@ pub fn may_reap(cx: &Context, id: Id) -> bool {
         && own.holds_on(id).next().is_none()
 }
 
+/// Reaping must not outrun the store's deletions so far that its blocks would be left to the sweep.
+fn has_room_to_reap(cx: &Context) -> bool {
+    cx.state.garbage.len() < cx.config.limits.garbage() / 2
+}
+
 /// Removes an orphan, or the next part of a large one, if that is still due.
 pub fn reap_orphan(
     cx: &mut Context,
@@ -75,6 +80,10 @@ pub fn reap_orphan(
         let is_partly_reaped = Draft::of(cx, cache).is_partly_reaped(id)?;
         if parent.is_some() && is_partly_reaped {
             exporter.offer_back(cx, cache, routing, id);
+            return Ok(());
+        }
+        // It is started again in a later round.
+        if !has_room_to_reap(cx) {
             return Ok(());
         }
         cx.may_change()?;

@@ -36,6 +36,14 @@ pub struct Change {
     pub ends: Vec<Cap>,
 }
 
+impl Change {
+    /// A client can remove files faster than they are freed, or keep them from being freed.
+    pub fn has_room_for_its_orphans(&self, cx: &Context) -> bool {
+        cx.state.own.orphans.len() < cx.config.limits.orphans()
+            || !self.edits.iter().any(|edit| matches!(edit, Edit::Orphan { is_orphan: true, .. }))
+    }
+}
+
 pub struct Draft<'a> {
     pub own: &'a SubtreeState,
     pub cache: &'a Cache,

@@ -288,7 +288,8 @@ impl Handler<'_> {
                     return Err(Error::from(cause).into());
                 } else if !plan.keys().all(|id| self.cx.owns(*id)) {
                     self.check_claimed_names(op.target(), &plan[&op.target()], session)?;
-                    self.transactions.begin(self.cx, admitted, plan)?;
+                    let txn = self.transactions.begin(self.cx, admitted, plan)?;
+                    self.clients.records.expect(admitted.call(), txn, None);
                     return Err(Wait::File(op.target()).into());
                 }
                 plan.iter().try_for_each(|(id, steps)| {
@@ -308,6 +309,9 @@ impl Handler<'_> {
             draft.drop_powers(op.target(), who)?;
         }
         draft.check_writable()?;
+        if !draft.change.has_room_for_its_orphans(self.cx) {
+            return Err(Wait::Share.into());
+        }
         self.charge_for_holds(admitted, &mut draft.change)?;
         self.check_room(op)?;
         self.cx.quarantine.check_writable(draft.change.puts.keys().map(|(home, _)| *home))?;

@@ -3,13 +3,14 @@
 //! One session's records are bounded, but sessions cost nothing to make and are remembered for an
 //! hour. So they are counted by credential now and then, which costs a request nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use baton_protocol::{Error, Holdings, Seq, SessionId, Watermark};
 
 use super::Sessions;
 use crate::context::Context;
-use crate::state::{Call, FEW_RECORDS, STRAGGLERS_PER_RECORD};
+use crate::state::{Call, FEW_RECORDS, STRAGGLERS_PER_RECORD, TxnId, only_checks};
 
 /// The most stragglers of all shards together, beyond the few that any session may have. Every move
 /// carries every watermark, so any one shard may come to have them all.
@@ -23,6 +24,9 @@ pub struct RecordShares {
     /// What the sessions weigh.
     sessions: Holdings,
     stragglers: Holdings,
+    /// The records that unfinished transactions and intents will leave, whether or not there is room
+    /// then. Those that have ended since the last count are still here.
+    coming: BTreeSet<(Call, TxnId, Option<u16>)>,
 }
 
 /// For all credentials together.
@@ -54,6 +58,11 @@ fn within_shares(amounts: impl Iterator<Item = (usize, u64)>, limit: usize) -> H
 
 impl RecordShares {
     pub fn count(&mut self, cx: &mut Context, sessions: &Sessions) {
+        let own = &cx.state.own;
+        let wholes = own.transactions.iter().map(|((_, call), it)| (*call, it.txn, None));
+        let intents = own.intents.iter().filter(|((id, _), it)| !only_checks(*id, &it.steps));
+        let parts = intents.map(|((_, call), it)| (*call, it.txn, Some(it.part)));
+        self.coming = wholes.chain(parts).collect();
         self.stragglers = Holdings::default();
         let mut counts = BTreeMap::<u64, (usize, usize)>::new();
         for (id, session) in &mut cx.clocks_mut().sessions {
@@ -142,12 +151,28 @@ impl RecordShares {
         if self.records.has_room(payer(cx, owner), limit(cx)) {
             return true;
         }
-        let Some(known) = cx.state.own.sessions.get(&session) else {
-            return self.admits(cx, owner);
+        if !self.admits(cx, owner) {
+            return false;
+        }
+        let records = |seqs: RangeInclusive<Seq>| {
+            let (first, last) = seqs.clone().into_inner();
+            let known = cx.state.own.sessions.get(&session).into_iter();
+            let made = known.flat_map(|it| it.completed.range((first, None)..));
+            let coming = self.coming.range((Call { session, seq: first }, TxnId(0), None)..);
+            let coming = coming.take_while(|(call, ..)| *call <= Call { session, seq: last });
+            made.take_while(|((of, _), _)| seqs.contains(of)).take(FEW_RECORDS).count()
+                + coming.take(FEW_RECORDS).count()
         };
-        let oldest = known.completed.keys().next().map(|(oldest, _)| *oldest);
-        known.completed.len() < FEW_RECORDS
-            || seq <= answered_below
-            || oldest.is_some_and(|oldest| oldest < answered_below)
+        let known = cx.state.own.sessions.get(&session);
+        let oldest = known.and_then(|it| it.completed.keys().next()).map(|(oldest, _)| *oldest);
+        // A client can give any number of transactions the number of its oldest change.
+        records(Seq(0)..=Seq(u64::MAX)) < FEW_RECORDS
+            || seq <= answered_below && records(seq..=seq) < FEW_RECORDS
+            || oldest.is_some_and(|oldest| oldest < answered_below.min(seq))
+    }
+
+    /// A transaction, or with `part` an intent, has begun that will leave a record.
+    pub fn expect(&mut self, call: Call, txn: TxnId, part: Option<u16>) {
+        self.coming.insert((call, txn, part));
     }
 }

@@ -41,7 +41,7 @@ use self::precopy::PrecopyBuffer;
 pub use self::precopy::PrecopyCursor;
 use self::terms::Terms;
 pub use self::terms::{NUMBERS_AT_RISK, WitnessPair};
-pub use self::txn::{Intent, Step, Transaction, TxnId};
+pub use self::txn::{Intent, Step, Transaction, TxnId, only_checks};
 pub use self::undo::Undo;
 use crate::format::{Key, Stored, are_counts};
 
@@ -306,8 +306,11 @@ impl State {
             Edit::Completed { call, part, answered_below, record } => {
                 let session = own.session(call.session);
                 session.has_had_parts |= part.is_some();
-                session.completed.insert((call.seq, part), record);
                 session.advance(&Watermark::at(answered_below), now);
+                // A client can raise its watermark while a transaction is under way.
+                if !session.answered.covers(call.seq) {
+                    session.completed.insert((call.seq, part), record);
+                }
             }
             Edit::Orphan { id, is_orphan } => set(&mut own.orphans, id, is_orphan.then_some(now)),
             Edit::Backlog { file, backlog } => set(&mut own.backlogs, file, backlog),
@@ -342,6 +345,7 @@ impl State {
                 self.blind_fences = self.blind_fences.max(blind_fences);
                 self.imported.insert(id.exporter, id.number);
                 subtree.clocks().for_each(|clock| *clock = clock.rebased(served, now));
+                subtree.rebase_sessions(served, now);
                 for ((_, session), hold) in &subtree.holds {
                     self.hold_counts.add(*session, hold);
                 }
@@ -448,8 +452,13 @@ impl SubtreeState {
     pub fn clocks(&mut self) -> impl Iterator<Item = &mut ServiceTime> {
         let holds = self.holds.values_mut();
         let holds = holds.flat_map(|hold| [&mut hold.heard].into_iter().chain(&mut hold.graced));
-        let sessions = self.sessions.values_mut().map(|session| &mut session.heard);
-        holds.chain(sessions).chain(self.orphans.values_mut())
+        holds.chain(self.orphans.values_mut())
+    }
+
+    /// Sessions keep their ages through a takeover, as through a move. Every move spreads them, so
+    /// none would ever be forgotten if each takeover gave them another hour.
+    pub fn rebase_sessions(&mut self, there: ServiceTime, here: ServiceTime) {
+        self.sessions.values_mut().for_each(|it| it.heard = it.heard.rebased(there, here));
     }
 
     fn split_off(&mut self, region: &Region) -> SubtreeState {

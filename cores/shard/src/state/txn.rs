@@ -54,6 +54,11 @@ pub enum Step {
     Trial,
 }
 
+/// Whether these steps of one part change nothing, so that it leaves no record.
+pub fn only_checks(id: Id, steps: &[Step]) -> bool {
+    steps.iter().all(|step| step.ends(id).is_none())
+}
+
 impl Step {
     /// What nobody may see while a transaction intends this step.
     pub fn ends(&self, id: Id) -> Option<Cap> {

@@ -13,7 +13,9 @@ use crate::namespace::Plan;
 use crate::peer::{Phase, TxnCommand, TxnMessage};
 use crate::routing::Routing;
 use crate::shared_map::SharedMap;
-use crate::state::{Call, Completion, Edit, Progress, ServiceTime, Step, Transaction, TxnId};
+use crate::state::{
+    Call, Completion, Edit, Progress, ServiceTime, Step, Transaction, TxnId, only_checks,
+};
 use crate::waiting::Wait;
 
 /// A command to prepare brings so many of the next parts, in case the same shard owns them.
@@ -59,12 +61,13 @@ impl Coordinator {
         (id, call): (Id, Call),
         credential: u64,
         parts: Vec<(Id, Vec<Step>)>,
-    ) {
+    ) -> TxnId {
         cx.draw_inos(1);
         let txn = TxnId(Ino::drawn(cx.config.id, cx.state.inos_drawn).0);
         let transaction = Transaction { txn, credential, parts, verdict: None };
         cx.log(Edit::Transaction { id, call, transaction: Some(transaction) });
         self.send_commands(cx, mailbox, (id, call));
+        txn
     }
 
     /// Gives again the commands that have gone unanswered, and those that came with a move.
@@ -132,7 +135,7 @@ impl Coordinator {
                 Some(Err(_)) => Phase::Abort,
             };
             let answered = cx.state.own.watermark(call.session);
-            let only_checks = steps.iter().all(|step| step.ends(*id).is_none());
+            let only_checks = only_checks(*id, steps);
             let command = TxnCommand {
                 txn,
                 coordinator,

@@ -48,7 +48,12 @@ pub struct Transactions {
 
 impl Transactions {
     /// Begins the transaction for a request. The work that waits for its target is woken at the end.
-    pub fn begin(&mut self, cx: &mut Context, admitted: &Admitted, plan: Plan) -> Result<(), Wait> {
+    pub fn begin(
+        &mut self,
+        cx: &mut Context,
+        admitted: &Admitted,
+        plan: Plan,
+    ) -> Result<TxnId, Wait> {
         let (call, request) = (admitted.call(), &admitted.request);
         self.coordinator.charge((request.op.target(), call), admitted.rights.credential, &plan)?;
         cx.advance_watermark(call.session, &Watermark::at(request.answered_below.min(call.seq)));
@@ -56,14 +61,14 @@ impl Transactions {
         // A client that may act as root could as well remove whatever it hides.
         let trial = admitted.rights.confined_to.as_ref().and_then(|_| trial(&request.op, &plan));
         let parts = trial.into_iter().chain(plan).collect();
-        self.coordinator.begin(
+        let txn = self.coordinator.begin(
             cx,
             &mut self.mailbox,
             (request.op.target(), call),
             admitted.rights.credential,
             parts,
         );
-        Ok(())
+        Ok(txn)
     }
 
     /// Takes a message for `to`, or passes it on if this shard does not own that id.

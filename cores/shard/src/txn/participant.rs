@@ -14,7 +14,7 @@ use crate::namespace::{Change, Draft};
 use crate::peer::{Phase, TxnCommand, TxnMessage};
 use crate::quarantine::{Action, Task};
 use crate::routing::Routing;
-use crate::state::{Call, Completion, Edit, Intent, Progress, Step, TxnId};
+use crate::state::{Call, Completion, Edit, Intent, Progress, Step, TxnId, only_checks};
 use crate::storage::Cache;
 use crate::waiting::{Halt, Wait, Work};
 
@@ -265,6 +265,9 @@ fn prepare(
         (tried, _) => tried?,
     }
     draft.check_writable()?;
+    if !draft.change.has_room_for_its_orphans(cx) {
+        return Err(Error::Raced.into());
+    }
     cx.quarantine.check_writable(draft.change.puts.keys().map(|(home, _)| *home))?;
     let mut ends = draft.change.ends;
     ends.retain(|cap| !matches!(cap, Cap::Times(_)));
@@ -272,5 +275,9 @@ fn prepare(
     clients.recall_directories(cx, &ends, call.session).map_err(|_| Error::Delegated)?;
     let intent = Intent { txn, steps: steps.to_vec(), coordinator, part, is_stuck: false };
     let edits = vec![Edit::Intent { id, call, intent: Some(intent) }];
-    Ok(clients.commit(cx, Change { edits, ends, ..Change::default() }, call.session, |_| None)?)
+    clients.commit(cx, Change { edits, ends, ..Change::default() }, call.session, |_| None)?;
+    if !only_checks(id, steps) {
+        clients.records.expect(call, txn, Some(part));
+    }
+    Ok(())
 }

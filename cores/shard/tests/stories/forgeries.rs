@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_protocol::message::{Request, Rights, ToClient, ToShard};
+use baton_protocol::message::{Cap, Request, Rights, ToClient, ToShard};
 use baton_protocol::permission::Identities;
 use baton_protocol::*;
 use baton_shard::Limits;
@@ -266,6 +266,188 @@ fn the_records_of_parts_count_against_their_credential_at_a_shard_that_it_has_no
     let linked = (100..300).filter(|seq| is_linked(THIEF, *seq)).count();
     assert!((70..=80).contains(&linked), "{linked}");
     assert!(is_linked(HONEST, 300));
+}
+
+/// Fills the stolen credential's share of the records at that shard.
+fn use_up_records(stage: &mut Stage, at: usize, id: Id) {
+    for _ in 0..stage.limits.records {
+        stage.ask(Client(999), at, Op::Release { id, token: Token(0), release: Release::Hold });
+    }
+    stage.pass(MOMENT);
+}
+
+/// How many of a session's hundred links are made, if all are under way at once and `full` has no
+/// room for its records.
+fn links_at_once(full: usize, request: impl Fn(u64, Op) -> Request) -> (Stage, usize) {
+    let mut stage = with_thieves(Limits { records: 80, ..Limits::default() });
+    let film = made(&mut stage, Id::ROOT, "film", Kind::Directory, 0o777).id;
+    let pairs = Vec::from_iter((0..100).map(|it| it.to_string()).map(|called| {
+        let dir = made(&mut stage, Id::ROOT, &called, Kind::Directory, 0o777).id;
+        (dir, made(&mut stage, film, &called, Kind::File, 0o666))
+    }));
+    // The sessions that made them must leave room for a move.
+    stage.revoke(A, 0);
+    stage.hand_over(film, A, B);
+    use_up_records(&mut stage, full, [Id::ROOT, film][full]);
+    stage.send(THIEF, A, ToShard::Renew { nonce: 0 });
+    for (_, entry) in &pairs {
+        stage.call(DEAF, B, Op::GetAttr { id: entry.id, whole: false });
+    }
+    for (seq, &(dir, entry)) in (1..).zip(&pairs) {
+        let request = request(seq, Op::Link { dir, name: name("x"), entry });
+        stage.send(THIEF, A, ToShard::Request(request));
+    }
+    stage.pass(2 * LEASES.read);
+    [A, B].into_iter().for_each(|at| stage.check_invariants(at));
+    stage.pass(2 * stage.limits.dirty_age);
+    let made = pairs.iter().filter(|(_, it)| stage.inode(B, it.id).unwrap().nlink == 2).count();
+    (stage, made)
+}
+
+#[test]
+fn transactions_that_are_under_way_at_once_cannot_pass_a_share_of_records() {
+    for full in [A, B] {
+        let honest = |seq, op| Request { answered_below: Seq(1), ..numbered(seq, op) };
+        let (_, made) = links_at_once(full, honest);
+        assert!((1..=8).contains(&made), "{made} at {full}");
+    }
+}
+
+#[test]
+fn transactions_with_one_number_cannot_all_count_as_their_sessions_oldest_change() {
+    let mut stage = with_thieves(Limits { records: 80, ..Limits::default() });
+    let film = made(&mut stage, Id::ROOT, "film", Kind::Directory, 0o777).id;
+    let entry = made(&mut stage, film, "frame", Kind::File, 0o666);
+    let dirs =
+        (0..20).map(|it| made(&mut stage, Id::ROOT, &it.to_string(), Kind::Directory, 0o777));
+    let dirs = Vec::from_iter(dirs);
+    stage.revoke(A, 0);
+    stage.hand_over(film, A, B);
+    use_up_records(&mut stage, A, Id::ROOT);
+    stage.call(DEAF, B, Op::GetAttr { id: entry.id, whole: false });
+    for dir in dirs {
+        let request = numbered(5, Op::Link { dir: dir.id, name: name("x"), entry });
+        stage.send(THIEF, A, ToShard::Request(Request { answered_below: Seq(5), ..request }));
+        stage.break_link(THIEF, A);
+    }
+    assert_eq!(stage.status(A).transactions_in_flight, 8);
+}
+
+#[test]
+fn a_watermark_that_is_raised_too_soon_leaves_no_records_behind_it() {
+    let early = |seq, op| Request { answered_below: Seq(seq), ..numbered(seq, op) };
+    let (mut stage, _) = links_at_once(A, early);
+    let (mut without, _) = links_at_once(A, |_, _| numbered(1, Op::Sync { id: Id::ROOT }));
+    let [bytes, least] = [&mut stage, &mut without].map(|it| bundle(it, Id::ROOT, (A, B)));
+    assert!(bytes < least + 100, "{bytes} bytes, against {least}");
+}
+
+#[test]
+fn invented_blocks_cannot_pile_up_as_garbage_without_bound() {
+    let mut stage = with_thieves(Limits { holds: 1000, ..Limits::default() });
+    let id = made(&mut stage, Id::ROOT, "frame", Kind::File, 0o666).id;
+    let write = Op::Acquire { id, token: None, write_to: Some(1), to_keep: false };
+    let token = Token(stage.call(THIEF, A, write).seq.0);
+    // The store deletes nothing meanwhile, as one that is slower than the thief.
+    stage.away = Some("data/i");
+    for first in (0..200_000).step_by(200) {
+        let extent = |number| {
+            let block = BlockId { session: SessionId(THIEF.0), token, number };
+            let source = Source::Block { block, at: 0, block_len: 1, hash: BlockHash::default() };
+            stage.plant(block.key(id));
+            Extent { offset: 0, len: 1, source }
+        };
+        let flush = flush(id, token, (first..first + 200).map(extent).collect());
+        stage.call(THIEF, A, Op::Flush(flush)).outcome.unwrap();
+    }
+    stage.away = None;
+    stage.pass(LEASES.write);
+    // The shard has remembered no more than it has now deleted. The sweep finds the rest.
+    let deleted = 200_000 - stage.keys("data/i");
+    assert!((60_000..70_000).contains(&deleted), "{deleted}");
+}
+
+#[test]
+fn removed_files_are_freed_no_faster_than_the_store_deletes_and_leave_no_block() {
+    let mut stage = Stage::with(Limits { holds: 1000, ..Limits::default() });
+    stage.away = Some("data/i");
+    for called in (0..1200).map(|it| it.to_string()) {
+        let reply = stage.call(HONEST, A, create(Id::ROOT, &called, Kind::File, true));
+        let (token, entry) = (Token(reply.seq.0), created(reply));
+        let extent = |number| {
+            let block = BlockId { session: SessionId(HONEST.0), token, number };
+            let source = Source::Block { block, at: 0, block_len: 1, hash: BlockHash::default() };
+            stage.plant(block.key(entry.id));
+            Extent { offset: number, len: 1, source }
+        };
+        let flush = flush(entry.id, token, (0..60).map(extent).collect());
+        let flush = Flush { then: Some(Release::Hold), ..flush };
+        let handled = vec![Cap::Inode(entry.id)];
+        stage.ask_handling(HONEST, A, Op::Flush(flush), handled);
+        stage.send(HONEST, A, ToShard::Goodbye);
+        stage.break_link(HONEST, A);
+        let unlink = Op::Unlink { dir: Id::ROOT, name: name(&called), entry, owns: None };
+        stage.call_once(A, unlink).outcome.unwrap();
+    }
+    stage.pass(2 * LEASES.write);
+    stage.away = None;
+    stage.pass(LEASES.write);
+    assert_eq!(stage.keys("data/i"), 0);
+}
+
+#[test]
+fn removed_files_that_cannot_be_freed_yet_do_not_pile_up_without_bound() {
+    let mut stage = with_thieves(Limits { holds: 16, ..Limits::default() });
+    let [own, film] =
+        ["own", "film"].map(|it| made(&mut stage, Id::ROOT, it, Kind::Directory, 0o777).id);
+    let far = made(&mut stage, own, "far", Kind::File, 0o666);
+    stage.call_once(A, Op::Link { dir: film, name: name("far"), entry: far }).outcome.unwrap();
+    let unlink =
+        |dir, called: &str, entry| Op::Unlink { dir, name: name(called), entry, owns: None };
+    stage.call_once(A, unlink(own, "far", far)).outcome.unwrap();
+    stage.hand_over(film, A, B);
+    let mut waiting = None;
+    let removed = (0..200).take_while(|_| {
+        let entry = stage.make(A, own, "x", Kind::File);
+        let request = stage.ask(THIEF, A, unlink(own, "x", entry));
+        let is_removed = stage.reply(THIEF, A, &request).is_some();
+        stage.send(THIEF, A, ToShard::Goodbye);
+        stage.break_link(THIEF, A);
+        waiting = Some(request);
+        is_removed
+    });
+    assert_eq!(removed.count(), 64);
+    assert_eq!(stage.call_once(B, unlink(film, "far", far)).outcome, Err(Error::Raced));
+
+    stage.pass(LEASES.write + 2 * LEASES.read);
+    let waiting = waiting.unwrap();
+    stage.send(THIEF, A, ToShard::Request(waiting.clone()));
+    assert_eq!(stage.await_reply(THIEF, A, &waiting).0.outcome, Ok(Outcome::Done));
+    assert_eq!(stage.call_once(B, unlink(film, "far", far)).outcome, Ok(Outcome::Done));
+}
+
+#[test]
+fn sessions_are_forgotten_after_their_hour_however_often_shards_are_taken_over() {
+    let mut stage = Stage::with(Limits { log_records: 4, ..Limits::default() });
+    let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+    (0..500).for_each(|_| _ = stage.call_once(A, chmod(shot, 0o700)));
+    let (mut from, mut to) = ((A, ShardId(0)), (B, ShardId(1)));
+    let mut bytes = Vec::new();
+    for _ in 0..4 {
+        stage.pass_quickly(Duration::from_secs(1000));
+        (0..20).for_each(|_| _ = stage.call_once(from.0, chmod(shot, 0o700)));
+        // Its successor inherits the move.
+        stage.losing = Some("bundle");
+        stage.hand_over(shot, from.0, to.0);
+        stage.paused.push(from.0);
+        stage.losing = None;
+        from.0 = stage.start(from.1);
+        stage.pass(3 * LEASES.read);
+        bytes.push(bundle(&mut stage, shot, (to.0, from.0)));
+        stage.hand_over(shot, from.0, to.0);
+        (from, to) = (to, from);
+    }
+    assert!(bytes[2] > bytes[0] && bytes[3] < bytes[0] / 4, "{bytes:?}");
 }
 
 #[test]

@@ -109,9 +109,18 @@ impl Stage {
     }
 
     pub fn pass(&mut self, time: Duration) {
-        for _ in 0..time.as_millis() / 10 {
-            self.now.tick = self.now.tick + Duration::from_millis(10);
-            self.now.wall.0 += 10_000_000;
+        self.pass_in_steps(time, Duration::from_millis(10));
+    }
+
+    /// For hours in which nothing happens.
+    pub fn pass_quickly(&mut self, time: Duration) {
+        self.pass_in_steps(time, Duration::from_millis(100));
+    }
+
+    fn pass_in_steps(&mut self, time: Duration, step: Duration) {
+        for _ in 0..time.as_millis() / step.as_millis() {
+            self.now.tick = self.now.tick + step;
+            self.now.wall.0 += step.as_nanos() as i64;
             self.queue.extend(self.slow_answers.drain(..));
             self.queue.extend(self.stuck_answers.extract_if(.., |_| !self.are_pages_stuck));
             self.run_until_idle();
@@ -242,6 +251,11 @@ impl Stage {
 
     pub fn status(&self, at: usize) -> baton_shard::Status {
         self.starts[at].1.status(self.now)
+    }
+
+    /// Makes an empty object.
+    pub fn plant(&mut self, key: String) {
+        self.store.insert(key, (Bytes::new(), Version(String::new())));
     }
 
     pub fn keys(&self, prefix: &str) -> usize {

@@ -87,11 +87,11 @@ mod tests {
         }
 
         fn list(&self, _: &str) -> Listing {
-            unimplemented!()
+            Box::pin(futures::stream::empty())
         }
 
         async fn usage(&self) -> Result<Usage, StoreError> {
-            unimplemented!()
+            Err(StoreError::Unavailable("it keeps nothing".into()))
         }
     }
 

@@ -357,3 +357,69 @@ fn a_move_just_after_a_takeover_still_waits_for_a_writer_that_was_heard_in_the_g
         });
     }
 }
+
+/// The shot moves to `B`, and `A` dies before any client has heard. Nobody can take its place.
+async fn lose_the_exporter(stage: &Stage) -> Fault {
+    let (cluster, exporter) = (&stage.cluster, stage.server_of(A));
+    let unheard = Rule::lose(|it| matches!(it, Traffic::Down { shard: A, .. }));
+    cluster.wish(stage.shot, B);
+    while !cluster.host(B).status().subtrees.contains(&stage.shot) {
+        sleep(ms(1)).await;
+    }
+    let no_successor = cluster.hold(
+        "fault: a claim out of reach",
+        Victim::Service,
+        |it| matches!(it, Traffic::Store { op, .. } if op.key() == Claim::key(A)),
+    );
+    let dead = cluster.kill_server(exporter);
+    drop(unheard);
+    sleep(2 * READ_LEASE).await;
+    Fault::all([no_successor, dead])
+}
+
+#[test]
+fn a_writer_keeps_its_writes_however_long_the_only_shard_that_it_knows_is_away() {
+    for moves_on in [false, true] {
+        tell(async move |stage| {
+            let (_writer, file) = stage.writer();
+            file.write(0..4).await.and(file.sync().await).and(file.write(0..4).await).unwrap();
+            let outage = lose_the_exporter(&stage).await;
+            if moves_on {
+                stage.cluster.wish(stage.shot, ROOT);
+                sleep(READ_LEASE).await;
+                stage.cluster.kill_server(stage.server_of(ROOT)).heal();
+            }
+            sleep(2 * WRITE_LEASE).await;
+            outage.heal();
+            file.sync().await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_dead_writers_hold_that_has_moved_ends_soon_after_the_exporter_is_back() {
+    tell(async |stage| {
+        let (writer, file) = stage.writer();
+        file.write(0..4).await.and(file.sync().await).unwrap();
+        let outage = lose_the_exporter(&stage).await;
+        stage.cluster.kill_client(&writer);
+        sleep(WRITE_LEASE).await;
+        outage.heal();
+        let took = stage.publish().await;
+        assert!(took < 4 * READ_LEASE, "{took:?}");
+    });
+}
+
+#[test]
+fn a_removed_file_stays_for_its_reader_however_long_the_only_shard_that_it_knows_is_away() {
+    tell(async |stage| {
+        let reader = stage.cluster.client();
+        let file = reader.open(stage.file, Access::Read);
+        file.stat().await.unwrap();
+        let outage = lose_the_exporter(&stage).await;
+        stage.cluster.client().unlink(stage.shot, &name("file")).await.unwrap();
+        sleep(2 * WRITE_LEASE).await;
+        outage.heal();
+        assert_eq!(file.read(0..4).await.unwrap().len(), 4);
+    });
+}
