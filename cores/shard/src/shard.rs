@@ -655,6 +655,7 @@ impl Shard {
     }
 
     fn start_what_is_due(&mut self) {
+        self.clients.liveness.review_peers(&self.cx, &self.routing);
         self.maintenance.start_what_is_due(&mut self.cx, &mut self.clients, &mut self.compaction);
     }
 

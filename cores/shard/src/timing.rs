@@ -300,6 +300,16 @@ impl Timing {
 
 /// Routing and moves.
 impl Timing {
+    /// A shard that has not been heard to serve for this long is away. It has missed two announcements.
+    pub fn peer_silence(self) -> Duration {
+        self.announcement() * 5 / 2
+    }
+
+    /// How long the clients of a shard that is back take to find it, and to follow its redirects.
+    pub fn redirection(self) -> Duration {
+        self.0.read * 2
+    }
+
     /// How often a shard tells the others what it owns.
     pub fn announcement(self) -> Duration {
         self.0.read / 2

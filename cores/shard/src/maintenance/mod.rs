@@ -94,7 +94,10 @@ impl Maintenance {
 
         // Time in which somebody could not have taken a hold does not count against an orphan.
         let since = std::mem::replace(&mut self.looked, cx.served());
-        if cx.may_change().is_err() || is_any_link_jammed(cx, &clients.sessions) {
+        if cx.may_change().is_err()
+            || clients.liveness.is_any_shard_unanswering()
+            || is_any_link_jammed(cx, &clients.sessions)
+        {
             let served = cx.served();
             let orphaned = cx.clocks_mut().orphans.values_mut();
             orphaned.for_each(|at| *at = at.rebased(since, served));

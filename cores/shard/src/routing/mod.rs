@@ -143,6 +143,11 @@ impl Routing {
         self.refused.insert(from, (cause, cx.now() + 4 * cx.timing().refusal_notice()));
     }
 
+    /// Whether that shard has lately said that the store refuses its log.
+    pub fn is_refused(&self, cx: &Context, shard: ShardId) -> bool {
+        self.refused.get(&shard).is_some_and(|(_, until)| cx.now() < *until)
+    }
+
     /// Why no change can be made to `id`, if it belongs to another shard whose log is refused.
     pub fn refusal_of(&self, cx: &Context, id: Id) -> Option<StoreRefusal> {
         if cx.owns(id) || self.refused.values().all(|(_, until)| *until <= cx.now()) {

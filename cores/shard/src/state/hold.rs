@@ -37,6 +37,8 @@ pub struct Hold {
     pub is_evicted: bool,
     /// A truncate to this size has overtaken the holder's buffer, and the holder has yet to hear.
     pub truncated_to: Option<u64>,
+    /// No request has named it since it came with a move. That one has is not logged.
+    pub has_moved: bool,
 }
 
 impl Hold {
@@ -54,6 +56,7 @@ impl Hold {
             inherited: Duration::ZERO,
             is_evicted: false,
             truncated_to: None,
+            has_moved: false,
         }
     }
 

@@ -346,7 +346,8 @@ impl State {
                 self.imported.insert(id.exporter, id.number);
                 subtree.clocks().for_each(|clock| *clock = clock.rebased(served, now));
                 subtree.rebase_sessions(served, now);
-                for ((_, session), hold) in &subtree.holds {
+                for ((_, session), hold) in &mut subtree.holds {
+                    hold.has_moved = true;
                     self.hold_counts.add(*session, hold);
                 }
                 own.absorb(subtree, lsn, now);

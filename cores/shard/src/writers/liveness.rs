@@ -7,13 +7,17 @@
 //! A writer must not be called silent because it was talking to the wrong shard. After a move only
 //! the exporter can send it here, and the exporter may have died before it did. Such a writer is
 //! **unnotified**, and is excused until the exporter's shard has been heard from again.
+//!
+//! Nor may it lose its hold for that. It may be waiting at any shard that the file has passed through,
+//! so a hold that has moved, and has not been named since, does not expire while some shard is **away**.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_protocol::{Id, Region, SessionId, ShardId, Token};
 
 use crate::context::Context;
+use crate::routing::Routing;
 use crate::sessions::{ClientSession, Sessions};
 use crate::state::{Edit, ExportedState, Hold, ServiceTime, Silence};
 
@@ -28,6 +32,12 @@ struct Unnotified {
 pub struct Liveness {
     /// At most the imports of two read leases.
     unnotified: Vec<Unnotified>,
+    /// For how long each other shard has said that it has served, and when that last changed.
+    peers: BTreeMap<ShardId, (Duration, ServiceTime)>,
+    /// When one of them was last away.
+    away: ServiceTime,
+    /// One is away now, and not because the store refuses it. So the calls that wait there do not fail.
+    is_any_unanswering: bool,
 }
 
 impl Liveness {
@@ -83,8 +93,32 @@ impl Liveness {
     pub fn has_expired(&self, cx: &Context, id: Id, session: SessionId) -> bool {
         cx.state.own.holds.get(&(id, session)).is_some_and(|hold| {
             (hold.is_evicted && (hold.locks.is_empty() || hold.grant.is_some()))
-                || !self.is_within_its_lease(cx, id, session)
+                || !self.is_within_its_lease(cx, id, session) && !self.may_be_astray(cx, hold)
         })
+    }
+
+    /// Whether the holder may be renewing at a shard that has had no chance to send it here.
+    fn may_be_astray(&self, cx: &Context, hold: &Hold) -> bool {
+        let away = self.away.max(ServiceTime::START);
+        hold.has_moved && !hold.is_evicted && cx.served().since(away) < cx.timing().redirection()
+    }
+
+    /// Whether somebody who has a removed file open may be asking for its hold at a shard that is away.
+    /// One whose log is refused does not count, since it may be waiting for the room that the file takes.
+    pub fn is_any_shard_unanswering(&self) -> bool {
+        self.is_any_unanswering
+    }
+
+    /// Notes whether some other shard has not been heard to serve for a while.
+    pub fn review_peers(&mut self, cx: &Context, routing: &Routing) {
+        self.is_any_unanswering = false;
+        for peer in routing.peers().iter().filter(|it| **it != cx.config.id) {
+            let heard = self.peers.get(peer).map_or(ServiceTime::START, |(_, heard)| *heard);
+            if cx.served().since(heard) > cx.timing().peer_silence() {
+                self.away = cx.served();
+                self.is_any_unanswering |= !routing.is_refused(cx, *peer);
+            }
+        }
     }
 
     /// Whether the holder may still be having changes made, at any shard, on the strength of this hold.
@@ -104,6 +138,7 @@ impl Liveness {
         let hold = cx.clocks_mut().holds.get_mut(&(id, session));
         if let Some(hold) = hold.filter(|it| (it.token, it.credential) == (token, credential)) {
             hold.renew(served);
+            hold.has_moved = false;
         }
     }
 
@@ -258,6 +293,9 @@ impl Liveness {
     /// a successor, they have been sent here only for as long as that has served.
     pub fn exporter_is_alive(&mut self, cx: &mut Context, exporter: ShardId, served_for: Duration) {
         let (served, notice) = (cx.served(), cx.timing().move_notice());
+        if self.peers.get(&exporter).is_none_or(|(before, _)| *before != served_for) {
+            self.peers.insert(exporter, (served_for, served));
+        }
         let began = served.earlier_by(served_for);
         let are_told =
             |it: &mut Unnotified| it.exporter == exporter && served.since(it.since) >= notice;
