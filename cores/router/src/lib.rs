@@ -349,7 +349,8 @@ impl Router {
             return Step::Probe(id);
         }
 
-        let mut wake = now + LOOK.max((now - since) / 8).min(store_patience.max(LOOK));
+        let pause = LOOK.max((now - since) / 8).min(store_patience.max(LOOK));
+        let mut wake = now + pause;
         if trip.attempts.len() == ATTEMPTS_MAX {
             return Step::Wait(wake);
         }
@@ -357,7 +358,8 @@ impl Router {
             let route = &self.routes[&other];
             let proven_at = route.last_probe.filter(|(probe_sent, _)| *probe_sent >= since);
             let proven_at = proven_at.map(|(probe_sent, took)| probe_sent + took * MARGIN);
-            match (proven_at.filter(|at| now <= *at + patience), route.probing_since) {
+            // The end of a probe wakes no trip, so its outcome must last until the next look.
+            match (proven_at.filter(|at| now <= *at + patience + pause), route.probing_since) {
                 (Some(at), _) if now < at.max(since + patience) => {
                     wake = wake.min(at.max(since + patience));
                     break;
@@ -442,6 +444,32 @@ impl Trip {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_request_leaves_a_frozen_route_however_late_another_begins_to_answer() {
+        for late in [0, 300, 1000, 30_000].map(Duration::from_millis) {
+            let mut router = Router::new(Leases::default());
+            router.set_routes(["a", "b"].map(|it| (RouteId::of(it), Tier::Gateway)));
+            let (mut now, mut trip) = (Tick(1), router.begin("data/a", Weight::Light));
+            let Step::Send(frozen) = router.next(now, &mut trip) else { panic!("it is not sent") };
+            let mut probe = None;
+            loop {
+                assert!(now < Tick(0) + late + Duration::from_secs(3), "after {late:?}");
+                match router.next(now, &mut trip) {
+                    Step::Probe(route) if route != frozen => probe = Some(route),
+                    Step::Probe(_) => {}
+                    Step::Wait(until) => {
+                        if let Some(route) = probe.take() {
+                            router.probed(now + LOOK / 2, route, now >= Tick(0) + late);
+                        }
+                        now = until;
+                    }
+                    Step::Send(_) => break,
+                    Step::GiveUp => panic!("no route has failed"),
+                }
+            }
+        }
+    }
 
     #[test]
     fn an_upload_blames_its_route_when_another_overtakes_it_but_not_when_a_read_does() {

@@ -105,10 +105,10 @@ impl Handler<'_> {
         needs_no_log && self.cx.now() - since < self.cx.timing().refused_read_wait()
     }
 
-    /// While an export waits for the store, its importer could only send requests back.
+    /// While an export waits for the store, its importer could only send requests back. And should the
+    /// store refuse it, a writer that had been sent there would be taken for silent here.
     pub(super) fn is_caught_in_a_move(&self, id: Id) -> bool {
-        self.cx.log.stalled_for(self.cx.now()) >= self.cx.timing().healthy_append()
-            && self.cx.unstored_exports().any(|it| it.region.contains(&id))
+        self.cx.unstored_exports().any(|it| it.region.contains(&id))
     }
 
     /// Guards against a network that repeats an old copy. The queue is bounded, and beyond that only

@@ -44,7 +44,7 @@ impl Liveness {
     /// Whether readers of `id` may stop waiting for the session that has the right to buffer it.
     pub fn is_silent(&self, cx: &Context, sessions: &Sessions, id: Id, writer: SessionId) -> bool {
         (self.is_unheard(cx, sessions, id, writer)
-            || is_unheard_while_refused(cx, sessions, id, writer))
+            || is_unheard_while_refused(cx, sessions, writer))
             && !self.unnotified.iter().any(|it| it.writers.contains(&writer))
     }
 
@@ -324,11 +324,11 @@ fn last_heard(sessions: &Sessions, session: SessionId) -> ServiceTime {
     sessions.of(session).map(ClientSession::heard).unwrap_or_default()
 }
 
-/// Service time stands still while the store refuses the log, but the shard still listens. The
-/// writers of a region that is leaving may have been sent to its importer, and so do not count.
-fn is_unheard_while_refused(cx: &Context, sessions: &Sessions, id: Id, writer: SessionId) -> bool {
+/// Service time stands still while the store refuses the log, but the shard still listens. No writer
+/// is sent to an importer before the store has the export, so a region that is leaving is no exception.
+fn is_unheard_while_refused(cx: &Context, sessions: &Sessions, writer: SessionId) -> bool {
     let heard = sessions.of(writer).map(ClientSession::heard_at).unwrap_or_default();
-    let since = cx.stored_state_since().filter(|_| cx.is_in_stored_state() && !cx.is_leaving(id));
+    let since = cx.stored_state_since().filter(|_| cx.is_in_stored_state());
     since.is_some_and(|since| cx.now() - since.max(heard) >= cx.timing().writer_silence())
 }
 

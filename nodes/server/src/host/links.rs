@@ -272,13 +272,14 @@ impl Links {
 
     /// The links that have held memory for long, as far as together they hold too much of it.
     pub fn overfull(&self, now: Tick, shard: &Shard) -> Vec<LinkId> {
-        let lingering = |bytes: fn(Weight) -> usize| {
-            let old = self.all.iter().filter(|(_, entry)| now - entry.last_empty >= LINGERING);
-            old.map(|(id, entry)| (entry.link.credential, bytes(entry.weight), *id)).collect()
+        let weigh = |bytes: fn(Weight) -> usize| {
+            let all = self.all.iter();
+            all.map(|(id, it)| (it.link.credential, bytes(it.weight), now - it.last_empty, *id))
+                .collect()
         };
         let limits = shard.limits();
-        let mut links = beyond(limits.reply_bytes / LINGERING_SHARE, lingering(|it| it.replies));
-        links.extend(beyond(limits.arriving_bytes / LINGERING_SHARE, lingering(|it| it.requests)));
+        let mut links = beyond(limits.reply_bytes / LINGERING_SHARE, weigh(|it| it.replies));
+        links.extend(beyond(limits.arriving_bytes / LINGERING_SHARE, weigh(|it| it.requests)));
         links
     }
 }
@@ -287,10 +288,11 @@ fn call(work: impl FnOnce()) {
     work();
 }
 
-/// Each link comes with its credential and its bytes. Returns those that must go for the rest to be
-/// within the limit: the fullest links of the credentials that hold most.
-fn beyond<L>(limit: usize, mut links: Vec<(u64, usize, L)>) -> Vec<L> {
-    links.retain(|(_, bytes, _)| *bytes > 0);
+/// Each link comes with its credential, its bytes, and how long ago it was empty. Returns those that must
+/// go for the rest that linger to be within the limit: the fullest links of the credentials that hold most.
+fn beyond<L>(limit: usize, links: Vec<(u64, usize, Duration, L)>) -> Vec<L> {
+    let lingering = links.into_iter().filter(|(_, bytes, age, _)| *bytes > 0 && *age >= LINGERING);
+    let mut links = Vec::from_iter(lingering.map(|(of, bytes, _, link)| (of, bytes, link)));
     let mut held = BTreeMap::<u64, usize>::new();
     links.iter().for_each(|(credential, bytes, _)| *held.entry(*credential).or_default() += bytes);
     links.sort_unstable_by_key(|(credential, bytes, _)| (held[credential], *bytes));
@@ -308,7 +310,9 @@ mod tests {
 
     #[test]
     fn only_the_fullest_links_of_the_credential_that_holds_most_are_closed() {
-        let links = vec![(0, 200, "deaf"), (0, 100, "slow"), (0, 0, "idle"), (1, 250, "another's")];
+        let old = [(0, 200, "deaf"), (0, 100, "slow"), (0, 0, "idle"), (1, 250, "another's")];
+        let mut links = Vec::from(old.map(|(of, bytes, link)| (of, bytes, LINGERING, link)));
+        links.extend([(0, 300, LINGERING / 2, "a wave"); 4000]);
         assert_eq!(beyond(550, links.clone()), [""; 0]);
         assert_eq!(beyond(400, links), ["deaf"]);
     }

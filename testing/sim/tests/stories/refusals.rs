@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use baton_client::{Access, Error, RenameMode};
-use baton_protocol::message::{IN_FLIGHT_MAX, ToShard};
+use baton_protocol::message::{IN_FLIGHT_MAX, ToClient, ToShard};
 use baton_protocol::sabotage::Defence;
 use baton_protocol::store::StoreOp;
 use baton_protocol::{Id, Kind, Timestamp};
@@ -208,19 +208,47 @@ fn a_writer_that_dies_while_the_log_is_refused_falls_silent() {
 
 #[test]
 fn so_does_one_whose_directory_the_store_has_stopped_in_a_move() {
-    baton_known_bugs::expect_failure("H70", "a synced file cannot be read", || {
-        tell(async |stage| {
-            let ((writer, file), shot) = (stage.writer(), stage.shot);
-            file.write(0..1).await.and(file.sync().await).unwrap();
-            let full = stage.cluster.fill_store(Room::None);
-            drop(stage.operator.spawn(async move |it| it.client.move_dir(shot, B).await));
-            stage.cluster.kill_client(&writer);
-            sleep(2 * READ_LEASE).await;
-            let reader = stage.cluster.client();
-            let read = within(secs(4), reader.open(stage.file, Access::Read).read(0..1)).await;
-            read.expect("the read is still waiting").expect("a synced file cannot be read");
-            full.heal();
+    tell(async |stage| {
+        let ((writer, file), shot) = (stage.writer(), stage.shot);
+        file.write(0..1).await.and(file.sync().await).unwrap();
+        let full = stage.cluster.fill_store(Room::None);
+        drop(stage.operator.spawn(async move |it| it.client.move_dir(shot, B).await));
+        stage.cluster.kill_client(&writer);
+        sleep(2 * READ_LEASE).await;
+        let reader = stage.cluster.client();
+        let read = within(secs(4), reader.open(stage.file, Access::Read).read(0..1)).await;
+        read.expect("the read is still waiting").expect("a synced file cannot be read");
+        full.heal();
+    });
+}
+
+#[test]
+fn a_writer_whose_flush_has_met_a_stopped_move_is_not_taken_for_silent() {
+    tell(async |stage| {
+        let (writer, file) = stage.writer();
+        file.write(0..1).await.and(file.sync().await).unwrap();
+        let stamp = file.write(0..1).await.unwrap();
+        let cluster = stage.cluster.clone();
+        let redirects =
+            Tally::of(sent_to(&writer, None, |it| matches!(it, ToClient::Redirect { .. })));
+        let export = stage.cluster.hold("fault: one log stalled", Victim::Store, move |traffic| {
+            matches!(traffic, Traffic::Store { op, .. } if op.key().starts_with("log/1/"))
+                && !cluster.host(A).status().subtrees.contains(&stage.shot)
         });
+        stage.cluster.wish(stage.shot, B);
+        while stage.cluster.host(A).status().subtrees.contains(&stage.shot) {
+            sleep(ms(1)).await;
+        }
+        let syncing = writer.spawn(async move |_| (drop(file.sync().await), file));
+        sleep(ms(300)).await;
+        assert_eq!(redirects.get(), 0);
+        let full = stage.cluster.fill_store(Room::None);
+        export.heal();
+        sleep(3 * READ_LEASE).await;
+        let read = stage.cluster.client().open(stage.file, Access::Read).read(0..1).await;
+        assert!(read.is_err() || read == Ok(vec![stamp]), "{read:?}");
+        full.heal();
+        syncing.await;
     });
 }
 
