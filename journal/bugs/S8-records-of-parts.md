@@ -19,3 +19,4 @@ and `the_records_of_refused_renames_cannot_take_another_server_past_its_memory` 
 
 ## Attack
 On a heavily loaded machine, 85 s of the test's refused renames took the two servers to 74 and 63 MiB, of the 1 GiB that it allows.
+A later attack passed the share with transactions that were under way at once, which is [S23](S23-records-under-way.md).

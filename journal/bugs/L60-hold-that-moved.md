@@ -1,0 +1,20 @@
+# L60: a healthy writer expired at a shard that it had never heard of
+
+## How it showed
+In the simulator's seed 130021195 with `--slow-store`, a client lost its buffered creates although no fault had touched it. Its directory had moved, and the exporter's shard was then away for a write lease.
+Writes and locks were lost in the same way, and a file that was open and had been removed was freed under its reader. That breaks D17.
+
+## Cause
+Only the exporter can send a client to the importer. If it dies first, the client goes on renewing there, and the importer counted that time against the hold.
+Readers had long been made to wait for such a writer, but nothing kept its hold.
+
+## Fix
+- A hold notes that it has moved, until a request names it. Its holder may be waiting at any shard that the file has passed through. So such a hold does not expire while any other shard has not been heard to serve,
+  nor for two read leases after that. An eviction still ends it.
+- Removed files do not age meanwhile. A shard that says that its log is refused does not count for this, since it may be waiting for the room that they take, and the calls that need it fail.
+
+## Cost
+The store's format and the wire change. A dead client's hold that has moved lasts until every shard serves again, or until an operator evicts it. No removed file is freed while a shard is away.
+
+## Tests
+The last three of the simulator's `takeovers.rs`, and that seed. In the first, the file also moves on, to a shard that is then taken over.
