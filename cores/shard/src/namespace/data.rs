@@ -6,7 +6,7 @@ use std::ops::Range;
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{
     Error, Extent, FILE_SIZE_MAX, FLUSH_EXTENTS_MAX, FLUSH_INLINE_MAX, Flush, Id, Inode, Kind,
-    Layout, SessionId, Source, WINDOW,
+    Layout, SessionId, Source, Timestamp, WINDOW,
 };
 
 use super::draft::Draft;
@@ -16,6 +16,8 @@ use crate::waiting::Halt;
 
 /// Each layout costs its reader a round trip, so it has room for this many however small the budget.
 const LAYOUT_EXTENTS_MIN: usize = 32;
+/// How far behind the shard's clock a writer can date a change. Backups rely on ctime.
+const CTIME_LAG_NANOS_MAX: i64 = 5_000_000_000;
 
 /// The bytes that an extent adds to a message.
 pub fn weight(extent: &Extent) -> u64 {
@@ -124,7 +126,10 @@ impl Draft<'_> {
         inode.data_version += 1;
         inode.drop_capabilities();
         inode.mtime = inode.mtime.raised_to(flush.mtime);
-        inode.ctime = inode.ctime.raised_to(self.wall);
+        // The writer has shown the time of its last write as the ctime, and a commit is no change.
+        let lately = Timestamp(self.wall.0.saturating_sub(CTIME_LAG_NANOS_MAX))..=self.wall;
+        let changed_at = if lately.contains(&flush.mtime) { flush.mtime } else { self.wall };
+        inode.ctime = inode.ctime.raised_to(changed_at);
         self.set_inode(flush.id, &inode);
         Ok((inode, base, written))
     }

@@ -457,6 +457,18 @@ fn a_truncate_does_not_set_even_a_future_mtime_back() {
 }
 
 #[test]
+fn the_commit_of_a_write_leaves_its_ctime_as_it_was_shown() {
+    // Only a commit that takes seconds may move it, so one of several is enough.
+    let said = Farm::start().bash(
+        "for f in a b c; do
+             exec 3> $f; echo data >&3; shown=$(stat -c %z $f); exec 3>&-; sync $f
+             test \"$shown\" != \"$(stat -c %z $THERE/$f)\" || echo same
+         done",
+    );
+    assert!(said.contains("same"));
+}
+
+#[test]
 fn a_change_by_somebody_outside_the_group_costs_a_file_its_setgid_bit() {
     let said = Farm::start().bash(
         "for change in 'fallocate -l 9 f' 'fallocate -p -l 1 f' 'truncate -s 1 f' 'echo >> f'; do
