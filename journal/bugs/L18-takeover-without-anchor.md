@@ -11,13 +11,17 @@ Heartbeats carry each shard's durable position, and a replay must reach the high
 One that begins without the anchor goes on reading it, and until then neither writes it nor gives up a block. If the anchor is then ahead of where the replay ended, the shard sets it beyond any log and stops, so that no successor serves the log either.
 
 ## Cost
-Heartbeats and anchors have one more field each. Lost records that are newer than the last heartbeat are told by `end/N` (see [L19](L19-older-heads.md)). They are still missed, for as long as the data store is away, if that has gone back with them.
-Waiting for the anchor would close that, but would stop all names and small files whenever a server fails during an outage of the data store.
+Heartbeats and anchors have one more field each. If a server fails while the data store is away, all calls on its shard wait until that is back.
+
+## What is left
+At first a successor did without the anchor after a quarter of a read lease of silence. It then missed what was newer than the last heartbeat, if `end/N` had gone back too (see [L19](L19-older-heads.md)). Now it waits for a store that is away.
+It still does without the anchor if the data store *refuses* to give it. All that it can read is then the same as after an ordinary crash, in which D15 and D29 demand that it serves, as `a_data_store_that_refuses_does_not_block_a_takeover` does.
+So no fix is left that keeps those promises. The shard deletes no block meanwhile, and stops once it can read the anchor.
 
 ## Tests
-The case `takeover_while_the_data_store_is_away`, and the story `a_takeover_without_the_data_store_refuses_a_log_that_has_lost_its_end`.
+The case `takeover_while_the_data_store_is_away`, and the stories `a_takeover_without_the_data_store_refuses_a_log_that_has_lost_its_end` and `a_lost_end_that_only_the_anchor_knows_of_is_not_served_while_the_data_store_is_away`.
 
 ## Attack
 The story fails without the heartbeat's position, and without the late comparison. If the successor died before it could compare, the next one found the log past the anchor, and the loss was never noticed.
 The state now keeps the last 64 fences, and an anchor is compared with every one of a later term (`a_lost_end_is_noticed_although_the_successor_that_grew_over_it_has_died`).
-What is left is shown by `a_lost_end_that_only_the_anchor_knows_of_is_not_served_while_the_data_store_is_away`, which is expected to fail.
+What is left is shown by `a_lost_end_that_only_the_anchor_knows_of_is_not_served_while_the_data_store_refuses`, which is expected to fail.

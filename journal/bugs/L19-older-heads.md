@@ -16,19 +16,32 @@ At first an append counted only once its end was noted. That doubled each step o
 Such a reply could then follow the news of a move, and grant what the importer had revoked already, so a move now takes those grants out (`a_reply_that_a_move_has_overtaken_grants_nothing_of_its_region`).
 The slower replies also showed that a change which needed a file's backlog failed if any page of the file was known to be damaged. It now fails only if the backlog's next step needs that page.
 
-What is open is an object that goes back together with its witness: a head with its anchor, or a log with `end/N` within what the anchor has yet to cover. Any further copy of a head's count can go back as well.
-Only a chain of counts from each head through its birthplace to the log would end that, and it has not been built.
+A head that went back together with its anchor was believed too, and any further object with its count could go back as well. Now the count is also where the log vouches for it.
+When a head's keys stop being dirty, its count enters the state, so every checkpoint and every bundle has either the keys or the count. Beyond 16,384 counts, some are logged into the `Child` keys of their birthplaces.
+A head without a count in the state is compared with that key, whose own head is checked in the same way. A directory that moves away from its birthplace takes its count along. Deleting the anchor still makes do with an older head.
+
+`end/N` is now swapped, so that a deposed owner's late write cannot lower it.
+
+## What cannot be fixed
+A log that goes back together with `end/N`, before its anchor has covered the lost records, leaves the store as a crash just before those records would have left it. A server that starts must serve that store, and keeps nothing elsewhere.
+A surviving server knows from heartbeats, and refuses. A mount knows, and fails its own calls, but no shard can stop on a client's word.
+
+A third note would only be a third object that can go back. It would help where the data store is another store and keeps it, so we tried confirming no change before the anchor covers it.
+Then nothing can be truncated, removed or locked while the data store refuses, which breaks D29, and twelve stories of `kept.rs` failed. No fix is left to try.
 
 ## Cost
 The write-back of a directory takes two writes in a row, where it took one, unless the shard is in a hurry. So does every change that is not answered early, and it may first wait for a note that is under way.
+A checkpoint grows by about ten bytes for each count. In a shard with more directories than counts, a write-back can cause one of the parent, and a cold head needs its parent's page, so it gives `EIO` while that is damaged.
+A takeover from a live owner takes two more reads of `end/N`. The store's format is 12.
 
 ## Tests
 The cases `older_head_of_the_root` and `head_whose_anchor_was_not_written`, and three stories in `cores/shard/tests/stories/damage.rs`.
 For the end there are the case `log_that_loses_what_its_anchor_has_yet_to_cover`, and the stories `a_log_that_loses_a_change_just_after_it_was_confirmed_is_refused` and `while_the_end_cannot_be_noted_no_change_is_confirmed_and_no_writer_expires`.
-`older_head_with_its_anchor` is expected to fail.
+For a head with its anchor there are the case `older_head_with_its_anchor`, the story `a_head_that_goes_back_with_its_anchor_is_an_error_wherever_its_count_is`, and the repairs in `procedures.rs`.
+`a_late_write_of_a_deposed_owner_does_not_lower_the_end` shows the swap. `a_log_that_goes_back_with_its_end_before_its_anchor_is_written_is_refused` is expected to fail.
 
 ## Attack
 Each of the three stories fails without its part of the fix. The hurry was a hole: it forgot keys while their anchor was in doubt, for however long, and a checkpoint or a move then took them out of the log too. A head that went back was believed.
 Hurried write-back still does not wait, but the checkpoint and the move do, which costs a longer log while an anchor cannot be written (`a_head_that_was_written_in_a_hurry_loses_nothing_by_going_back_before_it_is_anchored`).
 
-Waiting for the end made [honest writers pass for late](L6-evicted-writers.md) on a slow store, which is mended. A deposed owner's late write can lower `end/N` until the next change, but never raise it beyond the log. The anchor still guards the log then.
+Waiting for the end made [honest writers pass for late](L6-evicted-writers.md) on a slow store, which is mended.

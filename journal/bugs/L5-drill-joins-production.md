@@ -37,3 +37,5 @@ The cases are `server_that_finds_a_bucket_of_the_same_name`, `first_server_that_
 That refusal also met a backup of the metadata that had been copied over its original before the log was trimmed, since the log was then whole. A claim that is older than its log now shows that it is no original (`restore_on_top_of_a_log_that_has_not_been_trimmed`).
 
 A drill's test failed once on a starved machine, because a command gave its server only 3 s to greet it. A server that has taken the connection now has 10 s, which is how long a command waits if all its servers are frozen (`a_first_survey_outwaits_a_server_that_is_busy_for_some_seconds`).
+
+The procedure for a backup of both halves in their own store now has its own entry in operations.md, and the refusal prints the whole command. `procedures.rs` follows it, the move of each half with `adopt`, and the repairs of an older head and a lost owner, in a directory and on RADOS.

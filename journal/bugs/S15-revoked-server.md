@@ -1,17 +1,18 @@
-# S15: a revoked server's credential can pose as a server
+# S15: a revoked server's credential could pose as a server
 
 ## How it showed
-By reading. A caller believes any certificate of the role `server` that its authority has signed and that has not expired.
+By reading. A caller believed any certificate of the role `server` that its authority has signed and that has not expired.
 
 ## Cause
 Revocations are in the store, which a mount does not read. All that it knows comes from whoever it takes for a server.
 
 ## Fix
-None. A mount that starts has only its credential, which may be older than the revocation, so it cannot tell. Certificates that last for minutes and are renewed would bound that, and are a new feature.
-Servers that are given no `--credential` sign their own and never write them down, so by default there is none to steal but from a server's memory, where the authority's key is too.
+A mount that starts cannot know of a revocation, so nothing that can be revoked may answer it. An issued `server` credential no longer has the name and the usage that a caller demands of a server.
+It is good only for calling other servers, which do check revocations. Every server and gateway answers with a certificate that it signs for itself, and never writes down.
+Its key can be stolen only from that process's memory, where the authority's key is too (K59).
 
 ## Cost
-None.
+None. A server with `--credential` read the authority already.
 
 ## Tests
-`a_revoked_credential_cannot_pose_as_a_server` is expected to fail.
+`a_revoked_credential_cannot_pose_as_a_server`, and `a_server_with_an_issued_credential_is_believed` for the honest use.

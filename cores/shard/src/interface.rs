@@ -102,6 +102,8 @@ pub struct Limits {
     pub listing_bytes: usize,
     /// A directory with this many leaves takes nothing new, since its head is rewritten whole.
     pub leaves: usize,
+    /// Heads whose count of writes the state keeps. Beyond it, counts go to their birthplaces.
+    pub head_counts: usize,
 }
 
 impl Default for Limits {
@@ -123,6 +125,7 @@ impl Default for Limits {
             arriving_bytes: 256 << 20,
             listing_bytes: 64 << 20,
             leaves: 1 << 16,
+            head_counts: 1 << 14,
         }
     }
 }

@@ -40,7 +40,7 @@ pub enum LogIo {
 
 impl LogIo {
     pub fn holds_up_changes(self) -> bool {
-        matches!(self, LogIo::Append(_) | LogIo::WriteEnd)
+        matches!(self, LogIo::Append(_) | LogIo::ReadEnd | LogIo::WriteEnd)
     }
 }
 

@@ -26,7 +26,7 @@ use crate::requests::{Handler, Intake};
 use crate::resignation::Resignation;
 use crate::routing::Routing;
 use crate::sessions::RecordShares;
-use crate::storage::{Cache, Collector, IN_DOUBT, Loaded, Turn, WriteBack};
+use crate::storage::{Cache, Collector, Evidence, Loaded, Turn, WriteBack};
 use crate::txn::Transactions;
 use crate::waiting::{Admitted, Halt, MaintenanceJob, Wait, Work};
 use crate::writers::Evictions;
@@ -399,13 +399,12 @@ impl Shard {
         match purpose {
             Purpose::Log(what) => self.logged(what, answer),
             Purpose::Load(page) => {
-                let loaded =
-                    self.cache.loaded(page, answer, &self.cx.state.own.dirty, &mut self.cx.io);
+                let loaded = self.cache.loaded(page, answer, &self.cx.state.own, &mut self.cx.io);
                 self.loaded(page, loaded);
             }
             Purpose::ReadHeadAnchor(home) => {
                 let loaded =
-                    self.cache.anchor_read(home, answer, &self.cx.state.own.dirty, &mut self.cx.io);
+                    self.cache.anchor_read(home, answer, &self.cx.state.own, &mut self.cx.io);
                 self.loaded(PageId::head(home), loaded);
             }
             Purpose::WriteLeaf(home) => self.write_back.leaf_written(&mut self.cx, home),
@@ -439,7 +438,7 @@ impl Shard {
             Loaded::NotYet => return,
             Loaded::Settled => {}
             Loaded::Also(other) => self.cx.waiting.wake(Wait::Page(other)),
-            Loaded::Absent => {
+            Loaded::Unexplained => {
                 let job = MaintenanceJob::ExplainAbsence(page.home);
                 self.cx.waiting.ready.push_back(Work::Maintenance(job));
             }
@@ -494,7 +493,8 @@ impl Shard {
 
     fn do_without_anchor(&mut self) {
         if let Stage::Recovering(recovery) = &mut self.stage
-            && let Some(claim) = recovery.do_without_anchor(self.cx.now(), &self.cx.config)
+            && let Some(claim) =
+                recovery.do_without_anchor(self.cx.now(), &self.cx.config, &self.cx.io)
         {
             self.logged(LogIo::ReadClaim, claim);
         }
@@ -619,7 +619,7 @@ impl Shard {
             _ if !cx.is_serving() && !serves_reads => Err(Wait::Log.into()),
             _ if cx.quarantine.begin(job.task()).is_err() => {
                 if let MaintenanceJob::ExplainAbsence(home) = job {
-                    cache.explain(home, Err(IN_DOUBT), &cx.state.own.dirty, &mut cx.io);
+                    cache.explain(home, Evidence::Unreadable, &cx.state.own.dirty, &mut cx.io);
                 }
                 Ok(())
             }

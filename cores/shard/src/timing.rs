@@ -124,7 +124,7 @@ impl Timing {
         self.writer_silence() + self.0.read / 8
     }
 
-    /// How much longer than for its claim a takeover waits for the anchor.
+    /// How much longer than for its claim a takeover asks for an anchor that is refused.
     pub fn anchor_patience(self) -> Duration {
         self.0.read / 4
     }

@@ -154,9 +154,7 @@ async fn a_revoked_credential_cannot_pose_as_a_server() {
     let caller = holding(&studio.issue("farm", Role::ReadWrite, 1));
     let impostor = Studio::behind(studio.authority.clone(), &stolen).await;
     let is_believed = impostor.call(&caller, link(caller.new_session())).await.is_ok();
-    baton_known_bugs::expect_failure("S15", "an impostor is believed", || {
-        assert!(!is_believed, "an impostor is believed");
-    });
+    assert!(!is_believed, "an impostor is believed");
 }
 
 /// This caller trusts our authority, so the refusal has to come from the server.

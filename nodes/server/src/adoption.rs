@@ -96,7 +96,7 @@ pub async fn adopt(url: &str, is_in_place: bool) -> anyhow::Result<()> {
             !Inquiry::new(url, Vec::new())?.is_original(store).await?,
             "here {url} leads to no copy, but to the very store that its servers have used: {}. \
              Check this machine's CEPH_CONF, AWS_ENDPOINT or disks or, if a backup has been put \
-             back into that store, add --in-place",
+             back into that store, run `baton adopt {url} --discard-newer --in-place`",
             Identity { id: old.id, sites }
         );
     }

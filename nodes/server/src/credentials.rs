@@ -21,7 +21,8 @@ const ATTEMPTS: usize = 100;
 pub struct Security {
     /// Whether callers need a credential. By default they do, unless it listens on loopback.
     pub tls: Option<bool>,
-    /// By default it signs one for itself.
+    /// What it calls other servers with. By default that is the one that it signs for itself, with
+    /// which it answers in any case.
     pub credential: Option<Credential>,
 }
 
@@ -34,7 +35,8 @@ impl Security {
         listening: SocketAddr,
     ) -> anyhow::Result<(Arc<Gate>, Option<Credential>)> {
         let authority = read(&**store).await?;
-        let own = self.credential.map_or_else(|| authority.for_own_use(name), Ok)?;
+        let answering = authority.for_own_use(name)?;
+        let own = self.credential.unwrap_or_else(|| answering.clone());
         let role = own.role();
         ensure!(role == Role::Server, "that credential is {role}; issue one with --role server");
         let on_loopback = listening.ip().to_canonical().is_loopback();
@@ -42,7 +44,7 @@ impl Security {
         if !tls && !on_loopback {
             tracing::warn!(%listening, "TLS is off: whoever reaches this port can do anything");
         }
-        let gate = Arc::new(Gate::new(&own, tls));
+        let gate = Arc::new(Gate::new(&answering, tls));
         gate.review(authority.revoked(), clock::wall());
         tokio::spawn(follow_revocations(store.clone(), gate.clone(), authority));
         Ok((gate, tls.then_some(own)))

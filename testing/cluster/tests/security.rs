@@ -123,6 +123,20 @@ fn a_server_off_loopback_wants_a_credential_without_being_told_to() {
 }
 
 #[test]
+fn a_server_with_an_issued_credential_is_believed() {
+    let cluster = Cluster::builder().servers(2).mounts(1).tls().start();
+    let (address, store) = (&cluster.addresses()[1], cluster.dir().join("store"));
+    cluster.terminate("server-1");
+    let mut server = command(&["server", store.to_str().unwrap(), "--name=server-1", "--tls=on"]);
+    server.args(["--listen", address, "--credential", &issue(&cluster, "b", &["--role=server"])]);
+    cluster.spawn("server-1", server);
+    eventually("it has joined", || cluster.log("server-1").contains(" serving shard=1"));
+    fs::create_dir(cluster.mount(0).join("shot")).unwrap();
+    cluster.move_to("/shot", "server-1");
+    fs::write(cluster.mount(0).join("shot/cut"), "final").unwrap();
+}
+
+#[test]
 fn a_read_only_mount_reads_and_cannot_write() {
     let cluster = secure_cluster();
     fs::write(cluster.mount(0).join("cut"), "final").unwrap();

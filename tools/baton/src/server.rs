@@ -50,7 +50,7 @@ pub struct SecurityArgs {
     /// Whether callers must use TLS and show a credential. `auto`: unless it listens on loopback
     #[arg(long, env = "BATON_TLS", default_value = "auto")]
     tls: Tls,
-    /// One issued with --role server [default: it signs one for itself]
+    /// For calling other servers; issued with --role server [default: it signs one for itself]
     #[arg(long, value_name = "FILE")]
     credential: Option<PathBuf>,
 }

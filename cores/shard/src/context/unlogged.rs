@@ -32,9 +32,16 @@ impl Context {
     }
 
     /// Drops dirty keys that are in pages now, as they were at `as_of`. A successor writes them again.
-    pub fn forget_written(&mut self, home: Id, keys: Range<Key>, as_of: Lsn) {
+    /// So each state has either the keys, or the count of `writes` that shows a head without them.
+    pub fn forget_written(&mut self, home: Id, keys: Range<Key>, as_of: Lsn, writes: u64) {
         assert!(as_of <= self.log.durable, "a page knows more than the log");
         self.state.0.own.dirty.written(home, keys, as_of, self.served);
+        self.state.0.own.head_counts.insert(home, writes);
+    }
+
+    /// Drops a head's count that has been logged for its birthplace. A successor passes it on again.
+    pub fn forget_head_count(&mut self, home: Id) {
+        self.state.0.own.head_counts.remove(&home);
     }
 
     /// Notes whether written keys are forgotten ahead of their anchor. A successor still has them.
@@ -45,6 +52,7 @@ impl Context {
     /// Drops the dirty keys of a home whose head has been deleted, except the evidence of that if
     /// its birthplace has yet to be told. A successor finds the home dead again.
     pub fn forget_dead(&mut self, home: Id, keeps_evidence: bool) {
+        self.forget_head_count(home);
         match keeps_evidence {
             true => self.state.0.own.dirty.keep_only_evidence(home, self.served),
             false => self.state.0.own.dirty.forget(home),

@@ -18,7 +18,8 @@ pub enum Key {
     /// Only ever dirty, and without a value, so it never reaches a page. While it is dirty, the
     /// dirty keys are all that the home holds, and the store need not have its head.
     AllDirty,
-    /// A directory that was born here, and whose own head has not been deleted.
+    /// A directory that was born here, and whose own head has not been deleted. The value is a count
+    /// of writes that this head has had.
     Child(u64),
     Name(NameHash),
     /// A file's inode at `end` 0, and after it each of its extents under the offset where it ends.

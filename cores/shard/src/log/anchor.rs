@@ -6,18 +6,19 @@
 //!
 //! Only positions that are durable are written, so a late write can make it too low, but never too high.
 //!
-//! A successor that has heard its predecessor knows as much from its heartbeats, and so can begin
-//! while the data store is away. It leaves the anchor and all blocks alone until it has compared.
+//! A successor that has heard its predecessor knows nearly as much from its heartbeats, and so can begin
+//! while the data store refuses. It leaves the anchor and all blocks alone until it has compared.
 //!
 //! The anchor lags, and nothing waits for it. So the same note is also kept beside the log, as its
-//! **end**, and no change is confirmed before that covers it.
+//! **end**, and no change is confirmed before that covers it. The end is swapped, so that no late
+//! write can lower it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use baton_protocol::codec::{seal, unseal};
 use baton_protocol::message::Reach;
-use baton_protocol::store::Condition;
+use baton_protocol::store::{Condition, Version};
 use baton_protocol::{ShardId, Tick};
 use serde::{Deserialize, Serialize};
 
@@ -155,9 +156,27 @@ pub struct End {
     pub noted: Option<Lsn>,
     /// When the write that is under way began, and what it covers.
     writing: Option<(Tick, Lsn)>,
+    /// The version that the store was last seen to have.
+    version: Option<Version>,
 }
 
 impl End {
+    /// Takes in what the store has, and returns its note.
+    pub fn read(&mut self, config: &Config, answer: Answer) -> Note {
+        self.version = if let Answer::Found(_, it) = &answer { Some(it.clone()) } else { None };
+        self.writing = None;
+        Note::of(config, end_key, answer)
+    }
+
+    /// Another write has come between. If that is a successor's, it must stay.
+    pub fn read_again(&mut self, term: u64, answer: Answer, config: &Config, io: &mut Io) {
+        let writing = self.writing;
+        if self.read(config, answer).term > term {
+            self.writing = writing;
+            io.stop(Stop::Deposed);
+        }
+    }
+
     /// As [`Anchor::poll`], in this `term`.
     pub fn poll(
         &mut self,
@@ -170,11 +189,16 @@ impl End {
             self.writing = Some((now, durable));
             let key = end_key(config.id);
             let body = seal(&key, &Note { position, term, time: now.0 });
-            io.put(Purpose::Log(LogIo::WriteEnd), key, body, Condition::Always);
+            let when = self.version.clone().map_or(Condition::Absent, Condition::Matches);
+            io.put(Purpose::Log(LogIo::WriteEnd), key, body, when);
         }
     }
 
-    pub fn written(&mut self) {
+    pub fn written(&mut self, answer: Answer, config: &Config, io: &mut Io) {
+        let Answer::Won(version) = answer else {
+            return io.get(Purpose::Log(LogIo::ReadEnd), end_key(config.id));
+        };
+        self.version = Some(version);
         self.noted = self.writing.take().map(|(_, covered)| covered);
     }
 

@@ -105,6 +105,7 @@ impl Stored for Record {
         let is_unsound = |edit: &Edit| match edit {
             Edit::Import { exported, .. } => !exported.is_sound(),
             Edit::Backlog { backlog: Some(backlog), .. } => !backlog.is_sound(),
+            Edit::HeadCount { writes, .. } => !are_counts([*writes]),
             _ => false,
         };
         are_counts([self.term, self.inos_drawn])
@@ -523,7 +524,8 @@ impl Log {
                 self.latency = (self.latency * 7 + took) / 8;
             }
             (LogIo::Append(_), _) => return io.stop(Stop::Deposed),
-            (LogIo::WriteEnd, _) => self.end.written(),
+            (LogIo::WriteEnd, answer) => self.end.written(answer, config, io),
+            (LogIo::ReadEnd, answer) => self.end.read_again(self.term, answer, config, io),
             (LogIo::WriteAnchor, _) => self.anchor.written(config, io),
             (LogIo::ReadAnchor, answer) => self.anchor.read(Note::of(config, anchor_key, answer)),
             (LogIo::ReadClaim, answer) => {

@@ -19,7 +19,7 @@ use baton_protocol::witness::{FromWitness, LogMark};
 use baton_protocol::{Id, SessionId, Tick, stretch_for_drift};
 use bytes::Bytes;
 
-use super::anchor::{Anchor, BEHIND, Note, anchor_key, end_key};
+use super::anchor::{Anchor, BEHIND, End, Note, anchor_key, end_key};
 use super::checkpoint::{Checkpoints, PARTS_IN_FLIGHT};
 use super::extension::EXTENSION_MAX;
 use super::sealing::{Preamble, Sealing};
@@ -114,6 +114,7 @@ pub struct Recovery {
     least_end: Option<u64>,
     /// The same by the note of the log's end, once that has been read.
     noted_end: Option<u64>,
+    end: End,
     /// The first read of the claim, if it was answered before those.
     early_claim: Option<Answer>,
     fences: Vec<u64>,
@@ -158,6 +159,7 @@ impl Recovery {
             anchor: None,
             least_end: None,
             noted_end: None,
+            end: End::default(),
             early_claim: None,
             fences: Vec::new(),
             gap: None,
@@ -195,12 +197,14 @@ impl Recovery {
         }
     }
 
-    /// Goes on without the anchor if the data store is down or refuses, and returns the answer that
+    /// Goes on without the anchor if the data store refuses to give it, and returns the answer that
     /// has waited for it. Only a successor that has seen its predecessor run may do so. After any other
     /// start the metadata could be an older copy, and nothing but the anchor would show that.
-    pub fn do_without_anchor(&mut self, now: Tick, config: &Config) -> Option<Answer> {
+    /// A store that is away is waited for, since an outage is just when a log may lose its end.
+    pub fn do_without_anchor(&mut self, now: Tick, config: &Config, io: &Io) -> Option<Answer> {
         let is_overdue = self.stalled_for(now) >= config.timing().anchor_patience();
-        let sighting = config.sighting.filter(|it| is_overdue && it.position > 0)?;
+        let is_refused = io.has_just_refused(|it| it == Purpose::Log(LogIo::ReadAnchor));
+        let sighting = config.sighting.filter(|it| is_overdue && is_refused && it.position > 0)?;
         let claim = self.early_claim.take_if(|_| self.noted_end.is_some())?;
         self.least_end = Some(sighting.position);
         Some(claim)
@@ -233,7 +237,7 @@ impl Recovery {
                 (LogIo::ReadClaim, claim)
             }
             (LogIo::ReadEnd, _) => {
-                self.noted_end = Some(Note::of(config, end_key, answer).position);
+                self.noted_end = Some(self.end.read(config, answer).position);
                 let claim = self.early_claim.take_if(|_| self.least_end.is_some());
                 let Some(claim) = claim else { return Ok(None) };
                 (LogIo::ReadClaim, claim)
@@ -527,6 +531,7 @@ impl Recovery {
             checkpoints: Checkpoints::new(self.claim.clone(), self.claim_version.clone(), fences),
             witnesses: Witnesses::new(state.inos_drawn),
             anchor: Anchor::after_replay(state.terms.fences.clone(), self.anchor),
+            end: std::mem::take(&mut self.end),
             ..Log::default()
         };
         let last_dated = self.last_dated.max(self.extended_until);

@@ -1,30 +1,31 @@
 //! The job that decides whether a head that is missing from the store is rightly so, by the two kinds
-//! of evidence that `storage/absence.rs` describes.
+//! of evidence that `storage/absence.rs` describes. The same key also tells whether a head is too old.
 
 use baton_protocol::Id;
 
 use crate::context::Context;
-use crate::format::{Key, PageId};
+use crate::format::{Key, PageId, are_counts};
 use crate::namespace::Draft;
-use crate::storage::{Cache, IN_DOUBT, owned_birthplace};
+use crate::storage::{Cache, Evidence, owned_birthplace};
 use crate::waiting::{Halt, Wait};
 
-/// Decides what it means that the head of `home` was found missing or blank.
+/// Asks the birthplace of `home` about a head that was found missing or blank, or that the state has
+/// no count of.
 pub fn explain_absence(cx: &mut Context, cache: &mut Cache, home: Id) -> Result<(), Halt> {
     if !cache.is_unexplained(home) {
         return Ok(());
     }
-    let explained = match owned_birthplace(cx, home) {
-        _ if cx.state.own.dirty.is_all_dirty(home) => Ok(()),
-        None => Err("it is missing"),
-        Some(birthplace) => match Draft::of(cx, cache).get::<()>(birthplace, Key::child(home)) {
-            Ok(None) => Ok(()),
-            Ok(Some(())) => Err("it is missing"),
-            Err(Halt::Refuse(_)) => Err(IN_DOUBT),
+    let evidence = match owned_birthplace(cx, home) {
+        _ if cx.state.own.dirty.is_all_dirty(home) => Evidence::NoHead,
+        None => Evidence::Writes(0),
+        Some(birthplace) => match Draft::of(cx, cache).get(birthplace, Key::child(home)) {
+            Ok(None) => Evidence::NoHead,
+            Ok(Some(writes)) if are_counts([writes]) => Evidence::Writes(writes),
+            Ok(Some(_)) | Err(Halt::Refuse(_)) => Evidence::Unreadable,
             Err(wait) => return Err(wait),
         },
     };
-    cache.explain(home, explained, &cx.state.own.dirty, &mut cx.io);
+    cache.explain(home, evidence, &cx.state.own.dirty, &mut cx.io);
     cx.waiting.wake(Wait::Page(PageId::head(home)));
     Ok(())
 }

@@ -22,7 +22,7 @@ use crate::context::Context;
 use crate::migration::Exporter;
 use crate::sessions::{ClientSession, Sessions};
 use crate::state::{SESSION_MEMORY, ServiceTime};
-use crate::storage::WriteBack;
+use crate::storage::{WriteBack, pass_count_to_birthplace};
 use crate::waiting::{MaintenanceJob, Work};
 use crate::writers::Evictions;
 
@@ -40,6 +40,7 @@ pub struct Maintenance {
     /// Where the rounds of holds and of orphans go on.
     next_hold: Option<(Id, SessionId)>,
     next_orphan: Option<Id>,
+    next_head_count: Option<Id>,
 }
 
 impl Maintenance {
@@ -113,6 +114,13 @@ impl Maintenance {
         let orphans = orphans.into_iter().filter(|id| may_reap(cx, *id));
         let unwanted: Vec<_> = orphans.take(4 * ROUND).map(MaintenanceJob::Reap).collect();
         cx.waiting.start_jobs(unwanted.into_iter());
+
+        let counts = &cx.state.own.head_counts;
+        let excess = counts.len().saturating_sub(cx.config.limits.head_counts).min(ROUND);
+        if excess > 0 && cx.may_change().is_ok() {
+            let homes = next_keys(counts, &mut self.next_head_count, excess);
+            homes.into_iter().for_each(|home| pass_count_to_birthplace(cx, home));
+        }
 
         let backlogs = cx.state.own.backlogs.keys().map(|file| MaintenanceJob::Fold(*file));
         cx.waiting.start_jobs(backlogs.collect::<Vec<_>>().into_iter());

@@ -58,7 +58,7 @@ impl Draft<'_> {
         self.step(dir, &step)?;
         self.put(id.home(), Key::inode(id), Some(&new.born(ino, dir, self.wall)));
         if let Some(birthplace) = id.birthplace().filter(|_| is_directory) {
-            self.put(birthplace, Key::child(id), Some(&()));
+            self.put(birthplace, Key::child(id), Some(&0_u64));
             self.remove(id, Key::AllDirty);
             let (blind_fences, generation) = (self.blind_fences, self.generation);
             if blind_fences > 0 || generation > 0 {

@@ -142,6 +142,11 @@ pub enum Edit {
     Unheard(Vec<((Id, SessionId), Duration)>),
     /// Such a hold has been renewed after all.
     Heard(Id, SessionId),
+    /// The head has been written so often, which its birthplace can no longer be asked.
+    HeadCount {
+        home: Id,
+        writes: u64,
+    },
 }
 
 impl Edit {
@@ -206,6 +211,9 @@ pub struct SubtreeState {
     pub backlogs: BTreeMap<Id, Backlog>,
     pub transactions: BTreeMap<(Id, Call), Transaction>,
     pub intents: BTreeMap<(Id, Call), Intent>,
+    /// How often a head had been written when its keys stopped being dirty. Of any other head, its
+    /// birthplace says that.
+    pub head_counts: BTreeMap<Id, u64>,
 }
 
 /// The logged half of a bundle, which is what a move carries from one shard to another.
@@ -250,9 +258,9 @@ impl State {
 
     /// The state holds nothing about ids that the shard does not own, or from edits not yet made.
     pub fn check_invariants(&self, latest: Lsn) {
-        let SubtreeState { dirty, holds, sessions: _, orphans, backlogs, transactions, intents } =
-            &self.own;
+        let SubtreeState { dirty, holds, orphans, backlogs, transactions, intents, .. } = &self.own;
         let filed = transactions.keys().chain(intents.keys()).map(|(id, _)| id);
+        let filed = filed.chain(self.own.head_counts.keys());
         let held = holds.keys().map(|(id, _)| id);
         for id in
             dirty.homes.keys().chain(held).chain(orphans.keys()).chain(backlogs.keys()).chain(filed)
@@ -363,6 +371,7 @@ impl State {
                 self.blind_fences += 1;
             }
             Edit::Resign => self.terms.witnesses = None,
+            Edit::HeadCount { home, writes } => _ = own.head_counts.insert(home, writes),
             Edit::Silences(_) => {}
             Edit::Unheard(silences) => {
                 for (key, silence) in silences {
@@ -381,19 +390,23 @@ impl State {
 impl Stored for State {
     fn is_sound(&self) -> bool {
         are_counts([self.epoch, self.inos_drawn, self.exports, self.blind_fences, self.terms.lsn])
-            && self.own.backlogs.values().all(Backlog::is_sound)
+            && self.own.is_sound()
             && self.outbox.values().all(|(_, exported)| exported.is_sound())
     }
 }
 
 impl Stored for ExportedState {
     fn is_sound(&self) -> bool {
-        are_counts([self.epoch, self.blind_fences])
-            && self.subtree.backlogs.values().all(Backlog::is_sound)
+        are_counts([self.epoch, self.blind_fences]) && self.subtree.is_sound()
     }
 }
 
 impl SubtreeState {
+    fn is_sound(&self) -> bool {
+        self.backlogs.values().all(Backlog::is_sound)
+            && self.head_counts.values().all(|writes| are_counts([*writes]))
+    }
+
     pub fn holds_on(&self, id: Id) -> impl Iterator<Item = (SessionId, &Hold)> {
         let all = (id, SessionId(0))..=(id, SessionId(u64::MAX));
         self.holds.range(all).map(|((_, session), hold)| (*session, hold))
@@ -429,6 +442,7 @@ impl SubtreeState {
             backlogs: self.backlogs.clone(),
             transactions: self.transactions.clone(),
             intents: self.intents.clone(),
+            head_counts: self.head_counts.clone(),
         }
     }
 
@@ -446,6 +460,7 @@ impl SubtreeState {
         sessions.sum::<usize>()
             + holds.map(|hold| encoded_len(&hold)).sum::<usize>()
             + orphans.map(|orphan| encoded_len(&orphan)).sum::<usize>()
+            + encoded_len(&self.head_counts)
             + encoded_len(&(&self.backlogs, &self.transactions, &self.intents))
     }
 
@@ -472,6 +487,7 @@ impl SubtreeState {
             backlogs: self.backlogs.extract_if(.., |id, _| region.contains(id)).collect(),
             transactions: self.transactions.extract_if(.., |k, _| region.contains(&k.0)).collect(),
             intents: self.intents.extract_if(.., |(id, _), _| region.contains(id)).collect(),
+            head_counts: self.head_counts.extract_if(.., |id, _| region.contains(id)).collect(),
         }
     }
 
@@ -485,6 +501,7 @@ impl SubtreeState {
         self.backlogs.extend(subtree.backlogs);
         self.transactions.extend(subtree.transactions);
         self.intents.extend(subtree.intents);
+        self.head_counts.extend(subtree.head_counts);
     }
 }
 

@@ -10,6 +10,7 @@
 //! A shard that owns a dead home but not its birthplace can use only the first kind. It keeps that
 //! one key dirty, and offers the home to the birthplace's owner.
 
+use baton_protocol::codec::encode;
 use baton_protocol::{Error, Id};
 
 use super::cache::Cache;
@@ -42,18 +43,19 @@ pub fn forget_dead(cx: &mut Context, home: Id) -> Turn {
     Turn::Taken
 }
 
-/// A move parts `dir` from its birthplace. If `dir` is dead, it must take evidence of that along.
-/// Returns false while that is not known.
+/// A move parts `dir` from its birthplace. It must take the count of its head along or, if it is dead,
+/// evidence of that. Returns false while those are not known.
 pub fn may_part_from_birthplace(cx: &mut Context, cache: &mut Cache, dir: Id) -> bool {
-    let dirty = &cx.state.own.dirty;
+    let (dirty, is_counted) = (&cx.state.own.dirty, cx.state.own.head_counts.contains_key(&dir));
     let is_alive = dirty.get(dir, Key::Directory).is_some_and(|entry| entry.value.is_some());
-    if is_alive || dirty.is_all_dirty(dir) || owned_birthplace(cx, dir).is_none() {
+    if is_alive && is_counted || dirty.is_all_dirty(dir) || owned_birthplace(cx, dir).is_none() {
         return true;
     }
     match cache.head(dir) {
-        Ok((head, _)) if head.is_blank() => declare_dead(cx, dir),
+        Ok((head, _)) if head.is_blank() && !is_alive => declare_dead(cx, dir),
+        Ok((head, _)) if !is_counted => cx.log(Edit::HeadCount { home: dir, writes: head.writes }),
         // Away from its birthplace, the doubt could never be resolved.
-        Err(Halt::Refuse(_)) if cache.damaged().is_in_doubt(dir) => return false,
+        Err(Halt::Refuse(_)) if !is_counted || cache.damaged().is_in_doubt(dir) => return false,
         Ok(_) | Err(Halt::Refuse(_)) => {}
         Err(Halt::Wait(_)) => {
             cache.load(PageId::head(dir), &mut cx.io);
@@ -61,6 +63,18 @@ pub fn may_part_from_birthplace(cx: &mut Context, cache: &mut Cache, dir: Id) ->
         }
     }
     true
+}
+
+/// Makes room in the state by leaving the count of a head to its birthplace, if that is here.
+pub fn pass_count_to_birthplace(cx: &mut Context, home: Id) {
+    // A dirty home may have died, and must not get its key back.
+    if let Some(birthplace) = owned_birthplace(cx, home)
+        && !cx.state.own.dirty.homes.contains_key(&home)
+    {
+        let value = Some(encode(&cx.state.own.head_counts[&home]).into());
+        cx.log(Edit::Put { home: birthplace, key: Key::child(home), value });
+        cx.forget_head_count(home);
+    }
 }
 
 /// `Ok` if the home has no head and never will have one again, so that no leaf of it is needed.

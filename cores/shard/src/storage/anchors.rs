@@ -4,6 +4,10 @@
 //! the head has been written. The two are read together, and a head that is behind its anchor is
 //! damaged. An anchor that is late, lost or damaged says too
 //! little, and so never condemns a sound head. An operator deletes it to make do with an older one.
+//!
+//! An anchor can go back with its head. So the count is also kept where it cannot: in the state, which
+//! the log vouches for, or once that has too many, in the head's birthplace, whose own head is checked
+//! in the same way. That count takes no write of its own, and says nothing while the anchor is deleted.
 
 use std::collections::BTreeMap;
 

@@ -9,12 +9,12 @@ use baton_protocol::{Error, Id, Region, Tick};
 use rustc_hash::FxHashMap;
 
 use super::anchors::{Age, Anchors, write_anchor};
-use super::damage::DamagedPages;
+use super::damage::{DamagedPages, IN_DOUBT};
 use crate::context::Context;
 use crate::format::{Head, Key, LeafId, Page, PageId, head_anchor_key, open};
 use crate::interface::Event;
 use crate::io::{Answer, Io, Purpose};
-use crate::state::{Dirty, ids_in};
+use crate::state::{Dirty, SubtreeState, ids_in};
 use crate::waiting::{Halt, Wait};
 
 const LOADS_IN_FLIGHT: usize = 256;
@@ -22,6 +22,9 @@ const LOADS_IN_FLIGHT: usize = 256;
 const RECHECKS: usize = 16;
 /// How far pages that waiting work still needs may push the cache over its limit.
 const OVERDRAFT: usize = 64 << 20;
+
+const BOTH_OLDER: &str = "it is older than it has been, and so is its anchor";
+const UNVOUCHED: &str = "its parent is damaged, and cannot say whether it is the newest";
 
 struct Cached<T> {
     item: T,
@@ -38,8 +41,28 @@ pub enum Loaded {
     Settled,
     /// Whoever waited for the page, or for this other page, can try again.
     Also(PageId),
-    /// The head is missing or blank. Its users wait on until [`Cache::explain`] has said why.
-    Absent,
+    /// The head is missing or blank, or only its birthplace has its count. Its users wait on for
+    /// [`Cache::explain`].
+    Unexplained,
+}
+
+/// What is known of a head, apart from itself and its anchor.
+#[derive(Clone, Copy)]
+pub enum Evidence {
+    /// The store need not have it.
+    NoHead,
+    /// It has been written at least so often.
+    Writes(u64),
+    /// The page that would tell is damaged.
+    Unreadable,
+}
+
+/// A head as it was read.
+struct Found {
+    head: Head,
+    version: Option<Version>,
+    has_anchor: bool,
+    since: Tick,
 }
 
 #[derive(Default)]
@@ -54,8 +77,8 @@ pub struct Cache {
     loading: BTreeMap<PageId, Tick>,
     /// Leaves found missing, whose heads are being read again.
     vanished: BTreeMap<Id, LeafId>,
-    /// Heads found missing or blank, with any version, and since when they await an explanation.
-    unexplained: BTreeMap<Id, (Head, Option<Version>, Tick)>,
+    /// The heads that wait for [`Cache::explain`].
+    unexplained: BTreeMap<Id, Found>,
     /// For a head that is being read again after a lost swap, the writes that it had before.
     least_writes: BTreeMap<Id, u64>,
     anchors: Anchors,
@@ -149,11 +172,17 @@ impl Cache {
         self.loading.contains_key(&page)
     }
 
-    pub fn loaded(&mut self, page: PageId, answer: Answer, dirty: &Dirty, io: &mut Io) -> Loaded {
-        let home = page.home;
+    pub fn loaded(
+        &mut self,
+        page: PageId,
+        answer: Answer,
+        own: &SubtreeState,
+        io: &mut Io,
+    ) -> Loaded {
+        let (home, dirty) = (page.home, &own.dirty);
         let Some(leaf) = page.leaf else {
             let both = self.anchors.head_read(home, answer);
-            return both.map_or(Loaded::NotYet, |both| self.head_loaded(home, both, dirty, io));
+            return both.map_or(Loaded::NotYet, |both| self.head_loaded(home, both, own, io));
         };
         self.loading.remove(&page);
         let Answer::Found(body, _) = answer else {
@@ -173,19 +202,25 @@ impl Cache {
         Loaded::Settled
     }
 
-    pub fn anchor_read(&mut self, home: Id, answer: Answer, dirty: &Dirty, io: &mut Io) -> Loaded {
+    pub fn anchor_read(
+        &mut self,
+        home: Id,
+        answer: Answer,
+        own: &SubtreeState,
+        io: &mut Io,
+    ) -> Loaded {
         let both = self.anchors.anchor_read(home, answer);
-        both.map_or(Loaded::NotYet, |both| self.head_loaded(home, both, dirty, io))
+        both.map_or(Loaded::NotYet, |both| self.head_loaded(home, both, own, io))
     }
 
     fn head_loaded(
         &mut self,
         home: Id,
         (answer, anchor): (Answer, Option<u64>),
-        dirty: &Dirty,
+        own: &SubtreeState,
         io: &mut Io,
     ) -> Loaded {
-        let page = PageId::head(home);
+        let (page, dirty) = (PageId::head(home), &own.dirty);
         self.loading.remove(&page);
         // Its first anchor is written before a directory's keys stop being all dirty.
         let lacks_anchor = anchor.is_none() && !dirty.is_all_dirty(home);
@@ -213,12 +248,17 @@ impl Cache {
                     {
                         write_anchor(home, head.writes, io);
                     }
-                    let vanished = self.vanished.remove(&home);
-                    let lost = vanished.filter(|leaf| head.leaves.iter().any(|it| it.1 == *leaf));
-                    self.set_head(home, head, Some(version));
-                    if let Some(leaf) = lost {
-                        self.damage(PageId::leaf(home, leaf), "it is missing".into(), dirty, io);
-                    }
+                    let (version, since) = (Some(version), self.now);
+                    let found = Found { head, version, has_anchor, since };
+                    let evidence = match own.head_counts.get(&home) {
+                        Some(writes) => Evidence::Writes(*writes),
+                        None if dirty.is_all_dirty(home) || home == Id::ROOT => Evidence::NoHead,
+                        None => {
+                            self.unexplained.insert(home, found);
+                            return Loaded::Unexplained;
+                        }
+                    };
+                    self.weigh(home, found, evidence, dirty, io);
                 }
                 Age::InDoubt => {}
                 Age::Older => {
@@ -233,20 +273,43 @@ impl Cache {
 
     fn found_absent(&mut self, home: Id, head: Head, version: Option<Version>) -> Loaded {
         self.vanished.remove(&home);
-        self.unexplained.insert(home, (head, version, self.now));
-        Loaded::Absent
+        self.unexplained.insert(home, Found { head, version, has_anchor: false, since: self.now });
+        Loaded::Unexplained
     }
 
     pub fn is_unexplained(&self, home: Id) -> bool {
         self.unexplained.contains_key(&home)
     }
 
-    /// With `Ok`, the absent head counts as empty. Otherwise it is damaged, for the reason given.
-    pub fn explain(&mut self, home: Id, explained: Result<(), &str>, dirty: &Dirty, io: &mut Io) {
-        let Some((head, version, _)) = self.unexplained.remove(&home) else { return };
-        match explained {
-            Ok(()) => self.set_head(home, head, version),
-            Err(why) => self.damage(PageId::head(home), why.into(), dirty, io),
+    pub fn explain(&mut self, home: Id, evidence: Evidence, dirty: &Dirty, io: &mut Io) {
+        if let Some(found) = self.unexplained.remove(&home) {
+            self.weigh(home, found, evidence, dirty, io);
+        }
+    }
+
+    /// Believes a head, or its absence, unless the evidence is against it.
+    fn weigh(&mut self, home: Id, found: Found, evidence: Evidence, dirty: &Dirty, io: &mut Io) {
+        let Found { mut head, version, has_anchor, .. } = found;
+        let fault = match evidence {
+            Evidence::NoHead => None,
+            Evidence::Writes(_) if head.is_blank() => Some("it is missing"),
+            Evidence::Unreadable if head.is_blank() => Some(IN_DOUBT),
+            Evidence::Unreadable => has_anchor.then_some(UNVOUCHED),
+            Evidence::Writes(writes) if has_anchor => (head.writes < writes).then_some(BOTH_OLDER),
+            // An operator makes do with it, so its next write must pass the count.
+            Evidence::Writes(writes) => {
+                head.writes = head.writes.max(writes);
+                None
+            }
+        };
+        if let Some(why) = fault {
+            return self.damage(PageId::head(home), why.into(), dirty, io);
+        }
+        let vanished = self.vanished.remove(&home);
+        let lost = vanished.filter(|leaf| head.leaves.iter().any(|it| it.1 == *leaf));
+        self.set_head(home, head, version);
+        if let Some(leaf) = lost {
+            self.damage(PageId::leaf(home, leaf), "it is missing".into(), dirty, io);
         }
     }
 
@@ -350,7 +413,7 @@ impl Cache {
     pub fn evict(&mut self, limit: usize, since: Option<Tick>) {
         let now = self.now;
         // Work that waits for one page has just used its others, and must find them still here.
-        let awaited = self.loading.values().chain(self.unexplained.values().map(|it| &it.2));
+        let awaited = self.loading.values().chain(self.unexplained.values().map(|it| &it.since));
         let needed_since = awaited.copied().chain(since).min().unwrap_or(now);
         // Twice round, since the first may only use up second chances.
         for _ in 0..2 * self.queue.len() {

@@ -8,8 +8,9 @@ mod collector;
 mod damage;
 mod write_back;
 
-pub use self::absence::{Turn, check_dead, may_part_from_birthplace, owned_birthplace};
-pub use self::cache::{Cache, Loaded};
+pub use self::absence::{
+    Turn, check_dead, may_part_from_birthplace, owned_birthplace, pass_count_to_birthplace,
+};
+pub use self::cache::{Cache, Evidence, Loaded};
 pub use self::collector::Collector;
-pub use self::damage::IN_DOUBT;
 pub use self::write_back::{BULK_EXTENTS, WriteBack};

@@ -306,8 +306,8 @@ impl WriteBack {
         if let Some(version) = self.jobs.get(&home).and_then(|job| job.written.clone())
             && let Some(mut job) = self.end_job(cx, cache, home)
         {
+            cx.forget_written(home, job.keys.clone(), job.as_of, job.head.writes);
             cache.set_head(home, std::mem::take(&mut job.head), Some(version));
-            cx.forget_written(home, job.keys.clone(), job.as_of);
             Self::replace_leaves(cx, cache, home, job);
         }
     }

@@ -420,6 +420,103 @@ fn the_roots_head_from_its_format_is_not_believed_after_its_first_write() {
     assert_eq!(stage.inode(A, frame), Err(Error::Corrupt));
 }
 
+/// The state keeps so many counts of heads. The others are in their birthplaces.
+fn counting(head_counts: usize) -> Stage {
+    Stage::with(Limits { head_counts, ..forgetful() })
+}
+
+/// The heads of `dirs` and their anchors, as they are now.
+fn heads_and_anchors(stage: &Stage, dirs: &[Id]) -> Vec<(String, (Bytes, Version))> {
+    let keys = dirs.iter().flat_map(|dir| [head_of(*dir), format!("anchor/{dir}")]);
+    keys.map(|key| (key.clone(), stage.store[&key].clone())).collect()
+}
+
+/// Ends every server once the logs have been trimmed, and returns the successor of `at`.
+fn after_a_restart(stage: &mut Stage, at: usize, change: impl FnOnce(&mut Stage)) -> usize {
+    stage.pass(20 * SECOND);
+    stage.paused = vec![A, B];
+    change(stage);
+    let successors = [0, 1].map(|shard| stage.start(ShardId(shard)));
+    stage.pass(3 * SECOND);
+    successors[at]
+}
+
+#[test]
+fn a_head_that_goes_back_with_its_anchor_is_an_error_wherever_its_count_is() {
+    for (head_counts, at, depth) in
+        [0, 100].into_iter().flat_map(|it| [(it, A, 1), (it, A, 3), (it, B, 1), (it, B, 2)])
+    {
+        let mut stage = counting(head_counts);
+        let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+        let take = stage.make(A, shot, "take", Kind::Directory).id;
+        stage.pass(3 * SECOND);
+        let dirs = &[take, shot, Id::ROOT][..depth];
+        let older = heads_and_anchors(&stage, dirs);
+        let frame = stage.make(A, take, "frame", Kind::File).id;
+        stage.pass(3 * SECOND);
+        stage.hand_over(dirs[dirs.len() - 1], A, at);
+        let mut newer = Vec::new();
+        let at = after_a_restart(&mut stage, at, |stage| {
+            newer = heads_and_anchors(stage, dirs);
+            stage.store.extend(older);
+        });
+        assert_eq!(stage.inode(at, frame), Err(Error::Corrupt), "{head_counts}, {depth}");
+        assert_eq!(find_garbage(&mut stage, at, frame), Err(Error::Corrupt));
+        assert!(damaged_keys(&stage, at).contains(&head_of(take)));
+
+        stage.store.extend(newer);
+        stage.pass(12 * SECOND);
+        assert_eq!(stage.names(at, take), ["frame"]);
+    }
+}
+
+#[test]
+fn a_head_whose_anchor_was_deleted_stays_believed_and_leaves_no_count_behind() {
+    for head_counts in [0, 100] {
+        let mut stage = counting(head_counts);
+        let entry = stage.make(A, Id::ROOT, "shot", Kind::Directory);
+        stage.pass(SECOND);
+        let older = stage.store[&head_of(entry.id)].clone();
+        for mode in [0o700, 0o710, 0o711] {
+            stage.call_once(A, chmod(entry.id, mode)).outcome.unwrap();
+            stage.pass(SECOND);
+        }
+        stage.store.insert(head_of(entry.id), older);
+        stage.store.remove(&format!("anchor/{}", entry.id));
+        stage.call_once(A, chmod(entry.id, 0o750)).outcome.unwrap();
+        let at = after_a_restart(&mut stage, A, |_| {});
+        assert_eq!(stage.inode(at, entry.id).unwrap().mode, 0o750);
+
+        stage.call_once(at, Op::Unlink { dir: Id::ROOT, name: name("shot"), entry, owns: None });
+        stage.pass(LEASES.write * 2);
+        assert_eq!((stage.keys("dir/"), stage.status(at).dirty_bytes), (1, 0));
+        assert!(find_garbage(&mut stage, at, entry.id).is_ok());
+    }
+}
+
+#[test]
+fn a_late_write_of_a_deposed_owner_does_not_lower_the_end() {
+    let mut stage = Stage::new();
+    stage.pass(SECOND);
+    stage.unwritable = Some("end/");
+    stage.ask(WRITER, A, chmod(Id::ROOT, 0o700));
+    stage.pass(Duration::from_millis(100));
+    (stage.paused, stage.unwritable) = (vec![A], None);
+    let successor = stage.start(ShardId(0));
+    stage.pass(3 * SECOND);
+    let older = stage.store.clone();
+    stage.unwritable = Some("data/");
+    stage.make(successor, Id::ROOT, "frame", Kind::File);
+
+    stage.paused = vec![successor];
+    stage.pass(SECOND);
+    stage.store.retain(|key, _| !key.starts_with("log/0/") || older.contains_key(key));
+    stage.paused = vec![A, successor];
+    let last = stage.start(ShardId(0));
+    stage.pass(SECOND);
+    assert!(stage.stops.iter().any(|it| matches!(it, (at, Stop::Damaged { .. }) if *at == last)));
+}
+
 #[test]
 fn a_head_whose_anchor_was_not_written_loses_nothing_by_going_back() {
     let mut stage = Stage::with(forgetful());
@@ -470,11 +567,11 @@ fn a_takeover_without_the_data_store_refuses_a_log_that_has_lost_its_end() {
             Some(Sighting { term: 1, theirs: Tick(0).into(), ours: Tick(0), position });
         put_the_log_back(&mut stage, &older);
 
-        stage.away = Some("data/");
+        stage.denied = Some("data/");
         assert_eq!(refused_by_a_successor(&mut stage).is_some(), has_heard_the_end);
         // Its heartbeats take the log past the anchor.
         stage.pass(20 * SECOND);
-        stage.away = None;
+        stage.denied = None;
         stage.pass(SECOND);
         assert!(matches!(stage.stops[..], [(_, Stop::Damaged { .. })]));
         stage.sighting = None;
@@ -525,19 +622,35 @@ fn put_the_log_back(stage: &mut Stage, older: &BTreeMap<String, (Bytes, store::V
 
 #[test]
 fn a_log_that_loses_a_change_just_after_it_was_confirmed_is_refused() {
-    for (is_data_away, is_store_slow) in [(false, false), (false, true), (true, false)] {
+    for (is_data_denied, is_store_slow) in [(false, false), (false, true), (true, false)] {
         let mut stage = Stage::new();
         stage.pass(SECOND);
         let (older, position) = (stage.store.clone(), stage.status(A).log_position);
         (stage.unwritable, stage.is_store_slow) = (Some("data/"), is_store_slow);
         stage.make(A, Id::ROOT, "frame", Kind::File);
         stage.store.retain(|key, _| !key.starts_with("log/0/") || older.contains_key(key));
-        if is_data_away {
+        if is_data_denied {
             let sighting = Sighting { term: 1, theirs: Tick(0).into(), ours: Tick(0), position };
-            (stage.sighting, stage.away) = (Some(sighting), Some("data/"));
+            (stage.sighting, stage.denied) = (Some(sighting), Some("data/"));
         }
         assert!(refused_by_a_successor(&mut stage).is_some());
     }
+}
+
+/// The store is then, byte for byte, that of a shard which died before the change.
+#[test]
+fn a_log_that_goes_back_with_its_end_before_its_anchor_is_written_is_refused() {
+    let mut stage = Stage::new();
+    stage.pass(SECOND);
+    let older = stage.store.clone();
+    stage.unwritable = Some("data/");
+    stage.make(A, Id::ROOT, "frame", Kind::File);
+    put_the_log_back(&mut stage, &older);
+    assert!(stage.store == older);
+    stage.unwritable = None;
+    expect_failure("L19", "it is served", || {
+        assert!(refused_by_a_successor(&mut stage).is_some(), "it is served");
+    });
 }
 
 #[test]
@@ -556,8 +669,8 @@ fn while_the_end_cannot_be_noted_no_change_is_confirmed_and_no_writer_expires() 
 }
 
 /// Shard 0 is put back, and loses `/frame`. A successor has heard nothing of that end,
-/// and serves while the data store is away.
-fn taken_over_without_the_end(log_records: u64) -> (Stage, usize) {
+/// and cannot read the data store, which `is_away` or else refuses.
+fn taken_over_without_the_end(log_records: u64, is_away: bool) -> (Stage, usize) {
     let mut stage = Stage::new();
     stage.pass(SECOND);
     let (older, position) = (stage.store.clone(), stage.status(A).log_position);
@@ -565,7 +678,8 @@ fn taken_over_without_the_end(log_records: u64) -> (Stage, usize) {
     stage.pass(SECOND);
     stage.sighting = Some(Sighting { term: 1, theirs: Tick(0).into(), ours: Tick(0), position });
     put_the_log_back(&mut stage, &older);
-    (stage.away, stage.paused, stage.limits.log_records) = (Some("data/"), vec![A], log_records);
+    *(if is_away { &mut stage.away } else { &mut stage.denied }) = Some("data/");
+    (stage.paused, stage.limits.log_records) = (vec![A], log_records);
     let successor = stage.start(ShardId(0));
     stage.pass(20 * SECOND);
     (stage, successor)
@@ -573,7 +687,16 @@ fn taken_over_without_the_end(log_records: u64) -> (Stage, usize) {
 
 #[test]
 fn a_lost_end_that_only_the_anchor_knows_of_is_not_served_while_the_data_store_is_away() {
-    let (mut stage, successor) = taken_over_without_the_end(1000);
+    let (mut stage, successor) = taken_over_without_the_end(1000, true);
+    assert_eq!((stage.status(successor).log_position, &stage.stops[..]), (0, &[][..]));
+    stage.away = None;
+    stage.pass(SECOND);
+    assert!(matches!(stage.stops[..], [(at, Stop::Damaged { .. })] if at == successor));
+}
+
+#[test]
+fn a_lost_end_that_only_the_anchor_knows_of_is_not_served_while_the_data_store_refuses() {
+    let (mut stage, successor) = taken_over_without_the_end(1000, false);
     expect_failure("L18", "a synced file is gone", || {
         let is_refused = !stage.stops.is_empty() || stage.status(successor).log_position == 0;
         assert!(
@@ -585,17 +708,17 @@ fn a_lost_end_that_only_the_anchor_knows_of_is_not_served_while_the_data_store_i
 
 #[test]
 fn a_lost_end_is_noticed_although_the_successor_that_grew_over_it_has_died() {
-    for (log_records, is_away) in [(1000, false), (10, false), (10, true)] {
-        let (mut stage, first) = taken_over_without_the_end(log_records);
+    for (log_records, is_denied) in [(1000, false), (10, false), (10, true)] {
+        let (mut stage, first) = taken_over_without_the_end(log_records, false);
         let position = stage.status(first).log_position;
         stage.sighting = stage.sighting.map(|it| Sighting { term: 2, position, ..it });
-        (stage.paused, stage.away) = (vec![A, first], stage.away.filter(|_| is_away));
+        (stage.paused, stage.denied) = (vec![A, first], stage.denied.filter(|_| is_denied));
         let second = stage.start(ShardId(0));
         stage.pass(3 * SECOND);
-        stage.away = None;
+        stage.denied = None;
         stage.pass(SECOND);
         assert!(matches!(stage.stops[..], [(at, Stop::Damaged { .. })] if at == second));
-        assert_eq!(stage.status(second).log_position > 0, is_away);
+        assert_eq!(stage.status(second).log_position > 0, is_denied);
     }
 }
 

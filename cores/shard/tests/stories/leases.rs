@@ -460,3 +460,18 @@ fn flushes_that_lag_keep_a_hold_whose_silence_a_successor_has_inherited() {
     }
     assert_eq!(stage.status(at).holds, 2);
 }
+
+#[test]
+fn a_reader_that_ignores_every_revocation_does_not_hold_up_every_change() {
+    let mut stage = Stage::new();
+    let is_held_up = |session: &u64| {
+        let id = stage.make(A, Id::ROOT, &session.to_string(), Kind::File).id;
+        stage.call(Client(10 + session), A, Op::GetAttr { id, whole: false });
+        let change = stage.ask(WRITER, A, chmod(id, 0o600));
+        stage.await_reply(WRITER, A, &change).1 > LEASES.read / 2
+    };
+    let held_up = (0..20).filter(is_held_up).count();
+    baton_known_bugs::expect_failure("K57", "each has waited", || {
+        assert!(held_up < 20, "each has waited");
+    });
+}

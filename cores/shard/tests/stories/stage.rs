@@ -48,6 +48,8 @@ pub struct Stage {
     pub sighting: Option<Sighting>,
     /// The store does not answer for keys that begin with this.
     pub away: Option<&'static str>,
+    /// The store refuses all for keys that begin with this.
+    pub denied: Option<&'static str>,
     /// Any other client has all of them.
     pub rights: BTreeMap<Client, Rights>,
     /// Shown with every request.
@@ -194,6 +196,9 @@ impl Stage {
 
     fn execute(&mut self, op: StoreOp) -> StoreResult {
         match op {
+            _ if self.denied.is_some_and(|prefix| op.key().starts_with(prefix)) => {
+                Err(StoreError::Refused("denied".into()))
+            }
             StoreOp::Put { key, .. } | StoreOp::Delete { key }
                 if self.unwritable.is_some_and(|prefix| key.starts_with(prefix)) =>
             {

@@ -130,7 +130,8 @@ impl Authority {
         let seconds = u64::try_from(holder.expires.0 / SECOND).unwrap_or(0);
         parameters.not_after = (UNIX_EPOCH + Duration::from_secs(seconds)).into();
         parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
-        if holder.role == Role::Server {
+        // Callers cannot know of revocations, so nothing that can be revoked may answer them.
+        if holder.serial == UNLISTED {
             parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
             parameters.subject_alt_names.push(rcgen::SanType::DnsName(ANY_SERVER.try_into()?));
         }

@@ -33,7 +33,7 @@ const FOREIGN: &str = "the credential was not issued by this cluster; check the 
 pub struct Credential {
     holder: Holder,
     connector: TlsConnector,
-    /// No caller will accept it unless the role is that of a server.
+    /// No caller will accept it unless a server has made it for its own use.
     pub(super) acceptor: TlsAcceptor,
 }
 

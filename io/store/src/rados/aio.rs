@@ -25,6 +25,7 @@ pub struct Outcome {
 pub enum Write<'a> {
     Replace(&'a [u8]),
     Create(&'a [u8]),
+    Append(&'a [u8]),
     Swap {
         version: u64,
         body: &'a [u8],
@@ -156,6 +157,7 @@ impl Pool {
                     (api.write_op_create)(op, CREATE_EXCLUSIVE, null());
                     fill(body);
                 }
+                Write::Append(body) => (api.write_op_append)(op, body.as_ptr().cast(), body.len()),
                 Write::Swap { version, body } => {
                     (api.write_op_assert_exists)(op);
                     (api.write_op_assert_version)(op, version);

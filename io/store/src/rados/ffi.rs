@@ -77,6 +77,7 @@ functions! {
     fn write_op_assert_exists(Handle);
     fn write_op_assert_version(Handle, u64);
     fn write_op_write_full(Handle, Text, usize);
+    fn write_op_append(Handle, Text, usize);
     fn write_op_omap_cmp(Handle, Text, u8, Text, usize, *mut c_int);
     fn write_op_omap_set(Handle, *const Text, *const Text, *const usize, usize);
     fn write_op_omap_rm_keys(Handle, *const Text, usize);

@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use self::aio::Write;
 pub use self::ffi::exit;
-use self::pace::Pace;
+use self::pace::{Pace, TALLY_MAX};
 use self::pool::Pool;
 use self::segments::{Record, Segments};
 use crate::backend::{failure, if_present, on_a_thread, unavailable};
@@ -35,6 +35,8 @@ use crate::{
 const LANE_WIDTH: usize = 128;
 /// How long an upload waits for fresh figures, before it goes by the old ones.
 const FIGURES: Duration = Duration::from_millis(250);
+/// Its length is the tally of [`pace`]. It lies with the blocks, and is no key of the store.
+const TALLY: &str = "data/tally";
 const LIST_BATCH: usize = 1024;
 const SIZES_IN_FLIGHT: usize = 64;
 
@@ -88,15 +90,31 @@ impl Rados {
         }
     }
 
+    fn pace(&self) -> MutexGuard<'_, Pace> {
+        self.pace.lock().expect("nothing panics under this lock")
+    }
+
+    /// Tells the other uploaders of a block, and hears of theirs.
+    async fn tally(&self, bytes: u64) -> io::Result<()> {
+        let marks = vec![0; self.pace().marks_for(bytes) as usize];
+        if !marks.is_empty() {
+            self.pool.write(TALLY, Write::Append(&marks), ffi::FULL_TRY).await?;
+            let length = self.pool.read(TALLY, 0, 0, 0).await?.size;
+            self.pace().tallied(Instant::now(), length);
+            if length > TALLY_MAX {
+                self.pool.write(TALLY, Write::Remove, ffi::EVEN_IF_FULL).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Returns once a block of this size may be uploaded.
     async fn admit(&self, bytes: u64) -> Result<(), StoreError> {
-        let pace =
-            || -> MutexGuard<Pace> { self.pace.lock().expect("nothing panics under this lock") };
-        let wants_figures = pace().wants_figures(Instant::now());
+        let wants_figures = self.pace().wants_figures(Instant::now());
         if wants_figures && let Ok(Ok(usage)) = timeout(FIGURES, self.usage()).await {
-            pace().learn(Instant::now(), usage.available);
+            self.pace().learn(Instant::now(), usage.available);
         }
-        let wait = pace().admit(Instant::now(), bytes)?;
+        let wait = self.pace().admit(Instant::now(), bytes)?;
         if !wait.is_zero() {
             sleep(wait).await;
         }
@@ -113,6 +131,7 @@ impl Rados {
         };
         if !key::may_use_reserve(key) {
             self.admit(body.len() as u64).await?;
+            let _ = timeout(FIGURES, self.tally(body.len() as u64)).await;
         }
         let swaps = matches!(write, Write::Swap { .. });
         // Deleting a file takes a log append, so metadata must still get in when blocks do not.
@@ -173,7 +192,8 @@ impl Store for Rados {
         batches
             .try_flatten()
             .try_filter(move |name| {
-                ready(name.starts_with(&wanted) || segments::may_hold(name, &wanted))
+                let is_wanted = name.starts_with(&wanted) || segments::may_hold(name, &wanted);
+                ready(is_wanted && name != TALLY)
             })
             .map_ok(move |name| async move {
                 if segments::is_segment(&name) {

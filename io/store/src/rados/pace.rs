@@ -3,6 +3,9 @@
 //! Ceph takes seconds to notice that a daemon is full, and a daemon whose disk runs out before then
 //! aborts. The figures that Ceph gives us are seconds old too. So uploads go no faster than would
 //! fill the remaining room in [`HORIZON`]. A pool with a terabyte free allows 50 GB a second.
+//!
+//! That is the pace of all uploaders together. Once a pool is nearly full, each adds what it sends to
+//! a **tally** in the pool, and waits for what the others have added as it does for its own.
 
 use std::time::Duration;
 
@@ -20,17 +23,32 @@ const TRUSTED_WHEN_CLOSE: Duration = Duration::from_secs(1);
 const TRUSTED: Duration = Duration::from_secs(60);
 /// A timer is too coarse for a shorter wait than this, which is left to add up.
 const SLACK: Duration = Duration::from_millis(20);
+/// With more room than this, nobody keeps the tally.
+const TIGHT: u64 = 1 << 37;
+/// The bytes that each mark in the tally stands for.
+const MARK: u64 = 1 << 20;
+/// A tally with more marks than this is begun again.
+pub const TALLY_MAX: u64 = 1 << 20;
+/// What others have sent while a process was idle for this long has had its time.
+const IDLE: Duration = Duration::from_secs(1);
 
 pub struct Pace {
     available: u64,
     trusted_until: Instant,
     /// When the uploads admitted so far have had their time.
     busy_until: Instant,
+    /// Bytes that have been sent and that make no whole mark yet.
+    unmarked: u64,
+    /// Our own marks that we have yet to see in the tally.
+    unseen: u64,
+    /// When the tally was last seen, and its length then.
+    seen: Option<(Instant, u64)>,
 }
 
 impl Pace {
     pub fn new(now: Instant) -> Pace {
-        Pace { available: u64::MAX, trusted_until: now, busy_until: now }
+        let (trusted_until, busy_until) = (now, now);
+        Pace { available: u64::MAX, trusted_until, busy_until, unmarked: 0, unseen: 0, seen: None }
     }
 
     /// Returns true to one caller, who is to ask Ceph and then call [`Pace::learn`].
@@ -52,10 +70,44 @@ impl Pace {
         if self.available < bytes {
             return Err(StoreError::Full);
         }
-        let rate = RATE_MIN.max(self.available / HORIZON.as_secs());
+        if self.busy_until + IDLE < now {
+            self.seen = None;
+        }
         let start = self.busy_until.max(now);
-        self.busy_until = start + Duration::from_secs_f64(bytes as f64 / rate as f64);
+        self.busy_until = start + self.time_for(bytes);
         Ok((start - now).saturating_sub(SLACK))
+    }
+
+    /// How many marks to add for an upload that begins.
+    pub fn marks_for(&mut self, bytes: u64) -> u64 {
+        if self.available >= TIGHT {
+            return 0;
+        }
+        let sent = self.unmarked + bytes;
+        self.unmarked = sent % MARK;
+        self.unseen += sent / MARK;
+        sent / MARK
+    }
+
+    /// The tally is so long, with our marks.
+    pub fn tallied(&mut self, now: Instant, length: u64) {
+        match self.seen {
+            Some((then, before)) if before <= length => {
+                let ours = self.unseen.min(length - before);
+                self.unseen -= ours;
+                let theirs = self.time_for((length - before - ours).min(TALLY_MAX) * MARK);
+                self.busy_until = self.busy_until.max(then) + theirs.min(HORIZON);
+            }
+            // Two answers have changed places.
+            Some((_, before)) if before - length < TALLY_MAX / 2 => return,
+            _ => self.unseen = 0,
+        }
+        self.seen = Some((now, length));
+    }
+
+    fn time_for(&self, bytes: u64) -> Duration {
+        let rate = RATE_MIN.max(self.available / HORIZON.as_secs());
+        Duration::from_secs_f64(bytes as f64 / rate as f64)
     }
 }
 
@@ -67,13 +119,19 @@ mod tests {
     const CAPACITY: u64 = 2_500_000_000;
     const BLOCK: u64 = 4 << 20;
 
-    /// How much so many processes upload before all of them are refused.
-    fn uploaded_by(writers: usize) -> u64 {
+    /// How much so many processes upload before all of them are refused, or the disk has run out.
+    fn uploaded_by(writers: usize, has_manager: bool) -> u64 {
         let (start, mut uploads) = (Instant::now(), Vec::new());
         let mut writers = Vec::from_iter((0..writers).map(|_| (start, Pace::new(start))));
         while let Some(next) = (0..writers.len()).min_by_key(|it| writers[*it].0) {
             let (now, pace) = &mut writers[next];
-            if pace.wants_figures(*now) {
+            if uploads.len() as u64 * BLOCK >= CAPACITY {
+                break;
+            }
+            if !uploads.is_empty() {
+                pace.tallied(*now, uploads.len() as u64 * BLOCK / MARK);
+            }
+            if has_manager && pace.wants_figures(*now) {
                 let counted = uploads.iter().filter(|at| **at + Duration::from_secs(8) < *now);
                 let free = CAPACITY.saturating_sub(counted.count() as u64 * BLOCK);
                 pace.learn(*now, Usage::short_of_reserve(CAPACITY, free).available);
@@ -81,6 +139,7 @@ mod tests {
             match pace.admit(*now, BLOCK) {
                 Ok(wait) => {
                     *now += wait.max(Duration::from_millis(1));
+                    pace.marks_for(BLOCK);
                     uploads.push(*now);
                 }
                 Err(_) => _ = writers.remove(next),
@@ -91,13 +150,21 @@ mod tests {
 
     #[test]
     fn a_fast_writer_stops_within_the_reserve_although_the_figures_are_eight_seconds_old() {
-        assert!((CAPACITY * 3 / 4 + 1..CAPACITY).contains(&uploaded_by(1)));
+        assert!((CAPACITY * 3 / 4 + 1..CAPACITY).contains(&uploaded_by(1, true)));
     }
 
     #[test]
     fn so_do_several() {
+        for writers in [2, 4, 16] {
+            let uploaded = uploaded_by(writers, true);
+            assert!((CAPACITY * 3 / 4 + 1..CAPACITY).contains(&uploaded), "{writers}: {uploaded}");
+        }
+    }
+
+    #[test]
+    fn so_does_one_on_a_cluster_without_a_manager() {
         baton_known_bugs::expect_failure("K47", "the disk has run out", || {
-            assert!(uploaded_by(4) < CAPACITY, "the disk has run out");
+            assert!(uploaded_by(1, false) < CAPACITY, "the disk has run out");
         });
     }
 }

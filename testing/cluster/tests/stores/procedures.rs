@@ -125,14 +125,25 @@ impl Stores {
 
     /// From production, on top of whatever is there.
     fn copy(&self, from: &str, machine: Machine, to: &str) {
-        let objects = self.objects(Production, from);
+        self.change(machine, to, self.objects(Production, from).into_iter().map(put));
+    }
+
+    fn change(&self, machine: Machine, name: &str, changes: impl IntoIterator<Item = StoreOp>) {
         tokio::runtime::Runtime::new().unwrap().block_on(async {
-            let store = baton_store::create(&self.exactly(machine, to)).await.unwrap();
-            for (key, body) in objects {
-                store.execute(StoreOp::Put { key, body, when: Condition::Always }).await.unwrap();
+            let store = baton_store::create(&self.exactly(machine, name)).await.unwrap();
+            for change in changes {
+                store.execute(change).await.unwrap();
             }
         });
     }
+}
+
+fn put((key, body): (String, Bytes)) -> StoreOp {
+    StoreOp::Put { key, body, when: Condition::Always }
+}
+
+fn delete(key: String) -> StoreOp {
+    StoreOp::Delete { key }
 }
 
 /// Below the ports that the kernel hands to outgoing connections, and those that `up` chooses.
@@ -351,6 +362,84 @@ fn a_store_that_has_moved_is_served_without_the_old_one(stores: &Stores) {
     assert_holds(&later.join("shot/notes"), &frame(1));
 }
 
+fn a_backup_is_restored_in_place_and_then_moved_half_by_half(stores: &Stores) {
+    let (url, halves) = (&stores.url("tree", "film"), ["tree", "film"]);
+    let cluster = stores.builder(url).start();
+    let (here, objects) = (cluster.mount(0), || halves.map(|it| stores.objects(Production, it)));
+    publish(&here.join("frame"), &frame(0)).unwrap();
+    cluster.down();
+    let backup = objects();
+    cluster.up();
+    publish(&here.join("frame"), &frame(1)).unwrap();
+    cluster.down();
+    for ((half, newer), older) in halves.into_iter().zip(objects()).zip(backup.clone()) {
+        let changes = newer.into_keys().map(delete).chain(older.into_iter().map(put));
+        stores.change(Production, half, changes);
+    }
+
+    let advice = format!("baton adopt {url} --discard-newer --in-place");
+    stores.refuses(Production, &["adopt", url, "--discard-newer"], &[&advice]);
+    assert!(objects() == backup);
+    stores.run(Production, &Vec::from_iter(advice.split(' ').skip(1)));
+    cluster.up();
+    assert_holds(&here.join("frame"), &frame(0));
+    cluster.down();
+
+    let mut left = url.clone();
+    let moves = [
+        ("film", "reel", stores.url("tree", "reel")),
+        ("tree", "bush", stores.url("bush", "reel")),
+    ];
+    for (from, to, url) in moves {
+        stores.copy(from, Production, to);
+        stores.run(Production, &["adopt", &url, "--discard-newer"]);
+        stores.refuses(Production, &["server", &left, "--name=x", "--listen=127.0.0.1:0"], &[]);
+        let at = &free_address();
+        let server = ["server", &url, "--name=server-0", "--listen", at];
+        cluster.spawn("moved", stores.baton(Production, &server));
+        assert_holds(&mount(&cluster, to, at, &[]).join("frame"), &frame(0));
+        stores.run(Production, &["fsck", "--deep", "--cluster", at, "--store", &url]);
+        [&format!("mount-{to}"), "moved"].iter().for_each(|process| cluster.terminate(process));
+        left = url;
+    }
+}
+
+fn an_older_head_and_a_lost_owner_are_repaired(stores: &Stores) {
+    let url = &stores.url("heads", "tails");
+    let cluster = stores.builder(url).start();
+    let (shot, objects) = (cluster.mount(0).join("shot"), || stores.objects(Production, "heads"));
+    fs::create_dir(&shot).unwrap();
+    // So much is followed by a checkpoint as soon as it is in the pages, and then leaves the log.
+    let [older, newer] = ["older", "newer"].map(|name| {
+        let claim = objects().remove("shard/0");
+        (0..8).for_each(|n| publish(&shot.join(format!("{name}-{n}")), &noise(n, 15_000)).unwrap());
+        while objects().remove("shard/0") == claim {
+            std::thread::sleep(Duration::from_millis(500));
+        }
+        ["anchor/i05", "dir/i05"].map(|key| put(objects().remove_entry(key).unwrap()))
+    });
+    let restart_after = |changes: &[StoreOp]| {
+        cluster.down();
+        stores.change(Production, "heads", changes.to_vec());
+        cluster.up();
+    };
+    let names = || fs::read_dir(&shot).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+    restart_after(&older);
+    assert_eq!(errno(names()), libc::EIO);
+    stores.change(Production, "heads", newer);
+    eventually("it is read again by itself", || names().is_ok_and(|it| it.len() == 16));
+    restart_after(&[older[1].clone(), delete("anchor/i05".into())]);
+    assert_eq!(names().unwrap().len(), 8);
+
+    cluster.down();
+    stores.change(Production, "tails", [delete("data/owner".into())]);
+    let server = ["server", url, "--name=x", "--listen=127.0.0.1:0"];
+    stores.refuses(Production, &server, &["baton adopt"]);
+    stores.run(Production, &["adopt", url, "--discard-newer"]);
+    cluster.up();
+    assert_holds(&shot.join("older-0"), &noise(0, 15_000));
+}
+
 /// One of a server's two URLs leads to a copy that nobody has adopted.
 fn half_a_copy_is_never_served(stores: &Stores) {
     let url = &stores.url("names", "bytes");
@@ -414,6 +503,16 @@ fn a_move_in_a_directory() {
 }
 
 #[test]
+fn a_restore_in_place_in_a_directory() {
+    a_backup_is_restored_in_place_and_then_moved_half_by_half(&Stores::directories());
+}
+
+#[test]
+fn repairs_in_a_directory() {
+    an_older_head_and_a_lost_owner_are_repaired(&Stores::directories());
+}
+
+#[test]
 fn half_a_copy_in_a_directory() {
     half_a_copy_is_never_served(&Stores::directories());
 }
@@ -426,11 +525,15 @@ fn a_format_in_a_directory() {
 #[test]
 fn every_procedure_on_two_ceph_clusters_with_the_same_pools() {
     let stores = &Stores::rados();
-    a_drill_never_touches_production(stores, true);
-    a_restore_ends_all_that_went_before(stores);
-    a_store_that_has_moved_is_served_without_the_old_one(stores);
-    half_a_copy_is_never_served(stores);
-    format_takes_no_half_of_another_file_system(stores);
+    std::thread::scope(|scope| {
+        scope.spawn(|| a_backup_is_restored_in_place_and_then_moved_half_by_half(stores));
+        scope.spawn(|| an_older_head_and_a_lost_owner_are_repaired(stores));
+        a_drill_never_touches_production(stores, true);
+        a_restore_ends_all_that_went_before(stores);
+        a_store_that_has_moved_is_served_without_the_old_one(stores);
+        half_a_copy_is_never_served(stores);
+        format_takes_no_half_of_another_file_system(stores);
+    });
 }
 
 #[test]

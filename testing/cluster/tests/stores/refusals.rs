@@ -115,6 +115,26 @@ fn a_fast_writer_that_fills_a_small_pool_is_told_so_and_kills_no_daemon() {
     fs::remove_file(file(1, 0)).unwrap();
 }
 
+#[test]
+#[ignore = "it needs 9 GB in the directory for temporary files"]
+fn several_fast_writers_that_fill_a_small_pool_are_told_so_and_kill_no_daemon() {
+    let ceph = LocalCeph::with_small_disks();
+    let cluster = on(&ceph.rados_url("metadata")).mounts(4).start();
+    let frame = noise(1, 16 * MIB);
+    let file = |mount, n: usize| cluster.mount(mount).join(n.to_string());
+    thread::scope(|scope| {
+        for mount in 0..4 {
+            let (file, frame) = (&file, &frame);
+            scope.spawn(move || {
+                let error = (0..).find_map(|n| publish(&file(mount, 4 * n + mount), frame).err());
+                assert_eq!(error.unwrap().raw_os_error(), Some(libc::ENOSPC));
+            });
+        }
+    });
+    assert_holds(&file(1, 0), &frame);
+    fs::remove_file(file(1, 0)).unwrap();
+}
+
 /// Blocks can take a daemon past its fail-safe ratio before the monitors have marked it full.
 #[test]
 fn rados_past_its_full_and_fail_safe_ratios_says_so_and_lets_files_be_read_and_removed() {

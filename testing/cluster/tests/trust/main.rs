@@ -9,11 +9,13 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use baton_client::{Client, RealHost};
+use baton_known_bugs::expect_failure;
 use baton_net::Dialer;
 use baton_net::blocks::{BlockLink, Call, Reply, Request};
 use baton_net::greeting::Purpose;
 use baton_net::problems::Kind;
-use baton_net::security::{Credential, SessionSecret};
+use baton_net::security::{Authority, Credential, SessionSecret};
+use baton_protocol::codec::unseal;
 use baton_protocol::{BlockId, Id, Token, block};
 use baton_store::{Condition, StoreError, StoreOp};
 use baton_testing::{Cluster, eventually};
@@ -82,6 +84,31 @@ fn a_block_that_was_forged_with_the_keys_to_the_store_is_an_error_that_names_it(
 #[test]
 fn a_gateway_passes_on_no_forged_block_and_keeps_none_once_the_store_is_mended() {
     a_forged_block_is_an_error_that_names_it(Cluster::builder().servers(1).gateways(2).start());
+}
+
+#[test]
+fn the_keys_of_a_mount_with_direct_access_destroy_no_data() {
+    let cluster = Cluster::builder().servers(1).start();
+    publish(&cluster.mount(0).join("renderer"), &[b'#'; 100_000]);
+    let key = block_keys(&cluster).remove(0);
+    Runtime::new().unwrap().block_on(async {
+        let store = baton_store::open(&store(&cluster)).await.unwrap();
+        let _ = store.execute(StoreOp::Delete { key }).await;
+    });
+    let read = fs::read(cluster.mount(1).join("renderer"));
+    expect_failure("K58", "a synced file is lost", || {
+        assert!(read.is_ok(), "a synced file is lost")
+    });
+}
+
+#[test]
+fn the_right_to_read_the_metadata_makes_nobody_a_server() {
+    let cluster = Cluster::builder().servers(1).mounts(0).tls().start();
+    let object = fs::read(cluster.dir().join("store/authority+")).unwrap();
+    let forged = unseal::<Authority>("authority", &object).unwrap().for_own_use("thief").ok();
+    let runtime = Runtime::new().unwrap();
+    let is_let_in = runtime.block_on(Dialer::connect_with(&cluster.addresses(), forged)).is_ok();
+    expect_failure("K59", "it is let in", || assert!(!is_let_in, "it is let in"));
 }
 
 /// A modified client, with a credential and nothing else.
