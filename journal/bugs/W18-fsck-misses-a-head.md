@@ -14,3 +14,6 @@ Two more reads of the store, and 32 more bytes of memory, for each directory. Th
 
 ## Tests
 The cases `fsck_after_a_cached_head_is_lost` and `fsck_after_a_cached_head_and_its_anchor_are_lost`.
+
+## Attack
+A cached head that had gone back together with its anchor still passed. `fsck` now first asks each directory's shard how often its head has been written, which is one more request for each (`fsck_after_a_cached_head_has_gone_back_with_its_anchor`).

@@ -394,6 +394,8 @@ pub enum Outcome {
         subtree: Id,
         /// The id is a directory whose keys are all dirty, so the store need not have its head.
         is_all_dirty: bool,
+        /// Its head has been written at least so often.
+        head_writes: u64,
     },
     Holders(Vec<Holder>),
     /// The inode is as it was last committed, and lacks writes that the store does not take.

@@ -39,7 +39,9 @@ pub use baton_protocol::store::{Condition, StoreError, StoreOp, StoreReply, Stor
 use futures::stream::BoxStream;
 
 use crate::directory::Directory;
-pub use crate::owner::{Owner, has_namesakes, is_no_namesake, is_shared, not_shared, open_data};
+pub use crate::owner::{
+    Owner, has_namesakes, is_a_bucket, is_no_namesake, is_shared, not_shared, open_data,
+};
 pub use crate::probe::{answers, probe, probe_key};
 use crate::rados::Rados;
 pub use crate::rados::exit;

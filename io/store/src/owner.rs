@@ -88,7 +88,11 @@ pub async fn is_no_namesake<F: Future<Output = Option<bool>>>(
 
 /// Whether another data store can have the site of this one.
 pub fn has_namesakes(cluster: &Identity) -> bool {
-    cluster.sites.data.starts_with(S3::SITE)
+    is_a_bucket(&cluster.sites.data)
+}
+
+pub fn is_a_bucket(site: &str) -> bool {
+    site.starts_with(S3::SITE)
 }
 
 /// Whether a server finds what we write. `sees` asks one for the probe with some number.

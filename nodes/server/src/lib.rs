@@ -149,6 +149,7 @@ impl Server {
         let Options { url, name, listen, advertise, memory, keyless, security } = options;
         let say = |waiting: &str| tracing::warn!("{waiting}");
         let file_system = wait_for_store(|| FileSystem::open(&url), say).await?;
+        wait_for_store(|| file_system.check_conditions(), say).await?;
         wait_for_store(|| file_system.settle(), say).await?;
         let is_copy =
             file_system.copied_metadata().inspect(|why| tracing::error!("{why}")).is_some();

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use anyhow::{Context, bail, ensure};
 use baton_net::Dialer;
 use baton_protocol::{Identity, ShardId};
-use baton_store::{Condition, Owner, Store, StoreError, StoreOp, StoreReply};
+use baton_store::{Condition, Owner, Store, StoreError, StoreOp, StoreReply, Version};
 
 use crate::{Superblock, objects, superblock};
 
@@ -50,6 +50,26 @@ impl FileSystem {
                 here.metadata, original.metadata
             )
         })
+    }
+
+    /// `format` has probed the store, but a bucket may since have moved to a server that ignores
+    /// conditions. So the superblock is written over itself, under conditions that do not hold.
+    pub(crate) async fn check_conditions(&self) -> anyhow::Result<()> {
+        if !baton_store::is_a_bucket(&self.identity.sites.metadata) {
+            return Ok(());
+        }
+        for when in [Condition::Absent, Condition::Matches(Version("0".repeat(32)))] {
+            match objects::put(&*self.store, superblock::KEY, &self.superblock, when).await {
+                Ok(()) => bail!(
+                    "the server of {} ignores conditional writes, and would lose data: use one that \
+                     honours If-Match and If-None-Match",
+                    self.identity.sites.metadata
+                ),
+                Err(error @ StoreError::Unavailable(_)) => return Err(error.into()),
+                Err(StoreError::Lost | StoreError::Full | StoreError::Refused(_)) => {}
+            }
+        }
+        Ok(())
     }
 
     /// Once both halves are served at new sites, those are the ones that half a copy is told from.

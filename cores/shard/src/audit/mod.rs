@@ -9,7 +9,7 @@ use baton_protocol::{Entry, Extent, Id, Ino, Inode, Name};
 pub use self::inventory::Inventory;
 pub use self::leftovers::{Leftovers, Suspects};
 use crate::format::{
-    Checkpoint, Claim, Head, Key, Page, PageId, head_anchor_key, open, writes_in_anchor,
+    BOTH_OLDER, Checkpoint, Claim, Head, Key, Page, PageId, head_anchor_key, open, writes_in_anchor,
 };
 use crate::log::Record;
 use crate::state::State;
@@ -53,12 +53,17 @@ pub fn anchor_and_head(dir: Id) -> [String; 2] {
 }
 
 /// What is wrong with the head of a directory that should have one, if it is lost or older.
-pub fn lack_in_head(dir: Id, [anchor, head]: [Option<&[u8]>; 2]) -> Option<String> {
+/// Before they were read, its shard knew of so many `writes`.
+pub fn lack_in_head(dir: Id, [anchor, head]: [Option<&[u8]>; 2], writes: u64) -> Option<String> {
     let Some(head) = head else { return Some("it is missing".into()) };
     let head = open::<Head>(&PageId::head(dir).key(), head).ok()?;
-    let is_older = Some(head.writes) < anchor.and_then(|anchor| writes_in_anchor(dir, anchor));
-    match head.is_blank() {
-        true => Some("it is blank".into()),
-        false => is_older.then(|| format!("it is older than {} says", head_anchor_key(dir))),
+    if head.is_blank() {
+        return Some("it is blank".into());
+    }
+    match anchor.and_then(|anchor| writes_in_anchor(dir, anchor))? {
+        anchored if head.writes < anchored => {
+            Some(format!("it is older than {} says", head_anchor_key(dir)))
+        }
+        _ => (head.writes < writes).then(|| BOTH_OLDER.into()),
     }
 }

@@ -89,6 +89,8 @@ impl Head {
     }
 }
 
+pub const BOTH_OLDER: &str = "it is older than it has been, and so is its anchor";
+
 pub fn head_anchor_key(home: Id) -> String {
     format!("anchor/{home}")
 }

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 
 pub use self::claim::{Checkpoint, Claim, Trimmed};
 pub use self::head::{
-    Head, LeafId, PageId, format, head_anchor_key, spent_leaves, writes_in_anchor,
+    BOTH_OLDER, Head, LeafId, PageId, format, head_anchor_key, spent_leaves, writes_in_anchor,
 };
 pub use self::page::{Key, Layer, Page, merge, overlay};
 

@@ -32,6 +32,10 @@ impl Handler<'_> {
                 shard: self.cx.config.id,
                 subtree: self.cx.state.ownership.boundary(id),
                 is_all_dirty: self.cx.state.own.dirty.is_all_dirty(id),
+                head_writes: match self.cache.head(id) {
+                    Ok((head, _)) => head.writes,
+                    Err(_) => self.cx.state.own.head_counts.get(&id).copied().unwrap_or(0),
+                },
             },
             Op::OpenForWriting { id } => {
                 self.judge(admitted)?;

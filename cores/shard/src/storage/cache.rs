@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use super::anchors::{Age, Anchors, write_anchor};
 use super::damage::{DamagedPages, IN_DOUBT};
 use crate::context::Context;
-use crate::format::{Head, Key, LeafId, Page, PageId, head_anchor_key, open};
+use crate::format::{BOTH_OLDER, Head, Key, LeafId, Page, PageId, head_anchor_key, open};
 use crate::interface::Event;
 use crate::io::{Answer, Io, Purpose};
 use crate::state::{Dirty, SubtreeState, ids_in};
@@ -23,7 +23,6 @@ const RECHECKS: usize = 16;
 /// How far pages that waiting work still needs may push the cache over its limit.
 const OVERDRAFT: usize = 64 << 20;
 
-const BOTH_OLDER: &str = "it is older than it has been, and so is its anchor";
 const UNVOUCHED: &str = "its parent is damaged, and cannot say whether it is the newest";
 
 struct Cached<T> {

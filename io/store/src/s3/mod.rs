@@ -166,15 +166,25 @@ impl S3 {
         };
         match self.bucket.put_opts(path, body.into(), mode.into()).await {
             Ok(written) => Ok(StoreReply::Written(version(written.e_tag.as_deref()))),
-            // Amazon's "somebody else is writing": nobody need have won.
-            Err(error) if says(&error, "ConditionalRequestConflict") => Err(failure(error)),
+            // "Somebody else is writing": nobody need have won.
+            Err(error)
+                if says(&error, "ConditionalRequestConflict")
+                    || error.to_string().contains("409 Conflict") =>
+            {
+                Err(failure(error))
+            }
             // `object_store` takes any 404 of a swap for a failed condition.
             Err(error)
                 if error.to_string().contains("404 Not Found") && !says(&error, "NoSuchKey") =>
             {
                 Err(failure(error))
             }
-            Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => Err(StoreError::Lost),
+            // A write without a condition cannot lose, so its caller would take that for success.
+            Err(Error::AlreadyExists { .. } | Error::Precondition { .. })
+                if *when != Condition::Always =>
+            {
+                Err(StoreError::Lost)
+            }
             Err(error) if FULL.iter().any(|code| says(&error, code)) => Err(StoreError::Full),
             Err(error) => Err(failure(error)),
         }

@@ -51,7 +51,7 @@ pub async fn check(dialer: &Dialer, tree: &Tree<'_>) -> Result<()> {
 
 /// A shard that has a head in its cache does not notice that the store has lost it.
 async fn check_heads(admin_client: &mut AdminClient, tree: &Tree<'_>) -> Result<()> {
-    let lack = async |dir: Id| {
+    let lack = async |(dir, writes): (Id, u64)| {
         let mut objects = [None, None];
         for (key, object) in baton_shard::anchor_and_head(dir).into_iter().zip(&mut objects) {
             if let StoreReply::Found { body, .. } = tree.store.execute(StoreOp::Get { key }).await?
@@ -59,16 +59,25 @@ async fn check_heads(admin_client: &mut AdminClient, tree: &Tree<'_>) -> Result<
                 *object = Some(body);
             }
         }
-        anyhow::Ok((dir, baton_shard::lack_in_head(dir, objects.each_ref().map(Option::as_deref))))
+        let objects = objects.each_ref().map(Option::as_deref);
+        anyhow::Ok(((dir, writes), baton_shard::lack_in_head(dir, objects, writes)))
     };
     let directories = std::mem::take(&mut tree.found.borrow_mut().directories);
-    let lacks = futures::stream::iter(directories).map(lack).buffer_unordered(ADMIN_CLIENTS);
+    let mut counted = Vec::new();
+    for dir in directories {
+        if let (Outcome::Owner { head_writes, .. }, _) =
+            admin_client.ask(Op::Locate { id: dir }).await?
+        {
+            counted.push((dir, head_writes));
+        }
+    }
+    let lacks = futures::stream::iter(counted).map(lack).buffer_unordered(ADMIN_CLIENTS);
     let suspects: Vec<_> = lacks.try_filter(|(_, why)| ready(why.is_some())).try_collect().await?;
     // A head is written before its directory stops being all dirty, and deleted after it is removed.
-    for (dir, _) in suspects {
+    for ((dir, writes), _) in suspects {
         let (owner, _) = admin_client.ask(Op::Locate { id: dir }).await?;
         if matches!(owner, Outcome::Owner { is_all_dirty: false, .. })
-            && let (_, Some(why)) = lack(dir).await?
+            && let (_, Some(why)) = lack((dir, writes)).await?
             && linked(admin_client, dir).await?.is_some()
         {
             let [_, head] = baton_shard::anchor_and_head(dir);
