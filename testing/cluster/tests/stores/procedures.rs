@@ -7,6 +7,7 @@ use std::net::TcpListener;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use baton_store::{Condition, StoreOp, StoreReply};
@@ -146,9 +147,12 @@ fn delete(key: String) -> StoreOp {
     StoreOp::Delete { key }
 }
 
-/// Below the ports that the kernel hands to outgoing connections, and those that `up` chooses.
+/// Below the ports that the kernel hands to outgoing connections, and those that `up` chooses. They are
+/// handed out in turn, since the last one may not be in use yet.
 fn free_address() -> String {
-    let any = std::iter::repeat_with(|| format!("127.0.0.1:{}", fastrand::u16(32_000..32_768)));
+    static DRAWN: AtomicU32 = AtomicU32::new(0);
+    let port = || 32_000 + (37 * std::process::id() + DRAWN.fetch_add(1, Relaxed)) % 768;
+    let any = std::iter::repeat_with(|| format!("127.0.0.1:{}", port()));
     any.take(1000).find(|address| TcpListener::bind(address).is_ok()).unwrap()
 }
 
