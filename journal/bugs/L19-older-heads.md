@@ -32,7 +32,7 @@ Then nothing can be truncated, removed or locked while the data store refuses, w
 ## Cost
 The write-back of a directory takes two writes in a row, where it took one, unless the shard is in a hurry. So does every change that is not answered early, and it may first wait for a note that is under way.
 A checkpoint grows by about ten bytes for each count. In a shard with more directories than counts, a write-back can cause one of the parent, and a cold head needs its parent's page, so it gives `EIO` while that is damaged.
-A takeover from a live owner takes two more reads of `end/N`. The store's format is 12.
+A takeover from a live owner takes two more reads of `end/N`. In a directory store, twelve writers made a third fewer swaps than plain writes, and one writer as many. The store's format is 12.
 
 ## Tests
 The cases `older_head_of_the_root` and `head_whose_anchor_was_not_written`, and three stories in `cores/shard/tests/stories/damage.rs`.
