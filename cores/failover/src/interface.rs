@@ -55,6 +55,8 @@ pub struct Heartbeat {
     pub(crate) runs: BTreeMap<ShardId, Run>,
     /// Shards whose hosts it asks to resign.
     pub(crate) wants: BTreeSet<ShardId>,
+    /// Shards that it would take but for their damaged claims, and whose calls it fails meanwhile.
+    pub(crate) stands_in_for: BTreeSet<ShardId>,
     pub(crate) is_leaving: bool,
     pub(crate) hosts: Vec<(ShardId, Host)>,
 }
@@ -105,6 +107,8 @@ pub enum Input {
         shard: ShardId,
         claim: Result<Option<Host>, NoAnswer>,
     },
+    /// The store has answered, but not with a claim.
+    ClaimIsDamaged(ShardId),
     StoreHeartbeatWritten(Result<(), NoAnswer>),
     StoreHeartbeatRead {
         server: ShardId,
@@ -117,7 +121,7 @@ pub enum Input {
 pub enum Effect {
     /// To every other server. It may be lost.
     Broadcast(Heartbeat),
-    /// Answered by [`Input::Claim`].
+    /// Answered by [`Input::Claim`] or [`Input::ClaimIsDamaged`].
     ReadClaim(ShardId),
     /// Unconditionally, under this server's [`StoreHeartbeat::key`]. Answered by
     /// [`Input::StoreHeartbeatWritten`].

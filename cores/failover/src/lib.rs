@@ -84,6 +84,8 @@ struct Ward {
     /// Why this server should take it, and since when.
     wanting: Option<(Reason, Tick)>,
     reading_claim: bool,
+    /// This server would take it but for its damaged claim, and no ally was first to say so.
+    stands_in: bool,
     not_before: Tick,
 }
 
@@ -111,7 +113,7 @@ impl FailoverMonitor {
         self.shards.iter().map(|(&shard, ward)| (shard, ward.host))
     }
 
-    /// The shards that nobody can take, because the store refuses their claims. Each comes with a
+    /// The shards that nobody can take, because their claims are refused or damaged. Each comes with a
     /// server that is trying, which can tell clients so, and with the term that it would end.
     pub fn claimants(&self) -> BTreeMap<ShardId, Host> {
         let allies = self.peers.allies(self.now).map(|(server, ally)| (server, &ally.runs));
@@ -122,7 +124,18 @@ impl FailoverMonitor {
                 claimants.entry(*shard).or_insert(Host { term, server });
             }
         }
+        let (own, allies) = (self.stands_in_for(), self.peers.allies(self.now));
+        let allies = allies.map(|(server, ally)| (server, &ally.stands_in_for));
+        for (server, shards) in BTreeMap::from_iter(allies.chain([(self.config.me, &own)])) {
+            for (shard, ward) in shards.iter().filter_map(|it| self.shards.get_key_value(it)) {
+                claimants.entry(*shard).or_insert(Host { term: ward.host.term, server });
+            }
+        }
         claimants
+    }
+
+    fn stands_in_for(&self) -> BTreeSet<ShardId> {
+        self.shards.iter().filter(|(_, ward)| ward.stands_in).map(|(shard, _)| *shard).collect()
     }
 
     /// This server, and those that it hears and that hear it.
@@ -174,6 +187,7 @@ impl FailoverMonitor {
                 }
             }
             Input::Claim { shard, claim } => self.consider(shard, claim, out),
+            Input::ClaimIsDamaged(shard) => self.meet_damage(shard),
             Input::StoreHeartbeatWritten(result) => self.store_heartbeats.written(now, result),
             Input::StoreHeartbeatRead { server, store_heartbeat } => {
                 self.store_heartbeats.read(now, server, store_heartbeat)
@@ -216,6 +230,7 @@ impl FailoverMonitor {
             sighting: None,
             wanting: None,
             reading_claim: false,
+            stands_in: false,
             not_before: self.now,
         });
     }
@@ -243,6 +258,7 @@ impl FailoverMonitor {
             store_outage: self.store_heartbeats.outage(self.now),
             runs: self.runs.clone(),
             wants: self.wants.clone(),
+            stands_in_for: self.stands_in_for(),
             is_leaving: self.is_leaving,
             hosts: self.hosts().collect(),
         }
@@ -252,7 +268,7 @@ impl FailoverMonitor {
         let Some(ward) = self.shards.get_mut(&shard) else { return };
         if host.term > ward.host.term {
             (ward.host, ward.since) = (host, self.now);
-            (ward.has_served, ward.wanting) = (false, None);
+            (ward.has_served, ward.wanting, ward.stands_in) = (false, None, false);
             if host.server != self.config.me && self.runs.remove(&shard).is_some() {
                 out.push(Effect::Stop(shard));
             }
@@ -290,6 +306,7 @@ impl FailoverMonitor {
             let ward = self.shards.get_mut(&shard).expect("just listed");
             let unchanged = ward.wanting.filter(|(earlier, _)| Some(*earlier) == reason);
             ward.wanting = unchanged.or(reason.map(|reason| (reason, now)));
+            ward.stands_in &= unchanged.is_some();
             let Some((reason, since)) = ward.wanting else { continue };
             let is_asked_for = self.peers.ally(now, ward.host.server).is_some();
             let wait = match reason {
@@ -332,7 +349,7 @@ impl FailoverMonitor {
         out: &mut Vec<Effect>,
     ) {
         let Some(ward) = self.shards.get_mut(&shard) else { return };
-        ward.reading_claim = false;
+        (ward.reading_claim, ward.stands_in) = (false, false);
         let Ok(claim) = claim else { return };
         self.hurried = true;
         claim.into_iter().for_each(|host| self.learn(shard, host, out));
@@ -344,6 +361,22 @@ impl FailoverMonitor {
             let Ward { host, sighting, .. } = self.shards[&shard];
             out.push(Effect::Start { shard, succeeds: host.term, sighting, reason });
         }
+    }
+
+    /// Only a server that would be entitled to the shard may fail its calls. One that has a host which
+    /// is well serves on, whatever its claim looks like.
+    fn meet_damage(&mut self, shard: ShardId) {
+        let (me, prevails) = (self.config.me, self.prevails());
+        let Some(ward) = self.shards.get_mut(&shard) else { return };
+        let has_no_host = match ward.wanting {
+            None | Some((Reason::HostCrowded, _)) => false,
+            Some((Reason::Own, _)) => ward.host.server == me,
+            Some(_) => true,
+        };
+        let yields = self.peers.allies(self.now).any(|(server, ally)| {
+            ally.stands_in_for.contains(&shard) && (server < me || !ward.stands_in)
+        });
+        (ward.reading_claim, ward.stands_in) = (false, has_no_host && prevails && !yields);
     }
 
     fn prevails(&self) -> bool {

@@ -29,6 +29,7 @@ struct Farm {
     store_heartbeats: BTreeMap<ShardId, StoreHeartbeat>,
     /// This server's reads of claims wait, although the rest of the store answers it.
     cannot_read_claims: Option<u16>,
+    claims_are_damaged: bool,
     takeovers: u32,
     resignations: u32,
 }
@@ -136,6 +137,9 @@ impl Farm {
             effect if server.stalled.is_some() => server.waiting.push(effect),
             Effect::ReadClaim(_) if self.cannot_read_claims == Some(id) => {
                 server.waiting.push(effect)
+            }
+            Effect::ReadClaim(shard) if self.claims_are_damaged => {
+                server.inbox.push(Input::ClaimIsDamaged(shard))
             }
             Effect::ReadClaim(shard) => server
                 .inbox
@@ -430,4 +434,36 @@ fn shards_come_to_rest_on_servers_with_the_store_whichever_cables_are_broken() {
         stranded.len(),
         &stranded[..stranded.len().min(8)]
     );
+}
+
+#[test]
+fn all_name_one_server_to_fail_the_calls_on_a_damaged_claim_but_only_while_its_shard_has_no_host() {
+    let named = |farm: &Farm| {
+        let of = |it: &Server| it.monitor.claimants().get(&ShardId(0)).map(|host| host.server.0);
+        Vec::from_iter(BTreeSet::from_iter(farm.servers.values().map(of)))
+    };
+    let mut farm = Farm::of(5);
+    farm.claims_are_damaged = true;
+    farm.kill(0);
+    farm.run(0.5);
+    assert_eq!(named(&farm), [Some(1)]);
+    farm.run(5.0);
+    assert_eq!(named(&farm), [Some(1)]);
+    farm.kill(1);
+    farm.run(1.0);
+    assert!(matches!(named(&farm)[..], [Some(2..)]));
+    farm.claims_are_damaged = false;
+    farm.run(30.0);
+    assert_eq!(named(&farm), [None]);
+
+    // Its own server returns, first cut off and then not, and cannot read the claim of its fosterer.
+    farm.claims_are_damaged = true;
+    farm.separate(&[0], &[2, 3, 4]);
+    farm.start(0);
+    for round in 0..300 {
+        farm.cut.retain(|_| round < 100);
+        farm.run(0.1);
+        let has_host = farm.servers.values().any(|it| it.runs.contains_key(&ShardId(0)));
+        assert!(named(&farm) == [None] || !has_host);
+    }
 }

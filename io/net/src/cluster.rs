@@ -24,7 +24,8 @@ pub struct Cluster {
     pub gateways: Vec<Gateway>,
     pub hosts: BTreeMap<ShardId, Host>,
     /// The servers that fail the calls on a shard whose host is gone, because the store refuses to
-    /// let them take it. Each counts only while the shard has that term.
+    /// let them take it. Each counts only while the shard has that term, unless it knows of none, as
+    /// when the claim is damaged and every server has been restarted.
     pub claimants: BTreeMap<ShardId, Host>,
 }
 
@@ -64,7 +65,8 @@ impl Cluster {
 
     /// The server that runs `shard` now, or else its claimant.
     pub fn host_of(&self, shard: ShardId) -> Option<&Server> {
-        let claimant = self.claimants.get(&shard).filter(|it| it.term == self.term_of(shard));
+        let counts = |it: &&Host| it.term == 0 || it.term == self.term_of(shard);
+        let claimant = self.claimants.get(&shard).filter(counts);
         self.server(claimant.or(self.hosts.get(&shard)).map_or(shard, |host| host.server))
     }
 

@@ -351,6 +351,9 @@ impl Dialer {
             };
             match greeted {
                 Ok(((connection, Welcome::Accepted { term }), path)) => {
+                    // A claimant that knows of no term is good until the one that we know of ends.
+                    let is_claimant = term == 0 && cluster.claimants.contains_key(&shard);
+                    let term = if is_claimant { cluster.term_of(shard) } else { term };
                     return Ok((connection, term, path));
                 }
                 Ok(((_, Welcome::Cluster(news)), _)) if news.id == cluster.id => self.learn(news),

@@ -179,9 +179,9 @@ impl FailoverDriver {
                 self.check_for_stuck_shards();
                 self.review_clock();
             }
-            Effect::ReadClaim(shard) => self.ask_store(async move {
-                Input::Claim { shard, claim: read_claim(&node, shard).await }
-            }),
+            Effect::ReadClaim(shard) => {
+                self.ask_store(async move { read_claim(&node, shard).await })
+            }
             Effect::WriteStoreHeartbeat(store_heartbeat) => self.ask_store(async move {
                 node.reach.until_whole().await;
                 let key = StoreHeartbeat::key(node.me.shard);
@@ -289,22 +289,24 @@ impl FailoverDriver {
     }
 }
 
-async fn read_claim(node: &Node, shard: ShardId) -> Result<Option<Host>, NoAnswer> {
+async fn read_claim(node: &Node, shard: ShardId) -> Input {
     let read = objects::get::<Claim>(&*node.store, &Claim::key(shard)).await;
-    let Some((claim, _)) = read.map_err(|error| {
-        warn!(%shard, %error, "cannot read the shard's claim");
-        if !error.is::<StoreError>() {
-            node.problems.raise_for(2 * ROSTER_CHECK, Kind::Damaged, &Claim::key(shard), error);
-            node.stand_ins.cannot_start(shard);
-        }
-        NoAnswer
-    })?
-    else {
-        return Ok(None);
-    };
-    // A host that is not in our roster has only just joined.
-    let server = node.dialer.cluster().server_named(&claim.host).ok_or(NoAnswer)?.shard;
-    Ok(Some(Host { term: claim.term, server }))
+    let claim =
+        match read.inspect_err(|error| warn!(%shard, %error, "cannot read the shard's claim")) {
+            Ok(None) => Ok(None),
+            // A host that is not in our roster has only just joined.
+            Ok(Some((Claim { term, host, .. }, _))) => {
+                let server = node.dialer.cluster().server_named(&host).map(|server| server.shard);
+                server.map(|server| Some(Host { term, server })).ok_or(NoAnswer)
+            }
+            Err(error) if error.is::<StoreError>() => Err(NoAnswer),
+            Err(error) => {
+                node.problems.raise_for(2 * ROSTER_CHECK, Kind::Damaged, &Claim::key(shard), error);
+                node.stand_ins.cannot_start(shard);
+                return Input::ClaimIsDamaged(shard);
+            }
+        };
+    Input::Claim { shard, claim }
 }
 
 async fn follow_roster(node: Arc<Node>, stale: Arc<Notify>) {

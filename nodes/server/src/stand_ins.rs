@@ -1,7 +1,8 @@
 //! Fails the calls on a shard that cannot start, which would otherwise wait until somebody repairs it.
 //!
-//! Clients dial the server that has last claimed a shard. So that one runs a [stand-in](Hosted::stand_in)
-//! until it tries the shard again itself, or hears that another has.
+//! Clients dial the server that has last claimed a shard or, if the claim is what is damaged, the first
+//! that would have. So that one runs a [stand-in](Hosted::stand_in) until it tries the shard again itself,
+//! or hears that another has.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
