@@ -10,7 +10,7 @@ use baton_failover::{
 };
 use baton_net::problems::Kind;
 use baton_net::{Cluster, Connection, clock};
-use baton_protocol::{ShardId, Tick, Timestamp};
+use baton_protocol::{ShardId, Tick};
 use baton_shard::Claim;
 use baton_store::{Condition, StoreError};
 use tokio::runtime::Handle;
@@ -18,7 +18,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
-use crate::clocks::Clocks;
+use crate::clocks::{Clock, Clocks};
 use crate::gossip::{self, Gossip};
 use crate::host::{Command, Hosted};
 use crate::{Node, Roster, objects};
@@ -33,6 +33,11 @@ const NAP: Duration = Duration::from_millis(50);
 /// thread has not run for this many rounds and this long, the shard is started anew.
 const HALTED_ROUNDS: u32 = 8;
 const HALTED: Duration = Duration::from_secs(1);
+/// So it is if its thread has had this much of a processor without a word, and outside any task. A
+/// task that spins is the quarantine's: to hand it on before it has its strike would stop more servers.
+const SPINNING: Duration = Duration::from_millis(1200);
+/// That may only have been long work, which the successor has too. So it is not done again for this long.
+const SPINNING_GAP: Duration = Duration::from_secs(600);
 /// Such a thread keeps its memory until it wakes.
 const ABANDONED_MAX: usize = 2;
 /// A thread that does run may have a long piece of work, which a successor would have too. This many
@@ -51,7 +56,7 @@ pub enum News {
     Heartbeat {
         from: ShardId,
         revision: u64,
-        wall: Timestamp,
+        clock: Clock,
         heartbeat: Heartbeat,
     },
     Caller(Connection),
@@ -63,6 +68,8 @@ struct Quiet {
     rounds: u32,
     /// Those of them, on end, in which its thread was not running or ready to.
     halted_rounds: u32,
+    /// Its thread's processor time when it was first seen outside any task, if it has been ever since.
+    spinning_from: Option<Duration>,
 }
 
 struct FailoverDriver {
@@ -72,8 +79,9 @@ struct FailoverDriver {
     effects: Vec<Effect>,
     camp: BTreeSet<ShardId>,
     quiet: BTreeMap<ShardId, Quiet>,
-    /// The shards whose threads had stopped running, until those end.
+    /// The shards whose threads had stopped running or were spinning, until those end.
     abandoned: Vec<Hosted>,
+    lets_spin_until: Tick,
     clocks: Clocks,
     is_overruled: bool,
     roster_revision: u64,
@@ -96,6 +104,7 @@ pub async fn run(node: Arc<Node>, main: Handle, mut news: mpsc::Receiver<News>) 
         effects: Vec::new(),
         quiet: BTreeMap::new(),
         abandoned: Vec::new(),
+        lets_spin_until: Tick(0),
         clocks: Clocks::default(),
         is_overruled: false,
         roster_revision: 0,
@@ -154,8 +163,8 @@ impl FailoverDriver {
                     self.step(input);
                 }
             }
-            News::Heartbeat { from, revision, wall, heartbeat } => {
-                self.clocks.hear(clock::tick(), from, wall);
+            News::Heartbeat { from, revision, clock, heartbeat } => {
+                self.clocks.hear(clock::tick(), from, clock);
                 if revision > self.node.roster.borrow().revision {
                     self.roster_is_stale.notify_one();
                 }
@@ -172,8 +181,8 @@ impl FailoverDriver {
         match effect {
             Effect::Broadcast(heartbeat) => {
                 let (from, revision) = (node.me.shard, node.roster.borrow().revision);
-                let gossip =
-                    Gossip::Heartbeat { from, revision, wall: clock::own_wall(), heartbeat };
+                let clock = self.clocks.show(clock::tick(), clock::own_wall());
+                let gossip = Gossip::Heartbeat { from, revision, clock, heartbeat };
                 node.peers.lock().values().for_each(|peer| drop(peer.try_send(gossip.clone())));
                 self.log_changes_of_camp();
                 self.check_for_stuck_shards();
@@ -249,17 +258,27 @@ impl FailoverDriver {
                 since: now,
                 rounds: 0,
                 halted_rounds: 0,
+                spinning_from: None,
             });
             quiet.rounds += 1;
             assert!(quiet.rounds < STUCK_ROUNDS, "the thread of shard {shard} is stuck");
             let is_halted = quiet.rounds > 2 && hosted.is_halted();
             quiet.halted_rounds = if is_halted { quiet.halted_rounds + 1 } else { 0 };
-            if quiet.halted_rounds >= HALTED_ROUNDS
-                && now - quiet.since >= HALTED
-                && self.abandoned.len() < ABANDONED_MAX
-            {
+            let has_halted = quiet.halted_rounds >= HALTED_ROUNDS && now - quiet.since >= HALTED;
+            let may_spin = quiet.rounds > 2 && !is_halted && hosted.reading().status.serving;
+            let used = may_spin.then(|| hosted.time_outside_a_task()).flatten();
+            quiet.spinning_from = used.and(quiet.spinning_from).or(used);
+            let spins =
+                used.zip(quiet.spinning_from).is_some_and(|(to, from)| to >= from + SPINNING)
+                    && now >= self.lets_spin_until;
+            if (has_halted || spins) && self.abandoned.len() < ABANDONED_MAX {
                 // To its successor it is a frozen server like any other, and the fence stops it.
-                warn!(%shard, "giving the shard up, because its thread has stopped running");
+                let why = if spins { "is spinning" } else { "has stopped running" };
+                warn!(%shard, "giving the shard up, because its thread {why}");
+                if spins {
+                    self.lets_spin_until = now + SPINNING_GAP;
+                    hosted.demote();
+                }
                 hosted.stop();
                 let (nonce, input) = (hosted.nonce, Input::Stopped { shard, damaged: false });
                 self.hear(News::Shard { shard, nonce, input });

@@ -8,12 +8,13 @@ use baton_balancer::{Move, Report};
 use baton_failover::{Heartbeat, Input};
 use baton_net::greeting::Purpose;
 use baton_net::{Connection, Error};
+use baton_protocol::ShardId;
 use baton_protocol::message::MESSAGE_MAX;
-use baton_protocol::{ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
+use crate::clocks::Clock;
 use crate::failover::News;
 use crate::{Node, balance, reach};
 
@@ -28,8 +29,8 @@ const FAILED_CHECKS: u32 = 3;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Gossip {
-    /// `revision` is that of the sender's roster, and `wall` the time by its own clock.
-    Heartbeat { from: ShardId, revision: u64, wall: Timestamp, heartbeat: Heartbeat },
+    /// `revision` is that of the sender's roster.
+    Heartbeat { from: ShardId, revision: u64, clock: Clock, heartbeat: Heartbeat },
     /// To the server that runs the balancer.
     Load(Report),
     /// From it, to the exporter's server.
@@ -43,8 +44,8 @@ pub enum Gossip {
 impl Gossip {
     pub fn deliver(self, node: &Arc<Node>) {
         match self {
-            Gossip::Heartbeat { from, revision, wall, heartbeat } => {
-                drop(node.monitor.try_send(News::Heartbeat { from, revision, wall, heartbeat }));
+            Gossip::Heartbeat { from, revision, clock, heartbeat } => {
+                drop(node.monitor.try_send(News::Heartbeat { from, revision, clock, heartbeat }));
             }
             Gossip::Load(report) => drop(node.balancer.try_send(balance::News::Load(report))),
             Gossip::Move(wish) => drop(node.balancer.try_send(balance::News::Move(wish))),

@@ -116,6 +116,10 @@ impl Driver {
         }
     }
 
+    pub fn current_task(&self) -> baton_shard::CurrentTask {
+        self.shard.current_task()
+    }
+
     pub async fn run(mut self, mut commands: mpsc::Receiver<Command>) {
         let _ = tokio::time::timeout(QUARANTINE_WAIT, self.fatal.changed()).await;
         self.fatal.mark_changed();

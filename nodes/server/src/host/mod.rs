@@ -20,8 +20,11 @@ use baton_net::Connection;
 use baton_net::admin::Evicted;
 use baton_protocol::message::Rights;
 use baton_protocol::{Eviction, SessionId, ShardId, Sighting};
-use baton_shard::{ClientStatus, Config, Input, Shard};
+use baton_shard::{ClientStatus, Config, CurrentTask, Input, Shard};
 pub use meter::Reading;
+use rustix::param::clock_ticks_per_second;
+use rustix::process::{Pid, setpriority_process};
+use rustix::thread::gettid;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::timeout;
 pub use watchdog::record_last_task;
@@ -59,8 +62,14 @@ pub struct Hosted {
     commands: mpsc::Sender<Command>,
     reading: watch::Receiver<Reading>,
     stop: Arc<Notify>,
-    /// Where `/proc` tells of its thread.
-    thread: Arc<OnceLock<PathBuf>>,
+    thread: Arc<OnceLock<Thread>>,
+}
+
+struct Thread {
+    id: Pid,
+    /// Where `/proc` tells of it.
+    stat: PathBuf,
+    task: CurrentTask,
 }
 
 impl Hosted {
@@ -108,10 +117,11 @@ impl Hosted {
         let thread = hosted.thread.clone();
         let (stop, commands) = (hosted.stop.clone(), hosted.commands.clone());
         crate::on_own_thread(format!("shard-{id}"), async move || {
-            if let Ok(own) = std::fs::read_link("/proc/thread-self") {
-                thread.get_or_init(|| Path::new("/proc").join(own).join("stat"));
-            }
             let driver = driver::Driver::new(node, (config, new), commands.clone(), publish);
+            if let Ok(own) = std::fs::read_link("/proc/thread-self") {
+                let stat = Path::new("/proc").join(own).join("stat");
+                thread.get_or_init(|| Thread { id: gettid(), stat, task: driver.current_task() });
+            }
             tokio::spawn(async move {
                 stop.notified().await;
                 commands.send(Command::Input(Input::Deposed)).await.is_ok()
@@ -128,8 +138,26 @@ impl Hosted {
 
     /// Whether its thread is known to be asleep or stopped just now, and neither running nor ready to.
     pub fn is_halted(&self) -> bool {
-        let stat = self.thread.get().and_then(|path| std::fs::read_to_string(path).ok());
-        stat.is_some_and(|it| it.rsplit_once(") ").is_some_and(|(_, rest)| !rest.starts_with('R')))
+        self.stat().is_some_and(|it| !it.starts_with('R'))
+    }
+
+    /// The processor time that its thread has had, unless it is in a task that the quarantine covers.
+    pub fn time_outside_a_task(&self) -> Option<Duration> {
+        let stat =
+            self.stat().filter(|_| self.thread.get().is_some_and(|it| it.task.get().is_none()))?;
+        let ticks = stat.split(' ').skip(11).take(2).map(|it| it.parse::<u64>().ok());
+        Some(Duration::from_millis(ticks.sum::<Option<u64>>()? * 1000 / clock_ticks_per_second()))
+    }
+
+    /// Its thread gets next to no processor that another wants.
+    pub fn demote(&self) {
+        self.thread.get().inspect(|thread| _ = setpriority_process(Some(thread.id), 19));
+    }
+
+    /// The fields after the thread's name.
+    fn stat(&self) -> Option<String> {
+        let stat = std::fs::read_to_string(&self.thread.get()?.stat).ok()?;
+        Some(stat.rsplit_once(") ")?.1.to_owned())
     }
 
     pub fn has_ended(&self) -> bool {
