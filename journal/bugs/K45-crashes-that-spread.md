@@ -10,13 +10,14 @@ The quarantine knew only requests, the steps of transactions and background jobs
 These three are tasks too, each named with its term. Refusing one stops much, so it takes two deaths, by the rule that already holds for requests.
 A shard whose replay is refused stops as a damaged one does, and [its calls fail](K46-waits-on-damage.md). A refused bundle stays in its exporter's outbox. Without checkpoints the log is not trimmed.
 
-A kill for memory is still not covered. It leaves no time for a strike, and cannot be told from any other kill, after which no task may be blamed.
+A kill for memory leaves no time for a strike, and cannot be told from any other kill. So the watchdog writes the strike beforehand, once the process has grown by a quarter of `--memory` during one step
+of one task, and withdraws it if the step ends. A task that is quicker than that write, or whose server is killed before it has grown so much, is still not covered.
 
 ## Cost
 Three new actions in the stored strikes. Calls on a directory whose import is refused wait until an operator clears the quarantine.
 
 ## Tests
-`a_replay_an_import_or_a_checkpoint_is_not_tried_again_once_it_has_killed_two_servers` in the shard's `damage.rs`, and `an_import_that_panics_kills_two_servers_and_no_third` on real processes.
+`a_replay_an_import_or_a_checkpoint_is_not_tried_again_once_it_has_killed_two_servers` in the shard's `damage.rs`, and `an_import_that_panics_kills_two_servers_and_no_third` and `a_request_that_takes_all_of_its_servers_memory_kills_one_server` on real processes.
 
 ## Attack
 A kill or a restart leaves no strike, unless one step has been stuck for 10 s. But a step that is so slow and then ends has its strike for a moment, and the rest of the same replay was refused for it, with no death at all.

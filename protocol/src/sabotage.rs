@@ -69,7 +69,7 @@ pub const fn is_off(_: Defence) -> bool {
 }
 
 /// With `BATON_TEST_POISON=HOW:WORDS`, work whose description, ended by a full stop, contains the
-/// words will `panic`, `abort` or `spin` for ever.
+/// words will `panic`, `abort`, `spin` for ever, or `swell` to 512 MiB and end without a last word.
 /// Only a build with debug assertions has this.
 #[cfg(debug_assertions)]
 pub fn die_if_poisoned(work: impl std::fmt::Display) {
@@ -83,6 +83,15 @@ pub fn die_if_poisoned(work: impl std::fmt::Display) {
         Some(("spin", _)) => loop {
             std::hint::spin_loop();
         },
+        Some(("swell", _)) => {
+            for _ in 0..256 {
+                std::mem::forget(std::hint::black_box(vec![1_u8; 2 << 20]));
+                // A thread that slept would be given up for that.
+                let began = std::time::Instant::now();
+                while began.elapsed().as_millis() < 15 {}
+            }
+            std::process::exit(137)
+        }
         Some(_) => panic!("{work} is poisoned"),
     }
 }

@@ -29,6 +29,7 @@ pub const STRANGERS: u64 = u64::MAX;
 #[derive(Clone, Copy, Debug)]
 pub struct Memory {
     pub(crate) blocks: GatewayLimits,
+    all: u64,
     connections: usize,
     /// The cache of pages for one shard.
     cache_bytes: usize,
@@ -41,6 +42,7 @@ impl Memory {
         let left = left_of(all, SHARDS_EXPECTED as u64 * cache, blocks)?;
         Ok(Memory {
             blocks,
+            all,
             connections: usize::try_from(left / 5 * 2 / CONNECTION_BYTES)?,
             cache_bytes: usize::try_from(cache)?,
             shard_bytes: usize::try_from(left / 5 * 3)?,
@@ -49,7 +51,7 @@ impl Memory {
 
     pub fn for_gateway(all: u64, blocks: GatewayLimits) -> anyhow::Result<Memory> {
         let connections = usize::try_from(left_of(all, 0, blocks)? / CONNECTION_BYTES)?;
-        Ok(Memory { blocks, connections, cache_bytes: 0, shard_bytes: 0 })
+        Ok(Memory { blocks, all, connections, cache_bytes: 0, shard_bytes: 0 })
     }
 
     /// The limits of each shard, while the server runs so many.
@@ -57,6 +59,11 @@ impl Memory {
         let shards = shards.max(SHARDS_EXPECTED);
         let cache_bytes = self.cache_bytes * SHARDS_EXPECTED / shards;
         Limits { cache_bytes, ..Limits::within(self.shard_bytes / shards) }
+    }
+
+    /// A process that grows by this much in one step of one task may be about to be killed for it.
+    pub(crate) fn runaway_bytes(&self) -> u64 {
+        self.all / 4
     }
 
     pub(crate) fn greetings(&self) -> usize {

@@ -3,7 +3,7 @@
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use baton_testing::{Cluster, eventually, syncfs};
 
@@ -52,6 +52,7 @@ fn a_request_that_aborts_kills_one_server_and_a_program_that_insists_only_one_mo
 #[test]
 fn a_request_that_is_stuck_kills_one_server() {
     let cluster = cluster("spin:Change of i05 ");
+    let began = Instant::now();
     std::thread::scope(|scope| {
         let call = scope.spawn(|| chmod(&cluster, "poisoned"));
         // The server would end by itself, but only after half a minute.
@@ -65,6 +66,23 @@ fn a_request_that_is_stuck_kills_one_server() {
         assert_eq!(call.join().unwrap(), EIO);
     });
     assert_eq!(chmod(&cluster, "sound"), None);
+    baton_known_bugs::expect_failure("H9", "stood still", || {
+        assert!(
+            began.elapsed() < Duration::from_secs(3),
+            "the shard stood still for longer than its bound"
+        );
+    });
+}
+
+#[test]
+fn a_request_that_takes_all_of_its_servers_memory_kills_one_server() {
+    baton_testing::use_own_build();
+    let builder = Cluster::builder().mounts(1).env("BATON_TEST_POISON", "swell:Change of i05 ");
+    let builder = builder.env("BATON_MEMORY", "400MiB");
+    let cluster = builder.leases(Duration::from_secs(1), Duration::from_secs(10)).start();
+    cluster.baton(&["balancer", "off"]);
+    fs::create_dir(cluster.mount(0).join("poisoned")).unwrap();
+    assert_eq!((chmod(&cluster, "poisoned"), alive(&cluster)), (EIO, 2));
 }
 
 #[test]

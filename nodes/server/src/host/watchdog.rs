@@ -2,7 +2,7 @@
 //!
 //! A death alone says nothing: a server that is killed from outside is also in the middle of
 //! something. So a task gets a **strike** only if the shard's thread is seen to panic or abort in it,
-//! or to be stuck in it. If a task that seemed stuck ends after all, its strike is withdrawn.
+//! or to be stuck in it, or if the process swells meanwhile. If such a task ends after all, its strike is withdrawn.
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -16,8 +16,8 @@ use baton_shard::{CurrentTask, Task};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use crate::Node;
 use crate::quarantine::{Strike, Strikes};
+use crate::{Node, resident_bytes};
 
 /// Time is counted in glances, which stand still while the whole process is paused.
 const GLANCE: Duration = Duration::from_millis(50);
@@ -95,15 +95,21 @@ async fn watch_over(
     let (mut last_seen, mut glances, mut recorded) = (None, 0, None);
     // The strikes of this watchdog that the store may have, since a write that fails may have landed.
     let (mut number, mut at, mut written) = (0, clock::wall(), Vec::new());
+    // The process's size at the second glance at the task in hand. Few tasks last so long.
+    let mut size = None;
     while !written.is_empty() || !has_stopped() {
         sleep(GLANCE).await;
         let is_dying = fate.load(SeqCst) == DYING;
         let seen = current.get();
         if std::mem::replace(&mut last_seen, seen) != seen {
-            (glances, number, at) = (0, fastrand::u64(..), clock::wall());
+            (glances, number, at, size) = (0, fastrand::u64(..), clock::wall(), None);
         }
         glances += 1;
-        let is_fatal = is_dying || glances > STUCK_GLANCES;
+        let now = seen.filter(|_| glances > 1).and_then(|_| resident_bytes());
+        size = size.or(now);
+        let swells =
+            now.zip(size).is_some_and(|(now, was)| now > was + node.memory.runaway_bytes());
+        let is_fatal = is_dying || glances > STUCK_GLANCES || swells;
         let due = seen.filter(|_| is_fatal).map(|(_, task)| Strike { number, task, at });
         if due != recorded || (due.is_none() && !written.is_empty()) {
             written.extend(due.map(|strike| strike.number).filter(|it| !written.contains(it)));
