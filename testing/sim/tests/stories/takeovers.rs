@@ -423,3 +423,40 @@ fn a_removed_file_stays_for_its_reader_however_long_the_only_shard_that_it_knows
         assert_eq!(file.read(0..4).await.unwrap().len(), 4);
     });
 }
+
+#[test]
+fn a_wave_of_syncs_on_a_store_with_a_limited_rate_keeps_the_bound() {
+    baton_known_bugs::expect_failure("K60", "the last sync took", || {
+        tell(async |stage| {
+            let (actor, mut files) = (stage.cluster.client(), Vec::new());
+            for number in 0..60 {
+                let file = actor.create_open(stage.shot, &name(&format!("f{number}"))).await;
+                files.push(file.unwrap());
+            }
+            let _busy = stage.cluster.trouble(Victim::Store);
+            let free_at = std::cell::Cell::new(baton_sim::world::now());
+            // Ten blocks in a second.
+            let _limit = Rule::new(move |traffic| {
+                let Traffic::Store { op: StoreOp::Put { key, .. }, .. } = traffic else {
+                    return Verdict::Pass;
+                };
+                if !key.starts_with("data/i") {
+                    return Verdict::Pass;
+                }
+                let (gate, now) = (Gate::default(), baton_sim::world::now());
+                free_at.set(free_at.get().max(now) + ms(100));
+                let (opened, wait) = (gate.clone(), free_at.get() - now);
+                Pid::DIRECTOR.detach(async move {
+                    sleep(wait).await;
+                    opened.open();
+                });
+                gate.hold()
+            });
+            let syncs = files.iter().map(async |file| {
+                file.write(0..32).await.and(file.sync().await).unwrap();
+            });
+            let took = timed(join_all(syncs)).await;
+            assert!(took < READ_LEASE + secs(2), "the last sync took {took:?}");
+        });
+    });
+}

@@ -1,0 +1,13 @@
+# K60. A sync is late when many saturate the store
+
+## How it showed
+In a launch wave on many machines, `fsync` took 5.5 s with no fault.
+
+## Cause
+The bound counts only the time in which the store is unreachable. A store that takes a limited number of writes in a second keeps the last of many syncs waiting for all the others.
+
+## Fix
+None. Each of those syncs needs a write of its own block, so if there are more of them than the store takes in four seconds, one is late or is answered before its data is safe.
+
+## Tests
+`a_wave_of_syncs_on_a_store_with_a_limited_rate_keeps_the_bound` in `testing/sim/tests/stories/takeovers.rs` is expected to fail.
