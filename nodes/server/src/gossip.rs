@@ -94,19 +94,34 @@ async fn converse(
 }
 
 /// Connects to the server where the roster has it now, and learns which process answers there.
+///
+/// Heartbeats are small, and would keep a shard on a server that loses all that is large. No relay
+/// helps with that. So such a server counts as out of reach, unless that is true of half of them.
 async fn greet(node: Arc<Node>, to: ShardId) -> Result<(Connection, u64), Error> {
+    let cluster = node.dialer.cluster();
+    let server = cluster.server(to).ok_or(Error::Closed)?;
     let greet = async {
-        let server = node.dialer.cluster().server(to).cloned().ok_or(Error::Closed)?;
-        let mut connection = node.dialer.call(&server, Purpose::Heartbeats { to }).await?;
+        let mut connection = node.dialer.call(server, Purpose::Heartbeats { to }).await?;
         let incarnation = connection.recv().await?;
         Ok((connection, incarnation))
     };
+    let began = tokio::time::Instant::now();
     let greeted = timeout(GREETING, greet).await.unwrap_or(Err(Error::Silent));
+    // A server that is merely busy is as slow to greet.
+    let is_lossy = greeted.is_ok()
+        && cluster.servers.len() > 2
+        && timeout(CHECK.max(4 * began.elapsed()), node.dialer.echo_large_packets(server))
+            .await
+            .is_err();
+    let mut unlinkable = node.unlinkable.lock();
     match greeted {
-        Ok(_) => node.unlinkable.lock().remove(&to),
-        Err(_) => node.unlinkable.lock().insert(to),
+        Ok(_) if !is_lossy => unlinkable.remove(&to),
+        _ => unlinkable.insert(to),
     };
-    greeted
+    match is_lossy && 2 * unlinkable.len() < cluster.servers.len() {
+        true => Err(Error::Silent),
+        false => greeted,
+    }
 }
 
 /// An old connection shows neither that the server can still be dialled, as its clients must, nor that

@@ -141,9 +141,13 @@ impl Dialer {
         is_lossy
     }
 
+    /// Returns once large packets have got straight to the server, and back.
+    pub async fn echo_large_packets(&self, server: &Server) -> Result<(), Error> {
+        self.echo(&server.address, None, LARGE).await
+    }
+
     async fn is_direct_way_well(&self, host: &Server) -> bool {
-        let is_well =
-            matches!(timeout(CONNECT, self.echo(&host.address, None, LARGE)).await, Ok(Ok(())));
+        let is_well = matches!(timeout(CONNECT, self.echo_large_packets(host)).await, Ok(Ok(())));
         if is_well {
             self.0.ways.lock().shunned.remove(&host.shard);
         }
