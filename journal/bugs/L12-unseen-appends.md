@@ -12,7 +12,7 @@ A sole writer's write at the end is made only within the tenure in which it foun
 
 ## Cost
 A plain write by such a caller can fail with `EINTR`, if it replaces bytes that another mount has just added at that very offset. Such callers on two mounts that lengthen one file pass the right to buffer back and forth.
-The independent check met that once in 123,620 calls, and now makes such a write again, as it does such an `ftruncate`. An unseen append that meets a hole still lands in it.
+The independent check met that once in 123,620 calls, and now makes such a write again, as it does such an `ftruncate`.
 
 ## Tests
 The cases `append_by_io_uring_overwrites_synced_appends` and `append_in_a_container_overwrites_synced_appends`.
@@ -33,7 +33,20 @@ An entry that has been used again can still be mistaken for one with the same by
 The later pieces of an unseen `RWF_APPEND` of 30 MiB overwrote a byte that another mount had appended and synced meanwhile, since their offsets were not the kernel's size (`long_unseen_append_overwrites_another`).
 A piece that follows one of 256 KiB or more which may have been an append is now in the same doubt, so the call ends with a short count where it would replace bytes. A plain write of such a caller can get `EINTR` there once.
 
+## Small buffers, and holes
+Linux also cuts a call after 256 buffers, however small. If another mount's append raised the kernel's size while the first piece was in hand, the second was taken for a plain write, and overwrote that append
+(`unseen_append_of_small_buffers_overwrites_another`). Now any piece that may have been cut passes its doubt on, but only until the inode's lock shows that its call has returned.
+So writers that take turns do not fail (`unseen_writes_fail_though_they_take_turns`).
+
+A write in doubt was made if it met a hole or lay beyond the end, which was a guess. Now it fails unless its offset is the file's end (`unseen_append_lands_in_a_hole`, `unseen_writes_land_right_when_they_are_made_again`).
+That costs plain writers: of 2,060 unseen writes of stripes, which raced with another mount's, one got `EINTR`.
+
 ## What cannot be mended
 A caller that the mount cannot see shows no flags, nor does an entry that has been used again, and a registered file does not say which it is. `generic_write_checks` turns an append into a write at the kernel's size, and `fuse_write_flags`
 passes on only the descriptor's flags and those of a sync. So the two calls send the same request, and have different right outcomes. Nor can we have Linux make the call again: `fuse_dev_do_write` refuses `ERESTARTSYS`.
-Where bytes would be replaced, the write fails. In a hole it is taken for a plain one, since programs that fill one file from several mounts make just such writes. `unseen_append_lands_in_a_hole` is expected to fail.
+So the write fails, and `unseen_plain_write_gets_eintr` is expected to fail.
+
+## Verdict
+No unseen append overwrites bytes or lands in a hole, unless its ring shows a plain entry with the same bytes. The `EINTR` is impossible to avoid.
+Beyond a new end the write is still made where the kernel cannot be given a smaller size meanwhile, since every further try would fail too: on an ordinary user's mount, and for a write through
+the page cache (`fuse_perform_write` sets `FUSE_I_SIZE_UNSTABLE`). That leaves a gap, and loses nothing. Left to try: to believe no ring, which would give `EINTR` to every racing write by io_uring.

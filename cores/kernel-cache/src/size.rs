@@ -289,6 +289,11 @@ impl Size {
         }
     }
 
+    /// Whether the last answer was to a write that ended here, and whose call may not have returned.
+    pub fn may_go_on_at(&self, offset: u64) -> bool {
+        self.late.as_ref().is_some_and(|late| !late.sets && late.size == offset)
+    }
+
     /// A request has arrived that no thread makes in the middle of a write or a change. Returns as above.
     pub fn heard_from(&mut self, thread: u32) -> bool {
         self.late_cut.take_if(|cut| thread != 0 && cut.thread == thread);

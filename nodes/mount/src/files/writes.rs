@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use baton_client::{Error, Tenure};
+use baton_client::Tenure;
 use baton_fuse::{ALL_PAGES, Caller, Errno, page_size};
 use baton_kernel_cache::Transit;
 use baton_protocol::{FILE_SIZE_MAX, FLUSH_INLINE_MAX};
@@ -66,6 +66,11 @@ impl Piece {
         self.data.len() >= FULL_PIECE_MIN
     }
 
+    /// Whether Linux may have cut its call here.
+    fn may_be_cut(&self) -> bool {
+        self.is_cached || self.data.len() >= BUFFERS_IN_A_REQUEST
+    }
+
     fn whole_pages(&self) -> Range<u64> {
         let page = page_size() as u64;
         self.offset.next_multiple_of(page)..self.bytes().end / page * page
@@ -83,7 +88,7 @@ impl Piece {
     async fn whole(&self, appends: bool, is_first: bool) -> Result<Whole> {
         let at_most = if is_first { WHOLE_APPEND_MAX } else { self.data.len() as u64 };
         let alone = |may_go_on| Whole { data: self.data.clone(), may_go_on };
-        if !appends || !self.is_cached && self.data.len() < BUFFERS_IN_A_REQUEST {
+        if !appends || !self.may_be_cut() {
             return Ok(alone(false));
         }
         Ok(match caller::whole_write(self.caller.thread, &self.data, at_most).await? {
@@ -178,7 +183,7 @@ impl Files {
         if let Place::Both(tenure) = place {
             if open.file.write_in(tenure, offset, whole.clone()).await? {
                 let end = piece.bytes().end;
-                let made = if piece.is_full() { Made::InDoubt } else { Made::AtTheEnd(end) };
+                let made = if piece.may_be_cut() { Made::InDoubt } else { Made::AtTheEnd(end) };
                 open.note_piece(caller.thread, end, made);
                 return Ok(at(offset));
             }
@@ -200,7 +205,7 @@ impl Files {
         {
             return Err(Errno::INTR.into());
         }
-        let is_in_doubt = place == Place::Either && piece.is_full();
+        let is_in_doubt = place == Place::Either && piece.may_be_cut();
         if place == Place::Either {
             place = self.settle_place(open, piece).await?;
         }
@@ -227,8 +232,10 @@ impl Files {
     /// `O_APPEND` disagree, unless the offset is sure to be the end of the file either way.
     async fn place(&self, open: &OpenFile, piece: &Piece, before: Option<Made>) -> Place {
         let by_descriptor = piece.flags & libc::O_APPEND != 0;
-        let by_offset = self.caches.size(open.node, |size| size.may_be_believed(piece.offset))
-            || !by_descriptor && before == Some(Made::InDoubt);
+        let follows_a_doubt = !by_descriptor && before == Some(Made::InDoubt);
+        let by_offset = self.caches.size(open.node, |size| {
+            size.may_be_believed(piece.offset) || follows_a_doubt && size.may_go_on_at(piece.offset)
+        });
         let has_appended = open.has_appended(piece.caller.thread, piece.offset, &piece.data);
         match (by_descriptor, by_offset) {
             _ if has_appended => Place::End,
@@ -264,8 +271,8 @@ impl Files {
     }
 
     /// Where a write that may be an append is to land, while no other mount changes the file. If nothing
-    /// shows that, it fails rather than replace bytes that the kernel has not heard of or leave a gap
-    /// after an invented size. Once the kernel has heard, the next try is in no doubt.
+    /// shows that, it fails unless its offset is the file's end.
+    /// Once the kernel has heard, the next try is in no doubt.
     async fn settle_place(&self, open: &OpenFile, piece: &Piece) -> Result<Place> {
         let (caches, node, inode) = (self.caches.clone(), open.node, open.file.attr().await?.value);
         let (bytes, at) = (piece.bytes(), (node.ino().0, piece.offset));
@@ -279,15 +286,11 @@ impl Files {
             // Nothing would show that its other pieces are to follow it.
             Some(Submitted::LongAppend) | None => {}
         }
-        let is_harmless = match open.file.seek_data(bytes.start).await {
-            _ if submitted.is_some() => false,
-            Ok(data) => data >= bytes.end,
-            Err(Error::NoData) => {
-                bytes.start <= inode.size || !caches.size(node, |it| it.is_invented(bytes.start))
-            }
-            Err(error) => return Err(error.into()),
-        };
-        if is_harmless {
+        // It would fail again and again, if the kernel cannot be told of a smaller size meanwhile.
+        let stays_in_doubt = bytes.start > inode.size
+            && (piece.is_cached || !caches.can_shorten())
+            && !caches.size(node, |it| it.is_invented(bytes.start));
+        if submitted.is_none() && stays_in_doubt {
             return Ok(Place::Offset);
         }
         let correcting = tokio::spawn(async move { caches.prepare_to_read(node, &inode).await });
