@@ -21,6 +21,7 @@ use baton_protocol::{Inode, Timestamp};
 
 /// A race with other calls on the file can defeat a correction or two, but hardly so many.
 const CORRECTIONS_MAX: u8 = 8;
+const ROOM_IN_AN_OFFER: u64 = 64 << 20;
 
 pub struct Size {
     at_least: u64,
@@ -66,7 +67,7 @@ pub struct Size {
 struct LateCut {
     thread: u32,
     at: u64,
-    /// A greater size was shown ahead of the answer, which was overdue, and must come back without waiting for the cut.
+    /// A greater size cannot wait for the cut: it was shown ahead of an overdue answer, or the lock's holder may need it.
     is_overrun: bool,
 }
 
@@ -416,9 +417,12 @@ impl Size {
     /// `None` if the kernel is sure to believe an invented size already, or a cut is to come first. Otherwise the least size that
     /// it may believe, from which on its pages must be dropped, and a mark for [`Size::start_inventing`].
     pub fn before_inventing(&self) -> Option<(u64, Mark)> {
-        let is_believed = self.is_too_great && self.at_least == self.invented;
         let must_wait = self.is_inventing || self.own_cut_below(u64::MAX).is_some();
-        (!is_believed && !must_wait).then_some((self.at_least, Mark(self.ends_told)))
+        (!self.believes_invention() && !must_wait).then_some((self.at_least, Mark(self.ends_told)))
+    }
+
+    fn believes_invention(&self) -> bool {
+        self.is_too_great && self.at_least == self.invented
     }
 
     /// The size to give the kernel, unless it has been told of the file's end meanwhile or is about to be.
@@ -427,11 +431,21 @@ impl Size {
         if began != Mark(self.ends_told) || self.askers > 0 || self.is_inventing {
             return None;
         }
-        self.invented = self.at_most.max(self.invented).checked_next_multiple_of(page)? + 1;
-        (self.is_inventing, self.inventions) = (true, self.inventions + 1);
-        self.is_too_great = true;
-        self.start_lengthening(self.invented);
+        self.invent(self.at_most.max(self.invented).checked_next_multiple_of(page)? + 1);
         Some(self.invented)
+    }
+
+    /// A size that another process may invent if this one stands still. It has room for the file to grow until the next.
+    pub fn to_be_offered(&self) -> Option<u64> {
+        (!self.is_inventing && !self.believes_invention())
+            .then(|| self.at_most.saturating_add(ROOM_IN_AN_OFFER))
+    }
+
+    /// This size is on its way to the kernel, until [`Size::end_inventing`].
+    pub fn invent(&mut self, size: u64) {
+        (self.invented, self.is_too_great) = (size, true);
+        (self.is_inventing, self.inventions) = (true, self.inventions + 1);
+        self.start_lengthening(size);
     }
 
     pub fn end_inventing(&mut self, began: Mark, has_grown: bool) {
@@ -523,8 +537,9 @@ impl Size {
     }
 
     /// The size is needed by a caller that may have that lock, and no page has been locked for long.
-    pub fn give_up_late_cut(&mut self) {
-        self.late_cut.take_if(|cut| !cut.is_overrun);
+    /// The cut may still come, so the pages beyond it must wait instead.
+    pub fn overrun_late_cut(&mut self) {
+        self.late_cut.iter_mut().for_each(|cut| cut.is_overrun = true);
     }
 
     /// Whether a call that has the inode's lock is in hand, or may not have ended.
@@ -628,6 +643,18 @@ mod tests {
             size.end_pass(true);
             assert!(!size.has_late_cut());
         }
+    }
+
+    #[test]
+    fn a_cut_that_is_waited_for_no_more_is_not_taken_to_be_over() {
+        let mut size = Size::new(&inode(1, 100));
+        size.will_be_set(50, 7);
+        size.mark_answer(&mut Timestamp(0));
+        size.looked_for(size.marked().unwrap().0, true);
+        size.overrun_late_cut();
+        assert_eq!([size.cut_below(200), size.overrun_cut_below(200)], [None, Some(50)]);
+        size.heard_with_the_lock(None);
+        assert_eq!(size.overrun_cut_below(200), None);
     }
 
     #[test]

@@ -6,6 +6,8 @@
 //!
 //! A drop stops at a page that is dirty or is being fetched, until we answer. That loses nothing. But
 //! each drop needs a task of its own, and one that is slow is begun again in parts, to go around that page.
+//!
+//! It also raises sizes, as far as we have [offered](Offers) that.
 
 use std::collections::VecDeque;
 use std::io;
@@ -18,8 +20,9 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::{Pid, WaitOptions};
 use rustix::time::{ClockId, Timespec, clock_gettime};
 
+use crate::offers::Offer;
 use crate::sys::{self, Writers};
-use crate::{ALL_PAGES, Kernel, NodeId, page_size};
+use crate::{ALL_PAGES, Kernel, NodeId, Offers, page_size};
 
 /// Signs of life must come more often than this.
 const SILENCE: Duration = Duration::from_millis(100);
@@ -28,8 +31,10 @@ const BUSY_LOOK_EVERY: Duration = Duration::from_millis(1);
 /// A drop that has taken this long is begun again in so many parts.
 const SLOW: Duration = Duration::from_millis(8);
 const PARTS: u64 = 4;
-/// Parts get only half of these tasks, so that they hold no other file up.
-const TASKS_MAX: usize = 256;
+/// Parts get only half of the tasks for drops, so that they hold no other file up.
+const TASKS_MAX: usize = 256 + RAISINGS_MAX;
+/// Sizes get so many, and wait until all drops that are due have begun.
+const RAISINGS_MAX: usize = 64;
 const PARTS_MAX: usize = 4096;
 /// Only the entries that have been used take memory.
 const FILES_MAX: usize = 1 << 20;
@@ -43,6 +48,7 @@ struct Table {
     last_sign: &'static AtomicU64,
     used: &'static AtomicU64,
     entries: &'static [Entry],
+    offers: Offers,
 }
 
 pub struct Deputy {
@@ -51,7 +57,8 @@ pub struct Deputy {
 }
 
 /// A file's place in the table.
-pub struct Post(usize);
+#[derive(Clone, Copy)]
+pub struct Post(pub(crate) usize);
 
 /// In nanoseconds since the machine's start.
 fn now() -> u64 {
@@ -62,13 +69,16 @@ fn now() -> u64 {
 impl Deputy {
     /// Something else must abort the connection if we die, since the deputy's tasks may be waiting for us.
     pub(crate) fn start(kernel: &Kernel) -> io::Result<Deputy> {
-        let (head, entries) = sys::shared_words(2 + 3 * FILES_MAX)?.split_at(2);
-        let table = Table { last_sign: &head[0], used: &head[1], entries: entries.as_chunks().0 };
+        let (head, rest) = sys::shared_words(4 + 6 * FILES_MAX)?.split_at(4);
+        let ((entries, offers), used) = (rest.as_chunks().0.split_at(FILES_MAX), &head[1]);
+        let offers = Offers { decisions: &head[2], has_news: &head[3], used, offers };
+        let table = Table { last_sign: &head[0], used, entries, offers };
         let mut duty = Duty {
             table,
             writers: Writers::new(TASKS_MAX),
             tasks: [const { None }; TASKS_MAX],
             parts: VecDeque::with_capacity(PARTS_MAX),
+            decisions: (0, 0),
         };
         let connection = sys::clone_connection(&kernel.device)?;
         sys::while_we_live(connection, move |connection| duty.serve(connection))?;
@@ -77,6 +87,10 @@ impl Deputy {
 
     pub fn give_sign_of_life(&self) {
         self.table.last_sign.store(now(), SeqCst);
+    }
+
+    pub fn offers(&self) -> Offers {
+        self.table.offers
     }
 
     /// `None` if the table is full.
@@ -91,14 +105,16 @@ impl Deputy {
     }
 
     /// `due` is in nanoseconds since the machine's start. The size only guides the parts.
-    pub fn plan(&self, post: &Post, due: u64, size: u64) {
+    pub fn plan(&self, post: &Post, due_and_size: Option<(u64, u64)>) {
+        let (due, size) = due_and_size.unwrap_or((NEVER, 0));
         let [_, its_size, its_due] = &self.table.entries[post.0];
         its_size.store(size, SeqCst);
         its_due.store(due, SeqCst);
     }
 
+    /// Its offer must have been withdrawn.
     pub fn relieve(&mut self, post: Post) {
-        self.plan(&post, NEVER, 0);
+        self.plan(&post, None);
         self.free.push(post.0);
     }
 }
@@ -122,8 +138,24 @@ impl Stretch {
     }
 }
 
+#[derive(Clone, Copy)]
+enum Work {
+    Drop([u8; 40]),
+    Raise(Offers, &'static Offer),
+}
+
+impl Work {
+    fn run(self, connection: BorrowedFd) {
+        match self {
+            Work::Drop(notice) => _ = rustix::io::write(connection, &notice),
+            Work::Raise(offers, offer) => offers.take(offer, connection),
+        }
+    }
+}
+
 struct Task {
     id: Pid,
+    raises: bool,
     /// Until it has been divided.
     stretch: Option<Stretch>,
     began: u64,
@@ -132,9 +164,11 @@ struct Task {
 /// The deputy's own state. It is a fork of many threads, so it may neither allocate nor lock.
 struct Duty {
     table: Table,
-    writers: Writers,
+    writers: Writers<Work>,
     tasks: [Option<Task>; TASKS_MAX],
     parts: VecDeque<Stretch>,
+    /// How many decisions the mount has made, and since when we have seen that number.
+    decisions: (u64, u64),
 }
 
 impl Duty {
@@ -152,7 +186,9 @@ impl Duty {
             } else {
                 self.start_tasks(connection);
             }
-            let is_busy = self.tasks.iter().flatten().any(|task| task.stretch.is_some());
+            let young_since = now().saturating_sub(SLOW.as_nanos() as u64);
+            let is_young = |task: &Task| task.stretch.is_some() || task.began > young_since;
+            let is_busy = self.tasks.iter().flatten().any(is_young);
             pause = if is_busy { BUSY_LOOK_EVERY } else { LOOK_EVERY };
         }
     }
@@ -182,18 +218,38 @@ impl Duty {
                 _ = due.compare_exchange(was_due, NEVER, SeqCst, SeqCst);
             }
         }
-        while self.tasks.iter().flatten().count() < TASKS_MAX / 2
+        let raisings = self.tasks.iter().flatten().filter(|task| task.raises).count();
+        while self.tasks.iter().flatten().count() - raisings < (TASKS_MAX - RAISINGS_MAX) / 2
             && let Some(part) = self.parts.pop_front()
         {
             self.start(connection, part);
         }
+        // A mount that is only slow would void each try, and each try its answers.
+        let (offers, decisions) = (self.table.offers, self.table.offers.decisions.load(SeqCst));
+        if decisions != self.decisions.0 {
+            self.decisions = (decisions, now);
+        }
+        if now - self.decisions.1 < SILENCE.as_nanos() as u64 {
+            return;
+        }
+        let due = offers.in_use().iter().filter(|offer| Offers::begin(offer, now));
+        for offer in due.take(RAISINGS_MAX - raisings) {
+            if !self.start_work(connection, Work::Raise(offers, offer), None) {
+                return Offers::put_back(offer);
+            }
+        }
     }
 
     fn start(&mut self, connection: BorrowedFd, stretch: Stretch) -> bool {
-        let Some(at) = self.tasks.iter().position(Option::is_none) else { return false };
         let notice = Kernel::notice_of_pages(stretch.node, &stretch.bytes);
-        let id = self.writers.start(at, connection, notice);
-        self.tasks[at] = id.map(|id| Task { id, stretch: Some(stretch), began: now() });
+        self.start_work(connection, Work::Drop(notice), Some(stretch))
+    }
+
+    fn start_work(&mut self, connection: BorrowedFd, work: Work, stretch: Option<Stretch>) -> bool {
+        let Some(at) = self.tasks.iter().position(Option::is_none) else { return false };
+        let (id, raises) =
+            (self.writers.start(at, connection, (Work::run, work)), stretch.is_none());
+        self.tasks[at] = id.map(|id| Task { id, raises, stretch, began: now() });
         id.is_some()
     }
 }

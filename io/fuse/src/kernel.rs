@@ -17,6 +17,7 @@ use crate::{NodeId, hidden_root, sys};
 pub const ALL_PAGES: Range<u64> = 0..u64::MAX;
 
 const INVAL_INODE: i32 = 2;
+const INVAL_ENTRY: i32 = 3;
 
 #[derive(Clone)]
 pub struct Kernel {
@@ -81,7 +82,6 @@ impl Kernel {
 
     /// `prelude` runs on the thread that then sends the notice, which may have none of our descriptors.
     pub fn notify_after(&self, notice: Notice, prelude: impl FnOnce() + Send + 'static) -> bool {
-        const INVAL_ENTRY: i32 = 3;
         const PRUNE: i32 = 9;
         const EXPIRE_ONLY: u32 = 1 << 0;
         const NO_PAGES: u64 = -1i64 as u64;
@@ -134,6 +134,26 @@ impl Kernel {
         notice
     }
 
+    /// The same for [`Kernel::pass_through_lock`].
+    pub(crate) fn notice_of_lock(file: NodeId) -> [u8; 34] {
+        let mut notice = [0; 34];
+        notice[..16].copy_from_slice(&header(INVAL_ENTRY, 0, 18));
+        notice[16..24].copy_from_slice(&file.0.to_ne_bytes());
+        notice[24..28].copy_from_slice(&1u32.to_ne_bytes());
+        notice[32] = b'x';
+        notice
+    }
+
+    /// The same for [`Notice::AtLeast`]. It lacks its last byte, which must be unreadable.
+    pub(crate) fn notice_of_size(file: NodeId, size: u64) -> [u8; 40] {
+        const STORE: i32 = 4;
+        let mut notice = [0; 40];
+        notice[..16].copy_from_slice(&header(STORE, 0, 24 + 1));
+        notice[16..32].copy_from_slice([file.0, size - 1].map(u64::to_ne_bytes).as_flattened());
+        notice[32..36].copy_from_slice(&1u32.to_ne_bytes());
+        notice
+    }
+
     /// Whether the kernel has queued a request that no thread has read yet.
     pub fn has_unread_requests(&self) -> bool {
         let mut device = [PollFd::new(&self.device, PollFlags::IN)];
@@ -163,17 +183,8 @@ impl Kernel {
     /// The only notice that sets a size is one that stores bytes, and any byte of ours might land
     /// on a newer one. But the kernel sets the size first, so we offer a byte that it cannot read.
     fn lengthen(&self, node: NodeId, size: u64) -> bool {
-        const STORE: u32 = 4;
-        const LEN: u32 = 16 + 24 + 1;
-        let mut out = Record::new();
-        out.u32(LEN)
-            .u32(STORE)
-            .zeros(8)
-            .u64(hidden_root::for_kernel(node, self.root))
-            .u64(size - 1)
-            .u32(1)
-            .zeros(4);
-        let write = move |device: &OwnedFd| sys::write_with_unreadable_byte(device, &out.0);
+        let notice = Kernel::notice_of_size(node, size);
+        let write = move |device: &OwnedFd| sys::write_with_unreadable_byte(device, &notice);
         let sent = match self.couriers.get() {
             Some(it) => it.send(&self.device, write),
             None => write(&self.device),

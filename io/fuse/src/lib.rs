@@ -18,6 +18,7 @@ mod inode_probe;
 mod kernel;
 mod last_fetches;
 mod loop_device;
+mod offers;
 mod own_file;
 mod queue;
 mod reply;
@@ -37,6 +38,7 @@ pub use hidden_root::{ROOT_NAME, SideDoor};
 pub use inode_probe::{InodeProbe, Visited};
 pub use kernel::{ALL_PAGES, Kernel, Notice};
 pub use last_fetches::{Fetch, Fetches};
+pub use offers::{Offers, Raising};
 pub use queue::Queue;
 pub use reply::{Attr, Entry, Listing, Opened, Reply, Space};
 pub use request::{

@@ -194,7 +194,7 @@ pub fn store_through_a_mapping(file: &File) -> Result<(), Errno> {
 }
 
 /// Writes `bytes`, followed by one byte from an address at which there is none.
-pub fn write_with_unreadable_byte(device: &OwnedFd, bytes: &[u8]) -> Result<(), Errno> {
+pub fn write_with_unreadable_byte(device: &impl AsRawFd, bytes: &[u8]) -> Result<(), Errno> {
     let pieces = [
         libc::iovec { iov_base: bytes.as_ptr().cast_mut().cast(), iov_len: bytes.len() },
         libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 1 },
@@ -299,35 +299,44 @@ pub fn while_we_live(
     })
 }
 
-/// Places for child processes that each make one `write`, and share our memory and descriptors.
+/// Places for child processes that each make a few `write`s, and share our memory and descriptors.
 /// Starting one neither allocates nor locks.
-pub struct Writers(Box<[MaybeUninit<Writer>]>);
+pub struct Writers<T>(Box<[MaybeUninit<Writer<T>>]>);
+
+type Errand<T> = (i32, fn(T, BorrowedFd), T);
 
 #[repr(C, align(16))]
-struct Writer {
+struct Writer<T> {
     stack: [u8; 16 << 10],
-    errand: (i32, [u8; 40]),
+    errand: Errand<T>,
 }
 
-impl Writers {
-    pub fn new(places: usize) -> Writers {
+impl<T: Copy + Send + 'static> Writers<T> {
+    pub fn new(places: usize) -> Writers<T> {
         Writers(Box::new_uninit_slice(places))
     }
 
     /// The place's last child must have been waited for. If we end first, our memory outlasts us.
-    pub fn start(&mut self, place: usize, to: BorrowedFd, bytes: [u8; 40]) -> Option<Pid> {
-        extern "C" fn write(errand: *mut libc::c_void) -> i32 {
+    /// `work` may neither allocate nor lock, and shares `errno` with the others.
+    pub fn start(
+        &mut self,
+        place: usize,
+        to: BorrowedFd,
+        (work, what): (fn(T, BorrowedFd), T),
+    ) -> Option<Pid> {
+        extern "C" fn write<T>(errand: *mut libc::c_void) -> i32 {
             // SAFETY: `start` has written it, and nobody writes it again while this runs.
-            let (to, bytes) = unsafe { errand.cast::<(i32, [u8; 40])>().read() };
-            // SAFETY: it is only passed to the kernel, by a call that sets no `errno`.
-            rustix::io::write(unsafe { BorrowedFd::borrow_raw(to) }, &bytes).is_err().into()
+            let (to, work, what) = unsafe { errand.cast::<Errand<T>>().read() };
+            // SAFETY: it is only passed to the kernel.
+            work(what, unsafe { BorrowedFd::borrow_raw(to) });
+            0
         }
         let (writer, flags) = (self.0[place].as_mut_ptr(), libc::CLONE_VM | libc::CLONE_FILES);
         // SAFETY: the stack grows down from the errand, and the child has both for itself.
         let child = unsafe {
             let errand = &raw mut (*writer).errand;
-            errand.write((to.as_raw_fd(), bytes));
-            libc::clone(write, errand.cast(), flags | libc::SIGCHLD, errand.cast())
+            errand.write((to.as_raw_fd(), work, what));
+            libc::clone(write::<T>, errand.cast(), flags | libc::SIGCHLD, errand.cast())
         };
         Pid::from_raw(child.max(0))
     }

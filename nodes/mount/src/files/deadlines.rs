@@ -2,10 +2,12 @@
 //!
 //! That is just before the file's [cover](baton_client::Client::cover) ends. Pages that are lent under
 //! the right to buffer last as long as that right, since no other mount can change the file meanwhile.
+//! At the same time it invents a size, as [we do](super::cover) when we are cut off.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use baton_fuse::{Deputy, NodeId, Post};
+use baton_fuse::{Deputy, HandleId, NodeId, Post};
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Tick};
 use parking_lot::Mutex;
@@ -14,7 +16,7 @@ use tokio::task::coop::consume_budget;
 use tokio::time::sleep;
 
 use super::{Files, OpenFile};
-use crate::kernel::SWEEP_EVERY;
+use crate::kernel::{Caches, SWEEP_EVERY};
 
 /// The deputy gets this part of a read lease for its work, and its plans are renewed as often.
 const LEADS_PER_LEASE: u32 = 8;
@@ -28,48 +30,65 @@ pub struct Deadlines {
 }
 
 impl Deadlines {
-    pub fn new(deputy: Deputy, read_lease: Duration) -> Deadlines {
+    pub fn new(deputy: Deputy, caches: &Caches, read_lease: Duration) -> Deadlines {
+        caches.begin_to_offer(deputy.offers());
         let posts = Mutex::new((deputy, FxHashMap::default()));
         Deadlines { lead: read_lease / LEADS_PER_LEASE, posts }
     }
 }
 
 impl Files {
-    /// For before the kernel gets pages of the file, or a handle with which to use those that it has.
+    /// For before the kernel gets pages of the file.
     pub(super) fn set_deadline(&self, open: &OpenFile) {
         self.plan(open.node, Some(open.file.id()));
     }
 
+    /// For before the kernel gets this handle, with which it can use the pages and the size that it has.
+    pub fn set_first_deadline(&self, handle: HandleId) {
+        _ = self.handles.get(handle).inspect(|open| self.set_deadline(open));
+    }
+
     /// Without `id`, it only renews a plan.
-    fn plan(&self, node: NodeId, id: Option<Id>) {
+    pub(super) fn plan(&self, node: NodeId, id: Option<Id>) {
         let Some(deadlines) = &self.deadlines else { return };
         let (deputy, posts) = &mut *deadlines.posts.lock();
-        let Some(id) = id.or_else(|| Some(posts.get(&node)?.0)) else { return };
-        let size = self.caches.pages(node, |pages| {
-            (!pages.is_empty() || pages.has_transfers()).then(|| pages.size().newest())
+        let post = posts.get(&node).copied();
+        let Some(id) = id.or(post.map(|(id, _)| id)) else { return };
+        let (size, is_read) = self.caches.pages(node, |pages| {
+            let has_pages = !pages.is_empty() || pages.has_transfers();
+            (has_pages.then(|| pages.size().newest()), pages.is_open())
         });
-        let until = size.and_then(|_| {
-            let cover = self.client.cover(id)?;
-            let is_lent = self.borrows_pages(node);
-            is_lent.then(|| self.client.lent_until(id)).flatten().max(Some(cover.end))
+        let cover = (size.is_some() || is_read).then(|| self.client.cover(id));
+        let due = cover.flatten().map(|cover| {
+            let lent_until = self.borrows_pages(node).then(|| self.client.lent_until(id)).flatten();
+            let until = lent_until.map_or(cover.end, |it| it.max(cover.end));
+            until.0.saturating_sub(deadlines.lead.as_nanos() as u64)
         });
-        let planned = size.zip(until).and_then(|(size, until)| {
-            let post = posts.remove(&node).map(|(_, post)| post).or_else(|| deputy.post(node))?;
-            deputy.plan(&post, until.0.saturating_sub(deadlines.lead.as_nanos() as u64), size);
-            Some(post)
-        });
-        match planned {
-            Some(post) => _ = posts.insert(node, (id, post)),
-            None => posts.remove(&node).into_iter().for_each(|(_, post)| deputy.relieve(post)),
+        let Some(post) = post.map(|(_, post)| post).or_else(|| due.and_then(|_| deputy.post(node)))
+        else {
+            return;
+        };
+        deputy.plan(&post, due.zip(size));
+        let may_invent =
+            is_read && self.caches.can_shorten() && !self.any_of(node, OpenFile::appends);
+        if self.caches.offer(node, post, due.filter(|_| may_invent)) && due.is_none() {
+            posts.remove(&node);
+            deputy.relieve(post);
+        } else {
+            posts.insert(node, (id, post));
         }
     }
 
     /// Never returns, if there is a deputy.
-    pub async fn keep_deadlines(&self) {
+    pub async fn keep_deadlines(self: &Arc<Self>) {
         let Some(deadlines) = &self.deadlines else { return };
         let mut planned_at = Tick(0);
         loop {
             deadlines.posts.lock().0.give_sign_of_life();
+            for node in self.caches.take_raised() {
+                let (files, Ok(id)) = (self.clone(), self.caches.id(node)) else { continue };
+                tokio::spawn(async move { files.catch_up(node, id).await });
+            }
             if planned_at + deadlines.lead <= now() {
                 planned_at = now();
                 let nodes = Vec::from_iter(deadlines.posts.lock().1.keys().copied());

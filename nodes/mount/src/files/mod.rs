@@ -80,7 +80,7 @@ impl Files {
     ) -> Files {
         let abilities = session.abilities();
         Files {
-            deadlines: session.start_deputy().map(|deputy| Deadlines::new(deputy, read_lease)),
+            deadlines: session.start_deputy().map(|it| Deadlines::new(it, &caches, read_lease)),
             mappings: Mappings::new(caches.clone(), mapped_bytes),
             revocations: Revocations::new(caches.clone()),
             client,
@@ -198,7 +198,6 @@ impl Files {
         if let Some(mappable) = open.mappable.as_ref().filter(|_| !open.is_direct) {
             mappable.drop_older_pages().await;
         }
-        self.set_deadline(&open);
         Ok(open)
     }
 
@@ -247,6 +246,7 @@ impl Files {
                 .await;
             self.caches.show_file(node, &attr.value).await;
             cover.iter().for_each(|cover| self.caches.pages(node, |pages| pages.caught_up(cover)));
+            self.plan(node, None);
         }
         if self.any_of(node, OpenFile::is_writable) {
             // Otherwise a write that begins after this, at the old size, could be an append.

@@ -7,12 +7,13 @@
 mod driver;
 mod errands;
 mod fetches;
+mod offers;
 mod pages;
 mod size;
 mod trial;
 
 use std::path::PathBuf;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use baton_client::Client;
@@ -28,6 +29,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 pub use self::fetches::Fetching;
+use self::offers::Offered;
 pub use self::pages::Transfer;
 use self::pages::Try;
 use self::trial::Trial;
@@ -55,6 +57,7 @@ pub struct Caches {
     side_door: Option<SideDoor>,
     write_backs: Option<Arc<WriteBacks>>,
     ledger: Mutex<Ledger>,
+    offered: OnceLock<Offered>,
     /// Notified whenever a chore has got further.
     woken: Notify,
     trial: Trial,
@@ -84,6 +87,7 @@ impl Caches {
             side_door: session.side_door(),
             write_backs: session.write_backs(),
             ledger: Mutex::new(Ledger::new()),
+            offered: OnceLock::new(),
             woken: Notify::new(),
             trial: Trial::default(),
             settled: Notify::new(),
@@ -92,7 +96,9 @@ impl Caches {
     }
 
     pub fn ledger(&self) -> MutexGuard<'_, Ledger> {
-        self.ledger.lock()
+        let mut ledger = self.ledger.lock();
+        self.offered.get().inspect(|offered| offered.listen(&mut ledger));
+        ledger
     }
 
     pub fn inode_probe(&self) -> Option<&InodeProbe> {

@@ -363,13 +363,13 @@ impl Caches {
     }
 
     /// Our caller may have the lock that would show the end of a late answer's cut. So once no fetch has
-    /// held that up for a while, we take it to be over.
+    /// held that up for a while, the size may be raised, and fetches wait for the cut instead.
     fn must_wait_for_cut(&self, node: NodeId, end: u64, since: &mut Instant) -> bool {
         let must_wait = self.pages(node, |pages| {
             if pages.has_fetches() {
                 *since = Instant::now();
             } else if since.elapsed() > MARK_PATIENCE {
-                pages.size().give_up_late_cut();
+                pages.size().overrun_late_cut();
             }
             pages.size().cut_below(end).is_some()
         });
@@ -417,9 +417,10 @@ impl Caches {
         let this = self.clone();
         let invent = move |caches: &Caches| {
             let page = page_size() as u64;
-            let Some(size) = caches.size(node, |it| it.start_inventing(began, page)) else {
-                return;
+            let start = |it: &mut Size| {
+                caches.withdraw_offer(node).then(|| it.start_inventing(began, page))?
             };
+            let Some(size) = caches.size(node, start) else { return };
             let has_grown = caches.kernel.notify(Notice::Attributes(node))
                 && caches.kernel.notify(Notice::AtLeast(node, size));
             caches.size(node, |size| size.end_inventing(began, has_grown));

@@ -178,14 +178,20 @@ impl FileSystem {
                 }
                 drop(ledger);
                 match opened {
-                    Ok(opened) => reply.created(&entry, &opened),
+                    Ok(opened) => {
+                        self.files.set_first_deadline(opened.handle);
+                        reply.created(&entry, &opened)
+                    }
                     Err(_file) => reply.error(Errno::IO),
                 }
             }
             Answer::File(file) => {
                 let opened = self.files.hand_out(&mut caches.ledger(), file, opener);
                 match opened {
-                    Ok(opened) => reply.opened(&opened),
+                    Ok(opened) => {
+                        self.files.set_first_deadline(opened.handle);
+                        reply.opened(&opened)
+                    }
                     Err(_file) => reply.error(Errno::IO),
                 }
             }
