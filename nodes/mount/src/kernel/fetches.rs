@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use baton_fuse::{Errno, NodeId};
 use baton_kernel_cache::{Pages, Size};
 use baton_protocol::Inode;
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use super::size::{CUT_LOOK_EVERY, MARK_LOOK_EVERY, MARK_PATIENCE};
@@ -31,6 +32,8 @@ pub struct Fetching<'a> {
     bytes: Range<u64>,
     is_settled: bool,
     corrections: u32,
+    /// The last try to shorten the file.
+    shortening: Option<JoinHandle<()>>,
     /// How many sizes had been invented when we last looked at the kernel's.
     inventions: u64,
     /// A cut short of this takes the pages away whole, and no stores with them.
@@ -46,6 +49,7 @@ impl<'a> Fetching<'a> {
             bytes,
             is_settled: false,
             corrections: 0,
+            shortening: None,
             inventions: 0,
             harmless_below: 0,
         }
@@ -139,11 +143,15 @@ impl<'a> Fetching<'a> {
     pub async fn shorten(&mut self, end: u64) -> Result<()> {
         let (caches, node) = (self.caches.clone(), self.node);
         let _sizing = Transfer::sizing(self.caches, node);
+        // A try that has had no answer yet is only slow. One that has may be waiting for our pages.
+        let is_under_way = self.shortening.as_ref().is_some_and(|it| !it.is_finished())
+            && caches.size(node, |size| size.own_cut_below(u64::MAX)).is_none();
         // The kernel listens to nothing else until it has the answer to its own truncate.
-        if !caches.pages(node, |pages| pages.is_being_truncated()) {
+        if !is_under_way && !caches.pages(node, |pages| pages.is_being_truncated()) {
             self.count_correction()?;
             let shorten = move |caches: &Caches| caches.shorten(node, Pages::is_being_truncated);
-            tokio::spawn(async move { caches.notify_of_pages(node, shorten).await });
+            let shortening = async move { caches.notify_of_pages(node, shorten).await };
+            self.shortening = Some(tokio::spawn(shortening));
         }
         self.watch_for(|believed| believed <= end).await.map(drop)
     }

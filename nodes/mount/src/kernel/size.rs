@@ -287,9 +287,14 @@ impl Caches {
     }
 
     async fn believes_at_least(self: &Arc<Self>, node: NodeId, size: u64) -> bool {
-        let caches = self.clone();
-        let look = move || caches.inode_probe.as_ref()?.visit(node).ok()?.believed_size().ok();
-        matches!(Pool::Looks.run(|| apart(look)).await, Ok(Some(believed)) if believed >= size)
+        self.look_by_handle(node).await.is_some_and(|believed| believed >= size)
+    }
+
+    /// The size that the kernel believes. This waits for no page, so a second look would be no quicker.
+    async fn look_by_handle(self: &Arc<Self>, node: NodeId) -> Option<u64> {
+        let probe = self.inode_probe.clone()?;
+        let look = move || probe.visit(node).ok()?.believed_size().ok();
+        Pool::Looks.run(|| apart(look)).await.ok()?
     }
 
     pub(super) fn lengthen(&self, node: NodeId, (data_version, wanted): (u64, u64)) {
@@ -392,6 +397,9 @@ impl Caches {
 
     /// Where the kernel ends a read. The caller may have pages locked.
     pub(super) async fn believed_size(self: &Arc<Self>, node: NodeId) -> Option<u64> {
+        if let Some(believed) = self.look_by_handle(node).await {
+            return Some(believed);
+        }
         // If the side door brings a new size, that visit waits for those pages, but the next does not.
         let mut patience = LOCK_PATIENCE;
         loop {
