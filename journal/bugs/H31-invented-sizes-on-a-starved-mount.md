@@ -7,16 +7,21 @@
 One part is traced. A mount that finds that it has stood still for 150 ms drops the pages of all open files, and a starved one finds that again and again.
 Each drop took a thread, which then waited for a fetch's page. So the pool ran out, and the fetches had no thread for their corrections of the size.
 
-The rest is not. The log shows that the kernel ignored 200 corrections of a size. Probably each answer comes so late that a newer notice has voided it.
+The other is a pile-up. A fetch gave up its look at the kernel's size after a second at most, and began another, which queued behind the first. Once looks took over a second, none was ever accepted.
+A fetch also began a new correction after each look, though the last had not been answered, and failed at the 200th.
 
 ## Fix
 Only one of those drops may wait for each file's fetches, and the others go around their pages (`Caches::recall_timeouts`). After 25 pauses during an outage, 80 threads wait for 40 files, where 1,039 did.
 
-The rest is open. We also tried to wait longer for each correction that has not ended, to look at the inode ever more rarely, and to give up no look that is only slow.
-With four clusters and twelve spinning processes on four cores, 193 calls were then left waiting, and 177 without any of this. So that was not kept.
+A look by file handle waits for no page, so it is now never given up. A fetch begins a new correction only if its last has ended, or may be waiting for its pages.
+With 200 files, and the mount on one core beside 32 spinning processes, all 400 calls returned within 7 s, twice. Before, 147 were left after 15 s. Beside 8, it took 5 s and had taken 7.
+An earlier try at much the same gained nothing with four clusters on four cores. Nor did this one, on a mount that was stopped for nine tenths of the time.
 
 ## Cost
 None that we know of.
 
 ## Tests
-The case `starved_mount_runs_out_of_threads_during_an_outage`. The rest has none of its own.
+The cases `starved_mount_runs_out_of_threads_during_an_outage` and `reads_never_end_if_each_look_at_the_size_is_slow`.
+
+## Verdict
+The wait without end is fixed. A starved mount is still slow, since each file takes about six looks, each with a thread and two or three requests. Left to try: cheaper looks.

@@ -17,3 +17,13 @@ A look in `/proc`, only where the truncate would have been refused.
 
 ## Tests
 The case `truncate_by_io_uring_gets_eintr`. `unseen_truncate_gets_eintr` is expected to fail.
+
+## Verdict
+Impossible for a caller that the mount cannot see. We have read these in Linux's source:
+
+- `fuse_direct_IO` calls `fuse_do_truncate` if an extending write gives an error, and `fuse_direct_io` gives one before any request if it cannot pin the buffer.
+- `fuse_do_truncate` passes `ATTR_SIZE | ATTR_FILE` and `i_size`. `do_ftruncate` adds only `ATTR_MTIME | ATTR_CTIME`.
+- `update_mtime` drops the first for a size with a file, unless the write-back cache is on. That would send the times, but the kernel then keeps its own size whatever we say (`fuse_get_cache_mask`).
+- `fuse_do_setattr` adds the handle, the lock's owner and `FATTR_KILL_SUIDGID` to both alike, and both have the inode's lock.
+
+Nor can the call be made again unseen: `fuse_dev_do_write` refuses every error from `ERESTARTSYS` on.

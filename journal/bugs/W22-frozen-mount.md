@@ -1,6 +1,6 @@
 # W22. A frozen mount shows replaced bytes
 
-This is fixed for pages while only the mount's own process stands still, and open otherwise.
+This is fixed for pages and sizes while only the mount's own process stands still, and open otherwise.
 
 ## How it showed
 A mount's process was stopped. Another mount replaced a page and synced it, and a mapping and `sendfile` on the first still gave the old bytes.
@@ -15,11 +15,16 @@ If the mount has given no sign of life for 0.1 s, the deputy drops each file's p
 A drop waits at a dirty page until the mount has answered its write-back, so no store is lost. It also waits at a page that is being fetched. So each drop has a task of its own, and one that takes over 8 ms is begun again in four parts.
 The deputy is not the watchdog, which therefore never waits, and frees those tasks if the mount is killed.
 
+`sendfile` also ends at the kernel's size without a request, so the deputy [invents a greater one](W3-reads-that-do-not-ask.md), which the mount has offered it (`io/fuse/src/offers.rs`).
+It first drops the pages and passes the inode's lock. That waits for any fetch or `lseek` whose answer the mount had decided on. It raises the size only if the mount has not touched its ledger since,
+and the mount looks for such sizes whenever it takes the ledger. So nothing is answered in ignorance of one, and the mount takes it back when it wakes.
+
 ## What is left
 - **The deputy is frozen too,** as with a whole container or machine. Nothing of ours runs then. A trial in which fanotify made every read ask mended the calls and not the mappings. It also made `cp` of a growing log fail,
   and cached reads a hundred times slower. The only other way is for every sync to wait for a silent reader without end, which breaks D7.
 - **A dirty page** stays readable by `sendfile` while it waits for its write-back (`fuse_launder_folio`). It is old only once its mount has been silent for a write lease. The deputy has 128 tasks with which to go around such pages.
-- **Sizes.** `sendfile` ends at the kernel's size without a request. The deputy could [invent a greater one](W3-reads-that-do-not-ask.md), but the mount may have been stopped just before it answers a fetch of the last page.
+- **Sizes,** where that drop or that lock waits for the mount, or the file is open with `O_APPEND`. The deputy cannot tell a call that the mount has yet to read from one whose answer is decided,
+  after which a greater size would show zeros (`fuse_short_read`). And each file takes a task, so thousands take too long.
   The kernel then ignores that the answer is short (`fuse_short_read`), and shows zeros up to the invented size. That has not been built.
 
 **The first two have no fix.** `filemap_splice_read` looks only at the size and at whether a page is up to date, so only a running task can stop it, and a dirty page cannot go before the mount has answered.
@@ -28,10 +33,11 @@ The deputy would also have to drop the padded last page and pass the file's lock
 
 ## Cost
 Each mount has one more process, which wakes 40 times a second. A mount that stalls for about half a read lease loses the cached pages of its open files.
+The plans now cover every file that is open for reading, four times a second. After a longer stall each costs a look at its inode, and until then [W7](W7-size-of-kept-writes.md) shows 64 MiB too much.
 
 ## Tests
 The cases `mapping_on_a_frozen_mount_shows_replaced_bytes`, `sendfile_on_a_frozen_mount_sends_replaced_bytes` and `frozen_mount_loses_its_old_pages_and_none_of_its_stores`.
-`mapping_on_a_mount_that_is_frozen_with_its_deputy` and `sendfile_on_a_frozen_mount_misses_a_synced_append` are expected to fail.
+For sizes, `sendfile_on_a_frozen_mount_misses_a_synced_append` and `reads_that_waited_for_a_frozen_mount_are_wrong`. `mapping_on_a_mount_that_is_frozen_with_its_deputy` is expected to fail.
 
 ## Attack
 A mount was frozen until its deputy's tasks waited at a dirty page, or at one that was being fetched. It was then killed, told to stop, unmounted by force, or killed with all of its processes.
@@ -39,3 +45,6 @@ On Linux 7.3 no process was left and no caller stuck. A mount that was frozen pa
 
 **On 6.12 the deputy widens [H23](H23-killed-with-its-watchdog.md).** If the watchdog is killed too, the waiting tasks keep the connection open, and callers stay stuck until `umount -f`. Killing only the mount frees them.
 The deputy stays, since old bytes are worse. This way to H23 has no case of its own.
+
+## Verdict
+Fixed for a mount whose own process is frozen, but for the files above. Impossible if the deputy is frozen too. Left to try: to have the mount mark in the table which files have a request in hand, so that the deputy could pass the calls that came after the freeze.

@@ -28,3 +28,9 @@ After appends that race, the size of a file that was open only for writing staye
 The offset of the racing append itself cannot be mended. It is the kernel's size from before the request, plus the count in our answer, which may not exceed what was sent. `SEEK_CUR` asks us nothing, and `fuse_dev_do_write` refuses `ERESTARTSYS`.
 We tried setting it from outside, through a copy of the descriptor from `pidfd_getfd`. Set before the answer, it was overwritten 3 times of 3. Set after it, the program had read it first, 3 times of 3.
 Only failing the append would be left, and racing appends are what a shared log is made of.
+
+## Verdict
+The offset of a racing append is impossible to mend. In Linux's source, `fuse_direct_write_iter` calls `generic_write_checks` with no request before it. `fuse_direct_io` adds our counts to that offset, and `fuse_file_llseek` asks nothing for `SEEK_CUR`.
+
+The running append is open, and we have made no attempt. `fuse_write_update_attr` raises the size only after our answer. Left to try: to raise it before the append is committed.
+Every fetch of the last page and every `stat` on that mount would then have to wait for the commit, or they would take the size back.

@@ -23,3 +23,7 @@ The cases `size_of_kept_writes_goes_back` and `size_of_refused_writes_is_shown`,
 
 ## Attack
 A write that fails where it used to be kept breaks no promise: only writes that have returned must be kept. SQLite in both modes, a rename and `baton down` were tried on a full store, and lost nothing.
+
+## Verdict
+Impossible, unless [W3](W3-reads-that-do-not-ask.md) comes back. In Linux's source, `fuse_update_get_attr` sends no request for `AT_STATX_DONT_SYNC`, and `do_vfs_ioctl` answers `FIONREAD` on a regular file from `i_size`, without calling the file system.
+`fuse_direct_IO` returns 0 for a read at that same `i_size` before any request, and fanotify did not mend `copy_file_range`. A mount that is cut off does not know whether the file has grown, so no one number is right for both.
