@@ -14,7 +14,7 @@ A fetch also began a new correction after each look, though the last had not bee
 Only one of those drops may wait for each file's fetches, and the others go around their pages (`Caches::recall_timeouts`). After 25 pauses during an outage, 80 threads wait for 40 files, where 1,039 did.
 
 A look by file handle waits for no page, so it is now never given up. A fetch begins a new correction only if its last has ended, or may be waiting for its pages.
-With 200 files, and the mount on one core beside 32 spinning processes, all 400 calls returned within 7 s, twice. Before, 147 were left after 15 s. Beside 8, it took 5 s and had taken 7.
+With 200 files, and the mount on one core beside 32 spinning processes, all 400 calls returned after 6 or 7 s, in two runs. Before, 147 were left after 15 s. Beside 8, it took 5 s and had taken 7.
 An earlier try at much the same gained nothing with four clusters on four cores. Nor did this one, on a mount that was stopped for nine tenths of the time.
 
 ## Cost
