@@ -8,5 +8,12 @@ The truncate had its answer, and its thread waited in `truncate_pagecache` for t
 The mount then raised the kernel's size. In the case it invents one, since `Size::before_inventing` waits for the cuts of its own calls and not for that of a late answer.
 The fetch is short, and must have the size lowered before it answers. That cannot happen, so it goes on until its 200 corrections are spent.
 
+## Fix
+No size is invented while a change that has had its answer may be waiting for a fetch. Another mount's truncate can close the same cycle, so a fetch that has tried for a second
+to lower the size behind one such change now fails. Linux repeats it if it was a readahead.
+
+## Cost
+Until that fetch ends, `sendfile` and its like can miss an append on a mount that is cut off, as in [W30](W30-zeros-over-an-append.md).
+
 ## Test
-The case `size_is_invented_behind_a_truncate_that_waits_for_a_fetch` is expected to fail.
+The case `size_is_invented_behind_a_truncate_that_waits_for_a_fetch`. The cycle with another truncate has none.

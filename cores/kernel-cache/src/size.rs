@@ -531,6 +531,13 @@ impl Size {
         self.late_cut.filter(|cut| cut.is_overrun && cut.at < end).map(|cut| cut.at)
     }
 
+    /// The answer to a change whose thread may be waiting for a page. If it is a truncate's, the kernel
+    /// takes in no smaller size until then.
+    pub fn unfinished_change(&self) -> Option<Late> {
+        let is_late = self.late.as_ref().is_some_and(|it| it.sets && !it.is_beyond_proof);
+        (is_late || self.late_cut.is_some()).then_some(Late(self.late_answers))
+    }
+
     /// Whether there is a cut whose end only the inode's lock can show.
     pub fn has_late_cut(&self) -> bool {
         self.late_cut.is_some()

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use baton_fuse::{Errno, NodeId};
-use baton_kernel_cache::{Pages, Size};
+use baton_kernel_cache::{Late, Pages, Size};
 use baton_protocol::Inode;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
@@ -34,6 +34,8 @@ pub struct Fetching<'a> {
     corrections: u32,
     /// The last try to shorten the file.
     shortening: Option<JoinHandle<()>>,
+    /// The change that those tries have found unfinished, and since when.
+    behind: Option<(Late, Instant)>,
     /// How many sizes had been invented when we last looked at the kernel's.
     inventions: u64,
     /// A cut short of this takes the pages away whole, and no stores with them.
@@ -50,6 +52,7 @@ impl<'a> Fetching<'a> {
             is_settled: false,
             corrections: 0,
             shortening: None,
+            behind: None,
             inventions: 0,
             harmless_below: 0,
         }
@@ -143,6 +146,14 @@ impl<'a> Fetching<'a> {
     pub async fn shorten(&mut self, end: u64) -> Result<()> {
         let (caches, node) = (self.caches.clone(), self.node);
         let _sizing = Transfer::sizing(self.caches, node);
+        let change = caches.size(node, |size| size.unfinished_change());
+        let earlier = self.behind.filter(|(it, _)| Some(*it) == change);
+        self.behind = earlier.or_else(|| change.map(|it| (it, Instant::now())));
+        // That change may be waiting for our pages. The kernel repeats a readahead that fails.
+        if self.corrections > 1 && earlier.is_some_and(|(_, at)| at.elapsed() > MARK_PATIENCE) {
+            tracing::info!(node = node.0, "a read fails, since a truncate is waiting for its page");
+            return Err(Errno::IO.into());
+        }
         // A try that has had no answer yet is only slow. One that has may be waiting for our pages.
         let is_under_way = self.shortening.as_ref().is_some_and(|it| !it.is_finished())
             && caches.size(node, |size| size.own_cut_below(u64::MAX)).is_none();

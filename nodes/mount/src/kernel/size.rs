@@ -418,7 +418,12 @@ impl Caches {
         self.forget_attrs(node);
         // An `lseek` to the end has the inode's lock from before it asks until it has taken the size.
         // So may a call that waits for the cluster, and then none is left that has had its answer.
-        let passed = timeout(MARGIN, self.expire_names(node, Vec::new()));
+        // But a truncate that waits for a fetch would keep that from taking the size back.
+        let may_wait = |it: &mut Pages| it.has_fetches() && it.size().unfinished_change().is_some();
+        let passed = async {
+            let mut pass = pin!(self.expire_names(node, Vec::new()));
+            while timeout(MARGIN, &mut pass).await.is_err() && self.pages(node, may_wait) {}
+        };
         // The last page is padded with zeros.
         let dropped = self.drop_around_fetches(node, least);
         _ = futures::join!(passed, dropped);
