@@ -25,11 +25,8 @@ and the mount looks for such sizes whenever it takes the ledger. So nothing is a
 - **A dirty page** stays readable by `sendfile` while it waits for its write-back (`fuse_launder_folio`). It is old only once its mount has been silent for a write lease. The deputy has 128 tasks with which to go around such pages.
 - **Sizes,** where that drop or that lock waits for the mount, or the file is open with `O_APPEND`. The deputy cannot tell a call that the mount has yet to read from one whose answer is decided,
   after which a greater size would show zeros (`fuse_short_read`). And each file takes a task, so thousands take too long.
-  The kernel then ignores that the answer is short (`fuse_short_read`), and shows zeros up to the invented size. That has not been built.
 
 **The first two have no fix.** `filemap_splice_read` looks only at the size and at whether a page is up to date, so only a running task can stop it, and a dirty page cannot go before the mount has answered.
-**The third has a fix left to try.** The deputy and the mount would have to agree, in their shared table, that no answer about a file is on its way before a size is invented, and the mount would have to take that size back before its next answer.
-The deputy would also have to drop the padded last page and pass the file's lock first, as the mount does. A mistake in any of that puts zeros into a file's copy, which is worse than a copy that ends early. And it would not help a frozen container.
 
 ## Cost
 Each mount has one more process, which wakes 40 times a second. A mount that stalls for about half a read lease loses the cached pages of its open files.
