@@ -253,6 +253,13 @@ pub async fn do_chore(driver: &impl Driver, chore: Chore) {
             driver.expire_names(dir, Vec::new()).await;
             driver.with_ledger(|ledger| ledger.end_unlink(file));
         }
+        Chore::Leave(dir) => {
+            let mut left = driver.with_ledger(|ledger| ledger.names_left_in(dir));
+            while left > 0 {
+                driver.expire_names(dir, Vec::new()).await;
+                left = driver.with_ledger(|ledger| ledger.have_left(dir, left));
+            }
+        }
         Chore::Move { dir, to, until, mover } => {
             move_directory(driver, dir, to, until, mover).await
         }

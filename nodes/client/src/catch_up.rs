@@ -112,6 +112,13 @@ impl Client {
         self.driver().ask(Op::CatchUp { id }).await.map(drop)
     }
 
+    /// The same after a directory's rename, since their kernels answer `getcwd` without asking. It is made
+    /// whether they hear or not, so this waits only so long, and cannot fail.
+    pub async fn show_new_place(&self, dir: Id) {
+        let host = &self.driver().host;
+        select(pin!(self.let_others_catch_up(dir)), host.sleep(host.leases().read / 2)).await;
+    }
+
     /// The same after a change of owner, which their kernels would not ask about either, and for the
     /// name by which they may reach the inode without asking. The change is in force whether they hear
     /// or not, and one of them may be waiting for a lock that our caller has. So this waits only so

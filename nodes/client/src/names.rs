@@ -206,7 +206,17 @@ impl Client {
         to: &Name,
         mode: RenameMode,
     ) -> Result<()> {
-        self.as_one_call(self.rename_in_turn((from_dir, from), (to_dir, to), mode)).await
+        self.rename_entry((from_dir, from), (to_dir, to), mode).await.map(drop)
+    }
+
+    /// The same. Returns what the two names led to before.
+    pub async fn rename_entry(
+        &self,
+        from: (Id, &Name),
+        to: (Id, &Name),
+        mode: RenameMode,
+    ) -> Result<(Entry, Option<Entry>)> {
+        self.as_one_call(self.rename_in_turn(from, to, mode)).await
     }
 
     async fn rename_in_turn(
@@ -214,7 +224,7 @@ impl Client {
         (from_dir, from): (Id, &Name),
         (to_dir, to): (Id, &Name),
         mode: RenameMode,
-    ) -> Result<()> {
+    ) -> Result<(Entry, Option<Entry>)> {
         let (is_kept, prepared) = Default::default();
         let exchanged = (mode == RenameMode::Exchange).then_some((from_dir, from));
         let turn = Turn { client: self, dir: to_dir, name: to, exchanged, is_kept, prepared };
@@ -232,7 +242,7 @@ impl Client {
             };
             match attempt.await {
                 Err(Error::Refused(Refusal::Raced)) => {}
-                outcome => return outcome,
+                outcome => return outcome.map(|()| (entry, None)),
             }
         }
         self.unraced(|| self.try_rename((from_dir, from), &turn, mode)).await
@@ -243,7 +253,7 @@ impl Client {
         (from_dir, from): (Id, &Name),
         turn: &Turn<'_>,
         mode: RenameMode,
-    ) -> Result<()> {
+    ) -> Result<(Entry, Option<Entry>)> {
         let (to_dir, to) = (turn.dir, turn.name);
         let source = async {
             let entry = self.lookup(from_dir, from).await?.value.ok_or(Refusal::NotFound)?;
@@ -256,15 +266,22 @@ impl Client {
         let returning = replaced.filter(|_| exchange);
         let gains_directory =
             [returning, Some(entry)].map(|it| it.is_some_and(|it| it.id.is_directory()));
-        let ancestry = match from_dir != to_dir && gains_directory.contains(&true) {
-            true => self.ancestry([from_dir, to_dir], gains_directory).await?,
-            false => Vec::new(),
+        let climb = || async {
+            match from_dir != to_dir && gains_directory.contains(&true) {
+                true => self.ancestry([from_dir, to_dir], gains_directory).await,
+                false => Ok(Vec::new()),
+            }
         };
+        let ancestry = climb().await?;
         let is_above = |entry: Entry| ancestry.iter().any(|(dir, _)| *dir == entry.id);
         let verdict = match replaced {
             None if exchange => Some(Err(Refusal::NotFound)),
+            // A directory has one name, so it has moved between the two lookups.
+            Some(it) if it == entry && it.id.is_directory() && (from_dir, from) != (to_dir, to) => {
+                Some(Err(Refusal::Raced))
+            }
             Some(_) if mode == RenameMode::NoReplace => Some(Err(Refusal::Exists)),
-            Some(other) if other == entry => Some(Ok(())),
+            Some(other) if other == entry => Some(Ok((entry, replaced))),
             _ if is_above(entry) => Some(Err(Refusal::Invalid)),
             Some(other) if is_above(other) && exchange => Some(Err(Refusal::Invalid)),
             Some(other) if is_above(other) => Some(Err(Refusal::NotEmpty)),
@@ -274,7 +291,8 @@ impl Client {
         if let Some(verdict) = verdict {
             // The names were read one at a time, and may never have been so together.
             let unchanged = self.lookup(from_dir, from).await?.value == Some(entry)
-                && self.lookup(to_dir, to).await?.value == replaced;
+                && self.lookup(to_dir, to).await?.value == replaced
+                && climb().await? == ancestry;
             return Ok(if unchanged { verdict } else { Err(Refusal::Raced) }?);
         }
         if let Some(other) = replaced.filter(|_| exchange) {
@@ -286,7 +304,7 @@ impl Client {
         if let Some(other) = replaced {
             drop(self.check_unless_removed(other.id).await);
         }
-        Ok(())
+        Ok((entry, replaced))
     }
 
     /// Makes a link, an unlink or a rename. One that spans shards does not wait for the recall of a

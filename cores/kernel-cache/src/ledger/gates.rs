@@ -24,6 +24,8 @@ pub struct Change {
     believed: Vec<Vec<Option<NodeId>>>,
     /// Those of their directories of which the kernel named only a stand-in.
     unlocked: Vec<NodeId>,
+    /// The inodes of which the kernel found a double by one of the names.
+    doubled: Vec<NodeId>,
 }
 
 impl Change {
@@ -99,6 +101,8 @@ impl Ledger {
             gate.doubt(&place.1, doubt);
             dir.recall_gate(node, recall);
         });
+        let named = self.gate(place.0).and_then(|gate| gate.last_node(&place.1)).flatten();
+        self.each(named.as_slice(), |_, it| it.revoked_name = Some(Box::new(place.clone())));
     }
 
     /// The client has the directory's attributes, but no lease that would cover its long names.
@@ -168,6 +172,12 @@ impl Ledger {
                 self.each(&[real], |_, real| real.changes_elsewhere += 1);
                 change.unlocked.push(real);
             }
+            // Nor that a double's inode is changed.
+            if let Some((_, real)) = self.doubles.remove(&place) {
+                recall.attrs.extend(self.attrs_changing(real).attrs);
+                self.each(&[real], |_, it| it.doubles_due = 0);
+                change.doubled.push(real);
+            }
             change.places.push(place);
         }
         (change, recall)
@@ -186,6 +196,7 @@ impl Ledger {
             self.each(&[dir], |_, dir| dir.unrest.changed_by_us(now));
             self.id(dir).into_iter().for_each(|id| self.overtake(Stale::Name(id, name.clone())));
         }
+        change.doubled.into_iter().for_each(|real| self.attrs_changed(real));
         for real in change.unlocked {
             self.each(&[real], |_, it| {
                 it.changes_elsewhere = it.changes_elsewhere.saturating_sub(1)
@@ -199,7 +210,7 @@ impl Ledger {
         self.places.renamed(from, to, exchange);
     }
 
-    /// The name by which the kernel last found the inode. It may have been renamed since.
+    /// The name by which the kernel last found the inode. Another mount may have renamed it since.
     pub fn last_place(&self, node: NodeId) -> Option<(Id, Name)> {
         let (dir, name) = self.nodes.get(&node)?.found_by.clone()?;
         Some((self.id(dir)?, name))

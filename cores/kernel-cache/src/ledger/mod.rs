@@ -4,6 +4,7 @@
 //! **promise** recorded here, ending before the lease does, so that a revocation knows what to take
 //! back and can skip the kernel altogether where nothing was promised.
 
+mod doubles;
 mod gates;
 mod links;
 mod live;
@@ -23,6 +24,7 @@ use baton_protocol::{Entry, Id, Ino, Inode, Kind, Tick, acl};
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use self::doubles::LeftName;
 pub use self::gates::Change;
 use self::live::{Live, Standing};
 pub use self::names::{Found, Naming, Occasion, Terms};
@@ -61,6 +63,14 @@ struct Node {
     found_by: Option<Place>,
     /// The directory of that name, or the one into which the kernel has renamed it since.
     found_in: Option<NodeId>,
+    /// The last of its names that was revoked while it had a timeout.
+    revoked_name: Option<Box<Place>>,
+    /// So many more lookups of this directory may be those of a rename whose source is inside it.
+    doubles_due: u8,
+    /// A call that found it by a new name has been made to start again.
+    was_refused: bool,
+    /// When this directory, or one below it, was last used, as far as we know.
+    used_at: Option<Tick>,
     /// Entries sent, less those forgotten.
     lookups: u64,
     /// The stand-ins for this directory, which keep it in the ledger.
@@ -96,6 +106,10 @@ impl Node {
             kind: entry.kind,
             found_by: None,
             found_in: None,
+            revoked_name: None,
+            doubles_due: 0,
+            was_refused: false,
+            used_at: None,
             lookups: 0,
             stand_ins: 0,
             attrs_until: Tick(0),
@@ -132,6 +146,10 @@ pub struct Ledger {
     places: Places,
     /// The renames that the kernel has asked for, and that we have yet to answer.
     renames: Vec<[Place; 2]>,
+    /// The doubles that no change has used yet, each with its real node.
+    doubles: FxHashMap<Place, (NodeId, NodeId)>,
+    /// We are waiting for the locks of their directories.
+    left_names: Vec<LeftName>,
     /// The files that the kernel has, and has been told to have several names.
     linked: FxHashSet<Id>,
     /// One of those for each removal of a name that the kernel may have yet to take in.
@@ -169,6 +187,8 @@ impl Ledger {
         let mut ledger = Ledger {
             places: Places::default(),
             renames: Vec::new(),
+            doubles: FxHashMap::default(),
+            left_names: Vec::new(),
             linked: FxHashSet::default(),
             unlinks: Vec::new(),
             takers: FxHashMap::default(),
@@ -269,6 +289,10 @@ impl Ledger {
         self.last_stand_in
     }
 
+    pub fn is_stand_in(node: NodeId) -> bool {
+        node.0 > STAND_INS
+    }
+
     pub fn stands_in_for(&self, node: NodeId) -> Option<NodeId> {
         (node.0 > STAND_INS).then(|| self.node(self.id(node)?)).flatten()
     }
@@ -307,8 +331,14 @@ impl Ledger {
             return;
         }
         let id = known.id;
-        if let Some(real) = self.stands_in_for(node) {
-            self.each(&[real], |_, real| real.stand_ins -= 1);
+        self.strike_double(node);
+        if Ledger::is_stand_in(node) && !id.is_directory() {
+            // Nothing else on the books knows of a file's double.
+        } else if let Some(real) = self.stands_in_for(node) {
+            self.each(&[real], |_, real| {
+                real.stand_ins -= 1;
+                real.doubles_due *= u8::from(real.stand_ins > 0);
+            });
             self.forget(real, 0);
         } else if let Some(twin) = self.strike_twin(node) {
             self.by_id.insert(id, twin);
@@ -386,6 +416,9 @@ impl Ledger {
         let is_old_or_twin = self.is_old_or_twin(node);
         self.linked.extend((inode.nlink > 1 && !id.is_directory()).then_some(id));
         let is_misplaced = self.is_misplaced(node, inode);
+        if id.is_directory() {
+            self.note_use(node, now);
+        }
         let known = self.nodes.get_mut(&node).expect("it has an id");
         let acl = acl::xattr(inode, acl::ACCESS);
         known.has_changed_hands |= !known.has_the_owner_of(inode);
@@ -599,6 +632,7 @@ impl Ledger {
         assert!(self.live.iter().chain(self.by_id.values()).all(|it| self.nodes.contains_key(it)));
         assert!(self.by_age.len() <= 2 * self.nodes.len());
         assert!(self.recent.len() <= REVOCATIONS_KEPT);
+        assert!(self.doubles.values().all(|it| self.nodes.contains_key(&it.0)));
         assert!(self.linked.iter().all(|id| self.by_id.contains_key(id)));
         self.check_twins();
         self.places.check_invariants();

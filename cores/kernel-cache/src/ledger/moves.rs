@@ -1,5 +1,7 @@
 //! Which directories the kernel has under a parent that they have left.
 
+use std::time::Duration;
+
 use baton_client_core::Stale;
 use baton_protocol::{Inode, Name, Tick};
 use rustc_hash::FxHashSet;
@@ -8,7 +10,30 @@ use super::Ledger;
 use crate::node_id::NodeId;
 use crate::places::{MADE_UP, Place};
 
+/// A use is noted no more often than this.
+const USE_NOTED_EVERY: Duration = Duration::from_millis(100);
+
 impl Ledger {
+    /// Some process may keep the directory from now on, and with it those above.
+    pub fn note_use(&mut self, dir: NodeId, now: Tick) {
+        let mut next = Some(dir);
+        while let Some(dir) = next.filter(|it| !self.was_used_within(*it, USE_NOTED_EVERY, now))
+            && let Some(known) = self.nodes.get_mut(&dir)
+        {
+            known.used_at = Some(now);
+            next = self.places.of(dir).last().map(|place| place.0);
+        }
+    }
+
+    pub fn was_used_within(&self, dir: NodeId, time: Duration, now: Tick) -> bool {
+        self.nodes.get(&dir).and_then(|it| it.used_at).is_some_and(|at| now < at + time)
+    }
+
+    /// The directories that the kernel has above this one, but for the root, from the nearest up.
+    pub fn ancestors(&self, dir: NodeId) -> Vec<NodeId> {
+        self.places.ancestry(dir).map(|it| it.0).filter(|it| *it != NodeId::ROOT).collect()
+    }
+
     /// Whether `..` may lead elsewhere than these attributes say. If so they get no timeout, so that each
     /// walk asks first.
     pub fn is_misplaced(&self, dir: NodeId, inode: &Inode) -> bool {

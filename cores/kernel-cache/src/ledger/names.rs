@@ -16,8 +16,10 @@ use std::time::Duration;
 use baton_client_core::{Attr, Leased, Stale};
 use baton_protocol::{Entry, Id, Inode, Kind, Name, Tick};
 
+use super::doubles::LOOKUPS_OF_A_TARGET;
 use super::{Ledger, RequestContext, STAND_INS};
 use crate::node_id::NodeId;
+use crate::places::Place;
 use crate::recall::Chore;
 use crate::timing::{LONG_NAME_TIMEOUT, MARGIN, NAME_LEASE, NAME_TIMEOUT};
 
@@ -104,6 +106,10 @@ impl Ledger {
         if self.has_moved(entry.value, &place, now) {
             let node = self.stand_in(entry.value, &attr.value);
             self.places.add(node, place);
+            let real = NodeId(entry.value.ino.0);
+            if dir == real || self.places.ancestry(dir).any(|it| it.0 == real) {
+                self.each(&[real], |_, it| it.doubles_due = LOOKUPS_OF_A_TARGET);
+            }
             return Terms { node, name_timeout: zero, attr_timeout: zero, chore: None };
         }
         let node = self.remember(entry.value, &attr.value);
@@ -111,7 +117,7 @@ impl Ledger {
         let is_new = known.lookups == 1;
         let is_found_as_before =
             known.found_by.replace(place.clone()).is_some_and(|it| it == place);
-        known.found_in = Some(dir);
+        (known.found_in, known.was_refused) = (Some(dir), false);
         if is_directory && occasion == Occasion::Change {
             known.unrest.changed_by_us(now);
         }
@@ -148,9 +154,12 @@ impl Ledger {
         Some(known.found_in.and_then(|dir| self.id(dir)).unwrap_or(known.id.home()))
     }
 
-    /// A rename of ours has put the inode into this directory.
-    pub fn moved_into(&mut self, entry: Entry, dir: NodeId) {
-        self.each(&[self.node_for(entry.ino)], |_, known| known.found_in = Some(dir));
+    /// A rename of ours has moved the inode.
+    pub fn moved(&mut self, entry: Entry, from: &Place, to: &Place) {
+        self.each(&[self.node_for(entry.ino)], |_, known| {
+            known.found_in = Some(to.0);
+            known.found_by.iter_mut().filter(|it| *it == from).for_each(|it| *it = to.clone());
+        });
     }
 
     /// For attributes that answer a change of them, or a file handle. They get no timeout, since the

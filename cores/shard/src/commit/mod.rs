@@ -125,6 +125,27 @@ impl Clients {
         Ok(())
     }
 
+    /// A kernel goes on using an owner, or a directory's place, that has been revoked. So those who cache the
+    /// inode now are among those whom a `CatchUp` reaches after this session's change.
+    pub fn keep_watchers(&mut self, cx: &Context, id: Id, (credential, session): (u64, SessionId)) {
+        let Clients { caps, sessions, callbacks, .. } = self;
+        let watchers = Vec::from_iter(callbacks.expected_holders(id));
+        let watchers = watchers.into_iter().filter_map(|it| sessions.of(it));
+        let holders = caps.holders(Cap::Inode(id)).filter_map(|it| sessions.get(it));
+        for client in holders.chain(watchers) {
+            if client.session() != session && client.lease_until() > cx.now() {
+                callbacks.expect_hold(cx, id, (credential, client.session()));
+            }
+        }
+    }
+
+    /// The same, if these steps rename the directory.
+    pub fn watch_a_move(&mut self, cx: &Context, id: Id, steps: &[Step], by: (u64, SessionId)) {
+        if steps.iter().any(|step| matches!(step, Step::Reparent(_))) {
+            self.keep_watchers(cx, id, by);
+        }
+    }
+
     /// `Ok` once no session but the request's may buffer changes to `id`.
     pub fn recall_buffer(
         &mut self,

@@ -301,6 +301,9 @@ impl Handler<'_> {
                         false,
                     )
                 })?;
+                for (id, steps) in &plan {
+                    self.clients.watch_a_move(self.cx, *id, steps, admitted.owner());
+                }
                 draft = self.draft();
                 draft.steps(&plan)?;
             }
@@ -367,25 +370,15 @@ impl Handler<'_> {
         }
     }
 
-    /// A kernel goes on testing ownership with attributes that have been revoked. So those who cache
-    /// the inode now are among those whom a `CatchUp` reaches after the change. An open directory takes
-    /// no hold, so its watchers are also kept through the other changes that may come before a `chown`.
+    /// An open directory takes no hold, so its watchers are also kept through the other changes that may come
+    /// before a `chown`.
     fn watch_for_a_new_owner(&mut self, id: Id, change: &AttrChange, request: &Admitted) {
         let changes_hands = |old: Inode| {
             change.uid.is_some_and(|it| it != old.uid) || change.gid.is_some_and(|it| it != old.gid)
         };
         let is_chown = change.uid.or(change.gid).is_some();
-        if !(id.is_directory() || is_chown && self.draft().inode(id).is_ok_and(changes_hands)) {
-            return;
-        }
-        let Clients { caps, sessions, callbacks, .. } = &mut *self.clients;
-        let watchers = Vec::from_iter(callbacks.expected_holders(id));
-        let watchers = watchers.into_iter().filter_map(|it| sessions.of(it));
-        let holders = caps.holders(Cap::Inode(id)).filter_map(|it| sessions.get(it));
-        for client in holders.chain(watchers) {
-            if client.session() != request.session && client.lease_until() > self.cx.now() {
-                callbacks.expect_hold(self.cx, id, (request.rights.credential, client.session()));
-            }
+        if id.is_directory() || is_chown && self.draft().inode(id).is_ok_and(changes_hands) {
+            self.clients.keep_watchers(self.cx, id, request.owner());
         }
     }
 

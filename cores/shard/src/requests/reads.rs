@@ -71,7 +71,7 @@ impl Handler<'_> {
                 }
                 let Clients { caps, sessions, callbacks, liveness, .. } = &mut *self.clients;
                 caps.clear_old_times(self.cx, sessions, (admitted, callbacks.arrivals()))?;
-                // Only a change of its attributes gives a directory watchers.
+                // Only a change of its attributes, or its rename, gives a directory watchers.
                 if callbacks.expected_holders(id).next().is_some() {
                     callbacks.catch_up(self.cx, (sessions, liveness), id, admitted)?;
                 }

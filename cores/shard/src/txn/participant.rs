@@ -273,6 +273,7 @@ fn prepare(
     ends.retain(|cap| !matches!(cap, Cap::Times(_)));
     // A recall can take a write lease, and the earlier parts' intents would stay all that time.
     clients.recall_directories(cx, &ends, call.session).map_err(|_| Error::Delegated)?;
+    clients.watch_a_move(cx, id, steps, (command.credential, call.session));
     let intent = Intent { txn, steps: steps.to_vec(), coordinator, part, is_stuck: false };
     let edits = vec![Edit::Intent { id, call, intent: Some(intent) }];
     clients.commit(cx, Change { edits, ends, ..Change::default() }, call.session, |_| None)?;

@@ -247,7 +247,10 @@ impl Callbacks {
             let is_silent = if cx.state.own.holds.contains_key(&key) {
                 liveness.is_silent(cx, sessions, id, holder)
             } else {
-                sessions.of(holder).is_none_or(|it| !it.is_linked() && it.lease_until() <= cx.now())
+                // A directory's change has waited for that lease already.
+                sessions.of(holder).is_none_or(|it| {
+                    (id.is_directory() || !it.is_linked()) && it.lease_until() <= cx.now()
+                })
             };
             if has_waited_enough || is_silent {
                 self.catching_up.remove(&key);

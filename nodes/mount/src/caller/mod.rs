@@ -121,6 +121,16 @@ pub async fn changes_directory(thread: u32) -> bool {
     call.is_some_and(|it| matches!(it.number, libc::SYS_chdir | libc::SYS_fchdir))
 }
 
+/// Whether the thread is in one of the `rename` calls, if we can see it.
+pub async fn renames(thread: u32) -> Option<bool> {
+    Some(match system_call(thread).await?.number {
+        libc::SYS_renameat | libc::SYS_renameat2 => true,
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_rename => true,
+        _ => false,
+    })
+}
+
 /// Whether the thread is in one of the `chown` calls, if we can see it.
 pub async fn changes_owner(thread: u32) -> Option<bool> {
     Some(match system_call(thread).await?.number {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_client::Attr;
+use baton_client::{Attr, Error};
 use baton_fuse::{Caller, Errno, HandleId, NodeId, page_size};
 use baton_kernel_cache::{Pages, Transit};
 use baton_protocol::Inode;
@@ -185,6 +185,12 @@ impl Files {
     /// Finds data or a hole. What a mapping has stored into a hole is data.
     pub async fn seek(&self, open: &OpenFile, offset: u64, whence: i32) -> Result<u64> {
         self.follow_stores(open.node).await;
-        open.seek(offset, whence).await
+        let (found, id) = (open.seek(offset, whence).await?, open.file.id());
+        // The last hole shows the size, so what is buffered must be committed as for a `stat`.
+        let shows_writes = whence == libc::SEEK_HOLE && self.client.is_dirty(id);
+        if shows_writes && self.client.commit_what_is_shown(id).await == Err(Error::Lost) {
+            return open.seek(offset, whence).await;
+        }
+        Ok(found)
     }
 }

@@ -1,14 +1,15 @@
 //! Our own changes of names, which the kernel must stop trusting before anybody can see them.
 
 use baton_client::{Leased, RenameMode};
-use baton_fuse::{Errno, NodeId, Operation};
-use baton_kernel_cache::duties::{self, Driver};
-use baton_kernel_cache::{Change, Chore, Place};
+use baton_fuse::{Caller, Errno, NodeId, Operation};
+use baton_kernel_cache::duties::{self, Driver, Position};
+use baton_kernel_cache::{Change, Chore, Found, Place};
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Name};
 use futures::future::OptionFuture;
 
 use super::{Names, in_directory};
+use crate::caller;
 use crate::convert::Result;
 use crate::kernel::{Caches, Changing};
 
@@ -40,6 +41,56 @@ impl Names {
         Some(changing)
     }
 
+    /// Whether this lookup may be the second of a rename whose first has found the same inode, by a name that it
+    /// has lost since.
+    pub(super) async fn needs_a_double(
+        &self,
+        dir: NodeId,
+        caller: Caller,
+        found: &Found,
+    ) -> Result<bool> {
+        let (entry, here) = (found.entry.value, (dir, found.name.clone()));
+        let (node, mut others, was_inside_itself) = {
+            let ledger = self.caches.ledger();
+            let others = ledger.other_names(entry, &here, caller.thread);
+            (ledger.node_for(entry.ino), others, ledger.was_inside_itself(entry))
+        };
+        let cached =
+            |(dir, name): &Place| self.client.cached_name(self.caches.id(*dir).ok()?, name);
+        others.retain(|it| cached(it).is_none_or(|it| it.value != Some(entry)));
+        if others.is_empty() && !was_inside_itself {
+            return Ok(false);
+        }
+        let has_one_name = entry.id.is_directory() || found.attr.value.nlink == 1;
+        match caller::renames(caller.thread).await {
+            _ if caller.is_the_mount() => {}
+            Some(true) if self.caches.position(caller.thread) == Position::Walking => {}
+            Some(true) if has_one_name => return Ok(true),
+            Some(true) => {
+                for (dir, name) in &others {
+                    let Ok(dir) = self.caches.id(*dir) else { continue };
+                    if !self.client.lookup(dir, name).await.is_ok_and(|it| it.value == Some(entry))
+                    {
+                        return Ok(true);
+                    }
+                }
+            }
+            None if was_inside_itself => return Ok(true),
+            None if has_one_name && self.caches.ledger().must_start_again(entry, &here, now()) => {
+                return Err(Errno::STALE.into());
+            }
+            _ => {}
+        }
+        // After this answer, nothing else would show that a rename may be holding an old name.
+        // Only a revalidation can come between a rename's lookups, so a directory must have displaced another.
+        let may_intrude = !entry.id.is_directory() || self.caches.ledger().is_anothers(&here, node);
+        for old in others.into_iter().filter(|_| has_one_name && may_intrude) {
+            let chore = self.caches.ledger().leave(node, old, caller.thread);
+            chore.into_iter().for_each(|chore| self.caches.start(chore));
+        }
+        Ok(false)
+    }
+
     /// If the name is one of several of a file, returns the chore that must follow its removal.
     async fn begin_unlink(&self, (dir, name): Place) -> Option<Chore> {
         let file = self.client.lookup(self.caches.id(dir).ok()?, &name).await.ok()?.value?.id;
@@ -62,16 +113,18 @@ impl Names {
         let names = [(self.caches.id(from.0)?, &from.1), (self.caches.id(to.0)?, &to.1)];
         let moved = 0..1 + usize::from(mode == RenameMode::Exchange);
         self.collect_stores(&names[moved.clone()]).await?;
-        let [(from_dir, from), (to_dir, to)] = names;
+        let [(from_dir, _), (to_dir, _)] = names;
         let mut reparented = Vec::new();
         for &(dir, name) in names[moved.clone()].iter().filter(|_| from_dir != to_dir) {
             reparented.extend(self.begin_reparenting(dir, name).await);
         }
-        self.client.rename(from_dir, from, to_dir, to, mode).await.map_err(in_directory)?;
-        for to in moved.clone().map(|source| 1 - source).filter(|_| from_dir != to_dir) {
-            let entry = self.client.cached_name(names[to].0, names[to].1).and_then(|it| it.value);
-            entry.into_iter().for_each(|it| self.caches.ledger().moved_into(it, places[to].0));
+        let renamed = self.client.rename_entry(names[0], names[1], mode).await;
+        let (entry, replaced) = renamed.map_err(in_directory)?;
+        let entries = Vec::from_iter(moved.clone().zip([entry].into_iter().chain(replaced)));
+        for &(source, entry) in &entries {
+            self.caches.ledger().moved(entry, &places[source], &places[1 - source]);
         }
+        self.show_moves(entries.iter().map(|(_, entry)| entry.id).filter(Id::is_directory)).await;
         for source in moved.filter(|source| changing.1.carries_a_timeout(*source)) {
             let (dir, name) = names[1 - source];
             let Leased { value, valid_for } =

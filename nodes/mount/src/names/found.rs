@@ -11,6 +11,8 @@ use crate::convert;
 pub enum LookedUp {
     Absent(Leased<Name>),
     Found(Found),
+    /// For a rename, which must not take this for the inode that its other name has led to.
+    Double(Found),
     /// For an errand: a node that the kernel has, and whose attributes it is about to ignore.
     Again(NodeId),
 }

@@ -15,11 +15,11 @@ use baton_kernel_cache::duties::{self, Driver};
 use baton_kernel_cache::{Found, RequestContext};
 use baton_net::clock::tick as now;
 use baton_protocol::{AttrChange, Entry, Error as Refusal, Id, Kind, Name, NewInode, acl};
-use tokio::sync::Notify;
 use tokio::time::timeout;
 
 pub use self::found::{Listed, LookedUp, enter};
 use self::listing::OpenDirectory;
+use self::moves::Watch;
 use crate::caller::{self, Credentials};
 use crate::convert::{Failure, Result};
 use crate::files::{Files, OpenFile};
@@ -45,12 +45,12 @@ pub struct Names {
     caches: Arc<Caches>,
     files: Arc<Files>,
     directories: Handles<OpenDirectory>,
-    may_have_moved: Notify,
+    watch: Watch,
 }
 
 impl Names {
     pub fn new(client: Client, caches: Arc<Caches>, files: Arc<Files>) -> Names {
-        Names { client, caches, files, directories: Handles::new(), may_have_moved: Notify::new() }
+        Names { client, caches, files, directories: Handles::new(), watch: Watch::default() }
     }
 
     /// The attributes that the kernel has asked for. Those of a directory let it use the names there,
@@ -69,6 +69,7 @@ impl Names {
         } else if caches.ledger().errands().passes(context.thread) {
             return Ok(self.to_be_ignored(context.node).ok_or(Errno::STALE)?);
         }
+        let is_rooted = !id.is_directory() || self.check_ancestors(context, caller).await?;
         let attr = loop {
             let attr = match is_reading {
                 true => self.client.getattr_for_reading(id).await?,
@@ -89,7 +90,7 @@ impl Names {
         if id.is_directory() {
             let is_misplaced = caches.ledger().is_misplaced(context.node, &attr.value);
             if is_misplaced && !caller.is_the_mount() {
-                self.hold_until_in_place(context, &attr.value).await?;
+                self.hold_until_in_place(context.thread, context.node, &attr.value).await?;
             }
             let has_lease = || is_leased || self.client.has_lease_on(id);
             loop {
@@ -103,7 +104,7 @@ impl Names {
             let renewal = caches.ledger().asked_for_attrs(context, now());
             renewal.into_iter().for_each(|chore| caches.start(chore));
         }
-        Ok(attr)
+        Ok(if is_rooted { attr } else { Leased::uncached(attr.value) })
     }
 
     /// Linux sends one request for a `stat` and for a check of permissions. The first must fail while the
@@ -157,11 +158,15 @@ impl Names {
         } else if let Some(node) = duties::find_for_errand(&*self.caches, dir, &name) {
             return Ok(LookedUp::Again(node.ok_or(Errno::NOENT)?));
         }
-        let answer = self.find(dir.id, name, Some(caller)).await?;
-        if let LookedUp::Found(found) = &answer {
-            duties::make_way(&*self.caches, dir.node, found).await;
+        let found = match self.find(dir.id, name, Some(caller)).await? {
+            LookedUp::Found(found) => found,
+            answer => return Ok(answer),
+        };
+        if self.needs_a_double(dir.node, caller, &found).await? {
+            return Ok(LookedUp::Double(found));
         }
-        Ok(answer)
+        duties::make_way(&*self.caches, dir.node, &found).await;
+        Ok(LookedUp::Found(found))
     }
 
     /// A `walker` is on its way along a path, and may do with the name alone.
@@ -288,6 +293,7 @@ impl Names {
         let node = self.caches.node_for(inode);
         let is_open = self.files.any_of(node, |_| true);
         if inode.kind != Kind::File || !is_allowed || has_setid || is_open {
+            self.caches.ledger().starts_again(node);
             return Err(Errno::STALE.into());
         }
         let open = self.files.open(node, id, flags).await?;

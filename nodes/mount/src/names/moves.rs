@@ -3,20 +3,24 @@
 //! Linux answers `..` and `getcwd` from its own copy of a directory. Before `..` it checks the directory's
 //! permissions, and the move has revoked those. So that walk is held until the copy has the right parent.
 //! `getcwd` asks nothing, so we watch the working directories, and move them as soon as we hear.
+//! The mount that has made the rename waits for that.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use baton_client::{Error, Stale};
-use baton_fuse::{Errno, NodeId};
+use baton_fuse::{Caller, Errno, NodeId};
 use baton_kernel_cache::duties::{self, Driver, Position, UNKNOWN_THREAD_PATIENCE};
 use baton_kernel_cache::{Place, RequestContext};
 use baton_net::clock::tick as now;
 use baton_protocol::{Error as Refusal, Id, Inode, Name, NameHash};
+use futures::future::join_all;
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::Names;
@@ -29,9 +33,35 @@ const LOOK_EVERY: Duration = Duration::from_millis(5);
 const FAILURES_MAX: u32 = 16;
 /// A caller that we cannot see is taken to have the lock for which a move has been seen to wait so often.
 const STUCK_LOOKS_MAX: u32 = 10;
+/// One of our renames that is seen so often to wait for other mounts may be waiting for the one that waits for us.
+const SHOWING_LOOKS_MAX: usize = 10;
+/// One that has waited longer for its lock gets `ESTALE`, upon which it lets go and walks again.
+const LOCKER_KNOWN_FOR: Duration = Duration::from_secs(5);
 const FOLLOWED_AT_ONCE: usize = 16;
 /// We look for working directories for no more than one part in so many of the time.
 const SEARCH_SHARE: u32 = 100;
+
+/// A directory counts as in use for so many read leases. The kernel may keep its attributes for one, and the
+/// watch then has two to find who has entered it.
+const IN_USE_FOR: u32 = 3;
+const DOUBTED_MAX: usize = 1024;
+
+#[derive(Default)]
+pub(super) struct Watch {
+    may_have_moved: Notify,
+    /// Ancestors of directories in use, which the watch is to look at once.
+    doubted: Mutex<FxHashSet<NodeId>>,
+    /// How many of our renames are waiting for other mounts, with locks that a move may need.
+    showing: AtomicUsize,
+}
+
+struct Showing<'a>(&'a AtomicUsize);
+
+impl Drop for Showing<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, SeqCst);
+    }
+}
 
 /// A directory on the true way from the root.
 struct Step {
@@ -55,11 +85,14 @@ impl Names {
     /// caller is seen not to be on a walk, or seems to have a lock that the move needs.
     pub(super) async fn hold_until_in_place(
         self: &Arc<Self>,
-        context: &RequestContext,
+        thread: u32,
+        dir: NodeId,
         inode: &Inode,
     ) -> Result<()> {
-        let (dir, mut failures, mut last_seen) = (context.node, 0, now());
+        let (mut failures, mut last_seen) = (0, now());
         let (is_asking, mut stuck_looks) = (Arc::new(AtomicBool::new(true)), 0);
+        // Whoever has a lock has been told of the directory before it took that.
+        let may_have_a_lock = self.caches.ledger().was_used_within(dir, LOCKER_KNOWN_FOR, now());
         let start = || {
             let (this, is_asking) = (self.clone(), is_asking.clone());
             is_asking.store(true, SeqCst);
@@ -77,11 +110,11 @@ impl Names {
                 sleep(LOOK_EVERY).await;
             }
             // The holder of a lock that the move needs makes the same request. After `ESTALE` it lets go.
-            match self.caches.position(context.thread) {
-                Position::Elsewhere if !caller::changes_directory(context.thread).await => break,
+            match self.caches.position(thread) {
+                Position::Elsewhere if !caller::changes_directory(thread).await => break,
                 Position::Unknown if !self.caches.ledger().is_renaming_between_directories() => {
                     stuck_looks += u32::from(!is_asking.load(SeqCst) && self.is_stuck(dir));
-                    if stuck_looks >= STUCK_LOOKS_MAX {
+                    if may_have_a_lock && stuck_looks >= STUCK_LOOKS_MAX {
                         break;
                     }
                 }
@@ -94,6 +127,84 @@ impl Names {
         Ok(())
     }
 
+    /// The kernel refuses a rename if its own copies say that a directory would end up inside itself. So a
+    /// rename waits until the directories above this one are in place. Returns whether they are known to be.
+    /// If not, the attributes must get no timeout, so that a later rename asks.
+    pub(super) async fn check_ancestors(
+        self: &Arc<Self>,
+        context: &RequestContext,
+        caller: Caller,
+    ) -> Result<bool> {
+        let mut doubted = self.caches.ledger().ancestors(context.node);
+        doubted.retain(|dir| !self.is_known_to_be_in_place(*dir));
+        if doubted.is_empty() || caller.is_the_mount() {
+            return Ok(doubted.is_empty());
+        } else if caller::renames(caller.thread).await == Some(true)
+            && self.caches.position(caller.thread) != Position::Elsewhere
+        {
+            for &dir in &doubted {
+                let Ok(id) = self.caches.id(dir) else { continue };
+                let Ok(attr) = self.client.getattr(id).await else { continue };
+                if self.caches.ledger().is_misplaced(dir, &attr.value) {
+                    // All that is above it is set right too.
+                    self.hold_until_in_place(caller.thread, dir, &attr.value).await?;
+                    break;
+                }
+            }
+        }
+        let mut all = self.watch.doubted.lock();
+        if all.len() < DOUBTED_MAX {
+            all.extend(doubted);
+        }
+        self.watch.may_have_moved.notify_one();
+        Ok(false)
+    }
+
+    /// Asks no server.
+    fn is_known_to_be_in_place(&self, dir: NodeId) -> bool {
+        let (id, places) = (self.caches.id(dir), self.caches.ledger().places_of(dir));
+        let (Ok(id), Some((parent, name))) = (id, places.last()) else { return true };
+        let named = self.caches.id(*parent).ok().and_then(|it| self.client.cached_name(it, name));
+        named.and_then(|it| it.value).is_some_and(|it| it.id == id)
+            && places.iter().all(|it| it.0 == *parent)
+            || (self.client.cached_attr(id))
+                .is_some_and(|attr| !self.caches.ledger().is_misplaced(dir, &attr.value))
+    }
+
+    /// We have renamed these directories. Gives the mounts that use them time to follow.
+    pub(super) async fn show_moves(&self, dirs: impl Iterator<Item = Id>) {
+        let show = async |dir| {
+            self.watch.showing.fetch_add(1, SeqCst);
+            let _showing = Showing(&self.watch.showing);
+            self.client.show_new_place(dir).await;
+        };
+        join_all(Vec::from_iter(dirs).into_iter().map(show)).await;
+    }
+
+    /// Another mount may have renamed the directory, and is waiting for us to follow. So may we for that
+    /// mount, each with the lock of renames. Then the move comes only after both have returned.
+    pub async fn catch_up(self: &Arc<Self>, id: Id, read_lease: Duration) {
+        let node = self.caches.ledger().node(id).filter(|_| id.is_directory());
+        let is_used = |dir: &NodeId| {
+            self.caches.ledger().was_used_within(*dir, read_lease * IN_USE_FOR, now())
+        };
+        let (Some(dir), this) = (node.filter(is_used), self.clone()) else { return };
+        let mut following = tokio::spawn(async move {
+            let follow = async {
+                while this.follow_if_moved(dir).await.is_ok_and(|it| it == Attempt::Raced) {
+                    sleep(LOOK_EVERY).await;
+                }
+            };
+            timeout(read_lease, follow).await
+        });
+        let mut blocked_looks = 0;
+        while timeout(LOOK_EVERY, &mut following).await.is_err()
+            && blocked_looks < SHOWING_LOOKS_MAX
+        {
+            blocked_looks += self.watch.showing.load(SeqCst).min(1);
+        }
+    }
+
     /// Whether we are waiting for a lock in the kernel, and no change that is with us explains that.
     fn is_stuck(&self, dir: NodeId) -> bool {
         let is_explained = self.caches.ledger().is_below_a_change(dir);
@@ -104,7 +215,7 @@ impl Names {
     pub fn hear_of_revocations(&self, stale: &[Stale]) {
         let ledger = self.caches.ledger();
         if stale.iter().any(|it| ledger.names_a_directory(it)) {
-            self.may_have_moved.notify_one();
+            self.watch.may_have_moved.notify_one();
         }
     }
 
@@ -112,14 +223,16 @@ impl Names {
     pub async fn watch_places(&self, read_lease: Duration) {
         let (mut working, mut search_at, every) = (Vec::new(), now(), read_lease / 2);
         loop {
-            let _ = timeout(every, self.may_have_moved.notified()).await;
+            let _ = timeout(every, self.watch.may_have_moved.notified()).await;
             if now() >= search_at {
                 let began = now();
                 working = self.working_directories().await;
                 search_at = began + every.min((now() - began) * SEARCH_SHARE);
             }
             let open = self.directories.all().into_iter().map(|(node, _)| node);
-            let watched = self.caches.ledger().with_ancestors(open.chain(working.clone()));
+            let mut watched = self.caches.ledger().with_ancestors(open.chain(working.clone()));
+            watched.iter().for_each(|dir| self.caches.ledger().note_use(*dir, now()));
+            watched.extend(std::mem::take(&mut *self.watch.doubted.lock()));
             // One shard that is away must not keep us from the others' directories.
             let watch = async |dir| drop(timeout(read_lease, self.follow_if_moved(dir)).await);
             stream::iter(watched).for_each_concurrent(FOLLOWED_AT_ONCE, watch).await;
@@ -138,14 +251,18 @@ impl Names {
         Pool::Requests.run(search).await.unwrap_or_default()
     }
 
-    async fn follow_if_moved(&self, dir: NodeId) -> Result<()> {
+    /// It also keeps the directory's attributes cached, so that its rename has us catch up.
+    async fn follow_if_moved(&self, dir: NodeId) -> Result<Attempt> {
         let (id, place) = (self.caches.id(dir)?, self.caches.ledger().places_of(dir).pop());
         let (parent, name) = place.ok_or(Errno::STALE)?;
         let found = self.client.lookup(self.caches.id(parent)?, &name).await;
-        if !found.is_ok_and(|it| it.value.is_some_and(|entry| entry.id == id)) {
-            self.follow(dir, || ()).await?;
+        if found.is_ok_and(|it| it.value.is_some_and(|entry| entry.id == id)) {
+            let inode = self.client.getattr(id).await?.value;
+            if !self.caches.ledger().is_misplaced(dir, &inode) {
+                return Ok(Attempt::InPlace);
+            }
         }
-        Ok(())
+        self.follow(dir, || ()).await
     }
 
     /// Brings the kernel's copy of the directory to where it is now, from the root down. `has_asked` is

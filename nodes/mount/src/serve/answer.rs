@@ -39,6 +39,8 @@ pub enum Answer {
     Changed(Leased<Attr>),
     Absent(Leased<Name>),
     Found(Found),
+    /// The same under a node of its own, for a rename.
+    Double(Found),
     /// What a file handle leads to.
     Nameless(Entry, Leased<Attr>),
     /// A node that the kernel has, in answer to an errand.
@@ -56,6 +58,7 @@ impl From<LookedUp> for Answer {
         match outcome {
             LookedUp::Absent(name) => Answer::Absent(name),
             LookedUp::Found(found) => Answer::Found(found),
+            LookedUp::Double(found) => Answer::Double(found),
             LookedUp::Again(node) => Answer::Again(node),
         }
     }
@@ -147,6 +150,11 @@ impl FileSystem {
                 reply.entry(&fuse::Entry::absent(timeout));
             }
             Answer::Found(found) => self.send_entry(context, (Occasion::Lookup, &found), reply),
+            Answer::Double(Found { name, entry, attr }) => {
+                let place = (context.node, name);
+                let node = caches.ledger().tell_double(place, entry.value, &attr.value);
+                reply.entry(&uncached(node, &attr.value));
+            }
             Answer::Nameless(entry, attr) => {
                 let is_directory = entry.kind == Kind::Directory;
                 let node = if is_directory { NodeId(entry.ino.0) } else { context.node };

@@ -17,7 +17,7 @@ use baton_client::{Client, Generation, Host};
 use baton_fuse::{
     Abilities, Caller, Errno, Fetches, NodeId, Operation, Reply, Request, Session, WriteSource,
 };
-use baton_kernel_cache::{Naming, RequestContext};
+use baton_kernel_cache::{Ledger, Naming, RequestContext};
 use baton_net::clock::tick as now;
 use baton_net::latency::Recorder;
 use baton_protocol::permission::Need;
@@ -254,7 +254,7 @@ impl FileSystem {
                 let answer = this.answer(context, caller, operation, for_a_lock.as_deref());
                 let answer = Client::acting_as(who, answer).await;
                 OptionFuture::from(rewritten.map(|node| this.files.show_to_twins(node))).await;
-                if let Ok(Answer::Found(_)) = answer {
+                if let Ok(Answer::Found(_) | Answer::Double(_)) = answer {
                     this.expiry.review_found(node, caller.thread).await?;
                 }
                 this.expiry.review(admitted, answer).await
@@ -311,7 +311,7 @@ impl FileSystem {
     fn forget(&self, node: NodeId, lookups: u64) {
         let id = self.caches.ledger().id(node);
         if let Some((table, id)) = self.handle_table.as_ref().zip(id)
-            && self.caches.ledger().stands_in_for(node).is_none()
+            && !Ledger::is_stand_in(node)
         {
             table.record(node, id);
         }

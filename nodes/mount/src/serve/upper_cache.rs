@@ -69,6 +69,7 @@ impl UpperCache for KernelCache {
         Box::pin(async move {
             if let Some(file_system) = file_system {
                 file_system.locks.finish_releases(id).await;
+                file_system.names.catch_up(id, file_system.read_lease).await;
                 file_system.files.catch_up_all_nodes(id).await;
             }
         })

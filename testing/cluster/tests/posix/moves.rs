@@ -186,6 +186,5 @@ fn the_path_of_a_working_directory_is_new_as_soon_as_the_move_has_returned() {
     farm.bash("mkdir -p a/take b");
     let idler = Idler::start(&farm.here.join("a/take"));
     fs::rename(farm.there.join("a/take"), farm.there.join("b/take")).unwrap();
-    let is_new = idler.is_in(&farm.here.join("b/take"));
-    baton_known_bugs::allow_failure("W9", "its path is old", || assert!(is_new, "its path is old"));
+    assert!(idler.is_in(&farm.here.join("b/take")), "its path is old");
 }
