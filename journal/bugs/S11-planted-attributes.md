@@ -14,3 +14,6 @@ None.
 
 ## Tests
 The case `anybody_sets_an_attribute_on_any_file`.
+
+## Attack
+A user, also as root of a user namespace, tried to set, empty and remove fourteen names in every space on root's file, directory and symlink. Nothing changed.

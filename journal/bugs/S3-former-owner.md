@@ -11,13 +11,13 @@ Where the kernel may have remembered another owner, group or special bits, the m
 attributes of sticky directories, and hard links. A change carries what it has presumed of the owner, the group and the mode. If that has changed, the shard refuses, and the mount judges it again.
 
 The kernel refuses a new owner before it asks us, so a `chown` makes the other kernels ask:
-- The mounts that have the file open, or had its inode cached, catch up. A mount keeps the attributes of its users' open directories cached for that.
-- `RecallName` revokes the name by which the `chown` found the inode, so that a path leads to a lookup.
+- The mounts that have the file open, or had its inode cached, catch up. A mount keeps the attributes of open directories and working directories cached for that.
+- `RecallName` revokes the name by which the `chown` found the inode, or the one that its mount has given it since, so that a path leads to a lookup.
 - A lookup for a call that tests ownership waits for the attributes, however slow they are.
 
 **Still open:** a new owner is refused until a `stat` if it gets to the inode in another way, such as an `O_PATH` descriptor, on a mount that no longer cached the attributes. Linux tells us of no such descriptor.
-With `default_permissions`, which ACLs require, `setattr_prepare` refuses the call before any request is made, however old the attributes are, and no notice sets an owner. So only a `chown` that reached every mount whose kernel has the inode would be exact,
-and none can reach one that is frozen or cut off. For idle mounts it would take a hold on each cached inode, which we have not built. The call changes nothing, and succeeds after a `stat`.
+With `default_permissions`, which ACLs require, `fuse_do_setattr` (`fs/fuse/dir.c`) begins with `setattr_prepare`, which refuses the call before any request is made, however old the attributes are, and no notice sets an owner. So only a `chown` that reached every mount whose kernel has the inode would be exact,
+and none can reach one that is frozen or cut off. That part cannot be mended. For idle mounts it would take a lease on each cached inode for ever, and a `stat` of the mount's own for each `chown`, which we have not built. The call changes nothing, and succeeds after a `stat`.
 
 ## Cost
 The wire changes. A `chown` that changes a file's owner or group takes one more round trip, and waits up to half a read lease for a mount that has it open or cached and is slow.
@@ -27,7 +27,8 @@ On a loaded machine, `chown -R` of 1,000 files that another mount had listed wen
 ## Tests
 The cases `former_owner_changes_the_mode`, `…_by_path`, `former_owner_changes_other_things`, `former_member_makes_a_setgid_program`, `chmod_races_with_a_chown`, `new_owner_cannot_change_the_mode` and `new_owner_at_once`,
 and `a_change_of_attributes_is_refused_once_what_it_presumes_has_changed` in the shard's stories. `owners_and_the_privileged_are_not_refused` guards against refusing too much.
-The other cases named `new_owner_…`, and the story `after_a_change_of_owner_those_who_cached_the_inode_catch_up_and_lose_its_name`, are for the new owner. `new_owner_of_what_is_only_pointed_at` is expected to fail.
+The other cases named `new_owner_…`, and the story `after_a_change_of_owner_those_who_cached_the_inode_catch_up_and_lose_its_name`, are for the new owner. `new_owner_of_what_is_only_pointed_at` and `new_owner_on_a_frozen_mount` are expected to fail.
+`former_owner_goes_where_a_chown_does_not_reach` shows that none of the ways which a `chown` misses lets the former owner through.
 
 ## Attack
 Three users made random calls through two mounts, by path and through old descriptors, and each result was compared with that of a local file system: `chmod`, `chown`, times, ACLs, attributes, links, renames, removals and writes to setuid files.

@@ -20,3 +20,4 @@ The cases `link_of_a_file_that_exists_gives_enoent` and `link_beside_a_stat`, an
 One mount appended to a file, rewrote it and truncated it, while another kept linking it and removing the links. `lseek` there gave the old end, since the kernel had been made to ignore the size along with the count.
 An answer for a read, a seek or the mount's own call is now taken in. It has no timeout, and a count from which the removals have yet to be subtracted.
 The test is `names::a_seek_finds_the_new_end_of_a_file_while_its_other_names_are_removed`.
+Links and renames over a second name, on both mounts at once and beside `stat` and listings, gave no error and no count of zero in 8 s.

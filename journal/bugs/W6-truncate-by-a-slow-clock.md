@@ -14,3 +14,7 @@ An mtime that a program has set in the future stays there through a truncate, as
 
 ## Tests
 `io_paths::a_truncate_does_not_set_even_a_future_mtime_back`, which replaces the test of that rule, and the cases `slow_clock_sets_mtime_back` and `truncate_turns_mtime_back`.
+
+## Attack
+A mount whose clock was 5 s slow raised mtime with `O_TRUNC`, a truncate to the same size, `fallocate`, a punch, `copy_file_range`, a store into a mapping and creates in a directory, with `buffer_names` too.
+A `touch` there sets mtime to that clock's time, as a program may.

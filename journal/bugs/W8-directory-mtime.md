@@ -16,3 +16,6 @@ A directory's `fsync` takes a round trip, and up to a read lease if a mount that
 
 ## Tests
 `a_directorys_sync_waits_for_whoever_may_show_its_old_times` in the shard's stories, and the case `directory_mtime_is_old_after_fsync`.
+
+## Attack
+A mount that was paused through a create, a `mkdir`, a link, a removal and a rename between servers showed both directories' new times and link counts after `fdatasync` or `syncfs`, with `buffer_names` and `long_names` too.

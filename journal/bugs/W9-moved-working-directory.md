@@ -15,15 +15,27 @@ The black box then found that the mount's own rename can move a second copy, and
 
 `getcwd` asks nothing. So the mount looks in `/proc` for working directories, keeps their names and those of open directories cached, and moves them when one is revoked.
 
-**Still open:** `getcwd` lags by the time that this takes. The revocation comes before the move is made, when nobody can say where the directory will be, and a mount that is frozen or holds no lease hears nothing.
-A second round after each rename of a directory, as `chown` has, would shorten that for healthy mounts. We have not built it. A process that the mount cannot see is not found at all, until it uses its directory.
+That left `getcwd` behind for a moment. So a directory's rename now ends with a `CatchUp`, as a `chown` does. The shard sends it to those who had the directory's attributes cached, and the watch keeps those cached.
+A mount follows before it answers if the directory, or one below it, is watched or has been used within three read leases. That needs no look in `/proc`, so it covers a process that has only just entered, and a busy one that the mount cannot see.
+Other directories are left, since finding a new name can take a listing of the parent. Two mounts can each wait for the other with the lock of renames. A mount whose own rename is waiting so answers after 50 ms, and follows later.
+
+A caller that the mount cannot see is let through for the sake of its lock only if the kernel was told of the directory in the last 5 s, as it must have been for the lock's holder.
+
+## Still open
+- **A frozen or cut-off mount.** `getcwd` (`fs/d_path.c`) reads dentries under RCU, and calls no file system. Only a lookup or a rename moves a dentry, and the mount must answer those.
+  A rename that waited for such a mount would break the promise that it holds nobody up after its lease.
+- **While the rename is under way,** since the copy can move only after the change, and goes by a made-up name.
+- **An idle directory of a process or thread that the watch does not find.** Linux tells a mount of no `chdir`. It would take a lease on every directory that the kernel has, for ever.
+- **`..` for a caller that the mount cannot see,** if the directory is in use and a slow call has a lock that the move needs. A walk and the lock's holder send the same request.
+  To hold both was the first fix, and gave renames `ESTALE`, as the attack below tells.
 
 ## Cost
-A path through a moved directory can wait behind a slow `rename` of its own mount, where it used to go on. A rename of a directory to another parent takes one more notice. A mount on which some process has its working directory, or a directory open, keeps its read lease.
+A path through a moved directory can wait behind a slow `rename` of its own mount, where it used to go on. A rename of a directory takes one more round trip, and up to half a read lease if a mount that uses it is slow. One to another parent takes one more notice. A mount on which some process has its working directory, or a directory open, keeps its read lease.
 A mount whose kernel has any directory reads each process's `cwd` link twice in a read lease, and after a revocation, within a hundredth of its time.
 
 ## Tests
-The cases `working_directory_keeps_its_old_parent` and `own_rename_leaves_the_real_directory_behind`, and those of `posix/moves.rs`. The last of these shows the lag of `getcwd`, and is allowed to fail.
+The cases `working_directory_keeps_its_old_parent` and `own_rename_leaves_the_real_directory_behind`, and those of `posix/moves.rs`.
+The cases named `getcwd_…` and `unseen_walk_…` are for the rest, and `open/W9` lists those that are expected to fail. `renames_wait_for_each_others_mounts` guards against the deadlock.
 
 ## Attack
 Two mounts moved six directories into each other while processes worked in them. `make`, `git`, `rsync`, `tar` and `cp -al` ran in a project that both kept moving. Directories were moved below a mount point, under a bind mount and after `umount -l`.
