@@ -40,4 +40,7 @@ Commit 1e5d5c6c against 4a702828, which has the code of 8fb315c2, in the same wa
 | `ls -l`, cold, s | 0.56 (0.53–0.72) | 2.39 (1.81–2.53) |
 | `ls -l`, warm, s | 0.70 (0.51–1.67) | 2.77 (2.64–2.79) |
 
-**A render task now waits about nine times as long as on 61f4243.** A change takes two writes to the store where it took one. We have not measured which fix slowed `ls -l`.
+**A render task now waits about nine times as long as on 61f4243.** A change takes two writes to the store where it took one.
+
+The figures for `ls -l` did not repeat. On 81cde822, which has all those fixes, eight listings of 2,000 files took 0.16 to 0.60 s on a loaded machine, with the store on a disk or in memory.
+A trace of the mount showed six requests for each file, all answered from its cache, and no sleep or look in `/proc` for any. So the time is that of 12,000 switches between processes, which a busy host multiplies. We did not run the two commits again.
