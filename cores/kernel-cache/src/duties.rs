@@ -78,7 +78,7 @@ pub async fn recall(driver: &impl Driver, recall: &Recall) {
         missing.retain(|&(&node, &until)| {
             !driver.drop_attrs(node)
                 && driver.now() < until
-                && driver.with_ledger(|ledger| ledger.id(node).is_some())
+                && driver.with_ledger(|ledger| !ledger.is_forgotten(node))
         });
         if missing.is_empty() {
             break;

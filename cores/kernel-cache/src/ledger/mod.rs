@@ -246,6 +246,11 @@ impl Ledger {
         Some(self.nodes.get(&node)?.id)
     }
 
+    /// Its stand-ins may still keep it on the books.
+    pub(crate) fn is_forgotten(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_none_or(|it| it.lookups == 0)
+    }
+
     pub fn nodes(&self) -> Vec<NodeId> {
         self.nodes.keys().copied().collect()
     }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use baton_client::{Error, Stale};
 use baton_fuse::{Caller, Errno, NodeId};
 use baton_kernel_cache::duties::{self, Driver, Position, UNKNOWN_THREAD_PATIENCE};
-use baton_kernel_cache::{Place, RequestContext};
+use baton_kernel_cache::{Ledger, Place, RequestContext};
 use baton_net::clock::tick as now;
 use baton_protocol::{Error as Refusal, Id, Inode, Name, NameHash};
 use futures::future::join_all;
@@ -92,7 +92,8 @@ impl Names {
         let (mut failures, mut last_seen) = (0, now());
         let (is_asking, mut stuck_looks) = (Arc::new(AtomicBool::new(true)), 0);
         // Whoever has a lock has been told of the directory before it took that.
-        let may_have_a_lock = self.caches.ledger().was_used_within(dir, LOCKER_KNOWN_FOR, now());
+        let may_have_a_lock = Ledger::is_stand_in(dir)
+            || self.caches.ledger().was_used_within(dir, LOCKER_KNOWN_FOR, now());
         let start = || {
             let (this, is_asking) = (self.clone(), is_asking.clone());
             is_asking.store(true, SeqCst);
