@@ -30,8 +30,8 @@ impl Ledger {
     }
 
     /// The directories that the kernel has above this one, but for the root, from the nearest up.
-    pub fn ancestors(&self, dir: NodeId) -> Vec<NodeId> {
-        self.places.ancestry(dir).map(|it| it.0).filter(|it| *it != NodeId::ROOT).collect()
+    pub fn ancestors(&self, dir: NodeId) -> impl Iterator<Item = NodeId> {
+        self.places.ancestry(dir).map(|it| it.0).filter(|it| *it != NodeId::ROOT)
     }
 
     /// Whether `..` may lead elsewhere than these attributes say. If so they get no timeout, so that each

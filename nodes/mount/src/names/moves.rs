@@ -15,7 +15,7 @@ use baton_fuse::{Caller, Errno, NodeId};
 use baton_kernel_cache::duties::{self, Driver, Position, UNKNOWN_THREAD_PATIENCE};
 use baton_kernel_cache::{Ledger, Place, RequestContext};
 use baton_net::clock::tick as now;
-use baton_protocol::{Error as Refusal, Id, Inode, Name, NameHash};
+use baton_protocol::{Error as Refusal, Id, Inode, Name, NameHash, Tick};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -44,6 +44,7 @@ const SEARCH_SHARE: u32 = 100;
 /// A directory counts as in use for so many read leases. The kernel may keep its attributes for one, and the
 /// watch then has two to find who has entered it.
 const IN_USE_FOR: u32 = 3;
+const ROOTED_FOR: Duration = Duration::from_millis(100);
 const DOUBTED_MAX: usize = 1024;
 
 #[derive(Default)]
@@ -51,6 +52,8 @@ pub(super) struct Watch {
     may_have_moved: Notify,
     /// Ancestors of directories in use, which the watch is to look at once.
     doubted: Mutex<FxHashSet<NodeId>>,
+    /// Those that have been found in place since then, with all above them. It saves a deep tree many looks.
+    rooted: Mutex<Option<(Tick, FxHashSet<NodeId>)>>,
     /// How many of our renames are waiting for other mounts, with locks that a move may need.
     showing: AtomicUsize,
 }
@@ -136,8 +139,7 @@ impl Names {
         context: &RequestContext,
         caller: Caller,
     ) -> Result<bool> {
-        let mut doubted = self.caches.ledger().ancestors(context.node);
-        doubted.retain(|dir| !self.is_known_to_be_in_place(*dir));
+        let doubted = self.doubted_ancestors(context.node);
         if doubted.is_empty() || caller.is_the_mount() {
             return Ok(doubted.is_empty());
         } else if caller::renames(caller.thread).await == Some(true)
@@ -159,6 +161,23 @@ impl Names {
         }
         self.watch.may_have_moved.notify_one();
         Ok(false)
+    }
+
+    fn doubted_ancestors(&self, dir: NodeId) -> Vec<NodeId> {
+        let (ledger, mut rooted) = (self.caches.ledger(), self.watch.rooted.lock());
+        let (since, known) = rooted.take().filter(|it| now() < it.0 + ROOTED_FOR).unzip();
+        let (since, known) = rooted.insert((since.unwrap_or_else(now), known.unwrap_or_default()));
+        let above = Vec::from_iter(ledger.ancestors(dir).take_while(|it| !known.contains(it)));
+        let since = *since;
+        drop((ledger, rooted));
+        let mut doubted = above.clone();
+        doubted.retain(|dir| !self.is_known_to_be_in_place(*dir));
+        if let Some((_, known)) =
+            self.watch.rooted.lock().as_mut().filter(|it| it.0 == since && doubted.is_empty())
+        {
+            known.extend(above);
+        }
+        doubted
     }
 
     /// Asks no server.
@@ -216,6 +235,7 @@ impl Names {
     pub fn hear_of_revocations(&self, stale: &[Stale]) {
         let ledger = self.caches.ledger();
         if stale.iter().any(|it| ledger.names_a_directory(it)) {
+            *self.watch.rooted.lock() = None;
             self.watch.may_have_moved.notify_one();
         }
     }
