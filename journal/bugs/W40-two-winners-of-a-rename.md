@@ -15,6 +15,8 @@ or if another thread has found the new one and we have not had the old directory
 
 A caller that the mount cannot see might open a double. It gets `ESTALE` once instead, and Linux starts the call again.
 
+A recall used to wait a read lease for an inode that the kernel had forgotten, if a stand-in kept it on the books. Doubles made that common, and it waits no more.
+
 The client had the same flaw, behind a second reading of both names. It now reads the ancestors again too, and never believes that a directory has two names.
 
 **Still open:** for a caller that the mount cannot see, Linux takes `ESTALE` for a name that it has cached as a reason to ask again, and does not start the call again. So a rename that replaces, and an exchange, can still have two winners.

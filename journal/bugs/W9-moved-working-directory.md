@@ -17,7 +17,8 @@ The black box then found that the mount's own rename can move a second copy, and
 
 That left `getcwd` behind for a moment. So a directory's rename now ends with a `CatchUp`, as a `chown` does. The shard sends it to those who had the directory's attributes cached, and the watch keeps those cached.
 A mount follows before it answers if the directory, or one below it, is watched or has been used within three read leases. That needs no look in `/proc`, so it covers a process that has only just entered, and a busy one that the mount cannot see.
-Other directories are left, since finding a new name can take a listing of the parent. Two mounts can each wait for the other with the lock of renames. A mount whose own rename is waiting so answers after 50 ms, and follows later.
+Other directories are left, since finding a new name can take a listing of the parent. Two mounts could each wait for the other with the lock of renames, and one slow change would slow the renames of all.
+So a mount that has a rename in hand, or a change in the old parent, answers after 50 ms, and follows later.
 
 A caller that the mount cannot see is let through for the sake of its lock only if the kernel was told of the directory in the last 5 s, as it must have been for the lock's holder.
 

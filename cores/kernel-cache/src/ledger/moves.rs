@@ -71,6 +71,11 @@ impl Ledger {
         self.places.of(dir).iter().any(|place| self.is_locked_for_us(place.0))
     }
 
+    /// Whether a change that we have yet to answer may have a lock that the directory's move needs.
+    pub fn may_hold_up_a_move(&self, dir: NodeId) -> bool {
+        !self.renames.is_empty() || self.is_below_a_change(dir)
+    }
+
     pub fn has_directories(&self) -> bool {
         self.places.all().next().is_some()
     }

@@ -6,7 +6,7 @@ use baton_kernel_cache::duties::{self, Driver, Position};
 use baton_kernel_cache::{Change, Chore, Found, Place};
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Name};
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, join_all};
 
 use super::{Names, in_directory};
 use crate::caller;
@@ -124,7 +124,8 @@ impl Names {
         for &(source, entry) in &entries {
             self.caches.ledger().moved(entry, &places[source], &places[1 - source]);
         }
-        self.show_moves(entries.iter().map(|(_, entry)| entry.id).filter(Id::is_directory)).await;
+        let directories = entries.iter().map(|(_, entry)| entry.id).filter(Id::is_directory);
+        join_all(Vec::from_iter(directories.map(|dir| self.client.show_new_place(dir)))).await;
         for source in moved.filter(|source| changing.1.carries_a_timeout(*source)) {
             let (dir, name) = names[1 - source];
             let Leased { value, valid_for } =

@@ -6,8 +6,8 @@
 //! The mount that has made the rename waits for that.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use baton_client::{Error, Stale};
@@ -16,7 +16,6 @@ use baton_kernel_cache::duties::{self, Driver, Position, UNKNOWN_THREAD_PATIENCE
 use baton_kernel_cache::{Ledger, Place, RequestContext};
 use baton_net::clock::tick as now;
 use baton_protocol::{Error as Refusal, Id, Inode, Name, NameHash, Tick};
-use futures::future::join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
@@ -33,8 +32,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(5);
 const FAILURES_MAX: u32 = 16;
 /// A caller that we cannot see is taken to have the lock for which a move has been seen to wait so often.
 const STUCK_LOOKS_MAX: u32 = 10;
-/// One of our renames that is seen so often to wait for other mounts may be waiting for the one that waits for us.
-const SHOWING_LOOKS_MAX: usize = 10;
+/// Another mount waits no longer for a move that has been seen so often to be behind a change of ours.
+const BLOCKED_LOOKS_MAX: usize = 10;
 /// One that has waited longer for its lock gets `ESTALE`, upon which it lets go and walks again.
 const LOCKER_KNOWN_FOR: Duration = Duration::from_secs(5);
 const FOLLOWED_AT_ONCE: usize = 16;
@@ -54,16 +53,6 @@ pub(super) struct Watch {
     doubted: Mutex<FxHashSet<NodeId>>,
     /// Those that have been found in place since then, with all above them. It saves a deep tree many looks.
     rooted: Mutex<Option<(Tick, FxHashSet<NodeId>)>>,
-    /// How many of our renames are waiting for other mounts, with locks that a move may need.
-    showing: AtomicUsize,
-}
-
-struct Showing<'a>(&'a AtomicUsize);
-
-impl Drop for Showing<'_> {
-    fn drop(&mut self) {
-        self.0.fetch_sub(1, SeqCst);
-    }
 }
 
 /// A directory on the true way from the root.
@@ -191,18 +180,8 @@ impl Names {
                 .is_some_and(|attr| !self.caches.ledger().is_misplaced(dir, &attr.value))
     }
 
-    /// We have renamed these directories. Gives the mounts that use them time to follow.
-    pub(super) async fn show_moves(&self, dirs: impl Iterator<Item = Id>) {
-        let show = async |dir| {
-            self.watch.showing.fetch_add(1, SeqCst);
-            let _showing = Showing(&self.watch.showing);
-            self.client.show_new_place(dir).await;
-        };
-        join_all(Vec::from_iter(dirs).into_iter().map(show)).await;
-    }
-
-    /// Another mount may have renamed the directory, and is waiting for us to follow. So may we for that
-    /// mount, each with the lock of renames. Then the move comes only after both have returned.
+    /// Another mount may have renamed the directory, and is waiting for us to follow. It must not wait long for
+    /// a change of ours that has a lock, which may be waiting for that very mount, or for a silent one.
     pub async fn catch_up(self: &Arc<Self>, id: Id, read_lease: Duration) {
         let node = self.caches.ledger().node(id).filter(|_| id.is_directory());
         let is_used = |dir: &NodeId| {
@@ -219,9 +198,9 @@ impl Names {
         });
         let mut blocked_looks = 0;
         while timeout(LOOK_EVERY, &mut following).await.is_err()
-            && blocked_looks < SHOWING_LOOKS_MAX
+            && blocked_looks < BLOCKED_LOOKS_MAX
         {
-            blocked_looks += self.watch.showing.load(SeqCst).min(1);
+            blocked_looks += usize::from(self.caches.ledger().may_hold_up_a_move(dir));
         }
     }
 
