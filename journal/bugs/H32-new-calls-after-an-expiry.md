@@ -7,7 +7,15 @@
 To tell [the calls that Linux held back](L8-calls-behind-kernel-locks.md) from new ones, an expired mount looks at every thread in `/proc`. Until it has done so, it takes any change for an old one. With 8,000 threads and no free processor, that apparently took 7 s.
 
 ## Fix
-None yet. The error is honest, and changes nothing. A change could wait for the end of the look instead.
+A call that is known to be new waits for the end of the look. That is so if its thread was started after the mount had learnt of the expiry, or has been looked at already. The mount remembers up to 4,096 threads that have sent it requests,
+and looks at those first. As root, it looks with the highest priority.
+
+## What is left
+The first call of an older thread still fails if it comes before the look has reached that thread. Waiting would not help: by then the thread sleeps in its request, just as one does that was [starved in an old call](L8-calls-behind-kernel-locks.md) until a moment ago.
+Linux keeps no time of a call's start, so the doubt stays, and is an error that changes nothing. The same goes for callers that the mount cannot see.
+
+## Cost
+A table of 16 KiB, into which each request looks.
 
 ## Tests
-`new_call_fails_two_seconds_after_an_expiry` is that case as it was, and may fail. The case itself now waits for the look.
+The case `new_calls_wait_for_the_look_at_all_threads`. `shell_takes_a_lost_lock_anew` no longer waits for the look, so its copy that might fail is gone. `first_call_of_an_older_process_fails_during_the_look` shows what is left.

@@ -27,9 +27,13 @@ In `killed_write_outlives_its_lock` a write whose block was waiting for the stor
 In `killed_write_is_seen_through` and `killed_changes_that_have_reached_a_frozen_server`, only the process's end orders the two jobs. Both failed before and pass now,
 as does the story `a_write_whose_caller_has_gone_is_dropped_while_its_block_waits_and_withdrawn_after_that`.
 
-A mount that cannot see its callers does not know that one was killed. There the test in `holders` fails, and `scripts/test-kernels` lists it among the known failures of `pid`.
-That cannot be mended. `request_wait_answer` sends one interrupt, for the first signal of any kind, and nothing when a fatal one ends its second wait. It sends none of the signal's details, and a reply of
-`ERESTARTSYS` is refused by `fuse_dev_do_write`. So a mount could only give a change up at every signal, and fail the calls of any program with a timer or a child. The thread is held until its change is made or no longer can be,
-so whoever waits for the process or for its locks is safe there too.
-
 A rename, a truncate, a link, a `chmod` and a `mkdir` each got `SIGTERM` while their server was frozen. Nothing changed after the process had been reaped.
+
+## Callers that the mount cannot see
+Such a mount does not know that one was killed (`killed_truncate_that_its_mount_cannot_see`). **That cannot be mended** without failing the calls of every program that has a timer or a child. In `fs/fuse/dev.c`:
+
+- `request_wait_answer` queues one interrupt, when its first wait ends for any signal. The interrupt names only the request. A fatal signal ends the second wait, and then, for a request that has been read, the thread goes on to a third without a word. So a kill and a handled signal send the same bytes.
+- `fuse_dev_do_write` refuses errors from 512 on, so no answer has a call restarted. `ESTALE` does that once, for calls by path only, and the second try meets the same pending signal.
+- A thread takes its request back only while that is unread, and looks at that once. Queueing it again with `FUSE_NOTIFY_RESEND` comes too late for a thread that has been killed.
+
+The thread is held until its change is made or no longer can be, as on a local disk. So whoever waits for the process or for its locks is safe there too.

@@ -20,6 +20,16 @@ The case `syncfs_after_the_mounts_death`, and `syncing::syncfs_fails_on_a_mount_
 The case `syncfs_after_the_death_of_a_mount_and_its_heir` shows what is left.
 
 ## Without a survivor
-On these kernels `syncfs` has two sources of errors. One is the superblock's sequence, which each descriptor reports once. The other is the write of the device's dirty pages, after which they are clean, and its error is cleared by the first
-who sees it. `fuse_sync_fs` returns 0 before it looks at the connection. So a second failure needs a page that has been dirtied since the first, and with every process dead nothing does that.
-Only having nothing to lose would make the answer true. For writes that means writing through, and for mappings refusing them.
+**No mount can make that second `syncfs` fail.** In `fs/sync.c` the call's result comes from four places, and each gives an error once at most:
+
+| Source | Why it is 0 the second time |
+|---|---|
+| `fuse_sync_fs` | It returns 0 unless `fc->sync_fs` is set, before it looks at the connection. Only virtiofs sets that |
+| `sync_blockdev_nowait` and `sync_blockdev` | They write the device's dirty pages. `end_buffer_async_write` notes a failure and leaves the page clean, and `filemap_check_errors` clears the note |
+| The superblock's sequence | `errseq_check_and_advance` tells each descriptor once, and a new error takes a newly dirtied page |
+| `sync_inodes_sb` | It has no result |
+
+So each further failure needs a page that has been dirtied since the last, and with every process dead nothing does that. ext4 reports a lost write-back in the same way: once through each descriptor. `fsync` does fail every time.
+
+The answer could only be made true, by having nothing to lose. That means writing every `write` through and refusing shared mappings, on the kernels that Debian ships. A program that heeds the first failure would gain nothing,
+and SQLite's WAL mode would stop working, which is promised too. We chose against it. Whoever wants it can open files with `O_SYNC`.

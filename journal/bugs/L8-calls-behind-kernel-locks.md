@@ -14,16 +14,23 @@ That covers any lock, also the one that renames between directories share, which
 A mount that cannot see its callers, as in a pid namespace of its own, goes through every lock itself before it fails any old request (`expiry/queues.rs`): by a notice for each inode, and by a rename of a name that is absent.
 Where a lock is held, its thread joins the end of the queue, and another goes on. While that thread waits, each change under that lock fails, and so does a lookup there that finds something. The judge's excuse for such mounts is gone.
 
-**Still open:** a waiter that has been woken and has not run shows in neither way, since Linux lets a running thread take the lock before it. And from Linux 6.19 to 7.0 the notice takes no lock. We could provoke neither.
+A thread that has been woken and has not run is in no queue. Seven kinds of call, each starved through an expiry, took effect after it. So a thread that wants a processor is noted too.
+A note ends when its call fails, when the thread is found in another call or has run for 10 ms, or when it is found asleep and has no request in the kernel's queue. The passing of time ends none.
+
+## What is left
+**A starved caller that the mount cannot see** (`starved_calls_outlive_an_expiry_unseen`). We know of no fix. It is in no queue, so the mount's thread goes through the lock before it. When it runs, its request has
+thread zero and no time, and is byte for byte that of a call which was made just then. The mount could only fail every unseen change for ever. No program can tell this from being starved just before its call, and one that relied on a lock [is stopped](L9-lost-locks.md) either way.
+
+From Linux 6.19 to 7.0 the notice takes no lock.
 
 ## Cost
-An expiry reads the state of every thread of the machine, and calls count as old until that is done. If some caller may be unseen, it also sends a notice for each inode that the kernel has.
+An expiry reads the state of every thread of the machine, and [calls wait or fail](H32-new-calls-after-an-expiry.md) until that is done. A thread that was running then, and begins a change before it has slept or run for 10 ms, fails once. If some caller may be unseen, it also sends a notice for each inode that the kernel has.
 A new call that takes a lock ahead of the mount's thread fails with the old ones.
 
 ## Tests
 The case `renames_behind_a_directorys_lock_outlive_an_expiry`. `calls::calls_that_waited_for_the_kernels_locks_through_an_expiry_change_nothing` is back, with renames between directories too, and with the lock in another process.
 `calls::nor_do_they_on_a_mount_that_cannot_see_them` and the test that follows it are for unseen callers.
-The judge's `a_truncate_by_path_is_old_although_another_call_held_its_path_through_the_expiry`.
+The case `starved_calls_outlive_an_expiry`. The judge's `a_truncate_by_path_is_old_although_another_call_held_its_path_through_the_expiry`.
 
 ## Attack
 `calls_by_path_that_waited_through_an_expiry_fail_on_a_mount_that_cannot_see_them` held its lock itself, so its calls were refused for the lost lock whether or not they counted as old. Another user now holds it.

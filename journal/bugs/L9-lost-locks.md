@@ -34,7 +34,7 @@ A process that merely had the locked file open through the expiry is still stopp
 The cases are `holder_of_a_lost_lock_maps_the_locked_file_anew`, `lost_lock_of_a_description_outlives_its_taker` and `shell_takes_a_lost_lock_anew`. Each failed before its fix.
 
 `shell_takes_a_lost_lock_anew` failed on crowded cores, 8 times of 8 beside 90 busy loops. A mount takes every call for an old one until it has looked at all of the machine's threads, and with 8,000 of them that took nearly 7 s.
-The case gave it 2 s, and now waits until it has.
+That was [H32](H32-new-calls-after-an-expiry.md).
 
 Grandchildren of a process with a lost `fcntl` lock tried 27 commands that change files, some in new sessions or namespaces or under another lock. All failed, and changed nothing.
 

@@ -249,8 +249,7 @@ impl Credentials {
     pub fn of(caller: Caller) -> Credentials {
         const CAP_DAC_OVERRIDE: u64 = 1 << 1;
         const CAP_FSETID: u64 = 1 << 4;
-        let path = format!("/proc/{}/status", caller.thread);
-        let status = std::fs::read_to_string(path).unwrap_or_default();
+        let status = processes::read_about(caller.thread, "status").unwrap_or_default();
         let field = |name| status.lines().find_map(|line| line.strip_prefix(name));
         let others = field("Groups:").unwrap_or_default().split_whitespace();
         let capabilities = field("CapEff:").and_then(|it| u64::from_str_radix(it.trim(), 16).ok());

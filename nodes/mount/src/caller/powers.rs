@@ -35,7 +35,7 @@ impl Powers {
     fn seen(&self) -> Option<&Seen> {
         let Caller { uid, thread, .. } = self.caller;
         let look = || {
-            let status = std::fs::read_to_string(format!("/proc/{thread}/status")).ok()?;
+            let status = super::processes::read_about(thread, "status")?;
             let field = |name| status.lines().find_map(|line| line.strip_prefix(name));
             let numbers =
                 |name| Some(field(name)?.split_whitespace().filter_map(|it| it.parse().ok()));

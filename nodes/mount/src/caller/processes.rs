@@ -16,6 +16,7 @@ use rustix::time::{ClockId, clock_gettime};
 const ANCESTORS_MAX: usize = 64;
 /// The [`field`] that says whether a thread runs or sleeps.
 const STATE: usize = 3;
+const STARTED: usize = 22;
 
 /// In the ticks since the machine's start by which `/proc` dates a process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,13 +46,12 @@ fn field(stat: &str, number: usize) -> Option<&str> {
 /// The thread's process, its parent, and so on. It is empty if we cannot see the thread.
 pub fn lineage(thread: u32) -> Vec<Process> {
     const PARENT: usize = 4;
-    const STARTED: usize = 22;
     let read = |id: u32, thread: u32| {
-        let stat = fs::read_to_string(format!("/proc/{id}/task/{id}/stat")).ok()?;
+        let stat = read_about(id, "stat")?;
         let started = Moment(field(&stat, STARTED)?.parse().ok()?);
         Some((Process { id, thread, started }, field(&stat, PARENT)?.parse::<u32>().ok()?))
     };
-    let status = fs::read_to_string(format!("/proc/{thread}/status")).unwrap_or_default();
+    let status = read_about(thread, "status").unwrap_or_default();
     let id = status.lines().find_map(|line| line.strip_prefix("Tgid:")?.trim().parse().ok());
     let first = id.and_then(|id| read(id, thread));
     let all = std::iter::successors(first, |(_, parent)| read(*parent, *parent));
@@ -104,24 +104,63 @@ pub fn working_directories(
     links.filter_map(|(link, _)| baton_fuse::node_at(link, device).ok()?).collect()
 }
 
-/// The threads of other processes that sleep as they do when they wait for a lock in the kernel.
-pub fn held_up() -> Vec<u32> {
+/// The threads of all processes but ours.
+pub fn other_threads() -> impl Iterator<Item = u32> {
     let others = numbers("/proc").filter(|process| *process != std::process::id());
-    let threads = others.flat_map(|process| numbers(format!("/proc/{process}/task")));
-    let is_held_up = |thread: &u32| {
-        let stat = fs::read_to_string(format!("/proc/{thread}/task/{thread}/stat"));
-        stat.is_ok_and(|stat| field(&stat, STATE) == Some("D"))
+    others.flat_map(|process| numbers(format!("/proc/{process}/task")))
+}
+
+/// Runs `look` ahead of the machine's other work, if we have the privilege.
+pub fn in_haste(look: impl Fn() + Sync) {
+    let hasty = || {
+        let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), -20);
+        look()
     };
-    threads.filter(is_held_up).collect()
+    std::thread::scope(|scope| {
+        if std::thread::Builder::new().name("look".into()).spawn_scoped(scope, hasty).is_err() {
+            look()
+        }
+    });
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Activity {
+    /// It has a processor, or wants one.
+    Runnable,
+    /// It sleeps as it does when it waits for a lock in the kernel.
+    HeldUp,
+    Asleep,
+}
+
+/// One of the thread's files. Its name in there need not be text, since Linux cuts that off at any byte.
+pub(super) fn read_about(thread: u32, file: &str) -> Option<String> {
+    let bytes = fs::read(format!("/proc/{thread}/task/{thread}/{file}")).ok()?;
+    Some(String::from_utf8_lossy(&bytes).into_owned())
+}
+
+/// Unlike `stat`, what this reads waits for no `execve`.
+pub fn activity(thread: u32) -> Option<Activity> {
+    Some(match read_about(thread, "status")?.split_once("\nState:\t")?.1.chars().next()? {
+        'R' => Activity::Runnable,
+        'D' => Activity::HeldUp,
+        _ => Activity::Asleep,
+    })
+}
+
+/// All that the thread has had. This waits for no `execve` either.
+pub fn processor_time(thread: u32) -> Option<Duration> {
+    Some(Duration::from_nanos(read_about(thread, "schedstat")?.split(' ').next()?.parse().ok()?))
+}
+
+pub fn start_of(thread: u32) -> Option<Moment> {
+    Some(Moment(field(&read_about(thread, "stat")?, STARTED)?.parse().ok()?))
 }
 
 /// All the processor time that the thread has had, if it wants more, or is held up where `is_inside` says.
 pub fn time_unless_past(thread: u32, is_inside: impl FnOnce() -> bool) -> Option<Duration> {
-    let read = |file| fs::read_to_string(format!("/proc/{thread}/task/{thread}/{file}")).ok();
-    // Unlike `stat`, these wait for no `execve`.
-    let state = read("status")?.split_once("\nState:\t")?.1.chars().next()?;
-    (state == 'R' || state == 'D' && is_inside()).then_some(())?;
-    Some(Duration::from_nanos(read("schedstat")?.split(' ').next()?.parse().ok()?))
+    let activity = activity(thread)?;
+    (activity == Activity::Runnable || activity == Activity::HeldUp && is_inside()).then_some(())?;
+    processor_time(thread)
 }
 
 /// Whether some thread of ours sleeps as it does when it waits for a lock in the kernel, or we cannot tell.

@@ -55,7 +55,7 @@ pub fn is_dying(thread: u32) -> Option<bool> {
     const FLAGS: usize = 9;
     const PF_EXITING: u64 = 4;
     const PENDING_SIGNALS: usize = 31;
-    let stat = std::fs::read_to_string(format!("/proc/{thread}/task/{thread}/stat")).ok()?;
+    let stat = super::processes::read_about(thread, "stat")?;
     // The third field follows the command's name, which may itself hold anything.
     let fields = stat.rsplit_once(") ")?.1;
     let field = |number: usize| fields.split(' ').nth(number - 3)?.parse::<u64>().ok();

@@ -4,12 +4,11 @@
 
 use baton_kernel_cache::duties::Position;
 
+use super::processes::read_about;
+
 /// The thread's kernel stack, innermost function first. That of a running thread may be cut short.
 fn stack_of_sleeper(thread: u32) -> Result<String, Position> {
-    let read = |file| {
-        let text = std::fs::read_to_string(format!("/proc/{thread}/task/{thread}/{file}"));
-        text.map_err(|_| Position::Unknown)
-    };
+    let read = |file| read_about(thread, file).ok_or(Position::Unknown);
     let (first, stat, second) = (read("stack")?, read("stat")?, read("stack")?);
     // The state follows the command's name, which may itself hold anything.
     let is_running = stat.rsplit_once(") ").is_none_or(|(_, rest)| rest.starts_with('R'));

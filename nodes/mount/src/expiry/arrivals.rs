@@ -6,9 +6,9 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use baton_client::Generation;
-use baton_fuse::{Kernel, Operation, Session};
+use baton_fuse::{Caller, Kernel, Operation, Session};
 
-use super::held_back::HeldBack;
+use super::held_back::{Began, HeldBack};
 use super::queues::Queues;
 use crate::kernel::Caches;
 
@@ -26,7 +26,7 @@ pub struct Arrivals {
     caches: Arc<Caches>,
     mountpoint: PathBuf,
     /// `None` if `/proc` does not have the callers.
-    held_back: Option<Arc<HeldBack>>,
+    held_back: Option<HeldBack>,
     /// `None` if it has them all.
     queues: Option<Queues>,
     generation: AtomicU64,
@@ -38,8 +38,8 @@ pub struct Arrivals {
 
 impl Arrivals {
     pub fn new(session: &Session, caches: Arc<Caches>, mountpoint: PathBuf) -> Arc<Arrivals> {
-        let (kernel, held_back) =
-            (session.kernel(), session.abilities().sees_callers.then(Arc::default));
+        let kernel = session.kernel();
+        let held_back = session.abilities().sees_callers.then(|| HeldBack::new(session.queue()));
         let (generation, marker) = (AtomicU64::new(0), AtomicU32::new(NO_THREAD));
         let caught_up = Generation(0).into();
         let sees_everybody = held_back.is_some() && session.abilities().numbers_every_caller;
@@ -62,12 +62,20 @@ impl Arrivals {
     }
 
     /// The generation in which the call began that has sent this request.
-    pub async fn date(&self, thread: u32, operation: &Operation, stamp: Generation) -> Generation {
-        match &self.held_back {
-            Some(held_back) if stamp != Generation(0) => {
-                held_back.began(thread, operation).await.map_or(stamp, |began| began.min(stamp))
+    pub async fn date(
+        self: &Arc<Self>,
+        caller: Caller,
+        operation: &Operation,
+        stamp: Generation,
+    ) -> Generation {
+        let Some(held_back) = &self.held_back else { return stamp };
+        match held_back.began(caller, operation, stamp).await {
+            Began::By(generation) => generation.min(stamp),
+            Began::After(generation) if stamp < generation => {
+                self.catch_up(generation).await;
+                generation
             }
-            _ => stamp,
+            Began::After(_) | Began::Unknown => stamp,
         }
     }
 
@@ -83,6 +91,7 @@ impl Arrivals {
 
     /// A request of this thread has been read.
     pub fn note(&self, thread: u32) {
+        self.held_back.iter().for_each(|it| it.remember(thread));
         if self.marker.load(SeqCst) == thread {
             let _ = self.marker.compare_exchange(thread, NO_THREAD, SeqCst, SeqCst);
         }
@@ -103,7 +112,7 @@ impl Arrivals {
             return;
         }
         if let Some(held_back) = &self.held_back {
-            held_back.note_all(*caught_up).await;
+            held_back.note_all(*caught_up, generation).await;
         }
         if let Some(queues) = &self.queues {
             queues.join_all().await;

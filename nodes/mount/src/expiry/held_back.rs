@@ -1,55 +1,115 @@
-//! The calls that Linux holds back through an expiry, behind the lock of a directory or a file, or the
-//! one that all renames between directories share.
+//! The calls that Linux holds back through an expiry: behind the lock of a directory or a file, behind the
+//! one that all renames between directories share, or for want of a processor.
 //!
-//! Such a call has sent us nothing, but its thread shows in `/proc`. So before any old request is
-//! failed, which would let the next call go, we note each thread that is held up, with its system call.
-//! A request is old if its thread is still in that call.
+//! Such a call has no request with us, but its thread shows in `/proc`. So before any old request is
+//! failed, which would let the next call go, we note each thread that is held up or wants a processor.
+//! Its requests are old until it is known to have left that call.
+//!
+//! On a crowded machine that look takes long. So it begins with those who have used the mount, and a call
+//! that is known to be new waits for its end.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use baton_client::Generation;
-use baton_fuse::Operation;
+use baton_fuse::{Caller, Operation, Queue};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use crate::caller::processes::{call_of, held_up};
+use crate::caller::processes::{self, Activity, Moment, call_of};
 use crate::threads::Pool;
 
-/// How often we look whether those threads have gone on. One may make the very same call again.
-const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// How often we look whether those threads have gone on.
+const LOOK_EVERY: Duration = Duration::from_millis(10);
+/// A call by path gets to its next request in far less processor time.
+const ENOUGH_TIME: Duration = Duration::from_millis(10);
+/// During the look, the threads that have been noted are looked at again after so many others.
+const REVIEW_EVERY: usize = 256;
+const CALLERS_REMEMBERED: usize = 4096;
 
-/// The threads of the machine bound these.
-#[derive(Default)]
-pub struct HeldBack(Mutex<FxHashMap<u32, (String, Generation)>>);
+/// What a thread shows of the call that has sent a request.
+pub enum Began {
+    /// In this generation at the latest.
+    By(Generation),
+    /// After this generation did.
+    After(Generation),
+    Unknown,
+}
+
+#[derive(Clone, PartialEq)]
+enum Note {
+    /// It was asleep, perhaps with an old request in the kernel's queue.
+    Asleep,
+    /// It may be in an old call. It had had this much processor time.
+    HeldUp { had_run_for: Duration, call: Option<String> },
+    /// Its next call is new.
+    Past,
+}
+
+/// What is known of the threads since an expiry. Those of the machine bound it.
+struct Look {
+    before: Generation,
+    after: Generation,
+    since: Moment,
+    notes: Mutex<FxHashMap<u32, Note>>,
+}
+
+pub struct HeldBack {
+    queue: Arc<Queue>,
+    /// Threads that have sent requests, each in the place that its number gives.
+    callers: Box<[AtomicU32]>,
+    look: Mutex<Option<Arc<Look>>>,
+}
 
 impl HeldBack {
-    /// The calls that are held up now began in `generation` at the latest.
-    pub async fn note_all(self: &Arc<Self>, generation: Generation) {
-        // One that has just been woken cannot be told from its thread's next, which then fails.
-        let calls = || Vec::from_iter(held_up().into_iter().map(|it| (it, call_of(it))));
-        let calls = Pool::Looks.run(calls).await.unwrap_or_default().into_iter();
-        *self.0.lock() =
-            calls.map(|(it, call)| (it, (call.unwrap_or_default(), generation))).collect();
-        tokio::spawn(self.clone().forget_those_that_end(generation));
+    pub fn new(queue: Arc<Queue>) -> HeldBack {
+        let callers = (0..CALLERS_REMEMBERED).map(|_| AtomicU32::new(0)).collect();
+        HeldBack { queue, callers, look: Mutex::default() }
     }
 
-    async fn forget_those_that_end(self: Arc<Self>, generation: Generation) {
-        loop {
-            tokio::time::sleep(LOOK_EVERY).await;
-            let mut noted = self.0.lock().clone();
-            noted.retain(|_, (call, began)| *began == generation && !call.is_empty());
-            if noted.is_empty() {
-                return;
-            }
-            noted.retain(|thread, (call, _)| call_of(*thread).is_some_and(|now| now != *call));
-            self.0.lock().retain(|thread, it| noted.get(thread) != Some(it));
+    pub fn remember(&self, caller: u32) {
+        let place = &self.callers[caller as usize % CALLERS_REMEMBERED];
+        if place.load(Relaxed) != caller {
+            place.store(caller, Relaxed);
         }
     }
 
-    /// When the call began, if this is a request of one that was held back.
-    pub async fn began(&self, thread: u32, operation: &Operation) -> Option<Generation> {
-        let (noted, began) = self.0.lock().get(&thread).filter(|_| is_by_path(operation))?.clone();
+    /// The generation `after` has begun. The calls that are held up now began in `before` at the latest.
+    pub async fn note_all(&self, before: Generation, after: Generation) {
+        let look = Arc::new(Look { before, after, since: Moment::now(), notes: Mutex::default() });
+        *self.look.lock() = Some(look.clone());
+        let callers = self.callers.iter().map(|it| it.load(Relaxed));
+        let callers = Vec::from_iter(callers.filter(|it| *it != 0));
+        let (this, queue) = (look.clone(), self.queue.clone());
+        let runtime = tokio::runtime::Handle::current();
+        let note = move || {
+            let _context = runtime.enter();
+            callers.iter().for_each(|thread| this.note(*thread, Some(Note::Asleep)));
+            for (count, thread) in processes::other_threads().enumerate() {
+                if count % REVIEW_EVERY == 0 {
+                    this.review(&queue);
+                }
+                this.note(thread, None);
+            }
+        };
+        let _ = Pool::Looks.run(|| processes::in_haste(note)).await;
+        tokio::spawn(look.watch(self.queue.clone()));
+    }
+
+    /// The request would otherwise count as one of the generation `stamp`.
+    pub async fn began(&self, caller: Caller, operation: &Operation, stamp: Generation) -> Began {
+        let look = is_by_path(operation).then(|| self.look.lock().clone()).flatten();
+        let (Some(look), thread) = (look, caller.thread) else { return Began::Unknown };
+        let note = look.notes.lock().get(&thread).cloned();
+        let is_in_doubt = stamp < look.after || matches!(note, Some(Note::HeldUp { .. }));
+        if !is_in_doubt || thread == 0 || caller.is_the_mount() {
+            return Began::Unknown;
+        } else if note == Some(Note::Past) || processes::start_of(thread) > Some(look.since) {
+            return Began::After(look.after);
+        }
+        let Some(Note::HeldUp { had_run_for, call: noted }) = note else { return Began::Unknown };
         // We may have read the thread's request before it has gone to sleep.
         let call = loop {
             match call_of(thread) {
@@ -57,16 +117,86 @@ impl HeldBack {
                 None => tokio::time::sleep(Duration::from_millis(1)).await,
             }
         };
-        if noted != call {
+        let is_another = noted.is_some_and(|it| !call.is_empty() && it != call);
+        if is_another || has_had_enough(thread, had_run_for) {
             self.end(thread);
+            return Began::After(look.after);
         }
-        (noted == call || noted.is_empty()).then_some(began)
+        look.note_call(thread, call);
+        Began::By(look.before)
     }
 
     /// The thread's call is over, or is about to fail.
     pub fn end(&self, thread: u32) {
-        self.0.lock().remove(&thread);
+        let Some(look) = self.look.lock().clone() else { return };
+        look.notes.lock().entry(thread).and_modify(|note| *note = Note::Past);
     }
+}
+
+impl Look {
+    /// Only the first look at a thread counts, since a later one may find it in a new call.
+    fn note(self: &Arc<Self>, thread: u32, if_asleep: Option<Note>) {
+        if self.notes.lock().contains_key(&thread) {
+            return;
+        }
+        let Some(activity) = processes::activity(thread) else { return };
+        let held_up = || {
+            let had_run_for = processes::processor_time(thread).unwrap_or_default();
+            Some(Note::HeldUp { had_run_for, call: None })
+        };
+        let note = if activity == Activity::Asleep { if_asleep } else { held_up() };
+        self.notes.lock().extend(note.map(|note| (thread, note)));
+        if activity == Activity::HeldUp {
+            // This can wait for an `execve`, which may be waiting for the end of the look.
+            let this = self.clone();
+            Pool::Callers.run(move || call_of(thread).map(|call| this.note_call(thread, call)));
+        }
+    }
+
+    /// If that is the thread's next call already, it fails in the place of the old one.
+    fn note_call(&self, thread: u32, seen: String) {
+        if let Some(Note::HeldUp { call: call @ None, .. }) = self.notes.lock().get_mut(&thread) {
+            *call = Some(seen).filter(|it| !it.is_empty());
+        }
+    }
+
+    /// Goes on while any thread may be held up, and no later look has taken this one's place.
+    async fn watch(self: Arc<Self>, queue: Arc<Queue>) {
+        let (look, began) = (Arc::downgrade(&self), tokio::time::Instant::now());
+        let is_held_up = |note: &Note| matches!(note, Note::HeldUp { .. });
+        drop(self);
+        loop {
+            // A thread can be held up for good.
+            tokio::time::sleep((began.elapsed() / 100).clamp(LOOK_EVERY, 5 * LOOK_EVERY)).await;
+            let look = look.upgrade().filter(|it| it.notes.lock().values().any(is_held_up));
+            let (Some(look), queue) = (look, queue.clone()) else { return };
+            let _ = Pool::Looks.run(move || look.review(&queue)).await;
+        }
+    }
+
+    /// Finds the threads that have left their calls, or whose requests have been dated.
+    fn review(&self, queue: &Queue) {
+        let (notes, mut past, mut asleep) = (self.notes.lock().clone(), Vec::new(), Vec::new());
+        for (thread, note) in notes {
+            match note {
+                Note::Past => {}
+                Note::Asleep => asleep.push(thread),
+                Note::HeldUp { had_run_for, .. } => match processes::activity(thread) {
+                    Some(_) if has_had_enough(thread, had_run_for) => past.push(thread),
+                    Some(Activity::Asleep) | None => asleep.push(thread),
+                    Some(Activity::HeldUp | Activity::Runnable) => {}
+                },
+            }
+        }
+        if !asleep.is_empty() && queue.is_all_handed_on() {
+            past.append(&mut asleep);
+        }
+        self.notes.lock().extend(past.into_iter().map(|thread| (thread, Note::Past)));
+    }
+}
+
+fn has_had_enough(thread: u32, had_run_for: Duration) -> bool {
+    processes::processor_time(thread).is_some_and(|it| it >= had_run_for + ENOUGH_TIME)
 }
 
 /// Any other request has a descriptor, which has a generation of its own.

@@ -224,7 +224,7 @@ impl FileSystem {
         let waiter = wait.may_take_effect().then(baton_client::Caller::default);
         let its_waiter = waiter.clone();
         let mut answer = Box::pin(async move {
-            let began = this.arrivals.date(caller.thread, &operation, began).await;
+            let began = this.arrivals.date(caller, &operation, began).await;
             let call = Client::began_in(began, async move {
                 let admitted = this.expiry.admit((node, caller.thread), &operation, began).await?;
                 if let Err(refusal) = this.locks.guard(context.id, caller, &operation).await {
@@ -259,10 +259,10 @@ impl FileSystem {
                 }
                 this.expiry.review(admitted, answer).await
             });
-            Client::called_by(its_waiter, call).await
+            (began, Client::called_by(its_waiter, call).await)
         });
         if let Poll::Ready(answer) = answer.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
-            return self.finish(&context, began, answer, reply);
+            return self.finish(&context, answer, reply);
         }
         let (this, listener, arrived) = (self.clone(), listener.unwrap_or_else(listen), now());
         let waiting = async move {
@@ -270,7 +270,7 @@ impl FileSystem {
             tokio::select! {
                 biased;
                 answer = &mut answer => {
-                    this.finish(&context, began, answer, reply);
+                    this.finish(&context, answer, reply);
                     tracing::trace!("waited {:?}", now() - arrived);
                     return this.waits.record(now() - arrived);
                 }
@@ -321,8 +321,7 @@ impl FileSystem {
     fn finish(
         &self,
         context: &RequestContext,
-        began: Generation,
-        answer: Result<Answer>,
+        (began, answer): (Generation, Result<Answer>),
         reply: Reply,
     ) {
         match answer {
