@@ -28,3 +28,6 @@ In the shard's stories, `an_evicted_lock_passes_on_when_the_operator_frees_it_or
 
 ## Attack
 4,000 fresh seeds of the simulator passed, 500 of them with `--buffer-names`. So did the black box's loads `guard` and `locks` under evictions, expiries and faults of servers (seed 31471: 11,527 operations, 169 moves, 8 faults).
+
+Twenty kinds of change waited at one server or between two, under a `flock`, an `fcntl` lock or that of a description at a third. Their mount was evicted, running or frozen, or their process was killed, with its threads or its children.
+None was made after the lock had passed on (`changes_outlast_the_lock_of_a_mount_that_is_evicted`). A mount that was stopped or aborted did make them: [L46](L46-locks-of-a-mount-that-ends.md).

@@ -183,6 +183,10 @@ impl Requests {
         self.pending.values().any(|pending| pending.op.is_change())
     }
 
+    pub fn has_guarded_changes(&self) -> bool {
+        self.pending.values().any(|pending| pending.op.is_guarded())
+    }
+
     /// Takes no grant from the reply to what has been sent, except by way of `trusted`.
     pub fn distrust_sent(&mut self, trusted: Option<LinkId>) {
         for pending in self.pending.values_mut().filter(|pending| pending.first_sent.is_some()) {

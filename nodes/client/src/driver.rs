@@ -70,6 +70,13 @@ impl Drop for LinkEnd {
     }
 }
 
+impl State {
+    /// The session's locks are about to go, and no change may come after them.
+    fn check_not_ending(&self) -> Result<()> {
+        if self.ending.is_empty() { Ok(()) } else { Err(Error::ShutDown) }
+    }
+}
+
 impl Driver {
     pub fn start(host: Arc<dyn Host>, mut options: Options) -> Arc<Driver> {
         options.dirsync |= options.write_through;
@@ -144,6 +151,7 @@ impl Driver {
         let (sender, answer) = oneshot::channel();
         let begun = self.with_state(|state| {
             if is_guarded {
+                state.check_not_ending()?;
                 generation::check(&state.core)?;
                 crate::caller::note(Ticket(state.last_ticket + 1));
             }
@@ -161,6 +169,7 @@ impl Driver {
     ) -> Result<(Ticket, impl Future<Output = Result<Answer>> + use<F>)> {
         let (sender, answer) = oneshot::channel();
         let ticket = self.with_state(|state| {
+            state.check_not_ending()?;
             crate::caller::check()?;
             state.last_ticket += 1;
             let ticket = Ticket(state.last_ticket);

@@ -176,8 +176,16 @@ impl Files {
         self.files.entry(id).or_insert_with(|| File::new(id, session))
     }
 
+    /// A lock must outlast every change that was asked for on the strength of it. So the files that have
+    /// locks stay open until a call that finds none under way.
     pub fn close_all(&mut self, session: &mut Session) {
-        while let Some((&handle, _)) = self.handles.first_key_value() {
+        let is_changing = session.requests.has_guarded_changes()
+            || !session.held_back.is_empty()
+            || self.files.values().any(|file| !file.jobs.is_empty() || file.has_unflushed());
+        let is_locked = |id| self.files.get(&id).is_some_and(|file| !file.locks.is_empty());
+        let handles = self.handles.iter();
+        let due = handles.filter(|(_, it)| !(is_changing && it.file().is_some_and(is_locked)));
+        for handle in Vec::from_iter(due.map(|(handle, _)| *handle)) {
             self.close(session, handle);
         }
         for dir in self.files.keys().copied().filter(Id::is_directory).collect::<Vec<_>>() {

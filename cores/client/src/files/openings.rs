@@ -23,6 +23,10 @@ impl Opening {
         self.id.is_some()
     }
 
+    pub fn file(&self) -> Option<Id> {
+        self.id
+    }
+
     pub fn fail_reads(&mut self) {
         self.fails_reads = true;
     }
