@@ -21,7 +21,9 @@ A note ends when its call fails, when the thread is found in another call or has
 **A starved caller that the mount cannot see** (`starved_calls_outlive_an_expiry_unseen`). We know of no fix. It is in no queue, so the mount's thread goes through the lock before it. When it runs, its request has
 thread zero and no time, and is byte for byte that of a call which was made just then. The mount could only fail every unseen change for ever. No program can tell this from being starved just before its call, and one that relied on a lock [is stopped](L9-lost-locks.md) either way.
 
-From Linux 6.19 to 7.0 the notice takes no lock.
+## Linux 6.19 to 7.0
+There the notice takes no lock. A mount finds that out at its start, and then passes each lock by a `removexattr`, having reached the inode by its file handle, or without root by its path. That costs a few requests for each inode.
+An inode that it cannot reach in either way is left out. We could boot no such kernel, so `unseen_calls_outlive_an_expiry_where_notices_take_no_lock` has seccomp answer those notices as it would.
 
 ## Cost
 An expiry reads the state of every thread of the machine, and [calls wait or fail](H32-new-calls-after-an-expiry.md) until that is done. A thread that was running then, and begins a change before it has slept or run for 10 ms, fails once. If some caller may be unseen, it also sends a notice for each inode that the kernel has.

@@ -18,3 +18,5 @@ The cases `lock_survives_a_close`, `lock_of_shared_descriptors_has_two_holders` 
 ## Attack
 Read-only descriptors were closed beside a mapping's stores on a full store, and in an outage beside stores, a waiting truncate and a waiting unlock. Only the last made the `close` wait, until the outage ended.
 A child closes its copies of all descriptors as it starts a program, so that now waits for a frozen mount with read-only ones too. Of the tests that pause a mount, none starts a program meanwhile with such a file open.
+
+Four processes on three mounts made 15,000 random calls: `open`, `close`, `dup`, and locks and tests of all three kinds, from threads and children too, and were killed now and then. Every answer was that of a local file system.

@@ -17,3 +17,5 @@ The case `a_mount_with_no_claim_expires`, and `holders::a_file_that_was_only_cre
 
 ## Attack
 A mount with three empty new files open was frozen past its write lease while another wrote and synced them. Its append, its write and its truncate then landed on those bytes, and none failed.
+
+No claim was left either by a lock that had been given up, refused or only waited for, by `O_TRUNC`, `ftruncate`, `fchmod`, an empty write or a removed file that was open. A write through a descriptor that had been closed did leave one: [W45](W45-idle-descriptor-is-a-claim.md).

@@ -14,3 +14,6 @@ None.
 
 ## Tests
 The case `refused_zero_range_has_zeroed_the_file`.
+
+## Attack
+A `fallocate`, a truncate, a write and a copy that reached beyond 2^60 were each refused, and left the bytes, the size and the mtime as they were.

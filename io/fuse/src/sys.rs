@@ -12,7 +12,7 @@ use std::sync::atomic::AtomicU64;
 
 use rustix::fs::{MemfdFlags, OFlags};
 use rustix::io::Errno;
-use rustix::process::{Pid, WaitOptions};
+use rustix::process::{Pid, Signal, WaitOptions};
 
 /// `struct loop_config` of `<linux/loop.h>`, with the fields that stay zero run together.
 #[repr(C)]
@@ -303,7 +303,7 @@ pub fn while_we_live(
 /// Starting one neither allocates nor locks.
 pub struct Writers<T>(Box<[MaybeUninit<Writer<T>>]>);
 
-type Errand<T> = (i32, fn(T, BorrowedFd), T);
+type Errand<T> = (Pid, i32, fn(T, BorrowedFd), T);
 
 #[repr(C, align(16))]
 struct Writer<T> {
@@ -316,7 +316,7 @@ impl<T: Copy + Send + 'static> Writers<T> {
         Writers(Box::new_uninit_slice(places))
     }
 
-    /// The place's last child must have been waited for. If we end first, our memory outlasts us.
+    /// The place's last child must have been waited for. It is killed if we end first, and our memory outlasts us.
     /// `work` may neither allocate nor lock, and shares `errno` with the others.
     pub fn start(
         &mut self,
@@ -326,7 +326,11 @@ impl<T: Copy + Send + 'static> Writers<T> {
     ) -> Option<Pid> {
         extern "C" fn write<T>(errand: *mut libc::c_void) -> i32 {
             // SAFETY: `start` has written it, and nobody writes it again while this runs.
-            let (to, work, what) = unsafe { errand.cast::<Errand<T>>().read() };
+            let (parent, to, work, what) = unsafe { errand.cast::<Errand<T>>().read() };
+            let _ = rustix::process::set_parent_process_death_signal(Some(Signal::KILL));
+            if rustix::process::getppid() != Some(parent) {
+                return 1;
+            }
             // SAFETY: it is only passed to the kernel.
             work(what, unsafe { BorrowedFd::borrow_raw(to) });
             0
@@ -335,7 +339,7 @@ impl<T: Copy + Send + 'static> Writers<T> {
         // SAFETY: the stack grows down from the errand, and the child has both for itself.
         let child = unsafe {
             let errand = &raw mut (*writer).errand;
-            errand.write((to.as_raw_fd(), work, what));
+            errand.write((rustix::process::getpid(), to.as_raw_fd(), work, what));
             libc::clone(write::<T>, errand.cast(), flags | libc::SIGCHLD, errand.cast())
         };
         Pid::from_raw(child.max(0))

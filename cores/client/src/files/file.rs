@@ -59,7 +59,7 @@ pub(super) struct File {
     pub handles: usize,
     /// The handles that may write.
     pub writers: Vec<Handle>,
-    /// Something has been written or stored since there were last none of those.
+    /// Something has been written through one of those, or stored.
     pub was_written: bool,
     pub jobs: VecDeque<Job>,
     pub change: Option<Change>,

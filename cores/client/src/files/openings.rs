@@ -13,6 +13,7 @@ pub(super) struct Opening {
     id: Option<Id>,
     access: Access,
     generation: Generation,
+    has_written: bool,
     fails_reads: bool,
     fail_next_write: Option<Error>,
     fail_next_sync: Option<Error>,
@@ -49,6 +50,7 @@ impl Files {
             id: None,
             access,
             generation,
+            has_written: false,
             fails_reads: false,
             fail_next_write: None,
             fail_next_sync: None,
@@ -66,7 +68,14 @@ impl Files {
 
     pub fn close(&mut self, session: &mut Session, handle: Handle) {
         if let Some(id) = self.handles.remove(&handle).and_then(|opening| opening.id) {
-            self.update(session, id, |file, session| file.closed(session, handle));
+            let mut writers = self.files.get(&id).into_iter().flat_map(|file| &file.writers);
+            let is_written =
+                writers.any(|it| self.handles.get(it).is_some_and(|it| it.has_written));
+            self.update(session, id, |file, session| {
+                file.closed(session, handle);
+                // Stores into pages come through no handle until they are written back.
+                file.was_written &= is_written || file.loan.has_pages();
+            });
         }
     }
 
@@ -102,7 +111,10 @@ impl Files {
                 Access::Read => Err(Error::BadHandle),
                 _ if id.is_directory() => Err(Refusal::IsDirectory.into()),
                 _ if write.end() > FILE_SIZE_MAX => Err(Refusal::TooLarge.into()),
-                Access::Write => opening.fail_next_write.take().map_or(Ok(id), Err),
+                Access::Write => {
+                    opening.has_written = true;
+                    opening.fail_next_write.take().map_or(Ok(id), Err)
+                }
             });
         match checked {
             Ok(id) => self.submit(session, id, Job::Write(ticket, write, mtime)),

@@ -111,9 +111,7 @@ impl Caches {
     /// Blocks until we have had the lock that all renames between directories share, if any two
     /// directories can be reached.
     pub fn pass_lock_of_renames(&self) {
-        if !self.ledger().errands().begin(this_thread()) {
-            return;
-        }
+        self.begin_passing();
         let (name, tops) =
             (Name::new(NO_NAME).expect("it is valid"), self.ledger().top_directories());
         let pass = |to| self.make_call(&Errand::Pass { to, name: name.clone() }).is_ok();
@@ -123,7 +121,26 @@ impl Caches {
 
     /// Blocks until we have had the lock of this file or directory.
     pub fn pass_inode_lock(&self, node: NodeId) {
-        self.kernel.notify(Notice::Name(node, NO_NAME));
+        if !self.trial.notices_miss_locks() || self.pass_by_a_call(node).is_err() {
+            self.kernel.notify(Notice::Name(node, NO_NAME));
+        }
+    }
+
+    fn pass_by_a_call(&self, node: NodeId) -> Result<(), Errno> {
+        let name = Name::new(NO_NAME).expect("it is valid");
+        self.begin_passing();
+        self.ledger().errands().arrive(this_thread(), Errand::Pass { to: node, name });
+        let visited = self.reach_somehow(node).or_else(|_| self.walk_to_file(node));
+        let outcome = visited.and_then(|it| it.pass_lock());
+        self.ledger().errands().end(this_thread());
+        outcome
+    }
+
+    /// A thread that has to wait here is taken to be in the lock's queue.
+    fn begin_passing(&self) {
+        while !self.ledger().errands().begin(this_thread()) {
+            std::thread::sleep(LOOK_EVERY);
+        }
     }
 
     /// Has the kernel find the name, as it would for any program.

@@ -343,7 +343,7 @@ impl Caches {
     }
 
     /// The only way for an ordinary user. It may wait for a directory's lock, and the file may have gone.
-    fn walk_to_file(&self, node: NodeId) -> Result<Visited, Errno> {
+    pub(super) fn walk_to_file(&self, node: NodeId) -> Result<Visited, Errno> {
         let names = self.ledger().last_path(node).ok_or(Errno::NOENT)?;
         let mut path = self.mountpoint.clone();
         path.extend(names.iter().map(|name| OsStr::from_bytes(name.as_bytes())));

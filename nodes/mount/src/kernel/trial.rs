@@ -30,6 +30,7 @@ pub struct Trial {
     /// The stack of its last lookup had the functions by which we know a walk that waits for the lock.
     shows_waits: AtomicBool,
     reads_stacks: AtomicBool,
+    notices_miss_locks: AtomicBool,
 }
 
 impl Trial {
@@ -66,6 +67,11 @@ impl Trial {
         if self.reads_stacks.load(SeqCst) { stacks::position(thread) } else { Position::Unknown }
     }
 
+    /// Whether a notice about a name that the kernel does not have returns without taking a lock.
+    pub(super) fn notices_miss_locks(&self) -> bool {
+        self.notices_miss_locks.load(SeqCst)
+    }
+
     /// Returns the outcome of the call, and its requests.
     fn watch<T>(&self, call: impl FnOnce() -> T) -> (T, Vec<Option<Position>>) {
         self.thread.store(this_thread(), SeqCst);
@@ -87,8 +93,9 @@ impl Caches {
     pub fn choose_naming(&self, allowed: Naming, sees_callers: bool) -> Naming {
         let reads_stacks = sees_callers && ever(|| self.stacks_show_who_has_the_lock());
         self.trial.reads_stacks.store(reads_stacks, SeqCst);
+        self.trial.notices_miss_locks.store(!self.notices_find_absent_names(), SeqCst);
         let naming = match allowed {
-            _ if !self.notices_find_absent_names() => Naming::Uncached,
+            _ if self.trial.notices_miss_locks() => Naming::Uncached,
             Naming::Long if !(reads_stacks && ever(|| self.stacks_show_who_waits())) => {
                 Naming::Short
             }

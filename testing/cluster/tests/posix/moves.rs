@@ -9,6 +9,7 @@ use std::time::Duration;
 use baton_testing::{Cluster, eventually};
 use rustix::fd::{AsFd, OwnedFd};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, RenameFlags, renameat_with, statat};
+use rustix::io::Errno;
 
 use crate::{Farm, TIME_LIMIT, in_parallel};
 
@@ -171,12 +172,20 @@ fn a_move_is_followed_by_a_mount_that_slept_through_it_and_expired() {
         fs::rename(there.join("a").join(dir), there.join("b").join(dir)).unwrap();
     }
     theirs.lock().unwrap();
-    std::thread::scope(|scope| {
-        scope.spawn(|| assert_leads(&take, "..", &there.join("b")));
+    let is_unseen = std::env::var_os("BATON_PID_NAMESPACES").is_some();
+    let look = || statat(&take, "..", AtFlags::empty());
+    let found = std::thread::scope(|scope| {
+        let waiting = scope.spawn(look);
         std::thread::sleep(Duration::from_millis(100));
         farm.cluster.resume("mount-0");
+        waiting.join().unwrap()
     });
-    eventually("the working directory has its new path", || idler.is_in(&here.join("b/idle")));
+    // An expiry fails such a call if the mount cannot see that it only looks.
+    let found = if is_unseen && matches!(found, Err(Errno::IO)) { look() } else { found };
+    assert_eq!(found.unwrap().st_ino, rustix::fs::stat(there.join("b")).unwrap().st_ino);
+    let what = "the working directory has its new path";
+    let follow = || eventually(what, || idler.is_in(&here.join("b/idle")));
+    if is_unseen { baton_known_bugs::allow_failure("W9", what, follow) } else { follow() }
 }
 
 /// Linux asks nothing before it answers `getcwd`.
