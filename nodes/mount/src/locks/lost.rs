@@ -114,13 +114,16 @@ impl Holders {
         }
     }
 
-    /// The lost locks of the files that `matter`, each with those who have locked its file since.
+    /// The lost locks of the files that `matter`, each with those who have locked any of its bytes since.
     fn lost(&self, matter: impl Fn(Id) -> bool) -> Vec<(Held, Vec<u32>)> {
         let state = self.state.lock();
-        let successors = |id| state.held.get(id).into_iter().flatten().map(|it| it.process);
+        let successors = |id, lost: &Held| {
+            let all = state.held.get(id).into_iter().flatten();
+            all.filter(|it| it.overlaps(lost)).map(|it| it.process).collect()
+        };
         let lost = state.lost.iter().filter(|(id, _)| matter(**id));
         let each = lost.flat_map(|(id, all)| all.iter().map(move |held| (id, held)));
-        each.map(|(id, held)| (held.clone(), successors(id).collect())).collect()
+        each.map(|(id, held)| (held.clone(), successors(id, held))).collect()
     }
 }
 
@@ -238,8 +241,15 @@ impl Locks {
 }
 
 impl Held {
+    fn overlaps(&self, other: &Held) -> bool {
+        let meets = |ours: &RangeInclusive<u64>| {
+            other.ranges.iter().any(|it| it.start() <= ours.end() && ours.start() <= it.end())
+        };
+        self.ranges.iter().any(meets)
+    }
+
     /// By the first of these processes, each of which is the child of the next. Those in `anew` have
-    /// locked the file again.
+    /// taken the lock again.
     fn is_relied_on(&self, lineage: &[Process], anew: &[u32], device: Option<(u32, u32)>) -> bool {
         let is_holder = |process: &Process| process.id == self.process;
         // A `flock` outlives the process that took it, in those that share its descriptor. So does the
