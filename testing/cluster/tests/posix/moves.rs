@@ -183,9 +183,7 @@ fn a_move_is_followed_by_a_mount_that_slept_through_it_and_expired() {
     // An expiry fails such a call if the mount cannot see that it only looks.
     let found = if is_unseen && matches!(found, Err(Errno::IO)) { look() } else { found };
     assert_eq!(found.unwrap().st_ino, rustix::fs::stat(there.join("b")).unwrap().st_ino);
-    let what = "the working directory has its new path";
-    let follow = || eventually(what, || idler.is_in(&here.join("b/idle")));
-    if is_unseen { baton_known_bugs::allow_failure("W9", what, follow) } else { follow() }
+    eventually("the working directory has its new path", || idler.is_in(&here.join("b/idle")));
 }
 
 /// Linux asks nothing before it answers `getcwd`.
