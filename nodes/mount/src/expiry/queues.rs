@@ -19,6 +19,8 @@ use crate::kernel::Caches;
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 /// If `/proc` does not say, a thread that takes so long is taken to be in a queue.
 const PASSING_TAKES: Duration = Duration::from_millis(100);
+/// The same for one that first has to reach its inode, by requests that may need the cluster.
+const PASSING_BY_A_CALL_TAKES: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Lock {
@@ -32,6 +34,7 @@ struct Passer {
     /// The lock that it is passing, and since when. `None` once it has ended.
     at: Mutex<Option<(Lock, Tick)>>,
     thread: OnceLock<Option<OwnThread>>,
+    takes: Duration,
 }
 
 impl Passer {
@@ -40,7 +43,7 @@ impl Passer {
     }
 
     fn is_slow(&self) -> bool {
-        self.at.lock().is_some_and(|(_, since)| now() - since > PASSING_TAKES)
+        self.at.lock().is_some_and(|(_, since)| now() - since > self.takes)
     }
 
     fn is_queued(&self) -> bool {
@@ -68,9 +71,12 @@ impl Queues {
             self.passers.lock().retain(|it| it.at.lock().is_some());
             let passers = self.passers.lock().clone();
             if passers.iter().all(|it| it.is_slow() || it.is_queued()) {
-                let Some(first) = left.lock().pop() else { return };
-                if self.start(first, left.clone()).is_err() {
-                    left.lock().push(first);
+                let first = left.lock().pop();
+                match first {
+                    Some(it) if self.start(it, left.clone()).is_err() => left.lock().push(it),
+                    // One that is only starved would pass its lock ahead of a call that has been woken.
+                    None if passers.iter().all(|it| it.is_queued()) => return,
+                    _ => {}
                 }
             }
             sleep(LOOK_EVERY).await;
@@ -79,7 +85,10 @@ impl Queues {
 
     /// A new thread, since those of a pool may all be waiting for requests that are waiting for this.
     fn start(&self, first: Lock, left: Arc<Mutex<Vec<Lock>>>) -> std::io::Result<()> {
-        let passer = Arc::new(Passer { at: Some((first, now())).into(), thread: OnceLock::new() });
+        let by_call = self.caches.trial().notices_miss_locks();
+        let takes = if by_call { PASSING_BY_A_CALL_TAKES } else { PASSING_TAKES };
+        let passer =
+            Arc::new(Passer { at: Some((first, now())).into(), thread: OnceLock::new(), takes });
         let (caches, this) = (self.caches.clone(), passer.clone());
         std::thread::Builder::new().name("kernel-call".into()).spawn(move || {
             this.thread.get_or_init(OwnThread::this);

@@ -68,7 +68,7 @@ impl Trial {
     }
 
     /// Whether a notice about a name that the kernel does not have returns without taking a lock.
-    pub(super) fn notices_miss_locks(&self) -> bool {
+    pub fn notices_miss_locks(&self) -> bool {
         self.notices_miss_locks.load(SeqCst)
     }
 
