@@ -15,4 +15,4 @@ The one timer that was left on this way, for [a starved thread's name](W10-loose
 None beyond W10's.
 
 ## Tests
-The model in `cores/kernel-cache` finds a stale name if that step is left out (`OwnChangesKeepNames`). The case `own_rename_is_seen_first_elsewhere` aims at it through real mounts, and has never failed.
+The model in `cores/kernel-cache` finds a stale name if that step is left out (`OwnChangesKeepNames`). The case `own_rename_is_seen_first_elsewhere` aims at it through real mounts, and has never failed. It stays as a guard, and the model is the test that fails without the fix.
