@@ -64,6 +64,12 @@ impl Client {
 /// While this lasts, no other client changes the file, unless this one expires.
 pub struct LentPages(Client, Id);
 
+impl LentPages {
+    pub fn is_being_taken_back(&self) -> bool {
+        self.0.driver().with(|core| core.is_taking_pages_back(self.1))
+    }
+}
+
 impl Drop for LentPages {
     fn drop(&mut self) {
         self.0.driver().with(|core| core.pages_returned(self.1));

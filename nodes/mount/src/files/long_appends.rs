@@ -14,7 +14,6 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::convert::Result;
 use crate::kernel::Caches;
 
 /// Each takes a thread. One is not enough, since it may have had the lock before the call began.
@@ -31,33 +30,30 @@ pub(super) struct LongAppends {
 }
 
 impl LongAppends {
-    /// Lets no other mount change the file until the call in hand has ended.
-    pub async fn keep_others_out(
+    /// The wait for the end of the call in hand, during which other mounts are to be kept out. `None`
+    /// if there are enough of those, or if the others are to have their turn.
+    pub async fn wait_for_end(
         &self,
         file: &File,
         node: NodeId,
         caches: Arc<Caches>,
-    ) -> Result<()> {
+    ) -> Option<impl Future<Output = ()> + use<>> {
         let (LongAppends { let_go, gives_way_until }, began) = (self, Instant::now());
         gives_way_until.lock().take_if(|until| *until <= began);
         if self.gave_way() {
-            return Ok(());
+            return None;
         }
         // Otherwise one call after another could keep them out for ever.
         while file.is_taking_pages_back() && began.elapsed() < TURN_PATIENCE {
             sleep(Duration::from_millis(1)).await;
         }
-        if let_go.receiver_count() < WAITS_MAX {
-            let (alone, mut told) = (file.cover_pages().await?, let_go.subscribe());
-            tokio::spawn(async move {
-                tokio::select! {
-                    () = caches.expire_names(node, Vec::new()) => {}
-                    _ = told.changed() => {}
-                }
-                drop((told, alone));
-            });
-        }
-        Ok(())
+        let mut told = (let_go.receiver_count() < WAITS_MAX).then(|| let_go.subscribe())?;
+        Some(async move {
+            tokio::select! {
+                () = caches.expire_names(node, Vec::new()) => {}
+                _ = told.changed() => {}
+            }
+        })
     }
 
     /// Whether other mounts may have been let in since the last piece.

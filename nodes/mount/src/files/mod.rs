@@ -11,11 +11,13 @@
 //! | `publish` | the stores that must be in a file before it is synced or gets another name |
 //! | `open_file` | one handle |
 //! | `long_appends` | the right to buffer, between the pieces of an append |
+//! | `erasures` | the punches and copies after which the kernel has yet to erase cached bytes |
 //! | `mappings` | the originals of pages, and the order of writes and write-backs |
 //! | `revocations` | the drops of pages that may have been stored into |
 
 mod cover;
 mod deadlines;
+mod erasures;
 mod kept;
 mod long_appends;
 mod mappings;
@@ -40,6 +42,7 @@ use baton_protocol::{Id, Kind};
 use futures::future::join_all;
 
 use self::deadlines::Deadlines;
+use self::erasures::Erasures;
 use self::kept::KeptElsewhere;
 use self::mappings::Mappings;
 pub use self::open_file::{OpenFile, Suspect, access};
@@ -58,6 +61,7 @@ pub struct Files {
     handles: Handles<OpenFile>,
     mappings: Arc<Mappings>,
     revocations: Arc<Revocations>,
+    erasures: Arc<Erasures>,
     deadlines: Option<Deadlines>,
     kept_elsewhere: KeptElsewhere,
     /// `close` waits as `fsync` does.
@@ -83,6 +87,7 @@ impl Files {
             deadlines: session.start_deputy().map(|it| Deadlines::new(it, &caches, read_lease)),
             mappings: Mappings::new(caches.clone(), mapped_bytes),
             revocations: Revocations::new(caches.clone()),
+            erasures: Erasures::new(caches.clone()),
             client,
             caches,
             attrs,
@@ -194,6 +199,9 @@ impl Files {
         if open.is_writable() {
             self.caches.rule_out_old_sizes(node, LOCK_PATIENCE).await;
         }
+        if open.mappable.is_some() {
+            self.erasures.until_copied(node).await;
+        }
         // The kernel drops them itself when a handle that bypasses the page cache is mapped.
         if let Some(mappable) = open.mappable.as_ref().filter(|_| !open.is_direct) {
             mappable.drop_older_pages().await;
@@ -222,15 +230,36 @@ impl Files {
     /// See [`UpperCache::take_pages_back`](baton_client::UpperCache::take_pages_back).
     pub fn take_pages_back(&self, id: Id) -> impl Future<Output = ()> + use<> {
         let nodes = self.nodes_of(id).into_iter().filter(|node| self.borrows_pages(*node));
-        let dropped = join_all(nodes.map(|node| {
-            let (taken_back, mappings) = (self.revocations.take_back(node), self.mappings.clone());
-            async move {
-                if !taken_back.await {
-                    mappings.give_up(node);
-                }
-            }
-        }));
+        let dropped = join_all(nodes.map(|node| self.take_back(node)));
         async { _ = dropped.await }
+    }
+
+    fn take_back(&self, node: NodeId) -> impl Future<Output = ()> + use<> {
+        let (taken_back, mappings) = (self.revocations.take_back(node), self.mappings.clone());
+        async move {
+            if !taken_back.await {
+                mappings.give_up(node);
+            }
+        }
+    }
+
+    /// Lets no other mount change the file until `ended`. The call in hand may have to wait for a page,
+    /// so fetches go on meanwhile. A take-back that they have passed is then made again.
+    async fn keep_others_out(
+        self: &Arc<Self>,
+        open: &OpenFile,
+        ended: impl Future<Output = ()> + Send + 'static,
+    ) -> Result<()> {
+        let (this, node, alone) = (self.clone(), open.node, open.file.cover_pages().await?);
+        let paused = self.revocations.pause(node);
+        tokio::spawn(async move {
+            ended.await;
+            drop(paused);
+            if alone.is_being_taken_back() && this.borrows_pages(node) {
+                this.take_back(node).await;
+            }
+        });
+        Ok(())
     }
 
     /// Sets the kernel's size and pages right, for the calls that use them without asking us.
@@ -278,6 +307,7 @@ impl Files {
         use Operation::*;
         let with_the_lock = |node, at| {
             self.caches.hear_of_size(node, |it| it.heard_with_the_lock(at));
+            self.erasures.heard_with_the_lock(node);
             Some(Transfer::locked(&self.caches, node))
         };
         match *operation {

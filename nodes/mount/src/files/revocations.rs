@@ -14,7 +14,7 @@ use baton_fuse::{ALL_PAGES, NodeId, page_size};
 use baton_kernel_cache::{InHand, Transit, Turn};
 use baton_net::clock::tick as now;
 use parking_lot::Mutex;
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
 
@@ -28,7 +28,8 @@ const PAUSING_MAX: Duration = UNKNOWN_HOLDER_PATIENCE;
 pub struct Revocations {
     caches: Arc<Caches>,
     in_hand: Mutex<InHand>,
-    paused: Mutex<FxHashSet<NodeId>>,
+    /// How many [`Pause`]s each node has.
+    paused: Mutex<FxHashMap<NodeId, usize>>,
     /// Notified whenever a take-back pauses.
     pausing: Notify,
 }
@@ -55,6 +56,18 @@ impl Held<'_> {
 impl Drop for Held<'_> {
     fn drop(&mut self) {
         self.in_hand.lock().answered(self.node, self.name);
+    }
+}
+
+/// While this lasts, the node's fetches do not wait for a take-back. Its holder keeps the right to buffer
+/// until their pages have been taken back too.
+pub struct Pause(Arc<Revocations>, NodeId);
+
+impl Drop for Pause {
+    fn drop(&mut self) {
+        let mut paused = self.0.paused.lock();
+        let left = paused.remove(&self.1).expect("it is counted") - 1;
+        paused.extend((left > 0).then_some((self.1, left)));
     }
 }
 
@@ -120,27 +133,27 @@ impl Revocations {
                 if is_sure || is_last {
                     return is_sure;
                 }
-                is_holder_stuck = !this.pause(node).await;
+                let pause = this.pause(node);
+                let passed =
+                    this.caches.until_released_and_written_back(node, UNKNOWN_HOLDER_PATIENCE);
+                is_holder_stuck = !passed.await;
+                drop(pause);
                 began = this.in_hand.lock().now();
             }
         }
     }
 
-    /// Returns whether the file's lock has passed meanwhile.
-    async fn pause(&self, node: NodeId) -> bool {
-        self.paused.lock().insert(node);
+    pub fn pause(self: &Arc<Self>, node: NodeId) -> Pause {
+        *self.paused.lock().entry(node).or_default() += 1;
         self.pausing.notify_waiters();
-        let has_passed =
-            self.caches.until_released_and_written_back(node, UNKNOWN_HOLDER_PATIENCE).await;
-        self.paused.lock().remove(&node);
-        has_passed
+        Pause(self.clone(), node)
     }
 
     /// Once this returns, a fetch is as well off as if it had just been lent its pages.
     pub async fn until_paused(&self, node: NodeId) {
         loop {
             let pausing = self.pausing.notified();
-            if self.paused.lock().contains(&node) {
+            if self.paused.lock().contains_key(&node) {
                 return;
             }
             pausing.await;

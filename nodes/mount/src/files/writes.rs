@@ -1,6 +1,8 @@
 //! The calls that change a file's bytes, and the write-back of its mappings.
 
 use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_client::Tenure;
@@ -11,12 +13,13 @@ use bytes::Bytes;
 use futures::future::OptionFuture;
 use tokio::time::timeout;
 
+use super::erasures::Eraser;
 use super::open_file::Made;
 use super::truncate::CORRECTION_PATIENCE;
 use super::{Files, OpenFile};
 use crate::caller::{self, Appending, Submitted, WholeWrite};
 use crate::convert::Result;
-use crate::kernel::Transfer;
+use crate::kernel::{MUTUAL_PATIENCE, Transfer};
 
 /// The most that one `copy_file_range` copies. Callers loop.
 const COPY_MAX: u64 = 4 << 20;
@@ -101,7 +104,7 @@ impl Piece {
 }
 
 impl Files {
-    pub async fn write(&self, open: &OpenFile, piece: Piece) -> Result<()> {
+    pub async fn write(self: &Arc<Self>, open: &OpenFile, piece: Piece) -> Result<()> {
         let (node, thread) = (open.node, piece.caller.thread);
         let transfer = piece.is_cached.then(|| Transfer::start(&self.caches, node));
         let _held =
@@ -164,7 +167,7 @@ impl Files {
 
     /// Returns where the piece has landed.
     async fn write_piece(
-        &self,
+        self: &Arc<Self>,
         open: &OpenFile,
         (piece, Whole { data: whole, mut may_go_on }): (&Piece, Whole),
         (mut place, before): (Place, Option<Made>),
@@ -190,8 +193,12 @@ impl Files {
             (place, may_go_on) = (Files::ask_for_place(piece).await, true);
         }
         let must_follow = before.filter(|_| place == Place::End && open.long_appends.gave_way());
-        if may_go_on && place == Place::End {
-            open.long_appends.keep_others_out(&open.file, open.node, self.caches.clone()).await?;
+        if may_go_on
+            && place == Place::End
+            && let Some(ended) =
+                open.long_appends.wait_for_end(&open.file, open.node, self.caches.clone()).await
+        {
+            self.keep_others_out(open, ended).await?;
         }
         // Meanwhile no other mount changes the file.
         let must_be_alone = place == Place::Either
@@ -342,7 +349,7 @@ impl Files {
     }
 
     pub async fn fallocate(
-        &self,
+        self: &Arc<Self>,
         open: &OpenFile,
         caller: Caller,
         offset: u64,
@@ -362,17 +369,46 @@ impl Files {
         self.attrs.drop_setid(open.file.id(), caller, false).await?;
         let _changing = self.caches.changing(open.node).await;
         self.caches.pages(open.node, |pages| pages.wrote(true));
-        if mode & ZEROING != 0 {
-            let punch = async {
-                open.file.punch_hole(offset, length).await?;
-                Ok(offset..offset + length)
-            };
-            self.mappings.bypass(open.node, punch).await?;
+        let punches = mode & ZEROING != 0;
+        if punches {
+            self.punch(open, offset..offset + length).await?;
         }
         if lengthens {
             open.file.allocate(offset + length).await?;
         }
-        Ok(open.file.show_to_watchers().await?)
+        let mut shown = pin!(open.file.show_to_watchers());
+        loop {
+            match timeout(MUTUAL_PATIENCE, &mut shown).await {
+                Ok(outcome) => return Ok(outcome?),
+                // Another mount may be unable to catch up until it has had the right to buffer.
+                Err(_) if punches && open.file.is_taking_pages_back() => return Ok(()),
+                Err(_) => {}
+            }
+        }
+    }
+
+    /// The kernel [erases](super::erasures) the hole in its pages only after our answer. Another mount's
+    /// write must not be in them by then, or the zeros would hide it, and pass for stores over it.
+    async fn punch(self: &Arc<Self>, open: &OpenFile, hole: Range<u64>) -> Result<()> {
+        let (this, node, bytes) = (self.clone(), open.node, hole.clone());
+        // Otherwise one punch after another could keep other mounts out for ever.
+        if open.file.is_taking_pages_back() {
+            _ = timeout(open.file.read_lease(), self.client.prepare_to_map(open.file.id())).await;
+        }
+        let erased = self.erasures.begin(node, Eraser::Punch);
+        let ended = async move {
+            erased.await;
+            // The zeros may have replaced a store that is in the file already.
+            if this.caches.pages(node, |pages| pages.may_be_mapped()) {
+                this.revocations.drop_around_fetches(node, bytes).await;
+            }
+        };
+        self.keep_others_out(open, ended).await?;
+        let punch = async {
+            open.file.punch_hole(hole.start, hole.end - hole.start).await?;
+            Ok(hole)
+        };
+        self.mappings.bypass(node, punch).await.map(drop)
     }
 
     /// Saves the trip through the kernel's pages and back.
@@ -390,9 +426,9 @@ impl Files {
             return Ok(0);
         }
         // Afterwards the kernel throws away every page that the copy has touched, with the stores
-        // in the rest of it. If we decline, it reads and writes instead.
-        let is_whole_pages = (to_offset | end).is_multiple_of(page_size() as u64);
-        if !is_whole_pages && self.mappings.may_be_stored_into(to.node) {
+        // in it. If we decline, it reads and writes instead. A later `open` waits for the call's end.
+        drop(self.erasures.begin(to.node, Eraser::Copy));
+        if self.mappings.may_be_stored_into(to.node) {
             return Err(Errno::OPNOTSUPP.into());
         }
         to.file.check_generation()?;
