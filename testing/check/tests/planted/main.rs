@@ -798,7 +798,7 @@ fn beside_its_deputy_a_frozen_mount_shows_old_bytes_only_near_a_fetch() {
 }
 
 #[test]
-fn a_deputy_does_not_keep_a_frozen_mount_from_missing_an_append() {
+fn beside_its_deputy_a_frozen_mount_misses_an_append_only_to_a_file_that_it_writes() {
     let story = Story::new().and(ANN, 100, Append(LOG), Done).and(ANN, 110, Sync(LOG), Done);
     let appended = Stamp::new(ANN.into(), 3);
     let story = story.and(CAT, 115, Tail(LOG, 0), Reply::Records(vec![appended]));
@@ -808,6 +808,7 @@ fn a_deputy_does_not_keep_a_frozen_mount_from_missing_an_append() {
         story.lines.push(Line::By(read, Means::Splice));
         story
     };
-    splices(120).shows_only(OpenBug::W22);
-    splices(2500).breaks(Promise::Fresh);
+    splices(120).breaks(Promise::Fresh);
+    splices(120).and(BOB, 0, Open(LOG), Done).shows_only(OpenBug::W22);
+    splices(2500).and(BOB, 0, Open(LOG), Done).breaks(Promise::Fresh);
 }
