@@ -91,7 +91,7 @@ impl Files {
                 has_caught_up = true;
             } else if fetching.would_show_padding(end).await? {
                 if open.file.attr().await?.value.size <= end {
-                    fetching.shorten(end).await?;
+                    fetching.shorten(end, self.erasures.is_zeroing(node, &asked)).await?;
                 }
             } else if self.prepare_for_stores(&fetching, (node, began_at), offset..end).await?
                 && fetching.settle(began_at, end)

@@ -371,7 +371,7 @@ impl Files {
         self.caches.pages(open.node, |pages| pages.wrote(true));
         let punches = mode & ZEROING != 0;
         if punches {
-            self.punch(open, offset..offset + length).await?;
+            self.punch(open, offset..offset + length, lengthens).await?;
         }
         if lengthens {
             open.file.allocate(offset + length).await?;
@@ -389,13 +389,19 @@ impl Files {
 
     /// The kernel [erases](super::erasures) the hole in its pages only after our answer. Another mount's
     /// write must not be in them by then, or the zeros would hide it, and pass for stores over it.
-    async fn punch(self: &Arc<Self>, open: &OpenFile, hole: Range<u64>) -> Result<()> {
+    async fn punch(
+        self: &Arc<Self>,
+        open: &OpenFile,
+        hole: Range<u64>,
+        lengthens: bool,
+    ) -> Result<()> {
         let (this, node, bytes) = (self.clone(), open.node, hole.clone());
         // Otherwise one punch after another could keep other mounts out for ever.
         if open.file.is_taking_pages_back() {
             _ = timeout(open.file.read_lease(), self.client.prepare_to_map(open.file.id())).await;
         }
-        let erased = self.erasures.begin(node, Eraser::Punch);
+        let eraser = if lengthens { Eraser::Zeroing(hole.clone()) } else { Eraser::Punch };
+        let erased = self.erasures.begin(node, eraser);
         let ended = async move {
             erased.await;
             // The zeros may have replaced a store that is in the file already.

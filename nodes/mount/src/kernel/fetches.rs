@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use baton_fuse::{Errno, NodeId};
+use baton_fuse::{Errno, NodeId, page_size};
 use baton_kernel_cache::{Late, Pages, Size};
 use baton_protocol::Inode;
 use tokio::task::JoinHandle;
@@ -30,6 +30,7 @@ pub struct Fetching<'a> {
     caches: &'a Arc<Caches>,
     node: NodeId,
     bytes: Range<u64>,
+    began: Instant,
     is_settled: bool,
     corrections: u32,
     /// The last try to shorten the file.
@@ -49,6 +50,7 @@ impl<'a> Fetching<'a> {
             caches,
             node,
             bytes,
+            began: Instant::now(),
             is_settled: false,
             corrections: 0,
             shortening: None,
@@ -142,8 +144,15 @@ impl<'a> Fetching<'a> {
         }
     }
 
-    /// Has the kernel ask for the size, and gives it a moment to come down to this one.
-    pub async fn shorten(&mut self, end: u64) -> Result<()> {
+    /// Has the kernel ask for the size, and gives it a moment to come down to this one. That is in vain
+    /// if a call that `is_in_the_way` keeps the size up, and needs these pages before it can end.
+    pub async fn shorten(&mut self, end: u64, is_in_the_way: bool) -> Result<()> {
+        // The kernel unlocks the pages of a readahead that fails, and asks for the one that it needs.
+        // That one fails only once the call has had time to get in line for it.
+        let is_readahead = self.bytes.end - self.bytes.start > page_size() as u64;
+        if is_in_the_way && (is_readahead || self.began.elapsed() > MARK_PATIENCE) {
+            return Err(Errno::IO.into());
+        }
         let (caches, node) = (self.caches.clone(), self.node);
         let _sizing = Transfer::sizing(self.caches, node);
         let change = caches.size(node, |size| size.unfinished_change());
