@@ -41,7 +41,7 @@ size of buffer. A server on a directory store has some sixty threads, and whiche
 | Without huge pages | 109 / 323 | 185 / 538 | 251 / 899 | 259 / 1,123 |
 | *Chosen:* without mimalloc's 4 MiB pages (`c350ccf`) | 111 / 742 | 186 / 725 | 269 / 826 | 329 / 880 |
 
-So huge pages only made it worse, and servers keep them. The fix is a flag for the C compiler in `.cargo/config.toml`, and a test fails if a build lacks it.
+So huge pages only made it worse, and servers kept them [until later](bugs/K48-memory-in-a-storm.md). The fix is a flag for the C compiler in `.cargo/config.toml`, and a test fails if a build lacks it.
 
 ## A leak while the store is dead
 When a long storm killed its store, the servers' memory went from 995 MB to 1,233 in 151 s, with nothing served. We first suspected writes that we had

@@ -237,3 +237,11 @@ fn the_connections_of_several_credentials_are_bounded_together_and_leave_room_fo
     assert!(first < 500 && second < first / 2, "{first} and {second} links");
     assert_serves(&polite);
 }
+
+/// With them, minutes of moves take a server to twenty times what it uses, far past a small `--memory`.
+#[test]
+fn a_server_has_no_huge_pages() {
+    let cluster = bounded().start();
+    let status = fs::read_to_string(format!("/proc/{}/status", cluster.pid("server-0"))).unwrap();
+    assert!(status.contains("THP_enabled:\t0"), "{status}");
+}

@@ -135,9 +135,8 @@ fn main() -> ! {
         baton_store::exit(1)
     }
     baton_net::raise_open_file_limit();
-    // Huge pages speed up a shard's scattered tables, and would only fatten every other process.
-    let is_server = matches!(command, Command::Server(_));
-    let _ = rustix::thread::disable_transparent_huge_pages(!is_server);
+    // Huge pages would make all that the allocator sets aside for each thread resident, and nothing counts that.
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
 
     match run_to_the_end(command).and_then(|()| output::check_that_it_was_written()) {
         Ok(()) => {
