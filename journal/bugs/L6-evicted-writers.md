@@ -45,7 +45,8 @@ Answers to reminders queued there too, so a reader could have the writer evicted
 
 Nothing was then lost at any rate that was tried, down to 40 kbit/s. But a flush that is over half a write lease on its way is sent again, so those 450 files took 56 s at 2 Mbit/s and half an hour at 400 kbit/s, and were not done by then at 80.
 A hold that its client has forgotten lasts for as long as that client's flushes lag.
-The tests are the last two of the simulator's `crowds.rs`, `a_heavy_flush_that_came_too_late_rests_until_a_renewal_is_answered` and `flushes_that_lag_keep_a_hold_whose_silence_a_successor_has_inherited`.
+A link that is thin the other way is [L61](L61-reminders-on-a-thin-link.md).
+The tests are the two that use `write_small_files` first in the simulator's `crowds.rs`, `a_heavy_flush_that_came_too_late_rests_until_a_renewal_is_answered` and `flushes_that_lag_keep_a_hold_whose_silence_a_successor_has_inherited`.
 
 With the first fix switched off, five of the shard's stories and the simulator's of a thin link and of stuck blocks fail. That of a slow page did not, and has been mended.
 

@@ -18,3 +18,13 @@ The store's format and the wire change. A dead client's hold that has moved last
 
 ## Tests
 The last three of the simulator's `takeovers.rs`, and that seed. In the first, the file also moves on, to a shard that is then taken over.
+
+## Attack
+Seed 132070538 with `--strained` lost a lock that had not moved. A redirect about the root had replaced the client's only hint, so its renewals went to a shard whose log had stalled, and which therefore sent nobody on.
+A client's map can be wrong in that way for any hold.
+
+We first let no hold expire anywhere once some shard had been away for half a write lease. That kept a dead client's files and locks for the whole of any such outage, or of a cut between two servers, and did not help if the shard kept failing. It was not kept.
+
+Now a client whose hold has gone unconfirmed for half a write lease gets in touch with every shard that it has used. A shard that hears from the holder of such a hold says `Owns`, which mends the map.
+It costs a message, and a renewal of the read lease with each of those shards for as long as the outage lasts.
+The test is `a_writer_keeps_its_writes_if_a_wrong_hint_sends_its_renewals_to_a_shard_that_is_away`, in the simulator's `takeovers.rs`.

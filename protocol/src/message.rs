@@ -353,6 +353,10 @@ pub enum ToClient {
     /// The log lacks what the session has [`ToShard::Seen`], so the ids that it knows may be other
     /// files' now. Nothing more is heard on this link.
     Forgotten,
+    /// This shard owns the region, in which a hold of the session's is overdue for renewal.
+    Owns {
+        region: Region,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -32,6 +32,7 @@ pub(crate) struct Links {
     jitter_percent: u32,
     /// The end of the last lease that a move has taken along, by its shard's count.
     carried_until: Tick,
+    use_all_at: Tick,
 }
 
 #[derive(Default)]
@@ -79,6 +80,7 @@ impl Links {
             dials: 0,
             jitter_percent: (config.session.0 % 50) as u32,
             carried_until: Tick(0),
+            use_all_at: Tick(0),
         }
     }
 
@@ -105,6 +107,17 @@ impl Links {
         } else if was_idle {
             // If this use is a request, its reply will have renewed the lease by then.
             turn.wake_by(turn.now + self.read_lease / 8);
+        }
+    }
+
+    /// A renewal is overdue, perhaps because a wrong hint has left it at a shard that cannot redirect it.
+    /// The true owner says so once it hears from us.
+    pub fn use_all(&mut self, turn: &mut Turn) {
+        if self.use_all_at <= turn.now {
+            self.use_all_at = turn.now + self.read_lease;
+            for shard in Vec::from_iter(self.peers.keys().copied()) {
+                self.use_shard(turn, shard);
+            }
         }
     }
 

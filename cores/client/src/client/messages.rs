@@ -112,6 +112,7 @@ impl Core {
                     cache.adopted(importer, id, &region);
                 }
             }
+            ToClient::Owns { region } => requests.map.moved(&region, link.shard),
             ToClient::Adopted { id, region } => {
                 requests.map.moved(&region, link.shard);
                 if !cache.adopted(link, id, &region) && !is_off(Defence::LateGrantsAreRefused) {

@@ -275,6 +275,10 @@ impl File {
         if self.hold.as_ref().is_some_and(|hold| session.turn.reached(hold.renewed + interval)) {
             self.renew(session);
         }
+        if self.hold.as_ref().is_some_and(|hold| session.turn.now - hold.confirmed >= 2 * interval)
+        {
+            session.links.use_all(&mut session.turn);
+        }
     }
 
     /// For when nothing but the hold itself is wanted.

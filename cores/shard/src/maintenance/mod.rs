@@ -24,7 +24,7 @@ use crate::sessions::{ClientSession, Sessions};
 use crate::state::{SESSION_MEMORY, ServiceTime};
 use crate::storage::{WriteBack, pass_count_to_birthplace};
 use crate::waiting::{MaintenanceJob, Work};
-use crate::writers::Evictions;
+use crate::writers::{Evictions, Liveness};
 
 /// Orphans reaped, and dirty directories looked at, in one round of housekeeping.
 const ROUND: usize = 1024;
@@ -88,6 +88,9 @@ impl Maintenance {
         let holds = next_keys(&cx.state.own.holds, &mut self.next_hold, most);
         clients.liveness.renew_crowded_out(cx, &clients.sessions, &holds);
         clients.liveness.log_unheard(cx, &clients.sessions, &holds);
+        if cx.is_serving() {
+            Liveness::call_back_strays(cx, &mut clients.sessions, &holds);
+        }
         let holds = holds.into_iter().filter(|(id, of)| clients.liveness.has_expired(cx, *id, *of));
         let expired: Vec<_> =
             holds.map(|(id, session)| MaintenanceJob::Expire(id, session)).collect();

@@ -251,6 +251,7 @@ impl Exporter {
             {
                 let moved = (MoveId { exporter: cx.config.id, number }, &whole.region, to);
                 let writers = whole.subtree.holds.keys().map(|(_, session)| *session);
+                clients.callbacks.announce_before_leaving(cx, &mut clients.sessions, &whole);
                 let watchers = clients.callbacks.export_watchers(cx, &whole.region);
                 let told = writers.chain(watchers.iter().map(|it| it.session));
                 let caps = clients.caps.export(cx, &mut clients.sessions, moved, told);

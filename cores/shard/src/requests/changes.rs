@@ -94,15 +94,15 @@ impl Handler<'_> {
         if matches!(op, Op::Flush(_) | Op::SetAttr { change: AttrChange { size: Some(_), .. }, .. })
         {
             self.clients.sessions.contents_changed(self.cx, id);
+            if outcome.is_ok() && self.clients.callbacks.is_watched(self.cx, id, call.session) {
+                self.clients.callbacks.expect_announcement(self.cx, id);
+            }
         }
         if matches!(outcome, Ok(Outcome::Held { grant: Some(_), .. }))
             && self.clients.callbacks.is_watched(self.cx, id, call.session)
             && let Some(client) = self.clients.sessions.get_mut(admitted.client)
         {
             client.send(ToClient::Watched { id }, &mut self.cx.io);
-        }
-        if let Ok(Outcome::Flushed { watched: true, .. }) = outcome {
-            self.clients.callbacks.expect_announcement(self.cx, id);
         }
         self.compaction.note(id, written, self.cx.served());
         if let Ok(outcome) = &outcome {

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use baton_protocol::flow::HEAVY_BYTES;
 use baton_protocol::message::{Cap, Deadline, Fact, Fate, Reach, Reply, Request, Rights, ToClient};
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{Error, Id, Outcome, Region, Seq, SessionId, ShardId, Tick, Token};
+use baton_protocol::{Error, Id, Op, Outcome, Region, Seq, SessionId, ShardId, Tick, Token};
 
 use super::replies::{EarlyReplies, Keeper};
 use super::window::{Admission, FlowWindow};
@@ -47,9 +48,9 @@ pub struct ClientSession {
     pub(super) seen: Option<Reach>,
     /// The shard has had no room for all of the client's last watermark.
     is_watermark_cut: bool,
-    /// A flush with data, and when it came. Later ones show whether the client has had its answer.
+    /// A change with data, and when it came. Later ones show whether the client has had its answer.
     sampled: Option<(Seq, ServiceTime)>,
-    /// When they last showed that it has not, a read lease on.
+    /// When they last showed that it has not, a read lease on, or a renewal that its answer is late.
     lagged: Option<ServiceTime>,
     /// Replies that wait for the log, each with the last edit that it depends on.
     pub(super) parked: Vec<((Keeper, Lsn), Reply)>,
@@ -160,8 +161,12 @@ impl ClientSession {
     }
 
     /// Small writes travel inside their flushes, so on a thin link a window of them takes long to come.
+    /// The way back can be as slow, or keep breaking. Then renewals come again, and say how old they are.
     pub fn note_lag(&mut self, cx: &Context, request: &Request) {
-        if request.op.is_heavy() {
+        let op = &request.op;
+        if matches!(op, Op::RenewHold { .. } | Op::RenewHolds { .. }) && request.age > 0 {
+            self.lagged = Some(cx.served());
+        } else if op.is_change() && op.bytes() >= HEAVY_BYTES {
             match self.sampled.filter(|(seq, _)| request.answered_below <= *seq) {
                 Some((_, at)) if cx.served().since(at) < cx.timing().read_lease() => {}
                 Some(_) => self.lagged = Some(cx.served()),
@@ -170,7 +175,7 @@ impl ClientSession {
         }
     }
 
-    /// Its flushes are still coming, and whatever it has said since may be behind them.
+    /// Whatever it has said lately, or has been told, may still be on its way.
     pub fn is_lagging(&self, cx: &Context) -> bool {
         self.lagged.is_some_and(|at| cx.served().since(at) < cx.timing().crowded_renewal())
     }

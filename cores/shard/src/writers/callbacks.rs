@@ -1,6 +1,7 @@
 //! What the shard asks of holders: to flush for a reader, to give the buffer up, or to bring their
-//! kernels up to date with a writer. A move carries those who watch a file without a hold. To lose the
-//! rest in a move, or any of it in a takeover, costs only time.
+//! kernels up to date with a writer. A move carries those who watch a file without a hold, and is preceded
+//! by the announcements that are owed. To lose the rest in a move costs only time. So does a takeover,
+//! since it ends every link, after which a mount catches up by itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,7 +14,7 @@ use crate::context::Context;
 use crate::peer::ExportedWatcher;
 use crate::sessions::Sessions;
 use crate::shared_map::SharedMap;
-use crate::state::ServiceTime;
+use crate::state::{ExportedState, Lsn, ServiceTime};
 use crate::waiting::{Admitted, Wait};
 
 /// Credentials share these. Beyond its share, a session counts as watching every file.
@@ -37,6 +38,15 @@ struct FlushRequest {
     gave_way: Option<u64>,
 }
 
+/// A change of a file's contents with which other mounts' kernels have yet to catch up.
+struct Unannounced {
+    since: Tick,
+    /// The arrivals before the last such change, and its edit.
+    last: (u64, Lsn),
+    /// They have been asked, though the store may have kept the last change from them.
+    is_asked: bool,
+}
+
 #[derive(Default)]
 pub struct Callbacks {
     /// How many requests have arrived.
@@ -50,9 +60,8 @@ pub struct Callbacks {
     expected_holds: SharedMap<(Id, SessionId), ServiceTime>,
     /// The same for the sessions that have said so of more files than there is room for.
     watching_all: BTreeMap<SessionId, ServiceTime>,
-    /// The files that were flushed while another session held them, until their writer sends
-    /// `CatchUp`: since when, and the arrivals before the last such flush.
-    unannounced: BTreeMap<Id, (ServiceTime, u64)>,
+    /// The files that were changed while another session watched them, until a `CatchUp` has been answered.
+    unannounced: BTreeMap<Id, Unannounced>,
     /// When the buffer of each file was last recalled.
     recalls: BTreeMap<Id, ServiceTime>,
     debts: Debts,
@@ -208,20 +217,57 @@ impl Callbacks {
         cx.state.own.holds_on(id).count() + self.expected_holders(id).count()
     }
 
-    /// The file has been flushed while another session holds it.
+    /// The file has been flushed or truncated while another session watches it.
     pub fn expect_announcement(&mut self, cx: &Context, id: Id) {
-        self.unannounced.entry(id).or_insert((cx.served(), 0)).1 = self.arrivals;
+        let earlier = self.unannounced.get(&id).filter(|it| !it.is_asked);
+        let (since, last) =
+            (earlier.map_or(cx.now(), |it| it.since), (self.arrivals, cx.log.latest));
+        self.unannounced.insert(id, Unannounced { since, last, is_asked: false });
     }
 
-    /// Has the holders catch up with the flushes whose writers have not asked for that, as when
-    /// they have died. Nobody waits for the answers.
+    /// Has the watchers catch up with the changes whose writers have not seen to that, as when they have
+    /// died. It goes by the clock, since reads go on while the store refuses the log.
     pub fn announce_for_writers(&mut self, cx: &mut Context, sessions: &mut Sessions) {
-        let (served, patience) = (cx.served(), cx.timing().announcement_patience());
-        for (id, _) in self.unannounced.extract_if(.., |_, (at, _)| served.since(*at) >= patience) {
-            for (holder, _) in cx.state.own.holds_on(id) {
-                if let Some(client) = sessions.of_mut(holder).filter(|client| client.is_linked()) {
-                    client.send(ToClient::CatchUp { id, nonce: 0 }, &mut cx.io);
-                }
+        let mut due = Vec::new();
+        self.unannounced.retain(|&id, it| {
+            if !cx.owns(id) || cx.now() - it.since < cx.timing().announcement_patience() {
+                return true;
+            }
+            let is_stored = it.last.1 <= cx.log.durable;
+            due.extend((!std::mem::replace(&mut it.is_asked, true) || is_stored).then_some(id));
+            !is_stored
+        });
+        for id in due {
+            let holders = cx.state.own.holds_on(id).map(|(holder, _)| holder).collect();
+            self.announce(cx, sessions, id, holders);
+        }
+    }
+
+    /// The same at once for a region whose export is stored, since its importer knows of no such change.
+    pub fn announce_before_leaving(
+        &mut self,
+        cx: &mut Context,
+        sessions: &mut Sessions,
+        ExportedState { region, subtree, .. }: &ExportedState,
+    ) {
+        let leaving = self.unannounced.extract_if(.., |id, _| region.contains(id));
+        for id in Vec::from_iter(leaving.map(|(id, _)| id)) {
+            self.announce(cx, sessions, id, subtree.holds_on(id).map(|(it, _)| it).collect());
+        }
+    }
+
+    /// Nobody waits for the answers. One whose link has broken catches up by itself.
+    fn announce(
+        &self,
+        cx: &mut Context,
+        sessions: &mut Sessions,
+        id: Id,
+        mut holders: BTreeSet<SessionId>,
+    ) {
+        holders.extend(self.expected_holders(id));
+        for holder in holders {
+            if let Some(client) = sessions.of_mut(holder) {
+                client.send(ToClient::CatchUp { id, nonce: 0 }, &mut cx.io);
             }
         }
     }
@@ -235,9 +281,6 @@ impl Callbacks {
         id: Id,
         request: &Admitted,
     ) -> Result<(), Wait> {
-        if self.unannounced.get(&id).is_some_and(|(_, before)| *before < request.arrived) {
-            self.unannounced.remove(&id);
-        }
         let has_waited_enough = cx.now() - request.since >= cx.timing().read_lease();
         let holders = cx.state.own.holds_on(id).map(|(it, _)| it);
         let holders: BTreeSet<SessionId> = holders.chain(self.expected_holders(id)).collect();
@@ -265,6 +308,12 @@ impl Callbacks {
                     client.send(ToClient::CatchUp { id, nonce: self.arrivals }, &mut cx.io);
                 }
             }
+        }
+        // Until then the request may go with its writer, before some holder has been asked.
+        if outcome.is_ok()
+            && self.unannounced.get(&id).is_some_and(|it| it.last.0 < request.arrived)
+        {
+            self.unannounced.remove(&id);
         }
         outcome
     }

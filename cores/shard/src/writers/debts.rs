@@ -219,7 +219,7 @@ impl Debts {
         self.by_file.retain(|id, debt| debt.stands(cx, *id));
         let (timing, mut defaulters) = (cx.timing(), BTreeMap::new());
         for (&id, debt) in &mut self.by_file {
-            // Its answers are behind its flushes.
+            // Its answers are behind its flushes, or the reminders have yet to reach it.
             if sessions.of(debt.writer).is_some_and(|it| it.is_lagging(cx)) {
                 debt.overdue.iter_mut().for_each(|it| it.ignored.good = Duration::ZERO);
             }

@@ -10,10 +10,12 @@
 //!
 //! Nor may it lose its hold for that. It may be waiting at any shard that the file has passed through,
 //! so a hold that has moved, and has not been named since, does not expire while some shard is **away**.
+//! And any client can have a wrong hint, so one whose renewal is overdue is told who owns the file.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use baton_protocol::message::ToClient;
 use baton_protocol::{Id, Region, SessionId, ShardId, Token};
 
 use crate::context::Context;
@@ -101,6 +103,24 @@ impl Liveness {
     fn may_be_astray(&self, cx: &Context, hold: &Hold) -> bool {
         let away = self.away.max(ServiceTime::START);
         hold.has_moved && !hold.is_evicted && cx.served().since(away) < cx.timing().redirection()
+    }
+
+    /// Tells the clients that are in touch, and yet have long failed to renew these holds, where those are.
+    pub fn call_back_strays(cx: &mut Context, sessions: &mut Sessions, holds: &[(Id, SessionId)]) {
+        let (timing, served) = (cx.timing(), cx.served());
+        let is_stray = |key @ (_, session): &&(Id, SessionId)| {
+            let hold = &cx.state.own.holds[*key];
+            hold.inherited + served.since(hold.renewed()) >= timing.overdue_renewal()
+                && sessions.of(*session).is_some_and(|it| {
+                    it.is_linked() && served.since(it.heard()) < timing.writer_silence()
+                })
+        };
+        let strays = holds.iter().filter(is_stray);
+        let strays = strays.map(|(id, session)| (cx.state.ownership.boundary(*id), *session));
+        for (root, session) in BTreeSet::from_iter(strays) {
+            let (region, client) = (cx.state.ownership.region(root), sessions.of_mut(session));
+            client.expect("it is linked").send(ToClient::Owns { region }, &mut cx.io);
+        }
     }
 
     /// Whether somebody who has a removed file open may be asking for its hold at a shard that is away.
@@ -194,7 +214,7 @@ impl Liveness {
 
     /// A client whose link is full of requests that the shard keeps waiting has no room to renew its
     /// other holds. That is the shard's doing, so whatever the client says counts for all of them.
-    /// So it does while its renewals are behind its own flushes, on a thin link, and for a hold that
+    /// So it does while its link lags, in either direction, and for a hold that
     /// it cannot name yet, because the answer that grants it is waiting.
     pub fn renew_crowded_out(
         &mut self,

@@ -306,6 +306,74 @@ fn a_watcher_catches_up_with_a_flush_whose_writer_has_died_and_is_asked_only_onc
     }
 }
 
+/// A file that `READER` holds, or only watches, and the append that a writer is about to make to it.
+fn watched_log(stage: &mut Stage, holds: bool) -> (Id, Op) {
+    let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+    let reply = stage.call(WRITER, A, create(shot, "log", Kind::File, true));
+    let (token, id) = (Token(reply.seq.0), created(reply).id);
+    stage.call(WRITER, A, Op::Release { id, token, release: Release::Buffer });
+    stage.pass(LEASES.read);
+    stage.send(READER, A, ToShard::Renew { nonce: 0 });
+    stage.send(READER, A, ToShard::Watching { id });
+    if holds {
+        stage.call(READER, A, Op::Acquire { id, token: None, write_to: None, to_keep: false });
+    }
+    (id, Op::Flush(Flush { append: true, ..flush(id, token, vec![Extent::inline(0, "x".into())]) }))
+}
+
+fn is_asked_to_catch_up(stage: &mut Stage) -> bool {
+    stage.take(READER, A, |it| matches!(it, ToClient::CatchUp { .. }).then_some(())).is_some()
+}
+
+#[test]
+fn a_watcher_catches_up_with_a_dead_writers_append_or_truncate_wherever_the_file_goes() {
+    for (holds, truncates, moves) in (0..8).map(|it| (it & 1 > 0, it & 2 > 0, it & 4 > 0)) {
+        let mut stage = Stage::new();
+        let (id, append) = watched_log(&mut stage, holds);
+        let change = AttrChange { size: Some(9), ..AttrChange::default() };
+        let op = if truncates { Op::SetAttr { id, change } } else { append };
+        let request = stage.ask(WRITER, A, op);
+        while let Some((number, _)) = stage.take(READER, A, revocation) {
+            stage.send(READER, A, ToShard::Revoked { number });
+        }
+        stage.reply(WRITER, A, &request).unwrap().outcome.unwrap();
+        if moves {
+            stage.hand_over(id.home(), A, B);
+        }
+        stage.pass(LEASES.read * 3 / 4);
+        assert!(is_asked_to_catch_up(&mut stage), "{:?}", (holds, truncates, moves));
+    }
+}
+
+#[test]
+fn a_watcher_catches_up_although_the_writer_dies_behind_an_earlier_question() {
+    let mut stage = Stage::new();
+    let (id, append) = watched_log(&mut stage, false);
+    stage.ask(Client(3), A, Op::CatchUp { id });
+    assert!(is_asked_to_catch_up(&mut stage));
+    stage.call(WRITER, A, append).outcome.unwrap();
+    stage.ask(WRITER, A, Op::CatchUp { id });
+    [WRITER, Client(3)].into_iter().for_each(|it| stage.break_link(it, A));
+    stage.pass(LEASES.read * 3 / 4);
+    assert!(is_asked_to_catch_up(&mut stage));
+}
+
+#[test]
+fn a_watcher_catches_up_with_a_dead_writers_append_once_the_store_has_taken_it() {
+    let mut stage = Stage::new();
+    let (_, append) = watched_log(&mut stage, true);
+    stage.denied = Some("log/");
+    stage.ask(WRITER, A, append);
+    while let Some((number, _)) = stage.take(READER, A, revocation) {
+        stage.send(READER, A, ToShard::Revoked { number });
+    }
+    stage.pass(3 * LEASES.read);
+    while is_asked_to_catch_up(&mut stage) {}
+    stage.denied = None;
+    stage.pass(2 * LEASES.read);
+    assert!(is_asked_to_catch_up(&mut stage));
+}
+
 #[test]
 fn a_directorys_sync_waits_for_whoever_may_show_its_old_times() {
     let (reader, writer) = (Client(21), Client(22));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_client::Access;
-use baton_protocol::message::ToShard;
+use baton_protocol::message::{ToClient, ToShard};
 use baton_protocol::{Id, Kind, Lock, LockKind, LockMode, ShardId, Timestamp};
 use baton_sim::faults::Fault;
 use baton_sim::history::Victim;
@@ -11,7 +11,7 @@ use baton_sim::nodes::{Actor, Opened, Settings, name};
 use baton_sim::world::{Gate, Refusing, Rule, Traffic, Verdict, ms, now, sleep, within, world};
 use futures::future::join_all;
 
-use crate::hostile::expect_errors;
+use crate::hostile::{EVICTED, expect_errors};
 use crate::stage::*;
 
 const EXPIRED: &str = "lease: holds expired";
@@ -147,6 +147,45 @@ fn a_writer_whose_answers_are_behind_its_flushes_neither_expires_nor_is_evicted(
         drop(thin);
         writer.sync_all().await.unwrap();
         assert_eq!(world().trace.counted(EXPIRED), 0);
+        slowness();
+    });
+}
+
+/// The shards' replies reach the client at so many bytes a second, and all else that they say is behind those.
+fn thin_link_back(actor: &Actor, rate: u32) -> Rule {
+    let (number, mut busy_until) = (actor.number, now());
+    Rule::new(move |traffic| match traffic {
+        Traffic::Down { client, message: ToClient::Reply(reply), .. } if client == number => {
+            busy_until = busy_until.max(now()) + Duration::from_secs(reply.bytes() as u64) / rate;
+            let gate = Gate::default();
+            let verdict = gate.hold();
+            Fault::new(move || gate.open()).heal_after(busy_until - now());
+            verdict
+        }
+        _ => Verdict::Pass,
+    })
+}
+
+#[test]
+fn a_writer_whose_reminders_are_behind_the_small_files_that_it_reads_is_not_evicted() {
+    tell_once(0, with_real_sizes(), async |stage| {
+        let slowness = stage.cluster.trouble(Victim::Service);
+        expect_errors(&stage);
+        let (maker, small, _) = write_small_files(&stage, u32::MAX, 15).await;
+        maker.sync_all().await.unwrap();
+        let (writer, file) = stage.writer();
+        file.write(0..4).await.unwrap();
+        let thin = thin_link_back(&writer, 20_000);
+        for id in small.iter().take(90).map(|it| it.id) {
+            let read = async move |it: Actor| drop(it.open(id, Access::Read).read(0..15).await);
+            drop(writer.spawn(read));
+        }
+        sleep(READ_LEASE).await;
+        let other = stage.cluster.client().open(stage.file, Access::Read);
+        drop(within(3 * WRITE_LEASE, other.read(0..1)).await);
+        drop(thin);
+        assert_eq!(world().trace.counted(EVICTED) + world().trace.counted(EXPIRED), 0);
+        file.write(0..4).await.and(file.sync().await).unwrap();
         slowness();
     });
 }

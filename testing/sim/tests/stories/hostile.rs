@@ -10,7 +10,7 @@ use baton_sim::world::{Gate, Machine, Rule, Traffic, now, secs, sleep, within, w
 
 use crate::stage::*;
 
-const EVICTED: &str = "lease: writers evicted for not flushing";
+pub const EVICTED: &str = "lease: writers evicted for not flushing";
 
 #[test]
 fn a_rogue_that_sits_on_a_file_is_evicted_after_a_write_lease() {

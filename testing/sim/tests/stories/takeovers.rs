@@ -5,8 +5,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use baton_client::{Access, RenameMode};
+use baton_protocol::message::ToClient;
 use baton_protocol::store::{Condition, StoreOp, StoreReply};
-use baton_protocol::{Kind, Leases};
+use baton_protocol::{Id, Kind, Leases};
 use baton_shard::{Claim, Event, Input, Limits};
 use baton_sim::faults::{Fault, both_ways};
 use baton_sim::history::Victim;
@@ -407,6 +408,42 @@ fn a_dead_writers_hold_that_has_moved_ends_soon_after_the_exporter_is_back() {
         outage.heal();
         let took = stage.publish().await;
         assert!(took < 4 * READ_LEASE, "{took:?}");
+    });
+}
+
+/// `B` starts afresh, and hears only from the root's shard. So it sends the writer there for all of the shot.
+#[test]
+fn a_writer_keeps_its_writes_if_a_wrong_hint_sends_its_renewals_to_a_shard_that_is_away() {
+    tell(async |stage| {
+        let (cluster, operator) = (&stage.cluster, &stage.operator);
+        let take = operator.create(stage.shot, &name("take"), Kind::Directory).await.unwrap().id;
+        operator.client.move_dir(take, B).await.unwrap();
+        let (writer, file) = stage.writer();
+        stage.blame(&writer);
+        writer.client.getattr(take).await.unwrap();
+        let _unheard = Rule::lose(sent_to(&writer, None, |it| {
+            matches!(it, ToClient::Moved { .. } | ToClient::Adopted { .. })
+        }));
+        operator.client.move_dir(take, A).await.unwrap();
+        sleep(READ_LEASE).await;
+        let apart = Rule::lose(|it| matches!(it, Traffic::Peer { from: A, to: B, .. }));
+        cluster.kill_server(stage.server_of(B)).heal();
+        sleep(4 * READ_LEASE).await;
+        file.write(0..4).await.and(file.sync().await).and(file.write(0..4).await).unwrap();
+
+        let is_stalled = |it: Traffic| {
+            matches!(it, Traffic::Up { shard: ROOT, .. } | Traffic::Down { shard: ROOT, .. })
+        };
+        let stalled = cluster.hold("fault: a shard out of reach", Victim::Service, is_stalled);
+        let redirects = Tally::of(sent_to(&writer, Some(B), |it| {
+            matches!(it, ToClient::Redirect { subtree: Id::ROOT, .. })
+        }));
+        drop(writer.spawn(async move |writer| drop(writer.client.getattr(take).await)));
+        sleep(2 * WRITE_LEASE).await;
+        assert_eq!(redirects.get(), 1);
+        stalled.heal();
+        drop(apart);
+        file.write(0..4).await.and(file.sync().await).unwrap();
     });
 }
 
