@@ -81,7 +81,8 @@ impl Maintenance {
         compaction: &mut Compaction,
     ) {
         if cx.is_serving() {
-            let defaulters = clients.callbacks.pursue(cx, &mut clients.sessions);
+            let defaulters =
+                clients.callbacks.pursue(cx, (&mut clients.sessions, &clients.liveness));
             Evictions::evict_defaulters(cx, &mut clients.sessions, defaulters);
         }
         let most = SWEEP_MIN.max(cx.config.limits.keys_per_turn / 2);

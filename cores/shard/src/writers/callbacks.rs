@@ -89,8 +89,12 @@ impl Callbacks {
     }
 
     /// See [`Debts::pursue`].
-    pub fn pursue(&mut self, cx: &mut Context, sessions: &mut Sessions) -> BTreeMap<SessionId, Id> {
-        let defaulters = self.debts.pursue(cx, sessions, self.arrivals);
+    pub fn pursue(
+        &mut self,
+        cx: &mut Context,
+        writers: (&mut Sessions, &Liveness),
+    ) -> BTreeMap<SessionId, Id> {
+        let defaulters = self.debts.pursue(cx, writers, self.arrivals);
         self.defaulters.extend(defaulters.keys().map(|it| (*it, cx.served())));
         defaulters
     }

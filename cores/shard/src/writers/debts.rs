@@ -18,6 +18,7 @@ use std::time::Duration;
 use baton_protocol::message::ToClient;
 use baton_protocol::{Id, SessionId};
 
+use super::liveness::Liveness;
 use crate::context::Context;
 use crate::interface::Canary;
 use crate::sessions::Sessions;
@@ -213,7 +214,7 @@ impl Debts {
     pub fn pursue(
         &mut self,
         cx: &mut Context,
-        sessions: &mut Sessions,
+        (sessions, liveness): (&mut Sessions, &Liveness),
         nonce: u64,
     ) -> BTreeMap<SessionId, Id> {
         self.by_file.retain(|id, debt| debt.stands(cx, *id));
@@ -222,6 +223,12 @@ impl Debts {
             // Its answers are behind its flushes, or the reminders have yet to reach it.
             if sessions.of(debt.writer).is_some_and(|it| it.is_lagging(cx)) {
                 debt.overdue.iter_mut().for_each(|it| it.ignored.good = Duration::ZERO);
+            }
+            // Nobody may have been able to tell it where the file is.
+            if !sessions.is_linked(debt.writer)
+                && liveness.may_be_astray(cx, &cx.state.own.holds[&(id, debt.writer)])
+            {
+                debt.overdue.iter_mut().for_each(|it| it.ignored = Counted::default());
             }
             if debt.overdue.as_ref().is_some_and(|it| it.ignored.is_too_long(timing.write_lease()))
             {

@@ -100,7 +100,7 @@ impl Liveness {
     }
 
     /// Whether the holder may be renewing at a shard that has had no chance to send it here.
-    fn may_be_astray(&self, cx: &Context, hold: &Hold) -> bool {
+    pub fn may_be_astray(&self, cx: &Context, hold: &Hold) -> bool {
         let away = self.away.max(ServiceTime::START);
         hold.has_moved && !hold.is_evicted && cx.served().since(away) < cx.timing().redirection()
     }

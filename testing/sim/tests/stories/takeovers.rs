@@ -398,6 +398,20 @@ fn a_writer_keeps_its_writes_however_long_the_only_shard_that_it_knows_is_away()
 }
 
 #[test]
+fn nor_is_it_evicted_for_the_reminders_that_its_importer_could_not_send() {
+    tell_once(0, Settings::default(), async |stage| {
+        let (_writer, file) = stage.writer();
+        file.write(0..4).await.and(file.sync().await).and(file.write(0..4).await).unwrap();
+        let outage = lose_the_exporter(&stage).await;
+        let (other, theirs) = stage.writer();
+        drop(other.spawn(async move |_| drop(theirs.write(0..4).await)));
+        sleep(17 * WRITE_LEASE).await;
+        outage.heal();
+        file.sync().await.unwrap();
+    });
+}
+
+#[test]
 fn a_dead_writers_hold_that_has_moved_ends_soon_after_the_exporter_is_back() {
     tell(async |stage| {
         let (writer, file) = stage.writer();
