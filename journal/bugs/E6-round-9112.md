@@ -17,7 +17,7 @@
 - `Host::has_witnesses` has no default any more.
 
 ## What is left
-D14 says without exception that such a mount gets no early answer. For a directory's times it does get one. The stored times would lag for as long as the store refuses (D43), and an error would close every path (D31).
+That such a mount has anything to report is a bug, [W71](W71-early-times-of-a-directory.md), and the judge counts those errors under its name.
 
 ## Tests
 `such_a_client_reports_the_loss_of_a_directorys_times_only_if_it_was_shown_them` in the simulator's `refusals.rs` shows what the client does.

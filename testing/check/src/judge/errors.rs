@@ -163,7 +163,7 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
             // Its own end, which is noted as a kill, is no cause for a loss.
             let alive_until = op.end.min(trouble.killed_at(client) - 1);
             if !trouble.may_have_expired(client, since, alive_until)
-                && !trouble.may_learn_of_lost_times(client, 0, alive_until)
+                && !case.may_learn_of_lost_times(client, 0, alive_until)
                 && refusal.is_none()
             {
                 verdict.broken(
@@ -193,7 +193,7 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
                     expired_since(since)
                         || locked_since(op, &tenures).is_some_and(expired_since)
                         || unreported.is_some_and(|since| {
-                            trouble.may_learn_of_lost_times(client, since, op.end)
+                            case.may_learn_of_lost_times(client, since, op.end)
                         })
                 }
                 // A lookup that waited through an expiry must fail so, or Linux would make it again.

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Case, Verdict, errors, logs, registers, timing};
+use super::{Case, Verdict, errors, logs, programs, registers, timing};
 use crate::history::Call;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -15,6 +15,7 @@ pub enum OpenBug {
     L12,
     W4,
     W22,
+    W71,
 }
 
 impl OpenBug {
@@ -27,6 +28,7 @@ impl OpenBug {
             OpenBug::L12 => "a write whose flags the mount cannot see gave EINTR (D19)",
             OpenBug::W4 => "sendfile or its like missed an unsynced write, for a moment",
             OpenBug::W22 => "Linux gave an old answer for a frozen mount (B3, D7)",
+            OpenBug::W71 => "a mount that takes no early answers reported the loss of one (D14)",
         }
     }
 }
@@ -35,16 +37,15 @@ impl OpenBug {
 pub fn check<'h>(case: &mut Case<'h>, verdict: &mut Verdict<'h>) {
     let witnesses = verdict.violations.iter().flat_map(|found| &found.witness);
     let condemned: HashSet<_> = witnesses.map(|op| op.stamp).collect();
-    for bug in [OpenBug::H25, OpenBug::W4, OpenBug::W22] {
+    for bug in [OpenBug::H25, OpenBug::W4, OpenBug::W22, OpenBug::W71] {
         case.condemns = Some(bug);
         let mut strict = Verdict::default();
-        if bug == OpenBug::H25 {
-            errors::check(case, &mut strict);
-            timing::check(case, &mut strict);
-        } else {
-            registers::check(case, &mut strict);
-            logs::check(case, &mut strict);
-        }
+        let checks = match bug {
+            OpenBug::H25 => [errors::check, timing::check],
+            OpenBug::W71 => [errors::check, programs::check],
+            _ => [registers::check, logs::check],
+        };
+        checks.iter().for_each(|check| check(case, &mut strict));
         let calls = strict.violations.iter().filter_map(|found| found.witness.last());
         let calls = calls.filter(|op| !condemned.contains(&op.stamp));
         verdict.known.extend(calls.map(|&op| (bug, op)));

@@ -3,6 +3,7 @@
 use baton_check::history::Call::*;
 use baton_check::history::Reply::{Absent, Done, Failed, Value};
 use baton_check::history::*;
+use baton_check::judge::OpenBug;
 use baton_check::promise::Promise;
 use libc::{EIO, ENOENT};
 
@@ -161,8 +162,8 @@ fn a_mount_without_early_answers_reports_a_loss_once_and_only_if_the_log_was_ref
     let fails = |story: &Story, when, call| story.and(BOB, when, call, Failed(EIO));
     let story = refused(Effect::StoreRefuses);
     let reported = fails(&story, 58_000, Sync(CELLS));
-    reported.is_lawful();
-    fails(&story, 58_000, Close(CELLS)).is_lawful();
+    reported.shows_only(OpenBug::W71);
+    fails(&story, 58_000, Close(CELLS)).shows_only(OpenBug::W71);
     fails(&reported, 59_000, Sync(CELLS)).breaks(Promise::FullStore);
     fails(&story, 21_000, Stock(FRAME)).breaks(Promise::NoFailure);
     let reopened = story.and(BOB, 30_000, Open(LOG), Done);

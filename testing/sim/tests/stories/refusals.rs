@@ -375,7 +375,13 @@ fn such_a_client_reports_the_loss_of_a_directorys_times_only_if_it_was_shown_the
             Fault::all([full, deaths]).heal();
             sleep(4 * READ_LEASE).await;
             assert_eq!(reader.lookup(shot, &name("new")).await, Ok(None));
-            assert_eq!(file.sync().await, if looks { Err(Error::Lost) } else { Ok(()) });
+            let synced = file.sync().await;
+            assert_eq!(synced, if looks { Err(Error::Lost) } else { Ok(()) });
+            if looks {
+                baton_known_bugs::expect_failure("W71", "it was shown an early change", || {
+                    assert!(synced.is_ok(), "it was shown an early change");
+                });
+            }
             assert_eq!(file.sync().await, Ok(()));
         });
     }

@@ -1,0 +1,20 @@
+# W71. A mount that takes no early answers is shown a directory's early times
+
+## How it showed
+In [the round with seed 9112](E6-round-9112.md), every server died while the store refused the logs. Afterwards some syncs of the mount without a loop device gave `EIO`, although none of its writes was lost.
+
+## Cause
+D14 says that such a mount, like one with `dirsync`, gets no early answer. But a change that another mount was answered early has moved its directory's times and link count, and every path through that directory needs its attributes.
+So the mount is shown them. When that change is lost, it reports the loss, as does every mount that has seen one.
+
+## Fix
+None. It takes witnesses, which are off by default. While the store refuses, a shard has three answers to choose from, and each breaks a promise:
+
+- The early times break D14, if three servers die.
+- The stored times lag for as long as the store refuses, behind a change that has returned (D43).
+- An error or a wait closes every path through the directory (D31, D15).
+
+The first does harm only after a second fault, and then says so.
+
+## Tests
+`such_a_client_reports_the_loss_of_a_directorys_times_only_if_it_was_shown_them` in the simulator's `refusals.rs` has the expected failure. `baton-check` counts the errors as a known failure.
