@@ -1,7 +1,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Id, Ino, Timestamp};
+use crate::{Id, Ino, Timestamp, acl, codec};
 
 /// The most that the names and values of one inode's extended attributes may add up to.
 pub const XATTR_BYTES_MAX: usize = 128 << 10;
@@ -63,7 +63,16 @@ pub struct Inode {
     pub xattrs: Vec<(Bytes, Bytes)>,
 }
 
+/// A digest of all that decides who may change the names in a directory, and what a new inode inherits there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rules(u64);
+
 impl Inode {
+    pub fn rules(&self) -> Rules {
+        let acls = [acl::ACCESS, acl::DEFAULT].map(|name| acl::xattr(self, name));
+        Rules(xxhash_rust::xxh3::xxh3_64(&codec::encode(&(self.mode, self.uid, self.gid, acls))))
+    }
+
     /// Every write does this. The kernel leaves it to us where writes bypass its pages.
     pub fn drop_capabilities(&mut self) {
         self.xattrs.retain(|(name, _)| name != FILE_CAPABILITIES);
@@ -81,6 +90,9 @@ pub struct NewInode {
     pub target: Bytes,
     #[serde(deserialize_with = "crate::codec::at_most::<_, _, NEW_XATTRS_MAX>")]
     pub xattrs: Vec<(Bytes, Bytes)>,
+    /// Those of its directory, by which the client has let its user make it. If they have changed, the
+    /// answer is `Error::Raced`.
+    pub rules: Option<Rules>,
 }
 
 impl NewInode {

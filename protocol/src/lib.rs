@@ -31,7 +31,7 @@ pub use holdings::Holdings;
 pub use id::{Id, Ino, MoveId, Seq, SessionId, ShardId, Token};
 pub use identity::{Identity, Sites};
 pub use inode::{
-    AttrChange, Entry, FILE_CAPABILITIES, Inode, Kind, NEW_XATTRS_MAX, NewInode, Presumed,
+    AttrChange, Entry, FILE_CAPABILITIES, Inode, Kind, NEW_XATTRS_MAX, NewInode, Presumed, Rules,
     XATTR_BYTES_MAX, XattrMode,
 };
 pub use layout::{BlockId, Extent, FILE_SIZE_MAX, Layout, NextBatch, Source, WINDOW};
@@ -39,7 +39,7 @@ pub use lock::{Eviction, Lock, LockKind, LockMode};
 pub use name::{Name, NameHash};
 pub use op::{
     ANCESTRY_MAX, AsyncCreate, BATCH_BYTES_MAX, Delegation, FLUSH_EXTENTS_MAX, FLUSH_INLINE_MAX,
-    Flush, GARBAGE_BLOCKS_MAX, Grant, Holder, Op, Outcome, Owns, RENEWALS_MAX, Release, Rename,
+    Flush, GARBAGE_BLOCKS_MAX, Grant, Grounds, Holder, Op, Outcome, RENEWALS_MAX, Release, Rename,
     Renewal,
 };
 pub use properties::{Needs, Properties};

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::at_most;
 use crate::permission::Permit;
 use crate::{
-    AttrChange, BlockId, Entry, Extent, Id, Ino, Lock, LockMode, Name, NameHash, NewInode,
+    AttrChange, BlockId, Entry, Extent, Id, Ino, Lock, LockMode, Name, NameHash, NewInode, Rules,
     SessionId, ShardId, Timestamp, Token,
 };
 
@@ -155,13 +155,14 @@ pub enum Op {
         dir: Id,
         name: Name,
         entry: Entry,
+        grounds: Option<Grounds>,
     },
     /// `unlink` or `rmdir`. `Error::Raced` unless the name leads to `entry`.
     Unlink {
         dir: Id,
         name: Name,
         entry: Entry,
-        owns: Option<Owns>,
+        grounds: Option<Grounds>,
     },
     Rename(Box<Rename>),
     /// A change of size or mtime first recalls another session's buffer; the sender flushes its
@@ -236,8 +237,8 @@ pub struct Rename {
     /// The client [finds `to_dir` sticky](crate::permission::Identities::find_sticky), and so must
     /// own `replaced`. It says so because the two may be on different shards.
     pub into_sticky: bool,
-    /// For taking `entry` out of `from_dir`, and `replaced` out of `to_dir`.
-    pub owns: [Option<Owns>; 2],
+    /// For the name in `from_dir`, and that in `to_dir`.
+    pub grounds: [Option<Grounds>; 2],
     /// When a directory gets a new parent: (directory, its parent) for each step from `from_dir`
     /// and from `to_dir` up to their lowest common ancestor. The shards hold these steps still
     /// while the rename commits, which is what rules out a cycle.
@@ -261,19 +262,19 @@ impl Rename {
             replaced: None,
             exchange: false,
             into_sticky: false,
-            owns: [None; 2],
+            grounds: [None; 2],
             ancestry: Vec::new(),
         }
     }
 }
 
-/// Why a client has let this user take a name out of a sticky directory. If that holds no more, the
-/// answer is `Error::Denied`.
+/// Why a client has let its user change a name. No shard knows that user.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Owns {
-    Directory(u32),
-    /// What the name leads to.
-    Entry(u32),
+pub struct Grounds {
+    /// If the directory has other rules by now, the answer is `Error::Raced`.
+    pub rules: Rules,
+    /// It is sticky, and this user owns what the name leads to. If not, the answer is `Error::Denied`.
+    pub owner: Option<u32>,
 }
 
 /// A file or symlink that a client has created by itself, under its hold on `dir`.

@@ -171,7 +171,7 @@ fn ended_by(op: &Op) -> Vec<Cap> {
             caps.extend(naming(create.dir, &create.name));
             caps.push(Cap::Inode(create.dir.file(create.ino)));
         }
-        Op::Link { dir, name, entry } | Op::Unlink { dir, name, entry, .. } => {
+        Op::Link { dir, name, entry, .. } | Op::Unlink { dir, name, entry, .. } => {
             caps.extend(naming(*dir, name));
             caps.push(Cap::Inode(entry.id));
         }

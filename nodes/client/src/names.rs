@@ -140,7 +140,10 @@ impl Client {
     async fn try_to_buffer(&self, op: &Op, open: bool) -> Result<Option<(Entry, Option<Handle>)>> {
         let Op::Create { dir, name, new, .. } = op else { unreachable!("{op:?} is no create") };
         self.check_permission(op).await?;
-        let (is_allowed, at) = (self.is_sure_of_permission(op), self.driver().host.wall());
+        // Nobody else can change the rules while there is a delegation.
+        let stand = |rules| self.cached_attr(*dir).is_some_and(|it| it.value.rules() == rules);
+        let is_allowed = self.is_sure_of_permission(op) && new.rules.is_none_or(stand);
+        let at = self.driver().host.wall();
         self.driver().with(|core| {
             generation::check(core)?;
             Ok(is_allowed.then(|| core.create_buffered((*dir, name), new, open, at)).flatten())
@@ -153,7 +156,7 @@ impl Client {
         }
         let attempt = || async {
             self.prepare_to_publish(entry.id, dir).await?;
-            self.change_names(Op::Link { dir, name: name.clone(), entry }).await
+            self.change_names(Op::Link { dir, name: name.clone(), entry, grounds: None }).await
         };
         let answer = self.unraced(attempt).await?;
         Ok(self.named(dir, name, entry, Some(&answer)).await)
@@ -191,7 +194,7 @@ impl Client {
     async fn try_remove(&self, dir: Id, name: &Name, directory: bool) -> Result<()> {
         let entry = self.lookup(dir, name).await?.value.ok_or(Refusal::NotFound)?;
         check_kind(entry, directory)?;
-        self.change_names(Op::Unlink { dir, name: name.clone(), entry, owns: None }).await?;
+        self.change_names(Op::Unlink { dir, name: name.clone(), entry, grounds: None }).await?;
         drop(self.check_unless_removed(entry.id).await);
         Ok(())
     }

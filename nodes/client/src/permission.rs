@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use baton_protocol::acl::STICKY;
 use baton_protocol::permission::{Identities, Need};
-use baton_protocol::{ANCESTRY_MAX, Error as Refusal, Id, Inode, Op, Outcome, Owns};
+use baton_protocol::{ANCESTRY_MAX, Error as Refusal, Grounds, Id, Inode, Op, Outcome};
 
 use crate::{Client, Error, File, Result};
 
@@ -16,10 +16,12 @@ tokio::task_local! {
     static USER: Option<Arc<dyn User>>;
 }
 
-/// The real user behind a call that removes or replaces a name. No shard knows that user, so each
+/// The real user behind a call that links, removes or renames. No shard knows that user, so each
 /// attempt is put to this, with the very inodes that its request names.
 pub trait User: Send + Sync {
     fn uid(&self) -> u32;
+    /// Refuses to change any name in this directory.
+    fn may_change_names(&self, id: Id, dir: &Inode) -> std::result::Result<(), Refusal>;
     /// Whether the user may take this inode's name out of a sticky directory, without owning either.
     fn may_unname(&self, inode: &Inode) -> bool;
     /// Refuses to give this directory another parent.
@@ -53,18 +55,20 @@ impl Client {
         USER.scope(user, call)
     }
 
-    /// Refuses an attempt to remove or rename what the call's [`User`] may not. Otherwise has it say
-    /// what that user must still own when it is made.
+    /// Refuses an attempt to link, remove or rename what the call's [`User`] may not. Otherwise has it
+    /// say what must still hold when it is made.
     pub(crate) async fn check_user(&self, op: &mut Op) -> Result<()> {
         let Some(user) = USER.try_with(Clone::clone).ok().flatten() else { return Ok(()) };
-        // Each with its directory, and whether it goes to another.
-        let leaving = match op {
-            Op::Unlink { dir, entry, owns, .. } => vec![(*dir, *entry, false, owns)],
+        // Each directory, what loses a name there, and whether that goes to another.
+        let changed = match op {
+            Op::Link { dir, grounds, .. } => vec![(*dir, None, false, grounds)],
+            Op::Unlink { dir, entry, grounds, .. } => vec![(*dir, Some(*entry), false, grounds)],
             Op::Rename(it) => {
-                let (moves, [from, to]) = (it.from_dir != it.to_dir, &mut it.owns);
-                let replaced =
-                    it.replaced.map(|other| (it.to_dir, other, moves && it.exchange, to));
-                [(it.from_dir, it.entry, moves, from)].into_iter().chain(replaced).collect()
+                let (moves, [from, to]) = (it.from_dir != it.to_dir, &mut it.grounds);
+                vec![
+                    (it.from_dir, Some(it.entry), moves, from),
+                    (it.to_dir, it.replaced, moves && it.exchange, to),
+                ]
             }
             _ => return Ok(()),
         };
@@ -72,20 +76,19 @@ impl Client {
             Err(Error::Refused(Refusal::Stale)) => Err(Error::from(if_gone)),
             attr => Ok(attr?.value),
         };
-        for (dir, entry, moves, owns) in leaving {
-            let (dir, uid) = (inode(dir, Refusal::NotFound).await?, user.uid());
-            *owns = if dir.mode & STICKY == 0 {
-                None
-            } else if dir.uid == uid {
-                Some(Owns::Directory(uid))
-            } else {
+        for (id, entry, moves, grounds) in changed {
+            let (dir, uid) = (inode(id, Refusal::NotFound).await?, user.uid());
+            user.may_change_names(id, &dir)?;
+            let grounds = grounds.insert(Grounds { rules: dir.rules(), owner: None });
+            let Some(entry) = entry else { continue };
+            if dir.mode & STICKY != 0 && dir.uid != uid {
                 match inode(entry.id, Refusal::Raced).await? {
-                    it if it.uid == uid => Some(Owns::Entry(uid)),
-                    it if user.may_unname(&it) => None,
+                    it if it.uid == uid => grounds.owner = Some(uid),
+                    it if user.may_unname(&it) => {}
                     _ => return Err(Refusal::Denied.into()),
                 }
-            };
-            if matches!(owns, Some(Owns::Entry(_))) && self.has_delegation(entry.id) {
+            }
+            if grounds.owner.is_some() && self.has_delegation(entry.id) {
                 // The `chown` that has made it the user's may be in our own buffer.
                 drop(self.driver().flush_for_reading(entry.id).await);
             }
@@ -99,9 +102,12 @@ impl Client {
     /// The shard has denied this attempt. Returns true if that may be only because an owner has changed
     /// since [`Client::check_user`], so that another is worth making.
     pub(crate) async fn has_changed_hands(&self, op: &Op) -> Result<bool> {
+        let needs_an_owner = |it: &Option<Grounds>| it.is_some_and(|it| it.owner.is_some());
         let names = match op {
-            Op::Unlink { dir, name, entry, owns: Some(_) } => vec![(*dir, name, Some(*entry))],
-            Op::Rename(it) if it.owns != [None; 2] => {
+            Op::Unlink { dir, name, entry, grounds } if needs_an_owner(grounds) => {
+                vec![(*dir, name, Some(*entry))]
+            }
+            Op::Rename(it) if it.grounds.iter().any(needs_an_owner) => {
                 vec![
                     (it.from_dir, &it.from_name, Some(it.entry)),
                     (it.to_dir, &it.to_name, it.replaced),

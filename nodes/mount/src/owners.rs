@@ -7,12 +7,13 @@
 use std::sync::Arc;
 
 use baton_client::{Client, User};
-use baton_fuse::{Caller, Errno, SetAttr, SetTime};
+use baton_fuse::{Caller, Errno, NodeId, SetAttr, SetTime};
 use baton_protocol::acl::{SETGID, SETUID, STICKY};
-use baton_protocol::{AttrChange, Error as Refusal, Inode, Kind, Presumed};
+use baton_protocol::{AttrChange, Error as Refusal, Id, Inode, Kind, Presumed};
 
 use crate::caller::{Power, Powers, links_are_protected};
 use crate::convert::Result;
+use crate::kernel::Caches;
 
 /// One caller's standing with one inode.
 pub struct Standing<'a> {
@@ -105,22 +106,47 @@ impl<'a> Standing<'a> {
     }
 }
 
-/// Runs a removal or a rename. The kernel has judged the inodes that it found, but by the time of an
-/// attempt the names may lead to others.
-pub fn for_user<F: Future>(caller: Caller, call: F) -> impl Future<Output = F::Output> {
-    Client::for_user((caller.uid != 0).then(|| Arc::new(Powers::of(caller)) as _), call)
+/// A caller who changes names. The kernel has judged the inodes that it found, but by the time of an
+/// attempt the directories may have other modes, and the names may lead to other inodes.
+pub struct Namer {
+    powers: Powers,
+    caches: Arc<Caches>,
+    /// The directories, as the kernel knows them.
+    nodes: [NodeId; 2],
 }
 
-impl User for Powers {
+impl Namer {
+    /// `None` for root, whom no mode binds.
+    pub fn of(caller: Caller, caches: &Arc<Caches>, nodes: [NodeId; 2]) -> Option<Namer> {
+        let powers = Powers::of(caller);
+        (caller.uid != 0).then(|| Namer { powers, caches: caches.clone(), nodes })
+    }
+}
+
+/// Runs a link, a removal or a rename.
+pub fn for_user<F: Future>(namer: Option<Namer>, call: F) -> impl Future<Output = F::Output> {
+    Client::for_user(namer.map(|it| Arc::new(it) as _), call)
+}
+
+impl User for Namer {
     fn uid(&self) -> u32 {
-        self.user()
+        self.powers.user()
+    }
+
+    fn may_change_names(&self, id: Id, dir: &Inode) -> std::result::Result<(), Refusal> {
+        let is_tested = {
+            let ledger = self.caches.ledger();
+            let mut nodes = self.nodes.iter().filter(|it| ledger.id(**it) == Some(id));
+            nodes.all(|it| ledger.knows_the_mode(*it, dir))
+        };
+        if is_tested || self.powers.may_have(0o3, dir) { Ok(()) } else { Err(Refusal::NoAccess) }
     }
 
     fn may_unname(&self, inode: &Inode) -> bool {
-        self.has(Power::ActAsOwner, inode)
+        self.powers.has(Power::ActAsOwner, inode)
     }
 
     fn may_reparent(&self, dir: &Inode) -> std::result::Result<(), Refusal> {
-        if self.may_have(0o2, dir) { Ok(()) } else { Err(Refusal::NoAccess) }
+        if self.powers.may_have(0o2, dir) { Ok(()) } else { Err(Refusal::NoAccess) }
     }
 }

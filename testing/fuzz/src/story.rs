@@ -108,10 +108,10 @@ fn tell() -> Story {
     teller.rig.wait(2 * LEASES.read);
 
     teller.ask(Op::Move { dir: shot.id, to: ShardId(1) });
-    teller.ask(Op::Link { dir: root.id, name: name("poster"), entry: frames[0] });
+    teller.ask(Op::Link { dir: root.id, name: name("poster"), entry: frames[0], grounds: None });
     teller.rename(frames[1], (shot, "1.exr"), (root, "1.exr"), &[]);
     teller.rename(cache, (shot, "cache"), (root, "cache"), &[(shot.id, root.id)]);
-    teller.ask(Op::Unlink { dir: shot.id, name: name("2.exr"), entry: frames[2], owns: None });
+    teller.ask(Op::Unlink { dir: shot.id, name: name("2.exr"), entry: frames[2], grounds: None });
     let xattr = Some(("user.take".into(), Some("2".into()), XattrMode::Any));
     let change = AttrChange { size: Some(500), xattr, ..AttrChange::default() };
     teller.ask(Op::SetAttr { id: frames[3].id, change });

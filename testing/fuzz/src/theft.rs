@@ -156,8 +156,8 @@ impl Theft {
         let (write, at) = (self.rng.bool(), Timestamp(1));
         match (self.rng.u8(..20), delegation) {
             (0..2, _) => Op::Create { dir: self.directory(), name: fresh, new, write },
-            (2..4, _) => Op::Link { dir: self.directory(), name: fresh, entry },
-            (4..6, _) => Op::Unlink { dir, name: old, entry, owns: None },
+            (2..4, _) => Op::Link { dir: self.directory(), name: fresh, entry, grounds: None },
+            (4..6, _) => Op::Unlink { dir, name: old, entry, grounds: None },
             (6, _) => Op::GetAttr { id: entry.id, whole: write },
             (7, _) => Op::Acquire {
                 id: entry.id,

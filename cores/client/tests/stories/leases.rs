@@ -125,7 +125,7 @@ fn a_revocation_reaches_the_kernel_while_our_own_change_is_in_flight() {
     let mut story = Story::with(|config| config.has_upper_cache = true);
     story.learn(vec![listing_fact()]);
     story.cached_size();
-    story.ask(A, Op::Link { dir: shot(), name: name("again"), entry: frame() });
+    story.ask(A, Op::Link { dir: shot(), name: name("again"), entry: frame(), grounds: None });
 
     story.hear(A, ToClient::Revoke { number: 1, cap: Cap::Inode(frame().id) });
     assert_eq!(story.forgets, [(1, vec![Stale::Inode(frame().id)])]);
@@ -136,7 +136,7 @@ fn a_name_that_we_are_waiting_to_change_is_still_taken_from_the_kernel_for_anoth
     let mut story = Story::with(|config| config.has_upper_cache = true);
     story.learn(vec![listing_fact()]);
     story.cached("frame");
-    story.ask(A, Op::Unlink { dir: shot(), name: name("frame"), entry: frame(), owns: None });
+    story.ask(A, Op::Unlink { dir: shot(), name: name("frame"), entry: frame(), grounds: None });
 
     story.hear(A, revoke_frame_name());
     assert_eq!(story.forgets, [(1, vec![Stale::Name(shot(), name("frame"))])]);

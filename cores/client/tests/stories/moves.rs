@@ -66,8 +66,8 @@ fn the_exporter_s_late_grant_does_not_undo_the_importer_s_revocation() {
 fn the_old_owner_s_late_grant_does_not_hide_our_own_change() {
     let mut story = Story::new();
     let lookup = story.look_up(A);
-    let unlink =
-        story.ask(A, Op::Unlink { dir: shot(), name: name("frame"), entry: frame(), owns: None });
+    let unlink = story
+        .ask(A, Op::Unlink { dir: shot(), name: name("frame"), entry: frame(), grounds: None });
     story.hear(A, ToClient::Redirect { seq: unlink.seq, subtree: shot(), shard: B });
     story.reply(B, &unlink, Outcome::Done, Vec::new());
 

@@ -5,7 +5,7 @@ use baton_protocol::{Ino, Kind, NewInode, Op, Outcome};
 use crate::story::*;
 
 fn unlink() -> Op {
-    Op::Unlink { dir: shot(), name: name("frame"), entry: frame(), owns: None }
+    Op::Unlink { dir: shot(), name: name("frame"), entry: frame(), grounds: None }
 }
 
 #[test]

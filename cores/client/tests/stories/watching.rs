@@ -88,7 +88,8 @@ fn an_open_file_takes_a_hold_when_our_own_change_leaves_it_without_a_capability(
     let mut story = mount();
     story.learn(vec![listing_fact()]);
     story.act(|core| core.open(frame().id, Access::Read));
-    let link = story.ask(A, Op::Link { dir: shot(), name: name("again"), entry: frame() });
+    let link =
+        story.ask(A, Op::Link { dir: shot(), name: name("again"), entry: frame(), grounds: None });
     story.reply(A, &link, Outcome::Done, Vec::new());
     grant_the_hold(&mut story);
     assert_eq!(story.catch_ups, 1);

@@ -86,6 +86,8 @@ struct Node {
     ownership: (u16, u32, u32),
     /// The kernel has been told of another user or group, or of other setuid, setgid or sticky bits.
     has_changed_hands: bool,
+    /// Or of any other mode or ACL.
+    has_changed_modes: bool,
     is_unleased: bool,
     /// Changes of our own during which the kernel must keep asking for the attributes.
     attrs_withheld: u32,
@@ -118,6 +120,7 @@ impl Node {
             acl: acl::xattr(inode, acl::ACCESS).cloned(),
             ownership: (inode.mode, inode.uid, inode.gid),
             has_changed_hands: false,
+            has_changed_modes: false,
             is_unleased: false,
             attrs_withheld: 0,
             changes_elsewhere: 0,
@@ -127,6 +130,11 @@ impl Node {
             pages: Pages::new(inode),
             users: Users::default(),
         }
+    }
+
+    fn has_the_mode_of(&self, inode: &Inode) -> bool {
+        self.ownership == (inode.mode, inode.uid, inode.gid)
+            && self.acl.as_ref() == acl::xattr(inode, acl::ACCESS)
     }
 
     fn has_the_owner_of(&self, inode: &Inode) -> bool {
@@ -308,6 +316,11 @@ impl Ledger {
         self.nodes.get(&node).is_some_and(|it| !it.has_changed_hands && it.has_the_owner_of(inode))
     }
 
+    /// The same for its checks of permissions, which a call may have passed a while ago.
+    pub fn knows_the_mode(&self, node: NodeId, inode: &Inode) -> bool {
+        self.nodes.get(&node).is_some_and(|it| !it.has_changed_modes && it.has_the_mode_of(inode))
+    }
+
     /// Enough of what the kernel was last told for it to do no harm if it is told again.
     pub fn as_last_told(&self, node: NodeId) -> Option<Inode> {
         let Node { kind, ownership: (mode, uid, gid), pages, .. } = self.nodes.get(&node)?;
@@ -427,6 +440,7 @@ impl Ledger {
         let known = self.nodes.get_mut(&node).expect("it has an id");
         let acl = acl::xattr(inode, acl::ACCESS);
         known.has_changed_hands |= !known.has_the_owner_of(inode);
+        known.has_changed_modes |= !known.has_the_mode_of(inode);
         known.ownership = (inode.mode, inode.uid, inode.gid);
         known.is_unleased = valid_for.is_zero();
         if getattr {

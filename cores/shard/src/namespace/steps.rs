@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use baton_protocol::message::Cap;
 use baton_protocol::permission::{Identities, Ids, Need};
-use baton_protocol::{ANCESTRY_MAX, Entry, Error, Id, Inode, Kind, Name, Op, Owns, Rename};
+use baton_protocol::{ANCESTRY_MAX, Entry, Error, Grounds, Id, Inode, Kind, Name, Op, Rename};
 
 use super::draft::Draft;
 use super::permission::open_to_its_owner;
@@ -23,20 +23,23 @@ pub fn plan(op: &Op) -> Result<Plan, Error> {
     let name = |name: &Name, from, to, or| Step::Name { name: name.clone(), from, to, or };
     let steps = match op {
         Op::Link { entry, .. } if entry.id.is_directory() => return Err(Error::Denied),
-        Op::Link { dir, name: new, entry } => vec![
-            (*dir, name(new, None, Some(*entry), Error::Exists)),
-            (entry.id, Step::Relink { entry: *entry, by: 1 }),
-        ],
-        Op::Unlink { dir, name: old, entry, owns } => {
+        Op::Link { dir, name: new, entry, grounds } => {
+            let steps = [
+                (*dir, name(new, None, Some(*entry), Error::Exists)),
+                (entry.id, Step::Relink { entry: *entry, by: 1 }),
+            ];
+            grounded(*dir, None, *grounds).chain(steps).collect()
+        }
+        Op::Unlink { dir, name: old, entry, grounds } => {
             let steps = [(*dir, name(old, Some(*entry), None, Error::Raced)), unnamed(*entry)];
-            owned(*dir, *entry, *owns).into_iter().chain(steps).collect()
+            grounded(*dir, Some(*entry), *grounds).chain(steps).collect()
         }
         Op::Rename(rename) => {
             let Rename { from_dir, entry, to_dir, replaced, exchange, .. } = **rename;
             let returning = replaced.filter(|_| exchange);
             let mut steps = check_rename(rename)?;
-            steps.extend(owned(from_dir, entry, rename.owns[0]));
-            steps.extend(replaced.and_then(|it| owned(to_dir, it, rename.owns[1])));
+            steps.extend(grounded(from_dir, Some(entry), rename.grounds[0]));
+            steps.extend(grounded(to_dir, replaced, rename.grounds[1]));
             steps.extend([
                 (from_dir, name(&rename.from_name, Some(entry), returning, Error::Raced)),
                 (to_dir, name(&rename.to_name, replaced, Some(entry), Error::Raced)),
@@ -64,13 +67,18 @@ pub fn trial(op: &Op, plan: &Plan) -> Option<(Id, Vec<Step>)> {
     Some((rename.to_dir, claims.cloned().chain([Step::Trial]).collect()))
 }
 
-fn owned(dir: Id, entry: Entry, owns: Option<Owns>) -> Option<(Id, Step)> {
-    let (id, user) = match owns? {
-        Owns::Directory(user) => (dir, user),
-        Owns::Entry(user) => (entry.id, user),
-    };
-    let who = Identities { users: Ids::only(user), ..Identities::default() };
-    Some((id, Step::Needs(Need::Own, who.into())))
+/// The steps that check the grounds for changing a name in `dir`, which leads to `entry`.
+fn grounded(
+    dir: Id,
+    entry: Option<Entry>,
+    grounds: Option<Grounds>,
+) -> impl Iterator<Item = (Id, Step)> {
+    let owned = entry.zip(grounds.and_then(|it| it.owner)).map(|(entry, user)| {
+        let who = Identities { users: Ids::only(user), ..Identities::default() };
+        (entry.id, Step::Needs(Need::Own, who.into()))
+    });
+    let ruled = grounds.filter(|_| dir.is_directory()).map(|it| (dir, Step::Ruled(it.rules)));
+    ruled.into_iter().chain(owned)
 }
 
 fn renamed(entry: Entry, into: Id) -> (Id, Step) {
@@ -129,7 +137,7 @@ impl Draft<'_> {
     pub fn steps(&mut self, plan: &Plan) -> Result<(), Halt> {
         let all = || plan.iter().flat_map(|(id, steps)| steps.iter().map(move |step| (*id, step)));
         let rank = |step: &Step| match step {
-            Step::Verify(_) | Step::Needs(..) => 0,
+            Step::Verify(_) | Step::Needs(..) | Step::Ruled(_) => 0,
             Step::Name { .. } => 1,
             _ => 2,
         };
@@ -145,7 +153,7 @@ impl Draft<'_> {
         let mut inode = match self.inode(id) {
             Ok(Inode { nlink: 0, .. }) | Err(Halt::Refuse(Error::Stale)) => match step {
                 // The step that needs the permission refuses, and knows whether to try again helps.
-                Step::Needs(..) => return Ok(()),
+                Step::Needs(..) | Step::Ruled(_) => return Ok(()),
                 _ => Err(gone.into()),
             },
             other => other,
@@ -161,7 +169,10 @@ impl Draft<'_> {
             Step::Needs(need, who) if self.heeds_intents => {
                 return Ok(who.meet(*need, &open_to_its_owner(inode))?);
             }
-            Step::Needs(..) | Step::Trial => return Ok(()),
+            Step::Ruled(rules) if self.heeds_intents && inode.rules() != *rules => {
+                return Err(Error::Raced.into());
+            }
+            Step::Needs(..) | Step::Ruled(_) | Step::Trial => return Ok(()),
             Step::Relink { entry, .. } if (entry.ino, entry.kind) != (inode.ino, inode.kind) => {
                 return Err(Error::Raced.into());
             }

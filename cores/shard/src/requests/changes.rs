@@ -200,6 +200,7 @@ impl Handler<'_> {
                 if !dir.is_directory() {
                     return Err(Error::NotDirectory.into());
                 }
+                new.rules.into_iter().try_for_each(|it| draft.step(dir, &Step::Ruled(it)))?;
                 let ino = Ino::drawn(self.cx.config.id, self.cx.state.inos_drawn + 1);
                 let entry = draft.create(dir, name, new, ino)?;
                 let mut hold = Hold::new(new_token);
@@ -456,7 +457,7 @@ impl Handler<'_> {
             (Op::Register(create), Outcome::Created { entry, .. }) => {
                 (vec![(create.dir, &create.name)], vec![create.dir, entry.id])
             }
-            (Op::Link { dir, name, entry }, _) => (vec![(*dir, name)], vec![*dir, entry.id]),
+            (Op::Link { dir, name, entry, .. }, _) => (vec![(*dir, name)], vec![*dir, entry.id]),
             (Op::Unlink { dir, name, .. }, _) => (vec![(*dir, name)], vec![*dir]),
             (Op::Rename(it), _) => {
                 let mut inodes = vec![it.from_dir, it.to_dir, it.entry.id];

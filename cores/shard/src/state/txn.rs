@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use baton_protocol::message::Cap;
 use baton_protocol::permission::{Identities, Need};
-use baton_protocol::{Entry, Error, Id, Name};
+use baton_protocol::{Entry, Error, Id, Name, Rules};
 use serde::{Deserialize, Serialize};
 
 /// Names one transaction for ever. Its call does not, since a client can give two calls one number.
@@ -52,6 +52,8 @@ pub enum Step {
     Needs(Need, Arc<Identities>),
     /// The other steps of this part are only tried, and leave no intent. A later part takes them.
     Trial,
+    /// This directory still has these rules.
+    Ruled(Rules),
 }
 
 /// Whether these steps of one part change nothing, so that it leaves no record.
@@ -65,7 +67,7 @@ impl Step {
         match self {
             Step::Name { name, .. } => Some(Cap::Name(id, name.hashed())),
             Step::Relink { .. } | Step::Reparent(_) | Step::Retire => Some(Cap::Inode(id)),
-            Step::Verify(_) | Step::Needs(..) | Step::Trial => None,
+            Step::Verify(_) | Step::Needs(..) | Step::Trial | Step::Ruled(_) => None,
         }
     }
 }

@@ -241,7 +241,7 @@ fn a_file_that_is_removed_while_it_is_being_freed_leaves_nothing() {
     file.shred();
     file.stage.call_once(
         A,
-        Op::Unlink { dir: file.dir, name: name("cache"), entry: file.entry, owns: None },
+        Op::Unlink { dir: file.dir, name: name("cache"), entry: file.entry, grounds: None },
     );
     for _ in 0..3 {
         file.stage.pass(LEASES.write / 2);
@@ -275,7 +275,7 @@ fn a_directory_full_of_tombstones_is_listed_and_removed_over_several_turns() {
     let mut stage = Stage::with(Limits { dirty_age: 1000 * SECOND, ..small() });
     let dir = stage.make(A, Id::ROOT, "frames", Kind::Directory);
     let unlink =
-        |called: &str, entry| Op::Unlink { dir: dir.id, name: name(called), entry, owns: None };
+        |called: &str, entry| Op::Unlink { dir: dir.id, name: name(called), entry, grounds: None };
     for frame in 0..500 {
         let entry = stage.make(A, dir.id, &frame.to_string(), Kind::File);
         stage.call_once(A, unlink(&frame.to_string(), entry)).outcome.unwrap();
@@ -284,7 +284,7 @@ fn a_directory_full_of_tombstones_is_listed_and_removed_over_several_turns() {
 
     // The new name lies in a gap that the listing has just recorded.
     let entry = stage.make(A, dir.id, "late", Kind::File);
-    let rmdir = Op::Unlink { dir: Id::ROOT, name: name("frames"), entry: dir, owns: None };
+    let rmdir = Op::Unlink { dir: Id::ROOT, name: name("frames"), entry: dir, grounds: None };
     assert_eq!(stage.call_once(A, rmdir.clone()).outcome, Err(Error::NotEmpty));
     assert_eq!(stage.names(A, dir.id), ["late"]);
     stage.call_once(A, unlink("late", entry)).outcome.unwrap();
@@ -297,7 +297,7 @@ fn more_holds_and_orphans_than_one_round_looks_at_all_end_in_a_few_rounds() {
     for number in 0..700 {
         let called = number.to_string();
         let entry = created(stage.call_once(A, create(Id::ROOT, &called, Kind::File, true)));
-        let unlink = Op::Unlink { dir: Id::ROOT, name: name(&called), entry, owns: None };
+        let unlink = Op::Unlink { dir: Id::ROOT, name: name(&called), entry, grounds: None };
         stage.call_once(A, unlink).outcome.unwrap();
     }
     assert_eq!(stage.status(A).holds, 700);
@@ -375,7 +375,7 @@ fn a_directory_whose_head_is_full_takes_no_new_name_but_gives_old_ones_up() {
     stage.pass(2 * stage.limits.dirty_age);
     let refused = stage.call_once(A, create(Id::ROOT, "more", Kind::File, false));
     assert_eq!(refused.outcome, Err(Error::NoSpace));
-    let unlink = Op::Unlink { dir: Id::ROOT, name: name("0"), entry: made[0], owns: None };
+    let unlink = Op::Unlink { dir: Id::ROOT, name: name("0"), entry: made[0], grounds: None };
     assert_eq!(stage.call_once(A, unlink).outcome, Ok(Outcome::Done));
 }
 

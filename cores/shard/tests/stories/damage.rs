@@ -70,12 +70,12 @@ fn a_removed_directory_is_not_damage_wherever_it_dies_or_is_moved_to() {
         let take = stage.make(A, entry.id, "take", Kind::Directory);
         stage.call_once(
             A,
-            Op::Unlink { dir: entry.id, name: name("take"), entry: take, owns: None },
+            Op::Unlink { dir: entry.id, name: name("take"), entry: take, grounds: None },
         );
         stage.hand_over(entry.id, A, dies_at);
         stage.pass(SECOND);
         stage.losing = Some("offer");
-        stage.call_once(A, Op::Unlink { dir: Id::ROOT, name: name("shot"), entry, owns: None });
+        stage.call_once(A, Op::Unlink { dir: Id::ROOT, name: name("shot"), entry, grounds: None });
         stage.pass(LEASES.write * 2);
         assert_eq!(stage.keys("dir/"), 1);
         assert_eq!(stage.inode(dies_at, take.id), Err(Error::Stale));
@@ -361,7 +361,7 @@ fn an_older_head_is_believed_once_an_operator_has_deleted_its_anchor() {
     stage.call_once(A, chmod(shot, 0o700)).outcome.unwrap();
     stage.pass(SECOND);
     assert!(stage.store.contains_key(&anchor));
-    stage.call_once(A, Op::Unlink { dir: Id::ROOT, name: name("shot"), entry, owns: None });
+    stage.call_once(A, Op::Unlink { dir: Id::ROOT, name: name("shot"), entry, grounds: None });
     stage.pass(LEASES.write * 2);
     assert!(!stage.store.contains_key(&anchor), "it goes with its head");
 }
@@ -487,7 +487,7 @@ fn a_head_whose_anchor_was_deleted_stays_believed_and_leaves_no_count_behind() {
         let at = after_a_restart(&mut stage, A, |_| {});
         assert_eq!(stage.inode(at, entry.id).unwrap().mode, 0o750);
 
-        stage.call_once(at, Op::Unlink { dir: Id::ROOT, name: name("shot"), entry, owns: None });
+        stage.call_once(at, Op::Unlink { dir: Id::ROOT, name: name("shot"), entry, grounds: None });
         stage.pass(LEASES.write * 2);
         assert_eq!((stage.keys("dir/"), stage.status(at).dirty_bytes), (1, 0));
         assert!(find_garbage(&mut stage, at, entry.id).is_ok());

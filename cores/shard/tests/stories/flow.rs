@@ -79,7 +79,7 @@ fn a_removed_directory_stops_being_a_subtree_root_however_many_offers_are_lost()
     let mut stage = Stage::new();
     let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory);
     stage.hand_over(shot.id, A, B);
-    let rmdir = Op::Unlink { dir: Id::ROOT, name: name("shot"), entry: shot, owns: None };
+    let rmdir = Op::Unlink { dir: Id::ROOT, name: name("shot"), entry: shot, grounds: None };
     assert_eq!(stage.call_once(A, rmdir).outcome, Ok(Outcome::Done));
 
     stage.losing = Some("offer");

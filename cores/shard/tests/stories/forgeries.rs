@@ -86,7 +86,7 @@ fn no_inode_number_of_a_delegation_is_used_twice_even_after_a_takeover_or_a_move
     let reply = stage.call(THIEF, A, register("first", 9, true));
     let (hold, entry) = (Token(reply.seq.0), created(reply));
     stage
-        .call(THIEF, A, Op::Unlink { dir, name: name("first"), entry, owns: None })
+        .call(THIEF, A, Op::Unlink { dir, name: name("first"), entry, grounds: None })
         .outcome
         .unwrap();
     let freed = stage.call(THIEF, A, Op::Reconcile { id: entry.id, token: hold, is_closed: true });
@@ -253,7 +253,7 @@ fn the_records_of_parts_count_against_their_credential_at_a_shard_that_it_has_no
     let entry = made(&mut stage, film, "frame", Kind::File, 0o666);
     stage.hand_over(film, A, B);
     let mut is_linked = |client, seq: u64| {
-        let op = Op::Link { dir: own, name: name(&seq.to_string()), entry };
+        let op = Op::Link { dir: own, name: name(&seq.to_string()), entry, grounds: None };
         let request = numbered(seq, op);
         stage.send(client, A, ToShard::Request(request.clone()));
         let outcome = stage.await_reply(client, A, &request).0.outcome;
@@ -294,7 +294,7 @@ fn links_at_once(full: usize, request: impl Fn(u64, Op) -> Request) -> (Stage, u
         stage.call(DEAF, B, Op::GetAttr { id: entry.id, whole: false });
     }
     for (seq, &(dir, entry)) in (1..).zip(&pairs) {
-        let request = request(seq, Op::Link { dir, name: name("x"), entry });
+        let request = request(seq, Op::Link { dir, name: name("x"), entry, grounds: None });
         stage.send(THIEF, A, ToShard::Request(request));
     }
     stage.pass(2 * LEASES.read);
@@ -326,7 +326,7 @@ fn transactions_with_one_number_cannot_all_count_as_their_sessions_oldest_change
     use_up_records(&mut stage, A, Id::ROOT);
     stage.call(DEAF, B, Op::GetAttr { id: entry.id, whole: false });
     for dir in dirs {
-        let request = numbered(5, Op::Link { dir: dir.id, name: name("x"), entry });
+        let request = numbered(5, Op::Link { dir: dir.id, name: name("x"), entry, grounds: None });
         stage.send(THIEF, A, ToShard::Request(Request { answered_below: Seq(5), ..request }));
         stage.break_link(THIEF, A);
     }
@@ -386,7 +386,7 @@ fn removed_files_are_freed_no_faster_than_the_store_deletes_and_leave_no_block()
         stage.ask_handling(HONEST, A, Op::Flush(flush), handled);
         stage.send(HONEST, A, ToShard::Goodbye);
         stage.break_link(HONEST, A);
-        let unlink = Op::Unlink { dir: Id::ROOT, name: name(&called), entry, owns: None };
+        let unlink = Op::Unlink { dir: Id::ROOT, name: name(&called), entry, grounds: None };
         stage.call_once(A, unlink).outcome.unwrap();
     }
     stage.pass(2 * LEASES.write);
@@ -401,9 +401,12 @@ fn removed_files_that_cannot_be_freed_yet_do_not_pile_up_without_bound() {
     let [own, film] =
         ["own", "film"].map(|it| made(&mut stage, Id::ROOT, it, Kind::Directory, 0o777).id);
     let far = made(&mut stage, own, "far", Kind::File, 0o666);
-    stage.call_once(A, Op::Link { dir: film, name: name("far"), entry: far }).outcome.unwrap();
+    stage
+        .call_once(A, Op::Link { dir: film, name: name("far"), entry: far, grounds: None })
+        .outcome
+        .unwrap();
     let unlink =
-        |dir, called: &str, entry| Op::Unlink { dir, name: name(called), entry, owns: None };
+        |dir, called: &str, entry| Op::Unlink { dir, name: name(called), entry, grounds: None };
     stage.call_once(A, unlink(own, "far", far)).outcome.unwrap();
     stage.hand_over(film, A, B);
     let mut waiting = None;

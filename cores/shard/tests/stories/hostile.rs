@@ -520,7 +520,7 @@ fn a_removed_file_is_not_freed_while_a_request_for_its_hold_waits_for_the_store(
     let mut stage = Stage::with(Limits { dirty_age: SECOND, ..Limits::default() });
     let dir = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
     let entry = stage.make(A, dir, "frame", Kind::File);
-    stage.call_once(A, Op::Unlink { dir, name: name("frame"), entry, owns: None });
+    stage.call_once(A, Op::Unlink { dir, name: name("frame"), entry, grounds: None });
     stage.pass(LEASES.read);
     stage.are_pages_stuck = true;
     stage.hand_over(dir, A, B);
@@ -546,7 +546,7 @@ fn time_in_which_a_transaction_keeps_the_flush_waiting_counts_against_nobody() {
     stage.hand_over(other, A, B);
     let id = entry.id;
     stage.losing = Some("prepared");
-    stage.ask(Client(3), B, Op::Link { dir: other, name: name("frame"), entry });
+    stage.ask(Client(3), B, Op::Link { dir: other, name: name("frame"), entry, grounds: None });
     stage.stalled = vec![B];
     stage.pass(LEASES.read);
     let flush = stage.ask(WRITER, A, Op::Flush(flush(id, token, Vec::new())));

@@ -201,8 +201,11 @@ fn a_writer_is_not_kept_waiting_by_a_change_that_waits_for_somebody_else() {
     let reply = stage.call(WRITER, A, create(Id::ROOT, "log", Kind::File, true));
     let (token, entry) = (Token(reply.seq.0), created(reply));
     stage.call(READER, A, Op::Lookup { dir: Id::ROOT, name: name("log"), whole: false });
-    let unlink =
-        stage.ask(Client(3), A, Op::Unlink { dir: Id::ROOT, name: name("log"), entry, owns: None });
+    let unlink = stage.ask(
+        Client(3),
+        A,
+        Op::Unlink { dir: Id::ROOT, name: name("log"), entry, grounds: None },
+    );
     while let Some((number, _)) = stage.take(WRITER, A, revocation) {
         stage.send(WRITER, A, ToShard::Revoked { number });
     }

@@ -62,8 +62,8 @@ fn a_squashed_client_can_plant_nothing_that_acts_as_root() {
         set(tool.id, AttrChange { size: Some(0), ..AttrChange::default() }),
         write(tool.id),
         Op::OpenForWriting { id: tool.id },
-        Op::Unlink { dir: Id::ROOT, name: name("tool"), entry: tool, owns: None },
-        Op::Link { dir: Id::ROOT, name: name("other"), entry: own },
+        Op::Unlink { dir: Id::ROOT, name: name("tool"), entry: tool, grounds: None },
+        Op::Link { dir: Id::ROOT, name: name("other"), entry: own, grounds: None },
     ];
     for op in attempts {
         assert_eq!(stage.call(SQUASHED, A, op.clone()).outcome, Err(Error::NoAccess), "{op:?}");
@@ -87,7 +87,7 @@ fn a_squashed_client_cannot_rename_into_a_directory_of_roots_on_another_shard() 
         replaced: None,
         exchange: false,
         into_sticky: false,
-        owns: [None; 2],
+        grounds: [None; 2],
         ancestry: Vec::new(),
     }));
 
@@ -100,7 +100,7 @@ fn a_squashed_client_cannot_rename_into_a_directory_of_roots_on_another_shard() 
 fn a_read_only_client_can_hold_a_file_and_change_nothing() {
     let mut stage = stage();
     let file = stage.make(A, Id::ROOT, "frame", Kind::File);
-    let unlink = Op::Unlink { dir: Id::ROOT, name: name("frame"), entry: file, owns: None };
+    let unlink = Op::Unlink { dir: Id::ROOT, name: name("frame"), entry: file, grounds: None };
     for op in [create_as(1000, Id::ROOT, Kind::File), chmod(file.id, 0), write(file.id), unlink] {
         assert_eq!(stage.call(READER, A, op).outcome, Err(Error::ReadOnly));
     }
@@ -131,7 +131,7 @@ fn rename(from: (Id, &str, Entry), to: (Id, &str, Option<Entry>), into_sticky: b
         replaced,
         exchange,
         into_sticky,
-        owns: [None; 2],
+        grounds: [None; 2],
         ancestry,
     };
     Op::Rename(Box::new(rename))
@@ -148,7 +148,10 @@ fn a_client_can_do_only_what_its_listed_users_could() {
         Op::Create { dir: scratch, name: name("new"), new, write: false }
     };
     let attempts = [
-        (Op::Unlink { dir: home, name: name("scene"), entry: scene, owns: None }, Error::NoAccess),
+        (
+            Op::Unlink { dir: home, name: name("scene"), entry: scene, grounds: None },
+            Error::NoAccess,
+        ),
         (create_as(1000, home, Kind::File), Error::NoAccess),
         (write(home), Error::NoAccess),
         (write(scene.id), Error::NoAccess),
@@ -180,19 +183,22 @@ fn a_name_stays_if_its_user_no_longer_owns_what_the_client_relied_on() {
         if is_across_shards {
             stage.hand_over(open, A, B);
         }
-        let unlink = |owns| Op::Unlink { dir: tmp, name: name("two"), entry: one, owns };
-        let replace = |owns| {
+        let unlink = |grounds| Op::Unlink { dir: tmp, name: name("two"), entry: one, grounds };
+        let replace = |grounds| {
             let plain = Rename::plain((tmp, name("one")), one, (tmp, name("two")));
-            Op::Rename(Box::new(Rename { replaced: Some(two), owns, ..plain }))
+            Op::Rename(Box::new(Rename { replaced: Some(two), grounds, ..plain }))
         };
-        let (entry, dir) = (|uid| Some(Owns::Entry(uid)), |uid| Some(Owns::Directory(uid)));
+        let now = stage.inode(A, tmp).unwrap();
+        let entry = |uid| Some(Grounds { rules: now.rules(), owner: Some(uid) });
+        let dir = |uid| Some(Grounds { rules: Inode { uid, ..now.clone() }.rules(), owner: None });
         let attempts = [
             (replace([entry(2), entry(2)]), Err(Error::Denied)),
             (replace([entry(1), entry(1)]), Err(Error::Denied)),
-            (replace([dir(1), dir(1)]), Err(Error::Denied)),
+            (replace([dir(1), dir(5)]), Err(Error::Raced)),
+            (replace([dir(5), dir(1)]), Err(Error::Raced)),
             (replace([entry(1), entry(2)]), Ok(Outcome::Done)),
             (unlink(entry(2)), Err(Error::Denied)),
-            (unlink(dir(1)), Err(Error::Denied)),
+            (unlink(dir(1)), Err(Error::Raced)),
             (unlink(dir(5)), Ok(Outcome::Done)),
         ];
         for (op, outcome) in attempts {
@@ -221,7 +227,7 @@ fn a_sticky_directory_protects_others_files_on_whichever_shards_they_are() {
             B
         });
         let replace = |it, old, sticky| rename((open, "new", new), (tmp, it, Some(old)), sticky);
-        let unlink = Op::Unlink { dir: tmp, name: name("theirs"), entry: theirs, owns: None };
+        let unlink = Op::Unlink { dir: tmp, name: name("theirs"), entry: theirs, grounds: None };
         let attempts = [
             (at_tmp, unlink, Err(Error::Denied)),
             (at_tmp, rename((tmp, "theirs", theirs), (open, "x", None), false), Err(Error::Denied)),
@@ -332,7 +338,7 @@ fn what_has_another_users_powers_cannot_be_linked_out_of_its_directory() {
             stage.hand_over(locked, A, B);
         }
         for (it, entry, outcome) in files {
-            let link = Op::Link { dir: own, name: name(it), entry };
+            let link = Op::Link { dir: own, name: name(it), entry, grounds: None };
             assert_eq!(stage.call(ARTIST, A, link).outcome, outcome, "{it}");
         }
     }
@@ -378,7 +384,7 @@ fn only_a_writer_can_have_a_removed_file_freed_at_once() {
         .call(ARTIST, A, Op::Acquire { id, token: None, write_to: None, to_keep: false })
         .outcome;
     let Ok(Outcome::Held { token, .. }) = held else { panic!("{held:?}") };
-    stage.call_once(A, Op::Unlink { dir: Id::ROOT, name: name("scene"), entry, owns: None });
+    stage.call_once(A, Op::Unlink { dir: Id::ROOT, name: name("scene"), entry, grounds: None });
     let reconcile = Op::Reconcile { id, token, is_closed: true };
     assert_eq!(stage.call(ARTIST, A, reconcile).outcome, Ok(Outcome::Done));
 }
@@ -396,14 +402,14 @@ fn a_squashed_client_hears_that_a_file_or_directory_is_gone_as_any_other_does() 
         let own = created(stage.call(SQUASHED, A, create_as(1000, here, Kind::File)));
         let [dir, file] = [Kind::Directory, Kind::File].map(|kind| {
             let entry = stage.make(A, there, "gone", kind);
-            stage.call_once(A, Op::Unlink { dir: there, name: name("gone"), entry, owns: None });
+            stage.call_once(A, Op::Unlink { dir: there, name: name("gone"), entry, grounds: None });
             entry
         });
         if is_across_shards {
             stage.hand_over(there, A, B);
         }
         let rename = Rename::plain((here, name("new")), own, (dir.id, name("new")));
-        let link = Op::Link { dir: here, name: name("other"), entry: file };
+        let link = Op::Link { dir: here, name: name("other"), entry: file, grounds: None };
         for op in [Op::Rename(Box::new(rename)), link] {
             assert_eq!(stage.call(SQUASHED, A, op.clone()).outcome, Err(Error::NotFound), "{op:?}");
         }

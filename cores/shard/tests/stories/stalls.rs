@@ -134,7 +134,7 @@ fn a_row_of_slow_links_hides_a_file_for_one_write_lease() {
     stage.hand_over(dir, A, B);
     for called in (0..40).map(|it| it.to_string()) {
         stage.call(ACCOMPLICE, B, lookup(dir, &called));
-        stage.ask(THIEF, B, Op::Link { dir, name: name(&called), entry });
+        stage.ask(THIEF, B, Op::Link { dir, name: name(&called), entry, grounds: None });
     }
     let read = stage.ask(POLITE, A, stat(entry.id));
     let renew = |stage: &mut Stage, nonce| stage.send(ACCOMPLICE, B, ToShard::Renew { nonce });
@@ -152,7 +152,7 @@ fn a_thief_hides_no_file_that_it_may_not_write_by_linking_to_it() {
         let dir = open(&mut stage, Id::ROOT, "scratch", Kind::Directory).id;
         stage.hand_over(dir, A, B);
         stage.call(ACCOMPLICE, B, lookup(dir, "link"));
-        let link = stage.ask(THIEF, B, Op::Link { dir, name: name("link"), entry });
+        let link = stage.ask(THIEF, B, Op::Link { dir, name: name("link"), entry, grounds: None });
         assert!(is_answered_at_once(&mut stage, stat(entry.id)));
         assert_eq!(stage.await_reply(THIEF, B, &link).0.outcome, Err(Error::Denied));
     }

@@ -98,10 +98,10 @@ fn a_directory_splits_survives_a_takeover_and_gives_all_its_space_back() {
     let successor = stage.start(ShardId(0));
     assert_eq!(stage.names(successor, dir.id), names);
     for (called, entry) in names.iter().zip(files) {
-        let unlink = Op::Unlink { dir: dir.id, name: name(called), entry, owns: None };
+        let unlink = Op::Unlink { dir: dir.id, name: name(called), entry, grounds: None };
         stage.call_once(successor, unlink).outcome.unwrap();
     }
-    let rmdir = Op::Unlink { dir: Id::ROOT, name: name("frames"), entry: dir, owns: None };
+    let rmdir = Op::Unlink { dir: Id::ROOT, name: name("frames"), entry: dir, grounds: None };
     stage.call_once(successor, rmdir).outcome.unwrap();
     stage.pass(LEASES.write * 2);
     assert_eq!((stage.keys("leaf/"), stage.keys("dir/")), (0, 1));
@@ -125,7 +125,7 @@ fn many_small_appends_become_one_block_which_goes_with_the_file() {
     let bytes: Vec<u8> = (0..100_000).map(|at| (at / 1000) as u8).collect();
     assert!(*object == block::encode(&[bytes]).0, "{key} holds other bytes");
 
-    stage.call_once(A, Op::Unlink { dir: Id::ROOT, name: name("log"), entry, owns: None });
+    stage.call_once(A, Op::Unlink { dir: Id::ROOT, name: name("log"), entry, grounds: None });
     stage.pass(LEASES.write);
     assert_eq!(stage.keys("data/i"), 1, "somebody may still have it open");
     stage.pass(LEASES.read * 2);
@@ -183,7 +183,7 @@ fn removals_from_a_full_store_do_not_outrun_the_trimming_of_the_log() {
     stage.unwritable = Some("snap/");
     for (frame, entry) in frames {
         let unlink =
-            Op::Unlink { dir: Id::ROOT, name: name(&frame.to_string()), entry, owns: None };
+            Op::Unlink { dir: Id::ROOT, name: name(&frame.to_string()), entry, grounds: None };
         stage.ask(Client(100 + u64::from(frame) % 10), A, unlink);
         stage.pass(Duration::from_millis(10));
     }

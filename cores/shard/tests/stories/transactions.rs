@@ -117,7 +117,7 @@ fn an_order_that_turns_up_when_its_session_is_forgotten_hides_nothing_for_good()
     let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
     let frame = stage.make(A, shot, "frame", Kind::File);
     stage.hand_over(shot, A, B);
-    let link = Op::Link { dir: Id::ROOT, name: name("latest"), entry: frame };
+    let link = Op::Link { dir: Id::ROOT, name: name("latest"), entry: frame, grounds: None };
     assert_eq!(stage.call_once(A, link).outcome, Ok(Outcome::Done));
 
     stage.pass(Duration::from_secs(3700));
@@ -178,7 +178,7 @@ fn a_loser_that_stays_away_loses_its_turn_however_often_the_name_changes() {
     for _ in 0..LEASES.read.as_millis() / 100 {
         stage.call_once(
             A,
-            Op::Unlink { dir: root, name: name("latest"), entry: latest, owns: None },
+            Op::Unlink { dir: root, name: name("latest"), entry: latest, grounds: None },
         );
         latest = stage.make(A, root, "latest", Kind::File);
         stage.pass(Duration::from_millis(100));

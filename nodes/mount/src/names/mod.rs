@@ -9,7 +9,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_client::{Attr, Client, Created, Error, Leased};
+use baton_client::{Attr, Client, Created, Error, Leased, User};
 use baton_fuse::{Caller, Errno, NodeId};
 use baton_kernel_cache::duties::{self, Driver};
 use baton_kernel_cache::{Found, RequestContext};
@@ -25,7 +25,7 @@ use crate::convert::{Failure, Result};
 use crate::files::{Files, OpenFile};
 use crate::handles::Handles;
 use crate::kernel::Caches;
-use crate::owners::Standing;
+use crate::owners::{Namer, Standing};
 
 /// A name whose inode vanishes under us this often in a row is reported as stale.
 const LOOKUP_ATTEMPTS: usize = 16;
@@ -226,14 +226,24 @@ impl Names {
         self.caches.forget_attrs(node).then(|| Leased::uncached(inode.into()))
     }
 
-    async fn inherit(&self, dir: Id, new: NewInode, umask: u32) -> Result<NewInode> {
-        let parent = self.client.getattr(dir).await.map_err(in_directory)?;
-        Ok(acl::inherit(new, umask as u16, &parent.value))
+    /// Judges a create by the directory as it is now, and works out what the new inode inherits.
+    async fn inherit(
+        &self,
+        (dir, caller): (&RequestContext, Caller),
+        mut new: NewInode,
+        umask: u32,
+    ) -> Result<NewInode> {
+        let parent = self.client.getattr(dir.id).await.map_err(in_directory)?.value;
+        if let Some(namer) = Namer::of(caller, &self.caches, [dir.node; 2]) {
+            namer.may_change_names(dir.id, &parent).map_err(Error::from)?;
+            new.rules = Some(parent.rules());
+        }
+        Ok(acl::inherit(new, umask as u16, &parent))
     }
 
     pub async fn make(
         &self,
-        context: &RequestContext,
+        (context, caller): (&RequestContext, Caller),
         name: Name,
         new: NewInode,
         umask: u32,
@@ -241,23 +251,28 @@ impl Names {
         if self.caches.trial().is_on(context.thread) {
             return Err(Errno::PERM.into());
         }
-        let dir = context.id;
-        let new = self.inherit(dir, new, umask).await?;
-        let created = self.client.create(dir, &name, new).await.map_err(in_directory)?;
-        Ok(found(name, created))
+        loop {
+            let new = self.inherit((context, caller), new.clone(), umask).await?;
+            match self.client.create(context.id, &name, new).await {
+                Err(Error::Refused(Refusal::Raced)) => {}
+                created => return Ok(found(name, created.map_err(in_directory)?)),
+            }
+        }
     }
 
     pub async fn create(
         &self,
-        (dir, caller): (Id, Caller),
+        (context, caller): (&RequestContext, Caller),
         name: Name,
         new: NewInode,
         umask: u32,
         flags: i32,
     ) -> Result<(Found, OpenFile)> {
-        let new = self.inherit(dir, new, umask).await?;
+        let dir = context.id;
         loop {
-            match self.client.create_open(dir, &name, new.clone()).await {
+            let new = self.inherit((context, caller), new.clone(), umask).await?;
+            match self.client.create_open(dir, &name, new).await {
+                Err(Error::Refused(Refusal::Raced)) => continue,
                 Err(Error::Refused(Refusal::Exists)) if flags & libc::O_EXCL == 0 => {}
                 outcome => {
                     let (created, file) = outcome.map_err(in_directory)?;

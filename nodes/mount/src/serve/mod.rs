@@ -38,7 +38,7 @@ use crate::kernel::{Caches, LOCK_PATIENCE};
 use crate::locks::{Holders, Locks};
 use crate::names::Names;
 use crate::options::Options;
-use crate::owners::for_user;
+use crate::owners::{Namer, for_user};
 use crate::squash::Squash;
 
 /// A long name lasts only while the client caches it. A listed file that is in use counts four times.
@@ -367,6 +367,7 @@ impl FileSystem {
             ..NewInode::default()
         };
         let FileSystem { client, attrs, files, locks, names, .. } = self;
+        let namer = |other_dir| Namer::of(caller, &self.caches, [node, other_dir]);
         let _locked = files.hear(node, caller, &operation);
         let changing = names.begin_change(node, &operation).await;
         match operation {
@@ -377,27 +378,31 @@ impl FileSystem {
             Lookup { name: it } => {
                 names.lookup(&context, caller, name(it)?).await.map(Answer::from)
             }
-            Make { name: it, mode, umask, rdev } => {
-                names.make(&context, name(it)?, new(mode, rdev), umask).await.map(Answer::Made)
-            }
+            Make { name: it, mode, umask, rdev } => names
+                .make((&context, caller), name(it)?, new(mode, rdev), umask)
+                .await
+                .map(Answer::Made),
             Symlink { name: it, target } => {
                 let link = NewInode { kind: Kind::Symlink, target, ..new(0o777, 0) };
-                names.make(&context, name(it)?, link, 0).await.map(Answer::Made)
+                names.make((&context, caller), name(it)?, link, 0).await.map(Answer::Made)
             }
             Create { name: it, mode, umask, flags } => {
                 let (found, open) =
-                    names.create((id, caller), name(it)?, new(mode, 0), umask, flags).await?;
+                    names.create((&context, caller), name(it)?, new(mode, 0), umask, flags).await?;
                 Ok(Answer::Created(found, open))
             }
             Link { name: it, target } => {
-                names.link((id, caller), name(it)?, target).await.map(Answer::Made)
+                let link = names.link((id, caller), name(it)?, target);
+                for_user(namer(node), link).await.map(Answer::Made)
             }
-            Unlink { name: it } => done(for_user(caller, client.unlink(id, &name(it)?)).await),
-            RemoveDir { name: it } => done(for_user(caller, client.rmdir(id, &name(it)?)).await),
+            Unlink { name: it } => done(for_user(namer(node), client.unlink(id, &name(it)?)).await),
+            RemoveDir { name: it } => {
+                done(for_user(namer(node), client.rmdir(id, &name(it)?)).await)
+            }
             Rename { name: it, to_dir, to_name, flags } => {
                 let places = [(node, name(it)?), (to_dir, name(to_name)?)];
                 let rename = names.rename(changing.as_ref().ok_or(Errno::INVAL)?, places, flags);
-                done(for_user(caller, rename).await)
+                done(for_user(namer(to_dir), rename).await)
             }
             OpenDir => {
                 client.check_access(id, Need::Read).await?;

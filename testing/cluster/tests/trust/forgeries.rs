@@ -214,7 +214,7 @@ fn a_thief_that_uses_an_inode_number_twice_cannot_have_a_file_freed_under_its_na
         attrs,
         then,
     }));
-    link.ask(Op::Unlink { dir, name: name("first"), entry, owns: None });
+    link.ask(Op::Unlink { dir, name: name("first"), entry, grounds: None });
     link.ask(Op::Reconcile { id, token: hold, is_closed: true });
     let is_made = link.try_to(register("frame", false)).is_some_and(|it| it.outcome.is_ok());
     link.try_to(Op::Release { id, token: hold, release: Release::Hold });
