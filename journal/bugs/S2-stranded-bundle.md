@@ -11,7 +11,7 @@ Every bundle carries every session, and imports added them up without a limit. T
 - Stragglers have a budget of their own, which is divided among the shards, since any one may come to have them all. A watermark that does not fit is cut short. Its client's records then pile up, and at their limit its changes wait and do not fail.
 - A shard takes no offer that would bring it past twice its limit of sessions and records. What imports add to a credential takes no share from another.
 - A session counts against its first credential from its first record on. Before, it could be charged to none, or to another than the one whose room was asked about.
-- Shards forget the sessions of a revoked credential. Of one whose transactions have left records, an empty session stays for its hour.
+- Shards forget the sessions of a revoked credential. [H41](H41-revoked-sessions-stop-moves.md) tells of those that they did not.
 
 ## Cost
 An offer and a commit each pass over all sessions once more. A thief that fills its share on several shards can still stop moves between them until it is revoked.

@@ -12,6 +12,9 @@ pub const SETUID: u16 = 0o4000;
 pub const SETGID: u16 = 0o2000;
 pub const STICKY: u16 = 0o1000;
 
+/// Linux reads no longer one from a mount where pages are small.
+const BYTES_MAX: usize = 4096;
+const VERSION: [u8; HEADER] = [2, 0, 0, 0];
 const HEADER: usize = 4;
 /// A tag and permissions of two bytes each, then a user or group id.
 const ENTRY: usize = 8;
@@ -37,6 +40,20 @@ impl Acl {
         };
         let mirrored = [find(OWNER)?, find(MASK).or(find(GROUP))?, find(OTHERS)?];
         Some(Acl { bytes: bytes.to_vec(), mirrored })
+    }
+
+    /// Whether Linux can use it. If not, every check of permissions there fails, also for root.
+    pub fn is_well_formed(&self) -> bool {
+        let (entries, _) = self.bytes[HEADER..].as_chunks::<ENTRY>();
+        let is_known = |entry: &[u8; ENTRY]| match *entry {
+            [OWNER | GROUP | MASK | OTHERS, 0, ..] => true,
+            [NAMED_USER | NAMED_GROUP, 0, _, _, id @ ..] => id != [0xff; 4],
+            _ => false,
+        };
+        self.bytes.len() <= BYTES_MAX
+            && self.bytes.starts_with(&VERSION)
+            && entries.iter().all(is_known)
+            && entries.is_sorted_by_key(|entry| entry[0])
     }
 
     pub fn of(inode: &Inode, name: &[u8]) -> Option<Acl> {

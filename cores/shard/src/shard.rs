@@ -535,7 +535,7 @@ impl Shard {
         if self.ticks.is_multiple_of(4) {
             // Coming back takes a few appends. If no rename could do it in time, none would ever win.
             let turn = self.cx.timing().rename_turn() + 8 * self.cx.log.latency;
-            self.clients.renames.skip_absent(turn, self.cx.now());
+            self.clients.renames.skip_absent(&self.clients.sessions, turn, self.cx.now());
             self.clients.locks.pass_over_absent(&mut self.cx, &mut self.clients.sessions);
             self.cx.waiting.begin_review(self.cx.now());
         }

@@ -18,6 +18,7 @@ use crate::{AttrChange, Error, FILE_CAPABILITIES, Id, Inode, Kind, NewInode, Op,
 /// The user and the group that a squashed root becomes.
 pub const NOBODY: u32 = 65534;
 const RUNS_AS_GROUP: u16 = SETGID | 0o010;
+const XATTR_NAME_MAX: usize = 255;
 
 /// The users that a client may act as, each with any choice of the groups.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -158,7 +159,7 @@ impl Identities {
             && (inherits_group || self.groups.contains(new.gid))
             && self.may_give_mode(new.kind, new.mode, new.gid)
             && !matches!(new.kind, Kind::CharDevice | Kind::BlockDevice)
-            && !new.xattrs.iter().any(|(name, _)| is_privileged(name));
+            && new.xattrs.iter().all(|(name, value)| may_set(new.kind, name, Some(value)));
         if is_allowed { Ok(()) } else { Err(Error::Denied) }
     }
 
@@ -203,7 +204,9 @@ impl Identities {
         match &change.xattr {
             None => Ok(()),
             Some((name, None, _)) if name == FILE_CAPABILITIES => owns.or(writes),
-            Some((name, ..)) if is_privileged(name) => Err(Error::Denied),
+            Some((name, value, _)) if !may_set(inode.kind, name, value.as_deref()) => {
+                Err(Error::Denied)
+            }
             Some((name, ..)) if name.starts_with(b"user.") && !self.find_sticky(inode) => writes,
             Some(_) => owns,
         }
@@ -243,9 +246,21 @@ fn has_powers(inode: &Inode) -> bool {
         || acl::xattr(inode, FILE_CAPABILITIES).is_some()
 }
 
-/// Only root may set such an extended attribute. SELinux lets owners label their files.
-fn is_privileged(name: &[u8]) -> bool {
-    name.starts_with(b"trusted.") || name.starts_with(b"security.") && name != b"security.selinux"
+/// Whether Linux lets anybody but root set or remove such an extended attribute. SELinux lets owners
+/// label their files.
+fn may_set(kind: Kind, name: &[u8], value: Option<&[u8]>) -> bool {
+    match name {
+        acl::ACCESS | acl::DEFAULT => {
+            value.is_none_or(|it| Acl::parse(it).is_some_and(|it| it.is_well_formed()))
+        }
+        b"security.selinux" => true,
+        _ => {
+            name.starts_with(b"user.")
+                && name.len() <= XATTR_NAME_MAX
+                && !name.contains(&0)
+                && matches!(kind, Kind::File | Kind::Directory)
+        }
+    }
 }
 
 #[cfg(test)]

@@ -11,6 +11,7 @@ use baton_protocol::{Error, Id, NameHash, SessionId, Tick};
 
 use crate::context::Context;
 use crate::namespace::Draft;
+use crate::sessions::Sessions;
 use crate::state::Step;
 use crate::storage::Cache;
 use crate::waiting::{Halt, Wait};
@@ -59,11 +60,12 @@ impl RenameQueue {
         assert!(self.0.values().all(|queue| queue.losers.len() <= LOSERS_MAX));
     }
 
-    /// Passes over whoever has not come back in time.
-    pub fn skip_absent(&mut self, limit: Duration, now: Tick) {
+    /// Passes over whoever has not come back in time, and with it all who have no link to wait on.
+    pub fn skip_absent(&mut self, sessions: &Sessions, limit: Duration, now: Tick) {
         self.0.retain(|_, queue| {
             if now - queue.since > limit {
                 queue.losers.pop_front();
+                queue.losers.retain(|loser| sessions.is_linked(*loser));
                 queue.since = now;
             }
             !queue.losers.is_empty()

@@ -21,14 +21,14 @@ impl Context {
         self.state.0.own.session(session).advance(answered, self.served);
     }
 
-    /// Notes whose share the session counts against, unless it has one. A successor notes it again.
+    /// Notes whose share the session counts against, unless it has one. Its first record logs that.
     pub fn charge_session(&mut self, session: SessionId, credential: u64) {
         self.state.0.own.session(session).credential.get_or_insert(credential);
     }
 
     /// Drops what is remembered for clients that can never come back. A successor only keeps more.
     pub fn forget_revoked(&mut self, revoked: &BTreeSet<u64>) {
-        self.state.0.own.forget_revoked(revoked);
+        self.state.0.own.forget_revoked(self.config.generation, revoked);
     }
 
     /// Drops dirty keys that are in pages now, as they were at `as_of`. A successor writes them again.

@@ -89,8 +89,8 @@ impl Handler<'_> {
         }
         self.cx.io.counters.changes += 1;
         let record = Completion { id, outcome: outcome.clone() };
-        self.cx.log(Edit::Completed { call, part: None, answered_below, record });
-        self.cx.charge_session(call.session, admitted.rights.credential);
+        let credential = admitted.rights.credential;
+        self.cx.log(Edit::Completed { call, credential, part: None, answered_below, record });
         if matches!(op, Op::Flush(_) | Op::SetAttr { change: AttrChange { size: Some(_), .. }, .. })
         {
             self.clients.sessions.contents_changed(self.cx, id);

@@ -118,7 +118,8 @@ impl Handler<'_> {
         if !self.cx.log.is_backed_up(&self.cx.config) && !self.cx.log.is_deposed() {
             let record = Completion { id: request.op.target(), outcome: Err(Error::Withdrawn) };
             let answered_below = request.answered_below.min(call.seq);
-            self.cx.log(Edit::Completed { call, part: None, answered_below, record });
+            let credential = admitted.rights.credential;
+            self.cx.log(Edit::Completed { call, credential, part: None, answered_below, record });
         }
     }
 

@@ -42,10 +42,8 @@ pub struct Session {
     pub heard: ServiceTime,
     /// When an operator last ordered its eviction. Each of its new links is told.
     pub evicted: Option<Timestamp>,
-    /// Whose share its records count against. It is not logged, and is noted as they are made.
+    /// Whose share its records count against.
     pub credential: Option<u64>,
-    /// Some part of one of its transactions has been given a record.
-    pub has_had_parts: bool,
 }
 
 /// What is known of a call here.
@@ -97,7 +95,6 @@ impl Session {
         self.advance(&arriving.answered, arriving.heard);
         self.evicted = self.evicted.max(arriving.evicted);
         self.credential = self.credential.or(arriving.credential);
-        self.has_had_parts |= arriving.has_had_parts;
         self.completed.extend(arriving.completed);
         self.free_records();
     }
@@ -121,15 +118,11 @@ impl SubtreeState {
     }
 
     /// Nothing more can come from the sessions of these credentials, but a stray command of one of
-    /// their transactions can. So those that it could be for are kept, with every call answered.
-    pub fn forget_revoked(&mut self, revoked: &BTreeSet<u64>) {
-        self.sessions.retain(|_, session| {
-            let is_revoked = session.credential.is_some_and(|it| revoked.contains(&it));
-            if is_revoked {
-                session.advance(&Watermark::at(Seq(u64::MAX)), session.heard);
-            }
-            !is_revoked || session.has_had_parts
-        });
+    /// their transactions can. So the revocations take the place of their records.
+    pub fn forget_revoked(&mut self, generation: u64, revoked: &BTreeSet<u64>) {
+        self.revoked.extend(revoked.iter().map(|serial| (generation, *serial)));
+        let is_revoked = |serial| self.revoked.contains(&(generation, serial));
+        self.sessions.retain(|_, session| !session.credential.is_some_and(is_revoked));
     }
 
     /// `answered_below` is the watermark that came with the call.

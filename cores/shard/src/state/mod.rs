@@ -67,6 +67,7 @@ pub enum Edit {
     Evict(SessionId, Timestamp),
     Completed {
         call: Call,
+        credential: u64,
         part: Part,
         answered_below: Seq,
         record: Completion,
@@ -206,6 +207,9 @@ pub struct SubtreeState {
     pub dirty: Dirty,
     pub holds: BTreeMap<(Id, SessionId), Hold>,
     pub sessions: BTreeMap<SessionId, Session>,
+    /// The credentials whose sessions have been forgotten, by generation and serial. Nothing is prepared
+    /// for them any more.
+    pub revoked: BTreeSet<(u64, u64)>,
     /// Files and directories that are unlinked and not yet reaped, with since when.
     pub orphans: BTreeMap<Id, ServiceTime>,
     pub backlogs: BTreeMap<Id, Backlog>,
@@ -311,9 +315,9 @@ impl State {
                 let holds = own.holds.iter_mut().filter(|((_, of), _)| *of == session);
                 holds.for_each(|(_, hold)| hold.is_evicted = true);
             }
-            Edit::Completed { call, part, answered_below, record } => {
+            Edit::Completed { call, credential, part, answered_below, record } => {
                 let session = own.session(call.session);
-                session.has_had_parts |= part.is_some();
+                session.credential.get_or_insert(credential);
                 session.advance(&Watermark::at(answered_below), now);
                 // A client can raise its watermark while a transaction is under way.
                 if !session.answered.covers(call.seq) {
@@ -438,6 +442,7 @@ impl SubtreeState {
             dirty,
             holds: self.holds.clone(),
             sessions: self.sessions.clone(),
+            revoked: self.revoked.clone(),
             orphans: self.orphans.clone(),
             backlogs: self.backlogs.clone(),
             transactions: self.transactions.clone(),
@@ -481,6 +486,7 @@ impl SubtreeState {
         let sessions = self.sessions.iter_mut().map(|(id, it)| (*id, it.split_off(region)));
         SubtreeState {
             sessions: sessions.collect(),
+            revoked: self.revoked.clone(),
             dirty: self.dirty.split_off(region),
             holds: self.holds.extract_if(.., |(id, _), _| region.contains(id)).collect(),
             orphans: self.orphans.extract_if(.., |id, _| region.contains(id)).collect(),
@@ -495,6 +501,7 @@ impl SubtreeState {
         for (id, arriving) in subtree.sessions {
             self.session(id).absorb(arriving);
         }
+        self.revoked.extend(subtree.revoked);
         self.dirty.absorb(subtree.dirty, lsn, now);
         self.holds.extend(subtree.holds);
         self.orphans.extend(subtree.orphans);

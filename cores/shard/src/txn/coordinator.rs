@@ -199,7 +199,8 @@ impl Coordinator {
         (txn, part): (TxnId, u16),
     ) {
         let transaction = cx.state.own.transactions.get(&key).filter(|it| it.txn == txn);
-        let Some(&Transaction { ref parts, verdict: Some(verdict), .. }) = transaction else {
+        let Some(&Transaction { credential, ref parts, verdict: Some(verdict), .. }) = transaction
+        else {
             return;
         };
         let round = self.rounds.entry(key).or_insert_with(|| Round::new(cx));
@@ -211,7 +212,7 @@ impl Coordinator {
         let record = Completion { id, outcome: verdict.map(|()| Outcome::Done) };
         let answered_below = cx.state.own.watermark(call.session).floor();
         cx.log(Edit::Transaction { id, call, transaction: None });
-        cx.log(Edit::Completed { call, part: None, answered_below, record });
+        cx.log(Edit::Completed { call, credential, part: None, answered_below, record });
         cx.io.counters.changes += 1;
         cx.io.report(Event::Transacted { committed: verdict.is_ok() });
         cx.waiting.wake(Wait::File(id));
@@ -221,11 +222,13 @@ impl Coordinator {
     /// hides what it will change, so the client can have its answer.
     pub fn stuck(&mut self, cx: &mut Context, key @ (id, call): (Id, Call), txn: TxnId) {
         let transaction = cx.state.own.transactions.get(&key).filter(|it| it.txn == txn);
-        let Some(verdict) = transaction.and_then(|it| it.verdict) else { return };
+        let Some(&Transaction { credential, verdict: Some(verdict), .. }) = transaction else {
+            return;
+        };
         let answered_below = cx.state.own.watermark(call.session).floor();
         if matches!(cx.state.own.progress(call, None, answered_below), Progress::New) {
             let record = Completion { id, outcome: verdict.map(|()| Outcome::Done) };
-            cx.log(Edit::Completed { call, part: None, answered_below, record });
+            cx.log(Edit::Completed { call, credential, part: None, answered_below, record });
             cx.waiting.wake(Wait::File(id));
         }
     }

@@ -144,16 +144,12 @@ impl Participant {
         change.edits.extend(intent.map(|_| Edit::Intent { id, call, intent: None }));
         // A stray command to prepare a part may yet arrive. That must not have it committed twice. If
         // it was never prepared, the record only saves the wait for another abort.
-        let is_recorded = !command.only_checks && (intent.is_some() || has_room);
-        if is_recorded {
-            let part = Some((command.txn, command.part));
+        if !command.only_checks && (intent.is_some() || has_room) {
+            let (credential, part) = (command.credential, Some((command.txn, command.part)));
             let record = Completion { id, outcome: Ok(Outcome::Done) };
-            change.edits.push(Edit::Completed { call, part, answered_below, record });
+            change.edits.push(Edit::Completed { call, credential, part, answered_below, record });
         }
         clients.revoke_and_log(cx, change, call.session, |_| None)?;
-        if is_recorded {
-            cx.charge_session(call.session, command.credential);
-        }
         self.lingering.remove(&(id, call));
         if command.phase == Phase::Abort && cx.owns(command.coordinator) {
             cx.raise_read_barrier();
@@ -247,6 +243,10 @@ fn prepare(
         // Another transaction has the same call. Its intent says nothing about these steps.
         Some(_) => return Err(Error::Raced.into()),
         None => {}
+    }
+    // The record that this part has been committed before may be gone.
+    if cx.state.own.revoked.contains(&(cx.config.generation, command.credential)) {
+        return Err(Error::Denied.into());
     }
     cx.may_change()?;
     // Any number may hold a directory still at once, so they could keep a change of it waiting for ever.

@@ -21,6 +21,9 @@ use crate::waiting::{Admitted, Wait};
 const EXPECTED_HOLDS_MAX: usize = 1 << 19;
 /// A move carries so many of them. The sessions of the rest count as watching every file.
 const WATCHERS_CARRIED: usize = 20_000;
+/// Beyond its credential's share of these, a session that watches every file is told to catch up, and
+/// its answer is not heard.
+const ASKED_OF_ALL_MAX: usize = 1 << 16;
 
 /// One conversation with a buffering writer. Arrivals and nonces share one counter, so an answer
 /// covers every read that arrived before its flush request was sent.
@@ -60,6 +63,8 @@ pub struct Callbacks {
     expected_holds: SharedMap<(Id, SessionId), ServiceTime>,
     /// The same for the sessions that have said so of more files than there is room for.
     watching_all: BTreeMap<SessionId, ServiceTime>,
+    /// The files about which those have lately been asked, and when. A client can invent any number.
+    asked_of_all: SharedMap<(Id, SessionId), ServiceTime>,
     /// The files that were changed while another session watched them, until a `CatchUp` has been answered.
     unannounced: BTreeMap<Id, Unannounced>,
     /// When the buffer of each file was last recalled.
@@ -262,15 +267,21 @@ impl Callbacks {
 
     /// Nobody waits for the answers. One whose link has broken catches up by itself.
     fn announce(
-        &self,
+        &mut self,
         cx: &mut Context,
         sessions: &mut Sessions,
         id: Id,
-        mut holders: BTreeSet<SessionId>,
+        holders: BTreeSet<SessionId>,
     ) {
-        holders.extend(self.expected_holders(id));
-        for holder in holders {
-            if let Some(client) = sessions.of_mut(holder) {
+        for holder in &holders | &self.expected_holders(id).collect() {
+            if let Some(client) = sessions.of_mut(holder)
+                && (holders.contains(&holder)
+                    || self.makes_room_to_ask(
+                        cx,
+                        (id, holder),
+                        client.credential().unwrap_or_default(),
+                    ))
+            {
                 client.send(ToClient::CatchUp { id, nonce: 0 }, &mut cx.io);
             }
         }
@@ -308,7 +319,11 @@ impl Callbacks {
                 if let Some(client) = sessions.of_mut(holder).filter(|client| client.is_linked())
                     && self.catching_up.get(&key).is_none_or(is_overdue)
                 {
-                    self.catching_up.insert(key, (self.arrivals, cx.served()));
+                    if self.makes_room_to_ask(cx, key, client.credential().unwrap_or_default()) {
+                        self.catching_up.insert(key, (self.arrivals, cx.served()));
+                    } else if request.charged > 0 || !client.has_room_for_replies() {
+                        continue;
+                    }
                     client.send(ToClient::CatchUp { id, nonce: self.arrivals }, &mut cx.io);
                 }
             }
@@ -320,6 +335,18 @@ impl Callbacks {
             self.unannounced.remove(&id);
         }
         outcome
+    }
+
+    /// Whether a `CatchUp` about this file to this session can be remembered.
+    fn makes_room_to_ask(&mut self, cx: &Context, key: (Id, SessionId), credential: u64) -> bool {
+        if cx.state.own.holds.contains_key(&key) || self.expected_holds.contains_key(&key) {
+            return true;
+        }
+        let has_room = self.asked_of_all.has_room(&key, credential, ASKED_OF_ALL_MAX);
+        if has_room {
+            self.asked_of_all.insert(key, cx.served(), credential, 1);
+        }
+        has_room
     }
 
     pub fn caught_up(&mut self, cx: &mut Context, id: Id, holder: SessionId, nonce: u64) {
@@ -435,11 +462,12 @@ impl Callbacks {
         self.flush_requests.retain(|key, _| holds.holds.contains_key(key));
         self.expected_holds.retain(|_, since| served.since(*since) < cx.timing().read_lease());
         self.watching_all.retain(|_, since| served.since(*since) < cx.timing().read_lease());
+        self.asked_of_all.retain(|_, since| served.since(*since) < cx.timing().read_lease());
         self.defaulters.retain(|_, since| served.since(*since) < cx.timing().read_lease());
         let is_watching = |key: &(Id, SessionId)| {
             holds.holds.contains_key(key)
                 || self.expected_holds.contains_key(key)
-                || self.watching_all.contains_key(&key.1)
+                || self.asked_of_all.contains_key(key)
         };
         self.caught_up.retain(|key, _| is_watching(key));
         self.catching_up.retain(|key, _| is_watching(key));
@@ -455,5 +483,54 @@ impl Callbacks {
             assert!(request.asked.is_none_or(|(nonce, _)| nonce <= self.arrivals));
             assert!(request.keeping.is_none_or(|(said, _)| said <= self.arrivals));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::message::{Request, Rights};
+    use baton_protocol::{Ino, Op, Seq};
+
+    use super::*;
+    use crate::interface::LinkId;
+    use crate::testkit::*;
+
+    #[test]
+    fn what_is_asked_of_one_that_watches_every_file_is_bounded_and_soon_forgotten() {
+        let (mut cx, mut sessions, mut callbacks) =
+            (context(), Sessions::default(), Callbacks::default());
+        let (watcher, link, asked) = (SessionId(1), LinkId(0), 100_000);
+        sessions.link(&mut cx, link, identity(watcher), ToClient::Resumed);
+        callbacks.watch((watcher, None), cx.served());
+        sent(&mut cx);
+        for id in (0..asked).map(|it| Id::ROOT.file(Ino(it))) {
+            let (seq, answered_below, op) = (Seq(1), Seq(0), Op::CatchUp { id });
+            let request = Admitted {
+                client: sessions.id_of(watcher).unwrap(),
+                link,
+                session: SessionId(2),
+                rights: Rights::READ_ONLY,
+                request: Request { seq, answered_below, age: 0, handled: vec![], permit: None, op },
+                arrived: callbacks.next_arrival(),
+                since: cx.now(),
+                heard: cx.served(),
+                charged: 0,
+            };
+            let holders = (&mut sessions, &Liveness::default());
+            assert!(callbacks.catch_up(&mut cx, holders, id, &request).is_err());
+            callbacks.caught_up(&mut cx, id, watcher, request.arrived);
+        }
+        assert_eq!(sent(&mut cx).len() as u64, asked);
+        assert!(callbacks.caught_up.len() < asked as usize / 2, "{}", callbacks.caught_up.len());
+
+        (0..asked).for_each(|it| callbacks.expect_announcement(&cx, Id::ROOT.file(Ino(it))));
+
+        pass(&mut cx, LEASE);
+        callbacks.announce_for_writers(&mut cx, &mut sessions);
+        assert!(sent(&mut cx).len() < asked as usize / 2);
+        pass(&mut cx, LEASE);
+        callbacks.watch((watcher, None), cx.served());
+        callbacks.forget_old(&cx);
+        assert!(callbacks.caught_up.is_empty() && callbacks.catching_up.is_empty());
     }
 }

@@ -2,7 +2,7 @@
 
 use baton_protocol::message::Cap;
 use baton_protocol::{
-    AsyncCreate, Delegation, Entry, Error, Grant, Id, Ino, Inode, Kind, SessionId, Token,
+    AsyncCreate, Delegation, Entry, Error, Grant, Id, Ino, Inode, Kind, SessionId, Timestamp, Token,
 };
 
 use crate::context::Context;
@@ -10,6 +10,10 @@ use crate::format::Key;
 use crate::namespace::Draft;
 use crate::state::{Edit, Hold};
 use crate::waiting::Halt;
+
+/// How far ahead of the shard's clock a client can date a create. No ctime is ever lowered, and the
+/// latest of all dates could not be raised either.
+const LEAD_NANOS_MAX: i64 = 24 * 3600 * 1_000_000_000;
 
 impl Draft<'_> {
     /// Delegates a directory. The caller has checked that nobody else caches a name in it, and that
@@ -49,7 +53,7 @@ impl Draft<'_> {
             return Err(Error::Invalid.into());
         }
         // The file's creator has shown these times already.
-        self.wall = at;
+        self.wall = at.min(Timestamp(self.wall.0.saturating_add(LEAD_NANOS_MAX)));
         let entry = self.create(dir, name, new, ino)?;
         self.change.edits.push(Edit::InoUsed { id: dir, session, index });
         let mut hold = Hold::new(token);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_protocol::message::{Cap, Request, Rights, ToClient, ToShard};
 use baton_protocol::permission::Identities;
 use baton_protocol::*;
-use baton_shard::Limits;
+use baton_shard::{Input, Limits};
 
 use crate::stage::*;
 
@@ -466,4 +466,111 @@ fn attributes_without_names_cannot_swell_a_listing() {
     let reply = stage.call_once(A, Op::ReadDir { dir: Id::ROOT, after: NameHash(0) });
     assert_eq!(reply.outcome, Ok(Outcome::Listed));
     assert!(codec::encoded_len(&reply) < 2 * message::Listing::DATA_MAX as usize);
+}
+
+/// Whether the directory can be moved to B and back.
+fn moves_to_and_fro(stage: &mut Stage, dir: Id, at: usize) -> bool {
+    [(at, B), (B, at)].into_iter().all(|(from, to)| {
+        let before = stage.status(to).counters.imports;
+        stage.hand_over(dir, from, to);
+        stage.pass(LEASES.read);
+        stage.status(to).counters.imports > before
+    })
+}
+
+#[test]
+fn sessions_that_have_had_transactions_stop_no_move_once_their_credential_is_revoked() {
+    let mut stage = with_thieves(Limits { records: 160, ..Limits::default() });
+    let [near, far, shot] =
+        ["a", "b", "c"].map(|it| made(&mut stage, Id::ROOT, it, Kind::Directory, 0o777).id);
+    let files = [far, near].map(|dir| made(&mut stage, dir, "frame", Kind::File, 0o666));
+    stage.revoke(A, 0);
+    stage.hand_over(far, A, B);
+    stage.rights.extend((200..300).map(|it| (Client(it), squashed(STOLEN + 1))));
+    // Each shard learns only of the sessions that it coordinates, since those links are refused at once.
+    for (at, dir, entry, first) in [(A, near, files[0], 100), (B, far, files[1], 150)] {
+        for client in (first..first + 20).chain(first + 100..first + 120).map(Client) {
+            stage.ask(client, at, Op::Link { dir, name: name("frame"), entry, grounds: None });
+            stage.pass(LEASES.read / 4);
+        }
+    }
+    for at in [A, B] {
+        [STOLEN, STOLEN + 1].into_iter().for_each(|it| stage.revoke(at, it));
+    }
+    let bytes = bundle(&mut stage, shot, (A, B));
+    assert!(bytes < 500, "{bytes}");
+    assert!(moves_to_and_fro(&mut stage, near, A));
+}
+
+#[test]
+fn a_stray_command_prepares_nothing_for_a_revoked_credential_wherever_its_part_has_gone() {
+    let mut stage = with_thieves(Limits::default());
+    let [own, film] =
+        ["own", "film"].map(|it| made(&mut stage, Id::ROOT, it, Kind::Directory, 0o777).id);
+    let entry = made(&mut stage, film, "frame", Kind::File, 0o666);
+    stage.hand_over(film, A, B);
+    let link = Op::Link { dir: own, name: name("again"), entry, grounds: None };
+    stage.call(THIEF, A, link).outcome.unwrap();
+    let prepare = stage.overheard["order"].clone();
+
+    stage.revoke(B, STOLEN);
+    stage.hand_over(film, B, A);
+    stage.hand_over(own, A, B);
+    stage.paused.push(B);
+    stage.tell(A, Input::Peer { from: ShardId(1), message: prepare });
+    assert_eq!(stage.inode(A, entry.id).unwrap().nlink, 2);
+}
+
+#[test]
+fn a_successor_knows_whose_sessions_to_forget_when_a_credential_is_revoked() {
+    let mut stage = with_thieves(Limits::default());
+    let id = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+    for client in (100..300).map(Client) {
+        stage.call(client, A, Op::Release { id, token: Token(0), release: Release::Hold });
+    }
+    let successor = stage.start(ShardId(0));
+    stage.pass(2 * LEASES.read);
+    stage.revoke(successor, STOLEN);
+    let bytes = bundle(&mut stage, id, (successor, B));
+    assert!(bytes < 1000, "{bytes}");
+}
+
+#[test]
+fn losers_that_have_gone_keep_a_name_for_one_turn_and_not_for_one_each() {
+    let mut stage = with_thieves(Limits::default());
+    let dir = made(&mut stage, Id::ROOT, "shot", Kind::Directory, 0o777).id;
+    let [latest, next] = ["latest", "next"].map(|it| made(&mut stage, dir, it, Kind::File, 0o666));
+    let onto_nothing = rename((dir, "next"), next, (dir, "latest"));
+    for client in (100..300).map(Client) {
+        let lost = stage.call(client, A, Op::Rename(Box::new(onto_nothing.clone())));
+        assert_eq!(lost.outcome, Err(Error::Raced));
+    }
+    stage.revoke(A, STOLEN);
+    let publish = Op::Rename(Box::new(Rename { replaced: Some(latest), ..onto_nothing }));
+    let publish = stage.ask(HONEST, A, publish);
+    let (reply, took) = stage.await_reply(HONEST, A, &publish);
+    assert_eq!(reply.outcome, Ok(Outcome::Done));
+    assert!(took < LEASES.read, "{took:?}");
+}
+
+#[test]
+fn the_date_of_a_buffered_create_cannot_stop_its_directorys_times_for_good() {
+    let mut stage = with_thieves(Limits::default());
+    let dir = made(&mut stage, Id::ROOT, "tmp", Kind::Directory, 0o1777).id;
+    // Until then the shard remembers that its maker has listed it.
+    stage.pass(3 * LEASES.read);
+    let delegate = Op::Acquire { id: dir, token: None, write_to: Some(0), to_keep: false };
+    let held = stage.call(THIEF, A, delegate).outcome;
+    let Ok(Outcome::Held { token, grant: Some(grant) }) = held else { panic!("{held:?}") };
+    let (ino, at) = (grant.delegation.unwrap().ino(0), Timestamp(i64::MAX));
+    let new = NewInode { uid: 5000, gid: 5000, ..NewInode::default() };
+    let create = AsyncCreate { dir, token, name: name("late"), new, ino, at, write: false };
+    let file = created(stage.call(THIEF, A, Op::Register(Box::new(create)))).id;
+    stage.call(THIEF, A, Op::Release { id: dir, token, release: Release::Hold });
+    stage.send(THIEF, A, ToShard::Goodbye);
+    for id in [dir, file] {
+        let before = stage.inode(A, id).unwrap().ctime;
+        stage.call_once(A, chmod(id, 0o700));
+        assert!(stage.inode(A, id).unwrap().ctime > before);
+    }
 }

@@ -362,6 +362,47 @@ fn extended_attributes_take_what_they_take_on_a_local_disk() {
 }
 
 #[test]
+fn no_attribute_can_be_planted_that_linux_would_choke_on_or_could_not_remove() {
+    let mut stage = stage();
+    let own = owned_by(&mut stage, 1000, (Id::ROOT, "own"), Kind::Directory, 0o700).id;
+    let link = owned_by(&mut stage, 0, (Id::ROOT, "link"), Kind::Symlink, 0o777).id;
+    assert_eq!(stage.call(ARTIST, A, set_xattr(link, b"user.note")).outcome, Err(Error::Denied));
+
+    let encode = |version, tags: &[u8]| {
+        let entries = tags.iter().flat_map(|tag| [*tag, 0, 7, 0, 9, 0, 0, 0]);
+        Vec::from_iter([version, 0, 0, 0].into_iter().chain(entries))
+    };
+    let (long_name, many) = ([&b"user."[..], &[b'x'; 251]].concat(), [2; 508]);
+    let mut nobodys = encode(2, &[1, 2, 4, 16, 32]);
+    nobodys[16..20].fill(0xff);
+    let attempts: [(&[u8], _, _); _] = [
+        (b"user.a\0\0b", vec![], false),
+        (&long_name, vec![], false),
+        (b"", vec![], false),
+        (b"system.other", vec![], false),
+        (acl::ACCESS, b"junk".to_vec(), false),
+        (acl::ACCESS, encode(3, &[1, 4, 32]), false),
+        (acl::ACCESS, encode(2, &[1, 4, 32, 64]), false),
+        (acl::ACCESS, encode(2, &[32, 4, 1]), false),
+        (acl::ACCESS, nobodys, false),
+        (acl::DEFAULT, encode(2, &[&[1], &many[..], &[4, 16, 32]].concat()), false),
+        (acl::DEFAULT, encode(2, &[&[1], &many[1..], &[4, 16, 32]].concat()), true),
+        (acl::ACCESS, encode(2, &[1, 2, 4, 8, 16, 32]), true),
+        (&long_name[..255], vec![], true),
+    ];
+    for (number, (called, value, is_allowed)) in attempts.into_iter().enumerate() {
+        let (called, value) = (bytes::Bytes::copy_from_slice(called), bytes::Bytes::from(value));
+        let xattrs = vec![(called.clone(), value.clone())];
+        let new = NewInode { uid: 1000, gid: 50, xattrs, ..NewInode::default() };
+        let create = Op::Create { dir: own, name: name(&number.to_string()), new, write: false };
+        let xattr = Some((called, Some(value), XattrMode::Any));
+        for op in [create, set(own, AttrChange { xattr, ..AttrChange::default() })] {
+            assert_eq!(stage.call(ARTIST, A, op).outcome.is_ok(), is_allowed, "attempt {number}");
+        }
+    }
+}
+
+#[test]
 fn a_directory_that_may_be_written_and_not_searched_can_be_touched_and_moved_but_not_filled() {
     let mut stage = stage();
     let [from, to] = ["from", "to"]
