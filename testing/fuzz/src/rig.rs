@@ -200,7 +200,8 @@ impl Rig {
 
     fn carry_out(&mut self, id: usize, effect: Effect) {
         match effect {
-            Effect::Witness { .. } => panic!("these shards have no witnesses"),
+            // A forged record can name witnesses. None answers.
+            Effect::Witness { .. } => {}
             Effect::Send { link, message } => {
                 self.sent.push(encode(&message));
                 self.answers.push((link, message));
