@@ -136,6 +136,11 @@ impl Size {
         }
     }
 
+    /// No page lies beyond this.
+    pub fn at_most(&self) -> u64 {
+        self.at_most
+    }
+
     pub fn may_seem_longer_than(&self, size: u64) -> bool {
         self.at_most > size
     }

@@ -10,7 +10,7 @@ use baton_fuse::{NodeId, page_size};
 use bytes::Bytes;
 
 use super::buffers::{Buffer, ReadCall};
-use super::processes::numbers;
+use super::processes::{numbers, read_about};
 use super::{SystemCall, is_dying, system_call};
 use crate::threads::Pool;
 
@@ -42,6 +42,20 @@ fn shared_mappings(thread: u32) -> io::Result<Vec<Mapping>> {
     };
     let maps = fs::read(format!("/proc/{thread}/maps"))?;
     Ok(String::from_utf8_lossy(&maps).lines().filter_map(parse).collect())
+}
+
+/// Whether the thread itself may read all of these buffers, each an address and a length. Through `/proc`
+/// we can read protected pages too.
+pub(super) fn can_read(thread: u32, buffers: &[[u64; 2]]) -> bool {
+    let protected = |line: &str| {
+        let (addresses, access) = line.split_once(' ')?;
+        let (start, end) = addresses.split_once('-').filter(|_| !access.starts_with('r'))?;
+        Some(u64::from_str_radix(start, 16).ok()?..u64::from_str_radix(end, 16).ok()?)
+    };
+    let has_a_buffer = |pages: Range<u64>| {
+        buffers.iter().any(|&[at, len]| at.max(pages.start) < at.saturating_add(len).min(pages.end))
+    };
+    read_about(thread, "maps").is_some_and(|it| !it.lines().filter_map(protected).any(has_a_buffer))
 }
 
 /// Whether the thread is seen to have a shared mapping of this node of that device, through a descriptor

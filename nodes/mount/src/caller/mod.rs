@@ -158,7 +158,8 @@ pub async fn acts_as_owner(thread: u32) -> bool {
 pub enum WholeWrite {
     /// All that it writes, which begins with the piece.
     Bytes(Bytes),
-    TooLong,
+    /// It has too many bytes, or Linux will stop short of some.
+    InPieces,
     Unknown,
 }
 
@@ -166,19 +167,28 @@ pub enum WholeWrite {
 ///
 /// The caller's memory may be a mapping of the very page that the kernel has locked for this write,
 /// and then cannot be read until we answer. That gives `EINTR`, since nothing has been written.
-pub async fn whole_write(thread: u32, piece: &Bytes, at_most: u64) -> Result<WholeWrite, Errno> {
+pub async fn whole_write(
+    thread: u32,
+    (offset, piece): (u64, &Bytes),
+    at_most: u64,
+) -> Result<WholeWrite, Errno> {
     let Some(call) = system_call(thread).await else { return Ok(WholeWrite::Unknown) };
     let is_plain = matches!(call.number, libc::SYS_write | libc::SYS_pwrite64);
     if is_plain && call.arguments[2] == piece.len() as u64 {
         return Ok(WholeWrite::Bytes(piece.clone()));
     }
     let piece = piece.clone();
-    let read = Pool::Callers.run(move || bytes_of_write(thread, call, piece, at_most));
+    let read = Pool::Callers.run(move || bytes_of_write(thread, call, (offset, piece), at_most));
     let whole = tokio::time::timeout(MEMORY_PATIENCE, read).await.map_err(|_| Errno::INTR)?;
     Ok(whole.ok().flatten().unwrap_or(WholeWrite::Unknown))
 }
 
-fn bytes_of_write(thread: u32, call: SystemCall, piece: Bytes, at_most: u64) -> Option<WholeWrite> {
+fn bytes_of_write(
+    thread: u32,
+    call: SystemCall,
+    (offset, piece): (u64, Bytes),
+    at_most: u64,
+) -> Option<WholeWrite> {
     let memory = File::open(format!("/proc/{thread}/mem")).ok()?;
     let [_, address, count, ..] = call.arguments;
     let buffers = match call.number {
@@ -190,13 +200,27 @@ fn bytes_of_write(thread: u32, call: SystemCall, piece: Bytes, at_most: u64) -> 
     };
     let len = buffers.iter().try_fold(0u64, |sum, [_, len]| sum.checked_add(*len))?;
     if len > at_most {
-        return Some(WholeWrite::TooLong);
+        return Some(WholeWrite::InPieces);
     } else if len == piece.len() as u64 {
         return Some(WholeWrite::Bytes(piece));
+    } else if offset.saturating_add(len) > file_size_limit(thread)?
+        || !memory::can_read(thread, &buffers)
+    {
+        return Some(WholeWrite::InPieces);
     }
     let read = |&[address, len]: &[u64; 2]| bytes_at(&memory, address, len);
     let data = buffers.iter().map(read).collect::<Option<Vec<_>>>()?.concat();
     data.starts_with(&piece).then(|| WholeWrite::Bytes(data.into()))
+}
+
+/// Linux ends the thread's writes there.
+fn file_size_limit(thread: u32) -> Option<u64> {
+    let limits = processes::read_about(thread, "limits")?;
+    let line = limits.lines().find_map(|line| line.strip_prefix("Max file size"))?;
+    match line.split_whitespace().next()? {
+        "unlimited" => Some(u64::MAX),
+        limit => limit.parse().ok(),
+    }
 }
 
 fn bytes_at(memory: &File, address: u64, len: u64) -> Option<Vec<u8>> {

@@ -32,7 +32,7 @@ impl Files {
     /// The kernel has written back the pages that the call names. After a write with `O_SYNC`, and for
     /// `msync`, those need not be all.
     pub async fn fsync(&self, open: &OpenFile, caller: Caller) -> Result<()> {
-        let (node, size) = (open.node, self.caches.size(open.node, |size| size.newest()));
+        let (node, size) = (open.node, self.caches.size(open.node, |size| size.at_most()));
         if self.has_stores(node) && !caller::syncs_all_of(caller.thread, node.ino().0, size).await {
             return self.sync_with_stores(open).await;
         }

@@ -94,12 +94,16 @@ impl Piece {
         if !appends || !self.may_be_cut() {
             return Ok(alone(false));
         }
-        Ok(match caller::whole_write(self.caller.thread, &self.data, at_most).await? {
-            WholeWrite::Bytes(data) => Whole { data, may_go_on: false },
-            WholeWrite::TooLong => alone(true),
-            // The page cache can cut a call anywhere.
-            WholeWrite::Unknown => alone(self.is_full() || self.is_cached),
-        })
+        Ok(
+            match caller::whole_write(self.caller.thread, (self.offset, &self.data), at_most)
+                .await?
+            {
+                WholeWrite::Bytes(data) => Whole { data, may_go_on: false },
+                WholeWrite::InPieces => alone(true),
+                // The page cache can cut a call anywhere.
+                WholeWrite::Unknown => alone(self.is_full() || self.is_cached),
+            },
+        )
     }
 }
 
