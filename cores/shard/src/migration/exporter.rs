@@ -354,6 +354,7 @@ mod tests {
             (Clients::new(cx.timing()), Exporter::default(), directory());
         routing.set_peers(vec![cx.config.id, OTHER_SHARD]);
         cx.log(Edit::Put { home: dir, key: Key::Directory, value: Some("an inode".into()) });
+        cx.log(Edit::Put { home: dir, key: Key::AllDirty, value: None });
 
         exporter.offer(&mut cx, &mut cache, &routing, dir, OTHER_SHARD);
         pass(&mut cx, LEASE);
