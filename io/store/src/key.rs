@@ -28,6 +28,16 @@ pub fn is_log(key: &str) -> bool {
     key.starts_with("log/")
 }
 
+/// The note of a log's end.
+pub fn is_end(key: &str) -> bool {
+    key.starts_with("end/")
+}
+
+/// So no swap can race with its deletion.
+pub fn is_never_swapped(key: &str) -> bool {
+    is_block(key) || ["log/", "leaf/", "snap/", "anchor/"].iter().any(|it| key.starts_with(it))
+}
+
 /// The log that the key is a record of: `log/3` for `log/3/17`.
 pub fn log_of(key: &str) -> Option<&str> {
     key.rsplit_once('/').map(|(log, _)| log).filter(|log| is_log(log))

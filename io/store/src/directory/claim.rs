@@ -1,7 +1,7 @@
 //! Compare-and-swap on files, without a lock.
 //!
 //! A lock would let one frozen process stop the very takeover that is meant to replace it. Instead
-//! a writer stakes a *claim*, an entry in the staging directory, and commits by a `rename` that
+//! a writer stakes a *claim*, an entry in the key's staging directory, and commits by a `rename` that
 //! needs the claim to exist. Between the two it removes every other claim on the key, and only then
 //! looks at the object.
 //!
@@ -40,11 +40,18 @@ impl Staged {
     pub fn path(&self) -> &Path {
         &self.0
     }
+
+    /// It has been renamed. Even a removal that finds nothing would wait for the folder's lock.
+    pub fn has_gone(mut self) {
+        self.0.clear();
+    }
 }
 
 impl Drop for Staged {
     fn drop(&mut self) {
-        discard(&self.0);
+        if !self.0.as_os_str().is_empty() {
+            discard(&self.0);
+        }
     }
 }
 
@@ -96,7 +103,8 @@ impl Claim {
 
     /// False if a rival has removed the claim.
     pub fn replace(self, object: &Path) -> io::Result<bool> {
-        Ok(if_present(fs::rename(self.0.path(), object))?.is_some())
+        let renamed = if_present(fs::rename(self.0.path(), object))?;
+        Ok(renamed.map(|()| self.0.has_gone()).is_some())
     }
 
     /// False if a rival has removed the claim, or the object.

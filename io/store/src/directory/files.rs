@@ -19,7 +19,7 @@ use crate::{Condition, StoreError, StoreOp, StoreReply, StoreResult, Usage, Vers
 pub const SUFFIX: char = '+';
 /// Begins the name of each of the folders that blocks are spread over.
 pub const SPREAD: &str = "data/_";
-/// Holds the claims. No key can name it.
+/// Holds most claims. No key can name it.
 const STAGING: &str = "_staging";
 
 pub struct Files {
@@ -163,8 +163,8 @@ impl Files {
         file.write_all(body)?;
         file.sync_all()?;
         let won = match when {
-            Condition::Always => rename(&draft, path, RenameFlags::empty())?,
-            Condition::Absent => rename(&draft, path, RenameFlags::NOREPLACE)?,
+            Condition::Always => rename(draft, path, RenameFlags::empty())?,
+            Condition::Absent => rename(draft, path, RenameFlags::NOREPLACE)?,
             Condition::Matches(expected) => self.swap(key, &draft, path, expected)?,
         };
         Ok(won.then_some(file))
@@ -184,9 +184,15 @@ impl Files {
         Err(contended(path))
     }
 
+    /// Every change waits for the swap of a log's end, and Linux makes only one rename between two
+    /// folders at a time. The ends are few, so their claims can be looked for among them.
+    fn claims_on<'a>(&'a self, key: &str, path: &'a Path) -> &'a Path {
+        path.parent().filter(|_| key::is_end(key)).unwrap_or(&self.staging)
+    }
+
     fn swap(&self, key: &str, draft: &Staged, path: &Path, expected: &Version) -> io::Result<bool> {
         for _ in claim::attempts() {
-            let claim = Claim::to_replace(&self.staging, key, draft)?;
+            let claim = Claim::to_replace(self.claims_on(key, path), key, draft)?;
             if self.read(path, 0, u64::MAX)?.is_none_or(|body| version(&body) != *expected) {
                 return Ok(false);
             }
@@ -198,14 +204,17 @@ impl Files {
     }
 
     fn delete(&self, key: &str, path: &Path) -> io::Result<()> {
-        if key::is_block(key) || key::is_log(key) {
-            // These are never swapped, and must go even when there is no room for a claim.
+        if key::is_never_swapped(key) {
+            // These must go even when there is no room for a claim.
             if_present(fs::remove_file(path))?;
         } else {
             self.delete_with_claim(key, path)?;
         }
         self.check_present()?;
-        self.prune(path);
+        // A log keeps its fences, and its appends would wait for the try.
+        if !key::is_log(key) {
+            self.prune(path);
+        }
         settle::sync_folder_of(&self.root, path)
     }
 
@@ -217,7 +226,8 @@ impl Files {
 
     fn delete_with_claim(&self, key: &str, path: &Path) -> io::Result<()> {
         for _ in claim::attempts() {
-            if !path.try_exists()? || Claim::to_delete(&self.staging, key)?.delete(path)? {
+            let claims = self.claims_on(key, path);
+            if !path.try_exists()? || Claim::to_delete(claims, key)?.delete(path)? {
                 return Ok(());
             }
         }
@@ -225,9 +235,12 @@ impl Files {
     }
 }
 
-fn rename(draft: &Staged, path: &Path, flags: RenameFlags) -> io::Result<bool> {
+fn rename(draft: Staged, path: &Path, flags: RenameFlags) -> io::Result<bool> {
     match renameat_with(CWD, draft.path(), CWD, path, flags) {
-        Ok(()) => Ok(true),
+        Ok(()) => {
+            draft.has_gone();
+            Ok(true)
+        }
         Err(rustix::io::Errno::EXIST) => Ok(false),
         Err(error) => Err(error.into()),
     }

@@ -175,6 +175,24 @@ async fn a_log_can_be_trimmed_on_a_disk_that_is_full_to_the_last_block() {
     assert_eq!(store.get("log/0/0").await, None);
 }
 
+/// All shards would take turns at that folder's lock, and at the one for renames between folders.
+#[tokio::test]
+async fn neither_the_end_of_a_log_nor_its_trimming_goes_through_the_staging_folder() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = store_in(dir.path()).await;
+    let staging = File::open(dir.path().join("_staging")).unwrap();
+    staging.set_modified(std::time::UNIX_EPOCH).unwrap();
+    let version = store.put("end/0", "1", Absent).await.unwrap();
+    store.put("end/0", "2", Matches(version)).await.unwrap();
+    store.delete("end/0").await;
+    for key in ["log/0/1", "snap/0/1.0.1", "leaf/i1.0.1.1.1"] {
+        store.put(key, "x", Absent).await.unwrap();
+        store.delete(key).await;
+    }
+    assert_eq!(staging.metadata().unwrap().modified().unwrap(), std::time::UNIX_EPOCH);
+    assert!(!dir.path().join("end").exists());
+}
+
 #[tokio::test]
 async fn deleting_everything_leaves_no_folders_even_while_others_write_to_them() {
     let dir = tempfile::tempdir().unwrap();

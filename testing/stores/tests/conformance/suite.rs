@@ -141,9 +141,11 @@ pub async fn one_of_many_creators_wins(store: Handle) {
 }
 
 pub async fn one_of_many_swappers_wins(store: Handle) {
-    let mut version = store.put("dir/1", "start", Absent).await.unwrap();
-    for round in 0..ROUNDS {
-        version = race(&store, "dir/1", round, Matches(version)).await;
+    for key in ["dir/1", "end/1"] {
+        let mut version = store.put(key, "start", Absent).await.unwrap();
+        for round in 0..ROUNDS {
+            version = race(&store, key, round, Matches(version)).await;
+        }
     }
 }
 
