@@ -25,3 +25,4 @@ The case `takeover_while_the_data_store_is_away`, and the stories `a_takeover_wi
 The story fails without the heartbeat's position, and without the late comparison. If the successor died before it could compare, the next one found the log past the anchor, and the loss was never noticed.
 The state now keeps the last 64 fences, and an anchor is compared with every one of a later term (`a_lost_end_is_noticed_although_the_successor_that_grew_over_it_has_died`).
 What is left is shown by `a_lost_end_that_only_the_anchor_knows_of_is_not_served_while_the_data_store_refuses`, which is expected to fail.
+The wait for the data store let one server that had lost it [hold a shard up](H60-successor-without-the-data-store.md), which is mended.

@@ -32,7 +32,9 @@ Then nothing can be truncated, removed or locked while the data store refuses, w
 ## Cost
 The write-back of a directory takes two writes in a row, where it took one, unless the shard is in a hurry. So does every change that is not answered early, and it may first wait for a note that is under way.
 A checkpoint grows by about ten bytes for each count. In a shard with more directories than counts, a write-back can cause one of the parent, and a cold head needs its parent's page, so it gives `EIO` while that is damaged.
-A takeover from a live owner takes two more reads of `end/N`. In a directory store, twelve writers made a third fewer swaps than plain writes, and one writer as many. The store's format is 12.
+A takeover from a live owner takes two more reads of `end/N`. The store's format is 12.
+In a directory store the swaps at first made all shards take turns at the lock of `_staging`, and at the one that Linux takes for a rename between folders, behind the deletions of leaves and checkpoints. That was a third of each change's wait on a starved machine.
+Now an end's claim lies beside it, and what is never swapped is deleted without one (`neither_the_end_of_a_log_nor_its_trimming_goes_through_the_staging_folder`).
 
 ## Tests
 The cases `older_head_of_the_root` and `head_whose_anchor_was_not_written`, and three stories in `cores/shard/tests/stories/damage.rs`.
@@ -45,3 +47,5 @@ Each of the three stories fails without its part of the fix. The hurry was a hol
 Hurried write-back still does not wait, but the checkpoint and the move do, which costs a longer log while an anchor cannot be written (`a_head_that_was_written_in_a_hurry_loses_nothing_by_going_back_before_it_is_anchored`).
 
 Waiting for the end made [honest writers pass for late](L6-evicted-writers.md) on a slow store, which is mended.
+
+20,000 directories, which is more than the state has counts for, were made, restarted, checked, moved in part, restarted and removed. No sound head was refused, and none was left behind.

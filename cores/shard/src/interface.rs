@@ -369,9 +369,13 @@ pub struct Status {
     pub serving: bool,
     /// How long the store has kept the current append, or a step of replay, waiting.
     pub stalled_for: Duration,
+    /// That step is the read of its anchor, from the data store.
+    pub awaits_anchor: bool,
     /// The store says no to that append or step, so the shard fails the calls that need it.
     pub is_refused: bool,
     pub log_position: u64,
+    /// It has answered changes early that the store has yet to take.
+    pub is_ahead_of_the_store: bool,
     /// How long the store has kept a checkpoint, or the deletions that follow one, waiting.
     pub untrimmed_for: Duration,
     pub subtrees: Vec<Id>,

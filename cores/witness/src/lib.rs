@@ -93,6 +93,23 @@ impl Witness {
         begun
     }
 
+    /// For each shard, the last edit that it has acknowledged, unless the store is known to have that.
+    pub fn unsaved(&self) -> BTreeMap<ShardId, LogMark> {
+        let tails = self.tails.iter().filter(|(_, tail)| tail.is_only_here());
+        tails
+            .map(|(shard, tail)| (*shard, LogMark { term: tail.term, lsn: tail.through }))
+            .collect()
+    }
+
+    /// Whether the store is known to have the edits up to one that was [`Witness::unsaved`].
+    pub fn is_saved(&self, shard: ShardId, mark: LogMark) -> bool {
+        let tail = &self.tails[&shard];
+        let oldest = tail.batches.first_key_value();
+        tail.term > mark.term
+            || tail.deposited >= mark.lsn
+            || oldest.is_none_or(|(after, _)| *after >= mark.lsn)
+    }
+
     /// Returns the attempt's next operation, if it has one. An attempt reads the shard's deposit, and
     /// swaps it if it falls short. The next attempt finds out how that went.
     pub fn stored(&mut self, shard: ShardId, result: StoreResult) -> Option<StoreOp> {

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use baton_net::security::Authority;
 use baton_protocol::{Identity, ShardId, Sites};
 use baton_shard::{Claim, Inventory};
@@ -72,6 +72,12 @@ pub async fn adopt(url: &str, is_in_place: bool) -> anyhow::Result<()> {
         !is_in_use && of_each_shard(store, Claim::key).await? == claims,
         "servers are using the metadata in {url}; stop them all first, or copy the metadata too"
     );
+    if let Some((record, claim)) = logs.left_from_a_later_time() {
+        bail!(
+            "the metadata in {url} is of two times: {record} is newer than {claim}, as when a backup \
+             is copied over a store. Empty the metadata's store, and put the backup in again"
+        );
+    }
     let anchor = |key: &str| match anchors.iter().chain(&ends).find(|(it, _)| it == key) {
         Some((_, StoreReply::Found { body, .. })) => Some(&body[..]),
         _ => None,

@@ -244,13 +244,31 @@ impl Server {
     }
 
     /// Resigns its shards, so that the end of the process costs their writers no wait. That takes
-    /// up to one read lease, and is given up if the store does not answer.
-    pub async fn leave(&self) {
+    /// up to one read lease, and is given up if the store does not answer. It then fails if this
+    /// server has changes, as their shard's host or as a witness, that were answered and are not stored.
+    pub async fn leave(&self) -> anyhow::Result<()> {
         let _ = self.0.monitor.send(failover::News::Input(baton_failover::Input::Leave)).await;
         let deadline = clock::tick() + self.0.dialer.cluster().leases.read + LEAVING;
         while !self.0.shards.lock().is_empty() && clock::tick() < deadline {
             tokio::time::sleep(Duration::from_millis(2)).await;
         }
+        // A witness deposits what it has been left with after a quarter of a read lease.
+        let deadline = clock::tick() + self.0.dialer.cluster().leases.read / 2 + LEAVING;
+        let mut held = self.0.witness.lock().unsaved();
+        while !held.is_empty() && clock::tick() < deadline {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+            held.retain(|shard, mark| !self.0.witness.lock().is_saved(*shard, *mark));
+        }
+        let mut own = self.0.shards.lock().clone();
+        own.retain(|_, hosted| hosted.reading().status.is_ahead_of_the_store);
+        let unsaved = Vec::from_iter(own.keys().chain(held.keys()).map(ShardId::to_string));
+        anyhow::ensure!(
+            unsaved.is_empty(),
+            "the store has not taken the last changes of shard {}, which were answered early. They \
+             are lost unless another server that has them runs until the store is back",
+            unsaved.join(" and ")
+        );
+        Ok(())
     }
 
     /// Returns if another process takes this server's name, or another file system its store, or if its

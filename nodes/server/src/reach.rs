@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use baton_net::clock;
 use baton_protocol::{ShardId, Tick};
-use baton_store::{StoreError, StoreResult};
+use baton_store::{StoreError, StoreOp, StoreResult};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
@@ -70,12 +70,21 @@ impl Reach {
 }
 
 /// Sees a shard's operation on `key` through, and begins an enquiry if it is late or gets no answer.
-pub async fn watch(
+pub async fn watch<F: Future<Output = StoreResult>>(
     node: &Arc<Node>,
-    key: &str,
-    op: impl Future<Output = StoreResult>,
+    op: StoreOp,
+    execute: impl FnOnce(StoreOp) -> F,
 ) -> StoreResult {
-    let mut op = pin!(op);
+    // A shard serves on without the data store, but does not start before it has read its anchor.
+    let is_needed = match &op {
+        StoreOp::Get { key } if key.starts_with("data/anchor.") => true,
+        op => !op.key().starts_with("data/"),
+    };
+    if !is_needed {
+        return execute(op).await;
+    }
+    let key = &op.key().to_owned();
+    let mut op = pin!(execute(op));
     loop {
         match timeout(PROMPT, &mut op).await {
             Ok(result @ Err(StoreError::Unavailable(_))) => {
@@ -89,16 +98,14 @@ pub async fn watch(
 }
 
 fn doubt(node: &Arc<Node>, key: &str) {
-    // A shard serves on without the data store.
-    let is_new = !key.starts_with("data/")
-        && node.reach.enquiry.send_if_modified(|enquiry| {
-            let is_new = enquiry.is_none();
-            enquiry.get_or_insert_with(|| {
-                let (key, began) = (key.into(), clock::tick());
-                Enquiry { key, began, first_vouched: None, is_proven: false }
-            });
-            is_new
+    let is_new = node.reach.enquiry.send_if_modified(|enquiry| {
+        let is_new = enquiry.is_none();
+        enquiry.get_or_insert_with(|| {
+            let (key, began) = (key.into(), clock::tick());
+            Enquiry { key, began, first_vouched: None, is_proven: false }
         });
+        is_new
+    });
     if is_new {
         node.main.spawn(enquire(node.clone(), key.into()));
     }

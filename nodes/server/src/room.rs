@@ -72,12 +72,20 @@ async fn watch_data(node: Arc<Node>) {
 /// A store that is silent gives no error to report, so we go by how long the shards have waited.
 async fn watch_stalls(node: Arc<Node>) {
     loop {
-        let stalls = node.hosted().into_iter().map(|hosted| hosted.reading().status.stalled_for);
-        if let Some(stall) = stalls.max().filter(|stall| *stall > STALL) {
+        let statuses = Vec::from_iter(node.hosted().iter().map(|hosted| hosted.reading().status));
+        let longest = |awaits_anchor: bool| {
+            let waiting = statuses.iter().filter(|it| it.awaits_anchor == awaits_anchor);
+            waiting.map(|it| it.stalled_for).max().filter(|stall| *stall > STALL)
+        };
+        if let Some(stall) = longest(false) {
             let why = format!("changes have waited {} s for it", stall.as_secs());
             node.problems.raise(Kind::StoreUnavailable, METADATA_STORE, why);
         } else {
             node.problems.clear(Kind::StoreUnavailable, METADATA_STORE);
+        }
+        if let Some(stall) = longest(true) {
+            let why = format!("a takeover has waited {} s for it", stall.as_secs());
+            node.problems.raise_for(OTHERWISE, Kind::StoreUnavailable, DATA_STORE, why);
         }
         sleep(OTHERWISE / 2).await;
     }

@@ -114,6 +114,5 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
     }
-    server.leave().await;
-    Ok(())
+    server.leave().await
 }

@@ -86,6 +86,14 @@ fn settle(args: &Args) -> anyhow::Result<(Local, bool)> {
     let mut local = earlier.unwrap_or(Local { dir: args.dir.canonicalize()?, settings: fresh });
     let (dir, had) = (args.dir.display(), local.store());
     ensure!(store.is_none_or(|url| url == had), "{dir} uses the store {had}; choose another DIR");
+    if let Some(original) = local.original() {
+        bail!(
+            "{dir} is a copy of {}, and would change that cluster's store, {had}. Give a copy of the \
+             store to `baton adopt`, and run `baton up ANOTHER_DIR --store COPY`",
+            original.dir.display()
+        );
+    }
+    local.settings.dir = local.dir.clone();
 
     let had = local.settings.servers.len();
     let servers = args.servers.map_or(if is_new { 3 } else { had }, usize::from);

@@ -29,6 +29,11 @@ impl ShardObjects {
         let next = |at: &u64| self.records.get(at).copied().filter(|next| next > at);
         std::iter::successors(self.replay_from, next)
     }
+
+    /// The first position that replay needs and does not find.
+    fn gap(&self) -> Option<u64> {
+        self.replay().last().filter(|end| *end < self.durable_below)
+    }
 }
 
 /// A store that is in use changes while it is listed, so believe only what several inventories agree on.
@@ -111,6 +116,14 @@ impl Inventory {
         self.shards.values().any(|it| it.claimed_term < it.served_term)
     }
 
+    /// A record and its shard's claim, if that is older and no longer leads to it. A backup has then
+    /// been copied over a store, whose other objects may not fit it either.
+    pub fn left_from_a_later_time(&self) -> Option<(String, String)> {
+        let is_later = |it: &ShardObjects| it.claimed_term < it.served_term && it.gap().is_some();
+        let (shard, objects) = self.shards.iter().find(|(_, it)| is_later(it))?;
+        Some((record_key(*shard, *objects.records.last_key_value()?.0), Claim::key(*shard)))
+    }
+
     /// The records that no replay reaches. A log whose end is hidden by damage has none.
     pub fn beyond_the_ends(&self) -> Vec<String> {
         let mut keys = Vec::new();
@@ -130,8 +143,7 @@ impl Inventory {
             if !objects.has_claim {
                 missing.push(Claim::key(shard));
             }
-            let gap = objects.replay().last().filter(|end| *end < objects.durable_below);
-            missing.extend(gap.map(|position| record_key(shard, position)));
+            missing.extend(objects.gap().map(|position| record_key(shard, position)));
         }
         missing
     }

@@ -179,6 +179,11 @@ impl Recovery {
         now - self.last_answer
     }
 
+    /// Whether the metadata's store has answered, and the data store has not.
+    pub fn awaits_anchor(&self) -> bool {
+        self.early_claim.is_some() && self.least_end.is_none()
+    }
+
     /// Called at every tick.
     pub fn poll(&mut self, now: Tick, config: &Config, io: &mut Io) {
         match self.phase {

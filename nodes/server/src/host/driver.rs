@@ -288,9 +288,8 @@ impl Driver {
                     let is_append =
                         matches!(&op, StoreOp::Put { key, .. } if key.starts_with("log/"));
                     let result = async move {
-                        let key = op.key().to_owned();
-                        let result =
-                            reach::watch(&node, &key, patience.execute(&*node.store, op)).await;
+                        let execute = |op| patience.execute(&*node.store, op);
+                        let result = reach::watch(&node, op, execute).await;
                         if is_append {
                             node.waits.appends.record(clock::tick() - now);
                         }

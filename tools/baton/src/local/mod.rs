@@ -5,6 +5,7 @@ mod process;
 use std::fs::{self, File};
 use std::net::TcpListener;
 use std::os::linux::net::SocketAddrExt;
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::{Path, PathBuf};
 
@@ -26,6 +27,9 @@ pub struct Local {
 pub struct Settings {
     /// `None` for the one in the directory itself, so that the directory can be moved.
     pub store: Option<String>,
+    /// Where the directory was when this was written.
+    #[serde(default)]
+    pub dir: PathBuf,
     pub ceph_conf: Option<PathBuf>,
     /// The address of each.
     pub servers: Vec<String>,
@@ -74,6 +78,14 @@ impl Local {
     pub fn store(&self) -> String {
         let own = || self.dir.join("store").to_string_lossy().into_owned();
         self.settings.store.clone().unwrap_or_else(own)
+    }
+
+    /// The directory of which this is a copy, if that still names the same store.
+    pub fn original(&self) -> Option<Local> {
+        let inode = |dir: &Path| fs::metadata(dir).ok().map(|it| (it.dev(), it.ino()));
+        let other = Some(&self.settings.dir).filter(|it| it.is_absolute())?;
+        let other = Local::find(other).ok()??;
+        (inode(&other.dir) != inode(&self.dir) && other.store() == self.store()).then_some(other)
     }
 
     /// `None` without TLS.
