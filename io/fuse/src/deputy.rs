@@ -33,7 +33,8 @@ const SLOW: Duration = Duration::from_millis(8);
 const PARTS: u64 = 4;
 /// Parts get only half of the tasks for drops, so that they hold no other file up.
 const TASKS_MAX: usize = 256 + RAISINGS_MAX;
-/// Sizes get so many, and wait until all drops that are due have begun.
+/// Sizes get so many, and wait until all drops that are due have begun. Files whose pages are not
+/// yet due get half of them, since those may be dirty.
 const RAISINGS_MAX: usize = 64;
 const PARTS_MAX: usize = 4096;
 /// Only the entries that have been used take memory.
@@ -218,7 +219,7 @@ impl Duty {
                 _ = due.compare_exchange(was_due, NEVER, SeqCst, SeqCst);
             }
         }
-        let raisings = self.tasks.iter().flatten().filter(|task| task.raises).count();
+        let mut raisings = self.tasks.iter().flatten().filter(|task| task.raises).count();
         while self.tasks.iter().flatten().count() - raisings < (TASKS_MAX - RAISINGS_MAX) / 2
             && let Some(part) = self.parts.pop_front()
         {
@@ -232,10 +233,14 @@ impl Duty {
         if now - self.decisions.1 < SILENCE.as_nanos() as u64 {
             return;
         }
-        let due = offers.in_use().iter().filter(|offer| Offers::begin(offer, now));
-        for offer in due.take(RAISINGS_MAX - raisings) {
-            if !self.start_work(connection, Work::Raise(offers, offer), None) {
-                return Offers::put_back(offer);
+        for (offer, [_, _, pages_due]) in offers.in_use().iter().zip(self.table.entries) {
+            let is_early = (now + 1..NEVER).contains(&pages_due.load(SeqCst));
+            let tasks_max = if is_early { RAISINGS_MAX / 2 } else { RAISINGS_MAX };
+            if raisings < tasks_max && Offers::begin(offer, now) {
+                if !self.start_work(connection, Work::Raise(offers, offer), None) {
+                    return Offers::put_back(offer);
+                }
+                raisings += 1;
             }
         }
     }

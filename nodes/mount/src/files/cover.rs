@@ -60,6 +60,12 @@ impl Files {
         }
     }
 
+    /// The kernel would put the offset after an append beyond the invented size. The right to buffer is
+    /// no reason to go without one, since an eviction ends that right without our hearing of it.
+    pub(super) fn may_invent(&self, node: NodeId) -> bool {
+        self.caches.can_shorten() && !self.any_of(node, OpenFile::appends)
+    }
+
     /// When the file's cover ends, unless that is too soon. A closed file needs none.
     fn lasting_cover(&self, id: Id, margin: Duration) -> Option<Tick> {
         let Some(cover) = self.client.cover(id) else { return Some(Tick(0)) };
@@ -68,8 +74,6 @@ impl Files {
 
     async fn guard(self: Arc<Self>, node: NodeId, id: Id, guards: Arc<Guards>) {
         let is_bare = || self.lasting_cover(id, guards.margin).is_none();
-        // The kernel would put the offset after an append beyond the invented size.
-        let must_be_true = |open: &OpenFile| open.appends() || open.file.is_sole_writer();
         let (mut has_invented, mut has_dropped) = (false, false);
         while is_bare() {
             // The sweep's drop of all pages stops at the first that a waiting fetch has locked.
@@ -79,7 +83,7 @@ impl Files {
                 has_dropped = true;
             }
             let invent = async {
-                if is_bare() && self.caches.can_shorten() && !self.any_of(node, must_be_true) {
+                if is_bare() && self.may_invent(node) {
                     has_invented = true;
                     self.caches.invent_a_size(node).await;
                 }

@@ -1,8 +1,9 @@
 //! Tells the [`Deputy`] when each file's pages must go, in case this process stands still until then.
 //!
-//! That is just before the file's [cover](baton_client::Client::cover) ends. Pages that are lent under
-//! the right to buffer last as long as that right, since no other mount can change the file meanwhile.
-//! At the same time it invents a size, as [we do](super::cover) when we are cut off.
+//! That is just before the file's [cover](baton_client::Client::cover) ends. At the same time it invents
+//! a size, as [we do](super::cover) when we are cut off. Pages that are lent under the right to buffer may
+//! be dirty, and hold its tasks up. Only an eviction lets others change them before that right ends, so
+//! until then they go only with the inventing of a size, as far as tasks can be spared.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -59,18 +60,15 @@ impl Files {
             (has_pages.then(|| pages.size().newest()), pages.is_open())
         });
         let cover = (size.is_some() || is_read).then(|| self.client.cover(id));
-        let due = cover.flatten().map(|cover| {
-            let lent_until = self.borrows_pages(node).then(|| self.client.lent_until(id)).flatten();
-            let until = lent_until.map_or(cover.end, |it| it.max(cover.end));
-            until.0.saturating_sub(deadlines.lead.as_nanos() as u64)
-        });
+        let ahead_of = |end: Tick| end.0.saturating_sub(deadlines.lead.as_nanos() as u64);
+        let due = cover.flatten().map(|cover| ahead_of(cover.end));
         let Some(post) = post.map(|(_, post)| post).or_else(|| due.and_then(|_| deputy.post(node)))
         else {
             return;
         };
-        deputy.plan(&post, due.zip(size));
-        let may_invent =
-            is_read && self.caches.can_shorten() && !self.any_of(node, OpenFile::appends);
+        let lent_until = self.borrows_pages(node).then(|| self.client.lent_until(id)).flatten();
+        deputy.plan(&post, due.map(|due| due.max(lent_until.map_or(0, ahead_of))).zip(size));
+        let may_invent = is_read && self.may_invent(node);
         if self.caches.offer(node, post, due.filter(|_| may_invent)) && due.is_none() {
             posts.remove(&node);
             deputy.relieve(post);
