@@ -48,5 +48,5 @@ So the write fails, and `unseen_plain_write_gets_eintr` is expected to fail.
 
 ## Verdict
 No unseen append overwrites bytes or lands in a hole, unless its ring shows a plain entry with the same bytes. The `EINTR` is impossible to avoid.
-Beyond a new end the write is still made where the kernel cannot be given a smaller size meanwhile, since every further try would fail too: on an ordinary user's mount, and for a write through
+Beyond a new end the write is still made where the kernel cannot be given a smaller size meanwhile, since every further try would fail too: for a write through
 the page cache (`fuse_perform_write` sets `FUSE_I_SIZE_UNSTABLE`). That leaves a gap, and loses nothing. Left to try: to believe no ring, which would give `EINTR` to every racing write by io_uring.

@@ -11,8 +11,7 @@ The mount answered fetches before it had set that size right. A detached mount c
 A short fetch is answered only once a look at the inode shows that the kernel believes no more (`nodes/mount/src/kernel/fetches.rs`). It fails if 200 corrections are ignored. After a gap in the file's cover,
 any fetch first drops the other pages and raises the size, and so do direct reads and copies. A detached mount reaches its inodes by the side door, which now opens on a loop device too.
 The independent check found a sibling: during its own `ftruncate`, a mount showed the old size after others had shown the new one. Attributes now get no timeout until the kernel has taken the truncate in.
-A mount that has neither file handles nor the side door, as that of an ordinary user, goes by the path on which the file was last found. If that leads elsewhere, it still cannot see its kernel's size.
-To fail the fetch then would fail every later one too, since nothing would end the doubt.
+A mount that has neither file handles nor the side door, as that of an ordinary user, [enters by its root](W36-ordinary-users-sizes.md). A fetch that is in doubt and cannot look fails.
 
 ## Cost
 The last page of a file that may have shrunk costs a look at the inode. A fetch past the end waits for its own mount's truncate. After a gap, each fetch reads twice until the mount has caught up.
@@ -33,4 +32,8 @@ None ended short. The fix had made three hangs, which are mended.
 On an overloaded machine, a detached mount took up to 16 s for a read of a file that it had open for writing while another mount kept appending.
 
 Twice in about 70,000 reads there, the zeros that pad the last page were sent as the file grew. Once that page may have been the empty one which an invented size leaves, and which is now dropped. The other was probably
-[W30](W30-zeros-over-an-append.md). `ordinary_users_mount_sends_zeros_of_a_renamed_file` is expected to fail.
+[W30](W30-zeros-over-an-append.md).
+
+Later, 150 files at a time were opened in thirteen ways, changed on another mount in ten, and read in ten. In between their mount was cut off, frozen, expired, evicted or detached, their directory was filled or moved,
+or their server was killed or stopped, also two at once. That found [W35](W35-evicted-writers-reads.md) and [W36](W36-ordinary-users-sizes.md), and nothing else.
+Random appends, overwrites and truncates on three mounts, beside readers of all kinds and short faults, gave zeros only to calls that overlapped a truncate, as on a local disk.

@@ -30,5 +30,5 @@ Readers followed files by `read`, `sendfile`, `stat` and mappings, through descr
 No read that overlapped no truncate gave zeros or ended short. None failed, but for mappings beside a truncate, which were not judged.
 
 ## Verdict
-The zeros are fixed, but for [an ordinary user's mount](W2-zeros-and-short-reads.md#verdict). The missed append is open. A size that is invented under a pending cut must fail the fetch that holds the cut up, and our try at that failed too many.
+The zeros are fixed, also on [an ordinary user's mount](W36-ordinary-users-sizes.md). The missed append is open. A size that is invented under a pending cut must fail the fetch that holds the cut up, and our try at that failed too many.
 Left to try: to invent it only if no fetch has the page of the cut.

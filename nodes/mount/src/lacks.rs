@@ -31,9 +31,9 @@ pub fn report(abilities: Abilities) {
         ),
         (
             abilities.shortens_files,
-            "this mount cannot always make its kernel take in a smaller size, so after another mount has \
-             truncated a file and renamed or removed it, splice, sendfile and copy_file_range can \
-             give zeros beyond its end; mount as root, be it only of a user namespace",
+            "this mount can make its kernel take in a smaller size only while it is at its mount point, \
+             so once it is detached, a truncate or an outage makes reads of the last page of an \
+             open file fail; mount as root, be it only of a user namespace",
         ),
         (
             abilities.sees_callers && abilities.numbers_every_caller,

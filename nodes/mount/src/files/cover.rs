@@ -63,7 +63,7 @@ impl Files {
     /// The kernel would put the offset after an append beyond the invented size. The right to buffer is
     /// no reason to go without one, since an eviction ends that right without our hearing of it.
     pub(super) fn may_invent(&self, node: NodeId) -> bool {
-        self.caches.can_shorten() && !self.any_of(node, OpenFile::appends)
+        !self.any_of(node, OpenFile::appends)
     }
 
     /// When the file's cover ends, unless that is too soon. A closed file needs none.

@@ -45,6 +45,12 @@ impl Files {
             }
         }
         self.caches.prepare_to_read(open.node, inode).await;
+        // A read finds the end by itself.
+        if self.caches.may_be_left_invented(open.node)
+            && caller::system_call(caller.thread).await.is_none_or(|it| !READS.contains(&it.number))
+        {
+            self.caches.take_invention_back(open.node, inode).await?;
+        }
         Ok(())
     }
 

@@ -299,7 +299,7 @@ impl Files {
         }
         // It would fail again and again, if the kernel cannot be told of a smaller size meanwhile.
         let stays_in_doubt = bytes.start > inode.size
-            && (piece.is_cached || !caches.can_shorten())
+            && piece.is_cached
             && !caches.size(node, |it| it.is_invented(bytes.start));
         if submitted.is_none() && stays_in_doubt {
             return Ok(Place::Offset);

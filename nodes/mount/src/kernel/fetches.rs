@@ -15,7 +15,7 @@ use baton_protocol::Inode;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
-use super::size::{CUT_LOOK_EVERY, MARK_LOOK_EVERY, MARK_PATIENCE};
+use super::size::{CUT_LOOK_EVERY, MARK_LOOK_EVERY, MARK_PATIENCE, WALK_PATIENCE};
 use super::{Caches, LOCK_PATIENCE, Transfer};
 use crate::convert::Result;
 
@@ -23,7 +23,6 @@ use crate::convert::Result;
 const CORRECTIONS_MAX: u32 = 200;
 /// A cut that takes longer than this is taken to be waiting for the fetch's own pages.
 const CUT_PATIENCE: Duration = Duration::from_millis(10);
-const WALK_PATIENCE: Duration = Duration::from_secs(10);
 
 /// A fetch in hand. Until it is settled, drops can go around its pages.
 pub struct Fetching<'a> {
@@ -114,8 +113,7 @@ impl<'a> Fetching<'a> {
         is_waiting() && timeout(CUT_PATIENCE, self.caches.until_cut(self.node, end)).await.is_err()
     }
 
-    /// Whether the kernel would show the zeros that it puts after this end. An ordinary user's mount
-    /// has no way to know if no path leads to the file, and none to mend it.
+    /// Whether the kernel would show the zeros that it puts after this end.
     pub async fn would_show_padding(&self, end: u64) -> Result<bool> {
         let Fetching { caches, node, .. } = *self;
         let is_in_doubt = caches.size(node, |size| size.may_seem_longer_than(end));
@@ -129,18 +127,15 @@ impl<'a> Fetching<'a> {
                 return Err(Errno::IO.into());
             }
         }
-        match self.look().await? {
-            None if caches.can_shorten() => Err(Errno::IO.into()),
-            believed => Ok(believed > Some(end)),
-        }
+        Ok(self.look().await?.ok_or(Errno::IO)? > end)
     }
 
-    /// A look that goes by a path may wait for a directory whose holder is waiting for these pages.
+    /// A look that goes by the root may wait for its lock, whose holder is waiting for these pages.
     async fn look(&self) -> Result<Option<u64>> {
         let look = self.caches.believed_size(self.node);
-        match self.caches.can_shorten() {
-            true => Ok(look.await),
-            false => Ok(timeout(WALK_PATIENCE, look).await.map_err(|_| Errno::IO)?),
+        match self.caches.enters_by_the_root() {
+            false => Ok(look.await),
+            true => Ok(timeout(WALK_PATIENCE, look).await.map_err(|_| Errno::IO)?),
         }
     }
 
@@ -194,10 +189,7 @@ impl<'a> Fetching<'a> {
             self.count_correction()?;
             let (sender, lengthen) = (caches.clone(), move |it: &Caches| it.lengthen(node, wanted));
             tokio::spawn(async move { sender.notify_of_pages(node, lengthen).await });
-            if !caches.can_shorten() {
-                sleep(LOCK_PATIENCE).await;
-                break;
-            } else if self.watch_for(|believed| believed >= end).await? {
+            if self.watch_for(|believed| believed >= end).await? {
                 break;
             }
         }

@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use baton_fuse::{Errno, NodeId, Notice, Visited, apart, page_size};
+use baton_fuse::{Caller, Errno, NodeId, Notice, Visited, apart, page_size};
 use baton_kernel_cache::{MARGIN, Pages, Size, duties::Driver};
 use baton_protocol::Inode;
 use futures::future::select;
@@ -23,7 +23,11 @@ const SHORTENING_ATTEMPTS: usize = 1000;
 pub(super) const MARK_PATIENCE: Duration = Duration::from_secs(1);
 /// After this, a fetch for a mapping fails. Attributes go on waiting for such a thread.
 const STARVED_PATIENCE: Duration = Duration::from_secs(20);
+/// A visit by the root that takes longer than this may be waiting for its own caller.
+pub(super) const WALK_PATIENCE: Duration = Duration::from_secs(10);
 pub(super) const CUT_LOOK_EVERY: Duration = Duration::from_millis(1);
+/// Linux passes on a name of this length, and no file can have one.
+const SECRET_NAME_LEN: usize = 256;
 const STARVED_LOOK_EVERY: Duration = Duration::from_millis(2);
 pub(super) const MARK_LOOK_EVERY: Duration = Duration::from_micros(200);
 
@@ -159,6 +163,29 @@ impl Caches {
         self.set_right(node, inode, |_| false).await;
     }
 
+    /// Whether the kernel may keep an invented size, since our way to its inode can be shut.
+    pub fn may_be_left_invented(&self, node: NodeId) -> bool {
+        self.enters_by_the_root() && self.size(node, |size| size.may_believe_invention())
+    }
+
+    /// Fails unless we see that the kernel believes no invented size.
+    pub async fn take_invention_back(
+        self: &Arc<Self>,
+        node: NodeId,
+        inode: &Inode,
+    ) -> convert::Result<()> {
+        let take_back = async {
+            loop {
+                let believed = self.believed_size(node).await?;
+                if !self.size(node, |it| it.is_invented(believed) && it.may_believe_invention()) {
+                    return Some(());
+                }
+                self.prepare_to_read(node, inode).await;
+            }
+        };
+        Ok(timeout(WALK_PATIENCE, take_back).await.ok().flatten().ok_or(Errno::IO)?)
+    }
+
     /// Sets size and pages right for the calls that read without asking us. A size that is too great
     /// would give them zeros, since the kernel ignores a short read as it does attributes.
     pub async fn show_file(self: &Arc<Self>, node: NodeId, inode: &Inode) {
@@ -221,9 +248,13 @@ impl Caches {
             size.rely_on(inode);
             size.may_seem_longer_than(inode.size)
         });
-        if has_shrunk && self.can_shorten() {
-            // The kernel drops pages when it takes the size in.
-            self.notify_of_pages(node, move |caches| caches.shorten(node, gives_way)).await;
+        // The kernel drops pages when it takes the size in.
+        let shorten = self.notify_of_pages(node, move |caches| caches.shorten(node, gives_way));
+        match (has_shrunk, self.enters_by_the_root()) {
+            (true, false) => shorten.await,
+            // The holder of the root's lock may be waiting for our caller.
+            (true, true) => _ = timeout(MARK_PATIENCE, shorten).await,
+            (false, _) => {}
         }
         self.drop_and_lengthen(node, inode).await;
     }
@@ -323,8 +354,9 @@ impl Caches {
         }
     }
 
-    pub fn can_shorten(&self) -> bool {
-        self.inode_probe.is_some() || self.side_door.is_some()
+    /// Whether our only way to an inode is through the root, whose lock a program's call may have.
+    pub(super) fn enters_by_the_root(&self) -> bool {
+        self.inode_probe.is_none() && self.side_door.is_none()
     }
 
     /// `act` is bound by the rules of [`apart`].
@@ -337,12 +369,26 @@ impl Caches {
         by_handle.unwrap_or(Err(Errno::PERM)).unwrap_or_else(|error| match &self.side_door {
             // It takes the connection's descriptor.
             Some(side_door) => act(self.own_call(node, || side_door.visit(node))?),
-            None if self.can_shorten() => Err(error),
-            None => apart(|| act(self.own_call(node, || self.walk_to_file(node))?)),
+            None if self.enters_by_the_root() => apart(|| act(self.enter_by_the_root(node)?)),
+            None => Err(error),
         })
     }
 
-    /// The only way for an ordinary user. It may wait for a directory's lock, and the file may have gone.
+    /// The only way for an ordinary user to a file of any name or none. It may wait for the root's lock.
+    fn enter_by_the_root(&self, node: NodeId) -> Result<Visited, Errno> {
+        let path = self.mountpoint.join(format!("{:0SECRET_NAME_LEN$}", node.0));
+        Visited::file(node.ino().0, self.device.ok_or(Errno::NODEV)?, &path)
+    }
+
+    /// The node that one of our own threads wants by this name in the root. The kernel will ignore the
+    /// answer's attributes, or the thread might wait for a page while it has the root's lock.
+    pub fn entered_by_the_root(&self, caller: Caller, name: &[u8]) -> Option<NodeId> {
+        let name = Some(name).filter(|it| it.len() == SECRET_NAME_LEN && caller.is_the_mount())?;
+        let node = NodeId(str::from_utf8(name).ok()?.parse().ok()?);
+        self.forget_attrs(node).then_some(node)
+    }
+
+    /// It may wait for a directory's lock, and the file may have gone.
     pub(super) fn walk_to_file(&self, node: NodeId) -> Result<Visited, Errno> {
         let names = self.ledger().last_path(node).ok_or(Errno::NOENT)?;
         let mut path = self.mountpoint.clone();
@@ -385,7 +431,7 @@ impl Caches {
     /// Nothing shows when another's thread has cut the pages. So we change the size ourselves, and its
     /// attributes then change nothing.
     pub(super) async fn forestall_cut(self: &Arc<Self>, node: NodeId, inode: &Inode) {
-        if self.size(node, |size| size.may_seem_longer_than(inode.size)) && self.can_shorten() {
+        if self.size(node, |size| size.may_seem_longer_than(inode.size)) {
             let shorten = move |caches: &Caches| caches.shorten(node, Pages::is_being_truncated);
             // The caller may have a lock that our call needs.
             if timeout(MARK_PATIENCE, self.notify_of_pages(node, shorten)).await.is_err() {

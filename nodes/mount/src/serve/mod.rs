@@ -375,6 +375,11 @@ impl FileSystem {
                 let (entry, attr) = names.look_up_by_handle(&context, it == "..").await?;
                 Ok(Answer::Nameless(entry, attr))
             }
+            Lookup { name: it }
+                if let Some(node) = self.caches.entered_by_the_root(caller, &it) =>
+            {
+                Ok(Answer::Again(node))
+            }
             Lookup { name: it } => {
                 names.lookup(&context, caller, name(it)?).await.map(Answer::from)
             }

@@ -1,0 +1,23 @@
+# W36. An ordinary user's mount had none of the care for sizes
+
+This also closes what was left of [W2](W2-zeros-and-short-reads.md).
+
+## How it showed
+With no fault, `lseek` gave the end from before another mount's truncate, `splice` gave zeros over an append, and calls hung for up to 10 s. A file that had been renamed or removed was sent with zeros
+beyond its end. While the mount was cut off or frozen, `sendfile` and its like missed synced appends.
+
+## Cause
+Such a mount has neither file handles nor the side door, and reached an inode by its last path. That could lead nowhere. It also brought a new size, whose cut waited for the very fetch that wanted the look.
+So the mount shortened a file only for a fetch, guessed where it could not look, and invented no size, since it might not get that back.
+
+## Fix
+One of the mount's threads looks up a name of 256 bytes in the root, which no file can have and which holds the node's number (`Caches::enter_by_the_root`). The answer needs no server, and the kernel is made to ignore its attributes.
+So it reaches any open file and waits for no page. The mount now sets and invents sizes as any other does, and the branches that guessed are gone.
+
+The lookup needs the root's lock, whose holder may be waiting for the file. So `open` and `stat` wait a second for it, and a fetch or an `lseek` that would otherwise be wrong fails after ten.
+
+## Cost
+Once such a mount is detached, nothing leads to its root. After a truncate or an outage, `sendfile`, `splice` and mappings then fail at the last page of the files that are open there, and after an outage so does `lseek` to their end.
+
+## Tests
+The cases `ordinary_users_mount_sends_zeros_of_a_renamed_file`, `ordinary_users_mount_puts_zeros_over_an_append` and `ordinary_users_mount_misses_a_synced_append_while_it_is_cut_off`.
