@@ -17,7 +17,7 @@ So it reaches any open file and waits for no page. The mount now sets and invent
 The lookup needs the root's lock, whose holder may be waiting for the file. So `open` and `stat` wait a second for it, and a fetch or an `lseek` that would otherwise be wrong fails after ten.
 
 ## Cost
-Once such a mount is detached, nothing leads to its root. After a truncate or an outage, `sendfile`, `splice` and mappings then fail at the last page of the files that are open there, and after an outage so does `lseek` to their end.
+Once such a mount is detached, nothing leads to its root. After a truncate or an outage, `sendfile`, `splice` and mappings then fail at the last page of the files that are open there, and so does `lseek` to their end.
 
 ## Tests
 The cases `ordinary_users_mount_sends_zeros_of_a_renamed_file`, `ordinary_users_mount_puts_zeros_over_an_append` and `ordinary_users_mount_misses_a_synced_append_while_it_is_cut_off`.

@@ -472,10 +472,6 @@ impl Size {
         size > 0 && size == self.invented && self.may_be_believed(size)
     }
 
-    pub fn may_believe_invention(&self) -> bool {
-        self.is_too_great && self.at_most >= self.invented
-    }
-
     pub fn start_asking(&mut self) {
         self.askers += 1;
     }

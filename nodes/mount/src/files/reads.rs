@@ -44,12 +44,11 @@ impl Files {
                 _ => timeout(UNSEEN_PATIENCE, settled).await.map_err(|_| Errno::AGAIN)?,
             }
         }
-        self.caches.prepare_to_read(open.node, inode).await;
         // A read finds the end by itself.
-        if self.caches.may_be_left_invented(open.node)
+        if !self.caches.prepare_to_read(open.node, inode).await
             && caller::system_call(caller.thread).await.is_none_or(|it| !READS.contains(&it.number))
         {
-            self.caches.take_invention_back(open.node, inode).await?;
+            self.caches.insist_on_size(open.node, inode).await?;
         }
         Ok(())
     }

@@ -15,7 +15,7 @@ use baton_protocol::Inode;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
-use super::size::{CUT_LOOK_EVERY, MARK_LOOK_EVERY, MARK_PATIENCE, WALK_PATIENCE};
+use super::size::{CUT_LOOK_EVERY, MARK_LOOK_EVERY, MARK_PATIENCE};
 use super::{Caches, LOCK_PATIENCE, Transfer};
 use crate::convert::Result;
 
@@ -23,6 +23,7 @@ use crate::convert::Result;
 const CORRECTIONS_MAX: u32 = 200;
 /// A cut that takes longer than this is taken to be waiting for the fetch's own pages.
 const CUT_PATIENCE: Duration = Duration::from_millis(10);
+const WALK_PATIENCE: Duration = Duration::from_secs(10);
 
 /// A fetch in hand. Until it is settled, drops can go around its pages.
 pub struct Fetching<'a> {
@@ -33,7 +34,7 @@ pub struct Fetching<'a> {
     is_settled: bool,
     corrections: u32,
     /// The last try to shorten the file.
-    shortening: Option<JoinHandle<()>>,
+    shortening: Option<JoinHandle<bool>>,
     /// The change that those tries have found unfinished, and since when.
     behind: Option<(Late, Instant)>,
     /// How many sizes had been invented when we last looked at the kernel's.

@@ -93,19 +93,19 @@ impl Caches {
     }
 
     /// Sends notices that may wait for one of the node's pages. They go on if the future is dropped.
-    pub(super) async fn notify_of_pages(
+    pub(super) async fn notify_of_pages<T: Default + Send + 'static>(
         self: &Arc<Self>,
         node: NodeId,
-        send: impl FnOnce(&Caches) + Send + 'static,
-    ) {
+        send: impl FnOnce(&Caches) -> T + Send + 'static,
+    ) -> T {
         let caches = self.clone();
-        let _ = Pool::Pages
-            .run(move || {
-                caches.pages(node, Pages::start_notice);
-                send(&caches);
-                caches.pages(node, Pages::end_notice);
-            })
-            .await;
+        let notify = move || {
+            caches.pages(node, Pages::start_notice);
+            let outcome = send(&caches);
+            caches.pages(node, Pages::end_notice);
+            outcome
+        };
+        Pool::Pages.run(notify).await.unwrap_or_default()
     }
 
     /// `version`, if given, is a data version that was current before this call.

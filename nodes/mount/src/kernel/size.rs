@@ -19,12 +19,12 @@ use crate::threads::Pool;
 
 /// Each fails only if something else touches the inode at that very time.
 const SHORTENING_ATTEMPTS: usize = 1000;
+/// One fails if it has waited through an expiry, or for a second at the root's lock.
+const VISITS_MAX: usize = 10;
 /// A thread that takes longer than this to run leaves its answer late, until the lock proves otherwise.
 pub(super) const MARK_PATIENCE: Duration = Duration::from_secs(1);
 /// After this, a fetch for a mapping fails. Attributes go on waiting for such a thread.
 const STARVED_PATIENCE: Duration = Duration::from_secs(20);
-/// A visit by the root that takes longer than this may be waiting for its own caller.
-pub(super) const WALK_PATIENCE: Duration = Duration::from_secs(10);
 pub(super) const CUT_LOOK_EVERY: Duration = Duration::from_millis(1);
 /// Linux passes on a name of this length, and no file can have one.
 const SECRET_NAME_LEN: usize = 256;
@@ -159,31 +159,23 @@ impl Caches {
     ///
     /// It ignores the attributes that it is waiting for if any notice, write or other reply comes
     /// first, and carries on with its old size and pages. So we set both right by other means.
-    pub async fn prepare_to_read(self: &Arc<Self>, node: NodeId, inode: &Inode) {
-        self.set_right(node, inode, |_| false).await;
+    /// Returns false if the size may be too great, because we could not reach the inode.
+    pub async fn prepare_to_read(self: &Arc<Self>, node: NodeId, inode: &Inode) -> bool {
+        self.set_right(node, inode, |_| false).await
     }
 
-    /// Whether the kernel may keep an invented size, since our way to its inode can be shut.
-    pub fn may_be_left_invented(&self, node: NodeId) -> bool {
-        self.enters_by_the_root() && self.size(node, |size| size.may_believe_invention())
-    }
-
-    /// Fails unless we see that the kernel believes no invented size.
-    pub async fn take_invention_back(
+    /// For an `lseek` for which that has failed, since it gives the kernel's size to its program.
+    pub async fn insist_on_size(
         self: &Arc<Self>,
         node: NodeId,
         inode: &Inode,
-    ) -> convert::Result<()> {
-        let take_back = async {
-            loop {
-                let believed = self.believed_size(node).await?;
-                if !self.size(node, |it| it.is_invented(believed) && it.may_believe_invention()) {
-                    return Some(());
-                }
-                self.prepare_to_read(node, inode).await;
+    ) -> Result<(), Errno> {
+        for _ in 0..VISITS_MAX {
+            if self.prepare_to_read(node, inode).await {
+                return Ok(());
             }
-        };
-        Ok(timeout(WALK_PATIENCE, take_back).await.ok().flatten().ok_or(Errno::IO)?)
+        }
+        Err(Errno::IO)
     }
 
     /// Sets size and pages right for the calls that read without asking us. A size that is too great
@@ -242,7 +234,7 @@ impl Caches {
         node: NodeId,
         inode: &Inode,
         gives_way: fn(&Pages) -> bool,
-    ) {
+    ) -> bool {
         self.until_invented(node).await;
         let has_shrunk = self.size(node, |size| {
             size.rely_on(inode);
@@ -250,13 +242,14 @@ impl Caches {
         });
         // The kernel drops pages when it takes the size in.
         let shorten = self.notify_of_pages(node, move |caches| caches.shorten(node, gives_way));
-        match (has_shrunk, self.enters_by_the_root()) {
+        let is_reached = match (has_shrunk, self.enters_by_the_root()) {
             (true, false) => shorten.await,
             // The holder of the root's lock may be waiting for our caller.
-            (true, true) => _ = timeout(MARK_PATIENCE, shorten).await,
-            (false, _) => {}
-        }
+            (true, true) => timeout(MARK_PATIENCE, shorten).await == Ok(true),
+            (false, _) => true,
+        };
         self.drop_and_lengthen(node, inode).await;
+        is_reached
     }
 
     /// As `show_file`, but never shortens it, which the kernel ignores while it waits for a change.
@@ -501,7 +494,8 @@ impl Caches {
     }
 
     /// No notice shortens a file, so we have the kernel ask until we see that it has listened.
-    pub(super) fn shorten(&self, node: NodeId, gives_way: fn(&Pages) -> bool) {
+    /// Returns false if we could not ask. It does not listen while a change has the inode's lock.
+    pub(super) fn shorten(&self, node: NodeId, gives_way: fn(&Pages) -> bool) -> bool {
         self.size(node, Size::start_look);
         let seen = self.visit(node, |file| {
             let true_size = || self.own_call(node, || file.true_size());
@@ -523,5 +517,6 @@ impl Caches {
             tracing::debug!(%error, node = node.0, "the kernel may believe a file too long");
         }
         self.size(node, |size| size.end_look(seen.ok()));
+        matches!(seen, Ok(_) | Err(Errno::AGAIN))
     }
 }
