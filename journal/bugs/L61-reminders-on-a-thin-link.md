@@ -8,11 +8,16 @@ It is another instance of [L6](L6-evicted-writers.md), whose thin links were thi
 Small files travel inside replies, and a link may have a megabyte of those on its way. The flush request and every reminder were behind them, while the writer's renewals kept arriving. So it seemed to ignore the reminders.
 
 ## Fix
-A renewal that is sent again says how old it is. If it is a second old or more, its client counts as lagging, as one does whose flushes are slow to come. It then has sixteen write leases to answer, and whatever it says renews all of its holds.
+A renewal that is sent again says how old it is. If it is a second old or more, its client is behind. For as long as such renewals keep coming on its link, it has sixteen write leases to answer, and whatever it says renews all of its holds.
+A client that hears nothing at all gives its link up after half a write lease, and so is evicted as soon as it was. One that had no link is reminded as soon as it has one.
 Any change of 1 KiB or more now shows a lag towards the servers, and not only a flush.
 
 ## Cost
+Those who want the file of a writer that is behind wait for it, for sixteen write leases at most.
 A modified client can have those sixteen leases by giving its renewals an age. It could have them before, and more by answering.
 
-## Test
-`a_writer_whose_reminders_are_behind_the_small_files_that_it_reads_is_not_evicted`, in the simulator's `crowds.rs`.
+## Tests
+The last two of the simulator's `crowds.rs`, and `a_writer_that_has_had_no_link_is_reminded_as_soon_as_it_has_one` in the shard's `hostile.rs`.
+
+## Attack
+At first a late renewal began the writer's time anew. A client that heard nothing then held others up for longer than the bound, which the second of those tests shows.

@@ -50,8 +50,10 @@ pub struct ClientSession {
     is_watermark_cut: bool,
     /// A change with data, and when it came. Later ones show whether the client has had its answer.
     sampled: Option<(Seq, ServiceTime)>,
-    /// When they last showed that it has not, a read lease on, or a renewal that its answer is late.
+    /// When they last showed that it has not, a read lease on.
     lagged: Option<ServiceTime>,
+    /// When its present link last brought a renewal that had long had no answer.
+    pub(super) unanswered: Option<ServiceTime>,
     /// Replies that wait for the log, each with the last edit that it depends on.
     pub(super) parked: Vec<((Keeper, Lsn), Reply)>,
     pub(super) early: EarlyReplies,
@@ -78,6 +80,7 @@ impl ClientSession {
             is_watermark_cut: false,
             sampled: None,
             lagged: None,
+            unanswered: None,
             parked: Vec::new(),
             early: EarlyReplies::default(),
             requests: 0,
@@ -161,11 +164,11 @@ impl ClientSession {
     }
 
     /// Small writes travel inside their flushes, so on a thin link a window of them takes long to come.
-    /// The way back can be as slow, or keep breaking. Then renewals come again, and say how old they are.
+    /// The way back can be as slow. Then renewals come again, and say how old they are.
     pub fn note_lag(&mut self, cx: &Context, request: &Request) {
         let op = &request.op;
         if matches!(op, Op::RenewHold { .. } | Op::RenewHolds { .. }) && request.age > 0 {
-            self.lagged = Some(cx.served());
+            self.unanswered = Some(cx.served());
         } else if op.is_change() && op.bytes() >= HEAVY_BYTES {
             match self.sampled.filter(|(seq, _)| request.answered_below <= *seq) {
                 Some((_, at)) if cx.served().since(at) < cx.timing().read_lease() => {}
@@ -175,9 +178,14 @@ impl ClientSession {
         }
     }
 
-    /// Whatever it has said lately, or has been told, may still be on its way.
+    /// Its changes are still coming, and whatever it has said since may be behind them.
     pub fn is_lagging(&self, cx: &Context) -> bool {
         self.lagged.is_some_and(|at| cx.served().since(at) < cx.timing().crowded_renewal())
+    }
+
+    /// What it has been told may still be on its way. A client that hears nothing at all gives its link up.
+    pub fn is_behind(&self, cx: &Context) -> bool {
+        self.unanswered.is_some_and(|at| cx.served().since(at) < cx.timing().crowded_renewal())
     }
 
     /// Whether the request that has made the hold with this token is here, and unanswered.

@@ -199,7 +199,7 @@ impl Sessions {
     pub fn unlink(&mut self, link: LinkId) {
         if let Some(client) = self.by_link.remove(&link).and_then(|id| self.all.get_mut(&id)) {
             (client.link, client.owed_renewal, client.deadline) = (Link::Broken, None, None);
-            client.seen = None;
+            (client.seen, client.unanswered) = (None, None);
             for (_, reply) in std::mem::take(&mut client.parked) {
                 self.room.dropped(client.rights.credential, &reply);
             }

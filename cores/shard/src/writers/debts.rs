@@ -68,7 +68,11 @@ struct Counted {
 
 impl Counted {
     fn is_too_long(&self, write_lease: Duration) -> bool {
-        self.good >= write_lease || self.store_was_ready >= write_lease * LEASES_WHEN_DELAYED
+        self.good >= write_lease || self.is_beyond_excuse(write_lease)
+    }
+
+    fn is_beyond_excuse(&self, write_lease: Duration) -> bool {
+        self.store_was_ready >= write_lease * LEASES_WHEN_DELAYED
     }
 }
 
@@ -220,7 +224,7 @@ impl Debts {
         self.by_file.retain(|id, debt| debt.stands(cx, *id));
         let (timing, mut defaulters) = (cx.timing(), BTreeMap::new());
         for (&id, debt) in &mut self.by_file {
-            // Its answers are behind its flushes, or the reminders have yet to reach it.
+            // Its answers are behind its flushes.
             if sessions.of(debt.writer).is_some_and(|it| it.is_lagging(cx)) {
                 debt.overdue.iter_mut().for_each(|it| it.ignored.good = Duration::ZERO);
             }
@@ -230,8 +234,12 @@ impl Debts {
             {
                 debt.overdue.iter_mut().for_each(|it| it.ignored = Counted::default());
             }
-            if debt.overdue.as_ref().is_some_and(|it| it.ignored.is_too_long(timing.write_lease()))
-            {
+            let is_behind = sessions.of(debt.writer).is_some_and(|it| it.is_behind(cx));
+            let has_defaulted = |it: &Overdue| match is_behind {
+                true => it.ignored.is_beyond_excuse(timing.write_lease()),
+                false => it.ignored.is_too_long(timing.write_lease()),
+            };
+            if debt.overdue.as_ref().is_some_and(has_defaulted) {
                 defaulters.insert(debt.writer, id);
             } else if cx.served().since(debt.asked) >= timing.reminder() {
                 debt.remind(cx, sessions, id, nonce);
@@ -265,9 +273,9 @@ impl Debt {
     }
 
     fn remind(&mut self, cx: &mut Context, sessions: &mut Sessions, id: Id, nonce: u64) {
-        self.asked = cx.served();
         self.overdue.get_or_insert_with(|| Overdue::starting(cx));
         if let Some(client) = sessions.of_mut(self.writer).filter(|client| client.is_linked()) {
+            self.asked = cx.served();
             let request = match self.owed {
                 Owed::Flush(_) => ToClient::FlushRequest { id, nonce },
                 Owed::Buffer => ToClient::Recall { id },

@@ -225,7 +225,7 @@ impl Liveness {
         let (served, age) = (cx.served(), cx.timing().crowded_renewal());
         for key @ (_, session) in holds {
             if let Some(client) = sessions.of(*session)
-                && let is_lagging = client.is_lagging(cx)
+                && let is_lagging = (client.is_lagging(cx) || client.is_behind(cx))
                 && let Some(hold) = cx.clocks_mut().holds.get_mut(key)
                 && (client.is_crowded() || is_lagging || client.awaits_token(hold.token))
                 && client.credential() == Some(hold.credential)

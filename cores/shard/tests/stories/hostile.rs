@@ -235,6 +235,16 @@ fn a_writer_that_was_cut_off_has_its_time_from_its_first_answer() {
 }
 
 #[test]
+fn a_writer_that_has_had_no_link_is_reminded_as_soon_as_it_has_one() {
+    let (mut it, _) = Standoff::new(write);
+    it.stage.break_link(WRITER, A);
+    it.stage.pass(LEASES.read * 9 / 4);
+    it.stage.send(WRITER, A, ToShard::Renew { nonce: 0 });
+    it.stage.pass(LEASES.read / 4);
+    assert!(it.stage.take(WRITER, A, is_flushing).is_some());
+}
+
+#[test]
 fn a_writer_is_not_late_for_the_time_that_the_log_takes_to_confirm_a_change() {
     let (mut it, request) = Standoff::new(read);
     for mode in 0..12 {

@@ -189,3 +189,17 @@ fn a_writer_whose_reminders_are_behind_the_small_files_that_it_reads_is_not_evic
         slowness();
     });
 }
+
+#[test]
+fn a_writer_that_hears_nothing_at_all_holds_another_up_for_one_write_lease() {
+    tell(async |stage| {
+        let (writer, file) = stage.writer();
+        file.write(0..4).await.unwrap();
+        let (victim, down) = (Victim::Client(writer.number), sent_to(&writer, None, anything));
+        let deaf = stage.cluster.hold("fault: client deaf", victim, down);
+        let (_other, theirs) = stage.writer();
+        let took = timed(theirs.write(0..4)).await;
+        assert!(took < WRITE_LEASE + 2 * READ_LEASE, "{took:?}");
+        deaf.heal();
+    });
+}
