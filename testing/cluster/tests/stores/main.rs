@@ -177,8 +177,13 @@ fn a_disk_that_somebody_else_fills_to_the_last_byte_costs_only_time() {
 
     let hog = disk.path().join("hog");
     let mut filling = File::create(&hog).unwrap();
-    eventually("a log cannot be written", || {
+    let mut fill = || {
         while filling.write_all(&[1; 4096]).and_then(|()| filling.sync_data()).is_ok() {}
+    };
+    // These thousands of syncs can take minutes, which says nothing about the servers.
+    fill();
+    eventually("a log cannot be written", || {
+        fill();
         logs(&cluster).contains("the store is full")
     });
     let late = cluster.mount(0).join("late");
