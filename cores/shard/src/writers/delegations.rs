@@ -11,9 +11,9 @@ use crate::namespace::Draft;
 use crate::state::{Edit, Hold};
 use crate::waiting::Halt;
 
-/// How far ahead of the shard's clock a client can date a create. No ctime is ever lowered, and the
-/// latest of all dates could not be raised either.
-const LEAD_NANOS_MAX: i64 = 24 * 3600 * 1_000_000_000;
+/// The latest date of a create. No ctime is ever lowered, and the latest of all dates could not be raised
+/// either. Linux lets no clock be set within thirty years of that, so no honest date is changed.
+const LATEST: Timestamp = Timestamp(i64::MAX - 20 * 365 * 24 * 3600 * 1_000_000_000);
 
 impl Draft<'_> {
     /// Delegates a directory. The caller has checked that nobody else caches a name in it, and that
@@ -53,7 +53,7 @@ impl Draft<'_> {
             return Err(Error::Invalid.into());
         }
         // The file's creator has shown these times already.
-        self.wall = at.min(Timestamp(self.wall.0.saturating_add(LEAD_NANOS_MAX)));
+        self.wall = at.min(LATEST);
         let entry = self.create(dir, name, new, ino)?;
         self.change.edits.push(Edit::InoUsed { id: dir, session, index });
         let mut hold = Hold::new(token);

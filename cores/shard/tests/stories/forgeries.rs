@@ -554,6 +554,18 @@ fn losers_that_have_gone_keep_a_name_for_one_turn_and_not_for_one_each() {
 }
 
 #[test]
+fn a_buffered_create_keeps_its_date_however_wrong_a_clock_is() {
+    let mut stage = Stage::new();
+    let reply = stage.call(HONEST, A, create(Id::ROOT, "shot", Kind::Directory, true));
+    let Ok(Outcome::Created { entry, grant: Some(grant) }) = reply.outcome else { panic!() };
+    let (dir, token, ino) = (entry.id, Token(reply.seq.0), grant.delegation.unwrap().ino(0));
+    let (new, at) = (NewInode::default(), Timestamp(200 * 365 * 24 * 3600 * 1_000_000_000));
+    let create = AsyncCreate { dir, token, name: name("frame"), new, ino, at, write: false };
+    let file = created(stage.call(HONEST, A, Op::Register(Box::new(create)))).id;
+    assert_eq!(stage.inode(A, file).unwrap().mtime, at);
+}
+
+#[test]
 fn the_date_of_a_buffered_create_cannot_stop_its_directorys_times_for_good() {
     let mut stage = with_thieves(Limits::default());
     let dir = made(&mut stage, Id::ROOT, "tmp", Kind::Directory, 0o1777).id;
