@@ -39,7 +39,10 @@ Linux also cuts a call after 256 buffers, however small. If another mount's appe
 So writers that take turns do not fail (`unseen_writes_fail_though_they_take_turns`).
 
 A write in doubt was made if it met a hole or lay beyond the end, which was a guess. Now it fails unless its offset is the file's end (`unseen_append_lands_in_a_hole`, `unseen_writes_land_right_when_they_are_made_again`).
-That costs plain writers: of 2,060 unseen writes of stripes, which raced with another mount's, one got `EINTR`.
+
+That harmed honest programs. When two mounts each wrote their own part of a new file at once, the unseen write at its start failed more often than not (`unseen_write_of_a_first_stripe_fails`).
+Such a write is now made if its bytes lie in a hole inside the file, and the file's cover has been unbroken since before the call. That is no guess. The change that made the hole waits for this mount, so it had not returned when the call began,
+and an append that had come just before it would have left the same file. The argument fails only where that change stopped waiting, because this mount could not raise the size within a read lease.
 
 ## What cannot be mended
 A caller that the mount cannot see shows no flags, nor does an entry that has been used again, and a registered file does not say which it is. `generic_write_checks` turns an append into a write at the kernel's size, and `fuse_write_flags`
@@ -47,6 +50,6 @@ passes on only the descriptor's flags and those of a sync. So the two calls send
 So the write fails, and `unseen_plain_write_gets_eintr` is expected to fail.
 
 ## Verdict
-No unseen append overwrites bytes or lands in a hole, unless its ring shows a plain entry with the same bytes. The `EINTR` is impossible to avoid.
+No unseen append overwrites bytes or lands in a hole that was made before it began, unless its ring shows a plain entry with the same bytes. The `EINTR` is impossible to avoid.
 Beyond a new end the write is still made where the kernel cannot be given a smaller size meanwhile, since every further try would fail too: for a write through
 the page cache (`fuse_perform_write` sets `FUSE_I_SIZE_UNSTABLE`). That leaves a gap, and loses nothing. Left to try: to believe no ring, which would give `EINTR` to every racing write by io_uring.

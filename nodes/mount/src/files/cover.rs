@@ -103,6 +103,17 @@ impl Files {
         self.client.cover(open.file.id()).is_some_and(is_behind)
     }
 
+    /// Since when other mounts' changes have waited for the kernel to catch up, if they do now.
+    pub(super) fn cover_start(&self, open: &OpenFile) -> Option<Tick> {
+        let cover = self.client.cover(open.file.id())?;
+        self.caches.pages(open.node, |it| !it.may_be_behind(&cover, now())).then_some(cover.start)
+    }
+
+    /// No write through the handle may have taken the kernel's size yet, but for one that is in hand.
+    pub(super) fn note_cover(&self, open: &OpenFile) {
+        self.cover_start(open).into_iter().for_each(|start| *open.cover_start.lock() = start);
+    }
+
     /// For a read that has no page locked. The next may begin at the kernel's size, and not ask.
     pub(super) async fn prepare_for_next_read(&self, open: &OpenFile) -> Result<()> {
         if self.may_be_behind(open) {

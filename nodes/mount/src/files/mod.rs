@@ -198,6 +198,7 @@ impl Files {
         self.caches.show_file(node, &attr.value).await;
         if open.is_writable() {
             self.caches.rule_out_old_sizes(node, LOCK_PATIENCE).await;
+            self.note_cover(&open);
         }
         if open.mappable.is_some() {
             self.erasures.until_copied(node).await;

@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicBool;
 
 use baton_client::{Access, File};
 use baton_fuse::{Caller, Errno, NodeId};
+use baton_protocol::Tick;
 use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 
@@ -25,6 +26,8 @@ pub struct OpenFile {
     /// The thread and the end of the last piece, unless it is known to have ended an append.
     last_piece: Mutex<Option<((u32, u64), Made)>>,
     pub(super) long_appends: LongAppends,
+    /// The start of a stretch of cover with which the kernel had caught up before the next write began.
+    pub(super) cover_start: Mutex<Tick>,
     /// Who opened it to read and write, if that process had lost a lock on the file.
     pub opened_after_loss: Option<Arc<Suspect>>,
 }
@@ -85,6 +88,7 @@ impl OpenFile {
             appended: Mutex::default(),
             last_piece: Mutex::default(),
             long_appends: LongAppends::default(),
+            cover_start: Mutex::new(Tick(0)),
             opened_after_loss: None,
         }
     }

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_client::Tenure;
+use baton_client::{Error, Tenure};
 use baton_fuse::{ALL_PAGES, Caller, Errno, page_size};
 use baton_kernel_cache::Transit;
 use baton_protocol::{FILE_SIZE_MAX, FLUSH_INLINE_MAX};
@@ -148,6 +148,7 @@ impl Files {
             self.misplaced(open, piece.is_cached).await;
         }
         drop(changing);
+        self.note_cover(open);
         let finish = async {
             // The kernel follows up with an `fsync` only if the handle uses its pages.
             match (piece.flags & libc::O_DSYNC != 0, transfer) {
@@ -282,7 +283,7 @@ impl Files {
     }
 
     /// Where a write that may be an append is to land, while no other mount changes the file. If nothing
-    /// shows that, it fails unless its offset is the file's end.
+    /// shows that, it fails unless its offset is right for both.
     /// Once the kernel has heard, the next try is in no doubt.
     async fn settle_place(&self, open: &OpenFile, piece: &Piece) -> Result<Place> {
         let (caches, node, inode) = (self.caches.clone(), open.node, open.file.attr().await?.value);
@@ -301,13 +302,35 @@ impl Files {
         let stays_in_doubt = bytes.start > inode.size
             && piece.is_cached
             && !caches.size(node, |it| it.is_invented(bytes.start));
-        if submitted.is_none() && stays_in_doubt {
+        if submitted.is_none()
+            && (stays_in_doubt || self.may_have_come_first(open, bytes.clone(), inode.size).await?)
+        {
             return Ok(Place::Offset);
         }
         let correcting = tokio::spawn(async move { caches.prepare_to_read(node, &inode).await });
         _ = timeout(CORRECTION_PATIENCE, correcting).await;
         let may_succeed = self.caches.size(node, |believed| believed.refuse_truncate(bytes.start));
         Err(if may_succeed { Errno::INTR } else { Errno::AGAIN }.into())
+    }
+
+    /// Whether these bytes are also right for an append, as one that came just before the changes that
+    /// have lengthened the file. Those waited for us, so none had returned when our call began, and they
+    /// have left a hole there.
+    async fn may_have_come_first(
+        &self,
+        open: &OpenFile,
+        at: Range<u64>,
+        size: u64,
+    ) -> Result<bool> {
+        let is_invented = self.caches.size(open.node, |it| it.is_invented(at.start));
+        if at.end > size || is_invented || self.cover_start(open) != Some(*open.cover_start.lock())
+        {
+            return Ok(false);
+        }
+        match open.file.seek_data(at.start).await {
+            Err(Error::NoData) => Ok(true),
+            data => Ok(data? >= at.end),
+        }
     }
 
     /// An append has not landed where the kernel meant it to, so its size and pages are wrong.
