@@ -18,6 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use self::ways::Ways;
 use crate::greeting::{self, Hello, Purpose, Welcome};
+use crate::names::Packets;
 use crate::security::{Credential, SessionSecret};
 use crate::{Cluster, Connection, Error, Receiver, Sender, Server, clock, names};
 
@@ -96,8 +97,8 @@ struct Links {
 pub(crate) struct Silence {
     first: AtomicU64,
     last: AtomicU64,
-    /// A connection was made, and then what we sent did not arrive.
-    has_timed_out: AtomicBool,
+    /// A connection was made, and then what we sent did not arrive, or its greeting failed.
+    has_failed: AtomicBool,
 }
 
 impl Silence {
@@ -112,7 +113,7 @@ impl Silence {
     }
 
     pub fn failed(&self, error: &std::io::Error) {
-        self.has_timed_out.fetch_or(error.kind() == std::io::ErrorKind::TimedOut, Relaxed);
+        self.has_failed.fetch_or(error.kind() == std::io::ErrorKind::TimedOut, Relaxed);
     }
 
     fn has_lasted(&self, time: Duration, now: Tick) -> bool {
@@ -133,7 +134,7 @@ impl Dialer {
         seeds: &[String],
         credential: Option<Credential>,
     ) -> Result<Dialer, Error> {
-        let cluster = survey(seeds.to_vec(), None, credential.as_ref()).await?;
+        let cluster = survey((seeds.to_vec(), Vec::new()), None, credential.as_ref()).await?;
         Ok(Dialer::knowing(cluster, seeds, credential))
     }
 
@@ -257,7 +258,7 @@ impl Dialer {
 
     /// The same, for a gateway too.
     pub async fn call_at(&self, address: &str, purpose: Purpose) -> Result<Connection, Error> {
-        let stream = timeout(CONNECT, names::connect(address)).await??;
+        let stream = self.open(address).await?;
         match greeting::call(stream, None, self.credential(), &self.hello(purpose)).await? {
             (connection, Welcome::Accepted { .. }) => Ok(connection.limit(MESSAGE_MAX)),
             (_, Welcome::Cluster(news)) if news.id != self.cluster().id => {
@@ -316,6 +317,7 @@ impl Dialer {
         addresses.extend(self.0.seeds.iter().cloned());
         addresses.sort();
         addresses.dedup();
+        let addresses = (addresses, self.narrowed_addresses());
         if let Ok(news) = survey(addresses, Some(cluster.id), self.credential()).await {
             self.learn(news);
         }
@@ -397,7 +399,7 @@ async fn follow_roster(dialer: Weak<Shared>) {
 
 /// Asks the servers in a random order, so that one with old news is not believed for long.
 async fn survey(
-    mut addresses: Vec<String>,
+    (mut addresses, narrowed): (Vec<String>, Vec<String>),
     cluster: Option<u64>,
     credential: Option<&Credential>,
 ) -> Result<Cluster, Error> {
@@ -405,7 +407,8 @@ async fn survey(
     fastrand::shuffle(&mut addresses);
     let ask = async |address: String| {
         let hello = Hello { cluster, purpose: Purpose::Survey, secret: None };
-        let stream = timeout(SURVEY, names::connect(&address)).await??;
+        let packets = Packets::to(&address, &narrowed);
+        let stream = timeout(SURVEY, names::connect_with(&address, packets)).await??;
         match greeting::call(stream, None, credential, &hello).await? {
             (_, Welcome::Cluster(news)) if cluster.is_none_or(|id| id == news.id) => Ok(news),
             _ => Err(Error::Junk),

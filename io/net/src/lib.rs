@@ -38,6 +38,9 @@ pub use dialer::{Dialer, Link};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 pub use transport::listen;
 
+/// More bytes than a jumbo frame holds. A way that carries fewer may still lose large packets.
+pub const LARGE: usize = 10_000;
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("{0}")]

@@ -12,7 +12,7 @@ use baton_protocol::Tick;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -24,6 +24,8 @@ const FRESH: Duration = Duration::from_secs(1);
 const STAGGER: Duration = Duration::from_millis(50);
 /// Several times what a roster can have. Beyond it, all are resolved anew.
 const NAMES_MAX: usize = 8192;
+/// What every network that carries IP must take.
+const SMALL_SEGMENT: u32 = 536;
 
 static NAMES: Names = Names::new(|name| Ok(name.to_socket_addrs()?.collect()));
 
@@ -93,13 +95,34 @@ pub async fn resolved(name: &str) {
     NAMES.addresses_of(name).await;
 }
 
+/// How large a connection's packets may be, in both directions.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Packets {
+    Any,
+    Small,
+}
+
+impl Packets {
+    pub fn to(name: &str, narrowed: &[String]) -> Packets {
+        if narrowed.iter().any(|it| it == name) { Packets::Small } else { Packets::Any }
+    }
+}
+
 /// Takes the first of the name's addresses to accept. It is refused only if all of them refuse.
 pub async fn connect(name: &str) -> io::Result<TcpStream> {
+    connect_with(name, Packets::Any).await
+}
+
+pub async fn connect_with(name: &str, packets: Packets) -> io::Result<TcpStream> {
     let attempt = async |(turn, address): (u32, SocketAddr)| {
         if turn > 0 {
             sleep(STAGGER * turn).await;
         }
-        TcpStream::connect(address).await
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        if packets == Packets::Small {
+            socket2::SockRef::from(&socket).set_tcp_mss(SMALL_SEGMENT)?;
+        }
+        socket.connect(address).await
     };
     let addresses = NAMES.addresses_of(name).await;
     let mut attempts: FuturesUnordered<_> = (0..).zip(addresses).map(attempt).collect();

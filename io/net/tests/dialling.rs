@@ -381,3 +381,12 @@ async fn a_refusal_at_the_address_of_a_host_that_is_gone_is_not_the_last_word() 
     farm.host_on(1, 2);
     assert_eq!(term_behind(&mut dial(&dialer).await).await, 2);
 }
+
+#[tokio::test]
+async fn a_way_that_opens_and_then_hangs_up_is_given_up_for_a_relay() {
+    let farm = Farm::start().await;
+    let breaker = baton_net::listen("127.0.0.1:0").await.unwrap();
+    farm.told.lock().servers[0].address = breaker.local_addr().unwrap().to_string();
+    tokio::spawn(async move { while breaker.accept().await.is_ok() {} });
+    until_a_link_carries_much(&farm.dialer().await).await;
+}

@@ -11,29 +11,42 @@ use std::time::Duration;
 
 use baton_protocol::{ShardId, Tick};
 use futures::future::join_all;
+use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use super::{CONNECT, Dialer, HEDGE, Links, Path, SUSPICIOUS, Shared};
 use crate::greeting::{self, Hello, Purpose, Welcome};
-use crate::{Cluster, Connection, Error, Server, clock, names};
+use crate::names::Packets;
+use crate::{Cluster, Connection, Error, LARGE, Server, clock, names};
 
-/// More than a jumbo frame.
-const LARGE: usize = 10_000;
 /// A path that has been silent for this long is tried with large packets, and again after as long.
 const LONG_SILENCE: Duration = Duration::from_secs(1);
 /// How often a direct way that is shunned is tried again.
 const SHUNNED_FOR: Duration = Duration::from_secs(5);
 
-/// Both maps are by host, and know each server by its own shard.
+/// The maps are by host, and know each server by its own shard.
 #[derive(Default)]
 pub(super) struct Ways {
     /// The relay that worked last.
     relays: BTreeMap<ShardId, ShardId>,
     /// The direct way opens, and then loses what is sent. With when it is next tested.
     shunned: BTreeMap<ShardId, Tick>,
+    /// It loses large packets and no relay does better, so its connections keep to small ones. The same.
+    narrowed: BTreeMap<ShardId, Tick>,
 }
 
 impl Dialer {
+    /// The addresses to which only small packets are sent.
+    pub(super) fn narrowed_addresses(&self) -> Vec<String> {
+        let (cluster, ways) = (self.cluster(), self.0.ways.lock());
+        ways.narrowed.keys().filter_map(|it| Some(cluster.server(*it)?.address.clone())).collect()
+    }
+
+    pub(super) async fn open(&self, address: &str) -> Result<TcpStream, Error> {
+        let packets = Packets::to(address, &self.narrowed_addresses());
+        Ok(timeout(CONNECT, names::connect_with(address, packets)).await??)
+    }
+
     /// Directly if that works, and otherwise through another server.
     pub(super) async fn greet_host(
         &self,
@@ -46,20 +59,21 @@ impl Dialer {
         let is_one_way = !matches!(hello.purpose, Purpose::Link { .. });
         let path = Path { shard, relay: None, is_one_way };
         let is_shunned = self.0.ways.lock().shunned.contains_key(&host.shard);
-        if !is_shunned && let Ok(Ok(stream)) = timeout(CONNECT, names::connect(&host.address)).await
-        {
+        if !is_shunned && let Ok(stream) = self.open(&host.address).await {
             let greeted = greeting::call(stream, None, self.credential(), hello);
-            let Ok(greeted) = timeout(*patience, greeted).await else {
+            let greeted = timeout(*patience, greeted).await.unwrap_or_else(|_| {
                 *patience *= 2;
+                Err(Error::Silent)
+            });
+            if greeted.as_ref().is_err_and(|error| !error.is_final()) {
                 let mut links = self.0.links.lock();
-                links.entry(path).or_default().silence.has_timed_out.store(true, Relaxed);
-                return Err(Error::Silent);
-            };
+                links.entry(path).or_default().silence.has_failed.store(true, Relaxed);
+            }
             return Ok((greeted?, path));
         }
         let relay = self.relay_to(cluster, host).ok_or(Error::Silent)?;
         let through = async {
-            let stream = timeout(CONNECT, names::connect(&relay.address)).await??;
+            let stream = self.open(&relay.address).await?;
             let greeted = greeting::call(stream, Some(host.shard), self.credential(), hello);
             timeout(2 * CONNECT, greeted).await?
         };
@@ -118,38 +132,60 @@ impl Dialer {
         }
     }
 
-    /// A host that is merely busy is as slow by any way. So it must answer twice through a relay, while
-    /// it leaves an older direct call unanswered.
+    /// A host that is merely busy is as slow by any way. So it must answer twice through a relay, or failing
+    /// that in small packets, while it leaves an older call by the present way unanswered.
     async fn shun_if_lossy(&self, cluster: &Cluster, host: &Server) -> bool {
-        let Some(relay) = self.relay_to(cluster, host) else { return false };
+        let packets = Packets::to(&host.address, &self.narrowed_addresses());
+        let answered = async {
+            while self.echo((&host.address, packets), None, LARGE).await.is_err() {
+                sleep(HEDGE).await;
+            }
+        };
+        let echoes = async |packets| {
+            let echo = self.echo((&host.address, packets), None, LARGE);
+            matches!(timeout(CONNECT, echo).await, Ok(Ok(())))
+        };
         let overtaken = async {
             sleep(CONNECT).await;
-            let once = self.relays(relay, host, LARGE).await;
-            sleep(SUSPICIOUS).await;
-            once && self.relays(relay, host, LARGE).await
+            if let Some(relay) = self.relay_to(cluster, host)
+                && self.relays(relay, host, LARGE).await
+            {
+                sleep(SUSPICIOUS).await;
+                return self.relays(relay, host, LARGE).await.then_some(Packets::Any);
+            }
+            let only_small_ones_pass = echoes(Packets::Small).await
+                && !echoes(packets).await
+                && echoes(Packets::Small).await;
+            only_small_ones_pass.then_some(Packets::Small)
         };
-        let is_lossy = tokio::select! {
+        let better = tokio::select! {
             biased;
-            _ = self.echo(&host.address, None, LARGE) => false,
-            is_overtaken = overtaken => is_overtaken,
+            () = answered => None,
+            better = overtaken => better,
         };
-        if is_lossy
-            && self.0.ways.lock().shunned.insert(host.shard, clock::tick() + SHUNNED_FOR).is_none()
-        {
-            tracing::warn!(server = host.name, "packets are being lost, so another server relays");
+        let Ways { shunned, narrowed, .. } = &mut *self.0.ways.lock();
+        let (hosts, remedy) = match better {
+            None => return false,
+            Some(Packets::Any) => (shunned, "another server relays"),
+            Some(Packets::Small) => (narrowed, "only small ones are sent"),
+        };
+        if hosts.insert(host.shard, clock::tick() + SHUNNED_FOR).is_none() {
+            tracing::warn!(server = host.name, "packets are being lost, so {remedy}");
         }
-        is_lossy
+        true
     }
 
     /// Returns once large packets have got straight to the server, and back.
     pub async fn echo_large_packets(&self, server: &Server) -> Result<(), Error> {
-        self.echo(&server.address, None, LARGE).await
+        self.echo((&server.address, Packets::Any), None, LARGE).await
     }
 
     async fn is_direct_way_well(&self, host: &Server) -> bool {
         let is_well = matches!(timeout(CONNECT, self.echo_large_packets(host)).await, Ok(Ok(())));
         if is_well {
-            self.0.ways.lock().shunned.remove(&host.shard);
+            let mut ways = self.0.ways.lock();
+            ways.shunned.remove(&host.shard);
+            ways.narrowed.remove(&host.shard);
         }
         is_well
     }
@@ -171,7 +207,8 @@ impl Dialer {
 
     /// Whether so many bytes get to the host and back through this relay.
     async fn relays(&self, relay: &Server, host: &Server, bytes: usize) -> bool {
-        let echo = timeout(CONNECT, self.echo(&relay.address, Some(host.shard), bytes)).await;
+        let echo = self.echo((&relay.address, Packets::Any), Some(host.shard), bytes);
+        let echo = timeout(CONNECT, echo).await;
         let has_worked = matches!(echo, Ok(Ok(())));
         self.note_relay(host, relay, has_worked);
         has_worked
@@ -179,11 +216,12 @@ impl Dialer {
 
     async fn echo(
         &self,
-        address: &str,
+        (address, packets): (&str, Packets),
         beyond: Option<ShardId>,
         bytes: usize,
     ) -> Result<(), Error> {
-        let (stream, hello) = (names::connect(address).await?, Purpose::Echo(vec![0; bytes]));
+        let stream = names::connect_with(address, packets).await?;
+        let hello = Purpose::Echo(vec![0; bytes]);
         greeting::call(stream, beyond, self.credential(), &self.hello(hello)).await.map(drop)
     }
 }
@@ -202,7 +240,7 @@ impl Links {
         if is_doubted {
             self.tested_until = now + LONG_SILENCE;
         }
-        self.silence.has_timed_out.swap(false, Relaxed) || is_doubted
+        self.silence.has_failed.swap(false, Relaxed) || is_doubted
     }
 }
 
@@ -215,9 +253,12 @@ pub(super) async fn patrol(dialer: Weak<Shared>) {
             |(&path, links): (&Path, &mut Links)| links.take_doubt(path, now).then_some(path);
         let doubted: Vec<Path> = dialer.0.links.lock().iter_mut().filter_map(doubt).collect();
         let mut shunned = Vec::new();
-        for (host, due) in dialer.0.ways.lock().shunned.iter_mut().filter(|it| *it.1 <= now) {
-            *due = now + SHUNNED_FOR;
-            shunned.extend(cluster.server(*host));
+        {
+            let Ways { shunned: relayed, narrowed, .. } = &mut *dialer.0.ways.lock();
+            for (host, due) in relayed.iter_mut().chain(narrowed).filter(|it| *it.1 <= now) {
+                *due = now + SHUNNED_FOR;
+                shunned.extend(cluster.server(*host));
+            }
         }
         tokio::join!(
             join_all(doubted.into_iter().map(|path| dialer.test_with_large_packets(path))),
