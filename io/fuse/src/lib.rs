@@ -26,6 +26,7 @@ mod request;
 mod sentinel;
 mod session;
 mod sys;
+mod unstarted;
 mod watchdog;
 mod wire;
 mod write_backs;
@@ -50,6 +51,7 @@ pub use session::{REQUEST_COUNT_XATTR, Session};
 pub use sys::apart;
 pub use sys::memory_file;
 pub use sys::own_control_groups;
+pub use unstarted::Unstarted;
 pub use write_backs::WriteBacks;
 
 /// The number by which the kernel names an open file or directory.

@@ -18,6 +18,7 @@ use rustix::io::Errno;
 use crate::handshake::MAX_BACKGROUND;
 use crate::reply::Observer;
 use crate::request::{Header, opcode};
+use crate::unstarted::Unstarted;
 use crate::{HandleId, Kernel, NodeId, Operation, Reply, WriteSource};
 
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
@@ -153,10 +154,11 @@ impl WriteBacks {
             return Ok(());
         }
         let (kernel, (passing, passed)) = (self.kernel.clone(), mpsc::channel::<()>());
-        std::thread::spawn(move || {
+        Unstarted::new(move || {
             kernel.pass_through_lock(file);
             drop(passing);
-        });
+        })
+        .start();
         let mut explained_at = Instant::now();
         while passed.recv_timeout(LOOK_AGAIN) == Err(RecvTimeoutError::Timeout) {
             let state = self.state();

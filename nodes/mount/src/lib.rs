@@ -82,7 +82,9 @@ impl Mount {
         options.client.write_through |= !session.abilities().hears_syncs;
         let wants_long_names = options.long_names;
         let file_system = FileSystem::new(host, &session, at, options);
-        let sweeper = tokio::spawn(file_system.clone().keep_house()).abort_handle();
+        let chores =
+            futures::future::join(file_system.clone().keep_house(), threads::keep_pools_alive());
+        let sweeper = tokio::spawn(chores).abort_handle();
 
         let (ended, readers) = mpsc::channel(READERS);
         for _ in 0..READERS {

@@ -7,9 +7,16 @@
 use std::fs;
 use std::path::Path;
 use std::sync::OnceLock;
+use std::time::Duration;
 
+use baton_fuse::Unstarted;
+use futures::future::join_all;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinHandle;
+use tokio::time::sleep;
+
+/// Well within the ten seconds after which a pool's idle thread ends.
+const NUDGE: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy)]
 pub enum Pool {
@@ -27,7 +34,7 @@ pub enum Pool {
 
 impl Pool {
     /// Threads are started as they are needed. Further calls wait for their turn.
-    /// A pool that cannot start its first ends the process, so all together stay well within `tasks_max`.
+    /// All pools together stay well within `tasks_max`, which leaves room for threads outside them.
     fn threads_max(self, tasks_max: Option<usize>) -> usize {
         let wanted = match self {
             Pool::Pages => 2048,
@@ -55,6 +62,29 @@ impl Pool {
             let _context = runtime.enter();
             call()
         })
+    }
+}
+
+/// Keeps a thread in each pool, and in the runtime's. One that has none, and can start none, ends the process.
+#[allow(clippy::disallowed_methods, reason = "this call waits for nothing")]
+pub async fn keep_pools_alive() {
+    let keep = async |pool: Option<Pool>| loop {
+        _ = pool.map_or_else(|| tokio::task::spawn_blocking(|| ()), |it| it.run(|| ())).await;
+        sleep(NUDGE).await;
+    };
+    let pools = [Pool::Pages, Pool::Locks, Pool::Requests, Pool::Looks, Pool::Callers];
+    join_all(pools.map(Some).into_iter().chain([None]).map(keep)).await;
+}
+
+/// If no thread can be started just now, the work waits for one.
+pub fn on_a_new_thread(work: impl FnOnce() + Send + 'static) {
+    let work = Unstarted::new(work);
+    if work.try_to_start().is_err() {
+        tokio::spawn(async move {
+            while let Err(pause) = work.try_to_start() {
+                sleep(pause).await;
+            }
+        });
     }
 }
 

@@ -134,6 +134,10 @@ fn main() -> ! {
         complain!("baton: cannot start the log: {error}");
         baton_store::exit(1)
     }
+    // A terminal that has gone is a closed log, and no reason to take files from those who use them.
+    if matches!(command, Command::Server(_) | Command::Gateway(_) | Command::Mount(_)) {
+        let _ = signal_hook::flag::register(signal_hook::consts::SIGHUP, Default::default());
+    }
     baton_net::raise_open_file_limit();
     // Huge pages would make all that the allocator sets aside for each thread resident, and nothing counts that.
     let _ = rustix::thread::disable_transparent_huge_pages(true);

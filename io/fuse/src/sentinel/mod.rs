@@ -25,6 +25,7 @@ pub(crate) use self::trigger::Trigger;
 use self::trigger::{Device, Firing};
 use crate::reply::Observer;
 use crate::request::OWN_FILE;
+use crate::unstarted::Unstarted;
 use crate::{InodeProbe, Kernel, Operation, Reply, RequestId, WriteBacks, own_file, sys};
 
 pub(crate) struct Sentinel {
@@ -71,7 +72,7 @@ impl Sentinel {
         // device, and letting go of those waits for the next firing. So each gets its own thread.
         std::thread::spawn(move || {
             for (firing, posted) in firings.into_iter().zip(std::iter::repeat(posted)) {
-                std::thread::spawn(move || posted.upgrade().map(|it| it.handle(firing)));
+                Unstarted::new(move || _ = posted.upgrade().map(|it| it.handle(firing))).start();
             }
         });
         sentinel

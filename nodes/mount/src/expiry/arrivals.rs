@@ -11,6 +11,7 @@ use baton_fuse::{Caller, Kernel, Operation, Session};
 use super::held_back::{Began, HeldBack};
 use super::queues::Queues;
 use crate::kernel::Caches;
+use crate::threads::on_a_new_thread;
 
 const QUEUE_LOOK_EVERY: Duration = Duration::from_millis(1);
 /// No request comes from this thread.
@@ -140,7 +141,7 @@ impl Arrivals {
     async fn send_marker(self: &Arc<Self>) {
         let (this, (started, has_started)) = (self.clone(), tokio::sync::oneshot::channel());
         // A new thread, since one from a pool could have an older request in the queue.
-        std::thread::spawn(move || {
+        on_a_new_thread(move || {
             this.marker.store(rustix::thread::gettid().as_raw_pid() as u32, SeqCst);
             let _ = started.send(());
             let _ = rustix::fs::statfs(&this.mountpoint);

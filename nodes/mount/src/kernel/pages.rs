@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use super::{Caches, LOCK_PATIENCE, UNKNOWN_HOLDER_PATIENCE};
 use crate::caller::processes::NamedThread;
 use crate::convert::Result;
-use crate::threads::Pool;
+use crate::threads::{Pool, on_a_new_thread};
 
 /// How long a request waits for other mounts while it may be keeping this one from serving them.
 pub const MUTUAL_PATIENCE: Duration = Duration::from_millis(250);
@@ -202,7 +202,7 @@ impl Caches {
         let its_sender = sender.clone();
         // The pool's threads may all be waiting for that answer. No other mount waits for this notice,
         // so it is not counted among those for which the request would stop waiting for them.
-        std::thread::spawn(move || {
+        on_a_new_thread(move || {
             let introduce = move || _ = its_sender.set(NamedThread::this());
             caches.kernel.notify_after(Notice::Pages(node, at..at + 1), introduce);
             _ = says.send(());
@@ -223,7 +223,7 @@ impl Caches {
         ranges: Vec<Range<u64>>,
     ) -> oneshot::Receiver<()> {
         let (caches, (says, is_done)) = (self.clone(), oneshot::channel());
-        std::thread::spawn(move || {
+        on_a_new_thread(move || {
             caches.pages(node, Pages::start_notice);
             let dropping =
                 (ranges == [ALL_PAGES]).then(|| caches.pages(node, |it| it.start_drop()));
@@ -253,7 +253,7 @@ impl Caches {
     ) -> bool {
         let Some(write_backs) = self.write_backs.clone() else { return true };
         let (caches, (says, is_done)) = (self.clone(), oneshot::channel());
-        std::thread::spawn(move || {
+        on_a_new_thread(move || {
             caches.pages(node, Pages::start_notice);
             let released = write_backs.wait_for_release(node, patience);
             let written_back = write_backs.wait_for(&[node].into());
