@@ -1,7 +1,9 @@
 //! What servers say to each other, and the connections that carry it. Any of it may be lost.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use baton_balancer::{Move, Report};
@@ -10,9 +12,11 @@ use baton_net::greeting::Purpose;
 use baton_net::{Connection, Error};
 use baton_protocol::ShardId;
 use baton_protocol::message::MESSAGE_MAX;
+use futures::future::join_all;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::mpsc;
-use tokio::time::{sleep, timeout};
+use tokio::sync::{Notify, mpsc};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::clocks::Clock;
 use crate::failover::News;
@@ -23,9 +27,11 @@ const REDIAL: Duration = Duration::from_millis(100);
 const GREETING: Duration = Duration::from_secs(2);
 /// How often a server checks that another takes new connections. Among many servers it does so less
 /// often, so that it makes one check in each [`REDIAL`] at most.
-const CHECK: Duration = Duration::from_secs(1);
-/// After so many checks on end have failed, it says no more to that server.
-const FAILED_CHECKS: u32 = 3;
+const CHECK: Duration = Duration::from_millis(500);
+/// A check that has failed is made so many times more, each [`REDIAL`] after the one before has begun.
+const RECHECKS: u32 = 2;
+/// Enough for a packet of the echo to be sent again.
+const ECHO_HEAD_START: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Gossip {
@@ -39,6 +45,36 @@ pub enum Gossip {
     OutOfReach { from: ShardId, key: String },
     /// It has just answered the sender's.
     WithinReach { key: String },
+    /// The sender has failed to make a new connection to this server.
+    Unlinkable { from: ShardId, server: ShardId },
+    /// It has made one since it was told that.
+    Linkable { server: ShardId },
+    /// The sender will say no more, so its silence need not be waited out.
+    Farewell { from: ShardId },
+}
+
+/// What is known of new connections to the other servers.
+#[derive(Default)]
+pub struct Checks {
+    /// Those with which the last try failed.
+    unlinkable: Mutex<BTreeSet<ShardId>>,
+    of: Mutex<BTreeMap<ShardId, Arc<Hearsay>>>,
+}
+
+/// What other servers say of their new connections to one.
+#[derive(Default)]
+struct Hearsay {
+    /// Those that have failed, and wait for the outcome of our next check.
+    doubters: Mutex<BTreeSet<ShardId>>,
+    is_doubted: Notify,
+    /// One has succeeded since we last asked.
+    is_vouched_for: AtomicBool,
+}
+
+impl Checks {
+    fn of(&self, server: ShardId) -> Arc<Hearsay> {
+        self.of.lock().entry(server).or_default().clone()
+    }
 }
 
 impl Gossip {
@@ -51,6 +87,17 @@ impl Gossip {
             Gossip::Move(wish) => drop(node.balancer.try_send(balance::News::Move(wish))),
             Gossip::OutOfReach { from, key } => reach::try_for(node, from, key),
             Gossip::WithinReach { key } => node.reach.vouch_for(&key),
+            Gossip::Unlinkable { from, server } => {
+                let hearsay = node.checks.of(server);
+                hearsay.doubters.lock().insert(from);
+                hearsay.is_doubted.notify_one();
+            }
+            Gossip::Linkable { server } => {
+                node.checks.of(server).is_vouched_for.store(true, Relaxed)
+            }
+            Gossip::Farewell { from } => {
+                drop(node.monitor.try_send(News::Input(Input::Refused(from))));
+            }
         }
     }
 }
@@ -60,7 +107,7 @@ pub fn speak_to(node: Arc<Node>, server: ShardId) -> mpsc::Sender<Gossip> {
     let (sender, mut queue) = mpsc::channel(QUEUED_MAX);
     tokio::spawn(async move {
         loop {
-            let began = tokio::time::Instant::now();
+            let began = Instant::now();
             if let Err(Error::Io(error)) = converse(&node, server, &mut queue).await
                 && error.kind() == std::io::ErrorKind::ConnectionRefused
             {
@@ -87,7 +134,10 @@ async fn converse(
         tokio::select! {
             Some(gossip) = queue.recv() => sender.send(&gossip),
             ended = receiver.recv() => return ended,
-            () = &mut checks => return Err(Error::Closed),
+            last_word = &mut checks => {
+                last_word.iter().for_each(|it| sender.send(it));
+                return Err(Error::Closed);
+            }
         }
         receiver.drained().await?;
     }
@@ -100,20 +150,31 @@ async fn converse(
 async fn greet(node: Arc<Node>, to: ShardId) -> Result<(Connection, u64), Error> {
     let cluster = node.dialer.cluster();
     let server = cluster.server(to).ok_or(Error::Closed)?;
-    let greet = async {
-        let mut connection = node.dialer.call(server, Purpose::Heartbeats { to }).await?;
-        let incarnation = connection.recv().await?;
-        Ok((connection, incarnation))
+    let greet = async || {
+        let call = async {
+            let mut connection = node.dialer.call(server, Purpose::Heartbeats { to }).await?;
+            let incarnation = connection.recv().await?;
+            Ok((connection, incarnation))
+        };
+        timeout(GREETING, call).await.unwrap_or(Err(Error::Silent))
     };
-    let began = tokio::time::Instant::now();
-    let greeted = timeout(GREETING, greet).await.unwrap_or(Err(Error::Silent));
-    // A server that is merely busy is as slow to greet.
+    let greeted = greet().await;
+    // A server that is merely busy answers the echo before a later greeting.
+    let overtaken = async {
+        sleep(ECHO_HEAD_START).await;
+        let began = Instant::now();
+        if greet().await.is_ok() {
+            sleep(REDIAL.max(2 * began.elapsed())).await;
+        }
+    };
     let is_lossy = greeted.is_ok()
         && cluster.servers.len() > 2
-        && timeout(CHECK.max(4 * began.elapsed()), node.dialer.echo_large_packets(server))
-            .await
-            .is_err();
-    let mut unlinkable = node.unlinkable.lock();
+        && tokio::select! {
+            biased;
+            _ = node.dialer.echo_large_packets(server) => false,
+            () = overtaken => true,
+        };
+    let mut unlinkable = node.checks.unlinkable.lock();
     match greeted {
         Ok(_) if !is_lossy => unlinkable.remove(&to),
         _ => unlinkable.insert(to),
@@ -125,25 +186,48 @@ async fn greet(node: Arc<Node>, to: ShardId) -> Result<(Connection, u64), Error>
 }
 
 /// An old connection shows neither that the server can still be dialled, as its clients must, nor that
-/// it has not been replaced. This returns when the conversation should end.
+/// it has not been replaced. This returns when the conversation should end, with any last word.
 ///
-/// A server that no longer hears most others loses its shards, as if it were cut off. So that is never
-/// done to half of the cluster: the fault would then be ours, or there would be nobody to take them.
-async fn check_new_connections(node: &Arc<Node>, server: ShardId, incarnation: u64) {
-    let mut failures = 0;
-    loop {
-        let servers = node.dialer.cluster().servers.len();
-        let pause = CHECK.max(REDIAL * servers as u32);
-        sleep(if (1..FAILED_CHECKS).contains(&failures) { REDIAL } else { pause }).await;
+/// A server that no longer hears most others loses its shards, as if it were cut off. So that is not
+/// done to half of the cluster, since there would be nobody to take them, unless another server can
+/// still dial them. Then the fault is ours, and it is our shards that should go.
+async fn check_new_connections(
+    node: &Arc<Node>,
+    server: ShardId,
+    incarnation: u64,
+) -> Option<Gossip> {
+    let (from, hearsay) = (node.me.shard, node.checks.of(server));
+    let tell = |to: ShardId, gossip| _ = node.peers.lock().get(&to).map(|it| it.try_send(gossip));
+    let check = async |turn: u32| {
+        sleep(REDIAL * turn).await;
         // A handshake would take long on this thread, which naps.
-        match node.main.spawn(greet(node.clone(), server)).await {
-            Ok(Ok((_, answered))) if answered != incarnation => return,
-            Ok(Ok(_)) => failures = 0,
-            _ => failures += 1,
+        node.main.spawn(greet(node.clone(), server)).await.ok()?.ok().map(|(_, answered)| answered)
+    };
+    loop {
+        let cluster = node.dialer.cluster();
+        let servers = cluster.servers.len();
+        sleep(REDIAL).await;
+        let pause = CHECK.max(REDIAL * servers as u32) - REDIAL;
+        _ = timeout(pause, hearsay.is_doubted.notified()).await;
+        let doubters = std::mem::take(&mut *hearsay.doubters.lock());
+        let mut answered = check(0).await;
+        if answered.is_none() {
+            hearsay.is_vouched_for.store(false, Relaxed);
+            let others = cluster.servers.iter().filter(|it| it.shard != server);
+            others.for_each(|it| tell(it.shard, Gossip::Unlinkable { from, server }));
+            answered = join_all((0..RECHECKS).map(check)).await.into_iter().flatten().next();
         }
-        if failures >= FAILED_CHECKS && 2 * node.unlinkable.lock().len() < servers {
-            let name = node.dialer.cluster().server(server).map(|it| it.name.clone());
-            return tracing::warn!(server = name, "cannot make a new connection");
+        match answered {
+            Some(answered) if answered != incarnation => return None,
+            Some(_) => doubters.into_iter().for_each(|it| tell(it, Gossip::Linkable { server })),
+            None if 2 * node.checks.unlinkable.lock().len() < servers
+                || hearsay.is_vouched_for.load(Relaxed) =>
+            {
+                let name = cluster.server(server).map(|it| it.name.clone());
+                tracing::warn!(server = name, "cannot make a new connection");
+                return Some(Gossip::Farewell { from });
+            }
+            None => {}
         }
     }
 }

@@ -35,7 +35,7 @@ mod superblock;
 mod sweep;
 mod witness;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
@@ -137,8 +137,7 @@ struct Node {
     witness_callers: mpsc::Sender<baton_net::Connection>,
     /// To each other server.
     peers: Mutex<BTreeMap<ShardId, mpsc::Sender<Gossip>>>,
-    /// The servers with which the last try to make a new connection failed.
-    unlinkable: Mutex<BTreeSet<ShardId>>,
+    checks: gossip::Checks,
     reach: reach::Reach,
 }
 
@@ -220,7 +219,7 @@ impl Server {
             monitor,
             balancer,
             peers: Mutex::default(),
-            unlinkable: Mutex::default(),
+            checks: Default::default(),
             reach: Default::default(),
         });
         node.adopt_roster(roster);

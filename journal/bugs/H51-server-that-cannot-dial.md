@@ -1,0 +1,20 @@
+# H51. A server that could make no new connections kept its shard
+
+## How it showed
+One server of three could be dialled, but its own dials were lost, as when a machine has run out of ports. After another shard had changed hands, a rename between the two never returned.
+
+## Cause
+Its old connections carried its heartbeats, and the others' checks ([H9](H9-server-that-cannot-work.md)) reached it. It saw that its own checks all failed, but did nothing, since the others might all have been at fault.
+
+## Fix
+A server whose check of another fails tells the rest. They check that one at once, and say if they succeed. If one does, the fault is not there, and the first server ends its heartbeats however many it cannot dial.
+So it loses its shards as if it were cut off (`nodes/server/src/gossip.rs`).
+
+## Cost
+Three new messages between servers, in wire version 13. Of two servers, neither can tell whose fault it is.
+
+## Tests
+The case `server_makes_no_new_connections`.
+
+## Attack
+When two servers of three took no new connections, nobody vouched for them, and no shard changed hands.
