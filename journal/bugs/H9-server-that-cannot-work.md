@@ -11,23 +11,30 @@ Each of these faults is turned into one that takeovers already handle, so the fa
 
 - **A part of the store.** When an operation is late, the server tries a tiny read of its object, and asks the others to. If theirs are answered for a second and its own is not, it counts as
   cut off from the store until it is (`nodes/server/src/reach.rs`).
-- **New connections.** Servers dial each other afresh every second. After three failures a server stops sending heartbeats to the other, as if a cable had broken, unless that is true of half of
-  the cluster (`gossip.rs`).
+- **New connections.** Servers dial each other afresh twice a second, and at once if a third has failed to. After three failures a server says farewell and stops sending heartbeats to the other, as if a cable had broken, unless that is true of half of
+  the cluster (`gossip.rs`). A write then waits about 3.5 s. It waited 5.2 s while the checks were half as frequent, the retries came one after another, and the silence had to be waited out.
 - **Clocks.** A server whose clock is over five minutes from a majority's goes by theirs, for credentials and for all else (`clocks.rs`).
   Half of the servers are enough for a time on which a majority has agreed before, so of two servers the one whose clock jumps goes by the other. Heartbeats say whether a clock has kept to that time, so a server that is restarted learns of it.
 - **A stopped thread.** A shard that has not reported for a second, while its thread was not ready to run, is given up and taken over (`failover.rs`).
-- **A spinning thread.** So is one whose thread has had 1.2 s of a processor without a report, outside any task of the quarantine. The thread is left with the lowest priority. A server does that once in ten minutes at most,
-  in case it was only long work.
+- **A spinning thread.** So is one whose thread has had 1.2 s of a processor without a report. The thread is left with the lowest priority. A server does that once in ten minutes at most,
+  in case it was only long work. If it spins in a request or a job, that first gets a strike which is not yet proven. The successor serves all else, and keeps that task waiting. It tries the task if the old thread finishes it after all,
+  or if nothing more is heard for 20 s. It refuses the task only once that has been stuck for 10 s, as before. No server dies of it.
 
 ## Cost
 Heartbeats carry the time, and there are two new messages between servers, so the wire's version is 11. With the word on an agreed time it is 13. Two servers alone cannot give each other up for taking no connections.
 
-Two parts are open. If both of two servers start with clocks that disagree, nothing tells which is right: to follow the earlier one would admit credentials that have expired. And a thread that spins within a task is left to the quarantine, which takes half a minute.
-To give it up within the bound would hand the same work to the next server every two seconds, until the first strike is written after ten, so one request could stop five servers where it now stops one.
+A strike says whether it is proven, in store format 12. Each check is two short connections.
+
+Three parts are open. If both of two servers start with clocks that disagree, nothing tells which is right: to follow the earlier one would admit credentials that have expired.
+A thread that spins in a replay, an import or a checkpoint is left for half a minute. Those have no budget, so an honest one may take seconds, and a successor would have to begin it again.
+And a second spin on one server within ten minutes is left as long.
 
 ## Tests
 The tests in `clocks.rs`, and the cases `server_cut_from_one_store_daemon`, `server_takes_no_new_connections`, `clock_of_one_server_jumps`, `one_of_two_servers_is_restarted_with_a_wrong_clock`, `stuck_shard_thread` and `spinning_shard_thread`.
-`so_does_one_that_starts_with_a_wrong_clock` is expected to fail, as is the end of `a_request_that_is_stuck_kills_one_server`.
+For a spin in a task, `a_request_that_is_stuck_is_refused_in_the_end_and_its_shard_serves_others_meanwhile` on real processes, and `a_suspect_is_neither_tried_nor_refused_and_goes_on_once_it_is_cleared` in the shard's `damage.rs`.
+`so_does_one_that_starts_with_a_wrong_clock` is expected to fail.
 
 ## Attack
-Five servers with TLS shared four cores with sixteen spinning processes for 40 s. No detector fired, and no shard changed hands. A busy Ceph was not tried.
+Five servers with TLS shared four cores with sixteen spinning processes for 40 s. No detector fired, and no shard changed hands. Nor did any with 48 such processes. A busy Ceph was not tried.
+A mount's clock was put 30 years ahead and back, and a server's 60 years back. One gateway of two was given a wrong clock, a read-only or an empty store, no descriptors, or lost its large packets. No call failed or hung.
+What did hang is in [H51](H51-server-that-cannot-dial.md), [H53](H53-large-writes-to-the-store.md) and [H54](H54-no-relay-helps.md).

@@ -2,7 +2,8 @@
 //!
 //! The shard shows what it is working on in a [`CurrentTask`], where its driver can see it even if
 //! the work never returns. The driver keeps the tasks that have proved fatal in the store, and gives
-//! them to each later start of the shard, which refuses them untried.
+//! them to each later start of the shard, which refuses them untried. A task that has only been
+//! spinning for a moment is a **suspect**: it waits until its first attempt has ended, or proved fatal.
 
 use std::fmt;
 use std::sync::{Arc, Mutex, PoisonError};
@@ -53,6 +54,11 @@ impl Task {
     pub fn of_term(action: Action, target: Id, term: u64) -> Task {
         Task { action, target, call: Some((SessionId(0), Seq(term))) }
     }
+
+    /// Only these have no budget, so that one step may well take seconds.
+    pub fn is_of_a_term(&self) -> bool {
+        matches!(self.action, Action::Replay | Action::Import | Action::Checkpoint)
+    }
 }
 
 impl fmt::Display for Task {
@@ -87,6 +93,7 @@ impl CurrentTask {
 pub struct Quarantine {
     current: CurrentTask,
     fatal: Vec<Task>,
+    suspects: Vec<Task>,
 }
 
 impl Quarantine {
@@ -98,18 +105,19 @@ impl Quarantine {
         self.fatal = fatal;
     }
 
-    /// A program that tries again sends a new request. So once two requests have been fatal with
-    /// the same action on the same file, all such requests are refused.
+    pub fn set_suspects(&mut self, suspects: Vec<Task>) {
+        self.suspects = suspects;
+    }
+
+    /// Whether it is not refused, and would be if the suspects were fatal.
+    pub fn suspects(&self, task: Task) -> bool {
+        !self.suspects.is_empty()
+            && !self.refuses(task)
+            && is_covered(task, self.fatal.iter().chain(&self.suspects))
+    }
+
     fn refuses(&self, task: Task) -> bool {
-        let mut alike =
-            self.fatal.iter().filter(|it| (it.action, it.target) == (task.action, task.target));
-        match task.action {
-            // A strike in this very term is for a step that was slow, and has ended after all.
-            Action::Replay | Action::Import | Action::Checkpoint => {
-                alike.filter(|it| **it != task).nth(1).is_some()
-            }
-            _ => alike.clone().any(|it| *it == task) || alike.nth(1).is_some(),
-        }
+        is_covered(task, self.fatal.iter())
     }
 
     /// The directories whose dirty keys may not be written back.
@@ -149,6 +157,17 @@ impl Quarantine {
 
     pub fn end(&self) {
         self.current.set(None);
+    }
+}
+
+/// A program that tries again sends a new request. So once two requests have been fatal with
+/// the same action on the same file, all such requests are refused.
+fn is_covered<'a>(task: Task, fatal: impl Iterator<Item = &'a Task> + Clone) -> bool {
+    let mut alike = fatal.filter(|it| (it.action, it.target) == (task.action, task.target));
+    match task.is_of_a_term() {
+        // A strike in this very term is for a step that was slow, and has ended after all.
+        true => alike.filter(|it| **it != task).nth(1).is_some(),
+        false => alike.clone().any(|it| *it == task) || alike.nth(1).is_some(),
     }
 }
 

@@ -155,6 +155,12 @@ impl Shard {
         self.cx.quarantine.set_fatal(fatal);
     }
 
+    /// The tasks in which an earlier start of the shard is spinning. They wait until they are named no more.
+    pub fn set_suspects(&mut self, suspects: Vec<Task>) {
+        self.cx.quarantine.set_suspects(suspects);
+        self.cx.waiting.wake(Wait::Suspicion);
+    }
+
     /// The servers that exist, each known by its own shard, and the one that runs this shard. Without
     /// this call, or with fewer than three servers, the shard answers nothing early.
     pub fn use_witnesses(&mut self, mut servers: Vec<ShardId>, host: ShardId) {
@@ -617,6 +623,7 @@ impl Shard {
         let done = match job {
             _ if !is_ours => Ok(()),
             _ if !cx.is_serving() && !serves_reads => Err(Wait::Log.into()),
+            _ if cx.quarantine.suspects(job.task()) => Err(Wait::Suspicion.into()),
             _ if cx.quarantine.begin(job.task()).is_err() => {
                 if let MaintenanceJob::ExplainAbsence(home) = job {
                     cache.explain(home, Evidence::Unreadable, &cx.state.own.dirty, &mut cx.io);

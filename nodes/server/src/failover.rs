@@ -9,7 +9,7 @@ use baton_failover::{
     Config, Effect, FailoverMonitor, Heartbeat, Host, Input, NoAnswer, StoreHeartbeat,
 };
 use baton_net::problems::Kind;
-use baton_net::{Cluster, Connection, clock};
+use baton_net::{Cluster, Connection, LARGE, clock};
 use baton_protocol::{ShardId, Tick};
 use baton_shard::Claim;
 use baton_store::{Condition, StoreError};
@@ -33,8 +33,8 @@ const NAP: Duration = Duration::from_millis(50);
 /// thread has not run for this many rounds and this long, the shard is started anew.
 const HALTED_ROUNDS: u32 = 8;
 const HALTED: Duration = Duration::from_secs(1);
-/// So it is if its thread has had this much of a processor without a word, and outside any task. A
-/// task that spins is the quarantine's: to hand it on before it has its strike would stop more servers.
+/// So it is if its thread has had this much of a processor without a word. A task that it is in must have
+/// a strike first, or it would stop the successor too.
 const SPINNING: Duration = Duration::from_millis(1200);
 /// That may only have been long work, which the successor has too. So it is not done again for this long.
 const SPINNING_GAP: Duration = Duration::from_secs(600);
@@ -68,7 +68,7 @@ struct Quiet {
     rounds: u32,
     /// Those of them, on end, in which its thread was not running or ready to.
     halted_rounds: u32,
-    /// Its thread's processor time when it was first seen outside any task, if it has been ever since.
+    /// Its thread's processor time when it was first seen outside any long task, if it has been ever since.
     spinning_from: Option<Duration>,
 }
 
@@ -194,14 +194,14 @@ impl FailoverDriver {
             Effect::WriteStoreHeartbeat(store_heartbeat) => self.ask_store(async move {
                 node.reach.until_whole().await;
                 let key = StoreHeartbeat::key(node.me.shard);
-                let written =
-                    objects::put(&*node.store, &key, &store_heartbeat, Condition::Always).await;
+                let padded = (store_heartbeat, vec![0_u8; LARGE]);
+                let written = objects::put(&*node.store, &key, &padded, Condition::Always).await;
                 Input::StoreHeartbeatWritten(written.map_err(|_| NoAnswer))
             }),
             Effect::ReadStoreHeartbeat(server) => self.ask_store(async move {
                 let read = objects::get(&*node.store, &StoreHeartbeat::key(server)).await;
                 let store_heartbeat = read
-                    .map(|found| found.map(|(store_heartbeat, _)| store_heartbeat))
+                    .map(|found| found.map(|(padded, _): ((_, Vec<u8>), _)| padded.0))
                     .map_err(|_| NoAnswer);
                 Input::StoreHeartbeatRead { server, store_heartbeat }
             }),
@@ -266,12 +266,14 @@ impl FailoverDriver {
             quiet.halted_rounds = if is_halted { quiet.halted_rounds + 1 } else { 0 };
             let has_halted = quiet.halted_rounds >= HALTED_ROUNDS && now - quiet.since >= HALTED;
             let may_spin = quiet.rounds > 2 && !is_halted && hosted.reading().status.serving;
-            let used = may_spin.then(|| hosted.time_outside_a_task()).flatten();
+            let used = may_spin.then(|| hosted.time_within_budgets()).flatten();
             quiet.spinning_from = used.and(quiet.spinning_from).or(used);
             let spins =
                 used.zip(quiet.spinning_from).is_some_and(|(to, from)| to >= from + SPINNING)
                     && now >= self.lets_spin_until;
-            if (has_halted || spins) && self.abandoned.len() < ABANDONED_MAX {
+            if self.abandoned.len() < ABANDONED_MAX
+                && (has_halted || spins && hosted.warn_successors())
+            {
                 // To its successor it is a frozen server like any other, and the fence stops it.
                 let why = if spins { "is spinning" } else { "has stopped running" };
                 warn!(%shard, "giving the shard up, because its thread {why}");

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::anyhow;
+use baton_net::LARGE;
 use baton_protocol::codec;
 use baton_store::{Condition, Store, StoreError, StoreOp, StoreReply, StoreResult, Version};
 use serde::Serialize;
@@ -17,9 +18,11 @@ pub async fn execute(store: &dyn Store, op: StoreOp) -> StoreResult {
     tokio::time::timeout(PATIENCE, store.execute(op)).await.unwrap_or_else(timed_out)
 }
 
-/// Whether the store says anything about this object, or its absence, to a read that costs it nothing.
+/// Whether the store says anything about this object, or its absence, to a read that costs it next to nothing.
+/// The answer may need a large packet.
 pub async fn is_within_reach(store: &dyn Store, key: &str) -> bool {
-    let read = execute(store, StoreOp::GetRange { key: key.into(), offset: 0, len: 1 }).await;
+    let read =
+        execute(store, StoreOp::GetRange { key: key.into(), offset: 0, len: LARGE as _ }).await;
     !matches!(read, Err(StoreError::Unavailable(_)))
 }
 

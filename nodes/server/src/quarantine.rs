@@ -13,6 +13,8 @@ use crate::objects;
 const STRIKES_MAX: usize = 256;
 /// A task is tried again after this long, in case its cause has gone. If not, that costs one server.
 const STRIKE_LIFE: Duration = Duration::from_secs(24 * 3600);
+/// Longer than servers' clocks can differ.
+const UNPROVEN_LIFE: Duration = Duration::from_secs(600);
 
 /// One attempt at a task that aborted its server, or got stuck.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +23,8 @@ pub struct Strike {
     pub number: u64,
     pub task: Task,
     pub at: Timestamp,
+    /// Otherwise it has only spun for so long that its shard was given up, and may yet end.
+    pub is_proven: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,12 +73,18 @@ impl Strikes {
     /// The tasks that must not be tried now. A strike from a clock that was far ahead has expired too.
     pub fn fatal(&self, now: Timestamp) -> Vec<Task> {
         let mut fatal = Vec::new();
-        for Strike { task, at, .. } in &self.0 {
+        for Strike { task, at, .. } in self.0.iter().filter(|it| it.is_proven) {
             if Duration::from_nanos(now.0.abs_diff(at.0)) < STRIKE_LIFE && !fatal.contains(task) {
                 fatal.push(*task);
             }
         }
         fatal
+    }
+
+    pub(crate) fn unproven(&self, now: Timestamp) -> impl Iterator<Item = &Strike> {
+        let is_recent =
+            move |it: &Strike| Duration::from_nanos(now.0.abs_diff(it.at.0)) < UNPROVEN_LIFE;
+        self.0.iter().filter(move |it| !it.is_proven && is_recent(it))
     }
 }
 
@@ -88,7 +98,7 @@ mod tests {
     #[test]
     fn a_strike_expires() {
         let task = Task { action: Action::WriteBack, target: Id::ROOT, call: None };
-        let strikes = Strikes(vec![Strike { number: 1, task, at: Timestamp(0) }]);
+        let strikes = Strikes(vec![Strike { number: 1, task, at: Timestamp(0), is_proven: true }]);
         let life = STRIKE_LIFE.as_nanos() as i64;
         let fatal_at = |now| strikes.fatal(Timestamp(now)).len();
         assert_eq!([-life, 0, life - 1, life].map(fatal_at), [0, 1, 1, 0]);

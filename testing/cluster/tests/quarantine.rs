@@ -3,7 +3,7 @@
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use baton_testing::{Cluster, eventually, syncfs};
 
@@ -50,28 +50,17 @@ fn a_request_that_aborts_kills_one_server_and_a_program_that_insists_only_one_mo
 }
 
 #[test]
-fn a_request_that_is_stuck_kills_one_server() {
+fn a_request_that_is_stuck_is_refused_in_the_end_and_its_shard_serves_others_meanwhile() {
     let cluster = cluster("spin:Change of i05 ");
-    let began = Instant::now();
     std::thread::scope(|scope| {
         let call = scope.spawn(|| chmod(&cluster, "poisoned"));
-        // The server would end by itself, but only after half a minute.
-        let mut spared = SERVERS.to_vec();
-        eventually("the call returns", || {
-            let is_stuck = |server: &mut &str| cluster.log(server).contains("this task is fatal");
-            spared.extract_if(.., is_stuck).for_each(|server| cluster.kill(server));
-            call.is_finished() || spared.is_empty()
-        });
-        assert_eq!(spared.len(), 2);
+        eventually("the shard is given up", || has_logged(&cluster, "its thread is spinning"));
+        assert_eq!(chmod(&cluster, "sound"), None);
         assert_eq!(call.join().unwrap(), EIO);
     });
-    assert_eq!(chmod(&cluster, "sound"), None);
-    baton_known_bugs::expect_failure("H9", "stood still", || {
-        assert!(
-            began.elapsed() < Duration::from_secs(3),
-            "the shard stood still for longer than its bound"
-        );
-    });
+    assert!(has_logged(&cluster, "this task is fatal"), "it was refused on a suspicion");
+    let spun = SERVERS.map(|server| cluster.log(server).matches("its thread is spinning").count());
+    assert_eq!((spun.iter().sum(), alive(&cluster)), (1_usize, 3));
 }
 
 #[test]
@@ -82,7 +71,11 @@ fn a_request_that_takes_all_of_its_servers_memory_kills_one_server() {
     let cluster = builder.leases(Duration::from_secs(1), Duration::from_secs(10)).start();
     cluster.baton(&["balancer", "off"]);
     fs::create_dir(cluster.mount(0).join("poisoned")).unwrap();
-    assert_eq!((chmod(&cluster, "poisoned"), alive(&cluster)), (EIO, 2));
+    assert_eq!(chmod(&cluster, "poisoned"), EIO);
+    // Its shard may have been given up, and the call refused, while it was still swelling.
+    eventually("its server dies", || alive(&cluster) < 3);
+    let struck = SERVERS.map(|server| cluster.log(server).matches("this task is fatal").count());
+    assert_eq!((struck.iter().sum(), alive(&cluster)), (1_usize, 2));
 }
 
 #[test]

@@ -20,10 +20,10 @@ use crate::format::Key;
 use crate::interface::{Config, Event, Limits};
 use crate::io::{Answer, Io, LogIo, Purpose, StoreRefusal};
 use crate::log::{Log, Recovered, Recovery};
-use crate::quarantine::Quarantine;
+use crate::quarantine::{Quarantine, Task};
 use crate::state::{Edit, Lsn, ServiceTime, State};
 use crate::timing::Timing;
-use crate::waiting::{Wait, Waiting};
+use crate::waiting::{Halt, Wait, Waiting};
 
 /// How long a warning of a takeover lasts, unless it is repeated.
 const WARNING: Duration = Duration::from_millis(500);
@@ -204,6 +204,14 @@ impl Context {
     fn fit_dirty_ceiling(&mut self, most: usize) {
         let ceiling = most.min(self.writable_bytes() + DIRTY_BYTES_MIN);
         self.dirty_ceiling = ceiling.max(self.config.limits.dirty_bytes);
+    }
+
+    /// `Ok` if the quarantine lets the task be tried now.
+    pub fn begin_task(&self, task: Task) -> Result<(), Halt> {
+        if self.quarantine.suspects(task) {
+            return Err(Wait::Suspicion.into());
+        }
+        Ok(self.quarantine.begin(task)?)
     }
 
     /// `Ok` if the log can take a change now.

@@ -144,7 +144,7 @@ impl Handler<'_> {
         if let Op::Flush(flush) = op {
             self.cx.quarantine.check_flush(flush.id, session)?;
         }
-        self.cx.quarantine.begin(Task::for_call(Action::Change, op.target(), admitted.call()))?;
+        self.cx.begin_task(Task::for_call(Action::Change, op.target(), admitted.call()))?;
         let new_token = Token(admitted.request.seq.0);
         if self.cx.store_is_full() && op.properties().takes_room {
             return Err(Error::NoSpace.into());

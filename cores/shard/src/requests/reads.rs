@@ -26,7 +26,7 @@ const SETTLING_NANOS: i64 = 1_000_000_000;
 impl Handler<'_> {
     pub(super) fn read(&mut self, admitted: &Admitted) -> Result<Response, Halt> {
         let (session, op) = (admitted.session, &admitted.request.op);
-        self.cx.quarantine.begin(Task::for_call(Action::Read, op.target(), admitted.call()))?;
+        self.cx.begin_task(Task::for_call(Action::Read, op.target(), admitted.call()))?;
         let outcome = match *op {
             Op::Locate { id } => Outcome::Owner {
                 shard: self.cx.config.id,

@@ -132,7 +132,7 @@ impl Participant {
         has_room: bool,
     ) -> Result<(), Halt> {
         let (call, answered_below) = (command.call, command.answered.floor());
-        cx.quarantine.begin(Task::for_call(Action::Finish, id, call))?;
+        cx.begin_task(Task::for_call(Action::Finish, id, call))?;
         cx.may_change()?;
         let mut draft = Draft::of(cx, cache);
         draft.heeds_intents = false;
@@ -236,7 +236,7 @@ fn prepare(
     command: &TxnCommand,
     steps: &[Step],
 ) -> Result<(), Halt> {
-    cx.quarantine.begin(Task::for_call(Action::Prepare, id, command.call))?;
+    cx.begin_task(Task::for_call(Action::Prepare, id, command.call))?;
     let TxnCommand { txn, coordinator, call, part, .. } = *command;
     match cx.state.own.intents.get(&(id, call)) {
         Some(intent) if intent.txn == txn => return Ok(()),

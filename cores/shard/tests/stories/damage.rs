@@ -894,3 +894,20 @@ fn a_replay_goes_on_after_a_step_that_was_so_slow_that_it_got_a_strike() {
         assert_eq!(stage.names(at, Id::ROOT), ["shot"]);
     }
 }
+
+#[test]
+fn a_suspect_is_neither_tried_nor_refused_and_goes_on_once_it_is_cleared() {
+    let mut stage = Stage::new();
+    let [shot, other] = ["shot", "other"].map(|it| stage.make(A, Id::ROOT, it, Kind::Directory).id);
+    stage.pass(3 * SECOND);
+    let suspect =
+        |seq| Task { action: Action::Change, target: shot, call: Some((SessionId(9), seq)) };
+    stage.set_suspects(A, vec![suspect(Seq(1)), suspect(Seq(2))]);
+    let request = stage.ask(WRITER, A, chmod(shot, 0o700));
+    assert!(stage.call(WRITER, A, chmod(other, 0o700)).outcome.is_ok());
+    stage.pass(5 * SECOND);
+    assert!(stage.reply(WRITER, A, &request).is_none());
+    stage.set_suspects(A, Vec::new());
+    stage.pass(SECOND);
+    assert!(stage.reply(WRITER, A, &request).is_some_and(|it| it.outcome.is_ok()));
+}

@@ -254,6 +254,10 @@ impl Stage {
         self.starts[at].1.set_room(room);
     }
 
+    pub fn set_suspects(&mut self, at: usize, suspects: Vec<baton_shard::Task>) {
+        self.starts[at].1.set_suspects(suspects);
+    }
+
     pub fn status(&self, at: usize) -> baton_shard::Status {
         self.starts[at].1.status(self.now)
     }

@@ -21,7 +21,7 @@ use baton_protocol::message::{Request, ToShard};
 use baton_protocol::store::StoreOp;
 use baton_protocol::witness::ToWitness;
 use baton_protocol::{Op, ShardId, Tick};
-use baton_shard::{Canary, Config, Effect, Event, Input, Shard, Stop, Task};
+use baton_shard::{Canary, Config, Effect, Event, Input, Shard, Stop};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -33,6 +33,7 @@ use super::links::{Core, Links, SLICE};
 use super::meter::{Meter, Reading};
 use super::patience::Patience;
 use super::pending_moves::PendingMoves;
+use super::watchdog::{Suspicion, Verdicts};
 use super::{Command, canary, peer, watchdog};
 use crate::failover::News;
 use crate::{Node, history, reach, witness};
@@ -57,8 +58,7 @@ pub struct Driver {
     id: ShardId,
     nonce: u64,
     shard: Shard,
-    /// The tasks that have killed servers.
-    fatal: watch::Receiver<Vec<Task>>,
+    verdicts: watch::Receiver<Verdicts>,
     effects: Vec<Effect>,
     links: Links,
     /// When the turn began, if it has slices left.
@@ -88,10 +88,11 @@ impl Driver {
         (config, new): (Config, fn(Config) -> Shard),
         commands: mpsc::Sender<Command>,
         reading: watch::Sender<Reading>,
+        suspicion: Arc<Suspicion>,
     ) -> Driver {
         let (id, nonce, shard) = (config.id, config.nonce, new(config));
         Driver {
-            fatal: watchdog::start(node.clone(), id, shard.current_task()),
+            verdicts: watchdog::start(node.clone(), id, shard.current_task(), suspicion),
             node,
             id,
             nonce,
@@ -121,8 +122,8 @@ impl Driver {
     }
 
     pub async fn run(mut self, mut commands: mpsc::Receiver<Command>) {
-        let _ = tokio::time::timeout(QUARANTINE_WAIT, self.fatal.changed()).await;
-        self.fatal.mark_changed();
+        let _ = tokio::time::timeout(QUARANTINE_WAIT, self.verdicts.changed()).await;
+        self.verdicts.mark_changed();
         let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
         let stop = loop {
             // Turns are bounded here. Tokio's own budget would make ready links look idle.
@@ -155,8 +156,10 @@ impl Driver {
         mut timer: Pin<&mut Sleep>,
     ) -> Poll<ControlFlow<Stop>> {
         let began = clock::tick();
-        if self.fatal.has_changed().is_ok_and(|has_changed| has_changed) {
-            self.shard.set_quarantine(self.fatal.borrow_and_update().clone());
+        if self.verdicts.has_changed().is_ok_and(|has_changed| has_changed) {
+            let Verdicts { fatal, suspects } = self.verdicts.borrow_and_update().clone();
+            self.shard.set_quarantine(fatal);
+            self.shard.set_suspects(suspects);
         }
         self.shard.set_room(self.node.room.load(Relaxed));
         self.take_store_results(cx);

@@ -20,7 +20,7 @@ use baton_net::Connection;
 use baton_net::admin::Evicted;
 use baton_protocol::message::Rights;
 use baton_protocol::{Eviction, SessionId, ShardId, Sighting};
-use baton_shard::{ClientStatus, Config, CurrentTask, Input, Shard};
+use baton_shard::{ClientStatus, Config, CurrentTask, Input, Shard, Task};
 pub use meter::Reading;
 use rustix::param::clock_ticks_per_second;
 use rustix::process::{Pid, setpriority_process};
@@ -63,6 +63,7 @@ pub struct Hosted {
     reading: watch::Receiver<Reading>,
     stop: Arc<Notify>,
     thread: Arc<OnceLock<Thread>>,
+    suspicion: Arc<watchdog::Suspicion>,
 }
 
 struct Thread {
@@ -113,11 +114,13 @@ impl Hosted {
             reading,
             stop: Arc::default(),
             thread: Arc::default(),
+            suspicion: Arc::default(),
         };
-        let thread = hosted.thread.clone();
+        let (thread, suspicion) = (hosted.thread.clone(), hosted.suspicion.clone());
         let (stop, commands) = (hosted.stop.clone(), hosted.commands.clone());
         crate::on_own_thread(format!("shard-{id}"), async move || {
-            let driver = driver::Driver::new(node, (config, new), commands.clone(), publish);
+            let driver =
+                driver::Driver::new(node, (config, new), commands.clone(), publish, suspicion);
             if let Ok(own) = std::fs::read_link("/proc/thread-self") {
                 let stat = Path::new("/proc").join(own).join("stat");
                 thread.get_or_init(|| Thread { id: gettid(), stat, task: driver.current_task() });
@@ -141,12 +144,20 @@ impl Hosted {
         self.stat().is_some_and(|it| !it.starts_with('R'))
     }
 
-    /// The processor time that its thread has had, unless it is in a task that the quarantine covers.
-    pub fn time_outside_a_task(&self) -> Option<Duration> {
-        let stat =
-            self.stat().filter(|_| self.thread.get().is_some_and(|it| it.task.get().is_none()))?;
+    /// The processor time that its thread has had, unless it is in a task that may well be long.
+    pub fn time_within_budgets(&self) -> Option<Duration> {
+        let stat = self.stat().filter(|_| self.task().is_none_or(|(_, it)| !it.is_of_a_term()))?;
         let ticks = stat.split(' ').skip(11).take(2).map(|it| it.parse::<u64>().ok());
         Some(Duration::from_millis(ticks.sum::<Option<u64>>()? * 1000 / clock_ticks_per_second()))
+    }
+
+    /// Has the task in hand made a suspect, if there is one. Returns whether a successor would know of that.
+    pub fn warn_successors(&self) -> bool {
+        self.task().is_none_or(|(attempt, _)| self.suspicion.raise(attempt))
+    }
+
+    fn task(&self) -> Option<(u64, Task)> {
+        self.thread.get()?.task.get()
     }
 
     /// Its thread gets next to no processor that another wants.

@@ -3,10 +3,14 @@
 //! A death alone says nothing: a server that is killed from outside is also in the middle of
 //! something. So a task gets a **strike** only if the shard's thread is seen to panic or abort in it,
 //! or to be stuck in it, or if the process swells meanwhile. If such a task ends after all, its strike is withdrawn.
+//!
+//! A shard is given up long before its task counts as stuck. That task first gets a strike that is not
+//! yet proven, for which a successor neither tries nor refuses it.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use baton_net::clock;
@@ -23,6 +27,8 @@ use crate::{Node, resident_bytes};
 const GLANCE: Duration = Duration::from_millis(50);
 /// Well before a stuck shard ends the process.
 const STUCK_GLANCES: u32 = 200;
+/// A strike that has been neither proven nor withdrawn in so long has lost its watchdog, and is ignored.
+const SUSPICION: Duration = Duration::from_secs(20);
 /// How often the strikes are read again, in case an operator has cleared them.
 const REVIEW: Duration = Duration::from_secs(2);
 /// How long a dying thread keeps its process alive for the strike to be written.
@@ -31,6 +37,28 @@ const LAST_WORDS: Duration = Duration::from_secs(3);
 const ALIVE: u8 = 0;
 const DYING: u8 = 1;
 const RECORDED: u8 = 2;
+
+/// What the store says of a shard's tasks.
+#[derive(Clone, Default)]
+pub struct Verdicts {
+    pub fatal: Vec<Task>,
+    pub suspects: Vec<Task>,
+}
+
+/// Both are numbers of attempts, as [`CurrentTask`] gives them.
+#[derive(Default)]
+pub struct Suspicion {
+    raised: AtomicU64,
+    recorded: AtomicU64,
+}
+
+impl Suspicion {
+    /// Has the attempt given a strike, and returns whether the store has that yet.
+    pub fn raise(&self, attempt: u64) -> bool {
+        self.raised.store(attempt, SeqCst);
+        self.recorded.load(SeqCst) == attempt
+    }
+}
 
 thread_local! {
     /// It has no destructor, so that a signal handler may read it.
@@ -52,19 +80,25 @@ pub fn record_last_task() {
 
 /// Watches the shard that runs on this thread, from the server's main runtime. Gives the tasks that
 /// the shard must refuse, and ends when the receiver is dropped.
-pub fn start(node: Arc<Node>, shard: ShardId, current: CurrentTask) -> watch::Receiver<Vec<Task>> {
+pub fn start(
+    node: Arc<Node>,
+    shard: ShardId,
+    current: CurrentTask,
+    suspicion: Arc<Suspicion>,
+) -> watch::Receiver<Verdicts> {
     let fate = &*Box::leak(Box::new(AtomicU8::new(ALIVE)));
     FATE.set(Some(fate));
-    let (publish, fatal) = watch::channel(Vec::new());
+    let (publish, fatal) = watch::channel(Verdicts::default());
     let main = node.main.clone();
     main.spawn(review(node.clone(), shard, publish.clone()));
-    main.spawn(
-        async move { watch_over(&node, shard, (current, fate), || publish.is_closed()).await },
-    );
+    main.spawn(async move {
+        watch_over(&node, shard, (current, fate, &suspicion), || publish.is_closed()).await
+    });
     fatal
 }
 
-async fn review(node: Arc<Node>, shard: ShardId, publish: watch::Sender<Vec<Task>>) {
+async fn review(node: Arc<Node>, shard: ShardId, publish: watch::Sender<Verdicts>) {
+    let mut first_seen = BTreeMap::new();
     while !publish.is_closed() {
         match Strikes::read(&*node.spare_store, shard).await {
             Ok(strikes) => {
@@ -78,7 +112,14 @@ async fn review(node: Arc<Node>, shard: ShardId, publish: watch::Sender<Vec<Task
                         detail,
                     );
                 }
-                publish.send_replace(fatal);
+                let now = clock::tick();
+                let since = |it: &Strike| (it.number, *first_seen.get(&it.number).unwrap_or(&now));
+                first_seen = strikes.unproven(clock::wall()).map(since).collect();
+                let live = strikes
+                    .unproven(clock::wall())
+                    .filter(|it| now - first_seen[&it.number] < SUSPICION);
+                publish
+                    .send_replace(Verdicts { fatal, suspects: live.map(|it| it.task).collect() });
             }
             Err(error) => tracing::debug!(%shard, %error, "cannot read the quarantine"),
         }
@@ -89,7 +130,7 @@ async fn review(node: Arc<Node>, shard: ShardId, publish: watch::Sender<Vec<Task
 async fn watch_over(
     node: &Node,
     shard: ShardId,
-    (current, fate): (CurrentTask, &AtomicU8),
+    (current, fate, suspicion): (CurrentTask, &AtomicU8, &Suspicion),
     has_stopped: impl Fn() -> bool,
 ) {
     let (mut last_seen, mut glances, mut recorded) = (None, 0, None);
@@ -109,8 +150,10 @@ async fn watch_over(
         size = size.or(now);
         let swells =
             now.zip(size).is_some_and(|(now, was)| now > was + node.memory.runaway_bytes());
-        let is_fatal = is_dying || glances > STUCK_GLANCES || swells;
-        let due = seen.filter(|_| is_fatal).map(|(_, task)| Strike { number, task, at });
+        let is_proven = is_dying || glances > STUCK_GLANCES || swells;
+        let due =
+            seen.filter(|(attempt, _)| is_proven || *attempt == suspicion.raised.load(SeqCst));
+        let due = due.map(|(_, task)| Strike { number, task, at, is_proven });
         if due != recorded || (due.is_none() && !written.is_empty()) {
             written.extend(due.map(|strike| strike.number).filter(|it| !written.contains(it)));
             if let Err(error) = Strikes::replace(&*node.spare_store, shard, &written, due).await {
@@ -118,9 +161,12 @@ async fn watch_over(
                 continue;
             }
             (recorded, written) = (due, Vec::from_iter(due.map(|strike| strike.number)));
-            if let Some(Strike { task, .. }) = due {
+            if let Some(Strike { task, is_proven: true, .. }) = due {
                 tracing::error!(%shard, %task, "this task is fatal, and will be refused");
             }
+        }
+        if let Some(((attempt, _), _)) = seen.zip(recorded) {
+            suspicion.recorded.store(attempt, SeqCst);
         }
         if is_dying {
             fate.store(RECORDED, SeqCst);
