@@ -255,12 +255,14 @@ impl Liveness {
     }
 
     /// An importer hears only of the sessions that have capabilities, and nobody gets one in a grace.
-    /// So the holds must say which writers were heard in it, or were excused.
+    /// So the holds must say which writers were heard in it, or were excused in it.
     pub fn export(&self, cx: &mut Context, sessions: &Sessions, region: &Region) {
         let holds = cx.clocks_mut().holds.range_mut((region.root, SessionId(0))..);
         for (&(id, writer), hold) in holds.take_while(|((id, _), _)| id.is_under(&region.root)) {
             if let Some(graced) = hold.graced.filter(|_| region.contains(&id)) {
-                let is_excused = self.unnotified.iter().any(|it| it.writers.contains(&writer));
+                // An excuse that came with a later move says nothing of the grace.
+                let mut excuses = self.unnotified.iter().filter(|it| it.since < graced);
+                let is_excused = excuses.any(|it| it.writers.contains(&writer));
                 let heard = if is_excused { graced } else { last_heard(sessions, writer) };
                 hold.heard = hold.heard.max(heard.min(graced));
             }

@@ -320,6 +320,26 @@ fn a_move_just_after_a_takeover_gives_a_dead_writer_no_second_read_lease() {
 }
 
 #[test]
+fn nor_do_two_moves_in_a_row() {
+    tell(async |stage| {
+        let (writer, file) = stage.writer();
+        file.write(0..4).await.unwrap();
+        stage.cluster.kill_client(&writer);
+        sleep(secs(1)).await;
+        let file = stage.cluster.client().open(stage.file, Access::Read);
+        sleep(secs(1)).await;
+        let paused = stage.cluster.pause_server(stage.server_of(A));
+        let moves = async {
+            stage.move_to(B).await;
+            stage.move_to(A).await;
+        };
+        let (took, ()) = futures::join!(timed(file.read(0..4)), moves);
+        assert!(took < ms(3500), "the read took {took:?}");
+        paused.heal();
+    });
+}
+
+#[test]
 fn nor_does_a_resignation_just_after_a_takeover() {
     tell(async |stage| {
         let (writer, file) = stage.writer();
