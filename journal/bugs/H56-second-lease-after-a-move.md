@@ -18,4 +18,5 @@ A hold and `Silences` have a new field, so the store's format is 12 and the wire
 `a_move_just_after_a_takeover_gives_a_dead_writer_no_second_read_lease` in `testing/sim/tests/stories/takeovers.rs`, and the two stories after it.
 
 ## Attack
-A second move still gave that read lease, which is [H72](H72-two-moves-after-a-takeover.md). The stories of a resignation and of a writer that was heard in the grace each fail with their part of the fix taken out.
+A second move still gave that read lease, which is [H72](H72-two-moves-after-a-takeover.md). Two of the stories passed with their part of the fix taken out.
+That of a resignation now reads in time to fail. `an_export_tells_of_a_writer_that_was_heard_or_excused_in_the_grace_and_of_no_other` in `liveness.rs` covers the other part.

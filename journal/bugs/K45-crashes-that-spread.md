@@ -22,3 +22,5 @@ Three new actions in the stored strikes. Calls on a directory whose import is re
 ## Attack
 A kill or a restart leaves no strike, unless one step has been stuck for 10 s. But a step that is so slow and then ends has its strike for a moment, and the rest of the same replay was refused for it, with no death at all.
 A shard whose checkpoint always took that long could not have started. A strike from the running term no longer counts. The test is `a_replay_goes_on_after_a_step_that_was_so_slow_that_it_got_a_strike`.
+
+The test of memory never ends if a swelling gives no strike.

@@ -402,4 +402,32 @@ mod tests {
         pass(&mut cx, LEASE / 2);
         assert!(liveness.is_silent(&cx, &sessions, id, WRITER));
     }
+
+    #[test]
+    fn an_export_tells_of_a_writer_that_was_heard_or_excused_in_the_grace_and_of_no_other() {
+        for (was_heard, excused_after) in
+            [(true, None), (false, Some(LEASE / 4)), (false, Some(LEASE * 3 / 4)), (false, None)]
+        {
+            let (mut cx, mut sessions, mut liveness) =
+                (context(), Sessions::default(), Liveness::default());
+            let id = buffered_file(&mut cx);
+            let (region, began) = (cx.state.ownership.region(directory()), cx.served());
+            pass(&mut cx, excused_after.unwrap_or(LEASE / 2));
+            if excused_after.is_some() {
+                liveness.import(&cx, &sessions, OTHER_SHARD, &region);
+            }
+            if was_heard {
+                let link = crate::interface::LinkId(0);
+                sessions.link(&mut cx, link, identity(WRITER), ToClient::Resumed);
+            }
+            let graced = ServiceTime(began.0 + (LEASE / 2).as_nanos() as u64);
+            cx.clocks_mut().holds.get_mut(&(id, WRITER)).unwrap().graced = Some(graced);
+            liveness.export(&mut cx, &sessions, &region);
+            let counts = was_heard || excused_after.is_some_and(|it| it < LEASE / 2);
+            assert_eq!(
+                cx.state.own.holds[&(id, WRITER)].heard,
+                if counts { graced } else { began }
+            );
+        }
+    }
 }

@@ -365,14 +365,14 @@ fn nor_does_a_resignation_just_after_a_takeover() {
 /// The writer is heard only in the grace, and so has no capability that would go with the move.
 #[test]
 fn a_move_just_after_a_takeover_still_waits_for_a_writer_that_was_heard_in_the_grace() {
-    for pause in [ms(800), ms(900)] {
+    for pause in [ms(1200), ms(1600), ms(1900)] {
         tell(async move |stage| {
             let (writer, file) = stage.writer();
             let stamp = file.write(0..4).await.unwrap();
             let killed = stage.cluster.kill_server(stage.server_of(A));
             let read = async {
                 sleep(pause).await;
-                stage.cluster.pause_client(&writer).heal_after(ms(1500));
+                stage.cluster.pause_client(&writer).heal_after(ms(1200));
                 stage.move_to(B).await;
                 stage.cluster.client().open(stage.file, Access::Read).read(0..1).await
             };
