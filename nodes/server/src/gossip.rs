@@ -67,7 +67,7 @@ struct Hearsay {
     /// Those that have failed, and wait for the outcome of our next check.
     doubters: Mutex<BTreeSet<ShardId>>,
     is_doubted: Notify,
-    /// One has succeeded since we last asked.
+    /// One has succeeded since our own began to fail.
     is_vouched_for: AtomicBool,
 }
 
@@ -197,12 +197,13 @@ async fn check_new_connections(
     incarnation: u64,
 ) -> Option<Gossip> {
     let (from, hearsay) = (node.me.shard, node.checks.of(server));
-    let tell = |to: ShardId, gossip| _ = node.peers.lock().get(&to).map(|it| it.try_send(gossip));
+    let tell = |to, gossip| _ = node.peers.lock().get(&to).map(|it| it.try_send(gossip).is_ok());
     let check = async |turn: u32| {
         sleep(REDIAL * turn).await;
         // A handshake would take long on this thread, which naps.
         node.main.spawn(greet(node.clone(), server)).await.ok()?.ok().map(|(_, answered)| answered)
     };
+    let mut is_failing = false;
     loop {
         let cluster = node.dialer.cluster();
         let servers = cluster.servers.len();
@@ -212,11 +213,13 @@ async fn check_new_connections(
         let doubters = std::mem::take(&mut *hearsay.doubters.lock());
         let mut answered = check(0).await;
         if answered.is_none() {
-            hearsay.is_vouched_for.store(false, Relaxed);
+            // Checks that fail at once are over before any answer, which must then count for the next.
+            hearsay.is_vouched_for.fetch_and(is_failing, Relaxed);
             let others = cluster.servers.iter().filter(|it| it.shard != server);
             others.for_each(|it| tell(it.shard, Gossip::Unlinkable { from, server }));
             answered = join_all((0..RECHECKS).map(check)).await.into_iter().flatten().next();
         }
+        is_failing = answered.is_none();
         match answered {
             Some(answered) if answered != incarnation => return None,
             Some(_) => doubters.into_iter().for_each(|it| tell(it, Gossip::Linkable { server })),
