@@ -8,7 +8,7 @@ The fix of [H10](H10-large-packets.md) looks for a relay, and here every relay l
 
 ## Fix
 Each check of a new connection ([H9](H9-server-that-cannot-work.md)) is followed by an echo of 10,000 bytes. A server that answers a later greeting before the echo counts as one that takes no new connections:
-after three such checks the others stop talking to it, and take its shard (`nodes/server/src/gossip.rs`).
+after four such checks the others stop talking to it, and take its shard (`nodes/server/src/gossip.rs`).
 
 ## Cost
 A second short connection for each check. A cable between two servers that loses large packets now counts as broken. The takeover comes after up to five seconds, which is outside the bound for one fault.

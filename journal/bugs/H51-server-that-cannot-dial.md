@@ -17,4 +17,5 @@ Three new messages between servers, in wire version 13. Of two servers, neither 
 The case `server_makes_no_new_connections`.
 
 ## Attack
-When two servers of three took no new connections, nobody vouched for them, and no shard changed hands.
+When two servers of three took no new connections, nobody vouched for them, and no shard changed hands. A server with no free ports lost its shard within 3 s.
+When a fault of all new connections ended, checks that had begun before its end could cost one server its shard. So a verdict that rests on what has only just been learnt takes one more check.

@@ -11,7 +11,7 @@ Each of these faults is turned into one that takeovers already handle, so the fa
 
 - **A part of the store.** When an operation is late, the server tries a tiny read of its object, and asks the others to. If theirs are answered for a second and its own is not, it counts as
   cut off from the store until it is (`nodes/server/src/reach.rs`).
-- **New connections.** Servers dial each other afresh twice a second, and at once if a third has failed to. After three failures a server says farewell and stops sending heartbeats to the other, as if a cable had broken, unless that is true of half of
+- **New connections.** Servers dial each other afresh twice a second, and at once if a third has failed to. After four failures a server says farewell and stops sending heartbeats to the other, as if a cable had broken, unless that is true of half of
   the cluster (`gossip.rs`). A write then waits about 3.5 s. It waited 5.2 s while the checks were half as frequent, the retries came one after another, and the silence had to be waited out.
 - **Clocks.** A server whose clock is over five minutes from a majority's goes by theirs, for credentials and for all else (`clocks.rs`).
   Half of the servers are enough for a time on which a majority has agreed before, so of two servers the one whose clock jumps goes by the other. Heartbeats say whether a clock has kept to that time, so a server that is restarted learns of it.

@@ -29,7 +29,7 @@ const GREETING: Duration = Duration::from_secs(2);
 /// often, so that it makes one check in each [`REDIAL`] at most.
 const CHECK: Duration = Duration::from_millis(500);
 /// A check that has failed is made so many times more, each [`REDIAL`] after the one before has begun.
-const RECHECKS: u32 = 2;
+const RECHECKS: u32 = 3;
 /// Enough for a packet of the echo to be sent again.
 const ECHO_HEAD_START: Duration = Duration::from_millis(400);
 
@@ -211,21 +211,27 @@ async fn check_new_connections(
         let pause = CHECK.max(REDIAL * servers as u32) - REDIAL;
         _ = timeout(pause, hearsay.is_doubted.notified()).await;
         let doubters = std::mem::take(&mut *hearsay.doubters.lock());
+        let are_most_linkable = || 2 * node.checks.unlinkable.lock().len() < servers;
         let mut answered = check(0).await;
+        let mut ends = false;
         if answered.is_none() {
             // Checks that fail at once are over before any answer, which must then count for the next.
             hearsay.is_vouched_for.fetch_and(is_failing, Relaxed);
             let others = cluster.servers.iter().filter(|it| it.shard != server);
             others.for_each(|it| tell(it.shard, Gossip::Unlinkable { from, server }));
+            let were_most_linkable = are_most_linkable();
             answered = join_all((0..RECHECKS).map(check)).await.into_iter().flatten().next();
+            ends = are_most_linkable() || hearsay.is_vouched_for.load(Relaxed);
+            // A fault of the whole network may have ended since the last check began.
+            if answered.is_none() && ends && !(were_most_linkable && are_most_linkable()) {
+                answered = check(0).await;
+            }
         }
         is_failing = answered.is_none();
         match answered {
             Some(answered) if answered != incarnation => return None,
             Some(_) => doubters.into_iter().for_each(|it| tell(it, Gossip::Linkable { server })),
-            None if 2 * node.checks.unlinkable.lock().len() < servers
-                || hearsay.is_vouched_for.load(Relaxed) =>
-            {
+            None if ends => {
                 let name = cluster.server(server).map(|it| it.name.clone());
                 tracing::warn!(server = name, "cannot make a new connection");
                 return Some(Gossip::Farewell { from });
