@@ -11,7 +11,7 @@ Each check of a new connection ([H9](H9-server-that-cannot-work.md)) is followed
 after four such checks the others stop talking to it, and take its shard (`nodes/server/src/gossip.rs`).
 
 ## Cost
-A second short connection for each check. A cable between two servers that loses large packets now counts as broken. The takeover comes after up to five seconds, which is outside the bound for one fault.
+A second short connection for each check. A cable between two servers that loses large packets now counts as broken. A write waits about 3.5 s for the takeover.
 Two servers alone cannot tell whose fault it is, and [keep to small packets](H54-no-relay-helps.md) instead.
 
 ## Tests

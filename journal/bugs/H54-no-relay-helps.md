@@ -12,7 +12,7 @@ Any greeting that fails has its way tested, and only an answer passes the test. 
 If that is answered twice, and an ordinary one between the two is not, new connections to that server keep to such segments until an ordinary echo gets through (`io/net/src/dialer/ways.rs`).
 
 ## Cost
-Such connections take more processor time, and stay as they are until they end. It takes about four seconds to find the remedy, which is outside the bound for one fault.
+Such connections take more processor time, and stay as they are until they end. It takes about three seconds to find the remedy.
 A filter that judges by what the sender hands to a virtual network card, which may be many segments at once, is not always got round.
 
 ## Tests

@@ -66,14 +66,17 @@ impl Pool {
 }
 
 /// Keeps a thread in each pool, and in the runtime's. One that has none, and can start none, ends the process.
-#[allow(clippy::disallowed_methods, reason = "this call waits for nothing")]
 pub async fn keep_pools_alive() {
-    let keep = async |pool: Option<Pool>| loop {
+    let pools = [Pool::Pages, Pool::Locks, Pool::Requests, Pool::Looks, Pool::Callers];
+    join_all(pools.map(Some).into_iter().chain([None]).map(keep_alive)).await;
+}
+
+#[allow(clippy::disallowed_methods, reason = "this call waits for nothing")]
+async fn keep_alive(pool: Option<Pool>) {
+    loop {
         _ = pool.map_or_else(|| tokio::task::spawn_blocking(|| ()), |it| it.run(|| ())).await;
         sleep(NUDGE).await;
-    };
-    let pools = [Pool::Pages, Pool::Locks, Pool::Requests, Pool::Looks, Pool::Callers];
-    join_all(pools.map(Some).into_iter().chain([None]).map(keep)).await;
+    }
 }
 
 /// If no thread can be started just now, the work waits for one.
