@@ -3,6 +3,9 @@
 //! A rename says what it expects to replace, and must look again if another got there first. A slow
 //! client, or one whose rename spans shards, could lose that race for ever. So losers queue, and the
 //! name is kept as it is for the first of them. Losing the queue in a move costs only another race.
+//!
+//! A turn is short, since the first loser may be dead. If all are too slow for theirs, none would ever win.
+//! So one that has been passed over may still win, as long as nobody else has.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -23,6 +26,8 @@ struct Queue {
     losers: VecDeque<SessionId>,
     /// Since when the name has been kept for the first loser.
     since: Tick,
+    /// Those whose turns have run out since the name last changed.
+    passed_over: Vec<SessionId>,
 }
 
 #[derive(Default)]
@@ -33,10 +38,14 @@ impl RenameQueue {
     pub fn taken(&mut self, name: (Id, NameHash), session: SessionId, now: Tick) -> bool {
         let Some(queue) = self.0.get_mut(&name) else { return false };
         let was_first = queue.losers.pop_front_if(|first| *first == session).is_some();
-        if was_first {
+        let was_late = std::mem::take(&mut queue.passed_over).contains(&session);
+        if was_late {
+            queue.losers.retain(|loser| *loser != session);
+        }
+        if was_first || was_late {
             queue.since = now;
         }
-        was_first
+        was_first || was_late
     }
 
     /// Whether the session must wait for other losers.
@@ -64,7 +73,8 @@ impl RenameQueue {
     pub fn skip_absent(&mut self, sessions: &Sessions, limit: Duration, now: Tick) {
         self.0.retain(|_, queue| {
             if now - queue.since > limit {
-                queue.losers.pop_front();
+                let late = queue.losers.pop_front();
+                queue.passed_over.extend(late.filter(|_| queue.passed_over.len() < LOSERS_MAX));
                 queue.losers.retain(|loser| sessions.is_linked(*loser));
                 queue.since = now;
             }
@@ -92,10 +102,12 @@ impl RenameQueue {
             let key = (dir, name.hashed());
             let has_lost = Draft::of(cx, cache).name(dir, key.1)?.map(|(_, entry)| entry) != *from;
             let (turns, since) = (&mut self.0, cx.now());
-            let first = turns.get(&key).and_then(|queue| queue.losers.front());
+            let ahead = turns.get(&key).filter(|queue| !queue.passed_over.contains(&session));
+            let first = ahead.and_then(|queue| queue.losers.front());
             let is_early = !has_lost && first.is_some_and(|first| *first != session);
             if (has_lost || is_early && has_intents) && turns.len() < NAMES_MAX {
-                let queue = turns.entry(key).or_insert(Queue { losers: VecDeque::new(), since });
+                let (losers, passed_over) = Default::default();
+                let queue = turns.entry(key).or_insert(Queue { losers, since, passed_over });
                 if queue.losers.len() < LOSERS_MAX && !queue.losers.contains(&session) {
                     queue.losers.push_back(session);
                 }

@@ -168,6 +168,27 @@ fn a_name_stays_hidden_until_the_abort_of_its_rename_is_durable() {
 }
 
 #[test]
+fn a_loser_that_comes_back_late_wins_if_nobody_else_has() {
+    let mut stage = Stage::new();
+    let root = Id::ROOT;
+    let latest = stage.make(A, root, "latest", Kind::File);
+    let losers = Vec::from_iter((10..20).map(|number| {
+        let from = number.to_string();
+        let entry = stage.make(A, root, &from, Kind::File);
+        (Client(number), Rename::plain((root, name(&from)), entry, (root, name("latest"))))
+    }));
+    for (loser, rename) in &losers {
+        let lost = stage.call(*loser, A, Op::Rename(Box::new(rename.clone())));
+        assert_eq!(lost.outcome, Err(Error::Raced));
+    }
+    stage.pass(LEASES.read);
+    let (first, rename) = losers[0].clone();
+    let again = Op::Rename(Box::new(Rename { replaced: Some(latest), ..rename }));
+    let again = stage.ask(first, A, again);
+    assert_eq!(stage.reply(first, A, &again).map(|it| it.outcome), Some(Ok(Outcome::Done)));
+}
+
+#[test]
 fn a_loser_that_stays_away_loses_its_turn_however_often_the_name_changes() {
     let mut stage = Stage::new();
     let root = Id::ROOT;
