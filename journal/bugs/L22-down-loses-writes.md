@@ -14,3 +14,6 @@ It syncs every mount first. If one keeps writes, it names their files and stops 
 
 ## Tests
 The cases `down_with_kept_writes` and `down_names_what_it_cannot_save_and_saves_it_later`.
+
+## Attack
+A server's own stop had the same fault with `--witnesses on`: see [L59](L59-stop-with-early-answers.md).

@@ -39,3 +39,5 @@ That refusal also met a backup of the metadata that had been copied over its ori
 A drill's test failed once on a starved machine, because a command gave its server only 3 s to greet it. A server that has taken the connection now has 10 s, which is how long a command waits if all its servers are frozen (`a_first_survey_outwaits_a_server_that_is_busy_for_some_seconds`).
 
 The procedure for a backup of both halves in their own store now has its own entry in operations.md, and the refusal prints the whole command. `procedures.rs` follows it, the move of each half with `adopt`, and the repairs of an older head and a lost owner, in a directory and on RADOS.
+
+Two more ways to harm were found, and are mended: [a backup on top of a store whose logs had been trimmed](L57-backup-on-top.md), and [`baton up` on a copy of a cluster's directory](L58-copied-cluster-directory.md). A copy of such a directory with its default store is a cluster of its own.
