@@ -16,7 +16,7 @@ That of L1.
 The case `two_mounts_that_store_hold_up_an_fsync`.
 
 ## Attack
-See [L1](L1-old-stores.md#attack), whose cases sync beside three storing mounts.
+See [L1](L1-old-stores.md#attack), whose cases sync beside three storing mounts. After the second fix, below, all three cases passed three times with the store on a disk.
 
 ## It came back
 On b966ef9b, with the store on a disk, the case failed at 8 s in two of nine runs.

@@ -13,6 +13,9 @@ Whichever descriptor fetches a page, a mapping of another can store into it, and
 **A loan is no claim until something is stored.** If the hold ends under it, the mount stays in doubt and takes the pages back. It expires only if a store comes with them.
 A write or a truncate of that file can hold that up while it waits for the outcome, so after half a write lease the mount expires as it did.
 
+At first it expired then whatever the reason, and an overloaded Linux 6.12 once failed calls although nothing had been stored or written. Beside twelve busy loops, twenty files took up to 4 s to come back there, where the tests' lease allows 3 s.
+Now that limit holds only while a change of that very file is waiting. Otherwise it is eight write leases.
+
 ## What is left
 The read still waits or fails.
 
@@ -40,6 +43,6 @@ The search also needed a lock of the very process whose fault it was answering, 
 A loss is worse than a wait, so the search is gone.
 
 ## Tests
-The cases `mount_that_has_only_loaded_from_a_mapping_expires` and `first_call_after_a_freeze_fails_only_if_a_store_is_lost`, and the last two stories in `cores/client/tests/stories/loans.rs`. The other cases of H25 are expected to fail.
+The cases `mount_that_has_only_loaded_from_a_mapping_expires` and `first_call_after_a_freeze_fails_only_if_a_store_is_lost`, and the stories of a lapsed loan in `cores/client/tests/stories/loans.rs`. The other cases of H25 are expected to fail.
 Four cases of L1 guard against the next attempt: `mapping_that_keeps_moving_keeps_its_stores`, `mapping_through_a_stacked_file_system_keeps_its_stores`, `no_mapping_hides_from_a_read_that_brings_its_page`
 and `mappings_that_are_made_beside_reads_keep_their_stores`.

@@ -40,3 +40,7 @@ Two things broke, both before Linux 6.6.
 - Two mounts that wrote the file from each other's mappings made each other start again, for up to 78 s. The fault of each locked the page that the other's `write` needed, until the other's buffer had been taken back.
   A mount that lacks the right now refuses the readahead of a writing caller, which unlocks those pages, and the kernel then fetches them one by one.
   `mounts_that_fill_pages_from_each_others_mappings_while_they_store_all_get_on` failed six runs of six on 6.1 before, and passed nine of nine after. Each such write can still wait a few seconds.
+
+Six processes then shared the pages of two files through three mounts, on Linux 7.3, 6.12 and 6.1. Each stored, also from a child and after `mremap`, wrote with `O_DIRECT` and `O_SYNC`, punched, copied, appended, truncated and linked.
+No byte was wrong, but [H34](H34-zero-range-and-a-fetch.md) showed. Another mount overwrote the stores in 4,000 files at once, and none came back. A thread that was starved after its punch or copy did break the order: that is [L30](L30-late-erasures.md).
+SQLite in both of its modes and git ran side by side on all three kernels with no error.

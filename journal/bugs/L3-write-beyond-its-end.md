@@ -18,3 +18,5 @@ The case `a_write_overwrites_bytes_beyond_its_end`, under Linux 6.1.
 
 ## Attack
 On Linux 6.1, the cases in `testing/cases/stores-in-order` wrote whole pages of one repeated byte beside mappings that were being dropped. No byte of the next page changed.
+
+An append that Linux cut short did write beyond its end: that is [W31](W31-append-beyond-its-count.md).

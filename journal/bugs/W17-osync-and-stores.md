@@ -17,3 +17,4 @@ The cases `osync_write_leaves_out_stores_into_a_mapping` and `every_sync_of_a_pa
 
 ## Attack
 Writes with `RWF_DSYNC` were mixed with three mounts' stores under faults, and none hung or undid a store. A caller that is not recognised, such as a worker of io_uring, gets the full drop.
+An `msync` of a file's old length passed for one of all of it: that is [L31](L31-msync-of-a-grown-file.md).

@@ -19,12 +19,14 @@ use baton_protocol::{Id, Tick};
 
 use super::Files;
 use super::buffer::Waiter;
-use super::file::{File, Job};
+use super::file::{Change, File, Job};
 use crate::session::Session;
 use crate::{Answer, Effect, Error, Stale, Ticket};
 
 /// A loan lasts for at least this part of a read lease, since one instruction can need several pages.
 const LOANS_PER_LEASE: u32 = 128;
+/// No lapsed loan holds the client's changes up for more write leases than this.
+const SLOW_RETURN_LEASES: u32 = 8;
 
 /// What pages are borrowed for.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -146,9 +148,12 @@ impl File {
         session.has_expired |= self.has_lost_claim;
     }
 
-    /// The take-back may be waiting for a write or a truncate, which waits for its outcome.
+    /// The take-back may be waiting for a write or a truncate of this file, which waits for its outcome.
+    /// Without one it is only slow.
     pub fn give_up_on_lapsed_loan(&mut self, session: &mut Session) {
-        let patience = session.config.leases.write / 2;
+        let is_changing = !self.jobs.is_empty() || matches!(self.change, Some(Change::SetAttr(..)));
+        let lease = session.config.leases.write;
+        let patience = if is_changing { lease / 2 } else { lease * SLOW_RETURN_LEASES };
         if self.loan.lapse.is_some_and(|lapse| session.turn.reached(lapse.heard + patience)) {
             self.note_stores(session);
         }

@@ -145,6 +145,20 @@ fn a_hold_that_ends_under_pages_that_were_only_loaded_from_expires_nothing() {
 }
 
 #[test]
+fn nor_does_it_if_they_are_only_slow_to_come_back() {
+    let (mut story, _) = lent();
+    story.freeze(60_000);
+    story.wait(50);
+    for (_, request) in story.requests().into_iter().filter(|(_, it)| it.op.token().is_some()) {
+        story.refuse(&request, Error::Expired);
+    }
+    assert!(is_taking_back(&mut story));
+    story.wait(30_000);
+    give_back(&mut story);
+    assert!(expiries(&mut story) == 0 && !story.act(|core| core.is_in_doubt()));
+}
+
+#[test]
 fn a_store_in_one_of_them_expires_the_client_and_so_do_pages_that_do_not_come_back() {
     for has_stores in [true, false] {
         let (mut story, write) = lapsed();
