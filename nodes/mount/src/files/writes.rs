@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_client::{Error, Tenure};
-use baton_fuse::{ALL_PAGES, Caller, Errno, page_size};
+use baton_fuse::{ALL_PAGES, Caller, Errno, NodeId, page_size};
 use baton_kernel_cache::Transit;
 use baton_protocol::{FILE_SIZE_MAX, FLUSH_INLINE_MAX};
 use bytes::Bytes;
@@ -158,7 +158,17 @@ impl Files {
                 (false, None) => Ok(open.file.show_to_watchers().await?),
             }
         };
-        open.long_appends.giving_way(&open.file, finish).await
+        let finished = open.long_appends.giving_way(&open.file, finish).await;
+        if piece.is_cached && finished.is_err() {
+            self.prepare_to_fail(node, piece.bytes()).await;
+        }
+        finished
+    }
+
+    /// For a write through the page cache that is about to be answered with an error, whatever has become
+    /// of it. The kernel would fetch its pages again, over the stores that they hold by then.
+    pub async fn prepare_to_fail(&self, node: NodeId, bytes: Range<u64>) {
+        self.revocations.drop_under_a_write(node, &bytes).await;
     }
 
     /// For a write that is refused, but whose bytes the kernel has already put into its pages. They

@@ -22,7 +22,7 @@ use baton_net::clock::tick as now;
 use baton_net::latency::Recorder;
 use baton_protocol::permission::Need;
 use baton_protocol::{Kind, NewInode};
-use futures::future::{OptionFuture, maybe_done, select};
+use futures::future::{Either, OptionFuture, maybe_done, select};
 use tracing::Instrument;
 
 use self::answer::Answer;
@@ -217,6 +217,12 @@ impl FileSystem {
         };
         let wait = Wait::of(&operation);
         let is_fetch = matches!(operation, Operation::Read { fills_pages: true, .. });
+        let cached_write = match &operation {
+            Operation::Write { offset, data, source: WriteSource::Pages, .. } => {
+                Some(*offset..offset + data.len() as u64)
+            }
+            _ => None,
+        };
         let fetch = is_fetch.then(|| self.fetches.begin(reply.id()));
         let listen = || Arc::new(self.signals.listen(reply.id()));
         let listener = (wait == Wait::Lock).then(listen);
@@ -286,6 +292,13 @@ impl FileSystem {
                 this.client.withdraw_call(&waiter);
                 // Whoever sees the process end must not meet its change afterwards.
                 select(&mut answer, pin!(this.client.outwait_withdrawn_calls())).await;
+            }
+            if let Some(bytes) = cached_write {
+                // A write-back may be waiting for the write, so that goes on meanwhile.
+                let mut dropped = pin!(this.files.prepare_to_fail(node, bytes));
+                if let Either::Right(_) = select(&mut dropped, &mut answer).await {
+                    dropped.await;
+                }
             }
             reply.error(wait.errno());
             answer.await;
