@@ -28,3 +28,8 @@ The first lookup of an inode by a new name takes a look in `/proc` and one notic
 
 ## Tests
 The cases named `one_rename_…`, `one_of_two_exchanges_is_lost` and `rename_finds_a_directory_inside_itself`. `unseen_calls_reach_what_has_been_renamed` guards against an `ESTALE` that reaches its program.
+
+## Attack
+Two mounts renamed files and directories at random, two levels deep, beside readers, with one mount blind and with neither. Three published one directory by exchange and one file by rename, beside readers and processes that worked inside.
+`git` and `rsync` ran in trees that both mounts renamed. No call failed wrongly, and none hung. While a mount exchanges a directory without a pause, a call in that directory on the same mount waited up to 6 s on a loaded machine.
+[W42](W42-estale-for-new-names.md) and [W73](W73-double-inside-itself.md) were found.

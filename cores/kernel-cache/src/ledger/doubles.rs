@@ -6,10 +6,11 @@
 //! the kernel takes for another inode. That leaves the verdict to the shards.
 //!
 //! A caller that we cannot see may be about to open what it finds. It gets `ESTALE` instead, and starts again.
+//! Not every call does, so a mount that has such callers makes sure in advance that no rename holds an old name.
 
 use std::time::Duration;
 
-use baton_protocol::{Entry, Inode, Kind, Tick};
+use baton_protocol::{Entry, Id, Inode, Kind, Tick};
 
 use super::{Ledger, Node};
 use crate::node_id::NodeId;
@@ -17,7 +18,7 @@ use crate::places::Place;
 use crate::recall::Chore;
 
 /// The kernel asks for a name that it has twice: to revalidate it, and afresh when that finds another node.
-pub(super) const LOOKUPS_OF_A_TARGET: u8 = 2;
+const LOOKUPS_OF_A_TARGET: u8 = 2;
 
 /// A rename looks its target up this soon after its source, unless it is starved.
 const TARGET_FOLLOWS_WITHIN: Duration = Duration::from_secs(1);
@@ -29,6 +30,19 @@ pub(super) struct LeftName {
     node: NodeId,
     place: Place,
     thread: u32,
+}
+
+/// What has become of the name by which the kernel last found an inode.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum LastName {
+    /// A rename may have taken it for its source.
+    MayBeHeld,
+    /// We are waiting for its directory's lock.
+    Leaving,
+    /// We have had that lock since.
+    Left,
+    /// A call that found the inode by a new name has been made to start again.
+    Refused,
 }
 
 impl Ledger {
@@ -60,14 +74,42 @@ impl Ledger {
         (has_room && is_first).then_some(Chore::Leave(dir))
     }
 
+    /// The file may be about to lose its name. Returns the chore after which a caller that we cannot see may find
+    /// it by another, unless that is running.
+    #[must_use]
+    pub fn leave_in_advance(&mut self, file: Id) -> Option<Chore> {
+        let node = self.node(file).filter(|_| !file.is_directory())?;
+        let has_room = self.left_names.len() < LEFT_NAMES_MAX / 2;
+        let known = self.nodes.get_mut(&node).filter(|it| it.last_name == LastName::MayBeHeld)?;
+        let place = known.found_by.clone().filter(|_| has_room)?;
+        known.last_name = LastName::Leaving;
+        self.leave(node, place, 0)
+    }
+
     pub(crate) fn names_left_in(&self, dir: NodeId) -> usize {
         self.left_names.iter().filter(|it| it.place.0 == dir).count()
     }
 
     /// We have had the directory's lock since so many of its names were left. Returns how many are still in doubt.
     pub(crate) fn have_left(&mut self, dir: NodeId, count: usize) -> usize {
-        self.left_names.extract_if(.., |it| it.place.0 == dir).take(count).for_each(drop);
+        let left = self.left_names.extract_if(.., |it| it.place.0 == dir).take(count);
+        let mut nodes = Vec::from_iter(left.map(|it| it.node));
+        nodes.retain(|node| self.left_names.iter().all(|it| it.node != *node));
+        self.each(&nodes, |_, it| {
+            if it.last_name == LastName::Leaving {
+                it.last_name = LastName::Left;
+            }
+        });
         self.names_left_in(dir)
+    }
+
+    /// A stand-in or a double for this directory is about to be sent. If the kernel has `parent` below its own
+    /// copy, and this is a rename's source, that copy must not become the target.
+    pub(super) fn expect_a_target(&mut self, entry: Entry, parent: NodeId) {
+        let real = NodeId(entry.ino.0);
+        if parent == real || self.places.ancestry(parent).any(|it| it.0 == real) {
+            self.each(&[real], |_, it| it.doubles_due = LOOKUPS_OF_A_TARGET);
+        }
     }
 
     /// Whether a stand-in for the directory has just been found below the kernel's own copy.
@@ -80,18 +122,31 @@ impl Ledger {
     /// that has another parent gets a stand-in.
     pub fn must_start_again(&mut self, entry: Entry, here: &Place, now: Tick) -> bool {
         let node = self.node_for(entry.ino);
-        let may_be_a_source = entry.kind != Kind::Directory
-            || self.was_used_within(node, TARGET_FOLLOWS_WITHIN, now)
-                && !self.places.has_moved(node, here.0);
+        let may_be_a_source = if entry.kind == Kind::Directory {
+            self.was_used_within(node, TARGET_FOLLOWS_WITHIN, now)
+                && !self.places.has_moved(node, here.0)
+        } else {
+            !self.has_left(node)
+        };
         may_be_a_source
             && self.last_name(node).is_some_and(|it| it != here)
             && !self.starts_again(node)
     }
 
+    /// Whether no rename can have taken the file's last name, nor take it without asking.
+    fn has_left(&self, file: NodeId) -> bool {
+        let has_a_timeout = |(dir, name): &Place| {
+            self.gate(*dir).is_some_and(|gate| gate.doubtful_nodes(name).count() > 0)
+        };
+        self.nodes.get(&file).is_some_and(|it| it.last_name == LastName::Left)
+            && !self.last_name(file).is_some_and(has_a_timeout)
+    }
+
     /// A call that has found the node is about to get `ESTALE`. Returns whether one has since the kernel was last
     /// told of it.
     pub fn starts_again(&mut self, node: NodeId) -> bool {
-        self.nodes.get_mut(&node).is_some_and(|it| std::mem::replace(&mut it.was_refused, true))
+        let refuse = |it: &mut Node| std::mem::replace(&mut it.last_name, LastName::Refused);
+        self.nodes.get_mut(&node).map(refuse) == Some(LastName::Refused)
     }
 
     fn last_name(&self, node: NodeId) -> Option<&Place> {
@@ -110,6 +165,7 @@ impl Ledger {
         let double = if entry.kind == Kind::Directory {
             let double = self.stand_in(entry, inode);
             self.places.add(double, place.clone());
+            self.expect_a_target(entry, place.0);
             double
         } else {
             self.last_stand_in.0 += 1;

@@ -24,7 +24,7 @@ use baton_protocol::{Entry, Id, Ino, Inode, Kind, Tick, acl};
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use self::doubles::LeftName;
+use self::doubles::{LastName, LeftName};
 pub use self::gates::Change;
 use self::live::{Live, Standing};
 pub use self::names::{Found, Naming, Occasion, Terms};
@@ -67,8 +67,7 @@ struct Node {
     revoked_name: Option<Box<Place>>,
     /// So many more lookups of this directory may be those of a rename whose source is inside it.
     doubles_due: u8,
-    /// A call that found it by a new name has been made to start again.
-    was_refused: bool,
+    last_name: LastName,
     /// When this directory, or one below it, was last used, as far as we know.
     used_at: Option<Tick>,
     /// Entries sent, less those forgotten.
@@ -110,7 +109,7 @@ impl Node {
             found_in: None,
             revoked_name: None,
             doubles_due: 0,
-            was_refused: false,
+            last_name: LastName::MayBeHeld,
             used_at: None,
             lookups: 0,
             stand_ins: 0,

@@ -16,7 +16,7 @@ use std::time::Duration;
 use baton_client_core::{Attr, Leased, Stale};
 use baton_protocol::{Entry, Id, Inode, Kind, Name, Tick};
 
-use super::doubles::LOOKUPS_OF_A_TARGET;
+use super::doubles::LastName;
 use super::{Ledger, RequestContext, STAND_INS};
 use crate::node_id::NodeId;
 use crate::places::Place;
@@ -106,10 +106,7 @@ impl Ledger {
         if self.has_moved(entry.value, &place, now) {
             let node = self.stand_in(entry.value, &attr.value);
             self.places.add(node, place);
-            let real = NodeId(entry.value.ino.0);
-            if dir == real || self.places.ancestry(dir).any(|it| it.0 == real) {
-                self.each(&[real], |_, it| it.doubles_due = LOOKUPS_OF_A_TARGET);
-            }
+            self.expect_a_target(entry.value, dir);
             return Terms { node, name_timeout: zero, attr_timeout: zero, chore: None };
         }
         let node = self.remember(entry.value, &attr.value);
@@ -117,7 +114,7 @@ impl Ledger {
         let is_new = known.lookups == 1;
         let is_found_as_before =
             known.found_by.replace(place.clone()).is_some_and(|it| it == place);
-        (known.found_in, known.was_refused) = (Some(dir), false);
+        (known.found_in, known.last_name) = (Some(dir), LastName::MayBeHeld);
         if is_directory && occasion == Occasion::Change {
             known.unrest.changed_by_us(now);
         }

@@ -67,6 +67,11 @@ impl Trial {
         if self.reads_stacks.load(SeqCst) { stacks::position(thread) } else { Position::Unknown }
     }
 
+    /// If not, it lacks root or the callers' `/proc`, and so may not see their system calls either.
+    pub fn reads_stacks(&self) -> bool {
+        self.reads_stacks.load(SeqCst)
+    }
+
     /// Whether a notice about a name that the kernel does not have returns without taking a lock.
     pub fn notices_miss_locks(&self) -> bool {
         self.notices_miss_locks.load(SeqCst)

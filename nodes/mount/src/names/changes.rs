@@ -1,6 +1,6 @@
 //! Our own changes of names, which the kernel must stop trusting before anybody can see them.
 
-use baton_client::{Leased, RenameMode};
+use baton_client::{Leased, RenameMode, Stale};
 use baton_fuse::{Caller, Errno, NodeId, Operation};
 use baton_kernel_cache::duties::{self, Driver, Position};
 use baton_kernel_cache::{Change, Chore, Found, Place};
@@ -89,6 +89,19 @@ impl Names {
             chore.into_iter().for_each(|chore| self.caches.start(chore));
         }
         Ok(false)
+    }
+
+    /// On a mount that cannot see all of its callers: the chores that spare them an `ESTALE` if these files
+    /// have been renamed.
+    pub fn leave_in_advance(&self, stale: &[Stale]) -> Vec<Chore> {
+        let (mut ledger, trial) = (self.caches.ledger(), self.caches.trial());
+        let leave = |it: &Stale| match it {
+            Stale::Inode(id) if !trial.reads_stacks() && !trial.notices_miss_locks() => {
+                ledger.leave_in_advance(*id)
+            }
+            _ => None,
+        };
+        stale.iter().filter_map(leave).collect()
     }
 
     /// If the name is one of several of a file, returns the chore that must follow its removal.

@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock, Weak};
 
 use baton_client::{Error, Generation, Stale, UpperCache};
+use baton_kernel_cache::duties::Driver;
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Name};
 use futures::future::{BoxFuture, OptionFuture};
@@ -35,11 +36,13 @@ impl UpperCache for KernelCache {
         let caches = self.caches.clone();
         let file_system = self.file_system.get().and_then(Weak::upgrade);
         file_system.iter().for_each(|it| it.names.hear_of_revocations(&stale));
+        let chores = file_system.as_ref().map(|it| it.names.leave_in_advance(&stale));
         let mut recall = caches.ledger().revoke(stale, now());
         let mappings = file_system.as_ref().map(|it| it.files.revoke_mappings(&mut recall));
         Box::pin(async move {
             // To drop it would call back into the client, which only the future may do.
             drop(file_system);
+            chores.into_iter().flatten().for_each(|chore| caches.start(chore));
             futures::join!(caches.recall(recall), OptionFuture::from(mappings));
         })
     }
