@@ -52,6 +52,7 @@ use tokio::task::AbortHandle;
 
 pub use crate::file_handles::HandleTable;
 use crate::files::Files;
+use crate::locks::Holders;
 pub use crate::options::Options;
 use crate::serve::FileSystem;
 use crate::threads::Pool;
@@ -64,6 +65,7 @@ pub struct Mount {
     session: Arc<Session>,
     client: Client,
     files: Arc<Files>,
+    holders: Arc<Holders>,
     readers: mpsc::Receiver<io::Result<()>>,
     sweeper: AbortHandle,
     waits: Arc<Recorder>,
@@ -103,6 +105,7 @@ impl Mount {
             session,
             client: file_system.client().clone(),
             files: file_system.files().clone(),
+            holders: file_system.holders().clone(),
             readers,
             sweeper,
             waits: file_system.waits(),
@@ -133,6 +136,7 @@ impl Mount {
     pub async fn shutdown(self) -> baton_client::Result<()> {
         self.files.collect_all_stores().await;
         self.sweeper.abort();
+        self.holders.end();
         self.client.shutdown().await
     }
 }

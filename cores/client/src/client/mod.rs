@@ -237,6 +237,9 @@ impl Core {
     /// kept are lost.
     pub fn wind_down(&mut self, gives_up: bool) -> bool {
         let session = &mut self.session;
+        if !self.files.is_time_to_wind_down(session) {
+            return false;
+        }
         self.files.close_all(session);
         if gives_up && self.files.give_up(session, !self.stranded.is_empty()) {
             return true;

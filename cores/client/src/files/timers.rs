@@ -25,6 +25,8 @@ pub(super) struct Timers {
     /// Where and when the sweep goes on.
     next: Option<Id>,
     next_at: Tick,
+    /// When a session that is ending next goes through all files.
+    ending_at: Tick,
 }
 
 fn sweep_time(session: &Session) -> Duration {
@@ -73,6 +75,17 @@ impl Files {
         }
         session.turn.wake_by(self.timers.next_at);
         self.timers.queue.first().inspect(|(due, _)| session.turn.wake_by(*due));
+    }
+
+    /// Whether a session that is ending may go through all files now. The release of each is a step
+    /// of its own, so with very many that cannot be done at every step.
+    pub fn is_time_to_wind_down(&mut self, session: &mut Session) -> bool {
+        let is_time = self.files.len() <= FEW || session.turn.reached(self.timers.ending_at);
+        if is_time && self.files.len() > FEW {
+            self.timers.ending_at = session.turn.now + sweep_time(session);
+            session.turn.wake_by(self.timers.ending_at);
+        }
+        is_time
     }
 
     /// For when something has happened that may concern any file.

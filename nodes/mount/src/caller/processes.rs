@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use baton_fuse::{Errno, NodeId};
 use baton_protocol::Name;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::time::{ClockId, clock_gettime};
 
 /// No chain of processes is followed further.
@@ -20,7 +20,7 @@ const STARTED: usize = 22;
 
 /// In the ticks since the machine's start by which `/proc` dates a process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Moment(u64);
+pub struct Moment(pub u64);
 
 impl Moment {
     pub fn now() -> Moment {
@@ -59,18 +59,42 @@ pub fn lineage(thread: u32) -> Vec<Process> {
 }
 
 impl Process {
-    /// Whether it has a descriptor of this node of that device. `None` if we may not look.
-    pub fn has_open(&self, device: (u32, u32), node: NodeId) -> Option<bool> {
-        let (thread, ino) = (format!("/proc/{}", self.thread), node.ino().0.to_string());
-        for entry in fs::read_dir(format!("{thread}/fdinfo")).ok()?.flatten() {
-            // Nothing else is followed, since it could lead to a file system that hangs.
+    /// `None` if we may not look.
+    pub fn descriptors(&self) -> Option<Descriptors> {
+        Descriptors::of(self.thread)
+    }
+}
+
+/// A thread's descriptors, by the inode numbers of their files.
+pub struct Descriptors {
+    thread: u32,
+    by_ino: FxHashMap<u64, Vec<u32>>,
+}
+
+impl Descriptors {
+    pub fn of(thread: u32) -> Option<Descriptors> {
+        let mut by_ino = FxHashMap::<u64, Vec<u32>>::default();
+        for entry in fs::read_dir(format!("/proc/{thread}/fdinfo")).ok()?.flatten() {
             let info = fs::read_to_string(entry.path()).unwrap_or_default();
-            if info.lines().find_map(|line| line.strip_prefix("ino:")).map(str::trim) != Some(&ino)
-            {
-                continue;
+            let ino = info.lines().find_map(|line| line.strip_prefix("ino:")?.trim().parse().ok());
+            let number = entry.file_name().to_str().and_then(|it| it.parse().ok());
+            if let Some((ino, number)) = ino.zip(number) {
+                by_ino.entry(ino).or_default().push(number);
             }
-            let link = Path::new(&thread).join("fd").join(entry.file_name());
-            match baton_fuse::node_at(&link, device) {
+        }
+        Some(Descriptors { thread, by_ino })
+    }
+
+    pub fn inos(&self) -> impl Iterator<Item = u64> {
+        self.by_ino.keys().copied()
+    }
+
+    /// Whether one is of this node of that device. `None` if we may not look.
+    pub fn has(&self, device: (u32, u32), node: NodeId) -> Option<bool> {
+        // No other is followed, since it could lead to a file system that hangs.
+        for number in self.by_ino.get(&node.ino().0).into_iter().flatten() {
+            let link = format!("/proc/{}/fd/{number}", self.thread);
+            match baton_fuse::node_at(link.as_ref(), device) {
                 Ok(found) if found == Some(node) => return Some(true),
                 Ok(_) | Err(Errno::NOENT) => {}
                 Err(_) => return None,
@@ -78,6 +102,10 @@ impl Process {
         }
         Some(false)
     }
+}
+
+pub fn all() -> impl Iterator<Item = u32> {
+    numbers("/proc")
 }
 
 /// The processes or the threads that this directory lists.

@@ -59,9 +59,24 @@ pub fn is_dying(thread: u32) -> Option<bool> {
     // The third field follows the command's name, which may itself hold anything.
     let fields = stat.rsplit_once(") ")?.1;
     let field = |number: usize| fields.split(' ').nth(number - 3)?.parse::<u64>().ok();
-    // The kernel turns every fatal signal into a pending `SIGKILL`.
+    // The kernel turns most fatal signals into a pending `SIGKILL`.
     let is_killed = field(PENDING_SIGNALS)? & (1 << (libc::SIGKILL - 1)) != 0;
-    Some(is_killed || field(FLAGS)? & PF_EXITING != 0)
+    let is_doomed = || has_fatal_signal(&super::processes::read_about(thread, "status")?);
+    Some(is_killed || field(FLAGS)? & PF_EXITING != 0 || is_doomed() == Some(true))
+}
+
+/// Linux leaves a fatal signal pending as it is if it dumps a core, or comes after one that has a
+/// handler. The thread dies of it before its call returns, unless a debugger steps in.
+fn has_fatal_signal(status: &str) -> Option<bool> {
+    use libc::{SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH};
+    let field = |name: &str| {
+        let value = status.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(":\t"));
+        u64::from_str_radix(value?, 16).ok()
+    };
+    let harmless = [SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH];
+    let harmless = harmless.into_iter().fold(0, |all, signal| all | 1 << (signal - 1));
+    let survived = harmless | field("SigBlk")? | field("SigIgn")? | field("SigCgt")?;
+    Some((field("SigPnd")? | field("ShdPnd")?) & !survived != 0 && field("TracerPid")? == 0)
 }
 
 #[cfg(test)]

@@ -3,9 +3,11 @@
 //! A program locks one file, and rewrites others by path. Such calls are new after an expiry, and
 //! nothing has told the program that its lock is gone. So its changes fail until it has given the
 //! lock up, closed the file, or locked it anew. That goes for whoever shares the descriptor too, and
-//! for the children that it has started since it took the lock.
+//! for the children that it has started since it took the lock. It also goes for the locks of the last
+//! mount in this place, which were lost when that ended.
 
 use std::ops::RangeInclusive;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -14,32 +16,55 @@ use baton_client::{Access, Error, Generation};
 use baton_fuse::{Caller, Errno, HandleId, NodeId, Operation, WriteSource};
 use baton_protocol::{Id, Lock, LockKind};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::timeout;
 
 use super::Locks;
+use super::register::{Entry, Left, Register, Slot};
 use crate::caller;
-use crate::caller::processes::{self, Moment, Process};
+use crate::caller::processes::{self, Descriptors, Moment, Process};
 use crate::convert::Result;
 use crate::files::{OpenFile, Suspect, access};
 use crate::threads::Pool;
 
 /// How long a fetch waits to see what another process has mapped.
 const LOOK_PATIENCE: Duration = Duration::from_secs(2);
+/// How often we look whether anybody still has a file open that was locked on an earlier mount.
+const LEFT_LOOK_EVERY: Duration = Duration::from_secs(2);
 
 /// What one owner holds of one file, or believes that it does.
 #[derive(Clone)]
 struct Held {
     kind: LockKind,
-    owner: u64,
     ranges: Vec<RangeInclusive<u64>>,
+    device: Option<(u32, u32)>,
     node: NodeId,
-    handle: HandleId,
+    /// The owner, and the handle through which it last locked. `None` if that was on an earlier mount.
+    taken_by: Option<(u64, HandleId)>,
+    slot: Option<Slot>,
     /// Of whoever last took a lock. The process is zero if we cannot see it.
     process: u32,
     user: u32,
     /// When it took its first lock.
     since: Moment,
+}
+
+/// The files whose lost locks matter to a request.
+#[derive(Clone, Copy)]
+enum Of {
+    All,
+    Only(Id),
+    AllBut(Id),
+}
+
+impl Of {
+    fn covers(self, ino: u64) -> bool {
+        match self {
+            Of::All => true,
+            Of::Only(id) => id.serial() == ino,
+            Of::AllBut(id) => id.is_directory() || id.serial() != ino,
+        }
+    }
 }
 
 /// The locks that programs have been granted, and have not given up. Open files bound their number.
@@ -50,23 +75,58 @@ pub struct Holders {
 
 struct State {
     generation: Generation,
-    held: FxHashMap<Id, Vec<Held>>,
-    lost: FxHashMap<Id, Vec<Held>>,
+    /// Both by inode number, which is all that a descriptor shows at little cost.
+    held: FxHashMap<u64, Vec<Held>>,
+    lost: FxHashMap<u64, Vec<Held>>,
+    /// No lock that is held or lost was taken before then.
+    since: Moment,
+    register: Option<Register>,
+    /// The registers of earlier mounts in our place, until their locks have been taken over.
+    earlier: Vec<Arc<Left>>,
 }
 
 impl Holders {
     pub fn new(device: Option<(u32, u32)>) -> Arc<Holders> {
-        let (held, lost) = Default::default();
-        let state = Mutex::new(State { generation: Generation(0), held, lost });
-        Arc::new(Holders { device, state })
+        let ((held, lost, register, earlier), since) = (Default::default(), Moment::now());
+        let state = State { generation: Generation(0), held, lost, since, register, earlier };
+        Arc::new(Holders { device, state: Mutex::new(state) })
+    }
+
+    /// Takes over the locks of the earlier mounts at this path as lost ones, each mount's once it has
+    /// ended, and has ours written down for the next. It takes a `/proc` that has our callers.
+    pub fn follow_others_at(self: &Arc<Self>, mountpoint: &Path) {
+        let Some(register) = self.device.map(|it| Register::new(it, mountpoint)) else { return };
+        let earlier = Vec::from_iter(register.left_by_others().into_iter().map(Arc::new));
+        let state = &mut *self.state.lock();
+        (state.register, state.earlier) = (Some(register), earlier.clone());
+        for left in earlier {
+            let this = self.clone();
+            let watch = move || {
+                outwait_openers(&left);
+                let state = &mut *this.state.lock();
+                state.earlier.retain(|it| !Arc::ptr_eq(it, &left));
+                state.lost.retain(|_, all| {
+                    all.retain(|it| it.taken_by.is_some() || it.device != Some(left.device));
+                    !all.is_empty()
+                });
+                left.clear();
+            };
+            let thread = std::thread::Builder::new().name("old-locks".into());
+            thread.spawn(watch).expect("threads can start");
+        }
+    }
+
+    /// The mount is about to give up its locks, whoever may still count on them.
+    pub fn end(&self) {
+        self.state.lock().register.iter_mut().for_each(Register::end);
     }
 
     /// The client has begun `generation`.
     pub fn expired(&self, generation: Generation) {
         let state = &mut *self.state.lock();
         state.generation = generation;
-        for (id, held) in state.held.drain() {
-            state.lost.entry(id).or_default().extend(held);
+        for (ino, held) in state.held.drain() {
+            state.lost.entry(ino).or_default().extend(held);
         }
     }
 
@@ -78,20 +138,30 @@ impl Holders {
         generation: Generation,
     ) {
         let (state, now) = (&mut *self.state.lock(), Moment::now());
+        if state.held.is_empty() && state.lost.is_empty() {
+            state.since = now;
+        }
         let files = if generation == state.generation { &mut state.held } else { &mut state.lost };
-        let (all, Lock { kind, owner, .. }) = (files.entry(id).or_default(), lock);
-        let before = all.extract_if(.., |it| (it.kind, it.owner) == (kind, owner)).next();
-        let since = before.as_ref().map_or(now, |it| it.since);
+        let (all, kind) = (files.entry(id.serial()).or_default(), lock.kind);
+        let before = all.extract_if(.., |it| it.is_of(lock)).next();
+        let (since, slot) = before.as_ref().map_or((now, None), |it| (it.since, it.slot));
         let mut ranges = before.map_or(Vec::new(), |it| without(&it.ranges, lock));
+        let span = |(first, last): (u64, u64), it: &RangeInclusive<u64>| {
+            (first.min(*it.start()), last.max(*it.end()))
+        };
+        let (first, last) = ranges.iter().fold((lock.first, lock.last), span);
         ranges.push(lock.first..=lock.last);
         let (process, user) = (if caller.thread == 0 { 0 } else { lock.pid }, caller.uid);
-        all.push(Held { kind, owner, ranges, node, handle, process, user, since });
+        let entry = Entry { node, kind, bytes: first..=last, process, user, since };
+        let slot = state.register.as_mut().map(|it| it.enter(slot, &entry));
+        let (device, taken_by) = (self.device, Some((lock.owner, handle)));
+        all.push(Held { kind, ranges, device, node, taken_by, slot, process, user, since });
     }
 
     /// The owner no longer counts on these bytes.
     pub(super) fn unlocked(&self, id: Id, lock: Lock) {
         self.retain(id, |held| {
-            if (held.kind, held.owner) == (lock.kind, lock.owner) {
+            if held.is_of(lock) {
                 held.ranges = without(&held.ranges, lock);
             }
             !held.ranges.is_empty()
@@ -100,30 +170,131 @@ impl Holders {
 
     /// `is_ended` is given each kind of lock with its owner, and the handle through which it was taken.
     pub(super) fn closed(&self, id: Id, is_ended: impl Fn(LockKind, u64, HandleId) -> bool) {
-        self.retain(id, |held| !is_ended(held.kind, held.owner, held.handle));
+        self.retain(id, |held| {
+            !held.taken_by.is_some_and(|(owner, handle)| is_ended(held.kind, owner, handle))
+        });
     }
 
     fn retain(&self, id: Id, mut stays: impl FnMut(&mut Held) -> bool) {
-        let state = &mut *self.state.lock();
-        for files in [&mut state.held, &mut state.lost] {
-            let Some(all) = files.get_mut(&id) else { continue };
-            all.retain_mut(&mut stays);
+        let State { held, lost, register, .. } = &mut *self.state.lock();
+        for files in [held, lost] {
+            let Some(all) = files.get_mut(&id.serial()) else { continue };
+            for slot in all.extract_if(.., |it| !stays(it)).filter_map(|it| it.slot) {
+                register.iter_mut().for_each(|it| it.strike(slot));
+            }
             if all.is_empty() {
-                files.remove(&id);
+                files.remove(&id.serial());
             }
         }
     }
 
-    /// The lost locks of the files that `matter`, each with those who have locked any of its bytes since.
-    fn lost(&self, matter: impl Fn(Id) -> bool) -> Vec<(Held, Vec<u32>)> {
+    fn has_lost(&self, of: Of) -> bool {
+        let state = &mut *self.state.lock();
+        state.take_over_from_ended_mounts();
+        let lost = &state.lost;
+        match of {
+            Of::Only(id) => !id.is_directory() && lost.contains_key(&id.serial()),
+            Of::All | Of::AllBut(_) => lost.keys().any(|ino| of.covers(*ino)),
+        }
+    }
+
+    /// The file of a lost lock on which the caller may be counting. It takes no longer for there being
+    /// very many that are not the caller's.
+    fn relied_on(&self, caller: Caller, of: Of) -> Option<NodeId> {
+        let lineage = processes::lineage(caller.thread);
+        if lineage.is_empty() {
+            let state = self.state.lock();
+            let mut lost = state.all_lost(of).filter(|it| it.taken_by.is_some());
+            let relies = |it: &&Held| it.user == caller.uid && state.successors(it).is_empty();
+            return lost.find(relies).map(|it| it.node);
+        }
+        let (since, mut takers) = (self.state.lock().since, Takers::default());
+        for (at, process) in lineage.iter().enumerate() {
+            let child_started = at.checked_sub(1).map(|child| lineage[child].started);
+            let is_concerned = |since| child_started.is_none_or(|started| since <= started);
+            if !is_concerned(since) {
+                continue;
+            }
+            let open = process.descriptors().filter(|_| self.device.is_some());
+            for (held, anew) in self.perhaps_of(process, open.as_ref(), of) {
+                let is_holder = |process: &Process| process.id == held.process;
+                // A `flock` outlives the process that took it, in those that share its descriptor. So does
+                // the lock of an open file description, which only that tells from a process's own.
+                if is_concerned(held.since)
+                    && !lineage[..=at].iter().any(|it| anew.contains(&it.id))
+                    && held.is_open_in(open.as_ref()).unwrap_or(is_holder(process))
+                    && (held.kind == LockKind::Flock
+                        || lineage.iter().any(is_holder)
+                        || held.has_outlived_its_taker(&mut takers))
+                {
+                    return Some(held.node);
+                }
+            }
+        }
+        None
+    }
+
+    /// The lost locks of files with the inode numbers that the process has `open`, or else those that it
+    /// took. Each comes with the processes that have locked any of its bytes since.
+    fn perhaps_of(
+        &self,
+        process: &Process,
+        open: Option<&Descriptors>,
+        of: Of,
+    ) -> Vec<(Held, Vec<u32>)> {
         let state = self.state.lock();
-        let successors = |id, lost: &Held| {
-            let all = state.held.get(id).into_iter().flatten();
-            all.filter(|it| it.overlaps(lost)).map(|it| it.process).collect()
+        let with_successors = |it: &Held| (it.clone(), state.successors(it));
+        let Some(open) = open else {
+            let taken = state.all_lost(of).filter(|it| it.process == process.id);
+            return taken.map(with_successors).collect();
         };
-        let lost = state.lost.iter().filter(|(id, _)| matter(**id));
-        let each = lost.flat_map(|(id, all)| all.iter().map(move |held| (id, held)));
-        each.map(|(id, held)| (held.clone(), successors(id, held))).collect()
+        let lost = open.inos().filter(|ino| of.covers(*ino)).filter_map(|it| state.lost.get(&it));
+        lost.flatten().map(with_successors).collect()
+    }
+}
+
+impl State {
+    fn take_over_from_ended_mounts(&mut self) {
+        for left in self.earlier.extract_if(.., |it| it.has_ended()) {
+            for Entry { node, kind, bytes, process, user, since } in left.entries().to_vec() {
+                let (ranges, device, taken_by, slot) = (vec![bytes], Some(left.device), None, None);
+                let held =
+                    Held { kind, ranges, device, node, taken_by, slot, process, user, since };
+                self.lost.entry(node.ino().0).or_default().push(held);
+                self.since = self.since.min(since);
+            }
+        }
+    }
+
+    fn all_lost(&self, of: Of) -> impl Iterator<Item = &Held> {
+        self.lost.iter().filter(move |(ino, _)| of.covers(**ino)).flat_map(|(_, all)| all)
+    }
+
+    fn successors(&self, lost: &Held) -> Vec<u32> {
+        let all = self.held.get(&lost.node.ino().0).into_iter().flatten();
+        all.filter(|it| it.overlaps(lost)).map(|it| it.process).collect()
+    }
+}
+
+/// Returns once that mount has ended, and no process has any of its locked files open.
+fn outwait_openers(left: &Left) {
+    let entries = left.entries();
+    let mut nodes = FxHashMap::<u64, Vec<NodeId>>::default();
+    entries.iter().for_each(|it| nodes.entry(it.node.ino().0).or_default().push(it.node));
+    let has_any = |process: &u32| {
+        Descriptors::of(*process).is_some_and(|open| {
+            let mut nodes = open.inos().filter_map(|ino| nodes.get(&ino)).flatten();
+            nodes.any(|node| open.has(left.device, *node) == Some(true))
+        })
+    };
+    let takers = || entries.iter().map(|it| it.process).collect::<FxHashSet<_>>().into_iter();
+    while !entries.is_empty()
+        && !left.is_replaced()
+        && let Some(opener) = takers().chain(processes::all()).find(has_any)
+    {
+        while !left.is_replaced() && has_any(&opener) {
+            std::thread::sleep(LEFT_LOOK_EVERY);
+        }
     }
 }
 
@@ -140,56 +311,53 @@ impl Locks {
     /// Fails if the request, which is about `id`, is a change by somebody who counts on a lost lock.
     pub async fn guard(&self, id: Id, caller: Caller, operation: &Operation) -> Result<()> {
         use Operation::*;
-        let lost = || match operation {
+        let of = match operation {
             // To lock a file anew, one must be able to open it.
-            Open { flags } if access(*flags) == Access::Write => self.holders.lost(|it| it != id),
+            Open { flags } if access(*flags) == Access::Write => Of::AllBut(id),
             // Of any other file, such a process cannot have opened a descriptor that works.
-            Write { source: WriteSource::Mapping, .. } => Vec::new(),
-            Write { .. } | Fallocate { .. } => self.holders.lost(|it| it == id),
+            Write { source: WriteSource::Mapping, .. } => return Ok(()),
+            Write { .. } | Fallocate { .. } => Of::Only(id),
             // A store has no caller, but the fetch of its page has.
             Read { handle, fills_pages: true, .. } if self.may_store_through(*handle) => {
-                self.holders.lost(|it| it == id)
+                Of::Only(id)
             }
-            CopyRange { to, .. } => match self.files.get(*to) {
-                Ok(to) => self.holders.lost(|it| it == to.file.id()),
-                Err(_) => Vec::new(),
-            },
-            Make { .. } | Symlink { .. } | Create { .. } | Link { .. } | Rename { .. } => {
-                self.holders.lost(|_| true)
-            }
-            Unlink { .. } | RemoveDir { .. } => self.holders.lost(|_| true),
-            SetAttr(_) | SetXattr { .. } | RemoveXattr { .. } => self.holders.lost(|_| true),
-            _ => Vec::new(),
+            CopyRange { to, .. } => Of::Only(self.files.get(*to)?.file.id()),
+            Make { .. } | Symlink { .. } | Create { .. } | Link { .. } | Rename { .. } => Of::All,
+            Unlink { .. } | RemoveDir { .. } => Of::All,
+            SetAttr(_) | SetXattr { .. } | RemoveXattr { .. } => Of::All,
+            _ => return Ok(()),
         };
-        let Some(node) = self.relied_on(caller, lost()).await else { return Ok(()) };
+        let Some(node) = self.relied_on(caller, of).await else { return Ok(()) };
         // It may have just closed the file.
         self.hear_of_releases(vec![node]).await;
-        self.relied_on(caller, lost()).await.map_or(Ok(()), |_| Err(Error::Lost.into()))
+        self.relied_on(caller, of).await.map_or(Ok(()), |_| Err(Error::Lost.into()))
     }
 
     /// Whether this may be the `O_TRUNC` of an `open` by which a lost lock is to be taken anew, as in
     /// a shell's `exec 9>lock`.
     pub fn may_reopen(&self, id: Id, operation: &Operation) -> bool {
         matches!(operation, Operation::SetAttr(it) if it.size == Some(0) && it.handle.is_none())
-            && self.holders.state.lock().lost.contains_key(&id)
+            && self.holders.has_lost(Of::Only(id))
     }
 
     /// Notes whether the caller could store into a new mapping on the strength of a lost lock.
     pub async fn note_opener(&self, open: &mut OpenFile, caller: Caller) {
-        let lost = self.holders.lost(|it| it == open.file.id() && open.may_be_stored_into());
-        let suspect = |_| Arc::new(Suspect { opener: caller, has_mapped: false.into() });
-        open.opened_after_loss = self.relied_on(caller, lost).await.map(suspect);
+        if open.may_be_stored_into() {
+            let suspect = |_| Arc::new(Suspect { opener: caller, has_mapped: false.into() });
+            let lost = self.relied_on(caller, Of::Only(open.file.id())).await;
+            open.opened_after_loss = lost.map(suspect);
+        }
     }
 
     /// Those who have opened the node anew, and still count on a lost lock of its file.
     async fn suspects(&self, open: &OpenFile) -> Vec<Arc<Suspect>> {
-        let (lost, mut suspects) = (self.holders.lost(|it| it == open.file.id()), Vec::new());
-        if lost.is_empty() {
+        let (lost, mut suspects) = (Of::Only(open.file.id()), Vec::new());
+        if !self.holders.has_lost(lost) {
             return suspects;
         }
         let opens = self.files.all_of(open.node).into_iter();
         for suspect in Vec::from_iter(opens.filter_map(|it| it.opened_after_loss.clone())) {
-            if self.relied_on(suspect.opener, lost.clone()).await.is_some() {
+            if self.relied_on(suspect.opener, lost).await.is_some() {
                 suspects.push(suspect);
             }
         }
@@ -224,21 +392,17 @@ impl Locks {
         open.is_ok_and(|it| it.is_direct && it.is_writable() && it.file.check_generation().is_ok())
     }
 
-    /// The file of one of these locks on which the caller may be counting.
-    async fn relied_on(&self, caller: Caller, lost: Vec<(Held, Vec<u32>)>) -> Option<NodeId> {
-        let first = lost.first().filter(|_| !caller.is_the_mount())?.0.node;
-        let device = self.holders.device;
-        let look = move || {
-            let lineage = processes::lineage(caller.thread);
-            let relies = |(held, anew): &&(Held, Vec<u32>)| match held.process {
-                _ if lineage.is_empty() => held.user == caller.uid && anew.is_empty(),
-                _ => held.is_relied_on(&lineage, anew, device),
-            };
-            lost.iter().find(relies).map(|(held, _)| held.node)
-        };
-        Pool::Looks.run(look).await.unwrap_or(Some(first))
+    async fn relied_on(&self, caller: Caller, of: Of) -> Option<NodeId> {
+        if !self.holders.has_lost(of) || caller.is_the_mount() {
+            return None;
+        }
+        let holders = self.holders.clone();
+        Pool::Looks.run(move || holders.relied_on(caller, of)).await.unwrap_or(Some(NodeId::ROOT))
     }
 }
+
+/// The descriptors of the processes that took locks, as far as they have been looked at. `None` for one that has gone.
+type Takers = FxHashMap<u32, Option<Option<Descriptors>>>;
 
 impl Held {
     fn overlaps(&self, other: &Held) -> bool {
@@ -248,47 +412,30 @@ impl Held {
         self.ranges.iter().any(meets)
     }
 
-    /// By the first of these processes, each of which is the child of the next. Those in `anew` have
-    /// taken the lock again.
-    fn is_relied_on(&self, lineage: &[Process], anew: &[u32], device: Option<(u32, u32)>) -> bool {
-        let is_holder = |process: &Process| process.id == self.process;
-        // A `flock` outlives the process that took it, in those that share its descriptor. So does the
-        // lock of an open file description, which only that tells from a process's own.
-        let may_share = self.kind == LockKind::Flock
-            || lineage.iter().any(is_holder)
-            || self.has_outlived_its_taker(device);
-        let mut child: Option<&Process> = None;
-        for process in lineage {
-            if anew.contains(&process.id) {
-                return false;
-            }
-            let is_concerned = child.is_none_or(|child| self.since <= child.started);
-            if may_share && is_concerned {
-                let has_it = device.and_then(|device| process.has_open(device, self.node));
-                if has_it.unwrap_or(is_holder(process)) {
-                    return true;
-                }
-            }
-            child = Some(process);
-        }
-        false
+    fn is_of(&self, lock: Lock) -> bool {
+        self.kind == lock.kind && self.taken_by.is_some_and(|(owner, _)| owner == lock.owner)
     }
 
-    fn has_outlived_its_taker(&self, device: Option<(u32, u32)>) -> bool {
-        let has_it = |taker: &Process| device.and_then(|it| taker.has_open(it, self.node));
-        processes::lineage(self.process).first().is_none_or(|taker| has_it(taker) == Some(false))
+    fn is_open_in(&self, descriptors: Option<&Descriptors>) -> Option<bool> {
+        descriptors?.has(self.device?, self.node)
+    }
+
+    fn has_outlived_its_taker(&self, takers: &mut Takers) -> bool {
+        let look = || processes::lineage(self.process).first().map(Process::descriptors);
+        let taker = takers.entry(self.process).or_insert_with(look);
+        taker.as_ref().is_none_or(|open| self.is_open_in(open.as_ref()) == Some(false))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use baton_protocol::LockMode;
+    use baton_protocol::{Ino, LockMode};
 
     use super::*;
 
     #[test]
     fn only_what_was_held_at_the_expiry_is_lost_and_only_until_it_is_given_up() {
-        let (holders, id) = (Holders::new(None), Id::ROOT);
+        let (holders, id) = (Holders::new(None), Id::ROOT.file(Ino(2)));
         let (kind, mode) = (LockKind::Range, LockMode::Exclusive);
         let lock = |owner, first, last| Lock { kind, mode, owner, pid: 1, first, last };
         let (file, caller) = ((id, NodeId(2), HandleId(1)), Caller { uid: 0, gid: 0, thread: 1 });
@@ -297,12 +444,13 @@ mod tests {
             holders.unlocked(id, lock(owner, 0, 4));
         }
         holders.unlocked(id, lock(1, 5, u64::MAX));
-        assert!(holders.lost(|_| true).is_empty());
+        assert!(!holders.has_lost(Of::All));
 
         holders.expired(Generation(1));
-        let lost = holders.lost(|_| true).into_iter().map(|(held, _)| (held.owner, held.ranges));
-        assert_eq!(Vec::from_iter(lost), [(2, vec![5..=9])]);
+        let lost = Vec::from_iter(holders.state.lock().all_lost(Of::All).cloned());
+        let lost = lost.into_iter().map(|held| (held.taken_by, held.ranges));
+        assert_eq!(Vec::from_iter(lost), [(Some((2, HandleId(1))), vec![5..=9])]);
         holders.unlocked(id, lock(2, 5, 9));
-        assert!(holders.lost(|_| true).is_empty());
+        assert!(!holders.has_lost(Of::All));
     }
 }

@@ -2,6 +2,7 @@
 //! signal arrives.
 
 mod lost;
+mod register;
 
 use std::sync::Arc;
 
@@ -44,6 +45,10 @@ impl Locks {
         holders: Arc<Holders>,
     ) -> Locks {
         Locks { client, queue, files, owners: Mutex::default(), holders }
+    }
+
+    pub fn holders(&self) -> &Arc<Holders> {
+        &self.holders
     }
 
     pub async fn test_lock(&self, request: LockRequest) -> Result<baton_fuse::Lock> {

@@ -76,8 +76,11 @@ impl FileSystem {
         let Options { long_names, sync_close, .. } = options;
         let mountpoint = std::path::absolute(mountpoint).unwrap_or_else(|_| mountpoint.into());
         let caches = Caches::new(session, mountpoint.clone());
-        let arrivals = Arrivals::new(session, caches.clone(), mountpoint);
         let holders = Holders::new(session.device());
+        if session.abilities().sees_callers {
+            holders.follow_others_at(&mountpoint);
+        }
+        let arrivals = Arrivals::new(session, caches.clone(), mountpoint);
         let kernel_cache =
             Arc::new(KernelCache::new(caches.clone(), arrivals.clone(), holders.clone()));
         options.client.upper_cache = Some(kernel_cache.clone());
@@ -124,6 +127,10 @@ impl FileSystem {
 
     pub fn files(&self) -> &Arc<Files> {
         &self.files
+    }
+
+    pub fn holders(&self) -> &Arc<Holders> {
+        self.locks.holders()
     }
 
     pub fn client(&self) -> &Client {

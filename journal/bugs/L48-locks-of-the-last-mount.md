@@ -1,0 +1,23 @@
+# L48: a process outlived its mount and its lock, and went on through the next mount
+
+## How it showed
+A process held a lock, and its mount was killed and made again, as the package's unit does within a second. The lock passed to another mount. The process then overwrote, by path, what the next holder had synced.
+So it did if its mount had been detached, replaced and then stopped.
+
+## Cause
+[L9's fix](L9-lost-locks.md) kept the locks in the mount's memory. Linux has no record of them, and the servers forget them with their lease.
+
+## Fix
+A mount writes down who has locked what in `/run/baton/DEVICE.locks`, or for an ordinary user under `/run/user`. A later mount at the same path takes those locks over as lost ones, once the earlier has ended.
+They stop whoever still has the dead descriptor, by L9's rules, and are forgotten when nobody has. A process that only had other files open is not stopped.
+
+## What is left
+A mount knows nothing of its predecessor's locks if it has another `/run`, as in a new container, cannot write there, or cannot see its callers. Nor does a lock that was lost on one mount stop changes through a mount at another path,
+since a program that uses two mounts may well be the next holder on the second.
+
+## Cost
+Each lock and each last unlock writes 64 bytes to `/run`. A dead mount hears of no unlock, so such a process goes on only once it has closed the file or locked it anew.
+A mount that finds such locks reads the descriptors of the machine's processes, until it finds one that has a file of them.
+
+## Tests
+The cases `holder_of_a_lock_outlives_its_killed_mount` and `holder_of_a_lock_outlives_its_detached_mount`, and the test in `locks/register.rs`.

@@ -1,0 +1,203 @@
+//! A file in `/run` that says who has locks on a mount, for the next mount in its place.
+//!
+//! The locks of a mount that dies pass on, but their holders live, and their paths lead to the next mount.
+//! Linux keeps no record of such locks. The file is named for the mount's device, so the next mount
+//! to get that number removes it: by then no descriptor of the old one is left.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::ops::RangeInclusive;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+
+use baton_fuse::NodeId;
+use baton_protocol::LockKind;
+
+use crate::caller::processes::Moment;
+
+/// The file begins with the mountpoint, padded with zeros. Slots follow, of which a free one has only zeros.
+const HEAD: usize = 4096;
+const SLOT: usize = 64;
+
+#[derive(Clone, Copy)]
+pub struct Slot(u64);
+
+/// What one owner has locked of one file.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Entry {
+    pub node: NodeId,
+    pub kind: LockKind,
+    /// From the first that it has locked to the last.
+    pub bytes: RangeInclusive<u64>,
+    pub process: u32,
+    pub user: u32,
+    pub since: Moment,
+}
+
+impl Entry {
+    fn encode(&self) -> Vec<u8> {
+        let Entry { node, kind, bytes, process, user, since } = self;
+        let (process, user, is_flock) =
+            ((*process).into(), (*user).into(), (*kind == LockKind::Flock).into());
+        let words = [node.0, is_flock, *bytes.start(), *bytes.end(), process, user, since.0, 0];
+        words.map(u64::to_le_bytes).concat()
+    }
+
+    fn decode(slot: &[u8; SLOT]) -> Option<Entry> {
+        let word = |at: usize| u64::from_le_bytes(slot.as_chunks().0[at]);
+        (word(0) != 0).then(|| Entry {
+            node: NodeId(word(0)),
+            kind: if word(1) == 1 { LockKind::Flock } else { LockKind::Range },
+            bytes: word(2)..=word(3),
+            process: word(4) as u32,
+            user: word(5) as u32,
+            since: Moment(word(6)),
+        })
+    }
+}
+
+/// Ours. We keep it locked for as long as our locks stand.
+pub struct Register {
+    path: PathBuf,
+    head: Vec<u8>,
+    /// It is made for the first lock.
+    file: Option<File>,
+    slots: u64,
+    free: Vec<Slot>,
+    has_failed: bool,
+}
+
+impl Register {
+    pub fn new(device: (u32, u32), mountpoint: &Path) -> Register {
+        let folder = match rustix::process::geteuid().as_raw() {
+            0 => "/run/baton".into(),
+            user => format!("/run/user/{user}/baton"),
+        };
+        Register::in_folder(folder.as_ref(), device, mountpoint)
+    }
+
+    fn in_folder(folder: &Path, (major, minor): (u32, u32), mountpoint: &Path) -> Register {
+        let path = folder.join(format!("{major}:{minor}.locks"));
+        let _ = fs::remove_file(&path);
+        // The mount itself answers nothing yet.
+        let real = || Some(mountpoint.parent()?.canonicalize().ok()?.join(mountpoint.file_name()?));
+        let mut head = real().as_deref().unwrap_or(mountpoint).as_os_str().as_bytes().to_vec();
+        head.resize(HEAD, 0);
+        Register { path, head, file: None, slots: 0, free: Vec::new(), has_failed: false }
+    }
+
+    /// Writes the entry into its slot, or into a free one.
+    pub fn enter(&mut self, slot: Option<Slot>, entry: &Entry) -> Slot {
+        let slot = slot.or_else(|| self.free.pop()).unwrap_or(Slot(self.slots));
+        self.slots = self.slots.max(slot.0 + 1);
+        self.write(slot, &entry.encode());
+        slot
+    }
+
+    pub fn strike(&mut self, slot: Slot) {
+        self.write(slot, &[0; SLOT]);
+        self.free.push(slot);
+    }
+
+    pub fn end(&mut self) {
+        if self.slots == self.free.len() as u64 {
+            let _ = self.file.as_ref().map(|it| it.set_len(0));
+        }
+        let _ = self.file.as_ref().map(File::unlock);
+    }
+
+    fn write(&mut self, Slot(slot): Slot, bytes: &[u8]) {
+        let written =
+            self.file().and_then(|it| it.write_all_at(bytes, HEAD as u64 + slot * SLOT as u64));
+        if let Err(error) = written
+            && !std::mem::replace(&mut self.has_failed, true)
+        {
+            tracing::info!(%error, path = ?self.path, "if this mount dies, the next will not know who has lost a lock");
+        }
+    }
+
+    fn file(&mut self) -> io::Result<&File> {
+        if self.file.is_none() {
+            let _ = self.path.parent().map(fs::create_dir);
+            let file = File::options().write(true).create_new(true).mode(0o600).open(&self.path)?;
+            file.lock()?;
+            file.write_all_at(&self.head, 0)?;
+            self.file = Some(file);
+        }
+        Ok(self.file.as_ref().expect("it has just been made"))
+    }
+
+    /// Those of the other mounts that have been made at our mountpoint.
+    pub fn left_by_others(&self) -> Vec<Left> {
+        let open = |entry: fs::DirEntry| {
+            let name = entry.file_name();
+            let (major, minor) = name.to_str()?.strip_suffix(".locks")?.split_once(':')?;
+            let device = (major.parse().ok()?, minor.parse().ok()?);
+            let mut file = File::options().read(true).write(true).open(entry.path()).ok()?;
+            let mut head = [0; HEAD];
+            file.read_exact(&mut head).ok()?;
+            (head[..] == self.head).then_some(Left { device, file, entries: OnceLock::new() })
+        };
+        let folder = self.path.parent().and_then(|it| fs::read_dir(it).ok());
+        folder.into_iter().flatten().flatten().filter_map(open).collect()
+    }
+}
+
+/// The register of an earlier mount. That may still be running, if it was only detached.
+pub struct Left {
+    pub device: (u32, u32),
+    file: File,
+    entries: OnceLock<Vec<Entry>>,
+}
+
+impl Left {
+    pub fn has_ended(&self) -> bool {
+        self.file.try_lock_shared().is_ok()
+    }
+
+    /// Blocks until it has ended.
+    pub fn entries(&self) -> &[Entry] {
+        while self.file.lock_shared().is_err_and(|it| it.kind() == io::ErrorKind::Interrupted) {}
+        self.entries.get_or_init(|| {
+            let mut slots = Vec::new();
+            let _ = (&self.file).read_to_end(&mut slots);
+            slots.as_chunks().0.iter().filter_map(Entry::decode).collect()
+        })
+    }
+
+    /// Another mount has got its device's number.
+    pub fn is_replaced(&self) -> bool {
+        self.file.metadata().is_ok_and(|it| it.nlink() == 0)
+    }
+
+    /// No later mount need look at it.
+    pub fn clear(&self) {
+        let _ = self.file.set_len(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_mount_in_the_same_place_finds_the_locks_that_stood_when_another_ended() {
+        let folder = tempfile::tempdir().unwrap();
+        let mount = |minor, at: &str| Register::in_folder(folder.path(), (7, minor), at.as_ref());
+        let (kind, since) = (LockKind::Flock, Moment(6));
+        let entry = |node| Entry { node, kind, bytes: 2..=3, process: 4, user: 5, since };
+        let mut first = mount(0, "/shows");
+        let slots = [8, 9].map(|node| first.enter(None, &entry(NodeId(node))));
+        first.strike(slots[0]);
+        assert!(mount(1, "/other").left_by_others().is_empty());
+
+        let left = mount(1, "/shows/").left_by_others().pop().unwrap();
+        assert_eq!((left.device, left.has_ended()), ((7, 0), false));
+        first.end();
+        assert_eq!(left.entries(), [entry(NodeId(9))]);
+        assert!(!left.is_replaced());
+        assert!(mount(0, "/shows").left_by_others().is_empty() && left.is_replaced());
+    }
+}
