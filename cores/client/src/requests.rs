@@ -14,6 +14,8 @@ use crate::route::SubtreeMap;
 use crate::turn::Turn;
 use crate::{Handle, LinkId, Stale, Ticket};
 
+/// With each so many unanswered requests, those that have yet to leave are looked at less often.
+const CROWD: usize = 4096;
 const PROMPT_REDIRECTS: u32 = 3;
 const REDIRECT_PAUSE: Duration = Duration::from_millis(2);
 
@@ -237,6 +239,8 @@ impl Requests {
             if pending.first_sent.is_none() {
                 turn.stats.requests += 1;
                 pending.only_link = Some(link);
+                let due = pending.due.min(turn.now + self.read_lease);
+                pending.resend_at(turn, &mut self.by_due, seq, due);
             } else {
                 turn.stats.resends += 1;
                 pending.only_link.take_if(|only| *only != link);
@@ -482,6 +486,11 @@ impl Requests {
                 continue;
             }
             self.dispatch(turn, links, seq);
+            let crowds = (self.pending.len() / CROWD) as u32;
+            let unsent = self.pending.get_mut(&seq).filter(|it| it.first_sent.is_none());
+            if let Some(it) = unsent.filter(|_| crowds > 0) {
+                it.resend_at(turn, &mut self.by_due, seq, turn.now + self.read_lease * crowds);
+            }
             // A request may rightly take long. A renewal's answer tells the driver that the shard
             // is alive, and saves it looking for a successor.
             if let Some(shard) = waited_at {

@@ -25,6 +25,8 @@ use crate::{BlockCache, Error, Host, Options, Result, generation};
 const BLOCK_CACHE_BYTES: usize = 64 << 20;
 /// A check of the invariants looks at every open file, so a busy client checks only now and then.
 const STEPS_ALL_CHECKED: u64 = 4096;
+/// While more files than this are catching up, each does so once at a time.
+const CATCHING_UP_FEW: usize = 256;
 
 pub(crate) struct Driver {
     pub host: Arc<dyn Host>,
@@ -49,6 +51,8 @@ struct State {
     callers: FxHashMap<Ticket, oneshot::Sender<Result<Answer>>>,
     last_ticket: u64,
     lock_waiters: FxHashMap<(Id, u64), Weak<Notify>>,
+    /// The files that the upper cache is catching up with of its own accord, and whether it must do so again.
+    catching_up: FxHashMap<Id, bool>,
     /// Whoever waits for the session to end.
     ending: Vec<oneshot::Sender<()>>,
     /// The session is to end even if the store refuses what is left.
@@ -99,6 +103,7 @@ impl Driver {
             callers: FxHashMap::default(),
             last_ticket: 0,
             lock_waiters: FxHashMap::default(),
+            catching_up: FxHashMap::default(),
             ending: Vec::new(),
             gives_up: false,
             timer_set_for: None,
@@ -314,11 +319,27 @@ impl Driver {
             Effect::Watched(id) => self.announce_after(id, self.announcement_pause()),
             // The refusal has taken its time already.
             Effect::Refused(id) => self.announce_after(id, std::time::Duration::ZERO),
+            // An overloaded client loses its cover again and again, which must not add to its load.
+            Effect::CatchUp(id, None)
+                if state.catching_up.len() > CATCHING_UP_FEW
+                    && state.catching_up.contains_key(&id) =>
+            {
+                state.catching_up.insert(id, true);
+            }
             Effect::CatchUp(id, asked) => {
                 let driver = self.clone();
+                let is_listed = asked.is_none() && !state.catching_up.contains_key(&id);
+                state.catching_up.extend(is_listed.then_some((id, false)));
                 self.host.spawn(Box::pin(async move {
-                    if let Some(upper) = &driver.options.upper_cache {
-                        upper.catch_up(id).await;
+                    loop {
+                        if let Some(upper) = &driver.options.upper_cache {
+                            upper.catch_up(id).await;
+                        }
+                        let files = &mut driver.state.lock().catching_up;
+                        if !is_listed || files.remove(&id) != Some(true) {
+                            break;
+                        }
+                        files.insert(id, false);
                     }
                     asked.into_iter().for_each(|it| driver.with(|core| core.caught_up(id, it)));
                 }));

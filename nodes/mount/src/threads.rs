@@ -22,6 +22,12 @@ const NUDGE: Duration = Duration::from_secs(3);
 pub enum Pool {
     /// Waits for a locked or dirty page, and so for the answer to a read or a write.
     Pages,
+    /// Has the kernel ask for a smaller size, and then waits for pages. The answer may have to drop some first.
+    Cuts,
+    /// Sets the size for a fetch, and then waits for that fetch. The two above may be waiting for it too.
+    SizesForFetches,
+    /// Drops pages around those of fetches, for a fetch or for the answer to one of the kind above.
+    DropsForFetches,
     /// Waits for the lock of a directory or a file, and so for the answer to whoever has it.
     Locks,
     /// Makes requests of the mount, whose answers may have to drop pages or names first.
@@ -36,11 +42,12 @@ impl Pool {
     /// Threads are started as they are needed. Further calls wait for their turn.
     /// All pools together stay well within `tasks_max`, which leaves room for threads outside them.
     fn threads_max(self, tasks_max: Option<usize>) -> usize {
-        let wanted = match self {
-            Pool::Pages => 2048,
-            Pool::Locks | Pool::Requests | Pool::Looks | Pool::Callers => 512,
+        let (wanted, share) = match self {
+            Pool::Pages => (2048, 8),
+            Pool::Locks | Pool::Requests | Pool::Looks | Pool::Callers => (512, 8),
+            Pool::Cuts | Pool::SizesForFetches | Pool::DropsForFetches => (256, 24),
         };
-        tasks_max.map_or(wanted, |tasks| (tasks / 8).clamp(1, wanted))
+        tasks_max.map_or(wanted, |tasks| (tasks / share).clamp(1, wanted))
     }
 
     /// The call goes on if the handle is dropped.
@@ -49,7 +56,7 @@ impl Pool {
         self,
         call: impl FnOnce() -> T + Send + 'static,
     ) -> JoinHandle<T> {
-        static POOLS: [OnceLock<Runtime>; 5] = [const { OnceLock::new() }; 5];
+        static POOLS: [OnceLock<Runtime>; 8] = [const { OnceLock::new() }; 8];
         let pool = POOLS[self as usize].get_or_init(|| {
             let mut pool = Builder::new_current_thread();
             let groups = baton_fuse::own_control_groups();

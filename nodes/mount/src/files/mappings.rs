@@ -18,6 +18,7 @@ use tokio::time::timeout;
 use super::revocations::Revocations;
 use crate::convert::Result;
 use crate::kernel::{Caches, LOCK_PATIENCE};
+use crate::threads::Pool;
 
 /// What originals get before any page has been needed again. A quarter of it is how far fetches may
 /// run ahead of a write-back that is on its way to us.
@@ -149,7 +150,7 @@ impl Mappings {
             self.shedding.notify_waiters();
             let this = self.clone();
             tokio::spawn(async move {
-                this.caches.drop_some_pages(node, ranges).await;
+                this.caches.drop_from(Pool::DropsForFetches, node, ranges).await;
                 drop(this.locks(node).backlog.write().await);
                 this.originals.lock().end_shedding(node);
                 this.shed();

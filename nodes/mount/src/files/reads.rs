@@ -15,6 +15,7 @@ use super::{Files, OpenFile};
 use crate::caller::{self, Reader};
 use crate::convert::Result;
 use crate::kernel::{Fetching, LOCK_PATIENCE, Transfer};
+use crate::threads::Pool;
 
 /// How long a caller that we cannot see waits for the inode's lock, which it may itself be holding.
 const UNSEEN_PATIENCE: Duration = Duration::from_secs(1);
@@ -137,7 +138,10 @@ impl Files {
         }
         // A mapping can store into all of a page, but the write-back ends at the kernel's size.
         Ok(fetching.holds_up_a_cut(bytes.end).await
-            || self.caches.let_mappings_reach(node, data_version, bytes.end).await)
+            || self
+                .caches
+                .let_mappings_reach(Pool::SizesForFetches, node, data_version, bytes.end)
+                .await)
     }
 
     /// The attributes for a `stat`, or a check of permissions.
@@ -154,7 +158,7 @@ impl Files {
             && (is_changing || self.any_of(node, OpenFile::is_writable))
             && caller::may_see_size(caller).await
         {
-            self.caches.let_mappings_reach(node, attr.data_version, attr.size).await;
+            self.caches.let_mappings_reach(Pool::Pages, node, attr.data_version, attr.size).await;
         }
         if self.caches.pages(node, |pages| pages.would_hide_stores(attr)) {
             Arc::make_mut(attr).stored = 1;

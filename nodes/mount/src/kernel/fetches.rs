@@ -18,6 +18,7 @@ use tokio::time::{sleep, timeout};
 use super::size::{CUT_LOOK_EVERY, MARK_LOOK_EVERY, MARK_PATIENCE};
 use super::{Caches, LOCK_PATIENCE, Transfer};
 use crate::convert::Result;
+use crate::threads::Pool;
 
 /// A fetch fails once the kernel has ignored so many corrections.
 const CORRECTIONS_MAX: u32 = 200;
@@ -166,7 +167,11 @@ impl<'a> Fetching<'a> {
         if !is_under_way && !caches.pages(node, |pages| pages.is_being_truncated()) {
             self.count_correction()?;
             let shorten = move |caches: &Caches| caches.shorten(node, Pages::is_being_truncated);
-            let shortening = async move { caches.notify_of_pages(node, shorten).await };
+            let shortening = async move {
+                // However long it waits for its turn, its answer must go around our pages.
+                let _sizing = Transfer::sizing(&caches, node);
+                caches.notify_from(Pool::SizesForFetches, node, shorten).await
+            };
             self.shortening = Some(tokio::spawn(shortening));
         }
         self.watch_for(|believed| believed <= end).await.map(drop)
@@ -178,7 +183,7 @@ impl<'a> Fetching<'a> {
         let _sizing = Transfer::sizing(caches, node);
         caches.size(node, |size| size.rely_on(inode));
         if caches.pages(node, |pages| pages.is_stale(inode)) {
-            caches.drop_around_fetches(node, 0).await;
+            caches.drop_around_fetches_from(Pool::DropsForFetches, node, 0).await;
         }
         let is_short = |size: &mut Size| {
             let end = size.newer_than(inode.data_version).unwrap_or(inode.size);
@@ -189,7 +194,9 @@ impl<'a> Fetching<'a> {
         {
             self.count_correction()?;
             let (sender, lengthen) = (caches.clone(), move |it: &Caches| it.lengthen(node, wanted));
-            tokio::spawn(async move { sender.notify_of_pages(node, lengthen).await });
+            tokio::spawn(
+                async move { sender.notify_from(Pool::SizesForFetches, node, lengthen).await },
+            );
             if self.watch_for(|believed| believed >= end).await? {
                 break;
             }
@@ -267,18 +274,27 @@ impl Drop for Fetching<'_> {
 impl Caches {
     /// Drops the pages from this byte on, but for those that fetches have yet to fill.
     pub async fn drop_around_fetches(self: &Arc<Self>, node: NodeId, from: u64) {
+        self.drop_around_fetches_from(Pool::Pages, node, from).await
+    }
+
+    pub(super) async fn drop_around_fetches_from(
+        self: &Arc<Self>,
+        pool: Pool,
+        node: NodeId,
+        from: u64,
+    ) {
         let if_any = |pages: &mut Pages| {
             (!pages.is_empty() || pages.has_fetches()).then(|| pages.around_fetches(from))
         };
         if let Some(mut ranges) = self.pages(node, if_any) {
-            let mut dropping = Box::pin(self.drop_some_pages(node, ranges.clone()));
+            let mut dropping = Box::pin(self.drop_from(pool, node, ranges.clone()));
             while timeout(LOCK_PATIENCE, &mut dropping).await.is_err() {
                 let free = self.pages(node, |pages| pages.around_fetches(from));
                 let is_free =
                     |it: &Range<u64>| free.iter().any(|f| f.start <= it.start && it.end <= f.end);
                 // It may be waiting for a page that has been locked since it began.
                 if !ranges.iter().all(is_free) {
-                    (dropping, ranges) = (Box::pin(self.drop_some_pages(node, free.clone())), free);
+                    (dropping, ranges) = (Box::pin(self.drop_from(pool, node, free.clone())), free);
                 }
             }
         }

@@ -98,6 +98,16 @@ impl Caches {
         node: NodeId,
         send: impl FnOnce(&Caches) -> T + Send + 'static,
     ) -> T {
+        self.notify_from(Pool::Pages, node, send).await
+    }
+
+    /// The same, for those that the threads of [`Pool::Pages`] may be waiting for, or that may wait for those.
+    pub(super) async fn notify_from<T: Default + Send + 'static>(
+        self: &Arc<Self>,
+        pool: Pool,
+        node: NodeId,
+        send: impl FnOnce(&Caches) -> T + Send + 'static,
+    ) -> T {
         let caches = self.clone();
         let notify = move || {
             caches.pages(node, Pages::start_notice);
@@ -105,7 +115,7 @@ impl Caches {
             caches.pages(node, Pages::end_notice);
             outcome
         };
-        Pool::Pages.run(notify).await.unwrap_or_default()
+        pool.run(notify).await.unwrap_or_default()
     }
 
     /// `version`, if given, is a data version that was current before this call.
@@ -182,12 +192,16 @@ impl Caches {
     }
 
     pub async fn drop_some_pages(self: &Arc<Self>, node: NodeId, ranges: Vec<Range<u64>>) {
+        self.drop_from(Pool::Pages, node, ranges).await
+    }
+
+    pub async fn drop_from(self: &Arc<Self>, pool: Pool, node: NodeId, ranges: Vec<Range<u64>>) {
         let drop = move |caches: &Caches| {
             for range in ranges {
                 caches.kernel.notify(Notice::Pages(node, range));
             }
         };
-        self.notify_of_pages(node, drop).await;
+        self.notify_from(pool, node, drop).await;
     }
 
     /// Drops the page of this byte, for a request whose own answer that `may_need`. Returns false if the
@@ -278,14 +292,14 @@ impl Caches {
             (true, true) => {
                 self.size(node, |size| size.rely_on(inode));
                 let dropping = self.pages(node, |pages| pages.start_drop());
-                self.drop_around_fetches(node, 0).await;
+                self.drop_around_fetches_from(Pool::DropsForFetches, node, 0).await;
                 self.pages(node, |pages| pages.unpadded(dropping, inode));
             }
             (false, _) => {}
         }
         // The caller gets this size even if the kernel ignores it, and may use a mapping up to there.
         if is_open && !is_own_call {
-            self.let_mappings_reach(node, inode.data_version, inode.size).await;
+            self.let_mappings_reach(Pool::Pages, node, inode.data_version, inode.size).await;
         }
         // A fetch may be waiting for our own call, and the cut for that fetch.
         if self.size(node, |size| size.cut_below(inode.size)).is_some() {

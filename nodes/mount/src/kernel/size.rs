@@ -241,7 +241,8 @@ impl Caches {
             size.may_seem_longer_than(inode.size)
         });
         // The kernel drops pages when it takes the size in.
-        let shorten = self.notify_of_pages(node, move |caches| caches.shorten(node, gives_way));
+        let shorten =
+            self.notify_from(Pool::Cuts, node, move |caches| caches.shorten(node, gives_way));
         let is_reached = match (has_shrunk, self.enters_by_the_root()) {
             (true, false) => shorten.await,
             // The holder of the root's lock may be waiting for our caller.
@@ -281,6 +282,7 @@ impl Caches {
     /// Returns false if a smaller size is known that is newer than `data_version`.
     pub async fn let_mappings_reach(
         self: &Arc<Self>,
+        pool: Pool,
         node: NodeId,
         data_version: u64,
         end: u64,
@@ -300,7 +302,7 @@ impl Caches {
             return true;
         }
         // The notice sets the size and then waits for the last page, so we look instead of waiting for it.
-        let notice = self.notify_of_pages(node, move |it| it.lengthen(node, (data_version, end)));
+        let notice = self.notify_from(pool, node, move |it| it.lengthen(node, (data_version, end)));
         let is_seen = async {
             while !self.believes_at_least(node, end).await && !is_overtaken() {
                 sleep(MARK_LOOK_EVERY).await;
@@ -427,7 +429,7 @@ impl Caches {
         if self.size(node, |size| size.may_seem_longer_than(inode.size)) {
             let shorten = move |caches: &Caches| caches.shorten(node, Pages::is_being_truncated);
             // The caller may have a lock that our call needs.
-            if timeout(MARK_PATIENCE, self.notify_of_pages(node, shorten)).await.is_err() {
+            if timeout(MARK_PATIENCE, self.notify_from(Pool::Cuts, node, shorten)).await.is_err() {
                 self.forget_attrs(node);
             }
         }
