@@ -45,7 +45,7 @@ impl Pool {
         let (wanted, share) = match self {
             Pool::Pages => (2048, 8),
             Pool::Locks | Pool::Requests | Pool::Looks | Pool::Callers => (512, 8),
-            Pool::Cuts | Pool::SizesForFetches | Pool::DropsForFetches => (256, 24),
+            Pool::Cuts | Pool::SizesForFetches | Pool::DropsForFetches => (512, 24),
         };
         tasks_max.map_or(wanted, |tasks| (tasks / share).clamp(1, wanted))
     }
