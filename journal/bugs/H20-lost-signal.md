@@ -17,3 +17,5 @@ The case `a_signal_is_lost_and_its_process_cannot_be_killed`.
 
 ## Attack
 Six processes waited for a lock over and over for 15 s, each with a signal every half millisecond. Every wait ended with `EINTR`, and all six ended.
+
+On three busy cores, 40 killed processes took 69 s to close 40,000 files whose locks had been lost, and the mount spent half of its time sending interrupts back. Without those locks they took 1.6 s, and a pause before each repeat changed nothing there.

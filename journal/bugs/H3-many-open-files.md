@@ -32,3 +32,6 @@ lose sight of each other, and through a refused log, and none expires. Some thou
 On an overloaded machine, a case expired at 40,502 holds. By the code, a sweep took as many polls as it had steps, however seldom those came, and a file that was not at rest was renewed only by the sweep after the one that found it due.
 Now a late step makes up for its lateness, so that a sweep takes about a read lease at most, and the batches are made after the step's polls. `a_client_that_is_seldom_run_still_renews_very_many_holds_in_time` shows the first.
 That these were the case's cause has not been shown. A thin link broke it too: see [L6](L6-evicted-writers.md#attack).
+
+Beside 60,000 `fcntl` locks, and beside 30,000 mapped files with stores, an `fsync` took at most 1.2 s while they piled up, during a `syncfs` and while another mount listed them, and 2.1 s through a takeover.
+Such a mount did not stop ([H47](H47-stopping-with-many-files.md)), and did not recover from an expiry ([H46](H46-many-lost-locks.md), [H49](H49-expiry-with-many-files.md)).

@@ -25,3 +25,5 @@ With 3,000 files, open for reading or for writing too, the pool for pages filled
 - The crash then hung the mount's callers. The kernel stops every thread before it dumps a core, one that waits for a page never stops, and so the watchdog saw no death. It now looks every second for a dump
   that has begun. The case is `mount_that_crashes_in_an_outage_hangs_its_callers`.
 With the fix taken out, the first test of the pools never ends.
+
+With pools of a few threads, mapped files and an outage, the pool for pages waited for itself: [H48](H48-fetches-and-the-pool-for-pages.md).

@@ -28,6 +28,7 @@ In `killed_write_is_seen_through` and `killed_changes_that_have_reached_a_frozen
 as does the story `a_write_whose_caller_has_gone_is_dropped_while_its_block_waits_and_withdrawn_after_that`.
 
 A rename, a truncate, a link, a `chmod` and a `mkdir` each got `SIGTERM` while their server was frozen. Nothing changed after the process had been reaped.
+Signals that dump a core, and those that follow a handled one, were not taken for fatal: [H45](H45-fatal-signals-that-stay-pending.md).
 
 ## Callers that the mount cannot see
 Such a mount does not know that one was killed (`killed_truncate_that_its_mount_cannot_see`). **That cannot be mended** without failing the calls of every program that has a timer or a child. In `fs/fuse/dev.c`:

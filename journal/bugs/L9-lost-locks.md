@@ -50,3 +50,6 @@ The case is `holder_of_a_lost_lock_writes_into_a_page_with_stores`.
 `child_of_the_holder_of_a_lost_lock_stores_into_a_mapping_that_only_it_has` is expected to fail. Linux reports neither `mmap` nor a store, and a search of all processes [misses mappings too](H25-read-waits-as-a-write.md#attack). That leaves two ways.
 - Refuse to open the locked file for reading and writing. That is how a lock is taken anew, and SQLite would fall back to a connection that only reads.
 - Refuse every store, or every page, while such a descriptor is open. A process that waits to lock anew would then lose its successor's stores, or stop it for good.
+
+## Further attacks
+A lock that was lost with its whole mount stopped nobody on the next: [L48](L48-locks-of-the-last-mount.md). Thousands of lost locks held up every process: [H46](H46-many-lost-locks.md).

@@ -239,8 +239,9 @@ impl Requests {
             if pending.first_sent.is_none() {
                 turn.stats.requests += 1;
                 pending.only_link = Some(link);
-                let due = pending.due.min(turn.now + self.read_lease);
-                pending.resend_at(turn, &mut self.by_due, seq, due);
+                if pending.due > turn.now + self.read_lease {
+                    pending.resend_at(turn, &mut self.by_due, seq, turn.now + self.read_lease);
+                }
             } else {
                 turn.stats.resends += 1;
                 pending.only_link.take_if(|only| *only != link);

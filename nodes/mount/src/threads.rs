@@ -74,7 +74,8 @@ impl Pool {
 
 /// Keeps a thread in each pool, and in the runtime's. One that has none, and can start none, ends the process.
 pub async fn keep_pools_alive() {
-    let pools = [Pool::Pages, Pool::Locks, Pool::Requests, Pool::Looks, Pool::Callers];
+    use Pool::*;
+    let pools = [Pages, Cuts, SizesForFetches, DropsForFetches, Locks, Requests, Looks, Callers];
     join_all(pools.map(Some).into_iter().chain([None]).map(keep_alive)).await;
 }
 

@@ -1,6 +1,6 @@
 //! A client with very many open files.
 
-use baton_client_core::{Access, Handle, Write};
+use baton_client_core::{Access, Handle, Ticket, Write};
 use baton_protocol::message::{ToClient, ToShard};
 use baton_protocol::{Grant, Ino, Op, Outcome, Renewal, Timestamp, Token};
 
@@ -94,4 +94,39 @@ fn a_client_that_is_seldom_run_still_renews_very_many_holds_in_time() {
         story.act(|core| core.poll());
         serve(&mut story, Renewal::Done);
     }
+}
+
+/// As the upper cache does when it catches up with each of its files.
+fn ask_about_many(story: &mut Story, first: u64, count: u64) {
+    story.act(|core| {
+        for number in first..first + count {
+            let op = Op::GetAttr { id: shot().file(Ino(10 + number)), whole: false };
+            core.call(Ticket(1_000_000 + number), op);
+        }
+    });
+}
+
+#[test]
+fn very_many_requests_that_have_yet_to_leave_are_seldom_looked_at() {
+    let mut story = Story::new();
+    for batch in 0..40 {
+        ask_about_many(&mut story, batch * 500, 500);
+        story.freeze(10);
+    }
+    story.wait(600);
+    let before = story.polls;
+    story.wait(2000);
+    assert!(story.polls - before < 20, "{} polls", story.polls - before);
+}
+
+#[test]
+fn a_call_does_not_wait_while_the_upper_cache_catches_up_with_very_many_files() {
+    baton_known_bugs::expect_failure("H49", "waits behind", || {
+        let mut story = Story::new();
+        ask_about_many(&mut story, 0, FILES);
+        story.begin(|core, ticket| core.call(ticket, Op::Sync { id: shot() }));
+        let place =
+            serve(&mut story, Renewal::Done).iter().position(|op| matches!(op, Op::Sync { .. }));
+        assert!(place.unwrap() < 500, "a sync waits behind {place:?} requests");
+    });
 }

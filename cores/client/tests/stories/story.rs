@@ -63,6 +63,7 @@ pub struct Story {
     pub uploads: Vec<BlockId>,
     pub discards: Vec<BlockId>,
     pub catch_ups: usize,
+    pub polls: usize,
     pub forgets: Vec<(u64, Vec<Stale>)>,
 }
 
@@ -94,6 +95,7 @@ impl Story {
             uploads: Vec::new(),
             discards: Vec::new(),
             catch_ups: 0,
+            polls: 0,
             forgets: Vec::new(),
         };
         story.wait(1);
@@ -147,6 +149,7 @@ impl Story {
         let end = self.now + Duration::from_millis(milliseconds);
         while let Some(wake) = self.core.wake().filter(|wake| *wake <= end) {
             self.now = self.now.max(wake);
+            self.polls += 1;
             self.act(Core::poll);
         }
         self.now = end;
