@@ -17,3 +17,7 @@ Until that fetch ends, `sendfile` and its like can miss an append on a mount tha
 
 ## Test
 The case `size_is_invented_behind_a_truncate_that_waits_for_a_fetch`. The cycle with another truncate has none.
+
+## Attack
+Random truncates, writes, `chmod`, links and reads of all kinds ran on three mounts, through short cuts, pauses and outages. On a mount made by root, no call took much longer than the faults that it met.
+With no fault, calls on one file twice waited a second, beside an `lseek` and a `link`. An ordinary user's mount hung for 10 s, which is [W36](W36-ordinary-users-sizes.md).

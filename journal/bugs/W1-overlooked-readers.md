@@ -20,4 +20,4 @@ The wire's version is 11. A revoked directory costs a hold for each file of it t
 The last two stories of `cores/client/tests/stories/watching.rs`, `a_sync_after_a_move_waits_for_a_watcher_that_has_no_hold_yet`, and the cases `sendfile_misses_a_synced_append_with_no_fault` and `sendfile_misses_a_synced_append_in_a_directory_that_is_being_filled`.
 
 ## Attack
-[The readers that were set on W2](W2-zeros-and-short-reads.md#attack) missed no synced append, through moves of their directory and takeovers.
+[The readers that were set on W2](W2-zeros-and-short-reads.md#attack) missed no synced append, through moves of their directory and takeovers. The later ones found only [W35](W35-evicted-writers-reads.md).

@@ -40,6 +40,8 @@ For sizes, `sendfile_on_a_frozen_mount_misses_a_synced_append` and `reads_that_w
 A mount was frozen until its deputy's tasks waited at a dirty page, or at one that was being fetched. It was then killed, told to stop, unmounted by force, or killed with all of its processes.
 On Linux 7.3 no process was left and no caller stuck. A mount that was frozen past its write lease, with some write-backs already queued, reported its stores as lost and undid nothing.
 
+A mount with 150 or 2,000 open files was frozen, also twice in a row and through moves and takeovers. The deputy's sizes gave no zeros, and reached no `stat` or `lseek`. It spared [an evicted writer](W35-evicted-writers-reads.md), which is mended.
+
 **On 6.12 the deputy widens [H23](H23-killed-with-its-watchdog.md).** If the watchdog is killed too, the waiting tasks keep the connection open, and callers stay stuck until `umount -f`. Killing only the mount frees them.
 The deputy stays, since old bytes are worse. This way to H23 has no case of its own.
 

@@ -30,4 +30,10 @@ A file that had grown to the very size that was once invented for it got no new 
 With 19,792 files open on a busy machine, a third had their size 4 s into an outage, and all after 7 s. The mount went on working, but until then it can miss an append. Files that are open only for writing cost nothing.
 `cut_off_mount_with_many_open_files_misses_a_synced_append` and `cut_off_appender_misses_a_synced_append` are expected to fail.
 
+The mount now begins 0.1 ms earlier for each file that is open for reading, and half a read lease earlier at most. With 6,000 files it had missed 21 of 30 appends. With 6,000 and with 10,000 it missed none, and invented nothing while it was in touch.
+Those figures need idle processors, so no test has them. It costs a mount with so many files that a shorter silence has it invent their sizes. No margin is enough for any number, since each file takes a few notices and a lease is fixed.
+
+The fix spared [an evicted writer](W35-evicted-writers-reads.md) and [an ordinary user's mount](W36-ordinary-users-sizes.md), and `lseek` could give an invented size in [two](W37-starved-lseek.md) [ways](W72-invented-size-by-lseek.md). Those are mended.
+`stat` showed none beside a waiting `truncate`, `fallocate`, copy or write.
+
 This fix made [W30](W30-zeros-over-an-append.md) likely.

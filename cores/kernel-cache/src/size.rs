@@ -21,6 +21,7 @@ use baton_protocol::{Inode, Timestamp};
 
 /// A race with other calls on the file can defeat a correction or two, but hardly so many.
 const CORRECTIONS_MAX: u8 = 8;
+const ANSWERED_MAX: usize = 64;
 const ROOM_IN_AN_OFFER: u64 = 64 << 20;
 
 pub struct Size {
@@ -55,6 +56,8 @@ pub struct Size {
     is_too_great: bool,
     /// Requests in hand after which the kernel will give its size to a program.
     askers: u32,
+    /// The last threads that have made those since another call had the inode's lock.
+    answered: Vec<u32>,
     /// Requests in hand for which the kernel holds the inode's lock.
     locked: u32,
     /// Our own threads that are asking for attributes, and where each may be about to cut the pages.
@@ -130,6 +133,7 @@ impl Size {
             inventions: 0,
             is_too_great: false,
             askers: 0,
+            answered: Vec::new(),
             locked: 0,
             own_calls: Vec::new(),
             late_cut: None,
@@ -476,6 +480,17 @@ impl Size {
         self.askers += 1;
     }
 
+    pub fn asked_by(&mut self, thread: u32) {
+        self.answered.retain(|it| *it != thread);
+        self.answered.truncate(ANSWERED_MAX - 1);
+        self.answered.insert(0, thread);
+    }
+
+    /// The threads that may be in an `lseek` which has had its answer, and has yet to take the size.
+    pub fn answered_threads(&self) -> Vec<u32> {
+        if self.is_locked_for_us() { Vec::new() } else { self.answered.clone() }
+    }
+
     pub fn end_asking(&mut self) {
         self.askers = self.askers.saturating_sub(1);
         self.ends_told += 1;
@@ -484,6 +499,7 @@ impl Size {
     /// Returns whether somebody is waiting for this news.
     pub fn start_locked(&mut self) -> bool {
         self.locked += 1;
+        self.answered.clear();
         self.pass.is_some()
     }
 

@@ -25,11 +25,17 @@ use crate::kernel::{LOCK_PATIENCE, SWEEP_EVERY};
 const GUARDS_AT_WORK: usize = 64;
 /// Each further so many files without cover are looked at less often.
 const GUARDS_PER_SWEEP: usize = 1000;
+/// About as long as it takes to invent a size.
+const TIME_FOR_A_FILE: Duration = Duration::from_micros(100);
 
 struct Guards {
-    /// A cover that ends sooner than this counts as ended.
-    margin: Duration,
     turns: Semaphore,
+}
+
+/// A cover that ends sooner than this counts as ended. All may end together, and one that is being renewed
+/// has about three quarters of a lease left.
+fn margin(read_lease: Duration, files: usize) -> Duration {
+    (MARGIN.min(read_lease / 4) + TIME_FOR_A_FILE * files as u32).min(read_lease / 2)
 }
 
 impl Guards {
@@ -45,15 +51,17 @@ impl Guards {
 impl Files {
     /// Never returns.
     pub async fn guard_open_files(self: &Arc<Self>, read_lease: Duration) {
-        let margin = MARGIN.min(read_lease / 4);
-        let guards = Arc::new(Guards { margin, turns: Semaphore::new(GUARDS_AT_WORK) });
+        let guards = Arc::new(Guards { turns: Semaphore::new(GUARDS_AT_WORK) });
         loop {
             sleep(SWEEP_EVERY).await;
+            let margin = margin(read_lease, self.planned_files());
             let unguarded = self.caches.ledger().unguarded_files(now() + margin);
             for (node, id) in unguarded {
                 match self.lasting_cover(id, margin) {
                     Some(until) => self.caches.ledger().end_guard(node, until),
-                    None => _ = tokio::spawn(self.clone().guard(node, id, guards.clone())),
+                    None => {
+                        _ = tokio::spawn(self.clone().guard((node, id), guards.clone(), margin))
+                    }
                 }
                 consume_budget().await;
             }
@@ -72,8 +80,13 @@ impl Files {
         (now() + margin < cover.end).then_some(cover.end)
     }
 
-    async fn guard(self: Arc<Self>, node: NodeId, id: Id, guards: Arc<Guards>) {
-        let is_bare = || self.lasting_cover(id, guards.margin).is_none();
+    async fn guard(
+        self: Arc<Self>,
+        (node, id): (NodeId, Id),
+        guards: Arc<Guards>,
+        margin: Duration,
+    ) {
+        let is_bare = || self.lasting_cover(id, margin).is_none();
         let (mut has_invented, mut has_dropped) = (false, false);
         while is_bare() {
             // The sweep's drop of all pages stops at the first that a waiting fetch has locked.

@@ -49,6 +49,11 @@ impl Files {
         _ = self.handles.get(handle).inspect(|open| self.set_deadline(open));
     }
 
+    /// About as many as are open for reading.
+    pub(super) fn planned_files(&self) -> usize {
+        self.deadlines.as_ref().map_or(0, |it| it.posts.lock().1.len())
+    }
+
     /// Without `id`, it only renews a plan.
     pub(super) fn plan(&self, node: NodeId, id: Option<Id>) {
         let Some(deadlines) = &self.deadlines else { return };

@@ -33,7 +33,10 @@ impl Files {
     ) -> Result<()> {
         let open = self.get(handle)?;
         let _asking = Transfer::asking(&self.caches, open.node);
-        self.caches.size(open.node, |size| size.rely_on(inode));
+        self.caches.size(open.node, |size| {
+            size.rely_on(inode);
+            size.asked_by(caller.thread);
+        });
         self.caches.look_for_mark(open.node).await;
         // No late answer may change the size under a reader. `lseek` has the inode's lock, so for
         // it there is none, and to wait for the lock would be to wait for ever.

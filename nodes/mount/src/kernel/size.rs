@@ -7,13 +7,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use baton_fuse::{Caller, Errno, NodeId, Notice, Visited, apart, page_size};
-use baton_kernel_cache::{MARGIN, Pages, Size, duties::Driver};
+use baton_kernel_cache::{Pages, Size, duties::Driver};
 use baton_protocol::Inode;
 use futures::future::select;
+use rustc_hash::FxHashMap;
 use tokio::time::{sleep, timeout};
 
 use super::errands::this_thread;
 use super::{Caches, LOCK_PATIENCE};
+use crate::caller::processes;
 use crate::convert;
 use crate::threads::Pool;
 
@@ -28,6 +30,8 @@ const STARVED_PATIENCE: Duration = Duration::from_secs(20);
 pub(super) const CUT_LOOK_EVERY: Duration = Duration::from_millis(1);
 /// Linux passes on a name of this length, and no file can have one.
 const SECRET_NAME_LEN: usize = 256;
+/// An `lseek` that has had its answer ends in far less processor time.
+const TIME_TO_SEEK: Duration = Duration::from_millis(2);
 const STARVED_LOOK_EVERY: Duration = Duration::from_millis(2);
 pub(super) const MARK_LOOK_EVERY: Duration = Duration::from_micros(200);
 
@@ -462,8 +466,12 @@ impl Caches {
         // But a truncate that waits for a fetch would keep that from taking the size back.
         let may_wait = |it: &mut Pages| it.has_fetches() && it.size().unfinished_change().is_some();
         let passed = async {
-            let mut pass = pin!(self.expire_names(node, Vec::new()));
-            while timeout(MARGIN, &mut pass).await.is_err() && self.pages(node, may_wait) {}
+            let (mut pass, mut times) =
+                (pin!(self.expire_names(node, Vec::new())), FxHashMap::default());
+            while timeout(LOCK_PATIENCE, &mut pass).await.is_err()
+                && (self.pages(node, may_wait) || self.may_have_a_starved_seek(node, &mut times))
+            {
+            }
         };
         // The last page is padded with zeros.
         let dropped = self.drop_around_fetches(node, least);
@@ -483,6 +491,15 @@ impl Caches {
             tokio::spawn(async move { this.drop_some_pages(node, empty).await });
         };
         self.notify_of_pages(node, invent).await;
+    }
+
+    /// `times` are the processor times that the threads had had when we first looked.
+    fn may_have_a_starved_seek(&self, node: NodeId, times: &mut FxHashMap<u32, Duration>) -> bool {
+        let is_starved = |thread: &u32| {
+            processes::time_unless_past(*thread, || false)
+                .is_some_and(|it| it < *times.entry(*thread).or_insert(it) + TIME_TO_SEEK)
+        };
+        self.size(node, |size| size.answered_threads()).into_iter().filter(is_starved).count() > 0
     }
 
     /// Returns once no invented size is on its way, so that the size can be set right for good. Its
