@@ -23,3 +23,6 @@ Each such append takes the right to buffer. A write that fails, or races with a 
 
 ## Tests
 The cases `short_append_in_a_container_is_torn` and `failed_write_stays_in_its_pages_or_takes_their_stores`, both under Linux 6.1.
+
+## Attack
+On Linux 6.1, six processes wrote, appended and stored through three mounts, one of them in a pid namespace, and no byte was wrong. A write whose caller was killed did lose stores: that is [L32](L32-killed-write-and-stores.md).

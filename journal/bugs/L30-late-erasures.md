@@ -21,7 +21,10 @@ A store into the hole itself, on the same mount and before the punch has returne
 ## Cost
 - A punch takes the right to buffer, and keeps it until another mount asks for it or the file is closed. Other mounts' writes wait for a starved thread that punches.
 - If another mount is waiting for that right, the punch waits only 0.25 s for the others to catch up, since that one may be unable to. A sync still waits for them.
+  Beside two processes that kept punching, and mappings on two mounts, a third mount's synced write took up to 2 s where it had taken 0.7 s.
 - A copy of whole pages into a file that is open for reading and writing goes through the kernel, as other copies into it did.
 
 ## Tests
 The four cases of L30. Each failed before the fix.
+
+A starved `write`, `truncate` or `fallocate` that only changed the size erased nothing, even before the fix.
