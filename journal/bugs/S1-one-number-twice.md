@@ -17,3 +17,6 @@ The wire and the store's format change. Each operation that spans shards uses up
 
 ## Attack
 3,000 seeds of the fuzzer `theft` left root's files unchanged. It has fixed seeds and a clock of its own, so its verdict does not depend on the machine.
+
+Every field of every request was then read for what a shard takes on trust, with ids that do not exist yet, ids of the wrong kind and numbers that are used again. None changed what its credential may not,
+but for [S18](S18-fields-that-outlast-a-revocation.md). That reading also found [S17](S17-watching-every-file.md), [H41](H41-revoked-sessions-stop-moves.md) and [H42](H42-many-dead-losers.md).

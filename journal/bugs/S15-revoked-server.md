@@ -16,3 +16,6 @@ None. A server with `--credential` read the authority already.
 
 ## Tests
 `a_revoked_credential_cannot_pose_as_a_server`, and `a_server_with_an_issued_credential_is_believed` for the honest use.
+
+## Attack
+By reading: a credential's name goes only into its common name, and its role and serial are the authority's choice. So no issued one gets the usage that a caller demands, whatever it is called.

@@ -14,3 +14,7 @@ A shard removes at most 2,097,152 files in a write lease and a read lease, and f
 
 ## Test
 `removed_files_that_cannot_be_freed_yet_do_not_pile_up_without_bound`, in the shard's `forgeries.rs`.
+
+## Attack
+With `--memory 512MiB` and a write lease of 60 s, 24 processes made and removed 80,000 files beside 2,000 removed files that were open. At the limit their removals waited 37 s for the first to be freed.
+No call failed, nobody was evicted, and the open files kept their bytes. With the default lease they did not reach the limit.

@@ -8,7 +8,7 @@ The kernel judged the entry that it had looked up, or its absence. The client lo
 
 ## Fix
 Every attempt of a removal or a rename is put to the caller's own user, with the inodes that its request names: the sticky bit for both names, and the right to write a directory that gets another parent.
-The request fails if a name leads elsewhere by the time that it arrives. In a sticky directory it also says what the user must own, the directory or the file, and the shard that has that inode checks it.
+The request fails if a name leads elsewhere by the time that it arrives. It also says what rules the directory has, and in a sticky one whether the user must own the file, and the shard that has that inode checks it.
 Without that, a removal that was under way when another mount's `chown` returned still succeeded.
 
 ## Cost
@@ -22,3 +22,5 @@ The cases `rename_replaces_anothers_file_in_a_sticky_folder` and `a_removal_race
 The random calls of [S3](S3-former-owner.md#attack) included removals and renames in a sticky directory whose files changed hands, and showed no difference.
 On Linux 6.1 with `fs.protected_regular = 2`, two users raced to create 300 names. The loser never opened the winner's file.
 With `buffer_names`, a user made, linked, renamed and removed files, symlinks and directories in a sticky directory without an error, and another user was refused.
+
+A sticky bit that was set while the request waited still let it through. That is [S16](S16-waiting-change-outlasts-a-chmod.md).

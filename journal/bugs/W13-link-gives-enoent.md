@@ -21,3 +21,5 @@ One mount appended to a file, rewrote it and truncated it, while another kept li
 An answer for a read, a seek or the mount's own call is now taken in. It has no timeout, and a count from which the removals have yet to be subtracted.
 The test is `names::a_seek_finds_the_new_end_of_a_file_while_its_other_names_are_removed`.
 Links and renames over a second name, on both mounts at once and beside `stat` and listings, gave no error and no count of zero in 8 s.
+
+On Linux 6.19 to 7.0 the notice takes no lock, so by our reading the attributes are ignored for too short a time there. With seccomp answering notices as those kernels do, 12 s of links beside `fstat` gave no error.

@@ -16,4 +16,4 @@ A rename that asks for them waits until the ancestors are in place. If the attri
 A request for a directory's attributes takes a look in the cache for each ancestor. If one is missing it takes a look in `/proc`, and a rename waits for that ancestor's shard.
 
 ## Tests
-The case `rename_goes_by_an_old_tree`.
+The case `rename_goes_by_an_old_tree`. `unseen_rename_goes_by_an_old_tree` is expected to fail.

@@ -14,7 +14,7 @@ without having asked for it again, and a lookup by the new one is simply answere
 
 ## Still open
 The `ESTALE` remains until the lock has been passed, and if no revocation comes because the attributes were not cached. It also remains for a directory that was used in the last second and has not been followed,
-for a caller that a mount with root cannot see, and on a kernel whose notices take no lock, such as 6.1. To leave it out would give one rename two winners, which is worse.
+for a caller that a mount with root cannot see, and on Linux 6.19 to 7.0, whose notices take no lock. To leave it out would give one rename two winners, which is worse.
 What is left to try is to pass the lock a while after every lookup that had no lease, which would cost a notice for each busy directory all the time.
 
 ## Cost
