@@ -51,8 +51,9 @@ pub enum Purpose {
     Blocks,
     /// One [`crate::problems::Report`] from a client.
     Report,
-    /// Answered by [`Welcome::Echo`]. It shows that the way carries large packets in both directions.
-    Echo(Vec<u8>),
+    /// Answered by [`Welcome::Echo`]. It shows that the way leads to this server, and carries large
+    /// packets in both directions.
+    Echo { to: ShardId, bytes: Vec<u8> },
     /// After the welcome, the server says whether its data store has the probe with this number,
     /// which the caller has just written, or `None` if it cannot read the store.
     Probe(u64),

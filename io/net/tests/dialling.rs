@@ -75,8 +75,9 @@ impl Farm {
         };
         let cluster = self.told.lock().clone();
         let Host { term, server } = cluster.hosts[&ShardId(0)];
-        if let Purpose::Echo(bytes) = hello.purpose {
-            return connection.send(&Welcome::Echo(bytes)).await;
+        if let Purpose::Echo { to, bytes } = hello.purpose {
+            let welcome = if to == me { Welcome::Echo(bytes) } else { Welcome::Cluster(cluster) };
+            return connection.send(&welcome).await;
         }
         if hello.purpose == Purpose::Survey || server != me {
             return connection.send(&Welcome::Cluster(cluster)).await;
@@ -388,5 +389,12 @@ async fn a_way_that_opens_and_then_hangs_up_is_given_up_for_a_relay() {
     let breaker = baton_net::listen("127.0.0.1:0").await.unwrap();
     farm.told.lock().servers[0].address = breaker.local_addr().unwrap().to_string();
     tokio::spawn(async move { while breaker.accept().await.is_ok() {} });
+    until_a_link_carries_much(&farm.dialer().await).await;
+}
+
+#[tokio::test]
+async fn a_way_that_leads_to_another_server_is_given_up_for_a_relay() {
+    let farm = Farm::start().await;
+    farm.told.lock().servers[0].address = farm.addresses[1].clone();
     until_a_link_carries_much(&farm.dialer().await).await;
 }

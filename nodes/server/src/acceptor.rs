@@ -118,9 +118,13 @@ async fn serve(
     match hello.purpose {
         _ if astray => direct(node, connection).await,
         Purpose::Survey => direct(node, connection).await,
-        Purpose::Echo(bytes) => timeout(GREETING, connection.send(&Welcome::Echo(bytes))).await?,
-        Purpose::Heartbeats { to } | Purpose::Witness { to } if to != node.me.shard => {
+        Purpose::Heartbeats { to } | Purpose::Witness { to } | Purpose::Echo { to, .. }
+            if to != node.me.shard =>
+        {
             direct(node, connection).await
+        }
+        Purpose::Echo { bytes, .. } => {
+            timeout(GREETING, connection.send(&Welcome::Echo(bytes))).await?
         }
         Purpose::Link { session, name, .. } if session.0 == 0 || name.len() > CLIENT_NAME_MAX => {
             refuse(connection, "a client needs a session, and a name of at most 255 bytes").await

@@ -65,7 +65,14 @@ impl Dialer {
                 *patience *= 2;
                 Err(Error::Silent)
             });
-            if greeted.as_ref().is_err_and(|error| !error.is_final()) {
+            // Whoever sends us on to the very server that we have dialled may be another.
+            let is_doubted = match &greeted {
+                Ok((_, Welcome::Cluster(news))) => {
+                    news.id != cluster.id || news.host_of(shard) == Some(host)
+                }
+                greeted => greeted.is_err(),
+            };
+            if is_doubted {
                 let mut links = self.0.links.lock();
                 links.entry(path).or_default().silence.has_failed.store(true, Relaxed);
             }
@@ -137,12 +144,12 @@ impl Dialer {
     async fn shun_if_lossy(&self, cluster: &Cluster, host: &Server) -> bool {
         let packets = Packets::to(&host.address, &self.narrowed_addresses());
         let answered = async {
-            while self.echo((&host.address, packets), None, LARGE).await.is_err() {
+            while self.echo(host, (None, packets), LARGE).await.is_err() {
                 sleep(HEDGE).await;
             }
         };
         let echoes = async |packets| {
-            let echo = self.echo((&host.address, packets), None, LARGE);
+            let echo = self.echo(host, (None, packets), LARGE);
             matches!(timeout(CONNECT, echo).await, Ok(Ok(())))
         };
         let overtaken = async {
@@ -177,7 +184,7 @@ impl Dialer {
 
     /// Returns once large packets have got straight to the server, and back.
     pub async fn echo_large_packets(&self, server: &Server) -> Result<(), Error> {
-        self.echo((&server.address, Packets::Any), None, LARGE).await
+        self.echo(server, (None, Packets::Any), LARGE).await
     }
 
     async fn is_direct_way_well(&self, host: &Server) -> bool {
@@ -200,14 +207,14 @@ impl Dialer {
         let Ok(Ok(stream)) = timeout(CONNECT, names::connect(&host.address)).await else {
             return false;
         };
-        let hello = self.hello(Purpose::Echo(Vec::new()));
+        let hello = self.hello(Purpose::Echo { to: host.shard, bytes: Vec::new() });
         _ = timeout(HEDGE, greeting::call(stream, None, self.credential(), &hello)).await;
         true
     }
 
     /// Whether so many bytes get to the host and back through this relay.
     async fn relays(&self, relay: &Server, host: &Server, bytes: usize) -> bool {
-        let echo = self.echo((&relay.address, Packets::Any), Some(host.shard), bytes);
+        let echo = self.echo(host, (Some(relay), Packets::Any), bytes);
         let echo = timeout(CONNECT, echo).await;
         let has_worked = matches!(echo, Ok(Ok(())));
         self.note_relay(host, relay, has_worked);
@@ -216,13 +223,16 @@ impl Dialer {
 
     async fn echo(
         &self,
-        (address, packets): (&str, Packets),
-        beyond: Option<ShardId>,
+        host: &Server,
+        (relay, packets): (Option<&Server>, Packets),
         bytes: usize,
     ) -> Result<(), Error> {
-        let stream = names::connect_with(address, packets).await?;
-        let hello = Purpose::Echo(vec![0; bytes]);
-        greeting::call(stream, beyond, self.credential(), &self.hello(hello)).await.map(drop)
+        let stream = names::connect_with(&relay.unwrap_or(host).address, packets).await?;
+        let hello = self.hello(Purpose::Echo { to: host.shard, bytes: vec![0; bytes] });
+        match greeting::call(stream, relay.map(|_| host.shard), self.credential(), &hello).await? {
+            (_, Welcome::Echo(_)) => Ok(()),
+            _ => Err(Error::Junk),
+        }
     }
 }
 

@@ -164,7 +164,7 @@ fn permit(holder: &Holder, hello: &Hello) -> Result<Rights, Error> {
         | Purpose::Peer { .. }
         | Purpose::Heartbeats { .. }
         | Purpose::Witness { .. }
-        | Purpose::Echo(_)
+        | Purpose::Echo { .. }
         | Purpose::Probe(_)
         | Purpose::MetadataProbe(_)
         | Purpose::Blocks
