@@ -11,7 +11,7 @@ A mount keeps one thread in each of its pools, so that further calls wait for th
 Servers, gateways and mounts take no notice of `SIGHUP`. Their log is then [just another that is closed](H1-full-log.md).
 
 ## Cost
-A mount has six more idle threads. A node that runs in the foreground outlives its terminal.
+A mount has an idle thread for each pool. A node that runs in the foreground outlives its terminal.
 
 ## Tests
 The cases `machine_has_no_thread_to_spare` and `terminal_hangs_up`.
