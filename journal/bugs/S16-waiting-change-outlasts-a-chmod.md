@@ -12,11 +12,14 @@ The fix of S5 looked only at a sticky bit that was set already.
 For any user but root, each attempt is judged by the directory's current attributes, unless the kernel has never been told of any others. It carries a digest of their owner, group, mode and ACLs (`Inode::rules`).
 If those have changed, the shard answers `Raced`, and the mount judges again. A create then also works out again what it inherits. The digest replaces `Owns::Directory`.
 
+A `touch` by somebody else than the owner, and a change of a `user.` attribute, had the same flaw. They now presume the owner, the group and the bits that allow writing. A change of an ACL's named entries alone does not stop those.
+
 `open`, `truncate` and the rule for hard links are judged before the inode is locked on a local disk too, so they can overlap a `chmod` there as here.
 
 ## Cost
 The wire and the store's format change. Such a request is nine bytes longer for each directory. Where a directory's mode has changed since the kernel first saw it, and the caller neither owns it nor has its group as the main one, each change reads the caller's status in `/proc`.
 A caller that the mount cannot see, is not root, and may write such a directory only by `CAP_DAC_OVERRIDE`, is refused.
+A user's change of a file's `user.` attribute first gets the file's attributes.
 
 ## Tests
-The case `a_waiting_change_of_names_outlasts_a_chmod`, which also checks that a `chmod` that forbids nothing fails no call, and `a_name_stays_if_its_user_no_longer_owns_what_the_client_relied_on` in the shard's stories.
+The case `a_waiting_change_of_names_outlasts_a_chmod`, which also checks that a `chmod` that forbids nothing fails no call, `a_waiting_touch_outlasts_a_chmod`, and `a_name_stays_if_its_user_no_longer_owns_what_the_client_relied_on` in the shard's stories.

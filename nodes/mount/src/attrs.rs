@@ -123,7 +123,7 @@ impl Attrs {
     }
 
     fn standing<'a>(&self, node: NodeId, caller: Caller, inode: &'a Inode) -> Standing<'a> {
-        Standing::new(caller, inode, self.caches.ledger().knows_the_owner(node, inode))
+        Standing::new(caller, &self.caches, node, inode)
     }
 
     /// `None` if what the change has presumed holds no more, so that it must be worked out again.
@@ -243,7 +243,7 @@ impl Attrs {
         let name = xattr.0.clone();
         check_name(&name)?;
         let change = AttrChange { xattr: Some(xattr), ..AttrChange::default() };
-        if !(is_acl(&name) || id.is_directory() && name.starts_with(b"user.")) {
+        if !(is_acl(&name) || caller.uid != 0 && name.starts_with(b"user.")) {
             return self.try_change(id, change).await.map(drop);
         }
         let draft = |inode: &Inode| {

@@ -22,11 +22,16 @@ pub struct Standing<'a> {
     inode: &'a Inode,
     /// The kernel has made its tests with these very attributes.
     is_tested: bool,
+    /// And its checks of permissions.
+    is_checked: bool,
 }
 
 impl<'a> Standing<'a> {
-    pub fn new(caller: Caller, inode: &'a Inode, is_tested: bool) -> Standing<'a> {
-        Standing { caller, powers: Powers::of(caller), inode, is_tested }
+    pub fn new(caller: Caller, caches: &Caches, node: NodeId, inode: &'a Inode) -> Standing<'a> {
+        let ledger = caches.ledger();
+        let (is_tested, is_checked) =
+            (ledger.knows_the_owner(node, inode), ledger.knows_the_mode(node, inode));
+        Standing { caller, powers: Powers::of(caller), inode, is_tested, is_checked }
     }
 
     fn require(&self, test: impl FnOnce(&Powers) -> bool) -> Result<()> {
@@ -40,6 +45,17 @@ impl<'a> Standing<'a> {
     pub fn require_owner(&self, presumed: &mut Presumed) -> Result<()> {
         self.presume_owner(presumed);
         self.require(|it| it.owns(self.inode))
+    }
+
+    /// For what a local disk judges under the inode's lock, so that it cannot come after a `chmod`.
+    fn require_writer(&self, presumed: &mut Presumed) -> Result<()> {
+        if self.caller.uid == 0 {
+            return Ok(());
+        }
+        (presumed.uid, presumed.gid) = (Some(self.inode.uid), Some(self.inode.gid));
+        presumed.keep_mode(STICKY | 0o222, self.inode);
+        let may = self.is_checked || self.powers.may_have(0o2, self.inode);
+        if may { Ok(()) } else { Err(Errno::ACCESS.into()) }
     }
 
     /// Judges what was asked for, and takes a setgid bit out of `change` if the caller may not give it.
@@ -65,10 +81,10 @@ impl<'a> Standing<'a> {
         let mut times = times.filter(|_| asked.size.is_none()).peekable();
         if times.peek().is_some() {
             let is_touch = times.all(|time| matches!(time, SetTime::Now));
-            match self.require_owner(&mut change.presumed) {
-                Err(_) if is_touch && self.powers.may_have(0o2, inode) => {}
-                Err(_) if is_touch => return Err(Errno::ACCESS.into()),
-                owns => owns?,
+            if is_touch && !self.powers.owns(inode) {
+                self.require_writer(&mut change.presumed)?;
+            } else {
+                self.require_owner(&mut change.presumed)?;
             }
         }
         Ok(())
@@ -88,10 +104,13 @@ impl<'a> Standing<'a> {
         }
     }
 
-    /// The extended attributes of a sticky directory are for its owner.
+    /// They are for whoever may write, and those of a sticky directory for its owner alone.
     pub fn judge_user_attribute(&self, presumed: &mut Presumed) -> Result<()> {
         let is_sticky = self.inode.kind == Kind::Directory && self.inode.mode & STICKY != 0;
-        if is_sticky { self.require_owner(presumed) } else { Ok(()) }
+        if is_sticky {
+            self.require_owner(presumed)?;
+        }
+        self.require_writer(presumed)
     }
 
     /// The rule of `fs.protected_hardlinks`.

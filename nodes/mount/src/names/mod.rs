@@ -327,8 +327,7 @@ impl Names {
     ) -> Result<Found> {
         let id = self.caches.id(target)?;
         let inode = self.client.getattr(id).await?.value;
-        let is_tested = self.caches.ledger().knows_the_owner(target, &inode);
-        Standing::new(caller, &inode, is_tested).judge_link()?;
+        Standing::new(caller, &self.caches, target, &inode).judge_link()?;
         let entry = Entry { id, ino: inode.ino, kind: inode.kind };
         self.files.collect_stores_of(entry, &mut self.files.mapped_for_writing()).await?;
         let created = self.client.link(dir, &name, entry).await.map_err(in_directory)?;
