@@ -11,6 +11,7 @@ A directory's attributes get no timeout while the client's cache cannot vouch fo
 A rename that asks for them waits until the ancestors are in place. If the attributes are cached, the directory is in use, and the other mount's rename has waited for this mount to follow.
 
 **Still open:** a caller that the mount cannot see does not wait, since every call in a working directory would then wait for the shards of all its ancestors. Nor is a rename held if the mount failed to follow while those attributes are still cached.
+Linux refuses without a request, and the one that comes before is that of any walk. So what is left to try is to have every such caller wait, which would let one absent shard stop all calls below its directories.
 
 ## Cost
 A request for a directory's attributes takes a look in the cache for each ancestor. If one is missing it takes a look in `/proc`, and a rename waits for that ancestor's shard.
