@@ -52,7 +52,8 @@ With the first fix switched off, five of the shard's stories and the simulator's
 
 **Promise D52 is broken** for a modified client that answers reminders, and stands as it was. To evict such a client is to evict a mount whose blocks are stuck, or whose writes are kept for damage, since the shard sees the same of both.
 That would break B9 and D17, and lose data. `a_rogue_that_answers_reminders_and_never_flushes_is_evicted_within_sixteen_write_leases` is expected to fail.
-D17 is not kept in full either: those who wait for stuck blocks fail after sixteen write leases, as `a_writer_keeps_its_hold_however_long_its_blocks_are_stuck` shows.
+D17 is not kept in full either: those who wait for stuck blocks fail after one write lease, or after sixteen if a gateway says that it keeps them waiting.
+`a_reader_outwaits_blocks_that_are_stuck_for_two_write_leases` is expected to fail, and so does seed 7119808 with `--gateways`. A writer could say in `Flushing` that it is uploading, and have the sixteen. That has not been tried.
 
 ## An attempt that was undone
 4921a1c7 had gateways and servers report every session from which any part of an upload had come. It evicted a writer after fifteen write leases in which it had committed nothing, had been seen to upload nothing, and had given no reason.
@@ -72,3 +73,7 @@ So does the age of a write of [the log's end](L19-older-heads.md), for which the
 ## A writer that was cut off
 In seed 92000010 a writer was cut off for nearly a write lease, and its first answer made it late at once, so that others got `EIO`. Its time now counts from that answer.
 A thief that puts off its first answer gains up to a write lease, within the same sixteen. The test is `a_writer_that_was_cut_off_has_its_time_from_its_first_answer`.
+
+## Random runs that allow no eviction
+We ran 4,500 strained seeds with faults of up to four write leases, with links that are thin towards the client or with shards that no server can take, and failed any run that evicted a writer. One did, and that writer was paused.
+A real mount that ran for 0.1 s in every 6, while another wanted its file, lost nothing. Reading found [L62](L62-evicted-where-it-had-never-been.md).

@@ -20,4 +20,5 @@ A modified client can have those sixteen leases by giving its renewals an age. I
 The last two of the simulator's `crowds.rs`, and `a_writer_that_has_had_no_link_is_reminded_as_soon_as_it_has_one` in the shard's `hostile.rs`.
 
 ## Attack
+A real mount whose incoming packets were dropped above the same rate was not evicted, with the fix or without it.
 At first a late renewal began the writer's time anew. A client that heard nothing then held others up for longer than the bound, which the second of those tests shows.

@@ -27,3 +27,6 @@ A watcher may be asked once more than it needs to be.
 
 ## Tests
 The case `sendfile_misses_the_append_of_a_dead_writer_after_a_move`, and the three stories that follow `watched_log` in the shard's `leases.rs`.
+
+## Attack
+With real mounts, `sendfile` also saw the append when the server was killed, frozen or told to leave in place of the move. It saw a dead mount's truncate that lengthened the file, which it had missed before.

@@ -189,6 +189,28 @@ fn a_writer_keeps_its_hold_however_long_its_blocks_are_stuck() {
     });
 }
 
+#[test]
+fn a_reader_outwaits_blocks_that_are_stuck_for_two_write_leases() {
+    let read = tell_once(0, Settings::default(), async |stage| {
+        let (writer, file) = stage.writer();
+        expect_errors(&stage);
+        world().store.are_links_thin.set(true);
+        let machine = writer.machine();
+        let is_its = move |it: Traffic| matches!(it, Traffic::Store { by, .. } if by == machine);
+        stage
+            .cluster
+            .hold("fault: blocks stuck", Victim::Store, is_its)
+            .heal_after(2 * WRITE_LEASE);
+        file.write(0..20).await.unwrap();
+        let read = stage.cluster.client().open(stage.file, Access::Read).read(0..4).await;
+        file.sync().await.unwrap();
+        read
+    });
+    baton_known_bugs::expect_failure("L6", "the read failed", || {
+        assert!(read.is_ok(), "the read failed");
+    });
+}
+
 /// Moves the shot to a shard that cannot read its pages until the fault is healed.
 async fn move_to_slow_pages(stage: &Stage) -> Fault {
     let slow = stage.cluster.hold("fault: pages slow", Victim::Store, |it| {

@@ -499,6 +499,22 @@ fn a_removed_file_stays_for_its_reader_however_long_the_only_shard_that_it_knows
 }
 
 #[test]
+fn reads_go_on_if_a_shard_is_taken_over_while_its_log_is_refused() {
+    let read = tell_once(0, Settings::default(), async |stage| {
+        let refusal = stage.cluster.make_store_refuse(Refusing::Log(A));
+        sleep(READ_LEASE).await;
+        let killed = stage.cluster.kill_server(stage.server_of(A));
+        let file = stage.cluster.client().open(stage.file, Access::Read);
+        let read = within(WRITE_LEASE, file.read(0..4)).await;
+        Fault::all([refusal, killed]).heal();
+        read
+    });
+    baton_known_bugs::expect_failure("H67", "the read failed", || {
+        assert!(matches!(read, Some(Ok(_))), "the read failed");
+    });
+}
+
+#[test]
 fn a_wave_of_syncs_on_a_store_with_a_limited_rate_keeps_the_bound() {
     baton_known_bugs::expect_failure("K60", "the last sync took", || {
         tell(async |stage| {
