@@ -49,3 +49,4 @@ Hurried write-back still does not wait, but the checkpoint and the move do, whic
 Waiting for the end made [honest writers pass for late](L6-evicted-writers.md) on a slow store, which is mended.
 
 20,000 directories, which is more than the state has counts for, were made, restarted, checked, moved in part, restarted and removed. No sound head was refused, and none was left behind.
+Forty seeds of the simulator also passed with room for only one count. With `--damage` it then shows the cost above: a sound head gives `EIO` while its birthplace is damaged.
