@@ -38,3 +38,6 @@ For a spin in a task, `a_request_that_is_stuck_is_refused_in_the_end_and_its_sha
 Five servers with TLS shared four cores with sixteen spinning processes for 40 s. No detector fired, and no shard changed hands. Nor did any with 48 such processes. A busy Ceph was not tried.
 A mount's clock was put 30 years ahead and back, and a server's 60 years back. One gateway of two was given a wrong clock, a read-only or an empty store, no descriptors, or lost its large packets. No call failed or hung.
 What did hang is in [H51](H51-server-that-cannot-dial.md), [H53](H53-large-writes-to-the-store.md) and [H54](H54-no-relay-helps.md).
+
+A server whose whole store became read-only failed calls with `EIO` for 1.6 s, and then lost its shard. One that was refused only its log kept the shard, and failed calls until that was mended.
+To take a shard for that is left to try. It needs another server's proof that it may write that very log, or a log that is refused to all would send its shard round for ever.
