@@ -35,3 +35,6 @@ That these were the case's cause has not been shown. A thin link broke it too: s
 
 Beside 60,000 `fcntl` locks, and beside 30,000 mapped files with stores, an `fsync` took at most 1.2 s while they piled up, during a `syncfs` and while another mount listed them, and 2.1 s through a takeover.
 Such a mount did not stop ([H47](H47-stopping-with-many-files.md)), and did not recover from an expiry ([H46](H46-many-lost-locks.md), [H49](H49-expiry-with-many-files.md)).
+
+The case in `hangs` failed once on a machine with a load of 500: at 100,000 holds an `fsync` took over 15 s, after the mount had three times been too late for its sweep. We suspect H49's cause, and have not shown it.
+A pause of 2.5 s at that size did not repeat it, with or without H49's fix.

@@ -13,3 +13,8 @@ None has been tried. The first thing to try is one waiting drop for each file. x
 
 ## Tests
 That test, which `scripts/test-kernels 6.1` lists as a known failure.
+It is not among those of `scripts/test-kernels short`.
+
+## Attack
+Those 4,700 threads fit a full pool for pages, which could wait for itself ([H48](H48-fetches-and-the-pool-for-pages.md)). Since that was mended, the set-up has ended in both of two runs.
+One passed, in 127 s. In the other the unrelated call returned too, but too few writes were waiting for the test to count. So the overload is still there.
