@@ -38,6 +38,14 @@ impl Files {
             size.asked_by(caller.thread);
         });
         self.caches.look_for_mark(open.node).await;
+        // Nobody else could pass the lock that an `lseek` has, and until then the size stays as it is.
+        if self.caches.size(open.node, |size| size.has_late_cut())
+            && caller::system_call(caller.thread)
+                .await
+                .is_some_and(|it| it.number == libc::SYS_lseek)
+        {
+            self.caches.hear_of_size(open.node, |size| size.heard_with_the_lock(None));
+        }
         // No late answer may change the size under a reader. `lseek` has the inode's lock, so for
         // it there is none, and to wait for the lock would be to wait for ever.
         let mut settled = std::pin::pin!(self.caches.until_settled(open.node, inode));

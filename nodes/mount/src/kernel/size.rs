@@ -163,7 +163,7 @@ impl Caches {
     ///
     /// It ignores the attributes that it is waiting for if any notice, write or other reply comes
     /// first, and carries on with its old size and pages. So we set both right by other means.
-    /// Returns false if the size may be too great, because we could not reach the inode.
+    /// Returns false if the size may be too great, though no change is under way.
     pub async fn prepare_to_read(self: &Arc<Self>, node: NodeId, inode: &Inode) -> bool {
         self.set_right(node, inode, |_| false).await
     }
@@ -513,7 +513,7 @@ impl Caches {
     }
 
     /// No notice shortens a file, so we have the kernel ask until we see that it has listened.
-    /// Returns false if we could not ask. It does not listen while a change has the inode's lock.
+    /// Returns false if it has not, unless a change has the inode's lock, so that no `lseek` can.
     pub(super) fn shorten(&self, node: NodeId, gives_way: fn(&Pages) -> bool) -> bool {
         self.size(node, Size::start_look);
         let seen = self.visit(node, |file| {
@@ -536,6 +536,6 @@ impl Caches {
             tracing::debug!(%error, node = node.0, "the kernel may believe a file too long");
         }
         self.size(node, |size| size.end_look(seen.ok()));
-        matches!(seen, Ok(_) | Err(Errno::AGAIN))
+        seen.is_ok() || seen == Err(Errno::AGAIN) && self.size(node, |size| size.may_be_changing())
     }
 }
