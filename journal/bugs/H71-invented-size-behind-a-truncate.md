@@ -20,4 +20,4 @@ The case `size_is_invented_behind_a_truncate_that_waits_for_a_fetch`. The cycle 
 
 ## Attack
 Random truncates, writes, `chmod`, links and reads of all kinds ran on three mounts, through short cuts, pauses and outages. On a mount made by root, no call took much longer than the faults that it met.
-With no fault, calls on one file twice waited a second, beside an `lseek` and a `link`. An ordinary user's mount hung for 10 s, which is [W36](W36-ordinary-users-sizes.md).
+With no fault, calls on one file twice waited a second, beside an `lseek` and a `link`, which fits the second cause of [W72](W72-invented-size-by-lseek.md). An ordinary user's mount hung for 10 s, which is [W36](W36-ordinary-users-sizes.md).

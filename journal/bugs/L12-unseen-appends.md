@@ -44,6 +44,9 @@ That harmed honest programs. When two mounts each wrote their own part of a new 
 Such a write is now made if its bytes lie in a hole inside the file, and the file's cover has been unbroken since before the call. That is no guess. The change that made the hole waits for this mount, so it had not returned when the call began,
 and an append that had come just before it would have left the same file. The argument fails only where that change stopped waiting, because this mount could not raise the size within a read lease.
 
+SQLite on two mounts, one of which could not see it, never failed. Writers that took turns got `EINTR` in up to 38 of 5,900 changes, if other threads kept changing the same files' modes and links.
+We have not traced that. A call that has the inode's lock keeps the mount from ruling old sizes out.
+
 ## What cannot be mended
 A caller that the mount cannot see shows no flags, nor does an entry that has been used again, and a registered file does not say which it is. `generic_write_checks` turns an append into a write at the kernel's size, and `fuse_write_flags`
 passes on only the descriptor's flags and those of a sync. So the two calls send the same request, and have different right outcomes. Nor can we have Linux make the call again: `fuse_dev_do_write` refuses `ERESTARTSYS`.
