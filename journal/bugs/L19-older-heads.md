@@ -33,8 +33,8 @@ Then nothing can be truncated, removed or locked while the data store refuses, w
 The write-back of a directory takes two writes in a row, where it took one, unless the shard is in a hurry. So does every change that is not answered early, and it may first wait for a note that is under way.
 A checkpoint grows by about ten bytes for each count. In a shard with more directories than counts, a write-back can cause one of the parent, and a cold head needs its parent's page, so it gives `EIO` while that is damaged.
 A takeover from a live owner takes two more reads of `end/N`. The store's format is 12.
-In a directory store the swaps at first made all shards take turns at the lock of `_staging`, and at the one that Linux takes for a rename between folders, behind the deletions of leaves and checkpoints. That was a third of each change's wait on a starved machine.
-Now an end's claim lies beside it, and what is never swapped is deleted without one (`neither_the_end_of_a_log_nor_its_trimming_goes_through_the_staging_folder`).
+In a directory store the swaps at first made all shards take turns at the lock of `_staging`, and at the one that Linux takes for a rename between folders, behind the deletions of leaves and checkpoints.
+Now an end's claim lies beside it, and what is never swapped is deleted without one (`neither_the_end_of_a_log_nor_its_trimming_goes_through_the_staging_folder`). On a starved machine, twelve busy shards then filled and emptied a store in a sixth less time.
 
 ## Tests
 The cases `older_head_of_the_root` and `head_whose_anchor_was_not_written`, and three stories in `cores/shard/tests/stories/damage.rs`.
