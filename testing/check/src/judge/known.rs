@@ -15,6 +15,7 @@ pub enum OpenBug {
     L12,
     W4,
     W22,
+    W42,
     W71,
 }
 
@@ -28,6 +29,7 @@ impl OpenBug {
             OpenBug::L12 => "a write whose flags the mount cannot see gave EINTR (D19)",
             OpenBug::W4 => "sendfile or its like missed an unsynced write, for a moment",
             OpenBug::W22 => "Linux gave an old answer for a frozen mount (B3, D7)",
+            OpenBug::W42 => "an unseen caller got ESTALE for a name that was just made (D32)",
             OpenBug::W71 => "a mount that takes no early answers reported the loss of one (D14)",
         }
     }
@@ -37,12 +39,12 @@ impl OpenBug {
 pub fn check<'h>(case: &mut Case<'h>, verdict: &mut Verdict<'h>) {
     let witnesses = verdict.violations.iter().flat_map(|found| &found.witness);
     let condemned: HashSet<_> = witnesses.map(|op| op.stamp).collect();
-    for bug in [OpenBug::H25, OpenBug::W4, OpenBug::W22, OpenBug::W71] {
+    for bug in [OpenBug::H25, OpenBug::W4, OpenBug::W22, OpenBug::W42, OpenBug::W71] {
         case.condemns = Some(bug);
         let mut strict = Verdict::default();
         let checks = match bug {
             OpenBug::H25 => [errors::check, timing::check],
-            OpenBug::W71 => [errors::check, programs::check],
+            OpenBug::W42 | OpenBug::W71 => [errors::check, programs::check],
             _ => [registers::check, logs::check],
         };
         checks.iter().for_each(|check| check(case, &mut strict));

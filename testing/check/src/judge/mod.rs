@@ -178,6 +178,19 @@ impl<'h> Case<'h> {
         (self.condemns != Some(OpenBug::H25) && fetches.any(could_be_stored_into)).then_some(file)
     }
 
+    /// Whether it is an unseen caller's try for a name that another client may just have made.
+    fn shows_w42(&self, op: &Op) -> bool {
+        let mut begun = self.history.ops.iter().take_while(|it| it.begin < op.end);
+        self.condemns != Some(OpenBug::W42)
+            && self.history.clients[&op.client()].unseen
+            && matches!(op.call, Call::Claim(_))
+            && begun.any(|it| {
+                it.call == op.call
+                    && it.client() != op.client()
+                    && op.begin.saturating_sub(MOMENT) < it.end
+            })
+    }
+
     fn may_learn_of_lost_times(&self, client: u32, from: Time, to: Time) -> bool {
         self.condemns != Some(OpenBug::W71)
             && self.trouble.may_learn_of_lost_times(client, from, to)

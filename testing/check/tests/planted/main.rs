@@ -812,3 +812,12 @@ fn beside_its_deputy_a_frozen_mount_misses_an_append_only_to_a_file_that_it_writ
     splices(120).and(BOB, 0, Open(LOG), Done).shows_only(OpenBug::W22);
     splices(2500).and(BOB, 0, Open(LOG), Done).breaks(Promise::Fresh);
 }
+
+#[test]
+fn only_an_unseen_caller_gets_estale_for_a_name_and_only_just_after_it_was_made() {
+    let won = Story::new().and(CAT, 0, Claim(1), Done);
+    let loses = |who, when| won.and(who, when, Claim(1), Failed(libc::ESTALE));
+    loses(BOB, 500).shows_only(OpenBug::W42);
+    loses(BOB, 1500).breaks(Promise::NoFailure);
+    loses(ANN, 500).breaks(Promise::NoFailure);
+}
