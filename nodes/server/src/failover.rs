@@ -38,6 +38,8 @@ const HALTED: Duration = Duration::from_secs(1);
 const SPINNING: Duration = Duration::from_millis(1200);
 /// That may only have been long work, which the successor has too. So it is not done again for this long.
 const SPINNING_GAP: Duration = Duration::from_secs(600);
+/// It keeps its priority until any task has been proven stuck. An honest one would starve, and be refused for that.
+const DEMOTION: Duration = Duration::from_secs(12);
 /// Such a thread keeps its memory until it wakes.
 const ABANDONED_MAX: usize = 2;
 /// A thread that does run may have a long piece of work, which a successor would have too. This many
@@ -279,7 +281,7 @@ impl FailoverDriver {
                 warn!(%shard, "giving the shard up, because its thread {why}");
                 if spins {
                     self.lets_spin_until = now + SPINNING_GAP;
-                    hosted.demote();
+                    hosted.demote_after(DEMOTION);
                 }
                 hosted.stop();
                 let (nonce, input) = (hosted.nonce, Input::Stopped { shard, damaged: false });

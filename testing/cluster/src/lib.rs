@@ -265,6 +265,10 @@ impl Cluster {
         fs::read_to_string(self.dir.join(format!("log/{process}.log"))).unwrap_or_default()
     }
 
+    pub fn has_ended(&self, process: &str) -> bool {
+        all_threads_are(self.pid(process), "ZX")
+    }
+
     /// As a crash would. Returns once the process is gone.
     pub fn kill(&self, process: &str) {
         self.end(process, Signal::KILL);

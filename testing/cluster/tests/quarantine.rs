@@ -3,7 +3,7 @@
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use baton_testing::{Cluster, eventually, syncfs};
 
@@ -32,6 +32,22 @@ fn has_logged(cluster: &Cluster, words: &str) -> bool {
     SERVERS.iter().any(|server| cluster.log(server).contains(words))
 }
 
+/// How many tasks the store calls fatal. A server's log says so later than a successor may act on it.
+fn fatal_tasks(cluster: &Cluster) -> usize {
+    let store = cluster.dir().join("store");
+    cluster.baton(&["quarantine", store.to_str().unwrap()]).lines().count() - 1
+}
+
+/// Whether a shard's thread has a lower priority than its server.
+fn has_demoted(cluster: &Cluster, server: &str) -> bool {
+    let pid = cluster.pid(server);
+    let niceness = |stat: String| Some(stat.rsplit_once(") ")?.1.split(' ').nth(16)?.to_owned());
+    let own = niceness(fs::read_to_string(format!("/proc/{pid}/stat")).unwrap());
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+    let stats = threads.flat_map(|thread| fs::read_to_string(thread.path().join("stat")));
+    stats.filter(|stat| stat.contains("(shard-")).any(|stat| niceness(stat) != own)
+}
+
 fn chmod(cluster: &Cluster, dir: &str) -> Option<i32> {
     let changed = fs::set_permissions(cluster.mount(0).join(dir), Permissions::from_mode(0o700));
     changed.err().and_then(|error| error.raw_os_error())
@@ -52,15 +68,28 @@ fn a_request_that_aborts_kills_one_server_and_a_program_that_insists_only_one_mo
 #[test]
 fn a_request_that_is_stuck_is_refused_in_the_end_and_its_shard_serves_others_meanwhile() {
     let cluster = cluster("spin:Change of i05 ");
-    std::thread::scope(|scope| {
+    let began = Instant::now();
+    let stood_still = std::thread::scope(|scope| {
         let call = scope.spawn(|| chmod(&cluster, "poisoned"));
         eventually("the shard is given up", || has_logged(&cluster, "its thread is spinning"));
         assert_eq!(chmod(&cluster, "sound"), None);
+        let stood_still = began.elapsed();
+        // An honest task must not be kept from ending in time.
+        assert!(!SERVERS.iter().any(|it| has_demoted(&cluster, it)), "demoted on a suspicion");
+        assert!(!call.is_finished(), "others were served only once it had been refused");
         assert_eq!(call.join().unwrap(), EIO);
+        stood_still
     });
-    assert!(has_logged(&cluster, "this task is fatal"), "it was refused on a suspicion");
+    assert_eq!(fatal_tasks(&cluster), 1, "it was refused on a suspicion");
+    assert_eq!(chmod(&cluster, "sound"), None);
     let spun = SERVERS.map(|server| cluster.log(server).matches("its thread is spinning").count());
     assert_eq!((spun.iter().sum(), alive(&cluster)), (1_usize, 3));
+    baton_known_bugs::allow_failure("H9", "stood still", || {
+        assert!(
+            stood_still < Duration::from_secs(3),
+            "the shard stood still for longer than its bound"
+        );
+    });
 }
 
 #[test]
@@ -72,10 +101,10 @@ fn a_request_that_takes_all_of_its_servers_memory_kills_one_server() {
     cluster.baton(&["balancer", "off"]);
     fs::create_dir(cluster.mount(0).join("poisoned")).unwrap();
     assert_eq!(chmod(&cluster, "poisoned"), EIO);
-    // Its server may not have died yet: a thread that has been given up gets little of a busy processor.
+    // Its shard may have been given up, and the call refused, while it was still swelling.
+    eventually("its server dies", || SERVERS.iter().any(|server| cluster.has_ended(server)));
     let struck = SERVERS.map(|server| cluster.log(server).matches("this task is fatal").count());
-    assert_eq!(struck.iter().sum::<usize>(), 1);
-    assert!(alive(&cluster) >= 2);
+    assert_eq!((struck.iter().sum(), alive(&cluster)), (1_usize, 2));
 }
 
 #[test]

@@ -160,9 +160,14 @@ impl Hosted {
         self.thread.get()?.task.get()
     }
 
-    /// Its thread gets next to no processor that another wants.
-    pub fn demote(&self) {
-        self.thread.get().inspect(|thread| _ = setpriority_process(Some(thread.id), 19));
+    /// If its thread is still there by then, it gets next to no processor that another wants.
+    pub fn demote_after(&self, time: Duration) {
+        let this = self.clone();
+        tokio::spawn(async move {
+            if timeout(time, this.commands.closed()).await.is_err() {
+                this.thread.get().inspect(|thread| _ = setpriority_process(Some(thread.id), 19));
+            }
+        });
     }
 
     /// The fields after the thread's name.

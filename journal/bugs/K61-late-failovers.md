@@ -1,0 +1,17 @@
+# K61. A failover now and then takes longer than its bound
+
+## How it showed
+In one failover with 4,300 clients an `fsync` took 5.2 s. In runs of the independent check, calls took 4.6 and 4.7 s. After a partition, a shard once took 15 s to return to its server.
+
+## Cause
+None is proven, since the logs were not kept. [A slow failover](../slow-failover.md), [the takeover](../takeover.md#a-shard-that-was-handed-round) and [the independent check](../independent-check.md) tell what would fit each.
+
+One cause can be shown. A successor must notice the death, replay the log and greet the clients, and the bound allows it two seconds beyond the read lease. A machine that is short of processors takes longer.
+
+## Fix
+What would fit was mended: a replay without a bound, dials that hung, and a shard that was handed round. None of those is known to have been the cause.
+
+For a lack of processors there is no fix. A call cannot be answered before a successor has done that work, and to fail it at the bound would be worse than to be late.
+
+## Tests
+The case `takeover_by_servers_that_are_short_of_processors` is expected to fail sometimes. The three sightings have no test.
