@@ -50,3 +50,5 @@ Waiting for the end made [honest writers pass for late](L6-evicted-writers.md) o
 
 20,000 directories, which is more than the state has counts for, were made, restarted, checked, moved in part, restarted and removed. No sound head was refused, and none was left behind.
 Forty seeds of the simulator also passed with room for only one count. With `--damage` it then shows the cost above: a sound head gives `EIO` while its birthplace is damaged.
+
+The tests in which processes race, freeze and lose power in a swap now also swap an `end/N`, whose claims lie elsewhere.

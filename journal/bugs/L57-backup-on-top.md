@@ -18,3 +18,7 @@ Such a restore must be done again.
 
 ## Test
 The case `backup_on_top_of_a_directory_that_had_no_head_yet`.
+
+## Attack
+Copies of crashed servers, each after three takeovers and put into an empty store, were adopted twice in a row. Two ways around the refusal are open: [L68](L68-backup-on-top-unnoticed.md).
+The refusal had left `restore_on_top_of_newer_metadata` nothing to check, so that now restores a snapshot, and must be accepted.

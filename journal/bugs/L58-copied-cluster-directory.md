@@ -14,3 +14,6 @@ None.
 
 ## Test
 The case `copy_of_a_clusters_directory_that_names_its_store`.
+
+## Attack
+The directory still starts by a symbolic link or a bind mount, after a move, and with `--store` given again. A copy in which `store` was a symbolic link served the original's store, so the stores' paths are now resolved (`copy_of_a_clusters_directory_that_links_to_its_store`).

@@ -67,7 +67,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         return Err(again_with_ceph_conf(conf).into());
     }
     choose_addresses(&mut local).await?;
-    prepare_store(&local, &args, is_new).await?;
+    prepare_store(&mut local, &args, is_new).await?;
     local.save()?;
     start_servers(&local).await?;
     start_gateways(&local).await?;
@@ -89,7 +89,8 @@ fn settle(args: &Args) -> anyhow::Result<(Local, bool)> {
     if let Some(original) = local.original() {
         bail!(
             "{dir} is a copy of {}, and would change that cluster's store, {had}. Give a copy of the \
-             store to `baton adopt`, and run `baton up ANOTHER_DIR --store COPY`",
+             store to `baton adopt`, and run `baton up ANOTHER_DIR --store COPY`. If this \
+             directory is to replace that one, move that one away first",
             original.dir.display()
         );
     }
@@ -155,7 +156,7 @@ async fn choose_addresses(local: &mut Local) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn prepare_store(local: &Local, args: &Args, is_new: bool) -> anyhow::Result<()> {
+async fn prepare_store(local: &mut Local, args: &Args, is_new: bool) -> anyhow::Result<()> {
     let Args { leases, witnesses, .. } = args;
     let url = local.store();
     // A store that has vanished from under a cluster must not be replaced by an empty one.
@@ -171,6 +172,7 @@ async fn prepare_store(local: &Local, args: &Args, is_new: bool) -> anyhow::Resu
         "{url} was formatted with --witnesses {}; to change that, use a new store",
         if has_witnesses { "on" } else { "off" }
     );
+    local.settings.has_witnesses = has_witnesses;
     let Leases { read, write } = had;
     ensure!(
         leases.or(had) == had,

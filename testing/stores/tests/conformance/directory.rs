@@ -19,13 +19,23 @@ async fn store_in(dir: &Path) -> Handle {
     Handle::create(dir.to_str().unwrap()).await
 }
 
-/// Another process, which keeps raising `counter`.
+/// The claims on the first are staked in the staging folder, and those on the second beside it.
+const COUNTERS: [&str; 2] = ["counter", "end/0"];
+
+/// Another process, which keeps raising a counter.
 struct Swapper(Child);
 
 impl Swapper {
-    fn start(store: &Handle) -> Self {
+    fn start(store: &Handle, key: &str) -> Self {
         let mut command = Command::new(env!("CARGO_BIN_EXE_swapper"));
-        Self(command.arg(&store.url).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap())
+        Self(
+            command
+                .args([&store.url, key])
+                .stdin(Stdio::piped())
+                .stdout(Stdio::piped())
+                .spawn()
+                .unwrap(),
+        )
     }
 
     async fn freeze_soon(&self) {
@@ -61,45 +71,51 @@ async fn a_process_frozen_in_a_swap_blocks_nobody_and_overwrites_nothing_when_it
     const FREEZES: u64 = 300;
     let dir = tempfile::tempdir().unwrap();
     let store = store_in(dir.path()).await;
-    store.put("counter", "0", Absent).await.unwrap();
-    let mut swapper = Swapper::start(&store);
-    for _ in 0..FREEZES {
-        swapper.freeze_soon().await;
-        let (body, version) = store.get("counter").await.unwrap();
-        let swap = store.put("counter", (number(&body) + 1).to_string(), Matches(version));
-        timeout(Duration::from_secs(60), swap).await.expect("blocked").unwrap();
-        swapper.thaw();
+    for key in COUNTERS {
+        store.put(key, "0", Absent).await.unwrap();
+        let mut swapper = Swapper::start(&store, key);
+        for _ in 0..FREEZES {
+            swapper.freeze_soon().await;
+            let (body, version) = store.get(key).await.unwrap();
+            let swap = store.put(key, (number(&body) + 1).to_string(), Matches(version));
+            timeout(Duration::from_secs(60), swap).await.expect("blocked").unwrap();
+            swapper.thaw();
+        }
+        let wins = swapper.wins();
+        assert_eq!(number(&store.body(key).await), FREEZES + wins);
     }
-    let wins = swapper.wins();
-    assert_eq!(number(&store.body("counter").await), FREEZES + wins);
 }
 
 #[tokio::test]
 async fn processes_that_race_lose_no_swap() {
     let dir = tempfile::tempdir().unwrap();
     let store = store_in(dir.path()).await;
-    store.put("counter", "0", Absent).await.unwrap();
-    let mut swappers: Vec<_> = (0..6).map(|_| Swapper::start(&store)).collect();
-    while number(&store.body("counter").await) < 1000 {
-        assert!(swappers.iter_mut().all(|swapper| swapper.0.try_wait().unwrap().is_none()));
-        sleep(Duration::from_millis(10)).await;
+    for key in COUNTERS {
+        store.put(key, "0", Absent).await.unwrap();
+        let mut swappers: Vec<_> = (0..6).map(|_| Swapper::start(&store, key)).collect();
+        while number(&store.body(key).await) < 1000 {
+            assert!(swappers.iter_mut().all(|swapper| swapper.0.try_wait().unwrap().is_none()));
+            sleep(Duration::from_millis(10)).await;
+        }
+        let wins: u64 = swappers.iter_mut().map(Swapper::wins).sum();
+        assert_eq!(number(&store.body(key).await), wins);
     }
-    let wins: u64 = swappers.iter_mut().map(Swapper::wins).sum();
-    assert_eq!(number(&store.body("counter").await), wins);
 }
 
 #[tokio::test]
 async fn whatever_a_reader_has_seen_survives_a_power_cut() {
     let disk = Disk::new(16);
     let store = store_in(&disk.path()).await;
-    store.put("counter", "0", Absent).await.unwrap();
-    let swapper = Swapper::start(&store);
-    for _ in 0..40 {
-        swapper.freeze_soon().await;
-        let seen = store.body("counter").await;
-        let survivor = disk.after_a_power_cut();
-        assert_eq!(store_in(&survivor.path()).await.body("counter").await, seen);
-        swapper.thaw();
+    for key in COUNTERS {
+        store.put(key, "0", Absent).await.unwrap();
+        let swapper = Swapper::start(&store, key);
+        for _ in 0..40 {
+            swapper.freeze_soon().await;
+            let seen = store.body(key).await;
+            let survivor = disk.after_a_power_cut();
+            assert_eq!(store_in(&survivor.path()).await.body(key).await, seen);
+            swapper.thaw();
+        }
     }
 }
 

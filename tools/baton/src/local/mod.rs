@@ -39,6 +39,9 @@ pub struct Settings {
     pub cache: Option<String>,
     #[serde(default)]
     pub tls: bool,
+    /// As the store was formatted. `baton down` must know it also while the store is away.
+    #[serde(default)]
+    pub has_witnesses: bool,
     /// As in fstab.
     pub mount_options: Option<String>,
 }
@@ -80,12 +83,13 @@ impl Local {
         self.settings.store.clone().unwrap_or_else(own)
     }
 
-    /// The directory of which this is a copy, if that still names the same store.
+    /// The directory of which this is a copy, if that still names or links to the same store.
     pub fn original(&self) -> Option<Local> {
         let inode = |dir: &Path| fs::metadata(dir).ok().map(|it| (it.dev(), it.ino()));
         let other = Some(&self.settings.dir).filter(|it| it.is_absolute())?;
         let other = Local::find(other).ok()??;
-        (inode(&other.dir) != inode(&self.dir) && other.store() == self.store()).then_some(other)
+        let place = |it: &Local| fs::canonicalize(it.store()).unwrap_or_else(|_| it.store().into());
+        (inode(&other.dir) != inode(&self.dir) && place(&other) == place(self)).then_some(other)
     }
 
     /// `None` without TLS.
