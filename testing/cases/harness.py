@@ -180,6 +180,20 @@ class Cluster:
         self.signal("mount-0", signal.SIGCONT)
         time.sleep(2)
 
+    def prepare_users_mount(self):
+        """Returns what starts a mount as a user, and its path. The user gets a device and a binary of their own, since the machine's may be only for root."""
+        nobody, binary = 65534, shutil.copy(BATON, self.small)
+        address = next(word for word in get(f"/proc/{self.pid('mount-0')}/cmdline").decode().split("\0") if "127." in word)
+        os.chmod(os.path.dirname(self.dir), 0o755), os.mkdir(path := self.small + "/other"), os.chown(path, nobody, nobody)
+        os.mknod(device := self.small + "/fuse", 0o20600, os.stat("/dev/fuse").st_rdev), os.chown(device, nobody, nobody)
+        assert run("mount", "--bind", device, "/dev/fuse") == 0
+
+        def start(user=nobody, **how):
+            command = ["setpriv", "--reuid", str(user), "--regid", str(user), "--clear-groups", binary, "mount", "--keyless", address, path]
+            return subprocess.Popen(command, env=os.environ | {"HOME": self.small}, **how)
+
+        return start, path
+
     def fill(self):
         """Something else takes all of the small store's room."""
         run("dd", "if=/dev/zero", f"of={self.small}/filler", "bs=4k", "oflag=append", "conv=notrunc")

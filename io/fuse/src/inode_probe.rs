@@ -127,6 +127,16 @@ impl Visited {
         Ok((believed.stx_uid, believed.stx_gid))
     }
 
+    /// Makes the kernel ask us. Returns whether it then has the mode and the owner of our answer.
+    pub fn takes_in_its_rules(&self) -> Result<bool, Errno> {
+        let rules = |how| {
+            let wanted = StatxFlags::MODE | StatxFlags::UID | StatxFlags::GID;
+            statx(&self.0, "", AtFlags::EMPTY_PATH | how, wanted)
+                .map(|it| (it.stx_mode, it.stx_uid, it.stx_gid))
+        };
+        Ok(rules(AtFlags::STATX_FORCE_SYNC)? == rules(AtFlags::STATX_DONT_SYNC)?)
+    }
+
     /// Makes the kernel ask us. Returns our answer, which it may have ignored.
     pub fn true_size(&self) -> Result<u64, Errno> {
         self.size(AtFlags::STATX_FORCE_SYNC)

@@ -151,7 +151,7 @@ impl Caches {
     }
 
     /// Without privilege, only a path leads there.
-    fn reach_somehow(&self, dir: NodeId) -> Result<Visited, Errno> {
+    pub(super) fn reach_somehow(&self, dir: NodeId) -> Result<Visited, Errno> {
         let by_path = |error| Visited::directory(dir, self.device.ok_or(error)?, &self.path(dir)?);
         self.reach(dir, false).or_else(by_path)
     }

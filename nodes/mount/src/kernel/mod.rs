@@ -9,6 +9,7 @@ mod errands;
 mod fetches;
 mod offers;
 mod pages;
+mod root;
 mod size;
 mod trial;
 
@@ -25,7 +26,7 @@ use baton_protocol::{Id, Inode};
 use futures::future::join_all;
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashSet;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, OnceCell};
 use tokio::time::timeout;
 
 pub use self::fetches::Fetching;
@@ -61,6 +62,7 @@ pub struct Caches {
     /// Notified whenever a chore has got further.
     woken: Notify,
     trial: Trial,
+    root_is_shown: OnceCell<()>,
     /// Notified whenever the kernel is known to have taken in an answer that set a size.
     settled: Notify,
     /// The tries that are still waiting for the kernel.
@@ -90,6 +92,7 @@ impl Caches {
             offered: OnceLock::new(),
             woken: Notify::new(),
             trial: Trial::default(),
+            root_is_shown: OnceCell::new(),
             settled: Notify::new(),
             tries: Mutex::default(),
         })

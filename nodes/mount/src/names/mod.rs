@@ -65,7 +65,8 @@ impl Names {
         let (caches, id) = (&*self.caches, context.id);
         if caches.trial().is_on(context.thread) {
             caches.trial().asked_for_attrs();
-            return Ok(self.to_be_ignored(context.node).ok_or(Errno::STALE)?);
+            let attr = caches.root_for_the_trial().map(|it| Leased::uncached(it.into()));
+            return Ok(attr.or_else(|| self.to_be_ignored(context.node)).ok_or(Errno::STALE)?);
         } else if caches.ledger().errands().passes(context.thread) {
             return Ok(self.to_be_ignored(context.node).ok_or(Errno::STALE)?);
         }
@@ -87,6 +88,9 @@ impl Names {
             }
         };
         let is_leased = !attr.valid_for.is_zero();
+        if context.node == NodeId::ROOT {
+            self.caches.show_root(caller).await;
+        }
         if id.is_directory() {
             let is_misplaced = caches.ledger().is_misplaced(context.node, &attr.value);
             if is_misplaced && !caller.is_the_mount() {

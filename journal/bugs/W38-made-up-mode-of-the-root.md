@@ -1,0 +1,21 @@
+# W38. The first calls on a mount met a made-up mode of the root
+
+## How it showed
+A call that came as soon as an ordinary user's mount was listed got `EACCES`, 12 times of 12. On a mount made by root, an ordinary user's first call entered a root of mode 700, also 12 times of 12.
+
+## Cause
+The kernel has the root before the cluster has described it: with mode 0 on an ordinary user's mount, and 755 otherwise. The mount then tries out the kernel, and sends notices about the root for that.
+Those made the kernel ignore the answer for which the call was waiting, and check its permissions by the made-up mode.
+
+Mode 0 also kept the trial itself out, and that counted as a success. So on [Linux 6.19 to 7.0](L8-calls-behind-kernel-locks.md#linux-619-to-70) an ordinary user's mount relied on notices that take no lock.
+
+## Fix
+Before its first caller is told the root's attributes, the mount has the kernel ask until it sees that it has the true mode and owner (`nodes/mount/src/kernel/root.rs`). The trial is given a mode that lets it in,
+which no caller meets for the same reason. A mount still starts without waiting for the root's server.
+
+## Cost
+A few requests, once for each mount. The first caller goes on without that proof if the mount cannot reach its own root, or has not done so in 10 s.
+
+## Tests
+The cases `first_call_on_a_mount_meets_a_made_up_mode` and `ordinary_users_mount_trusts_notices_that_take_no_lock`.
+The second showed that the cases' imitation of those kernels had stopped working, since notices are no longer sent by `writev`. It is mended, and L8's case passes with it.
