@@ -6,7 +6,7 @@ the paper design that we were given, which had the five promises, shards with a 
 An entry tells what was so when it was written, and older entries use older names: a *licence* is now a delegation, a *birth* a buffered create, a *prod* a flush request,
 *cargo* a subtree's state, and *strays* are unnotified writers. [ARCHITECTURE.md](../ARCHITECTURE.md) and the pages in `docs/` say what is true now.
 
-[bugs/](bugs) has one file for each bug: how it showed, its cause, its fix, what that cost, and its tests. [Together](cost-of-the-fixes.md), the fixes make a render task wait about six times as long.
+[bugs/](bugs) has one file for each bug: how it showed, its cause, its fix, what that cost, and its tests. [Together](cost-of-the-fixes.md), the fixes make a render task wait about seven times as long.
 
 ## The core
 | | |
