@@ -30,9 +30,19 @@ pub fn nanos(duration: Duration) -> Time {
     duration.as_nanos() as Time
 }
 
+/// A starting load could not open its mount's root, and tried again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FalseStart {
+    pub client: u32,
+    pub errno: i32,
+    pub begin: Time,
+    pub end: Time,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Line {
     Client(Client),
+    FalseStart(FalseStart),
     /// Written before the call is made, so that a killed client leaves no call unrecorded.
     Begin(Stamp, u8, Time, Call),
     /// A call and the `Sync` that it implies, both begun.
@@ -166,6 +176,7 @@ impl Fault {
 #[derive(Default)]
 pub struct History {
     pub clients: BTreeMap<u32, Client>,
+    pub false_starts: Vec<FalseStart>,
     /// In the order in which they began.
     pub ops: Vec<Op>,
     /// The calls that imply a `Sync`, each with that `Sync`.
@@ -210,6 +221,11 @@ impl History {
                         bail!("two clients have number {}; give each its own", twin.number);
                     }
                 }
+                Line::FalseStart(start) => history.false_starts.push(FalseStart {
+                    begin: start.begin - clock_error,
+                    end: start.end + clock_error,
+                    ..start
+                }),
                 Line::Begin(stamp, actor, at, call) => {
                     pending.insert(stamp, history.ops.len());
                     let begin = at - clock_error - call.lag();

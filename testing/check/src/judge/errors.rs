@@ -10,8 +10,8 @@ use super::footprint::Footprint;
 use super::unstored::Unstored;
 use super::{Case, Verdict};
 use crate::history::{
-    Batch, Call, Effect, Fault, File, FrameName, History, Key, Means, NEVER, Op, Reply, Stamp,
-    Through, Time, Trial,
+    Batch, Call, Effect, FalseStart, Fault, File, FrameName, History, Key, Means, NEVER, Op, Reply,
+    Stamp, Through, Time, Trial,
 };
 use crate::load::tree::SLOTS;
 use crate::promise::Promise;
@@ -133,6 +133,7 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
     let refusals = history.faults.iter().filter(|fault| fault.refusal().is_some());
     let unstored: HashMap<_, _> =
         refusals.map(|fault| (fault.begin, Unstored::new(fault, history, trouble))).collect();
+    check_starts(case, verdict);
     let tenures = tenures(history);
     let mut concerns = HashMap::<u32, Concerns>::new();
     // For each name that a later call will use, the calls that made it.
@@ -231,6 +232,18 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
                 _ => Promise::NoFailure,
             };
             verdict.broken(promise, why, &[op]);
+        }
+    }
+}
+
+fn check_starts(case: &Case, verdict: &mut Verdict) {
+    for &FalseStart { client, errno, begin, end } in &case.history.false_starts {
+        let is_excused = case.trouble.refusals(begin, end).any(|it| it.refusal() == Some(errno))
+            || errno == EIO && case.trouble.may_have_expired(client, begin, end);
+        if !is_excused {
+            let error = std::io::Error::from_raw_os_error(errno);
+            let why = format!("client {client} could not open its mount's root: {error}");
+            verdict.broken(Promise::NoFailure, why, &[]);
         }
     }
 }

@@ -29,7 +29,7 @@ impl OpenBug {
             OpenBug::L12 => "a write whose flags the mount cannot see gave EINTR (D19)",
             OpenBug::W4 => "sendfile or its like missed an unsynced write, for a moment",
             OpenBug::W22 => "Linux gave an old answer for a frozen mount (B3, D7)",
-            OpenBug::W42 => "an unseen caller got ESTALE for a name that was just made (D32)",
+            OpenBug::W42 => "an unseen caller got ESTALE for a name that a rename just gave (D32)",
             OpenBug::W71 => "a mount that takes no early answers reported the loss of one (D14)",
         }
     }

@@ -178,7 +178,7 @@ impl<'h> Case<'h> {
         (self.condemns != Some(OpenBug::H25) && fetches.any(could_be_stored_into)).then_some(file)
     }
 
-    /// Whether it is an unseen caller's try for a name that another client may just have made.
+    /// Whether it is an unseen caller's try for a name that another client may just have given by `rename`.
     fn shows_w42(&self, op: &Op) -> bool {
         let mut begun = self.history.ops.iter().take_while(|it| it.begin < op.end);
         self.condemns != Some(OpenBug::W42)
@@ -188,6 +188,9 @@ impl<'h> Case<'h> {
                 it.call == op.call
                     && it.client() != op.client()
                     && op.begin.saturating_sub(MOMENT) < it.end
+                    && it.reply != Some(Reply::Taken)
+                    // Only a try by `rename` has steps. A killed client may not have recorded them.
+                    && (self.history.steps.contains_key(&it.stamp) || it.reply.is_none())
             })
     }
 

@@ -228,11 +228,15 @@ struct Recorder<'a> {
 
 pub fn record(options: &Options) -> Result<()> {
     let name = format!("client-{}", options.client);
+    let mut false_starts = Vec::new();
     let (fs, through): (Box<dyn FileSystem>, _) = match &options.mount {
-        Some(root) => (Box::new(mounted::Mounted::new(root, options)?), Through::Mount),
+        Some(root) => {
+            (Box::new(mounted::Mounted::new(root, options, &mut false_starts)?), Through::Mount)
+        }
         None => (Box::new(library::Library::connect(options, name.clone())?), Through::Library),
     };
     if options.part == Part::Prepare {
+        anyhow::ensure!(false_starts.is_empty(), "the root was refused before any fault");
         programs::prepare(&*fs, options).context("cannot make the programs' files")?;
         return tree::prepare(&*fs, options.seats).context("cannot make the tree");
     }
@@ -247,6 +251,7 @@ pub fn record(options: &Options) -> Result<()> {
         unseen: options.unseen,
         no_loop: through == Through::Mount && options.flavour == Flavour::NoLoop,
     }));
+    false_starts.into_iter().for_each(|start| writer.write_through(&Line::FalseStart(start)));
     let recorder = &Recorder {
         fs: &*fs,
         options,

@@ -17,7 +17,7 @@ use rustix::fs::{CWD, FallocateFlags, RawDir, RenameFlags, SeekFrom, XattrFlags}
 use super::mapper::{Mapper, copy};
 use super::tree::SCRATCH_PATH;
 use super::{Access, Attributes, FileSystem, Handle, LockKind, Options, Rename, XATTR, means};
-use crate::history::Means;
+use crate::history::{FalseStart, Means, now};
 
 pub struct Mounted {
     root: PathBuf,
@@ -30,24 +30,26 @@ pub struct Mounted {
 /// Longer than any fault of the check makes the store say no. A refusal that lasts ends the round.
 const REFUSAL_PATIENCE: Duration = Duration::from_secs(20);
 
-fn is_refusal(error: &io::Error) -> bool {
-    matches!(error.raw_os_error(), Some(libc::ENOSPC | libc::EIO))
-}
-
 impl Mounted {
-    pub fn new(root: &Path, options: &Options) -> anyhow::Result<Mounted> {
+    pub fn new(
+        root: &Path,
+        options: &Options,
+        false_starts: &mut Vec<FalseStart>,
+    ) -> anyhow::Result<Mounted> {
         // A store that says no fails the call while the root's shard has no server, as is lawful.
+        let (client, is_unseen) = (options.client, options.unseen);
         let deadline = Instant::now() + REFUSAL_PATIENCE;
         let opened = loop {
-            match File::open(root) {
-                Err(error) if is_refusal(&error) && Instant::now() < deadline => {
-                    eprintln!("cannot open {} yet: {error}", root.display());
+            let begin = now();
+            let opened = File::open(root);
+            match opened.as_ref().err().and_then(io::Error::raw_os_error) {
+                Some(errno @ (libc::ENOSPC | libc::EIO)) if Instant::now() < deadline => {
+                    false_starts.push(FalseStart { client, errno, begin, end: now() });
                     std::thread::sleep(Duration::from_millis(200));
                 }
-                opened => break opened.with_context(|| format!("cannot open {}", root.display())),
+                _ => break opened.with_context(|| format!("cannot open {}", root.display())),
             }
         };
-        let (client, is_unseen) = (options.client, options.unseen);
         Ok(Mounted { root: root.to_owned(), client, is_unseen, root_handle: opened? })
     }
 }

@@ -814,10 +814,32 @@ fn beside_its_deputy_a_frozen_mount_misses_an_append_only_to_a_file_that_it_writ
 }
 
 #[test]
-fn only_an_unseen_caller_gets_estale_for_a_name_and_only_just_after_it_was_made() {
-    let won = Story::new().and(CAT, 0, Claim(1), Done);
-    let loses = |who, when| won.and(who, when, Claim(1), Failed(libc::ESTALE));
-    loses(BOB, 500).shows_only(OpenBug::W42);
-    loses(BOB, 1500).breaks(Promise::NoFailure);
-    loses(ANN, 500).breaks(Promise::NoFailure);
+fn only_an_unseen_caller_gets_estale_for_a_name_and_only_just_after_a_rename_gave_it() {
+    let renames = |mut story: Story, when, reply| {
+        let claim = story.long(CAT, when, when + 2, Claim(1), reply);
+        story.lines.push(Line::Step(claim, at(when + 1)));
+        story
+    };
+    let loses = |story: &Story, who, when| story.and(who, when, Claim(1), Failed(libc::ESTALE));
+    let renamed = renames(Story::new(), 0, Done);
+    loses(&renamed, BOB, 500).shows_only(OpenBug::W42);
+    loses(&renamed, BOB, 1500).breaks(Promise::NoFailure);
+    loses(&renamed, ANN, 500).breaks(Promise::NoFailure);
+    let made = Story::new().and(CAT, 0, Claim(1), Done);
+    loses(&made, BOB, 500).breaks(Promise::NoFailure);
+    loses(&renames(made, 100, Reply::Taken), BOB, 500).breaks(Promise::NoFailure);
+}
+
+#[test]
+fn a_starting_load_is_refused_its_root_only_while_the_store_says_so() {
+    let starts = |errno, when| {
+        let mut story = Story::new().under(Effect::StoreFull, 10_000, 20_000);
+        let (begin, end) = (at(when), at(when + 1));
+        story.lines.push(Line::FalseStart(FalseStart { client: ANN.into(), errno, begin, end }));
+        story
+    };
+    starts(libc::ENOSPC, 11_000).is_lawful();
+    starts(libc::EIO, 11_000).breaks(Promise::NoFailure);
+    starts(libc::ENOSPC, 5000).breaks(Promise::NoFailure);
+    starts(libc::ENOSPC, 30_000).breaks(Promise::NoFailure);
 }
