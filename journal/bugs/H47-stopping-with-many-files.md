@@ -14,3 +14,6 @@ Such a mount may keep its locks for that much longer.
 
 ## Tests
 The case `mount_with_many_locked_files_does_not_stop`.
+
+## Attack
+A mount with 100 locked files stopped as soon as before.

@@ -21,3 +21,8 @@ A mount that finds such locks reads the descriptors of the machine's processes, 
 
 ## Tests
 The cases `holder_of_a_lock_outlives_its_killed_mount` and `holder_of_a_lock_outlives_its_detached_mount`, and the test in `locks/register.rs`.
+
+## Attack
+Through a killed mount, a SQLite connection with a log was stopped until it was closed, and an idle one without a log went on. The shell that had locked a file and made the new mount went on after `exec 9>lock; flock 9`.
+A mount that inherits such a descriptor keeps the old locks for its life, so each of its changes by path reads `/proc`.
+A process that only had the locked file open was stopped: [W43](W43-opener-of-a-dead-mounts-locked-file.md). With a umask of 0 any user could plant notes: [S19](S19-notes-that-anybody-could-write.md).

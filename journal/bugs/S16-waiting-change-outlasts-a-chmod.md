@@ -18,8 +18,12 @@ A `touch` by somebody else than the owner, and a change of a `user.` attribute, 
 
 ## Cost
 The wire and the store's format change. Such a request is nine bytes longer for each directory. Where a directory's mode has changed since the kernel first saw it, and the caller neither owns it nor has its group as the main one, each change reads the caller's status in `/proc`.
-A caller that the mount cannot see, is not root, and may write such a directory only by `CAP_DAC_OVERRIDE`, is refused.
+A caller that the mount cannot see, is not root, and may write such a directory only by `CAP_DAC_OVERRIDE`, is refused, unless it has no ACL and this mount made the last change.
 A user's change of a file's `user.` attribute first gets the file's attributes.
 
 ## Tests
 The case `a_waiting_change_of_names_outlasts_a_chmod`, which also checks that a `chmod` that forbids nothing fails no call, `a_waiting_touch_outlasts_a_chmod`, and `a_name_stays_if_its_user_no_longer_owns_what_the_client_relied_on` in the shard's stories.
+
+## Attack
+A user who may write only by a supplementary group or an ACL ran `tar`, `rsync`, `cp -a` and `rm -r`, and nine kinds of change beside another mount's endless harmless `chmod`. That was on mounts with the defaults, with `buffer_names`,
+with witnesses, with a root-squashed credential, and that cannot see their callers. No call failed, and none of the nine took over 0.1 s. The root of a user namespace found [W44](W44-unseen-caller-with-a-capability.md).

@@ -3,7 +3,10 @@
 //! Finding one never touches it: an operator asks about a file because its mount is stuck.
 
 use std::ffi::OsString;
+use std::fs::{DirBuilder, File};
+use std::io::Write;
 use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Component, Path, PathBuf};
 
 /// Each mount leaves its servers' addresses here, under its device number.
@@ -61,8 +64,11 @@ impl Mount {
 /// commands just need `--cluster` as well.
 pub fn leave_note(mountpoint: &Path, servers: &[String]) {
     if let Some(Inside { mount, .. }) = find(mountpoint) {
-        let _ = std::fs::create_dir_all(NOTES);
-        let _ = std::fs::write(Path::new(NOTES).join(mount.device), servers.join("\n"));
+        // Whatever the umask, nobody else may write there: commands and later mounts believe it.
+        let _ = DirBuilder::new().recursive(true).mode(0o755).create(NOTES);
+        let path = Path::new(NOTES).join(mount.device);
+        let note = File::options().write(true).create(true).truncate(true).mode(0o644).open(path);
+        let _ = note.and_then(|mut it| it.write_all(servers.join("\n").as_bytes()));
     }
 }
 

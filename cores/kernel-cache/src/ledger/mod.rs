@@ -320,6 +320,14 @@ impl Ledger {
         self.nodes.get(&node).is_some_and(|it| !it.has_changed_modes && it.has_the_mode_of(inode))
     }
 
+    /// What the kernel has just been told answers a `setattr`, and it never ignores that. It holds the lock
+    /// under which it judges changes in a directory, so none that it has judged by an older mode is left.
+    pub fn mode_is_taken_in(&mut self, node: NodeId) {
+        if let Some(dir) = self.nodes.get_mut(&node).filter(|it| it.kind == Kind::Directory) {
+            dir.has_changed_modes = false;
+        }
+    }
+
     /// Enough of what the kernel was last told for it to do no harm if it is told again.
     pub fn as_last_told(&self, node: NodeId) -> Option<Inode> {
         let Node { kind, ownership: (mode, uid, gid), pages, .. } = self.nodes.get(&node)?;

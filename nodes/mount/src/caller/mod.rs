@@ -115,6 +115,17 @@ pub async fn truncates_to(thread: u32, size: u64) -> bool {
         || stacks::changes_attributes(thread)
 }
 
+/// Whether the thread is known to be asking for a lock that will be its process's own. It is `None` while
+/// the thread runs, since a lock that has been granted must not wait for that.
+pub fn locks_as_a_process(thread: u32) -> Option<bool> {
+    let call = processes::call_of(thread)?;
+    let mut words = call.split(' ');
+    let (number, command) = (words.next(), words.nth(1).and_then(|it| it.strip_prefix("0x")));
+    let command = command.and_then(|it| i32::from_str_radix(it, 16).ok());
+    let is_fcntl = number.and_then(|it| it.parse().ok()) == Some(libc::SYS_fcntl);
+    Some(is_fcntl && matches!(command, Some(libc::F_SETLK | libc::F_SETLKW)))
+}
+
 /// Whether the thread is known to be in a `chdir`, which locks nothing.
 pub async fn changes_directory(thread: u32) -> bool {
     let call = system_call(thread).await;

@@ -36,6 +36,8 @@ const LEFT_LOOK_EVERY: Duration = Duration::from_secs(2);
 #[derive(Clone)]
 struct Held {
     kind: LockKind,
+    /// It is known to belong to a process, and not to an open file description.
+    is_private: bool,
     ranges: Vec<RangeInclusive<u64>>,
     device: Option<(u32, u32)>,
     node: NodeId,
@@ -134,7 +136,7 @@ impl Holders {
     pub(super) fn locked(
         &self,
         (id, node, handle): (Id, NodeId, HandleId),
-        (caller, lock): (Caller, Lock),
+        (caller, lock, is_private): (Caller, Lock, bool),
         generation: Generation,
     ) {
         let (state, now) = (&mut *self.state.lock(), Moment::now());
@@ -152,10 +154,21 @@ impl Holders {
         let (first, last) = ranges.iter().fold((lock.first, lock.last), span);
         ranges.push(lock.first..=lock.last);
         let (process, user) = (if caller.thread == 0 { 0 } else { lock.pid }, caller.uid);
-        let entry = Entry { node, kind, bytes: first..=last, process, user, since };
+        let entry = Entry { node, kind, is_private, bytes: first..=last, process, user, since };
         let slot = state.register.as_mut().map(|it| it.enter(slot, &entry));
         let (device, taken_by) = (self.device, Some((lock.owner, handle)));
-        all.push(Held { kind, ranges, device, node, taken_by, slot, process, user, since });
+        all.push(Held {
+            kind,
+            is_private,
+            ranges,
+            device,
+            node,
+            taken_by,
+            slot,
+            process,
+            user,
+            since,
+        });
     }
 
     /// The owner no longer counts on these bytes.
@@ -219,13 +232,13 @@ impl Holders {
             for (held, anew) in self.perhaps_of(process, open.as_ref(), of) {
                 let is_holder = |process: &Process| process.id == held.process;
                 // A `flock` outlives the process that took it, in those that share its descriptor. So does
-                // the lock of an open file description, which only that tells from a process's own.
+                // the lock of an open file description, which any is taken for unless we saw its call.
                 if is_concerned(held.since)
                     && !lineage[..=at].iter().any(|it| anew.contains(&it.id))
                     && held.is_open_in(open.as_ref()).unwrap_or(is_holder(process))
                     && (held.kind == LockKind::Flock
                         || lineage.iter().any(is_holder)
-                        || held.has_outlived_its_taker(&mut takers))
+                        || !held.is_private && held.has_outlived_its_taker(&mut takers))
                 {
                     return Some(held.node);
                 }
@@ -256,10 +269,21 @@ impl Holders {
 impl State {
     fn take_over_from_ended_mounts(&mut self) {
         for left in self.earlier.extract_if(.., |it| it.has_ended()) {
-            for Entry { node, kind, bytes, process, user, since } in left.entries().to_vec() {
+            for entry in left.entries().to_vec() {
+                let Entry { node, kind, is_private, bytes, process, user, since } = entry;
                 let (ranges, device, taken_by, slot) = (vec![bytes], Some(left.device), None, None);
-                let held =
-                    Held { kind, ranges, device, node, taken_by, slot, process, user, since };
+                let held = Held {
+                    kind,
+                    is_private,
+                    ranges,
+                    device,
+                    node,
+                    taken_by,
+                    slot,
+                    process,
+                    user,
+                    since,
+                };
                 self.lost.entry(node.ino().0).or_default().push(held);
                 self.since = self.since.min(since);
             }
@@ -440,7 +464,7 @@ mod tests {
         let lock = |owner, first, last| Lock { kind, mode, owner, pid: 1, first, last };
         let (file, caller) = ((id, NodeId(2), HandleId(1)), Caller { uid: 0, gid: 0, thread: 1 });
         for owner in [1, 2] {
-            holders.locked(file, (caller, lock(owner, 0, 9)), Generation(0));
+            holders.locked(file, (caller, lock(owner, 0, 9), true), Generation(0));
             holders.unlocked(id, lock(owner, 0, 4));
         }
         holders.unlocked(id, lock(1, 5, u64::MAX));

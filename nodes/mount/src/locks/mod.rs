@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 pub use self::lost::Holders;
-use crate::caller::Listener;
+use crate::caller::{self, Listener};
 use crate::convert::{self, Failure, Result};
 use crate::files::{Files, OpenFile};
 use crate::threads::Pool;
@@ -27,6 +27,8 @@ struct Owner {
     kind: LockKind,
     owner: u64,
     handle: HandleId,
+    /// Whether it is known to be a process, and not an open file description. `None` until we have looked.
+    is_process: Option<bool>,
 }
 
 pub struct Locks {
@@ -119,8 +121,10 @@ impl Locks {
         // An old descriptor must not take the place of the one through which the owner has locks.
         let generation = self.client.generation();
         open.file.check_generation()?;
-        let owner = Owner { kind: lock.kind, owner: lock.owner, handle: request.handle };
-        self.note(id, owner).await;
+        let is_process = (lock.kind == LockKind::Flock).then_some(false);
+        let owner =
+            Owner { kind: lock.kind, owner: lock.owner, handle: request.handle, is_process };
+        let mut owner = self.note(id, owner).await;
         let locked = match waiting {
             None => open.file.lock(lock, false).await.map_err(Failure::from),
             Some(listener) => tokio::select! {
@@ -134,17 +138,22 @@ impl Locks {
             self.holders.unlocked(id, lock);
         }
         locked?;
-        self.holders.locked((id, open.node, request.handle), (caller, lock), generation);
+        owner.is_process = owner.is_process.or_else(|| caller::locks_as_a_process(caller.thread));
+        let taken = (caller, lock, owner.is_process == Some(true));
+        self.holders.locked((id, open.node, request.handle), taken, generation);
         // Another thread of the owner may have closed the file meanwhile, and struck it out.
         self.note(id, owner).await;
         Ok(())
     }
 
-    async fn note(&self, id: Id, owner: Owner) {
+    /// Returns the owner with what was known of it.
+    async fn note(&self, id: Id, mut owner: Owner) -> Owner {
         let owners = self.owners.lock().entry(id).or_default().clone();
         let mut owners = owners.lock().await;
-        owners.retain(|known| (known.kind, known.owner) != (owner.kind, owner.owner));
+        let known = owners.extract_if(.., |it| (it.kind, it.owner) == (owner.kind, owner.owner));
+        owner.is_process = owner.is_process.or(known.last().and_then(|it| it.is_process));
         owners.push(owner);
+        owner
     }
 
     /// A process loses its `fcntl` locks when it closes any descriptor of the file.

@@ -4,11 +4,11 @@
 //! Linux keeps no record of such locks. The file is named for the mount's device, so the next mount
 //! to get that number removes it: by then no descriptor of the old one is left.
 
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::io::{self, Read};
 use std::ops::RangeInclusive;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
@@ -29,6 +29,8 @@ pub struct Slot(u64);
 pub struct Entry {
     pub node: NodeId,
     pub kind: LockKind,
+    /// It is known to belong to a process, and not to an open file description.
+    pub is_private: bool,
     /// From the first that it has locked to the last.
     pub bytes: RangeInclusive<u64>,
     pub process: u32,
@@ -38,10 +40,11 @@ pub struct Entry {
 
 impl Entry {
     fn encode(&self) -> Vec<u8> {
-        let Entry { node, kind, bytes, process, user, since } = self;
+        let Entry { node, kind, is_private, bytes, process, user, since } = self;
         let (process, user, is_flock) =
             ((*process).into(), (*user).into(), (*kind == LockKind::Flock).into());
-        let words = [node.0, is_flock, *bytes.start(), *bytes.end(), process, user, since.0, 0];
+        let (first, last, is_private) = (*bytes.start(), *bytes.end(), (*is_private).into());
+        let words = [node.0, is_flock, first, last, process, user, since.0, is_private];
         words.map(u64::to_le_bytes).concat()
     }
 
@@ -50,6 +53,7 @@ impl Entry {
         (word(0) != 0).then(|| Entry {
             node: NodeId(word(0)),
             kind: if word(1) == 1 { LockKind::Flock } else { LockKind::Range },
+            is_private: word(7) == 1,
             bytes: word(2)..=word(3),
             process: word(4) as u32,
             user: word(5) as u32,
@@ -120,7 +124,7 @@ impl Register {
 
     fn file(&mut self) -> io::Result<&File> {
         if self.file.is_none() {
-            let _ = self.path.parent().map(fs::create_dir);
+            let _ = self.path.parent().map(|it| DirBuilder::new().mode(0o755).create(it));
             let file = File::options().write(true).create_new(true).mode(0o600).open(&self.path)?;
             file.lock()?;
             file.write_all_at(&self.head, 0)?;
@@ -186,8 +190,9 @@ mod tests {
     fn only_a_mount_in_the_same_place_finds_the_locks_that_stood_when_another_ended() {
         let folder = tempfile::tempdir().unwrap();
         let mount = |minor, at: &str| Register::in_folder(folder.path(), (7, minor), at.as_ref());
-        let (kind, since) = (LockKind::Flock, Moment(6));
-        let entry = |node| Entry { node, kind, bytes: 2..=3, process: 4, user: 5, since };
+        let (kind, is_private, since) = (LockKind::Flock, true, Moment(6));
+        let entry =
+            |node| Entry { node, kind, is_private, bytes: 2..=3, process: 4, user: 5, since };
         let mut first = mount(0, "/shows");
         let slots = [8, 9].map(|node| first.enter(None, &entry(NodeId(node))));
         first.strike(slots[0]);

@@ -142,6 +142,7 @@ impl FileSystem {
                 let mut ledger = caches.ledger();
                 ledger.with_newest_size(context, &mut attr);
                 ledger.tell_attrs_once(context, context.node, &attr, now());
+                ledger.mode_is_taken_in(context.node);
                 drop(ledger);
                 reply.attr(&convert::attr(&attr.value), Duration::ZERO);
             }

@@ -1,0 +1,22 @@
+# W43: a process that had never had a lock was stopped on the next mount
+
+## How it showed
+One process had a file open, and another had an `fcntl` lock on it, when their mount was killed and made again. The first went on until the holder closed the file or ended.
+From then on all of its changes got `EIO`, and so did those of its new children.
+
+## Cause
+[L48's fix](L48-locks-of-the-last-mount.md). Linux asks for a process's lock and for that of an open file description alike. A mount told them apart only afterwards: a process's ends when that closes the file, so one that outlives its taker is a description's.
+But a dead mount hears of no `close`, and all of its locks outlive their takers.
+
+## Fix
+When it grants an owner's first `fcntl` lock on a file, the mount looks at the caller's system call, and writes down whether the lock is the process's own. Such a lock stops only that process and its children.
+
+## What is left
+A `flock`, the lock of a description, and one whose call the mount could not see still stop whoever has the dead mount's file open, until that closes it. Nothing in `/proc` says which description had the lock.
+Such a descriptor gives only errors anyway.
+
+## Cost
+One read of `/proc` for each process and file, until the process closes that.
+
+## Test
+The case `opener_is_taken_for_the_holder_of_a_dead_mounts_lock`.
