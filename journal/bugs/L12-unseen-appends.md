@@ -42,7 +42,11 @@ A write in doubt was made if it met a hole or lay beyond the end, which was a gu
 
 That harmed honest programs. When two mounts each wrote their own part of a new file at once, the unseen write at its start failed more often than not (`unseen_write_of_a_first_stripe_fails`).
 Such a write is now made if its bytes lie in a hole inside the file, and the file's cover has been unbroken since before the call. That is no guess. The change that made the hole waits for this mount, so it had not returned when the call began,
-and an append that had come just before it would have left the same file. The argument fails only where that change stopped waiting, because this mount could not raise the size within a read lease.
+and an append that had come just before it would have left the same file.
+
+That argument failed where the change had stopped waiting, after a read lease. Behind a starved `chmod`, an append then landed in a hole that had been synced before it began (`unseen_append_behind_a_starved_chmod_lands_in_a_hole`).
+A catch-up that takes half a read lease now counts as a break in the cover. A mount without file handles cannot wait for such a `chmod`, so by our reading it can still happen there. Only a hole is ever filled, so nothing is lost.
+Of 1,296 appends after six kinds of change, through pauses, outages and moves, each landed at the end. Of 6,900 that raced with another mount's appends and extensions, none replaced a byte or landed in an older hole.
 
 SQLite on two mounts, one of which could not see it, never failed. Writers that took turns got `EINTR` in up to 38 of 5,900 changes, if other threads kept changing the same files' modes and links.
 We have not traced that. A call that has the inode's lock keeps the mount from ruling old sizes out.
@@ -53,6 +57,6 @@ passes on only the descriptor's flags and those of a sync. So the two calls send
 So the write fails, and `unseen_plain_write_gets_eintr` is expected to fail.
 
 ## Verdict
-No unseen append overwrites bytes or lands in a hole that was made before it began, unless its ring shows a plain entry with the same bytes. The `EINTR` is impossible to avoid.
+No unseen append overwrites bytes, unless its ring shows a plain entry with the same bytes. Nor does it land in a hole that was made before it began, but for that `chmod`. The `EINTR` is impossible to avoid.
 Beyond a new end the write is still made where the kernel cannot be given a smaller size meanwhile, since every further try would fail too: for a write through
 the page cache (`fuse_perform_write` sets `FUSE_I_SIZE_UNSTABLE`). That leaves a gap, and loses nothing. Left to try: to believe no ring, which would give `EINTR` to every racing write by io_uring.

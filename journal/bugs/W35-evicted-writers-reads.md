@@ -17,3 +17,7 @@ During an outage, `sendfile` and its like wait at the end of a file that their m
 
 ## Tests
 The cases `cut_off_writer_misses_an_append_after_its_eviction` and `frozen_writer_sends_old_bytes_after_its_eviction`.
+
+## Attack
+Threads stored into up to 100 mapped files while their mount was paused six times, for 1.5 to 3.5 s. On Linux 7.3 and 6.12 no store was lost, no `msync` failed, the mount did not expire, and `fstat` and `lseek` gave the true sizes.
+A frozen mount that was killed while its deputy waited at dirty pages left no process and no caller behind on 6.12.

@@ -45,6 +45,9 @@ pub struct Pages {
     is_being_guarded: bool,
     /// When the latest stretch of cover began in which the size and the pages have been set right.
     caught_up_with: Tick,
+    /// Tries to set them right for which other mounts may have stopped waiting, and when the last ended.
+    lags: u32,
+    lagged_until: Tick,
 }
 
 /// How things stood when a drop was begun.
@@ -81,6 +84,8 @@ impl Pages {
             covered_until: Tick(0),
             is_being_guarded: false,
             caught_up_with: Tick(0),
+            lags: 0,
+            lagged_until: Tick(0),
         }
     }
 
@@ -290,6 +295,20 @@ impl Pages {
     /// Whether the size and the pages may lack what another mount has synced.
     pub fn may_be_behind(&self, cover: &Range<Tick>, now: Tick) -> bool {
         cover.end <= now || self.caught_up_with < cover.start
+    }
+
+    pub fn start_lag(&mut self) {
+        self.lags += 1;
+    }
+
+    pub fn end_lag(&mut self, now: Tick) {
+        (self.lags, self.lagged_until) = (self.lags.saturating_sub(1), now);
+    }
+
+    /// Since when other mounts' changes have returned only after the kernel had their size, if they do now.
+    pub fn in_step_since(&self, cover: &Range<Tick>, now: Tick) -> Option<Tick> {
+        (self.lags == 0 && !self.may_be_behind(cover, now))
+            .then(|| cover.start.max(self.lagged_until))
     }
 
     pub fn start_fetch(&mut self, bytes: Range<u64>) {

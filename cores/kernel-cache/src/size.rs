@@ -95,6 +95,8 @@ struct LateAnswer {
     size: u64,
     /// It sets the size. Otherwise it only raises it.
     sets: bool,
+    /// It answers a piece of a write, whose call may have more to come.
+    may_go_on: bool,
     /// The kernel surely had that size already.
     was_believed: bool,
     /// A notice has raised the size ahead of it.
@@ -275,6 +277,7 @@ impl Size {
             thread,
             size,
             sets,
+            may_go_on: !sets,
             was_believed: false,
             is_overrun: false,
             span: (size, size),
@@ -291,7 +294,7 @@ impl Size {
         self.late_cut = None;
         match &mut self.late {
             // The kernel raises the size once, after the last piece.
-            Some(late) if !late.sets && offset == Some(late.size) => {
+            Some(late) if late.may_go_on && offset == Some(late.size) => {
                 late.is_beyond_proof = true;
                 self.pass.is_some()
             }
@@ -301,7 +304,12 @@ impl Size {
 
     /// Whether the last answer was to a write that ended here, and whose call may not have returned.
     pub fn may_go_on_at(&self, offset: u64) -> bool {
-        self.late.as_ref().is_some_and(|late| !late.sets && late.size == offset)
+        self.late.as_ref().is_some_and(|late| late.may_go_on && late.size == offset)
+    }
+
+    /// A write is about to fail, which ends its call. So the next at that offset is of another.
+    pub fn write_failed(&mut self) {
+        self.late.iter_mut().for_each(|late| late.may_go_on = false);
     }
 
     /// A request has arrived that no thread makes in the middle of a write or a change. Returns as above.

@@ -119,7 +119,7 @@ impl Files {
     /// Since when other mounts' changes have waited for the kernel to catch up, if they do now.
     pub(super) fn cover_start(&self, open: &OpenFile) -> Option<Tick> {
         let cover = self.client.cover(open.file.id())?;
-        self.caches.pages(open.node, |it| !it.may_be_behind(&cover, now())).then_some(cover.start)
+        self.caches.pages(open.node, |it| it.in_step_since(&cover, now()))
     }
 
     /// No write through the handle may have taken the kernel's size yet, but for one that is in hand.

@@ -29,6 +29,7 @@ mod truncate;
 mod twins;
 mod writes;
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,6 +41,7 @@ use baton_net::clock::tick as now;
 use baton_protocol::permission::Need;
 use baton_protocol::{Id, Kind};
 use futures::future::join_all;
+use tokio::time::timeout;
 
 use self::deadlines::Deadlines;
 use self::erasures::Erasures;
@@ -64,6 +66,7 @@ pub struct Files {
     erasures: Arc<Erasures>,
     deadlines: Option<Deadlines>,
     kept_elsewhere: KeptElsewhere,
+    read_lease: Duration,
     /// `close` waits as `fsync` does.
     sync_close: bool,
     /// The kernel can map a handle that bypasses the page cache.
@@ -93,6 +96,7 @@ impl Files {
             attrs,
             handles: Handles::new(),
             kept_elsewhere: KeptElsewhere::default(),
+            read_lease,
             sync_close,
             maps_direct_files: abilities.maps_direct_files,
             refuses_stores: abilities.refuses_stores,
@@ -265,23 +269,32 @@ impl Files {
 
     /// Sets the kernel's size and pages right, for the calls that use them without asking us.
     pub async fn catch_up(&self, node: NodeId, id: Id) {
-        let cover = self.client.cover(id);
-        if let Ok(attr) = self.client.getattr(id).await {
-            self.caches.show_owner(node, &attr.value).await;
-            if attr.value.kind != Kind::File {
-                return;
-            }
-            self.caches
-                .show_ahead_of_late_answer(node, &attr.value, self.may_be_stored_into(node))
-                .await;
-            self.caches.show_file(node, &attr.value).await;
-            cover.iter().for_each(|cover| self.caches.pages(node, |pages| pages.caught_up(cover)));
-            self.plan(node, None);
+        let mut shown = pin!(self.show_latest(node, id));
+        // Another mount waits for this only for a read lease.
+        if timeout(self.read_lease / 2, &mut shown).await.is_err() {
+            self.caches.pages(node, Pages::start_lag);
+            shown.await;
+            self.caches.pages(node, |pages| pages.end_lag(now()));
         }
         if self.any_of(node, OpenFile::is_writable) {
             // Otherwise a write that begins after this, at the old size, could be an append.
             self.caches.rule_out_old_sizes_if_idle(node, CORRECTION_PATIENCE).await;
         }
+    }
+
+    async fn show_latest(&self, node: NodeId, id: Id) {
+        let cover = self.client.cover(id);
+        let Ok(attr) = self.client.getattr(id).await else { return };
+        self.caches.show_owner(node, &attr.value).await;
+        if attr.value.kind != Kind::File {
+            return;
+        }
+        self.caches
+            .show_ahead_of_late_answer(node, &attr.value, self.may_be_stored_into(node))
+            .await;
+        self.caches.show_file(node, &attr.value).await;
+        cover.iter().for_each(|cover| self.caches.pages(node, |pages| pages.caught_up(cover)));
+        self.plan(node, None);
     }
 
     pub async fn catch_up_all_nodes(&self, id: Id) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use baton_client::{Error, Tenure};
 use baton_fuse::{ALL_PAGES, Caller, Errno, NodeId, page_size};
-use baton_kernel_cache::Transit;
+use baton_kernel_cache::{Size, Transit};
 use baton_protocol::{FILE_SIZE_MAX, FLUSH_INLINE_MAX};
 use bytes::Bytes;
 use futures::future::OptionFuture;
@@ -143,6 +143,9 @@ impl Files {
         drop(lent);
         if is_last || landed.is_err() {
             open.long_appends.end();
+        }
+        if landed.is_err() {
+            self.caches.size(node, Size::write_failed);
         }
         if landed?.start != piece.offset {
             self.misplaced(open, piece.is_cached).await;
