@@ -15,3 +15,6 @@ The loser whose turn it then is must look again. It stays first, and its turn be
 
 ## Tests
 `a_loser_that_comes_back_late_wins_if_nobody_else_has` in the shard's `transactions.rs`, and that seed.
+
+## Attack
+Four real mounts renamed onto one name from three shards, one of them frozen for nine tenths of the time. All of them won again and again, and no call took half a second.

@@ -28,3 +28,4 @@ We first let no hold expire anywhere once some shard had been away for half a wr
 Now a client whose hold has gone unconfirmed for half a write lease gets in touch with every shard that it has used. A shard that hears from the holder of such a hold says `Owns`, which mends the map.
 It costs a message, and a renewal of the read lease with each of those shards for as long as the outage lasts.
 The test is `a_writer_keeps_its_writes_if_a_wrong_hint_sends_its_renewals_to_a_shard_that_is_away`, in the simulator's `takeovers.rs`.
+Four real mounts with 1,200 open files waited out an outage of the store. No process took more than a twentieth of a processor, and every `fsync` succeeded afterwards.

@@ -22,3 +22,4 @@ The last two of the simulator's `crowds.rs`, and `a_writer_that_has_had_no_link_
 ## Attack
 A real mount whose incoming packets were dropped above the same rate was not evicted, with the fix or without it.
 At first a late renewal began the writer's time anew. A client that heard nothing then held others up for longer than the bound, which the second of those tests shows.
+A real writer that heard nothing for five seconds in every six, while its directory kept moving and another mount read its file, lost nothing. One that heard nothing at all held another writer up for a write lease, as before.

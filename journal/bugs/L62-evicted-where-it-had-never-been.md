@@ -14,3 +14,6 @@ If such a writer is dead, those who want to write its file wait until every shar
 
 ## Test
 `nor_is_it_evicted_for_the_reminders_that_its_importer_could_not_send`, in the simulator's `takeovers.rs`.
+
+## Attack
+On real mounts, a writer that had missed the move kept its writes while the exporter's shard was away for over two write leases, and another mount asked for the file.
