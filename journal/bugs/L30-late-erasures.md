@@ -20,11 +20,14 @@ A store into the hole itself, on the same mount and before the punch has returne
 
 ## Cost
 - A punch takes the right to buffer, and keeps it until another mount asks for it or the file is closed. Other mounts' writes wait for a starved thread that punches.
-- If another mount is waiting for that right, the punch waits only 0.25 s for the others to catch up, since that one may be unable to. A sync still waits for them.
-  Beside two processes that kept punching, and mappings on two mounts, a third mount's synced write took up to 2 s where it had taken 0.7 s.
 - A copy of whole pages into a file that is open for reading and writing goes through the kernel, as other copies into it did.
 
 ## Tests
 The four cases of L30. Each failed before the fix.
 
 A starved `write`, `truncate` or `fallocate` that only changed the size erased nothing, even before the fix.
+
+## Attack
+At first a punch waited only 0.25 s for other mounts if one of them wanted the right. That is [W32](W32-punch-ahead-of-a-slow-mount.md).
+`cp` with and without `--sparse=always`, `fallocate --dig-holes` and `rsync --inplace --sparse` gave the right bytes beside readers and writers on another mount, in about the same time as before.
+On a full store a punch failed and changed nothing, as before. A mount that expired in the midst of punches and loads left another mount's synced write in the hole alone.

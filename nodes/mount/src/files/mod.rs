@@ -34,14 +34,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_client::{Client, File, Generation};
-use baton_fuse::{Caller, HandleId, NodeId, Opened, Operation, Session, WriteSource};
+use baton_fuse::{ALL_PAGES, Caller, HandleId, NodeId, Opened, Operation, Session, WriteSource};
 use baton_kernel_cache::duties::Driver;
 use baton_kernel_cache::{Ledger, Pages, Recall};
 use baton_net::clock::tick as now;
 use baton_protocol::permission::Need;
-use baton_protocol::{Id, Kind};
+use baton_protocol::{Id, Inode, Kind};
 use futures::future::join_all;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use self::deadlines::Deadlines;
 use self::erasures::Erasures;
@@ -55,6 +55,9 @@ use crate::attrs::Attrs;
 use crate::convert::Result;
 use crate::handles::Handles;
 use crate::kernel::{Caches, LOCK_PATIENCE, Transfer};
+
+/// How often a catch-up looks whether a fetch is holding it up.
+const FETCH_LOOK_EVERY: Duration = Duration::from_millis(10);
 
 pub struct Files {
     client: Client,
@@ -292,9 +295,32 @@ impl Files {
         self.caches
             .show_ahead_of_late_answer(node, &attr.value, self.may_be_stored_into(node))
             .await;
-        self.caches.show_file(node, &attr.value).await;
+        tokio::select! {
+            biased;
+            () = self.caches.show_file(node, &attr.value) => {}
+            () = self.show_around_fetches(node, id, &attr.value) => {}
+        }
         cover.iter().for_each(|cover| self.caches.pages(node, |pages| pages.caught_up(cover)));
         self.plan(node, None);
+    }
+
+    /// A fetch may be waiting for the right to buffer, with its pages locked, while the mount that has the
+    /// right waits for us to catch up. Returns only if there was such a fetch, and all else has been set right.
+    async fn show_around_fetches(&self, node: NodeId, id: Id, inode: &Inode) {
+        let is_held_up = || {
+            self.borrows_pages(node)
+                && self.client.lent_until(id).is_none()
+                && self.caches.pages(node, |it| it.has_fetches() && it.has_notices())
+        };
+        sleep(FETCH_LOOK_EVERY).await;
+        while !(is_held_up() && self.caches.needs_no_cut(node, inode)) {
+            sleep(FETCH_LOOK_EVERY).await;
+        }
+        self.revocations.overtake_fetches(node, &ALL_PAGES);
+        self.revocations.drop_around_fetches(node, ALL_PAGES).await;
+        if !self.caches.lengthen_past_fetches(node, inode).await {
+            std::future::pending().await
+        }
     }
 
     pub async fn catch_up_all_nodes(&self, id: Id) {

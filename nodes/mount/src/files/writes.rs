@@ -1,7 +1,6 @@
 //! The calls that change a file's bytes, and the write-back of its mappings.
 
 use std::ops::Range;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +18,7 @@ use super::truncate::CORRECTION_PATIENCE;
 use super::{Files, OpenFile};
 use crate::caller::{self, Appending, Submitted, WholeWrite};
 use crate::convert::Result;
-use crate::kernel::{MUTUAL_PATIENCE, Transfer};
+use crate::kernel::Transfer;
 
 /// The most that one `copy_file_range` copies. Callers loop.
 const COPY_MAX: u64 = 4 << 20;
@@ -409,22 +408,13 @@ impl Files {
         self.attrs.drop_setid(open.file.id(), caller, false).await?;
         let _changing = self.caches.changing(open.node).await;
         self.caches.pages(open.node, |pages| pages.wrote(true));
-        let punches = mode & ZEROING != 0;
-        if punches {
+        if mode & ZEROING != 0 {
             self.punch(open, offset..offset + length, lengthens).await?;
         }
         if lengthens {
             open.file.allocate(offset + length).await?;
         }
-        let mut shown = pin!(open.file.show_to_watchers());
-        loop {
-            match timeout(MUTUAL_PATIENCE, &mut shown).await {
-                Ok(outcome) => return Ok(outcome?),
-                // Another mount may be unable to catch up until it has had the right to buffer.
-                Err(_) if punches && open.file.is_taking_pages_back() => return Ok(()),
-                Err(_) => {}
-            }
-        }
+        Ok(open.file.show_to_watchers().await?)
     }
 
     /// The kernel [erases](super::erasures) the hole in its pages only after our answer. Another mount's

@@ -31,8 +31,8 @@ use tokio::time::timeout;
 
 pub use self::fetches::Fetching;
 use self::offers::Offered;
+pub use self::pages::Transfer;
 use self::pages::Try;
-pub use self::pages::{MUTUAL_PATIENCE, Transfer};
 use self::trial::Trial;
 use crate::caller::processes;
 use crate::convert::Result;

@@ -19,7 +19,7 @@ use crate::convert::Result;
 use crate::threads::{Pool, on_a_new_thread};
 
 /// How long a request waits for other mounts while it may be keeping this one from serving them.
-pub const MUTUAL_PATIENCE: Duration = Duration::from_millis(250);
+const MUTUAL_PATIENCE: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Try {

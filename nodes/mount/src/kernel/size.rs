@@ -273,6 +273,35 @@ impl Caches {
         }
     }
 
+    /// Whether the kernel's size is no greater than this inode's, and no answer of ours can still change it.
+    pub fn needs_no_cut(&self, node: NodeId, inode: &Inode) -> bool {
+        self.size(node, |size| {
+            size.late_against(inode.size).is_none()
+                && size.being_invented().is_none()
+                && !size.may_seem_longer_than(inode.size)
+        })
+    }
+
+    /// Has the kernel believe all of this inode's size. The notice sets that and then waits for the last
+    /// page, which a fetch may have locked, so we look too. Returns false if a look has failed.
+    pub async fn lengthen_past_fetches(self: &Arc<Self>, node: NodeId, inode: &Inode) -> bool {
+        if !self.size(node, |size| size.may_seem_shorter_than(inode.size)) {
+            return true;
+        }
+        let wanted = (inode.data_version, inode.size);
+        let is_seen = async {
+            while self.believed_size(node).await? < inode.size {
+                sleep(CUT_LOOK_EVERY).await;
+            }
+            Some(())
+        };
+        tokio::select! {
+            biased;
+            () = self.notify_of_pages(node, move |caches| caches.lengthen(node, wanted)) => true,
+            seen = is_seen => seen.is_some(),
+        }
+    }
+
     /// Makes the kernel believe a greater size than this, whatever the file's is, until it next asks.
     pub async fn overshoot(self: &Arc<Self>, node: NodeId, size: u64) {
         self.notify_of_pages(node, move |caches| caches.lengthen(node, (u64::MAX, size + 1))).await;
