@@ -19,3 +19,5 @@ The case `server_makes_no_new_connections`.
 ## Attack
 When two servers of three took no new connections, nobody vouched for them, and no shard changed hands. A server with no free ports lost its shard within 3 s.
 When a fault of all new connections ended, checks that had begun before its end could cost one server its shard. So a verdict that rests on what has only just been learnt takes one more check.
+No shard changed hands when all new connections or all large packets were lost for 1 to 4 s, or when one server was cut off for 0.5 s. Nor did any when its link was saturated, or carried only 500 kbit/s.
+At 250 kbit/s two checks failed, and the shard still stayed.

@@ -19,3 +19,4 @@ The cases `machine_has_no_thread_to_spare` and `terminal_hangs_up`.
 ## Attack
 Three servers and a mount on a directory store could start no thread for 12 s, in which files were written, synced and truncated. Nothing died or waited.
 A server that had no descriptors for 11 s lost its shard within 3 s, and then took it back. A mount that had none for 12 s kept a sync waiting, and lost nothing.
+By our reading, no script or test ends a node by `SIGHUP`. Those of `baton up` and of the checks have process groups of their own, which a terminal's hang-up did not reach before either.

@@ -14,3 +14,6 @@ The store heartbeat is padded with 10,000 bytes, and that read asks for as many.
 
 ## Tests
 The case `large_writes_of_one_server_never_reach_the_store`. The longer read has no test. On Ceph, a server that lost its large packets to every daemon gave up its shard in 4 s even before.
+
+## Attack
+A store that took 0.4 s more for each 10,000 bytes, and up to 0.7 s more by chance, caused no takeover in 25 s. Nor did the ends of four outages.

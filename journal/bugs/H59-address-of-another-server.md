@@ -14,3 +14,6 @@ An echo names its server, and any other turns it away. A way is also tested if w
 
 ## Tests
 `a_way_that_leads_to_another_server_is_given_up_for_a_relay` in `io/net/tests/dialling.rs`.
+
+## Attack
+The test fails if only a timeout has a way tested.

@@ -14,3 +14,6 @@ None. A writer that was heard in the grace, or excused in it, is waited for as l
 
 ## Tests
 `nor_do_two_moves_in_a_row` in `testing/sim/tests/stories/takeovers.rs`.
+
+## Attack
+The test of an export in `liveness.rs` fails if every excuse counts, and if nothing that was heard in the grace does.

@@ -42,7 +42,9 @@ A mount's clock was put 30 years ahead and back, and a server's 60 years back. O
 What did hang is in [H51](H51-server-that-cannot-dial.md), [H53](H53-large-writes-to-the-store.md) and [H54](H54-no-relay-helps.md).
 
 At first a thread got the lowest priority as soon as its shard was given up. On a busy machine an honest request of 2 s then starved, counted as stuck, and failed with `EIO`. The first test of a spin checks the priority.
-A shard that is given up does not go round: its own server starts it again, and lets the second attempt run.
+A shard that was given up at home did not go round: its server started it again, and let the second attempt run.
+No real task came near the limit. A truncate of 190,000 extents kept other calls waiting for 0.04 s, and with 100,000 holds a move or an eviction in a debug build for at most 0.3 s.
+An emulated Linux 6.12 with 13,000 extents gave no shard up, and neither did servers that were all paused for up to 12 s.
 
 A server whose whole store became read-only failed calls with `EIO` for 1.6 s, and then lost its shard. One that was refused only its log kept the shard, and failed calls until that was mended.
 To take a shard for that is left to try. It needs another server's proof that it may write that very log, or a log that is refused to all would send its shard round for ever.
