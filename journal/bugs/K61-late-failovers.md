@@ -2,9 +2,10 @@
 
 ## How it showed
 In one failover with 4,300 clients an `fsync` took 5.2 s. In runs of the independent check, calls took 4.6 and 4.7 s. After a partition, a shard once took 15 s to return to its server.
+With seed 4740 an append took 4.17 s on an overloaded machine, when one shard was taken over and another resigned half a second later. It seems to have waited for both.
 
 ## Cause
-None is proven, since the logs were not kept. [A slow failover](../slow-failover.md), [the takeover](../takeover.md#a-shard-that-was-handed-round) and [the independent check](../independent-check.md) tell what would fit each.
+None is proven. [A slow failover](../slow-failover.md), [the takeover](../takeover.md#a-shard-that-was-handed-round) and [the independent check](../independent-check.md) tell what would fit the earlier ones.
 
 One cause can be shown. A successor must notice the death, replay the log and greet the clients, and the bound allows it two seconds beyond the read lease. A machine that is short of processors takes longer.
 
@@ -14,4 +15,4 @@ What would fit was mended: a replay without a bound, dials that hung, and a shar
 For a lack of processors there is no fix. A call cannot be answered before a successor has done that work, and to fail it at the bound would be worse than to be late.
 
 ## Tests
-The case `takeover_by_servers_that_are_short_of_processors` is expected to fail sometimes. The three sightings have no test.
+The case `takeover_by_servers_that_are_short_of_processors` is expected to fail sometimes. Those sightings have no test.
