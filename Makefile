@@ -35,6 +35,7 @@ test: ## Install what is missing, and run every check
 	scripts/check-black-box --self-test
 	cargo test --locked --workspace --no-run
 	BATON_BINARY=$(abspath $(BATON)) \
-		timeout --kill-after 30s 60m cargo test --locked --workspace --no-fail-fast
+		timeout --kill-after 30s 60m cargo test --locked --workspace --no-fail-fast \
+		--config 'target."cfg(unix)".runner = "$(abspath scripts/run-tests)"'
 	BATON=$(abspath $(BATON)) LIMIT=15m testing/cases/play
 	BATON_BINARY=$(abspath $(BATON)) LIMIT=15m scripts/test-kernels short
