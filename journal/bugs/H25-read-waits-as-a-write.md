@@ -42,6 +42,8 @@ Their stores were then refused, with `EIO` from `msync`. A writer on another mou
 The search also needed a lock of the very process whose fault it was answering, which stood still for 10 s on a full store. To search only when the right is refused or slow would have made the losses rarer, and not ended them.
 A loss is worse than a wait, so the search is gone.
 
+A mount with loaded pages was frozen past its write lease, while a `chmod`, `rename`, `link`, `unlink`, `setxattr`, `fsync`, `fallocate` or copy waited on their files. Each call ended as soon as it woke, and none waited for the eight leases.
+
 ## Tests
 The cases `mount_that_has_only_loaded_from_a_mapping_expires` and `first_call_after_a_freeze_fails_only_if_a_store_is_lost`, and the stories of a lapsed loan in `cores/client/tests/stories/loans.rs`. The other cases of H25 are expected to fail.
 Four cases of L1 guard against the next attempt: `mapping_that_keeps_moving_keeps_its_stores`, `mapping_through_a_stacked_file_system_keeps_its_stores`, `no_mapping_hides_from_a_read_that_brings_its_page`

@@ -21,3 +21,6 @@ None.
 
 ## Tests
 The case `zero_range_beside_a_fetch_and_another_mounts_truncate`. `zero_range_in_the_last_page_beside_such_a_truncate` is expected to fail.
+
+## Attack
+One mount kept zeroing and lengthening a file while another loaded from it and wrote it. No `fallocate` took over 0.3 s once [W32](W32-punch-ahead-of-a-slow-mount.md) was fixed.

@@ -16,3 +16,6 @@ None.
 
 ## Tests
 The case `msync_of_a_part_of_a_file_that_has_grown`.
+
+## Attack
+The store also survived where the file had grown by `ftruncate`, `FALLOC_FL_ZERO_RANGE`, a copy, or a truncate or an append on another mount.

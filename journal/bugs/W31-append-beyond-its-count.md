@@ -16,3 +16,6 @@ An append that is joined reads two more of its caller's files in `/proc`.
 
 ## Tests
 The case `append_that_linux_cuts_short_writes_no_more`.
+
+## Attack
+Appends from a mapping that reaches beyond its file, from a buffer with a guard page, and by a `writev` that meets a protected page each wrote just what they returned.
