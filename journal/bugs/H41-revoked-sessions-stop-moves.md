@@ -17,3 +17,6 @@ The store's format changes. A record is a byte or two longer, and each bundle a 
 ## Tests
 `sessions_that_have_had_transactions_stop_no_move_once_their_credential_is_revoked` and `a_successor_knows_whose_sessions_to_forget_when_a_credential_is_revoked`, in the shard's stories.
 `a_stray_command_prepares_nothing_for_a_revoked_credential_wherever_its_part_has_gone` guards what the kept sessions did.
+
+## Attack
+A credential that had made links and renames across shards was revoked, and another was issued under its name. That one's links and renames across shards were made, and so were moves.

@@ -14,3 +14,6 @@ One more file of `/proc` is read, four times a second, for a waiting thread that
 
 ## Tests
 The case `fatal_signals_that_stay_pending_end_no_wait`, in which another process also gets four signals that it survives, and whose call succeeds.
+
+## Attack
+The first process of a pid namespace, which such signals do not kill, got `SIGTERM`, `SIGQUIT` and `SIGHUP` after a handled signal while it waited, and was stopped and continued. Its call succeeded.

@@ -20,3 +20,4 @@ The case `fetches_need_the_threads_that_wait_for_them`, which tells its mount th
 
 ## Attack
 A first fix with one more pool failed that case in 5 runs of 17. With one thread in each pool, 26 processes on two mounts made thirteen kinds of call on six files for 20 s. They had stuck before, and now the longest call took 4.3 s.
+With all three pools, the case passed 27 times of 27.

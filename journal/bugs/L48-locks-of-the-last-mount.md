@@ -21,6 +21,7 @@ A mount that finds such locks reads the descriptors of the machine's processes, 
 
 ## Tests
 The cases `holder_of_a_lock_outlives_its_killed_mount` and `holder_of_a_lock_outlives_its_detached_mount`, and the test in `locks/register.rs`.
+`holder_of_a_lock_outlives_the_container_of_its_mount` is expected to fail. To stop whoever has any descriptor of a dead mount at that path would need no notes, and has not been tried: it would stop many that had no lock.
 
 ## Attack
 Through a killed mount, a SQLite connection with a log was stopped until it was closed, and an idle one without a log went on. The shell that had locked a file and made the new mount went on after `exec 9>lock; flock 9`.

@@ -22,3 +22,4 @@ Where pages are larger than 4 KiB, a root-squashed mount can set no ACL of more 
 ## Attack
 At first a create was dated a day ahead of the shard's clock at most. If either clock was further off, times that the creator had shown went back, as in the simulator's seed 7102702 with `--squashed`.
 The test is `a_buffered_create_keeps_its_date_however_wrong_a_clock_is`.
+On an honest root-squashed mount, `setfacl`, `cp -a`, `tar --acls`, an empty default ACL and an attribute's name of 255 bytes all worked.

@@ -19,4 +19,4 @@ Such a descriptor gives only errors anyway.
 One read of `/proc` for each process and file, until the process closes that.
 
 ## Test
-The case `opener_is_taken_for_the_holder_of_a_dead_mounts_lock`.
+The case `opener_is_taken_for_the_holder_of_a_dead_mounts_lock`. `opener_is_taken_for_the_holder_of_a_dead_mounts_flock` is expected to fail.

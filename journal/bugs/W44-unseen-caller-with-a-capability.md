@@ -11,9 +11,10 @@ The answer to a `setattr` ends that doubt. Linux never ignores it, and waits for
 
 ## What is left
 Such a caller is still refused if the directory has an ACL, or another mount has changed its mode. A request names no capabilities, and nothing says which mode the kernel went by.
+What is left to try is to answer `ESTALE` once, so that the kernel judges the call anew.
 
 ## Cost
 None.
 
 ## Test
-The case `unseen_caller_with_a_capability_is_refused_after_its_own_chmod`.
+The case `unseen_caller_with_a_capability_is_refused_after_its_own_chmod`. `unseen_caller_with_a_capability_is_refused_after_another_mounts_chmod` is expected to fail.
