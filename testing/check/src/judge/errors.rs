@@ -202,7 +202,7 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
                     let mount = history.clients[&client].through == Through::Mount;
                     mount && has_path(case, op) && expired_since(op.begin)
                 }
-                ESTALE if case.shows_w42(op) => true,
+                ESTALE if case.may_find_a_new_name_stale(op) => true,
                 ESTALE => holds_removable_file(op) && expired_since(since),
                 ENOENT => match makers {
                     Some(makers) if !makers.is_empty() => {

@@ -17,6 +17,7 @@ pub enum OpenBug {
     W22,
     W42,
     W71,
+    W76,
 }
 
 impl OpenBug {
@@ -31,6 +32,7 @@ impl OpenBug {
             OpenBug::W22 => "Linux gave an old answer for a frozen mount (B3, D7)",
             OpenBug::W42 => "an unseen caller got ESTALE for a name that a rename just gave (D32)",
             OpenBug::W71 => "a mount that takes no early answers reported the loss of one (D14)",
+            OpenBug::W76 => "an unseen caller got ESTALE for a name that a link just gave (D32)",
         }
     }
 }
@@ -39,12 +41,12 @@ impl OpenBug {
 pub fn check<'h>(case: &mut Case<'h>, verdict: &mut Verdict<'h>) {
     let witnesses = verdict.violations.iter().flat_map(|found| &found.witness);
     let condemned: HashSet<_> = witnesses.map(|op| op.stamp).collect();
-    for bug in [OpenBug::H25, OpenBug::W4, OpenBug::W22, OpenBug::W42, OpenBug::W71] {
+    for bug in [OpenBug::H25, OpenBug::W4, OpenBug::W22, OpenBug::W42, OpenBug::W71, OpenBug::W76] {
         case.condemns = Some(bug);
         let mut strict = Verdict::default();
         let checks = match bug {
             OpenBug::H25 => [errors::check, timing::check],
-            OpenBug::W42 | OpenBug::W71 => [errors::check, programs::check],
+            OpenBug::W42 | OpenBug::W71 | OpenBug::W76 => [errors::check, programs::check],
             _ => [registers::check, logs::check],
         };
         checks.iter().for_each(|check| check(case, &mut strict));

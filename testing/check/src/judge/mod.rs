@@ -178,19 +178,25 @@ impl<'h> Case<'h> {
         (self.condemns != Some(OpenBug::H25) && fetches.any(could_be_stored_into)).then_some(file)
     }
 
-    /// Whether it is an unseen caller's try for a name that another client may just have given by `rename`.
-    fn shows_w42(&self, op: &Op) -> bool {
-        let mut begun = self.history.ops.iter().take_while(|it| it.begin < op.end);
-        self.condemns != Some(OpenBug::W42)
-            && self.history.clients[&op.client()].unseen
+    /// Whether it is an unseen caller's try for a name that another client may just have given by `rename`,
+    /// or by `link` if the try was slow.
+    fn may_find_a_new_name_stale(&self, op: &Op) -> bool {
+        let begun = self.history.ops.iter().take_while(|it| it.begin < op.end);
+        let mut winners = begun.filter(|it| {
+            it.call == op.call
+                && it.client() != op.client()
+                && op.begin.saturating_sub(MOMENT) < it.end
+                && it.reply != Some(Reply::Taken)
+        });
+        self.history.clients[&op.client()].unseen
             && matches!(op.call, Call::Claim(_))
-            && begun.any(|it| {
-                it.call == op.call
-                    && it.client() != op.client()
-                    && op.begin.saturating_sub(MOMENT) < it.end
-                    && it.reply != Some(Reply::Taken)
-                    // Only a try by `rename` has steps. A killed client may not have recorded them.
-                    && (self.history.steps.contains_key(&it.stamp) || it.reply.is_none())
+            && winners.any(|it| {
+                // Only a try by `rename` has steps. A killed client may not have recorded them.
+                if self.history.steps.contains_key(&it.stamp) || it.reply.is_none() {
+                    self.condemns != Some(OpenBug::W42)
+                } else {
+                    self.condemns != Some(OpenBug::W76) && op.end - op.begin >= SECOND / 50
+                }
             })
     }
 

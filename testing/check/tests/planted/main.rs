@@ -831,6 +831,19 @@ fn only_an_unseen_caller_gets_estale_for_a_name_and_only_just_after_a_rename_gav
 }
 
 #[test]
+fn after_a_link_it_gets_estale_only_if_it_has_waited_for_attributes() {
+    let loses = |who, begin, end| {
+        let mut story = Story::new().and(CAT, 0, Claim(1), Done);
+        story.long(who, begin, end, Claim(1), Failed(libc::ESTALE));
+        story
+    };
+    loses(BOB, 500, 525).shows_only(OpenBug::W76);
+    loses(BOB, 500, 515).breaks(Promise::NoFailure);
+    loses(BOB, 1500, 1525).breaks(Promise::NoFailure);
+    loses(ANN, 500, 525).breaks(Promise::NoFailure);
+}
+
+#[test]
 fn a_starting_load_is_refused_its_root_only_while_the_store_says_so() {
     let starts = |errno, when| {
         let mut story = Story::new().under(Effect::StoreFull, 10_000, 20_000);
