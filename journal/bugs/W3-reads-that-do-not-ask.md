@@ -37,3 +37,6 @@ The fix spared [an evicted writer](W35-evicted-writers-reads.md) and [an ordinar
 `stat` showed none beside a waiting `truncate`, `fallocate`, copy or write.
 
 This fix made [W30](W30-zeros-over-an-append.md) likely.
+
+With 8,000 files open, a mount invented no size while it was idle, beside four busy loops for each processor, or when all servers stood still for 0.3 s. At 0.6 s it invented about half, where it had invented none at 1.2 s without that margin.
+`lseek`, `fstat`, `read` and `sendfile` stayed right, and took 0.12 s at most.

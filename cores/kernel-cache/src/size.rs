@@ -431,11 +431,11 @@ impl Size {
         }
     }
 
-    /// `None` if the kernel is sure to believe an invented size already, or a cut is to come first. Otherwise the least size that
+    /// `None` if the kernel is sure to believe an invented size already. Otherwise the least size that
     /// it may believe, from which on its pages must be dropped, and a mark for [`Size::start_inventing`].
-    pub fn before_inventing(&self) -> Option<(u64, Mark)> {
-        let must_wait = self.is_inventing || self.own_cut_below(u64::MAX).is_some();
-        (!self.believes_invention() && !must_wait).then_some((self.at_least, Mark(self.ends_told)))
+    pub(crate) fn before_inventing(&self) -> Option<(u64, Mark)> {
+        (!self.believes_invention() && !self.is_inventing)
+            .then_some((self.at_least, Mark(self.ends_told)))
     }
 
     fn believes_invention(&self) -> bool {

@@ -488,7 +488,8 @@ impl Caches {
 
     /// Makes the kernel believe that the file goes on, so that a read at its end has to ask us.
     pub async fn invent_a_size(self: &Arc<Self>, node: NodeId) {
-        let Some((least, began)) = self.size(node, |size| size.before_inventing()) else { return };
+        let page = page_size() as u64;
+        let Some((least, began)) = self.pages(node, |it| it.before_inventing(page)) else { return };
         self.forget_attrs(node);
         // An `lseek` to the end has the inode's lock from before it asks until it has taken the size.
         // So may a call that waits for the cluster, and then none is left that has had its answer.
@@ -507,7 +508,6 @@ impl Caches {
         _ = futures::join!(passed, dropped);
         let this = self.clone();
         let invent = move |caches: &Caches| {
-            let page = page_size() as u64;
             let start = |it: &mut Size| {
                 caches.withdraw_offer(node).then(|| it.start_inventing(began, page))?
             };
