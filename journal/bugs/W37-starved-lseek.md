@@ -17,3 +17,6 @@ A caller that the mount cannot see is not waited for.
 
 ## Test
 The case `starved_lseek_gives_an_invented_size`.
+
+## Attack
+Random calls of `lseek` beside appends, truncates and `chmod` on three mounts, through short cuts, pauses and outages, gave no wrong end and no error.

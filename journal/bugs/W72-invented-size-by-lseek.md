@@ -19,3 +19,6 @@ A look in `/proc` for a `read` or an `lseek` that comes just after a change. And
 
 ## Tests
 The cases `lseek_gives_an_invented_size_that_could_not_be_taken_back` and `lseek_after_a_chmod_gives_an_invented_size`.
+
+## Attack
+Random calls of `lseek` beside appends, truncates and `chmod` on three mounts, through short cuts, pauses and outages, gave no wrong end and no error.
