@@ -105,6 +105,17 @@ impl Shard {
         self.cx.set_room(room, self.routing.peers().len());
     }
 
+    /// When the measurement for [`Shard::set_room`] began, if the store's figures are exact. A change
+    /// is then refused only by one that began after it had arrived. Call this before each poll.
+    pub fn set_room_measured(&mut self, began: Option<Tick>) {
+        self.cx.set_room_measured(began);
+    }
+
+    /// Whether a change is waiting for the room to be measured again.
+    pub fn awaits_measurement(&self) -> bool {
+        self.cx.waiting.has(Wait::Measurement)
+    }
+
     pub fn limits(&self) -> &Limits {
         &self.cx.config.limits
     }

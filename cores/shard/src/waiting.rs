@@ -40,6 +40,8 @@ pub enum Wait {
     Move,
     /// For the leases that a predecessor may have given to run out.
     Grace,
+    /// For a new measurement of the room in a store that seems full.
+    Measurement,
     /// For the attempt that an earlier start of the shard is still making to end, or to prove fatal.
     Suspicion,
     /// For the client to acknowledge the replies that fill its window, or for its socket to take them.

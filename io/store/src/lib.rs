@@ -88,6 +88,8 @@ pub struct Listed {
 pub struct Usage {
     pub total: u64,
     pub available: u64,
+    /// Whether the figures were true when they were asked for. Those of Ceph are seconds old.
+    pub is_exact: bool,
 }
 
 impl Usage {
@@ -96,14 +98,19 @@ impl Usage {
     const UNBOUNDED: u64 = 1 << 50;
 
     fn unbounded(used: u64) -> Usage {
-        Usage { total: used.saturating_add(Self::UNBOUNDED), available: Self::UNBOUNDED }
+        let total = used.saturating_add(Self::UNBOUNDED);
+        Usage { total, available: Self::UNBOUNDED, is_exact: false }
     }
 
     /// Blocks are refused a little before a store is full. Deleting a file takes a log append, so
     /// without that reserve a full store could never be emptied.
     fn short_of_reserve(total: u64, available: u64) -> Usage {
         let reserve = (total / 8).min(1 << 30);
-        Usage { total: total - reserve, available: available.saturating_sub(reserve) }
+        Usage {
+            total: total - reserve,
+            available: available.saturating_sub(reserve),
+            is_exact: false,
+        }
     }
 
     /// Whether the store has told us its capacity.

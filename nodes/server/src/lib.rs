@@ -37,7 +37,6 @@ mod witness;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 pub use adoption::adopt;
@@ -115,8 +114,8 @@ struct Node {
     /// For the watchdogs. It shares no pooled connection with a shard's thread, which may be stuck.
     spare_store: Arc<dyn Store>,
     main: tokio::runtime::Handle,
-    /// Bytes that the store can still take for metadata, short of its reserve.
-    room: AtomicU64,
+    room: Mutex<room::Room>,
+    room_is_awaited: tokio::sync::Notify,
     /// The same store, for its figures.
     counted: Arc<Counted>,
     gateway: Arc<Gateway>,
@@ -206,7 +205,8 @@ impl Server {
             store,
             spare_store,
             main: tokio::runtime::Handle::current(),
-            room: AtomicU64::new(u64::MAX),
+            room: Mutex::new(room::Room { bytes: u64::MAX, measured: None }),
+            room_is_awaited: tokio::sync::Notify::new(),
             counted,
             dialer,
             roster: Default::default(),

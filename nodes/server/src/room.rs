@@ -4,7 +4,6 @@
 //! the last byte, and a shard that cannot append cannot even delete. So shards have to stop first.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use baton_net::admin::Space;
@@ -19,6 +18,8 @@ use crate::Node;
 /// Asking Ceph is a request to its monitors, so we ask often only close to the end.
 const CLOSE: u64 = 1 << 30;
 const WHEN_CLOSE: Duration = Duration::from_millis(100);
+/// A shard has an exact figure measured again before it refuses a change, but no more often than this.
+pub const WHEN_AWAITED: Duration = Duration::from_millis(1);
 const OTHERWISE: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(10);
 /// A store with less than this part of its capacity left is nearly full.
@@ -28,6 +29,14 @@ const NEARLY_FULL: u64 = 10;
 const STILL_FULL: Duration = Duration::from_secs(5);
 /// A shard that has waited this long for the store is reported.
 const STALL: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy)]
+pub struct Room {
+    /// What the store can still take for metadata, short of its reserve.
+    pub bytes: u64,
+    /// When the measurement began, if the store's figures are exact.
+    pub measured: Option<Tick>,
+}
 
 pub fn start(node: &Arc<Node>) {
     tokio::spawn(watch_metadata(node.clone()));
@@ -47,16 +56,19 @@ async fn watch_metadata(node: Arc<Node>) {
             }
             reserve_check_due = clock::tick() + OTHERWISE;
         }
+        let began = clock::tick();
         if let Ok(Ok(usage)) = timeout(PATIENCE, node.store.metadata_usage()).await {
             let room = if lives_on_reserve { 0 } else { usage.available };
-            node.room.store(room, Relaxed);
+            *node.room.lock() = Room { bytes: room, measured: usage.is_exact.then_some(began) };
             let now = clock::tick();
             if room == 0 {
                 shown_full_until = now + STILL_FULL;
             }
             publish(&node, METADATA_STORE, usage, now < shown_full_until);
         }
-        sleep(if node.room.load(Relaxed) < CLOSE { WHEN_CLOSE } else { OTHERWISE }).await;
+        let pause = if node.room.lock().bytes < CLOSE { WHEN_CLOSE } else { OTHERWISE };
+        sleep(WHEN_AWAITED).await;
+        let _ = timeout(pause - WHEN_AWAITED, node.room_is_awaited.notified()).await;
     }
 }
 

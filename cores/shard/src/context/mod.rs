@@ -55,6 +55,8 @@ pub struct Context {
     pub budget: Budget,
     configured: Limits,
     store_is_full: bool,
+    /// When the measurement of the room began, if a newer one is worth waiting for.
+    room_measured: Option<Tick>,
     has_no_log: bool,
     /// This shard's share of the room that is left in the store, in bytes.
     share_of_room: usize,
@@ -86,6 +88,7 @@ impl Context {
             waiting: Waiting::default(),
             quarantine: Quarantine::default(),
             store_is_full: false,
+            room_measured: None,
             has_no_log: false,
             share_of_room: usize::MAX,
             stranded_bytes: 0,
@@ -181,6 +184,24 @@ impl Context {
     /// Whether changes that take room in the store are to be refused.
     pub fn store_is_full(&self) -> bool {
         self.store_is_full
+    }
+
+    /// Room may have been made between the last measurement and a request that `arrived` later.
+    pub fn await_measurement_after(&self, arrived: Tick) -> Result<(), Wait> {
+        let is_too_old = self.room_measured.is_some_and(|measured| measured < arrived);
+        if is_too_old && self.expects_measurement() { Err(Wait::Measurement) } else { Ok(()) }
+    }
+
+    /// A store that is slow to tell its room holds requests up only once.
+    fn expects_measurement(&self) -> bool {
+        self.room_measured.is_some_and(|at| self.now.tick < at + self.timing().refusal_patience())
+    }
+
+    pub fn set_room_measured(&mut self, began: Option<Tick>) {
+        let is_new = std::mem::replace(&mut self.room_measured, began) != began;
+        if is_new || !self.expects_measurement() {
+            self.waiting.wake(Wait::Measurement);
+        }
     }
 
     /// The dirty bytes that write-back can clean. Those of damaged pages must not hold up the rest.

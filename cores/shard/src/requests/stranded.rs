@@ -140,7 +140,7 @@ impl Handler<'_> {
             }),
             Wait::Log | Wait::File(_) | Wait::Move | Wait::Revocation(_) => cx.log_refusal(),
             Wait::Claim | Wait::Grace | Wait::Suspicion | Wait::Ack(_) | Wait::Room(_) => None,
-            Wait::Turn | Wait::Untried | Wait::Share => None,
+            Wait::Measurement | Wait::Turn | Wait::Untried | Wait::Share => None,
         }
     }
 

@@ -254,6 +254,11 @@ impl Stage {
         self.starts[at].1.set_room(room);
     }
 
+    pub fn measure_room(&mut self, at: usize, room: u64) {
+        self.set_room(at, room);
+        self.starts[at].1.set_room_measured(Some(self.now.tick));
+    }
+
     pub fn set_suspects(&mut self, at: usize, suspects: Vec<baton_shard::Task>) {
         self.starts[at].1.set_suspects(suspects);
     }

@@ -173,6 +173,27 @@ fn a_change_does_not_wait_for_all_that_was_dirty_when_the_store_filled() {
 }
 
 #[test]
+fn a_change_is_refused_only_by_a_measurement_of_the_room_that_is_newer_than_it() {
+    let mut stage = Stage::new();
+    stage.make(A, Id::ROOT, "first", Kind::File);
+    // The last measurement never comes.
+    for (name, next) in [("made", Some(1 << 30)), ("refused", Some(0)), ("late", None)] {
+        stage.measure_room(A, 0);
+        stage.pass(LEASES.read / 16);
+        let request = stage.ask(WRITER, A, create(Id::ROOT, name, Kind::File, false));
+        stage.pass(LEASES.read / 16);
+        assert!(stage.reply(WRITER, A, &request).is_none());
+        match next {
+            Some(room) => stage.measure_room(A, room),
+            None => stage.pass(LEASES.read),
+        }
+        stage.pass(LEASES.read / 16);
+        let refusal = stage.reply(WRITER, A, &request).unwrap().outcome.err();
+        assert_eq!(refusal, (name != "made").then_some(Error::NoSpace));
+    }
+}
+
+#[test]
 fn removals_from_a_full_store_do_not_outrun_the_trimming_of_the_log() {
     let mut stage = Stage::new();
     let make = |frame: u32| (frame, stage.make(A, Id::ROOT, &frame.to_string(), Kind::File));

@@ -91,7 +91,8 @@ impl Files {
 
     pub fn usage(&self) -> io::Result<Usage> {
         let disk = rustix::fs::statvfs(&self.staging)?;
-        Ok(Usage::short_of_reserve(disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize))
+        let (total, available) = (disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize);
+        Ok(Usage { is_exact: true, ..Usage::short_of_reserve(total, available) })
     }
 
     /// A store whose disk has been unmounted must not pass for an empty one, nor must another that

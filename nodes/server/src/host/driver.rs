@@ -9,7 +9,6 @@ use std::future::poll_fn;
 use std::ops::ControlFlow;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -36,7 +35,7 @@ use super::pending_moves::PendingMoves;
 use super::watchdog::{Suspicion, Verdicts};
 use super::{Command, canary, peer, watchdog};
 use crate::failover::News;
-use crate::{Node, history, reach, witness};
+use crate::{Node, history, reach, room, witness};
 
 /// How often the shard's limits are reviewed, and links are closed that keep too much memory.
 const REVIEW: Duration = Duration::from_millis(200);
@@ -161,7 +160,9 @@ impl Driver {
             self.shard.set_quarantine(fatal);
             self.shard.set_suspects(suspects);
         }
-        self.shard.set_room(self.node.room.load(Relaxed));
+        let room = *self.node.room.lock();
+        self.shard.set_room(room.bytes);
+        self.shard.set_room_measured(room.measured);
         self.take_store_results(cx);
         let more = self.take_commands(cx, commands);
         // Whichever credential is visited first must not be charged for what a flood has left over.
@@ -185,6 +186,10 @@ impl Driver {
         let now = clock::tick();
         if now >= self.next_report || !self.reading.borrow().status.serving {
             self.report(now);
+        }
+        if self.shard.awaits_measurement() {
+            self.node.room_is_awaited.notify_one();
+            wake = wake.min(now + room::WHEN_AWAITED);
         }
         let wake = wake.min(self.next_report);
         if more || !self.effects.is_empty() || wake <= now {

@@ -190,7 +190,7 @@ impl Store for StuckStore {
     }
 
     async fn usage(&self) -> Result<Usage, StoreError> {
-        Ok(Usage { total: 1 << 40, available: 1 << 40 })
+        Ok(Usage { total: 1 << 40, available: 1 << 40, is_exact: false })
     }
 }
 
