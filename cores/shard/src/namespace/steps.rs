@@ -96,8 +96,8 @@ fn check_rename(rename: &Rename) -> Result<Vec<(Id, Step)>, Error> {
     let is_one_name = (rename.from_dir, &rename.from_name) == (rename.to_dir, &rename.to_name);
     match rename.replaced.map(|replaced| replaced.id) {
         Some(id) if id == rename.entry.id => return Err(Error::Invalid),
-        // One name never leads to two inodes, but the first step of an exchange would make it seem so.
-        Some(_) if is_one_name => return Err(Error::Raced),
+        // One name is never both taken and free, or of two inodes, but the first step would make it seem so.
+        _ if is_one_name => return Err(Error::Raced),
         None if rename.exchange => return Err(Error::NotFound),
         Some(id) if !rename.exchange && id.is_directory() != moves_directory => {
             return Err(if moves_directory { Error::NotDirectory } else { Error::IsDirectory });

@@ -306,6 +306,16 @@ fn an_exchange_of_a_name_with_itself_gives_no_other_directory_a_new_parent() {
     assert_eq!(outcome, Err(Error::Raced));
 }
 
+/// A client asks for that if the name was made between its two lookups of it.
+#[test]
+fn a_name_is_not_renamed_to_itself_as_if_it_were_free() {
+    let mut stage = stage();
+    let own = owned_by(&mut stage, 1000, (Id::ROOT, "own"), Kind::Directory, 0o700).id;
+    let frame = owned_by(&mut stage, 1000, (own, "frame"), Kind::File, 0o600);
+    let op = rename((own, "frame", frame), (own, "frame", None), false);
+    assert_eq!(stage.call(ARTIST, A, op).outcome, Err(Error::Raced));
+}
+
 #[test]
 fn only_its_owner_takes_the_setgid_bit_from_a_directory() {
     let mut stage = stage();
