@@ -10,6 +10,9 @@ The kernel takes over the size in a change's answer whenever its thread runs, an
 Attributes with a greater size wait until the answer's mark shows that it has been taken in, and so does a fetch of pages beyond it that can be stored into. After 20 s the fetch fails. The attributes used to go ahead then, and the size went back under mappings that reached as far as `fstat` had said. They now go on waiting.
 It was not enough to make only the fetch wait: once the size has been raised, the late thread waits for that very page, and cuts it off after the store.
 
+## What is left
+A mount without `CAP_DAC_READ_SEARCH` can neither see the mark nor pass the inode's lock, so it [does not wait](../../docs/limits.md#reads-writes-and-mappings). That has no test.
+
 ## Cost
 A starved thread holds up `stat` of its file on its own mount until it runs, if another mount has lengthened that file meanwhile.
 

@@ -13,7 +13,7 @@ They stop whoever still has the dead descriptor, by L9's rules, and are forgotte
 
 ## What is left
 A mount knows nothing of its predecessor's locks if it has another `/run`, as in a new container, cannot write there, or cannot see its callers. Nor does a lock that was lost on one mount stop changes through a mount at another path,
-since a program that uses two mounts may well be the next holder on the second.
+since a program that uses two mounts may well be the next holder on the second. That has no test.
 
 ## Cost
 Each lock and each last unlock writes 64 bytes to `/run`. A dead mount hears of no unlock, so such a process goes on only once it has closed the file or locked it anew.
