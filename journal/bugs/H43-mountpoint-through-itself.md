@@ -14,3 +14,6 @@ None.
 
 ## Test
 The case `mount_is_named_by_a_path_through_itself`.
+
+## Attack
+Mountpoints named `.`, `..`, `m/sub/..`, `../m/../m/` and `link/../m` were each mounted where Linux resolves them, and unmounted again. One through a missing directory failed at once.

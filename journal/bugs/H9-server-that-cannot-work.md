@@ -48,3 +48,5 @@ An emulated Linux 6.12 with 13,000 extents gave no shard up, and neither did ser
 
 A server whose whole store became read-only failed calls with `EIO` for 1.6 s, and then lost its shard. One that was refused only its log kept the shard, and failed calls until that was mended.
 To take a shard for that is left to try. It needs another server's proof that it may write that very log, or a log that is refused to all would send its shard round for ever.
+
+A thread that really spun kept its priority 6 s after its shard had been given up, and was the only one with the lowest after 14 s. Synced appends took at most 0.01 s meanwhile.

@@ -47,6 +47,7 @@ and an append that had come just before it would have left the same file.
 That argument failed where the change had stopped waiting, after a read lease. Behind a starved `chmod`, an append then landed in a hole that had been synced before it began (`unseen_append_behind_a_starved_chmod_lands_in_a_hole`).
 A catch-up that takes half a read lease now counts as a break in the cover. A mount without file handles cannot wait for such a `chmod`, so by our reading it can still happen there. Only a hole is ever filled, so nothing is lost.
 Of 1,296 appends after six kinds of change, through pauses, outages and moves, each landed at the end. Of 6,900 that raced with another mount's appends and extensions, none replaced a byte or landed in an older hole.
+With that break in the cover, 46 unseen writes of a first stripe were all made at once, six of them on a mount that had been paused for 0.5 or 1.3 s.
 
 SQLite on two mounts, one of which could not see it, never failed. Writers that took turns got `EINTR` in up to 38 of 5,900 changes, if other threads kept changing the same files' modes and links.
 We have not traced that. A call that has the inode's lock keeps the mount from ruling old sizes out.

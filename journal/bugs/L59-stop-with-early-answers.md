@@ -19,3 +19,4 @@ The cases `servers_that_stop_with_early_answers_and_no_store` and `witnesses_tha
 ## Attack
 Servers that were stopped under load, singly, in pairs or all at once, exited with 0 and lost nothing. So did idle ones with a full or absent store.
 `baton down` took no notice of a server's error, and killed it just before it could give one. So it exited with 0 after such a loss, if the mount had died. With witnesses it now waits up to a minute for the servers, and fails if one fails or has to be killed (`down_with_early_answers_of_a_dead_mount_and_no_store`).
+With witnesses, `baton down` then still exited with 0 within 4 s, and lost nothing: idle, under load, with a full store, with a paused server, with one or two dead ones, and with dead mounts. After all three servers had been killed with an early answer, it failed and said that writes were lost.

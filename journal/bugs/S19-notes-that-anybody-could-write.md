@@ -15,3 +15,6 @@ None.
 
 ## Test
 The case `anybody_can_forge_the_notes_of_a_mount_without_a_umask`.
+
+## Attack
+Mounts with a umask of 0, 22 and 77 started and answered as before.

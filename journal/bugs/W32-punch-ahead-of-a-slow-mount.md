@@ -20,3 +20,7 @@ A catch-up can still wait for that right: before Linux 6.6 behind a `write` that
 The cases `punch_returns_before_a_slow_mount_has_caught_up` and `punch_and_a_fetch_on_another_mount_wait_for_each_other`. The second also fails if only the limit of 0.25 s is removed.
 
 Both also pass on Linux 6.1.
+
+## Attack
+Three mounts punched, lengthened and cut four files about 500 times, while each loaded from and stored into the same pages, in part through pauses of up to 0.7 s. No byte or size was stale and no store was lost. Without a pause no call took over 0.3 s.
+Before the fix, `sendfile` ended short dozens of times in the same run.

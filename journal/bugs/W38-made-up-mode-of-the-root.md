@@ -19,3 +19,6 @@ A few requests, once for each mount. The first caller goes on without that proof
 ## Tests
 The cases `first_call_on_a_mount_meets_a_made_up_mode` and `ordinary_users_mount_trusts_notices_that_take_no_lock`.
 The second showed that the cases' imitation of those kernels had stopped working, since notices are no longer sent by `writev`. It is mended, and L8's case passes with it.
+
+## Attack
+Five first calls at once, two of which changed the root, met each of 36 new mounts: root's and an ordinary user's, with and without file handles, in a pid namespace or not. For half of them another mount kept changing the root. None failed, or took over 0.4 s.

@@ -20,3 +20,6 @@ One read of `/proc` for each process and file, until the process closes that.
 
 ## Test
 The case `opener_is_taken_for_the_holder_of_a_dead_mounts_lock`. `opener_is_taken_for_the_holder_of_a_dead_mounts_flock` is expected to fail.
+
+## Attack
+After the mount's death, the holder of a process's lock was still stopped, also if a thread had taken it or it had a description's lock too, and so was its child. A cycle of open, lock and close took no longer than before, and a starved locker held nobody up.

@@ -18,3 +18,6 @@ None.
 
 ## Test
 The case `unseen_caller_with_a_capability_is_refused_after_its_own_chmod`. `unseen_caller_with_a_capability_is_refused_after_another_mounts_chmod` is expected to fail.
+
+## Attack
+Two users kept making names in a directory whose times their mount kept setting, while another mount closed and opened it 320 times. No name appeared after a `chmod` had returned, whether their mount could see them or not.

@@ -21,3 +21,7 @@ A refusal takes a few milliseconds longer, and a server that is refusing changes
 
 ## Tests
 The case `create_is_refused_after_room_has_been_made`, in which 9 of 9 creates failed before, and `a_change_is_refused_only_by_a_measurement_of_the_room_that_is_newer_than_it` in `cores/shard/tests/stories/storage.rs`.
+
+## Attack
+Twelve threads on two mounts created, wrote and removed files at three shards for 21 s, on a store that was below its reserve, hovered at it, or had room every other moment. No call took over 0.3 s or failed with anything but `ENOSPC`, no removal failed, and no refused name was made.
+A refusal took about 7 ms where it had taken 3, and the servers used less processor time.

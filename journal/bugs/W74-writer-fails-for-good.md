@@ -16,3 +16,6 @@ None. Such a writer still gets `EINTR`, mostly twice.
 
 ## Tests
 The case `unseen_writer_fails_for_good_after_a_truncate`. The same was tried with writes of 50 bytes to 1 MiB, direct or not, on mounts without file handles, and on Linux 6.12. None took more than four tries.
+
+## Attack
+Four unseen writers made about 5,000 writes of 50 bytes to 2 MiB in sequence, while another mount cut and lengthened their files. One write got `EINTR` six times, and the others at most three times. All that were read back were right.

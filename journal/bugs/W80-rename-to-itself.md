@@ -13,3 +13,6 @@ The shard answers `Raced` to any rename that says two things of one name, as it 
 
 ## Test
 `a_name_is_not_renamed_to_itself_as_if_it_were_free` in `cores/shard/tests/stories/rights.rs`.
+
+## Attack
+About 15,000 renames of a name to itself through a mount, plain, with `RENAME_NOREPLACE` and as exchanges, raced with another mount that made, replaced and removed it. Each gave an answer that can be right, at once. Linux may have answered them all by itself.
