@@ -28,6 +28,7 @@ The case `reads_that_waited_through_an_outage_give_zeros_for_an_append`, which f
 ## Attack
 Readers followed files by `read`, `sendfile`, `stat` and mappings, through descriptors of both kinds, while both mounts appended to them and truncated them, beside `chmod` and through outages.
 No read that overlapped no truncate gave zeros or ended short. None failed, but for mappings beside a truncate, which were not judged.
+The exception for earlier pages made [H76](H76-size-invented-under-a-cut.md).
 
 ## Verdict
 The zeros are fixed, also on [an ordinary user's mount](W36-ordinary-users-sizes.md). The missed append is mended behind a fetch of earlier pages. It is open behind a fetch of the last page, and behind a `truncate`. A size that is invented under a pending cut must fail the fetch that holds the cut up, and our try at that failed too many.
