@@ -47,3 +47,7 @@ No call hung or gave `ESTALE`, and every `..` was right. `git` and `rsync` faile
   The case is `unseen_rename_waits_for_its_own_lock`.
 - **The watch detached what was mounted below a working directory,** because the move dropped its old name and then the made-up one. A move that is followed by a lookup of the true name now drops neither.
   The test is `a_working_directory_takes_along_what_is_mounted_below_it`.
+
+## Seen once after a process's own rename
+On 541b7335, `scripts/check-black-box --seed 14203` saw `getcwd` give the old path for under 0.1 s after the process's own `rename` had returned. Its mount had been frozen a second before, and other mounts had just renamed the same directory.
+We have no reproduction and no proven cause. The rename may have moved a second copy of the directory, or a late move by the mount may have moved it back.
