@@ -14,4 +14,4 @@ None has been tried. What is left to try is to wait for the true attributes befo
 To take the file for one with several links would be a guess, and could give one rename two winners.
 
 ## Tests
-The case `unseen_mkdir_onto_a_new_link_whose_attributes_are_slow` is expected to fail. With no delay of the attributes, its calls give `EEXIST`. `baton-check` counts the error as a known failure.
+The case `unseen_mkdir_onto_a_new_link_whose_attributes_are_slow` is expected to fail. With no delay of the attributes, its calls give `EEXIST`. `baton-check` counts the error as a known failure, if the rival has made a `link`.

@@ -93,6 +93,16 @@ pub enum Means {
     Sendfile,
 }
 
+/// The system call by which a client tries for a name.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Bid {
+    Mkdir,
+    Create,
+    Symlink,
+    Link,
+    Rename,
+}
+
 /// A story of many system calls on files that nobody else uses, which checks its own answers.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Trial {

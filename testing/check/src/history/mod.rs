@@ -55,6 +55,8 @@ pub enum Line {
     LockedOut(Stamp, Time),
     /// The call was made by other means than `read` or `write`.
     By(Stamp, Means),
+    /// How a `Claim` is about to try for its name.
+    Bids(Stamp, Bid),
     /// The read was through a descriptor with `O_DIRECT`.
     Direct(Stamp),
     /// The call gave `EINTR`, and was made again.
@@ -186,6 +188,7 @@ pub struct History {
     /// When each of these reads was seen to wait for its inode's lock.
     pub locked_out: HashMap<Stamp, Vec<Time>>,
     pub means: HashMap<Stamp, Means>,
+    pub bids: HashMap<Stamp, Bid>,
     pub direct: HashSet<Stamp>,
     pub interrupted: HashSet<Stamp>,
     /// By unmount.
@@ -247,6 +250,7 @@ impl History {
                 Line::Pathless(stamp) => _ = history.pathless.insert(stamp),
                 Line::LockedOut(stamp, at) => history.locked_out.entry(stamp).or_default().push(at),
                 Line::By(stamp, means) => _ = history.means.insert(stamp, means),
+                Line::Bids(stamp, bid) => _ = history.bids.insert(stamp, bid),
                 Line::Direct(stamp) => _ = history.direct.insert(stamp),
                 Line::Interrupted(stamp) => _ = history.interrupted.insert(stamp),
                 Line::Lacking(stamp, paths) => _ = history.lacking.insert(stamp, paths),

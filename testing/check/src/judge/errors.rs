@@ -8,7 +8,7 @@ use super::creates::may_be_buffered;
 use super::early::may_have_lost_its_link;
 use super::footprint::Footprint;
 use super::unstored::Unstored;
-use super::{Case, Verdict};
+use super::{Case, OpenBug, Verdict};
 use crate::history::{
     Batch, Call, Effect, FalseStart, Fault, File, FrameName, History, Key, Means, NEVER, Op, Reply,
     Stamp, Through, Time, Trial,
@@ -322,13 +322,18 @@ fn may_be_refused(case: &Case, op: &Op, refusal: &Fault, unstored: &Unstored) ->
     };
     // No shard can start without its log.
     let mut meanwhile = case.trouble.during(refusal.begin, refusal.end.min(op.end));
-    if log_is_refused && meanwhile.any(|f| matches!(f.effect, Effect::Takeover | Effect::Outage)) {
+    let is_condemned = case.condemns == Some(OpenBug::H67) && op.call.only_reads();
+    if log_is_refused
+        && !is_condemned
+        && meanwhile.any(|f| matches!(f.effect, Effect::Takeover | Effect::Outage))
+    {
         return true;
     }
     match op.call {
         // A mount that cannot see its caller must know the size, to tell a truncate from a rollback.
         Truncate(file) | TruncatePath(file)
             if case.history.clients[&op.client()].unseen
+                && case.condemns != Some(OpenBug::K38)
                 && case.fates.keepers(file, op).any(|keeper| keeper != op.client()) =>
         {
             true

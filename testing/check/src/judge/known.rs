@@ -11,6 +11,8 @@ use crate::history::Call;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum OpenBug {
     H25,
+    H67,
+    K38,
     K43,
     L12,
     W4,
@@ -26,6 +28,8 @@ impl OpenBug {
             OpenBug::H25 => {
                 "a read or syncfs waited, was refused or kept others waiting as a write does (D15, D31)"
             }
+            OpenBug::H67 => "a read failed after a takeover while the log was refused (D31)",
+            OpenBug::K38 => "an unseen caller could not truncate a file with kept writes (D29)",
             OpenBug::K43 => "ftruncate gave EINTR to a caller that the mount cannot see (D19)",
             OpenBug::L12 => "a write whose flags the mount cannot see gave EINTR (D19)",
             OpenBug::W4 => "sendfile or its like missed an unsynced write, for a moment",
@@ -39,15 +43,16 @@ impl OpenBug {
 
 /// Judges again without each bug's rule, and notes the calls that only then break a promise.
 pub fn check<'h>(case: &mut Case<'h>, verdict: &mut Verdict<'h>) {
+    use OpenBug::*;
     let witnesses = verdict.violations.iter().flat_map(|found| &found.witness);
     let condemned: HashSet<_> = witnesses.map(|op| op.stamp).collect();
-    for bug in [OpenBug::H25, OpenBug::W4, OpenBug::W22, OpenBug::W42, OpenBug::W71, OpenBug::W76] {
+    for bug in [H25, H67, K38, W4, W22, W42, W71, W76] {
         case.condemns = Some(bug);
         let mut strict = Verdict::default();
         let checks = match bug {
-            OpenBug::H25 => [errors::check, timing::check],
-            OpenBug::W42 | OpenBug::W71 | OpenBug::W76 => [errors::check, programs::check],
-            _ => [registers::check, logs::check],
+            H25 => [errors::check, timing::check],
+            W4 | W22 => [registers::check, logs::check],
+            _ => [errors::check, programs::check],
         };
         checks.iter().for_each(|check| check(case, &mut strict));
         let calls = strict.violations.iter().filter_map(|found| found.witness.last());
@@ -56,7 +61,7 @@ pub fn check<'h>(case: &mut Case<'h>, verdict: &mut Verdict<'h>) {
     }
     case.condemns = None;
     for op in case.history.ops.iter().filter(|op| case.history.interrupted.contains(&op.stamp)) {
-        let bug = if matches!(op.call, Call::Truncate(_)) { OpenBug::K43 } else { OpenBug::L12 };
+        let bug = if matches!(op.call, Call::Truncate(_)) { K43 } else { L12 };
         verdict.known.push((bug, op));
     }
 }

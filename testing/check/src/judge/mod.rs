@@ -30,7 +30,7 @@ mod unstored;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
-use crate::history::{Call, Effect, Fault, File, History, Op, Reply, SECOND, Time};
+use crate::history::{Bid, Call, Effect, Fault, File, History, Op, Reply, SECOND, Time};
 use crate::load::CROWD;
 use crate::promise::Promise;
 use creates::Buffering;
@@ -190,13 +190,12 @@ impl<'h> Case<'h> {
         });
         self.history.clients[&op.client()].unseen
             && matches!(op.call, Call::Claim(_))
-            && winners.any(|it| {
-                // Only a try by `rename` has steps. A killed client may not have recorded them.
-                if self.history.steps.contains_key(&it.stamp) || it.reply.is_none() {
-                    self.condemns != Some(OpenBug::W42)
-                } else {
+            && winners.any(|it| match self.history.bids.get(&it.stamp) {
+                Some(Bid::Rename) => self.condemns != Some(OpenBug::W42),
+                Some(Bid::Link) => {
                     self.condemns != Some(OpenBug::W76) && op.end - op.begin >= SECOND / 50
                 }
+                _ => false,
             })
     }
 

@@ -12,7 +12,7 @@ use super::programs::Processes;
 use super::tree::{self, RECORD, SLOT, SLOTS, in_shot, stamp_of, stamped};
 use super::{Access, Flavour, Handle, LockKind, Options, Recorder, Rename, means, names, trials};
 use crate::history::{
-    Call, File, FrameName, Key, LIFE, Line, LockId, Means, PROCESS_LOCK, Reply, SECOND, Seat,
+    Bid, Call, File, FrameName, Key, LIFE, Line, LockId, Means, PROCESS_LOCK, Reply, SECOND, Seat,
     Stamp, now,
 };
 
@@ -336,7 +336,12 @@ impl<'a> Actor<'a> {
                 let names = fs.list(&in_shot(shot, "frames"))?;
                 Ok(Reply::Names(names.iter().map(|name| FrameName::parse(name)).collect()))
             }
-            Call::Claim(name) => names::claim(fs, name, stamp, &mut self.rng, &step),
+            Call::Claim(name) => {
+                let bids = [Bid::Mkdir, Bid::Create, Bid::Symlink, Bid::Link, Bid::Rename];
+                let bid = bids[usize::from(self.rng.u8(..5))];
+                writer.write(&Line::Bids(stamp, bid));
+                names::claim(fs, name, bid, stamp, &mut self.rng, &step)
+            }
             Call::Plant(spot) => names::plant(fs, spot, stamp, &step),
             Call::Look(spot) => names::look(fs, spot),
             Call::Survey(batch) => names::survey(fs, batch),

@@ -8,7 +8,7 @@ use fastrand::Rng;
 use super::actor::{if_there, read_to_end};
 use super::tree::{self, BACKDATE, CROWD_PATH, in_shot, nest_path, stamped};
 use super::{Access, FileSystem, Handle, Rename};
-use crate::history::{Batch, File, Key, Publication, Reply, Spot, Stamp};
+use crate::history::{Batch, Bid, File, Key, Publication, Reply, Spot, Stamp};
 
 /// Called between two changes, since each has a bound of its own.
 type Step<'a> = &'a dyn Fn();
@@ -34,17 +34,18 @@ fn promote(fs: &dyn FileSystem, draft: &str, path: &str, step: Step) -> io::Resu
 pub fn claim(
     fs: &dyn FileSystem,
     name: u64,
+    bid: Bid,
     stamp: Stamp,
     rng: &mut Rng,
     step: Step,
 ) -> io::Result<Reply> {
     let path = tree::claim_path(name);
-    match rng.u8(..5) {
-        0 => won(fs.mkdir(&path)),
-        1 => won(fs.open(&path, Access::Create).map(drop)),
-        2 => won(fs.symlink("-", &path)),
-        3 => won(fs.link(&in_shot(rng.u8(..), "linked"), &path)),
-        _ => {
+    match bid {
+        Bid::Mkdir => won(fs.mkdir(&path)),
+        Bid::Create => won(fs.open(&path, Access::Create).map(drop)),
+        Bid::Symlink => won(fs.symlink("-", &path)),
+        Bid::Link => won(fs.link(&in_shot(rng.u8(..), "linked"), &path)),
+        Bid::Rename => {
             let draft = in_shot(rng.u8(..), &format!("drafts/{}", stamp.0));
             fs.symlink("-", &draft)?;
             promote(fs, &draft, &path, step)

@@ -817,7 +817,7 @@ fn beside_its_deputy_a_frozen_mount_misses_an_append_only_to_a_file_that_it_writ
 fn only_an_unseen_caller_gets_estale_for_a_name_and_only_just_after_a_rename_gave_it() {
     let renames = |mut story: Story, when, reply| {
         let claim = story.long(CAT, when, when + 2, Claim(1), reply);
-        story.lines.push(Line::Step(claim, at(when + 1)));
+        story.lines.extend([Line::Bids(claim, Bid::Rename), Line::Step(claim, at(when + 1))]);
         story
     };
     let loses = |story: &Story, who, when| story.and(who, when, Claim(1), Failed(libc::ESTALE));
@@ -832,15 +832,20 @@ fn only_an_unseen_caller_gets_estale_for_a_name_and_only_just_after_a_rename_gav
 
 #[test]
 fn after_a_link_it_gets_estale_only_if_it_has_waited_for_attributes() {
-    let loses = |who, begin, end| {
-        let mut story = Story::new().and(CAT, 0, Claim(1), Done);
+    let loses = |bid, who, begin, end| {
+        let mut story = Story::new();
+        let winner = story.long(CAT, 0, 1, Claim(1), Done);
+        story.lines.push(Line::Bids(winner, bid));
         story.long(who, begin, end, Claim(1), Failed(libc::ESTALE));
         story
     };
-    loses(BOB, 500, 525).shows_only(OpenBug::W76);
-    loses(BOB, 500, 515).breaks(Promise::NoFailure);
-    loses(BOB, 1500, 1525).breaks(Promise::NoFailure);
-    loses(ANN, 500, 525).breaks(Promise::NoFailure);
+    loses(Bid::Link, BOB, 500, 525).shows_only(OpenBug::W76);
+    loses(Bid::Link, BOB, 500, 515).breaks(Promise::NoFailure);
+    loses(Bid::Link, BOB, 1500, 1525).breaks(Promise::NoFailure);
+    loses(Bid::Link, ANN, 500, 525).breaks(Promise::NoFailure);
+    for bid in [Bid::Mkdir, Bid::Create, Bid::Symlink] {
+        loses(bid, BOB, 500, 525).breaks(Promise::NoFailure);
+    }
 }
 
 #[test]

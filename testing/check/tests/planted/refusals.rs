@@ -108,7 +108,7 @@ fn any_read_may_fail_once_a_server_is_lost_whose_successor_cannot_write_the_log(
     let lost = |effect, when| {
         fails.under(effect, 10_000, 20_000).under(Effect::Takeover, when, when + 100)
     };
-    lost(Effect::StoreFull, 11_000).is_lawful();
+    lost(Effect::StoreFull, 11_000).shows_only(OpenBug::H67);
     lost(Effect::StoreFull, 1000).breaks(Promise::FullStore);
     lost(Effect::StoreFull, 17_000).breaks(Promise::FullStore);
     lost(Effect::ReserveOnly, 11_000).breaks(Promise::FullStore);
@@ -117,7 +117,7 @@ fn any_read_may_fail_once_a_server_is_lost_whose_successor_cannot_write_the_log(
 #[test]
 fn a_truncate_overtakes_kept_writes_unless_its_mount_cannot_see_the_caller() {
     let story = overwritten().0.under(Effect::ReserveOnly, 50, 9000);
-    story.and(BOB, 1000, Truncate(CELLS), Failed(ENOSPC)).is_lawful();
+    story.and(BOB, 1000, Truncate(CELLS), Failed(ENOSPC)).shows_only(OpenBug::K38);
     story.and(CAT, 1000, Truncate(CELLS), Failed(ENOSPC)).breaks(Promise::FullStore);
     story.and(BOB, 1000, Truncate(LOG), Failed(ENOSPC)).breaks(Promise::FullStore);
 }
