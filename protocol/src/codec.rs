@@ -8,7 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Raise with any change to a message. Both ends of a connection must agree on it.
-pub const WIRE_VERSION: u16 = 13;
+pub const WIRE_VERSION: u16 = 14;
 /// Raise with any change to a stored record.
 pub const STORE_VERSION: u16 = 12;
 
@@ -152,6 +152,7 @@ mod tests {
                 age: 0,
                 handled,
                 permit: None,
+                has_locks: false,
                 op,
             })
         };

@@ -238,6 +238,9 @@ pub struct Request {
     pub handled: Vec<Cap>,
     /// What [`Op::OpenForWriting`] gave, if the target is still open.
     pub permit: Option<Permit>,
+    /// The session holds a lock, at whichever shard. While the store refuses such a change, such a
+    /// read is not shown the state before it.
+    pub has_locks: bool,
     pub op: Op,
 }
 

@@ -252,7 +252,8 @@ impl Requests {
             let (handled, op) = (pending.handled.clone(), pending.op.clone());
             let handles = (op.target(), Handle(0))..=(op.target(), Handle(u64::MAX));
             let permit = self.permits.range(handles).next().map(|(_, permit)| *permit);
-            let request = Request { seq, answered_below, age, handled, permit, op };
+            let has_locks = turn.write_lease.has_locks();
+            let request = Request { seq, answered_below, age, handled, permit, has_locks, op };
             turn.send(link, ToShard::Request(request));
         }
     }

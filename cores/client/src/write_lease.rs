@@ -28,6 +28,8 @@ pub(crate) struct WriteLease {
     /// The files whose holds carry a lock or the right to write, and when each was last confirmed.
     claims: BTreeMap<Id, Tick>,
     by_age: BTreeSet<(Tick, Id)>,
+    /// Those of them that carry a lock.
+    locked: BTreeSet<Id>,
     evictions: BTreeSet<Timestamp>,
 }
 
@@ -41,6 +43,7 @@ impl WriteLease {
             void_until: Tick(0),
             claims: BTreeMap::new(),
             by_age: BTreeSet::new(),
+            locked: BTreeSet::new(),
             evictions: BTreeSet::new(),
         }
     }
@@ -54,7 +57,11 @@ impl WriteLease {
     }
 
     /// `confirmed` is when the last renewal that was answered had been sent. `None` ends the claim.
-    pub fn set_claim(&mut self, id: Id, confirmed: Option<Tick>) {
+    pub fn set_claim(&mut self, id: Id, confirmed: Option<Tick>, is_locked: bool) {
+        match is_locked && confirmed.is_some() {
+            true => self.locked.insert(id),
+            false => self.locked.remove(&id),
+        };
         let old = match confirmed {
             Some(confirmed) => self.claims.insert(id, confirmed),
             None => self.claims.remove(&id),
@@ -63,6 +70,10 @@ impl WriteLease {
             old.inspect(|old| _ = self.by_age.remove(&(*old, id)));
             self.by_age.extend(confirmed.map(|confirmed| (confirmed, id)));
         }
+    }
+
+    pub fn has_locks(&self) -> bool {
+        !self.locked.is_empty()
     }
 
     /// No shard can have ended a claim before then, except on an operator's order.
@@ -128,11 +139,13 @@ impl WriteLease {
         self.void_until = self.told_until;
         self.claims.clear();
         self.by_age.clear();
+        self.locked.clear();
     }
 
     pub fn check_invariants(&self) {
         assert_eq!(self.claims.len(), self.by_age.len());
         assert!(self.claims.iter().all(|(id, confirmed)| self.by_age.contains(&(*confirmed, *id))));
+        assert!(self.locked.iter().all(|id| self.claims.contains_key(id)));
         assert!(self.evictions.len() <= EVICTIONS_KEPT);
     }
 }

@@ -92,7 +92,15 @@ impl Rig {
         let seq = Seq(self.seq);
         let requests = (1..=CLIENTS).map(|client| {
             let (op, handled) = ask(client);
-            let request = Request { seq, answered_below: seq, age: 0, handled, permit: None, op };
+            let request = Request {
+                seq,
+                answered_below: seq,
+                age: 0,
+                handled,
+                permit: None,
+                has_locks: false,
+                op,
+            };
             Input::Client { link: LinkId(client), message: ToShard::Request(request) }
         });
         let mut outcomes = self.run(requests.collect());

@@ -55,7 +55,15 @@ impl AdminClient {
         assert!(!op.is_change(), "an errand may give up, which a change must never do");
         self.seq.0 += 1;
         let (seq, handled) = (self.seq, Vec::new());
-        let request = Request { seq, answered_below: seq, age: 0, handled, permit: None, op };
+        let request = Request {
+            seq,
+            answered_below: seq,
+            age: 0,
+            handled,
+            permit: None,
+            has_locks: false,
+            op,
+        };
         let reply = timeout(PATIENCE, self.pursue(request)).await.map_err(Error::from)??;
         Ok((reply.outcome?, reply.facts))
     }

@@ -79,7 +79,8 @@ impl Session {
         self.seq.0 += 1;
         let answered_below = Seq(self.seq.0.saturating_sub(2 * IN_FLIGHT_MAX as u64));
         let (seq, handled) = (self.seq, Vec::new());
-        let request = Request { seq, answered_below, age: 0, handled, permit: None, op };
+        let request =
+            Request { seq, answered_below, age: 0, handled, permit: None, has_locks: false, op };
         self.sender.queue(&ToShard::Request(request));
     }
 

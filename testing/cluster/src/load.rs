@@ -143,6 +143,7 @@ fn request(id: Id, seq: u64) -> ToShard {
         age: 0,
         handled: Vec::new(),
         permit: None,
+        has_locks: false,
         op,
     })
 }

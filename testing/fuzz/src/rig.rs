@@ -131,6 +131,7 @@ impl Rig {
             age: 0,
             handled: Vec::new(),
             permit: None,
+            has_locks: false,
             op,
         })
     }

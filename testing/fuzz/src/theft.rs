@@ -129,7 +129,15 @@ impl Theft {
                 let (seq, op) = (Seq(self.seq), self.op(thief));
                 let answered_below = if self.rng.u8(..8) == 0 { seq } else { Seq(0) };
                 let handled = Vec::new();
-                ToShard::Request(Request { seq, answered_below, age: 0, handled, permit: None, op })
+                ToShard::Request(Request {
+                    seq,
+                    answered_below,
+                    age: 0,
+                    handled,
+                    permit: None,
+                    has_locks: false,
+                    op,
+                })
             }
         };
         let target = if let ToShard::Request(it) = &message { it.op.target() } else { Id::ROOT };

@@ -371,7 +371,7 @@ impl Files {
         let Some(file) = self.files.get_mut(&id) else { return };
         let (others, wake) = (self.dirty - file.cost(), session.turn.take_wake());
         act(file, session);
-        session.turn.write_lease.set_claim(id, file.claim());
+        session.turn.write_lease.set_claim(id, file.claim(), !file.locks.is_empty());
         if file.advance(session, others) {
             self.stalled.insert(id);
         }
@@ -380,7 +380,7 @@ impl Files {
             true => self.unsealed.remove(&id),
             false => self.unsealed.insert(id),
         };
-        session.turn.write_lease.set_claim(id, file.claim());
+        session.turn.write_lease.set_claim(id, file.claim(), !file.locks.is_empty());
         file.enter_for_retries(session);
         if let Some(loss) = file.loss.take() {
             for handle in &file.writers {

@@ -7,9 +7,14 @@
 //!
 //! But a refused append may have been stored all the same, and a successor shows it at once. So such
 //! a read grants nothing, and waits for a read of the claim that began after it arrived.
+//!
+//! The edits will be stored in the end, and a lock at another shard may have passed on by then. So what
+//! was changed under a lock is noted, and nobody who holds a lock is shown its stored state.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 
+use baton_protocol::message::Cap;
 use baton_protocol::{Id, Region, Tick};
 
 use super::Context;
@@ -19,6 +24,8 @@ use crate::state::{Edit, ExportedState, Lsn, State, Undo};
 pub(super) struct Unstored {
     /// Of the edits that no reply may show yet. They are as bounded as the log's own queue.
     undos: VecDeque<(Lsn, Undo)>,
+    /// What those edits change for sessions that held locks, and the last that does.
+    under_locks: BTreeMap<Cap, Lsn>,
     view: Option<View>,
     /// The view's state and the shard's have changed places, for the length of one read.
     is_swapped: bool,
@@ -62,10 +69,24 @@ impl Context {
         unstored.filter_map(|(_, undo)| undo.exported(&self.state))
     }
 
+    /// The latest edits have changed what `caps` cover, for a session that holds a lock.
+    pub fn note_change_under_lock(&mut self, caps: Vec<Cap>) {
+        self.unstored.under_locks.extend(caps.into_iter().map(|cap| (cap, self.log.latest)));
+    }
+
+    /// Whether the stored state lacks such a change of what one of `caps` covers.
+    pub fn lacks_change_under_lock(&self, caps: RangeInclusive<Cap>) -> bool {
+        self.unstored.under_locks.range(caps).any(|(_, lsn)| *lsn > self.last_shown())
+    }
+
     /// Makes or drops the stored state. Returns the regions whose pages it no longer needs.
     pub fn review_stored_state(&mut self) -> Vec<Region> {
         let through = self.last_shown();
+        let before = self.unstored.undos.len();
         while self.unstored.undos.pop_front_if(|(lsn, _)| *lsn <= through).is_some() {}
+        if self.unstored.undos.len() < before {
+            self.unstored.under_locks.retain(|_, lsn| *lsn > through);
+        }
         let is_needed = self.log_refusal().is_some() && self.log.term > 0;
         let old = self.unstored.view.take_if(|it| !is_needed || it.through != Some(through));
         if is_needed && self.unstored.view.is_none() {

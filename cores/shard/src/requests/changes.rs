@@ -71,9 +71,12 @@ impl Handler<'_> {
                     let is_spared = |cap| takes_hold || handled.contains(&cap);
                     let Clients { liveness, sessions, .. } = &*self.clients;
                     let leases = liveness.leases_in(self.cx, sessions, &change.edits, call.session);
+                    let is_under_lock = admitted.request.has_locks && !change.puts.is_empty();
+                    let changed = if is_under_lock { change.ends.clone() } else { Vec::new() };
                     self.clients.commit(self.cx, change, call.session, |cap| {
                         is_spared(cap).then_some(admitted.client)
                     })?;
+                    self.cx.note_change_under_lock(changed);
                     self.clients.liveness.begin_leases(self.cx, call.session, leases);
                     (Ok(outcome), written)
                 }

@@ -4,9 +4,9 @@
 //! so that no other copy of the request can succeed later. Without a log the shard can only drop the
 //! request and say what it knows. The client decides the rest.
 
-use baton_protocol::message::Fate;
+use baton_protocol::message::{Cap, Fate};
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{Error, Id, Op};
+use baton_protocol::{Error, Id, NameHash, Op};
 
 use super::{Handler, Response};
 use crate::format::Key;
@@ -46,10 +46,27 @@ impl Handler<'_> {
     /// may have no way to sync them, and must not be shown an older state than others have seen.
     fn read_stored(&mut self, admitted: &Admitted) -> Result<Response, Halt> {
         let client = self.clients.sessions.get(admitted.client).expect("it is linked");
-        if client.refuses_early_replies() && self.needs_early_change(&admitted.request.op) {
+        let op = &admitted.request.op;
+        if client.refuses_early_replies() && self.needs_early_change(op)
+            || admitted.request.has_locks && self.needs_change_under_lock(op)
+        {
             return Err(Wait::Log.into());
         }
         self.read(admitted)
+    }
+
+    /// The reader's lock may be the very one under which that change was accepted.
+    fn needs_change_under_lock(&self, op: &Op) -> bool {
+        self.cx.lacks_change_under_lock(match *op {
+            Op::Lookup { dir, ref name, .. } => {
+                Cap::Name(dir, name.hashed())..=Cap::Name(dir, name.hashed())
+            }
+            Op::ReadDir { dir, after } => {
+                Cap::Name(dir, after)..=Cap::Name(dir, NameHash(u64::MAX))
+            }
+            Op::GetAttr { id, .. } | Op::Layout { id, .. } => Cap::Inode(id)..=Cap::Inode(id),
+            _ => return false,
+        })
     }
 
     /// A directory's times do not count, or one new name would close every path through it.

@@ -33,7 +33,15 @@ fn made(stage: &mut Stage, dir: Id, called: &str, kind: Kind, mode: u16) -> Entr
 }
 
 fn numbered(seq: u64, op: Op) -> Request {
-    Request { seq: Seq(seq), answered_below: Seq(0), age: 0, handled: Vec::new(), permit: None, op }
+    Request {
+        seq: Seq(seq),
+        answered_below: Seq(0),
+        age: 0,
+        handled: Vec::new(),
+        permit: None,
+        has_locks: false,
+        op,
+    }
 }
 
 fn rename(from: (Id, &str), entry: Entry, to: (Id, &str)) -> Rename {

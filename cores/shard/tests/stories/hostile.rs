@@ -406,7 +406,8 @@ fn completion_records_and_sessions_are_bounded_by_credential() {
     // A session that gives its records back goes on.
     let seq = Seq(1 << 20);
     let (handled, op) = (Vec::new(), chmod(id, 0o600));
-    let request = Request { seq, answered_below: seq, age: 0, handled, permit: None, op };
+    let request =
+        Request { seq, answered_below: seq, age: 0, handled, permit: None, has_locks: false, op };
     stage.send(Client(100), A, ToShard::Request(request.clone()));
     assert!(stage.await_reply(Client(100), A, &request).0.outcome.is_ok());
 }
@@ -488,8 +489,15 @@ fn long_watermarks_count_as_completion_records() {
         stage.pass(LEASES.read / 4);
         assert!(is_answered(&mut stage, client, LOCATE), "an honest client may send as much");
         let (seq, op) = (Seq(40_000), chmod(Id::ROOT, 0o700));
-        let stray =
-            Request { seq, answered_below: Seq(0), age: 0, handled: Vec::new(), permit: None, op };
+        let stray = Request {
+            seq,
+            answered_below: Seq(0),
+            age: 0,
+            handled: Vec::new(),
+            permit: None,
+            has_locks: false,
+            op,
+        };
         stage.send(client, A, ToShard::Request(stray.clone()));
         stage.reply(client, A, &stray).is_some_and(|it| it.outcome == Err(Error::Forgotten))
     };

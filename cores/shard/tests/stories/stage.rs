@@ -308,8 +308,15 @@ impl Stage {
     ) -> Request {
         self.counter += 1;
         let seq = Seq(self.counter);
-        let request =
-            Request { seq, answered_below: Seq(0), age: 0, handled, permit: self.permit, op };
+        let request = Request {
+            seq,
+            answered_below: Seq(0),
+            age: 0,
+            handled,
+            permit: self.permit,
+            has_locks: false,
+            op,
+        };
         self.send(client, to, ToShard::Request(request.clone()));
         request
     }

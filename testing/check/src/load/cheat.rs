@@ -117,6 +117,7 @@ impl Bare<'_> {
             age: 0,
             handled: Vec::new(),
             permit: None,
+            has_locks: false,
             op,
         });
         self.send(&request);

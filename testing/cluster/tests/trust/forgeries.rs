@@ -53,7 +53,8 @@ impl<'a> Link<'a> {
         self.seq.0 += 1;
         let (seq, handled) = (self.seq, Vec::new());
         let answered_below = if self.claims_no_answer { Seq(0) } else { seq };
-        let request = Request { seq, answered_below, age: 0, handled, permit: None, op };
+        let request =
+            Request { seq, answered_below, age: 0, handled, permit: None, has_locks: false, op };
         self.sender.send(&ToShard::Request(request));
     }
 

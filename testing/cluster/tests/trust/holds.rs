@@ -48,7 +48,8 @@ impl Hoarder {
     fn queue(&mut self, op: Op, answered_below: Seq, handled: Vec<Cap>) {
         self.seq.0 += 1;
         let (seq, age, permit) = (self.seq, 0, None);
-        let request = message::Request { seq, answered_below, age, handled, permit, op };
+        let request =
+            message::Request { seq, answered_below, age, handled, permit, has_locks: false, op };
         self.sender.queue(&ToShard::Request(request));
     }
 

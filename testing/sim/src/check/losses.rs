@@ -78,11 +78,16 @@ fn needs_nothing_unstored(history: &History, read: &Call) -> bool {
         Ask::List { .. } => is_in(dir),
         _ => true,
     };
+    let may_have_lock = |call: &Call| {
+        let mut earlier = history.calls.iter().filter(|it| it.start < call.end);
+        earlier.any(|it| it.client == call.client && matches!(it.ask, Ask::Lock { .. }))
+    };
     let concerns = |change: &Call| match &change.ask {
         Ask::Create { dir, name, .. } => {
             let made = |file| matches!(change.told, Told::Entry(Some(it)) if it.id == file);
             let is_read = read.ask.file().map_or_else(|| hides((dir, name)), made);
-            is_read && history.wait_for_store.contains(&read.client)
+            let is_under_locks = || may_have_lock(change) && may_have_lock(read);
+            is_read && (history.wait_for_store.contains(&read.client) || is_under_locks())
                 || history.buffers_names && (is_in(dir) || read.ask.file() == Some(*dir))
         }
         Ask::Link { dir, name, .. } | Ask::Remove { dir, name, .. } => hides((dir, name)),

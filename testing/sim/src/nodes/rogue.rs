@@ -51,7 +51,15 @@ impl Rogue {
     pub fn request(&mut self, op: Op) -> Request {
         self.seq.0 += 1;
         let answered_below = self.pinned.unwrap_or(self.seq);
-        Request { seq: self.seq, answered_below, age: 0, handled: Vec::new(), permit: None, op }
+        Request {
+            seq: self.seq,
+            answered_below,
+            age: 0,
+            handled: Vec::new(),
+            permit: None,
+            has_locks: false,
+            op,
+        }
     }
 
     pub async fn ask(&mut self, op: Op) -> Result<Outcome, Error> {

@@ -14,7 +14,7 @@ use baton_shard::Event;
 use baton_sim::faults::both_ways;
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Actor, Opened, Settings, name};
-use baton_sim::world::{Gate, Machine, Rule, Traffic, ms, now, secs, sleep};
+use baton_sim::world::{Gate, Machine, Refusing, Rule, Traffic, ms, now, secs, sleep};
 
 use crate::defences::needs;
 use crate::stage::*;
@@ -27,9 +27,19 @@ async fn worker(stage: &Stage) -> (Actor, Opened) {
     let (actor, dir) = (stage.cluster.client(), stage.anchors[2]);
     drop(actor.create(dir, &name("job"), Kind::File).await);
     let job = actor.open(actor.lookup(dir, &name("job")).await.unwrap().unwrap().id, Access::Read);
-    let (kind, mode, owner) = (LockKind::Flock, LockMode::Exclusive, actor.number as u64);
-    job.lock(Lock { kind, mode, owner, pid: 1, first: 0, last: u64::MAX }, true).await.unwrap();
+    job.lock(flock(&actor, LockMode::Exclusive), true).await.unwrap();
     (actor, job)
+}
+
+fn flock(actor: &Actor, mode: LockMode) -> Lock {
+    Lock {
+        kind: LockKind::Flock,
+        mode,
+        owner: actor.number as u64,
+        pid: 1,
+        first: 0,
+        last: u64::MAX,
+    }
 }
 
 /// Takes the lock as soon as it is free, and writes the shot's file.
@@ -327,6 +337,50 @@ fn an_evicted_client_that_is_alive_gives_its_lock_up_long_before_the_lease_ends(
         worker(&stage).await;
         assert!(now() - began < READ_LEASE);
     });
+}
+
+#[test]
+fn a_locks_next_holder_is_not_shown_the_state_before_a_change_that_the_store_has_yet_to_take() {
+    for dies in [false, true] {
+        tell(async move |stage| {
+            let (shot, file, anchor) = (stage.shot, stage.file, stage.anchors[1]);
+            let (old, lock) = worker(&stage).await;
+            for text in ["doomed", "kept"] {
+                old.create(shot, &name(text), Kind::File).await.unwrap();
+            }
+            let doomed = old.lookup(shot, &name("doomed")).await.unwrap().unwrap();
+            old.stat(file).await.and(old.stat(anchor).await).unwrap();
+            let refusing = stage.cluster.make_store_refuse(Refusing::Log(A));
+            let failed = futures::join!(
+                async { old.unlink(shot, &name("doomed")).await.is_err() },
+                async { old.create(shot, &name("new"), Kind::File).await.is_err() },
+                async { old.truncate(file, 1).await.is_err() },
+                async { old.chgrp(anchor).await.is_err() },
+            );
+            assert_eq!(failed, (true, true, true, true));
+            if dies {
+                stage.cluster.kill_client(&old);
+            } else {
+                lock.lock(flock(&old, LockMode::Unlock), false).await.unwrap();
+            }
+
+            let (next, _lock) = worker(&stage).await;
+            for text in ["doomed", "new"] {
+                next.lookup(shot, &name(text)).await.expect_err("the older state is shown");
+            }
+            next.list(shot).await.unwrap_err();
+            next.stat(anchor).await.unwrap_err();
+            next.stat(file).await.unwrap_err();
+            next.open(file, Access::Read).read(0..4).await.unwrap_err();
+            // All else goes on, as do all reads of a client without locks.
+            next.stat(shot).await.and(next.lookup(shot, &name("kept")).await).unwrap();
+            assert_eq!(stage.operator.lookup(shot, &name("doomed")).await, Ok(Some(doomed)));
+            refusing.heal();
+            sleep(READ_LEASE).await;
+            assert_eq!(next.lookup(shot, &name("doomed")).await, Ok(None));
+            assert_eq!(next.stat(file).await.unwrap().size, 1);
+        });
+    }
 }
 
 #[test]

@@ -63,6 +63,7 @@ async fn owns((sender, receiver): &mut Link, seq: Seq, id: Id) -> Result<bool> {
         age: 0,
         handled,
         permit: None,
+        has_locks: false,
         op,
     }));
     loop {
