@@ -1,16 +1,17 @@
 # H79: a rename waited 16 s for a directory's delegation
 
-This is open.
-
 ## How it showed
-On 541b7335, `baton-sim --strained --trace 7193451` ends with a rename that took 16.7 s. It began just after three servers had been killed, and met no other fault.
+The simulator found it, with `--strained` and seed 7193451. Just after three servers had been killed, a rename waited 16.7 s for the recall of its target directory. The holder was healthy and answered every reminder, but never gave the directory back.
 
 ## Cause
-It is traced only in part. The rename waited for the recall of its target directory from client 3. That client answered everything else at once, and each reminder with `Flushing`, but never gave the directory back.
-The recalls stopped after eight seconds, and the wait ended seven seconds later. We do not know what the client was waiting for. The run lost nothing.
+It had given it back already. That `Release` was answered early, and lost with the three servers. The client had forgotten the hold, so it could not release it again, and the successor kept it until it expired.
+A file that had just been closed kept its next writer waiting in the same way.
 
 ## Fix
-None has been tried.
+The answer to a `Release` waits for the store, so the client sends it again to a successor. Whoever waits for the hold still goes on as soon as the shard has the request.
 
-## Test
-It has none yet but that seed.
+## Cost
+With witnesses, closing a file that has nothing left to commit causes an append at once, and the same mount's next write or change of attributes of that file waits for it. Without witnesses nothing changes.
+
+## Tests
+`no_hold_comes_back_when_three_servers_die_just_after_it_was_given_up` in the simulator's `witnesses.rs`, and that seed.

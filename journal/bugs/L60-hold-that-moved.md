@@ -15,6 +15,7 @@ Readers had long been made to wait for such a writer, but nothing kept its hold.
 
 ## Cost
 The store's format and the wire change. A dead client's hold that has moved lasts until every shard serves again, or until an operator evicts it. No removed file is freed while a shard is away.
+`a_dead_writer_whose_file_has_moved_keeps_nobody_waiting_while_its_old_shard_is_away` shows the first, and is expected to fail. The importer cannot tell that writer from one that waits at the exporter.
 
 ## Tests
 The last three of the simulator's `takeovers.rs`, and that seed. In the first, the file also moves on, to a shard that is then taken over.

@@ -1,19 +1,28 @@
-# L69: a change that failed is made after its lock has passed on
-
-This is open.
+# L69: a change that failed was made after its lock had passed on
 
 ## How it showed
-A process held a lock at one shard, and removed a file at another whose log the store had just begun to refuse. The `unlink` gave `EIO`, and the process unlocked. The next holder read the file, and lost it when the store took the log again.
-It is the same if the first mount is evicted instead, and its lock runs out. With all logs refused and taken again together, it showed in two of six tries, since each shard repeats its append in its own time.
+We found it by reading, as a rest of [L7](L7-locks-pass-on-too-soon.md). A process held a lock at one shard, and removed a file at another whose log the store had just begun to refuse. The `unlink` gave `EIO`, and the process unlocked.
+The next holder read the file, and lost it when the store took the log again. It was the same if the first mount died or was evicted, and its lock ran out.
 
 ## Cause
 A change's deadline is checked when the shard accepts it. A store that is silent makes all later reads wait for that change. One that refuses has them answered from the stored state, which lacks it, and the append is repeated until it is taken.
-D31 allows that a failed change of the first second is made later, and D21 allows none after an expiry. The next holder's own changes at that shard come after it, so only what it reads is overtaken.
+The next holder's own changes at that shard come after it, so only what it reads was overtaken.
 
-## What is left to try
-A read could fail if the very name or inode that it needs has an edit that is not stored. Then nobody would see the state before the change. But D31 promises that such a read shows what is stored, and one failed `chmod` of a directory would close every path through it. It could be kept to the changes of sessions that hold locks.
+A rename between shards had a second way. Its request was dropped, and sent again as withdrawn. The shard noted a withdrawal only on a request that it already had, so the new copy vouched for the transaction, and the last vote committed it.
+
+## Fix
+Every request says whether its session holds a lock. The shard notes the names and inodes that such requests change, until the store has them. It does not show their stored state to a session that holds a lock: the read fails.
+That needs nothing of the first mount, which may be dead. A withdrawn copy now counts as withdrawn however it arrives.
 
 The shard cannot simply drop the change, since a refused append may have been stored all the same. Nor is it enough for the mount to keep its locks until it knows, since they end with its lease.
 
-## Test
-The case `failed_change_that_is_made_after_its_lock_has_passed_on` is expected to fail.
+## Cost
+The wire's version is 14. While a log is refused, some reads fail that D31 would have go on. No shard knows the locks at another, so any two locks count, even of other processes on those mounts.
+A failed `chmod` of a directory closes the paths through it to mounts with locks.
+
+A mount without a lock is still shown the stored state, and every mount a directory's stored times. D31 allows that the change is made after that.
+
+## Tests
+The case `failed_change_that_is_made_after_its_lock_has_passed_on`. In the simulator's `expiry.rs`, `a_locks_next_holder_is_not_shown_the_state_before_a_change_that_the_store_has_yet_to_take`
+and `a_rename_between_shards_that_has_failed_is_not_taken_up_again_when_the_store_recovers`.
+The simulator's checker now lets a read of a new name fail while the store refuses, if both clients have used locks. It already did so for every other change.

@@ -32,4 +32,4 @@ In the shard's stories, `an_evicted_lock_passes_on_when_the_operator_frees_it_or
 Twenty kinds of change waited at one server or between two, under a `flock`, an `fcntl` lock or that of a description at a third. Their mount was evicted, running or frozen, or their process was killed, with its threads or its children.
 None was made after the lock had passed on (`changes_outlast_the_lock_of_a_mount_that_is_evicted`). A mount that was stopped or aborted did make them: [L46](L46-locks-of-a-mount-that-ends.md).
 
-A change that fails while its log is refused can still outlast its lock: [L69](L69-failed-change-after-its-lock.md).
+A change that fails while its log is refused could outlast its lock too: [L69](L69-failed-change-after-its-lock.md).

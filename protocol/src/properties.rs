@@ -41,8 +41,8 @@ impl Op {
     ///
     /// A client can report a lost name or attribute, and finds a lost hold expired. But it forgets
     /// its data once a flush is answered, deletes blocks on a shard's word, and lets programs rely on
-    /// a lock, makes files by itself under a delegation, and lends pages. Those replies, and any that is
-    /// not listed here, wait for the store.
+    /// a lock, makes files by itself under a delegation, lends pages, and forgets a hold that it has
+    /// released. Those replies, and any that is not listed here, wait for the store.
     pub fn may_be_answered_early(&self) -> bool {
         match self {
             Op::Lookup { .. }
@@ -61,8 +61,7 @@ impl Op {
             | Op::Register(_)
             | Op::Link { .. }
             | Op::Unlink { .. }
-            | Op::Rename(_)
-            | Op::Release { .. } => true,
+            | Op::Rename(_) => true,
             Op::Create { new, write, .. } => !(*write && new.kind == Kind::Directory),
             Op::Acquire { to_keep: true, .. } => false,
             Op::Acquire { id, write_to, .. } => !(id.is_directory() && write_to.is_some()),

@@ -423,6 +423,14 @@ impl Requests {
         }
     }
 
+    /// The only shard that has had the change has dropped it, and will accept it no more. If it has done
+    /// so already, it shows no holder of a lock the older state, so there is nothing to wait for.
+    pub fn stop_waiting_for_orphan(&mut self, (by, seq): (LinkId, Seq)) {
+        if self.pending.get(&seq).is_some_and(|it| it.went_only_by(by)) {
+            self.orphans.remove(&seq);
+        }
+    }
+
     /// Whether a shard may still make a change whose caller has gone.
     pub fn may_orphans_be_made(&self, turn: &mut Turn) -> bool {
         let is_asked = turn.now < self.orphans_until

@@ -22,6 +22,9 @@ impl Core {
     pub(super) fn stranded(&mut self, (link, seq): (LinkId, Seq), why: StoreRefusal, fate: Fate) {
         let session = &mut self.session;
         let (turn, links) = (&mut session.turn, &mut session.links);
+        if fate == Fate::Unknown {
+            session.requests.stop_waiting_for_orphan((link, seq));
+        }
         let Some(pending) = session.requests.rest(turn, links, (link, seq)) else { return };
         if turn.is_waking() {
             return;

@@ -42,9 +42,13 @@ impl Intake {
         if let Some(token) = request.op.token() {
             clients.liveness.renew(cx, target, (rights.credential, session), token, heard);
         }
-        if !client.begin_request(&request, &mut cx.io) {
+        let is_new = client.begin_request(&request, &mut cx.io);
+        // Even a new copy may have a transaction, if an earlier one was dropped.
+        if request.is_withdrawn() {
+            client.withdraw_request(request.seq);
+        }
+        if !is_new {
             if request.is_withdrawn() {
-                client.withdraw_request(request.seq);
                 cx.waiting.wake(Wait::File(target));
             }
             return;

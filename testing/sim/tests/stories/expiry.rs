@@ -6,7 +6,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use baton_client::{Access, Error, RenameMode};
+use baton_client::{Access, Caller, Client, Error, RenameMode};
 use baton_protocol::message::ToShard;
 use baton_protocol::sabotage::Defence;
 use baton_protocol::{Entry, Id, Ino, Kind, Lock, LockKind, LockMode, Op};
@@ -14,7 +14,9 @@ use baton_shard::Event;
 use baton_sim::faults::both_ways;
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Actor, Opened, Settings, name};
-use baton_sim::world::{Gate, Machine, Refusing, Rule, Traffic, ms, now, secs, sleep};
+use baton_sim::world::{
+    Gate, Machine, Refusing, Room, Rule, Traffic, ms, now, secs, sleep, within,
+};
 
 use crate::defences::needs;
 use crate::stage::*;
@@ -379,6 +381,63 @@ fn a_locks_next_holder_is_not_shown_the_state_before_a_change_that_the_store_has
             sleep(READ_LEASE).await;
             assert_eq!(next.lookup(shot, &name("doomed")).await, Ok(None));
             assert_eq!(next.stat(file).await.unwrap().size, 1);
+        });
+    }
+}
+
+#[test]
+fn a_rename_between_shards_that_has_failed_is_not_taken_up_again_when_the_store_recovers() {
+    // The vote comes before, with or after the withdrawn copy of the request.
+    for delay in [ms(300), ms(600), ms(900), ms(1200)] {
+        tell(async move |stage| {
+            let (old, lock) = worker(&stage).await;
+            let (from, to) = ((stage.shot, name("file")), (stage.anchors[2], name("file")));
+            for (dir, name) in [&from, &to] {
+                old.stat(*dir).await.and(old.lookup(*dir, name).await).unwrap();
+            }
+            let refusing = stage.cluster.make_store_refuse(Refusing::Log(A));
+            let apart = stage.cluster.hold("fault: shards apart", Victim::Service, |it| {
+                matches!(it, Traffic::Peer { from: B, to: A })
+            });
+            old.rename(from, to.clone(), RenameMode::Replace).await.unwrap_err();
+            lock.lock(flock(&old, LockMode::Unlock), false).await.unwrap();
+            let (next, _lock) = worker(&stage).await;
+            assert_eq!(next.lookup(to.0, &to.1).await, Ok(None));
+            refusing.heal();
+            sleep(delay).await;
+            apart.heal();
+            sleep(READ_LEASE).await;
+            assert_eq!(
+                next.lookup(to.0, &to.1).await,
+                Ok(None),
+                "it was made under the next holder"
+            );
+        });
+    }
+}
+
+#[test]
+fn an_unlock_does_not_wait_for_a_killed_callers_change_that_the_store_refuses() {
+    for is_full in [false, true] {
+        tell(async move |stage| {
+            let ((old, lock), file, caller) = (worker(&stage).await, stage.file, Caller::default());
+            old.stat(file).await.unwrap();
+            let refusing = match is_full {
+                true => stage.cluster.fill_store(Room::None),
+                false => stage.cluster.make_store_refuse(Refusing::Log(A)),
+            };
+            let its = Some(caller.clone());
+            drop(old.spawn(async move |old| Client::called_by(its, old.truncate(file, 1)).await));
+            sleep(ms(100)).await;
+            old.client.withdraw_call(&caller);
+            let unlocked =
+                within(READ_LEASE, lock.lock(flock(&old, LockMode::Unlock), false)).await;
+            assert_eq!(unlocked.expect("the unlock is still waiting").is_err(), is_full);
+            if !is_full {
+                let (next, _lock) = worker(&stage).await;
+                next.stat(file).await.expect_err("the older state is shown");
+            }
+            refusing.heal();
         });
     }
 }

@@ -97,6 +97,38 @@ async fn lose_all_three(stage: &Stage, no_appends: Rule) {
     assert_eq!((stage.cluster.host(A).status().blind_fences, witnesses(stage).len()), (1, 2));
 }
 
+/// Its client would have forgotten a hold that the successor still knows.
+#[test]
+fn no_hold_comes_back_when_three_servers_die_just_after_it_was_given_up() {
+    for is_directory in [false, true] {
+        tell_with(five_servers(), async move |stage| {
+            let other = client(&stage).await;
+            let holder = stage.cluster.client_with(0, |options| options.buffer_names = true);
+            let dir = holder.create(stage.shot, &name("take"), Kind::Directory).await.unwrap().id;
+            let file = holder.open(stage.file, Access::Write);
+            file.write(0..1).await.and(file.sync().await).unwrap();
+            let no_appends = Rule::lose(is_append_by(OWNER));
+            let releases = Tally::of(sent_by(
+                &holder,
+                Some(A),
+                |it| matches!(it, ToShard::Request(it) if matches!(it.op, Op::Release { .. })),
+            ));
+            match is_directory {
+                true => drop(other.spawn(async move |it| it.list(dir).await)),
+                false => drop(file),
+            }
+            sleep(ms(150)).await;
+            assert!(releases.get() > 0);
+            lose_all_three(&stage, no_appends).await;
+            let took = match is_directory {
+                true => timed(other.create(dir, &name("new"), Kind::File)).await,
+                false => stage.publish().await,
+            };
+            assert!(took < ONE_LEASE, "it waited {took:?} for a hold that was given up");
+        });
+    }
+}
+
 #[test]
 fn losing_the_owner_and_either_witness_changes_no_answer() {
     for witness in WITNESSES {
