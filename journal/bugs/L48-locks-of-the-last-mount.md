@@ -13,7 +13,8 @@ They stop whoever still has the dead descriptor, by L9's rules, and are forgotte
 
 ## What is left
 A mount knows nothing of its predecessor's locks if it has another `/run`, as in a new container, cannot write there, or cannot see its callers. Nor does a lock that was lost on one mount stop changes through a mount at another path,
-since a program that uses two mounts may well be the next holder on the second. That has no test.
+since a program that uses two mounts may well be the next holder on the second. `holder_of_a_lost_lock_goes_through_a_mount_at_another_path` is expected to fail.
+The first mount may be frozen, and then nothing on the machine knows of the loss. So the second would have to look at each caller's descriptors before every change, and ask the servers about other mounts' leases, for which the wire has no message.
 
 ## Cost
 Each lock and each last unlock writes 64 bytes to `/run`. A dead mount hears of no unlock, so such a process goes on only once it has closed the file or locked it anew.

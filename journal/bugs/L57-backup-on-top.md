@@ -20,5 +20,5 @@ Such a restore must be done again.
 The case `backup_on_top_of_a_directory_that_had_no_head_yet`.
 
 ## Attack
-Copies of crashed servers, each after three takeovers and put into an empty store, were adopted twice in a row. Two ways around the refusal are open: [L68](L68-backup-on-top-unnoticed.md).
+Copies of crashed servers, each after three takeovers and put into an empty store, were adopted twice in a row. There were two ways around the refusal: [L68](L68-backup-on-top-unnoticed.md).
 The refusal had left `restore_on_top_of_newer_metadata` nothing to check, so that now restores a snapshot, and must be accepted.

@@ -1,19 +1,34 @@
-# L68: a backup on top of its store is still served mixed with it in two ways
+# L68: a backup on top of its store was still served mixed with it in two ways
 
-This is open. It is what [L57](L57-backup-on-top.md) has left, and takes a restore that operations.md forbids.
+It is what [L57](L57-backup-on-top.md) had left, and takes a restore that operations.md forbids. We found it by reading, and a tester of the stores showed it.
 
 ## How it showed
 A backup of a store in one piece was copied over that store, and the servers were started without `adopt`. They served it, and a file that had been renamed since had both names and one link.
 So it was with a snapshot of running servers, also after `adopt`, if no shard had been started again between the snapshot and the restore.
 
 ## Cause
-A backup replaces only the objects that it has, so later heads and later records stay. The anchors and `end/N` go back with it, and replay ends where the later log had been trimmed.
-After a restart the log has a fence of a later term than the claim. A starting shard takes that for a rival's, gives way, and finds nothing amiss at its next try, since it has raised the claim meanwhile.
-Without a restart, what `adopt` finds looks like a log that has lost some records, which it is meant to accept.
+A backup replaces only the objects that it has, so later heads and later records stay. The anchors and `end/N` go back with it, and replay ends where the later log had been trimmed. It looks only 64 records beyond that.
+`adopt` went by the claim's term. That shows nothing without a restart, nor once a server has tried the store and raised it.
 
-## What is left to try
-A server could refuse to start if it finds a record, just beyond `end/N`, of a later term than a claim that it reads afterwards. That changes nothing in the store, but would also stop a server for one claim that has gone back alone.
-For a snapshot, `adopt` could refuse a checkpoint that lies beyond the end of replay. A log that has lost its end can have one too, if it was written and not yet named.
+## Fix
+A server lists the logs as it starts. No append begins before all but the three records ahead of it are stored, so a replay that ends four or more short of a listed record has met a gap that no crash leaves.
+The shard is then refused like any whose log is damaged, and says what to do. That holds at every later start, since it rests on records and not on terms. Other shards start as usual.
+
+`adopt` refuses a log with a gap if a checkpoint lies beyond that. A log that has merely lost records has none there, unless one was being written just then. For that case the refusal says which object to delete.
+
+A checkpoint alone would not do for the servers: after a crash within a long group, a sound one can lie well beyond the log's end.
+
+## What is left
+RADOS lists only by reading every name in the pool, which can take hours. So a server gives that 2 s, and any other store 30 s, since one log that cannot be listed must not stop every server. It then goes by what it has seen, and logs that.
+The later records can be anywhere, so reading single keys cannot find them. To close this, trimming would have to leave marks at places that an older claim can work out, which is a new format.
+
+If shard 0's log is whole and another's is not, a sweep can delete the checkpoint by which `adopt` tells, an hour after servers were started on the mixed store.
+
+## Cost
+A server's start lists one or two thousand keys for each shard, and takes up to 2 s longer on a large pool. A takeover costs nothing more. `adopt` lists the store three times, and not twice.
 
 ## Tests
-The cases `whole_backup_on_top_that_is_started_without_adopt` and `snapshot_of_a_running_server_on_top` are expected to fail.
+The cases `whole_backup_on_top_that_is_started_without_adopt` and `snapshot_of_a_running_server_on_top`. The shard's stories `a_backup_on_top_of_its_store_is_refused_at_every_start_and_by_an_inventory`
+and `appends_that_overtook_a_lost_one_are_not_taken_for_stranded_records`. The simulator gives every start of a shard such a listing, so each of its crashes shows that a sound log is not refused.
+`restore_on_top_of_newer_metadata` now deletes the later checkpoint, so that `adopt` still has abandoned records to delete.
+`a_backup_on_top_of_a_store_that_is_too_large_to_list_is_refused` is expected to fail.

@@ -24,6 +24,7 @@ thread zero and no time, and is byte for byte that of a call which was made just
 ## Linux 6.19 to 7.0
 There the notice takes no lock. A mount finds that out at its start, and then passes each lock by a `removexattr`, having reached the inode by its file handle, or without root by its path. That costs a few requests for each inode.
 An inode that it cannot reach in either way is left out, and if the cluster keeps those requests waiting for 5 s, old calls are failed before the thread is in its queue. We could boot no such kernel, so `unseen_calls_outlive_an_expiry_where_notices_take_no_lock` has seccomp answer those notices as it would.
+`unseen_calls_on_a_moved_file_outlive_the_expiry_of_a_users_mount` shows an inode that is left out, and is expected to fail.
 
 ## Cost
 An expiry reads the state of every thread of the machine, and [calls wait or fail](H32-new-calls-after-an-expiry.md) until that is done. A thread that was running then, and begins a change before it has slept or run for 10 ms, fails once. If some caller may be unseen, it also sends a notice for each inode that the kernel has.

@@ -52,4 +52,6 @@ The case is `holder_of_a_lost_lock_writes_into_a_page_with_stores`.
 - Refuse every store, or every page, while such a descriptor is open. A process that waits to lock anew would then lose its successor's stores, or stop it for good.
 
 ## Further attacks
+A daemon that closes the inherited descriptor and outlives its parent is not stopped, since `/proc` then has nothing that ties it to the lock. `daemon_of_the_holder_of_a_lost_lock_overwrites_its_successor` is expected to fail.
+
 A lock that was lost with its whole mount stopped nobody on the next: [L48](L48-locks-of-the-last-mount.md). Thousands of lost locks held up every process: [H46](H46-many-lost-locks.md).

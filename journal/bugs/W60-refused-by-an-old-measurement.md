@@ -15,6 +15,7 @@ A shard that would refuse a change for want of room lets it wait for a measureme
 If the last measurement is half a read lease old and no other has come, the old figure decides. So a store that does not answer holds changes up only once.
 
 That is done only on a directory store. Ceph's figures are seconds old whenever they are asked for, so there a change can still be refused for some seconds after room has been made.
+They do not say when they were taken, so no wait is sure to outlast them, and each would delay every true refusal by seconds. The story `a_change_is_not_refused_by_an_old_figure_of_unknown_age` is expected to fail.
 
 ## Cost
 A refusal takes a few milliseconds longer, and a server that is refusing changes measures the disk up to a thousand times a second. Nothing changes while there is room.

@@ -9,6 +9,7 @@ use baton_protocol::codec::unseal;
 use baton_protocol::{Identity, Sites};
 use serde::{Deserialize, Serialize};
 
+use crate::rados::Rados;
 use crate::s3::S3;
 use crate::{Condition, OpenError, Store, StoreError, StoreOp, StoreReply};
 
@@ -93,6 +94,10 @@ pub fn has_namesakes(cluster: &Identity) -> bool {
 
 pub fn is_a_bucket(site: &str) -> bool {
     site.starts_with(S3::SITE)
+}
+
+pub fn is_a_pool(site: &str) -> bool {
+    site.starts_with(Rados::SITE)
 }
 
 /// Whether a server finds what we write. `sees` asks one for the probe with some number.

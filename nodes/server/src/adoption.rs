@@ -78,6 +78,13 @@ pub async fn adopt(url: &str, is_in_place: bool) -> anyhow::Result<()> {
              is copied over a store. Empty the metadata's store, and put the backup in again"
         );
     }
+    if let Some((checkpoint, gap)) = logs.checkpoint_beyond_a_gap() {
+        bail!(
+            "the metadata in {url} is of two times: its log breaks off at {gap}, and {checkpoint} is \
+             newer, as when a backup is copied over a store. Empty the metadata's store, and put the \
+             backup in again. Only if nothing was copied over it, delete that checkpoint instead"
+        );
+    }
     let anchor = |key: &str| match anchors.iter().chain(&ends).find(|(it, _)| it == key) {
         Some((_, StoreReply::Found { body, .. })) => Some(&body[..]),
         _ => None,
@@ -174,6 +181,10 @@ async fn read_logs(store: &dyn Store) -> Result<Inventory, StoreError> {
         if let StoreReply::Found { body, .. } = reply {
             inventory.add(&key, &body);
         }
+    }
+    let mut checkpoints = store.list("snap/");
+    while let Some(listed) = checkpoints.try_next().await? {
+        inventory.add(&listed.key, &[]);
     }
     Ok(inventory)
 }

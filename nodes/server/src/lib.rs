@@ -106,6 +106,8 @@ struct Node {
     permit_key: PermitKey,
     generation: u64,
     is_copy: bool,
+    /// The last record of each log when this server started.
+    last_listed: BTreeMap<ShardId, u64>,
     guarded: Arc<Guarded>,
     /// Unless another server vouched for its buckets at the start.
     inquiry: Option<Inquiry>,
@@ -151,6 +153,7 @@ impl Server {
         wait_for_store(|| file_system.settle(), say).await?;
         let is_copy =
             file_system.copied_metadata().inspect(|why| tracing::error!("{why}")).is_some();
+        let last_listed = file_system.list_logs(say).await;
         let FileSystem { store, superblock, identity } = file_system;
         let Superblock { id, generation, leases, has_witnesses, .. } = superblock;
         let (guarded, problems) = (Guarded::new(store, id), Arc::<Problems>::default());
@@ -198,6 +201,7 @@ impl Server {
             gate: gate.clone(),
             generation,
             is_copy,
+            last_listed,
             guarded,
             inquiry: (!is_vouched).then_some(inquiry),
             started: clock::tick(),

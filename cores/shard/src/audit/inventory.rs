@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use baton_protocol::{Id, ShardId};
 
-use crate::format::{Claim, Head, PageId, open};
+use crate::format::{Checkpoint, Claim, Head, PageId, open};
 use crate::log::{Record, anchor_key, end_key, position_in_anchor, record_key, term_in_anchor};
 
 #[derive(Default)]
@@ -122,6 +122,16 @@ impl Inventory {
         let is_later = |it: &ShardObjects| it.claimed_term < it.served_term && it.gap().is_some();
         let (shard, objects) = self.shards.iter().find(|(_, it)| is_later(it))?;
         Some((record_key(*shard, *objects.records.last_key_value()?.0), Claim::key(*shard)))
+    }
+
+    /// A checkpoint and the gap in its shard's log that it lies beyond. The log has then been
+    /// trimmed under a later claim, unless the store lost the record just as that checkpoint was written.
+    pub fn checkpoint_beyond_a_gap(&self) -> Option<(String, String)> {
+        self.present.iter().find_map(|key| {
+            let (shard, position) = Checkpoint::place(key)?;
+            let gap = self.shards.get(&shard)?.gap().filter(|gap| *gap < position)?;
+            Some((key.clone(), record_key(shard, gap)))
+        })
     }
 
     /// The records that no replay reaches. A log whose end is hidden by damage has none.

@@ -70,6 +70,12 @@ impl Checkpoint {
         (0..self.parts).map(move |part| self.key(shard, part))
     }
 
+    /// The shard and the position of the checkpoint that has this key.
+    pub fn place(key: &str) -> Option<(ShardId, u64)> {
+        let (shard, rest) = key.strip_prefix("snap/")?.split_once('/')?;
+        Some((ShardId(shard.parse().ok()?), u64::from_str_radix(rest.get(..16)?, 16).ok()?))
+    }
+
     /// Whether the object with this key is one of several, and so cannot be decoded by itself.
     pub fn is_part(key: &str) -> bool {
         key.contains('-')

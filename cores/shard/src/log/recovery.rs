@@ -32,6 +32,8 @@ use crate::state::{Edit, HoldCounts, Lsn, ServiceTime, Silence, State};
 
 const READ_AHEAD: u64 = 64;
 const MISSING: &str = "it is missing";
+const STRANDED: &str = "it is missing, and later records are there. If a backup has been copied over \
+    this store, empty the store and put the backup in again";
 const COPY: &str = "this log is a copy, and the data store belongs to its original. To make the copy \
     the original for good, run `baton adopt`";
 
@@ -419,15 +421,21 @@ impl Recovery {
         let key = record_key(config.id, self.position);
         let is_behind = Some(self.position) < self.least_end.max(self.noted_end)
             || self.anchor.is_some_and(|note| note.is_past(&self.state.terms.fences));
+        // No append starts before all but the last few are in the store.
+        let has_stranded_records = config.last_listed >= self.position + PIPELINE;
         if config.is_copy {
             return Err(Stop::Damaged { key, why: COPY.into() });
-        } else if !should_be_there && !is_behind {
+        } else if !should_be_there && !is_behind && !has_stranded_records {
             self.seal_or_fence(now, config, io);
         } else if self.gap.replace(self.position) != Some(self.position) {
             // The reads may have raced with an owner that is still appending.
             self.read_ahead(config, io);
         } else {
-            let why = if should_be_there { MISSING } else { BEHIND };
+            let why = match (should_be_there, is_behind) {
+                (true, _) => MISSING,
+                (false, true) => BEHIND,
+                (false, false) => STRANDED,
+            };
             self.read_claim(Phase::Missing { key, why }, config, io);
         }
         Ok(())

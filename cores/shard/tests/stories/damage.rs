@@ -782,6 +782,52 @@ fn a_shard_whose_objects_are_lost_or_older_never_starts_as_if_they_were_whole() 
     }
 }
 
+/// A backup of all objects is copied over the store, whose log has been trimmed since. Returns the
+/// position of the last record.
+fn with_a_backup_on_top() -> (Stage, u64) {
+    let mut stage = Stage::with(Limits { log_records: 100, ..Limits::default() });
+    let backup = stage.store.clone();
+    (0..250).for_each(|frame| _ = stage.make(A, Id::ROOT, &frame.to_string(), Kind::File));
+    stage.pass(SECOND);
+    stage.store.extend(backup);
+    let last = stage.store.keys().rfind(|key| key.starts_with("log/0/")).unwrap();
+    let (_, last) = baton_shard::place_of_record(last).unwrap();
+    (stage, last)
+}
+
+fn refuses_with_a_listing(stage: &mut Stage, last_listed: u64) -> bool {
+    stage.paused = vec![A, B];
+    let at = stage.start_with(ShardId(0), |config| Shard::new(Config { last_listed, ..config }));
+    stage.pass(SECOND);
+    stage.stops.iter().any(|stop| matches!(stop, (of, Stop::Damaged { .. }) if *of == at))
+}
+
+#[test]
+fn a_backup_on_top_of_its_store_is_refused_at_every_start_and_by_an_inventory() {
+    let (mut stage, last) = with_a_backup_on_top();
+    assert!((0..3).all(|_| refuses_with_a_listing(&mut stage, last)));
+    let mut inventory = baton_shard::Inventory::default();
+    stage.store.iter().for_each(|(key, (object, _))| inventory.add(key, object));
+    assert!(inventory.checkpoint_beyond_a_gap().is_some());
+}
+
+#[test]
+fn a_backup_on_top_of_a_store_that_is_too_large_to_list_is_refused() {
+    let (mut stage, _) = with_a_backup_on_top();
+    let is_refused = refuses_with_a_listing(&mut stage, 0);
+    expect_failure("L68", "it is served", || assert!(is_refused, "it is served"));
+}
+
+#[test]
+fn appends_that_overtook_a_lost_one_are_not_taken_for_stranded_records() {
+    for (ahead, is_refused) in [(3, false), (4, true)] {
+        let mut stage = Stage::new();
+        let last = stage.store.keys().rfind(|key| key.starts_with("log/0/")).unwrap();
+        let (_, last) = baton_shard::place_of_record(last).unwrap();
+        assert_eq!(refuses_with_a_listing(&mut stage, last + 1 + ahead), is_refused);
+    }
+}
+
 #[test]
 fn an_owner_that_wakes_up_answers_nothing_even_if_its_successors_fence_has_been_lost() {
     let mut stage = Stage::new();

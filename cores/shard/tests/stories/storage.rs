@@ -193,6 +193,21 @@ fn a_change_is_refused_only_by_a_measurement_of_the_room_that_is_newer_than_it()
     }
 }
 
+/// Ceph's figures do not say when they were taken.
+#[test]
+fn a_change_is_not_refused_by_an_old_figure_of_unknown_age() {
+    let mut stage = Stage::new();
+    stage.set_room(A, 0);
+    stage.pass(LEASES.read / 16);
+    // Room is made here, and the next figure shows it.
+    let request = stage.ask(WRITER, A, create(Id::ROOT, "frame", Kind::File, false));
+    stage.pass(LEASES.read / 16);
+    stage.set_room(A, 1 << 30);
+    stage.pass(LEASES.read);
+    let refusal = stage.reply(WRITER, A, &request).unwrap().outcome.err();
+    baton_known_bugs::expect_failure("W60", "NoSpace", || assert_eq!(refusal, None));
+}
+
 #[test]
 fn removals_from_a_full_store_do_not_outrun_the_trimming_of_the_log() {
     let mut stage = Stage::new();
