@@ -19,6 +19,8 @@ use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
 
 const READ_AHEAD_KIB: &str = "4096";
 
+// The switches here are off by default. What each gains, and when to turn it on, stands beside its
+// flag in tools/baton/src/mount/mod.rs.
 #[derive(Clone, Debug, Default)]
 pub struct MountOptions {
     /// Shown as the type's second half: `fuseblk.NAME`.

@@ -14,6 +14,8 @@ use crate::{
     UpperCache,
 };
 
+// The switches here are off by default. What each gains, and when to turn it on, stands beside its
+// flag in tools/baton/src/mount/mod.rs.
 #[derive(Clone)]
 pub struct Options {
     /// What operators see in `baton clients`.

@@ -6,6 +6,8 @@ use baton_fuse::MountOptions;
 
 use crate::file_handles::HandleTable;
 
+// The switches here are off by default. What each gains, and when to turn it on, stands beside its
+// flag in tools/baton/src/mount/mod.rs.
 #[derive(Clone, Default)]
 pub struct Options {
     pub kernel: MountOptions,

@@ -86,6 +86,7 @@ pub struct Options {
     /// Where others find it, if not at `listen`.
     pub advertise: Option<String>,
     pub memory: Memory,
+    // Off by default: tools/baton/src/server.rs says why, and when to turn it on.
     /// Tells clients not to open the store, even while there is no gateway.
     pub keyless: bool,
     pub security: Security,

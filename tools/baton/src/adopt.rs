@@ -8,9 +8,15 @@ use crate::output::Output;
 pub struct Args {
     /// The store, as its servers will be given it
     url: String,
+    // Lets older metadata take over, so there is no gain to measure. It is off because newer data
+    // is then lost for good. Give it only for a restore, once the original is given up. See
+    // journal/bugs/L5-drill-joins-production.md.
     /// Confirm that whatever was written after this metadata was copied may be lost for good
     #[arg(long)]
     discard_newer: bool,
+    // Lets a store be adopted where it stands, so there is no gain to measure. It is off because an
+    // `adopt` that was meant for a copy could then harm the original. Give it only when a backup
+    // has been put back into this very store. See journal/bugs/L5-drill-joins-production.md.
     /// Confirm that a backup has been put back into the very store that the servers have used
     #[arg(long)]
     in_place: bool,

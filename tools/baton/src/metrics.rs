@@ -27,6 +27,9 @@ const PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Watching {
+    // Lets Prometheus and health checks watch the node; nothing was measured. It is off because it
+    // tells anybody who can reach it. Turn it on in production, at an address that only the
+    // monitors reach. It has no journal entry; docs/operations.md says what it shows.
     /// Serve /metrics for Prometheus, and /health, here. Neither asks for a password
     #[arg(long, env = "BATON_METRICS", value_name = "IP:PORT")]
     metrics: Option<SocketAddr>,

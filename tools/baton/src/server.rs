@@ -30,6 +30,10 @@ pub struct Args {
     /// Memory for directories, for each shard that it runs [default: 1/16 of --memory]
     #[arg(long, value_name = "SIZE")]
     cache: Option<ByteSize>,
+    // Keeps the store's keys, with which any data can be destroyed, off the clients. It gains
+    // safety, and what it costs the servers was not measured. It is off because all file data then
+    // passes through them while there is no gateway. Turn it on wherever a client might be stolen,
+    // as the package does. See journal/gateways.md.
     /// Mounts hold no keys to the store: while there is no gateway, the servers carry their blocks.
     /// Give it to all servers or to none
     #[arg(long)]
@@ -47,6 +51,9 @@ pub struct Args {
 
 #[derive(clap::Args)]
 pub struct SecurityArgs {
+    // On loopback this is off, so that a trial needs no credentials. On, it keeps other local users
+    // from being administrators, and a request costs a server about 2% more. Turn it on wherever
+    // the machine is shared. See journal/security.md and journal/bugs/S12-local-users.md.
     /// Whether callers must use TLS and show a credential. `auto`: unless it listens on loopback
     #[arg(long, env = "BATON_TLS", default_value = "auto")]
     tls: Tls,

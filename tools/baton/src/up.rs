@@ -32,6 +32,9 @@ pub struct Args {
     /// How many metadata servers [default: 3, or as many as before]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1024))]
     servers: Option<u16>,
+    // With gateways, mounts hold no keys and share a cache: a task read 0.35 MB from the store,
+    // against 6.45. A warm night on one machine was no faster, so there are none by default. Start
+    // some to try a farm's layout, or if the store is the limit. See journal/gateways.md.
     /// How many gateways. With any, mounts never open the store [default: 0, or as many as before]
     #[arg(long, value_parser = clap::value_parser!(u16).range(..=256))]
     gateways: Option<u16>,
@@ -47,6 +50,9 @@ pub struct Args {
     /// Each server's memory for directories [default: 1GiB, or as much as before]
     #[arg(long, value_name = "SIZE")]
     cache: Option<ByteSize>,
+    // Keeps other local users from being administrators, and a request costs a server about 2%
+    // more. It is off so that a trial needs no credentials. Turn it on wherever the machine is
+    // shared, as `make run` does. See journal/security.md and journal/bugs/S12-local-users.md.
     /// Have the servers want credentials, as they do off loopback, and make some in DIR/credentials
     #[arg(long)]
     tls: bool,

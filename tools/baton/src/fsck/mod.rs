@@ -36,6 +36,9 @@ const OWNERSHIP_GAP: Duration = Duration::from_millis(300);
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  baton fsck --deep --cluster 10.0.0.1:7420")]
 pub struct Args {
+    // Finds damage in the middle of a block too. It is off because it reads all of the file
+    // system's data, at a cost that was not measured. Turn it on after a restore, or when a store
+    // is in doubt. See journal/operator-tools.md.
     /// Read every byte of every block, and not only its end
     #[arg(long)]
     deep: bool,

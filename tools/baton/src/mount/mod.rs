@@ -41,6 +41,9 @@ pub struct Args {
     /// A file from `baton credential issue`. Servers off loopback want one
     #[arg(long, env = baton_net::security::VARIABLE, value_name = "FILE")]
     credential: Option<PathBuf>,
+    // Saves fetching blocks again once they have left memory, or after a remount. That gain was not
+    // measured. It is off because only the operator knows of a local disk with room. Turn it on for
+    // a render node that has one. See journal/client.md.
     /// Keep file data in this directory too, where it survives a remount
     #[arg(long, value_name = "DIR")]
     cache_dir: Option<PathBuf>,
@@ -51,46 +54,96 @@ pub struct Args {
     /// pages that may be mapped for writing can take as much again, or an eighth of the machine's memory
     #[arg(long, value_name = "SIZE", default_value = "256MiB")]
     memory_cache: ByteSize,
+    // Keeps file handles good across a remount; nothing was measured. It is off because it needs a
+    // file on a local disk, and few programs keep handles that long. Turn it on for a mount that
+    // NFS exports. See journal/old-sizes.md.
     /// Keep a table in this file, on a local disk, so that file handles outlive a remount: for
     /// an NFS server that exports the mount
     #[arg(long, value_name = "FILE")]
     file_handles: Option<PathBuf>,
+    // Saves the hop through a gateway. On a directory store a task waited 9 to 10 ms for textures,
+    // against 19 to 21; a warm night on RADOS showed no gain. It is off because whoever has the
+    // store's keys can destroy its data. Turn it on only for a trusted machine. See
+    // journal/gateways.md.
     /// Read and write file data in the store itself, with this machine's keys to it. That is the
     /// default only while the cluster has no gateway and its servers are not --keyless
     #[arg(long)]
     direct: bool,
+    // Lets this machine do without keys to the store, even if the cluster has no gateway. It gains
+    // safety, and what it costs when servers carry the blocks was not measured. It is off so that a
+    // mount does what its cluster says. Turn it on for a machine that must hold no keys, in a
+    // cluster whose other mounts open the store. See journal/gateways.md.
     /// Never open the store: gateways or servers carry all file data
     #[arg(long, conflicts_with = "direct")]
     keyless: bool,
+    // A file that has been closed then outlives its mount, and `close` reports a failed write. It
+    // is off because each `close` after a write would wait for the store, which was not measured.
+    // Turn it on for programs that rely on `close`, as on NFS, and never sync. No journal entry
+    // weighs it; journal/independent-check.md tells how it is checked.
     /// Make close wait until the file is durable, as fsync does
     #[arg(long)]
     sync_close: bool,
+    // Unpacking 1,405 files on RADOS took 2.3 and 2.4 s with it, and 48 and 72 s without, on a busy
+    // machine. It is off because a mount's death then loses its last second of creates, and
+    // programs that publish by `rename` without a sync rely on durable names. Turn it on for
+    // unpacking, copying and checking out trees that can be made again. See
+    // journal/buffered-names.md.
     /// Buffer creates and attributes in directories that nobody else uses: for tar, cp -r and git.
     /// Like writes, they are then seen at once, and durable only after a sync or about a second
     #[arg(long)]
     buffer_names: bool,
+    // With witnesses, this mount's changes then survive the loss of three servers at once. It is
+    // off because it gives up what witnesses gain, and without them it changes nothing; it was not
+    // measured by itself. Turn it on in a cluster with witnesses, for programs that never sync
+    // their directories. See journal/witnesses.md.
     /// Make every change of names or attributes wait until it is durable, even with witnesses
     #[arg(long)]
     dirsync: bool,
+    // A render task made 284 FUSE requests with it, against 477, and a twice repeated `ls -l` of
+    // 10,000 files made 20, against 20,030. A cold `ls -l` and `find` gained no time. Those figures
+    // are older than the fix of W10, which added requests. It is off because it takes root, depends
+    // on the kernel's internals, and has the limits in docs/limits.md. Turn it on for imports,
+    // builds and scans that use the same names again and again. See journal/long-names.md and
+    // journal/late-threads.md.
     /// Let the kernel keep names until they change, and not for 0.25 s: for imports, builds and
     /// scans. Nothing stale is seen either way. It takes root
     #[arg(long)]
     long_names: bool,
+    // Guards against changes by mistake. It is off because jobs write. Turn it on for a machine
+    // that only reads. It is mount(8)'s usual option: nothing was measured, and it has no journal
+    // entry.
     /// Refuse all changes [-o ro]
     #[arg(long)]
     read_only: bool,
+    // Lets setuid programs work from the mount. It is off because root on any machine that may
+    // write could then make itself root here. Turn it on only if all of those are trusted. Nothing
+    // was measured. journal/bugs/S3-former-owner.md shows the risk.
     /// Honour setuid and setgid programs
     #[arg(long)]
     suid: bool,
+    // Lets device nodes work, as in a root file system. It is off because a node that was made on
+    // another machine could open this one's disks. Turn it on only if every machine that may write
+    // is trusted. It is mount(8)'s usual option: nothing was measured, and it has no journal entry.
     /// Let device nodes be opened
     #[arg(long)]
     dev: bool,
+    // Keeps what others have written from being run here. It is off because farms load their
+    // software from the mount. Turn it on for a machine that only handles data. It is mount(8)'s
+    // usual option: nothing was measured, and it has no journal entry.
     /// Run no programs from the mount
     #[arg(long)]
     noexec: bool,
+    // Saves a loop device, and gains nothing else. It is off because only a loop device lets `sync`
+    // reach the mount, so without one each write waits for the store, at a cost that was not
+    // measured, and shared mappings for writing are refused. Turn it on where no loop device may be
+    // taken. A mount that can get none does the same by itself. See journal/fuse.md.
     /// Use no loop device. sync(2) then cannot reach the mount, so every write waits until durable
     #[arg(long)]
     no_loop: bool,
+    // Lets programs that map files for writing, such as SQLite in WAL mode, run without a loop
+    // device; nothing was measured. It is off because `syncfs` then succeeds without saving their
+    // stores. Turn it on only for such a mount, if its programs use `msync` or `fsync`. See
+    // journal/bugs/L13-syncfs-without-a-loop-device.md.
     /// Without a loop device, still let files be mapped for writing. Only msync and fsync then save
     /// their stores: sync and syncfs succeed without them
     #[arg(long)]
