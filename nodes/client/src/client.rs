@@ -257,7 +257,7 @@ impl Client {
     }
 
     pub async fn statfs(&self) -> Result<Space> {
-        self.driver().host.space().await.map_err(|error| Error::Store(error.to_string()))
+        self.driver().space().await
     }
 
     /// Flushes and releases everything, and tells the shards that nobody need wait for this

@@ -88,13 +88,15 @@ impl RealRoutes {
     }
 
     pub async fn space(self: Arc<Self>) -> Result<Space, StoreError> {
-        if let Some((_, store)) = &self.store {
-            let usage = store.usage().await?;
-            return Ok(Space { total: usage.total, available: usage.available });
-        }
-        let ask = async |route| match self.call(route, Request::Space, Bytes::new()).await? {
-            (Reply::Space { total, available }, _) => Ok(Space { total, available }),
-            _ => Err(unfitting()),
+        let ask = async |route| {
+            if let Some(store) = self.store_at(route) {
+                let usage = store.usage().await.map_err(Failure::Store)?;
+                return Ok(Space { total: usage.total, available: usage.available });
+            }
+            match self.call(route, Request::Space, Bytes::new()).await? {
+                (Reply::Space { total, available }, _) => Ok(Space { total, available }),
+                _ => Err(unfitting()),
+            }
         };
         self.travel("space", Weight::Light, ask).await
     }

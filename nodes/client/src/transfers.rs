@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::driver::Driver;
-use crate::{Error, Result, Upload, Uploaded};
+use crate::{Error, Result, Space, Upload, Uploaded};
 
 const PAUSE_FIRST: Duration = Duration::from_millis(10);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
@@ -73,6 +73,18 @@ impl Driver {
             match self.host.store(op.clone()).await {
                 Ok(reply) => return Ok(reply),
                 Err(error) => self.bear_with(&mut attempts, op.key(), error)?,
+            }
+            self.back_off(&mut attempts).await?;
+        }
+    }
+
+    /// Waits through an outage as a read does.
+    pub async fn space(&self) -> Result<Space> {
+        let mut attempts = Attempts::NONE;
+        loop {
+            match self.host.space().await {
+                Ok(space) => return Ok(space),
+                Err(error) => self.bear_with(&mut attempts, "data/", error)?,
             }
             self.back_off(&mut attempts).await?;
         }

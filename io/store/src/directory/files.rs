@@ -21,6 +21,10 @@ pub const SUFFIX: char = '+';
 pub const SPREAD: &str = "data/_";
 /// Holds most claims. No key can name it.
 const STAGING: &str = "_staging";
+/// An inode counts as the room that the smallest object takes on a common disk.
+const INODE_WORTH: u64 = 4 << 10;
+/// With more than this worth of inodes left, they limit no shard.
+const FEW_INODES: u64 = 1 << 30;
 
 pub struct Files {
     pub root: PathBuf,
@@ -89,10 +93,34 @@ impl Files {
         .map_err(failure)
     }
 
+    /// Every object takes an inode, so the disk is as full as its bytes or its inodes are.
     pub fn usage(&self) -> io::Result<Usage> {
+        let (mut bytes, inodes) = self.room()?;
+        if let Some(inodes) = inodes {
+            let part =
+                u128::from(bytes.total) * u128::from(inodes.available) / u128::from(inodes.total);
+            bytes.available = bytes.available.min(part.try_into().unwrap_or(u64::MAX));
+        }
+        Ok(bytes)
+    }
+
+    /// Metadata is many small objects, and its writers must slow down before the last inodes go.
+    pub fn metadata_usage(&self) -> io::Result<Usage> {
+        let (bytes, inodes) = self.room()?;
+        Ok(inodes.filter(|it| it.available < bytes.available.min(FEW_INODES)).unwrap_or(bytes))
+    }
+
+    /// The disk's bytes, and its inodes if it has a limit on those, each short of its own reserve.
+    fn room(&self) -> io::Result<(Usage, Option<Usage>)> {
         let disk = rustix::fs::statvfs(&self.staging)?;
-        let (total, available) = (disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize);
-        Ok(Usage { is_exact: true, ..Usage::short_of_reserve(total, available) })
+        let usage = |total: u64, available: u64, unit| Usage {
+            is_exact: true,
+            ..Usage::short_of_reserve(total.saturating_mul(unit), available.saturating_mul(unit))
+        };
+        // Some file systems that have no such limit always tell of none free.
+        let is_limited = disk.f_files > 0 && disk.f_favail > 0;
+        let inodes = is_limited.then(|| usage(disk.f_files, disk.f_favail, INODE_WORTH));
+        Ok((usage(disk.f_blocks, disk.f_bavail, disk.f_frsize), inodes))
     }
 
     /// A store whose disk has been unmounted must not pass for an empty one, nor must another that

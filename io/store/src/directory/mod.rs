@@ -83,4 +83,9 @@ impl Store for Directory {
         let files = self.files.clone();
         on_a_thread(move || files.usage().map_err(unavailable)).await
     }
+
+    async fn metadata_usage(&self) -> Result<Usage, StoreError> {
+        let files = self.files.clone();
+        on_a_thread(move || files.metadata_usage().map_err(unavailable)).await
+    }
 }

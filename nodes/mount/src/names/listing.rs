@@ -21,8 +21,9 @@ const WATCHED_AT_ONCE: usize = 64;
 
 pub struct OpenDirectory {
     /// A shard's page of names is larger than the kernel's buffer, so the rest is kept for its next
-    /// request, along with the cookie at which the page began.
-    page: Mutex<Option<(NameHash, DirPage)>>,
+    /// request, along with the cookies at which the last reply began and ended. A request for any
+    /// other place follows a seek, which begins a new listing.
+    page: Mutex<Option<(NameHash, NameHash, DirPage)>>,
     /// Its opener is not root, and so depends on whom the kernel takes for the owner.
     is_a_users: bool,
     /// The user and the group that the kernel was last shown for its sake.
@@ -85,12 +86,12 @@ impl Names {
 
         let after = NameHash(if cookie <= AFTER_DOT_DOT { 0 } else { cookie });
         let rest = |page: &DirPage| page.names.partition_point(|(name, _)| name.hashed() <= after);
-        let kept = open.page.lock().take().filter(|(began, page)| {
-            *began < after && (rest(page) < page.names.len() || !page.more)
+        let kept = open.page.lock().take().filter(|(began, ended, page)| {
+            *began < after && after <= *ended && (rest(page) < page.names.len() || !page.more)
         });
-        let (began, page) = match kept {
-            Some(kept) => kept,
-            None => (after, self.client.readdir(dir, after).await.map_err(in_directory)?),
+        let page = match kept {
+            Some((.., page)) => page,
+            None => self.client.readdir(dir, after).await.map_err(in_directory)?,
         };
         let with_entries =
             with_entries && self.caches.ledger().is_worth_entries(context.node, now());
@@ -100,8 +101,8 @@ impl Names {
                 (with_entries && !is_fresh()).then(|| self.cached(dir, name, *entry)).flatten();
             (name.clone(), *entry, found)
         });
-        let names = names.collect();
-        *open.page.lock() = Some((began, page));
+        let names: Vec<_> = names.collect();
+        *open.page.lock() = names.last().map(|(name, ..)| (after, name.hashed(), page));
         Ok(Listed { listing, names, occasion: Occasion::Listing })
     }
 

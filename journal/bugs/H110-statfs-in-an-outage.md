@@ -1,0 +1,16 @@
+# H110. `statfs` failed during an outage
+
+## How it showed
+A tester of the clients found it. While the servers restarted or the store was away, `df` gave `EIO` at once, though a `mkdir` at the same moment waited and succeeded.
+
+## Cause
+The client asked for the store's room once, and took any failure for an answer. A mount with keys asked only the store, and never a gateway or a server.
+
+## Fix
+The question is asked again, and by the same routes, as a read of a block is. Only a refusal that lasts is an error.
+
+## Cost
+`df` now waits through an outage, as on a `hard` NFS mount. So does whatever calls `statfs` first, such as `mount -a` and `umount` without `-l` or `-f`.
+
+## Tests
+The cases `df_while_the_servers_restart` and `df_while_the_store_is_away`.
