@@ -1,13 +1,25 @@
-# L70. A starved `fsync` or `close` loses the stores that it holds back
+# L70. A starved `fsync`, `close` or `truncate` lost the stores that it held back
 
-This is open. We have it from reading the code, and have not seen it.
+We found it by reading. It is fixed for callers that the mount can see.
+
+## How it showed
+On Linux 6.1, an `fsync` had waited for a write-back and then got no processor. Another thread stored into the file and began to write that back. Another mount wrote a different page, which took 2.4 s.
+The store was lost, and the next `fsync` gave `EIO`.
 
 ## Cause
-Before Linux 6.16, or with `-o loose_mappings`, [a take-back](L1-old-stores.md) must pass the file's lock to know that all write-backs have come. It waits only two seconds for a holder that has made no request, since that may be waiting for the other mount.
-It then gives the right to buffer up. Write-backs that come later could undo the other mount's changes, so their stores are refused, and the call fails (`Originals::give_up`).
+Before Linux 6.16 a page counts as clean while its write-back is held back. So [a take-back](L1-old-stores.md) must pass the file's lock to know that all write-backs have come. It waited only two seconds for a holder that had made no request, since that may be waiting for the other mount.
+It then gave the right to buffer up. Write-backs that come later could undo the other mount's changes, so their stores are refused (`Originals::give_up`).
+A later kernel's drop waits for such a write-back, so nothing is lost there, even with `-o loose_mappings`.
 
 ## Fix
-None has been tried. To wait for as long as the holder is starved would hold other mounts up, as in [H55](H55-truncate-behind-a-take-back.md).
+Before it gives up, a take-back looks for threads that want a processor and whose stacks show them holding write-backs back (`StarvedHolders`). Those wait for no mount, so it waits until the lock has passed, or each has gone to sleep or has had 5 ms.
+
+## Cost
+Other mounts wait for such a thread, as they do on later kernels ([H55](H55-truncate-behind-a-take-back.md)), and the mount expires if that lasts a write lease.
+A stack does not name the file, so a take-back that would have given up can also wait for a starved thread in another. The look reads the state of every thread of the machine, once for each such take-back.
+
+## What is left
+A mount that cannot see the thread or read its stack still gives up. It cannot wait for every unknown holder, since a write whose buffer is being fetched, or a rename, may be waiting for the take-back.
 
 ## Tests
-None.
+The case `starved_fsync_loses_the_stores_that_it_holds_back`, under Linux 6.1. `starved_fsync_of_an_unseen_caller_loses_the_stores_that_it_holds_back` is expected to fail.

@@ -14,7 +14,7 @@ Until an own call has returned, nothing raises the size, and a fetch is answered
 The answer to a `truncate` or a `chmod` cuts too, after its mark can be seen. Only the inode's lock shows the end of that, so the size waits for it. A caller that needs the size may have that lock, so after a second in which no page was locked, it is raised.
 The cut is not taken to be over then: fetches beyond it wait for the lock instead, and fail after another second. To do that from the start gave `EIO` to plain reads beside a `chmod`.
 
-No size is invented meanwhile either. That was tried, and on a busy mount that kept losing touch it failed many reads. The exception is an own call's cut while only earlier pages are being fetched, since those fetches need not fail (`Pages::before_inventing`).
+No size is invented meanwhile either. That was tried, and on a busy mount that kept losing touch it failed many reads. An own call that waits for fetches of earlier pages has made its cut already, which its stack shows ([H76](H76-size-invented-under-a-cut.md)).
 Two things may have to raise it all the same, since the cut can be waiting for them: a `truncate` and, before Linux 6.6, a write through the page cache. A fetch then waits a second for the cut, and otherwise fails.
 
 ## Cost
@@ -23,13 +23,13 @@ If a new outage catches such a fetch of the last page, no size is invented until
 
 ## Tests
 The case `reads_that_waited_through_an_outage_give_zeros_for_an_append`, which failed in three runs of four before, `the_mark_of_an_answer_that_changes_the_size_does_not_show_that_it_has_cut_the_pages`, `pages_may_be_cut_until_the_call_that_changed_the_size_has_returned` and `a_cut_that_is_waited_for_no_more_is_not_taken_to_be_over`.
-`mount_that_is_cut_off_again_behind_a_fetch_misses_a_synced_append` failed without the exception. `mount_that_is_cut_off_again_behind_a_fetch_of_the_last_page_misses_a_synced_append` is expected to fail.
+`mount_that_is_cut_off_again_behind_a_fetch_misses_a_synced_append` fails without that look at the stack. `mount_that_is_cut_off_again_behind_a_fetch_of_the_last_page_misses_a_synced_append` is expected to fail.
 
 ## Attack
 Readers followed files by `read`, `sendfile`, `stat` and mappings, through descriptors of both kinds, while both mounts appended to them and truncated them, beside `chmod` and through outages.
 No read that overlapped no truncate gave zeros or ended short. None failed, but for mappings beside a truncate, which were not judged.
-The exception for earlier pages made [H76](H76-size-invented-under-a-cut.md).
+Our first way to invent a size behind a fetch of earlier pages made H76.
 
 ## Verdict
-The zeros are fixed, also on [an ordinary user's mount](W36-ordinary-users-sizes.md). The missed append is mended behind a fetch of earlier pages. It is open behind a fetch of the last page, and behind a `truncate`. A size that is invented under a pending cut must fail the fetch that holds the cut up, and our try at that failed too many.
+The zeros are fixed, also on [an ordinary user's mount](W36-ordinary-users-sizes.md). The missed append is mended behind a fetch of earlier pages, on a mount that may read kernel stacks. It is open behind a fetch of the last page, and behind a `truncate`. A size that is invented under a pending cut must fail the fetch that holds the cut up, and our try at that failed too many.
 Behind a `truncate`, the size [could not be taken back](H71-invented-size-behind-a-truncate.md). We know of nothing more to try.

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use baton_protocol::{Inode, Tick};
 
-use crate::size::{Mark, Size};
+use crate::size::Size;
 
 pub struct Pages {
     size: Size,
@@ -309,16 +309,6 @@ impl Pages {
     pub fn in_step_since(&self, cover: &Range<Tick>, now: Tick) -> Option<Tick> {
         (self.lags == 0 && !self.may_be_behind(cover, now))
             .then(|| cover.start.max(self.lagged_until))
-    }
-
-    /// As [`Size::before_inventing`], but `None` while a cut is to come first, since a fetch of its page would
-    /// have to fail. A cut that waits for fetches of earlier pages may take as long as an outage, so it does not count.
-    pub fn before_inventing(&self, page: u64) -> Option<(u64, Mark)> {
-        let waits_elsewhere = |cut: u64| {
-            self.has_fetches() && self.fetches.iter().all(|it| it.end <= cut - cut % page)
-        };
-        let may_invent = self.size.own_cut_below(u64::MAX).is_none_or(waits_elsewhere);
-        self.size.before_inventing().filter(|_| may_invent)
     }
 
     pub fn start_fetch(&mut self, bytes: Range<u64>) {

@@ -431,11 +431,11 @@ impl Size {
         }
     }
 
-    /// `None` if the kernel is sure to believe an invented size already. Otherwise the least size that
+    /// `None` if the kernel is sure to believe an invented size already, or a cut is to come first. Otherwise the least size that
     /// it may believe, from which on its pages must be dropped, and a mark for [`Size::start_inventing`].
-    pub(crate) fn before_inventing(&self) -> Option<(u64, Mark)> {
-        (!self.believes_invention() && !self.is_inventing)
-            .then_some((self.at_least, Mark(self.ends_told)))
+    pub fn before_inventing(&self) -> Option<(u64, Mark)> {
+        let must_wait = self.is_inventing || self.own_cut_below(u64::MAX).is_some();
+        (!self.believes_invention() && !must_wait).then_some((self.at_least, Mark(self.ends_told)))
     }
 
     fn believes_invention(&self) -> bool {
@@ -538,6 +538,20 @@ impl Size {
         let may_change = !self.is_surely(size);
         let call = self.own_calls.iter_mut().find(|(it, _)| *it == thread);
         call.into_iter().for_each(|(_, cut)| *cut = may_change.then_some(size));
+    }
+
+    /// Our own threads that may be about to cut the pages, and a mark for [`Size::has_cut`].
+    pub fn own_cutters(&self) -> (Vec<u32>, Mark) {
+        let cutters = self.own_calls.iter().filter_map(|(thread, cut)| cut.map(|_| *thread));
+        (cutters.collect(), Mark(self.ends_told))
+    }
+
+    /// The thread has been seen past its cut. That says nothing of an answer that it has had since the mark.
+    pub fn has_cut(&mut self, thread: u32, began: Mark) {
+        if began == Mark(self.ends_told) {
+            let call = self.own_calls.iter_mut().find(|(it, _)| *it == thread);
+            call.into_iter().for_each(|(_, cut)| *cut = None);
+        }
     }
 
     pub fn is_surely(&self, size: u64) -> bool {
@@ -657,6 +671,21 @@ mod tests {
         assert_eq!([100, 101].map(|end| size.cut_below(end)), [None, Some(100)]);
         size.end_own_call(7);
         assert_eq!(size.cut_below(101), None);
+    }
+
+    #[test]
+    fn a_look_at_a_thread_ends_only_the_cut_of_an_earlier_answer() {
+        let mut size = Size::new(&inode(1, 300));
+        size.start_own_call(7);
+        let [first, second] = [200, 100].map(|told| {
+            size.may_be_cut_by(7, told);
+            size.told(&inode(1, told));
+            size.own_cutters().1
+        });
+        size.has_cut(7, first);
+        assert_eq!((size.own_cutters().0, size.before_inventing()), (vec![7], None));
+        size.has_cut(7, second);
+        assert!(size.cut_below(u64::MAX).is_none() && size.before_inventing().is_some());
     }
 
     #[test]

@@ -1,10 +1,15 @@
-//! Where in the kernel a sleeping thread is. This is the mount's one reader of kernel stacks.
+//! Where in the kernel a thread is that has no processor. This is the mount's one reader of kernel stacks.
 //!
 //! It knows functions by name, so the mount first tries it on a thread of its own.
 
+use std::time::Duration;
+
 use baton_kernel_cache::duties::Position;
 
-use super::processes::read_about;
+use super::processes::{self, Activity, read_about};
+
+/// A call that holds write-backs back lets go of them in far less processor time.
+const TIME_TO_LET_GO: Duration = Duration::from_millis(5);
 
 /// The thread's kernel stack, innermost function first. That of a running thread may be cut short.
 fn stack_of_sleeper(thread: u32) -> Result<String, Position> {
@@ -38,6 +43,11 @@ pub fn changes_attributes(thread: u32) -> bool {
     stack_of_sleeper(thread).is_ok_and(|stack| stack.contains("notify_change"))
 }
 
+/// Whether a thread that has taken in a new size has cut the pages there, and is waiting to drop the others.
+pub fn is_past_its_cut(thread: u32) -> bool {
+    stack_of_sleeper(thread).is_ok_and(|stack| stack.contains("invalidate_inode_pages2"))
+}
+
 /// Whether a walk has found no name in the kernel's cache, and is waiting for the lock to ask us.
 pub fn waits_to_look_up(thread: u32) -> bool {
     stack_of_sleeper(thread).is_ok_and(|stack| is_before_lookup(&stack))
@@ -58,4 +68,38 @@ pub fn would_have_shown_its_wait(thread: u32) -> Option<bool> {
 
 fn is_before_lookup(stack: &str) -> bool {
     (stack.contains("lookup_slow") || stack.contains("walk_component")) && !stack.contains("fuse_")
+}
+
+/// The threads that wanted a processor in a place where they hold some file's write-backs back, and
+/// the processor time that each had had. Nothing shows of which file.
+pub struct StarvedHolders(Vec<(u32, Duration)>);
+
+impl StarvedHolders {
+    pub fn find() -> StarvedHolders {
+        let is_starved_holder = |thread: &u32| {
+            processes::activity(*thread) == Some(Activity::Runnable)
+                && read_about(*thread, "stack").is_some_and(|it| holds_write_backs_back(&it))
+        };
+        let holders = processes::other_threads().filter(is_starved_holder);
+        StarvedHolders(
+            holders.filter_map(|it| Some((it, processes::processor_time(it)?))).collect(),
+        )
+    }
+
+    /// Whether one of them may not have let go yet, and is waiting for nothing but a processor.
+    pub fn are_left(&mut self) -> bool {
+        self.0.retain(|(thread, had)| {
+            processes::time_unless_past(*thread, || false)
+                .is_some_and(|it| it < *had + TIME_TO_LET_GO)
+        });
+        !self.0.is_empty()
+    }
+}
+
+/// A truncate does so until it has taken its answer in. The others have let go before their request.
+fn holds_write_backs_back(stack: &str) -> bool {
+    let has = |functions: &[&str]| functions.iter().any(|it| stack.contains(it));
+    has(&["fuse_set_nowrite", "fuse_release_nowrite", "fuse_sync_writes"])
+        || has(&["fuse_do_setattr"]) && has(&["do_truncate"])
+        || has(&["fuse_fsync", "fuse_flush"]) && !has(&["request"])
 }

@@ -129,13 +129,17 @@ impl Revocations {
                     true => UNKNOWN_HOLDER_PATIENCE,
                     false => LOCK_PATIENCE,
                 };
-                let is_sure = this.caches.until_released_and_written_back(node, patience).await;
+                let is_sure =
+                    this.caches.until_released_and_written_back(node, patience, is_last).await;
                 if is_sure || is_last {
                     return is_sure;
                 }
                 let pause = this.pause(node);
-                let passed =
-                    this.caches.until_released_and_written_back(node, UNKNOWN_HOLDER_PATIENCE);
+                let passed = this.caches.until_released_and_written_back(
+                    node,
+                    UNKNOWN_HOLDER_PATIENCE,
+                    false,
+                );
                 is_holder_stuck = !passed.await;
                 drop(pause);
                 began = this.in_hand.lock().now();

@@ -57,6 +57,8 @@ pub struct Caches {
     inode_probe: Option<InodeProbe>,
     side_door: Option<SideDoor>,
     write_backs: Option<Arc<WriteBacks>>,
+    /// Otherwise `/proc` may have other numbers for threads than we have.
+    sees_callers: bool,
     ledger: Mutex<Ledger>,
     offered: OnceLock<Offered>,
     /// Notified whenever a chore has got further.
@@ -88,6 +90,7 @@ impl Caches {
             inode_probe: session.inode_probe(),
             side_door: session.side_door(),
             write_backs: session.write_backs(),
+            sees_callers: session.abilities().sees_callers,
             ledger: Mutex::new(Ledger::new()),
             offered: OnceLock::new(),
             woken: Notify::new(),

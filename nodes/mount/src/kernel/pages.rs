@@ -15,6 +15,7 @@ use tokio::time::timeout;
 
 use super::{Caches, LOCK_PATIENCE, UNKNOWN_HOLDER_PATIENCE};
 use crate::caller::processes::NamedThread;
+use crate::caller::stacks::StarvedHolders;
 use crate::convert::Result;
 use crate::threads::{Pool, on_a_new_thread};
 
@@ -154,7 +155,8 @@ impl Caches {
     pub async fn until_collected(&self, node: NodeId) -> Result<()> {
         let mut released = Ok(());
         if let Some(write_backs) = self.write_backs.clone() {
-            let wait = move || write_backs.wait_for_release(node, UNKNOWN_HOLDER_PATIENCE);
+            let wait =
+                move || write_backs.wait_for_release(node, UNKNOWN_HOLDER_PATIENCE, || false);
             released = Pool::Pages.run(wait).await.unwrap_or(Err(Errno::IO));
         }
         self.until_written_back(node).await;
@@ -259,17 +261,23 @@ impl Caches {
     ///
     /// Returns false if some may be left. The file's lock then has a holder that makes no request: as a
     /// rule a write, a rename or a truncate that has had its answer. Those hold nothing back, and may be
-    /// waiting for our caller.
+    /// waiting for our caller. One that wants a processor is not, so the `is_last` try outwaits it.
     pub async fn until_released_and_written_back(
         self: &Arc<Self>,
         node: NodeId,
         patience: Duration,
+        is_last: bool,
     ) -> bool {
         let Some(write_backs) = self.write_backs.clone() else { return true };
         let (caches, (says, is_done)) = (self.clone(), oneshot::channel());
         on_a_new_thread(move || {
             caches.pages(node, Pages::start_notice);
-            let released = write_backs.wait_for_release(node, patience);
+            let mut holders = None;
+            let released = write_backs.wait_for_release(node, patience, || {
+                is_last
+                    && caches.sees_callers
+                    && holders.get_or_insert_with(StarvedHolders::find).are_left()
+            });
             let written_back = write_backs.wait_for(&[node].into());
             caches.pages(node, Pages::end_notice);
             _ = says.send(released.and(written_back).is_ok());

@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use super::errands::this_thread;
 use super::{Caches, LOCK_PATIENCE};
-use crate::caller::processes;
+use crate::caller::{processes, stacks};
 use crate::convert;
 use crate::threads::Pool;
 
@@ -433,6 +433,19 @@ impl Caches {
         outcome
     }
 
+    /// After its cut such a call drops all other pages, and so waits for every fetch, however slow.
+    /// Only its stack shows that it has got that far.
+    fn look_for_own_cuts(&self, node: NodeId) {
+        let if_held_up = |it: &mut Pages| it.has_fetches().then(|| it.size().own_cutters());
+        if self.sees_callers
+            && let Some((threads, began)) = self.pages(node, if_held_up)
+        {
+            for thread in threads.into_iter().filter(|it| stacks::is_past_its_cut(*it)) {
+                self.size(node, |size| size.has_cut(thread, began));
+            }
+        }
+    }
+
     /// Returns once the size may be raised to this. A cut waits for every page that is locked.
     pub async fn until_cut(&self, node: NodeId, end: u64) {
         let mut since = Instant::now();
@@ -452,7 +465,10 @@ impl Caches {
             }
             pages.size().cut_below(end).is_some()
         });
-        self.this.upgrade().filter(|_| must_wait).inspect(|this| this.follow_late_cut(node));
+        if let Some(this) = self.this.upgrade().filter(|_| must_wait) {
+            this.follow_late_cut(node);
+            this.look_for_own_cuts(node);
+        }
         must_wait
     }
 
@@ -488,8 +504,8 @@ impl Caches {
 
     /// Makes the kernel believe that the file goes on, so that a read at its end has to ask us.
     pub async fn invent_a_size(self: &Arc<Self>, node: NodeId) {
-        let page = page_size() as u64;
-        let Some((least, began)) = self.pages(node, |it| it.before_inventing(page)) else { return };
+        self.look_for_own_cuts(node);
+        let Some((least, began)) = self.size(node, |size| size.before_inventing()) else { return };
         self.forget_attrs(node);
         // An `lseek` to the end has the inode's lock from before it asks until it has taken the size.
         // So may a call that waits for the cluster, and then none is left that has had its answer.
@@ -508,6 +524,7 @@ impl Caches {
         _ = futures::join!(passed, dropped);
         let this = self.clone();
         let invent = move |caches: &Caches| {
+            let page = page_size() as u64;
             let start = |it: &mut Size| {
                 caches.withdraw_offer(node).then(|| it.start_inventing(began, page))?
             };
