@@ -45,11 +45,26 @@ const NEVER: u64 = u64::MAX;
 type Entry = [AtomicU64; 3];
 
 #[derive(Clone, Copy)]
-struct Table {
+pub(crate) struct Table {
     last_sign: &'static AtomicU64,
     used: &'static AtomicU64,
     entries: &'static [Entry],
     offers: Offers,
+}
+
+impl Table {
+    pub(crate) fn new() -> io::Result<Table> {
+        let (head, rest) = sys::shared_words(4 + 6 * FILES_MAX)?.split_at(4);
+        let ((entries, offers), used) = (rest.as_chunks().0.split_at(FILES_MAX), &head[1]);
+        let offers = Offers { decisions: &head[2], has_news: &head[3], used, offers };
+        Ok(Table { last_sign: &head[0], used, entries, offers })
+    }
+
+    /// All files that have a post, and some that have had one, each with the size that is offered for it.
+    pub(crate) fn files(self) -> impl Iterator<Item = (NodeId, Option<u64>)> {
+        let posts = self.entries.iter().zip(self.offers.in_use());
+        posts.map(|([node, ..], offer)| (NodeId(node.load(SeqCst)), Offers::size(offer)))
+    }
 }
 
 pub struct Deputy {
@@ -69,11 +84,7 @@ fn now() -> u64 {
 
 impl Deputy {
     /// Something else must abort the connection if we die, since the deputy's tasks may be waiting for us.
-    pub(crate) fn start(kernel: &Kernel) -> io::Result<Deputy> {
-        let (head, rest) = sys::shared_words(4 + 6 * FILES_MAX)?.split_at(4);
-        let ((entries, offers), used) = (rest.as_chunks().0.split_at(FILES_MAX), &head[1]);
-        let offers = Offers { decisions: &head[2], has_news: &head[3], used, offers };
-        let table = Table { last_sign: &head[0], used, entries, offers };
+    pub(crate) fn start(kernel: &Kernel, table: Table) -> io::Result<Deputy> {
         let mut duty = Duty {
             table,
             writers: Writers::new(TASKS_MAX),

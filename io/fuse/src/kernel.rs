@@ -154,6 +154,12 @@ impl Kernel {
         notice
     }
 
+    /// The answer with which this request fails as it would once the connection has ended.
+    pub(crate) fn refusal_of(request: &[u8]) -> [u8; 16] {
+        let id = request[8..].first_chunk().map_or(0, |id| u64::from_ne_bytes(*id));
+        header(-Errno::NOTCONN.raw_os_error(), id, 0)
+    }
+
     /// Whether the kernel has queued a request that no thread has read yet.
     pub fn has_unread_requests(&self) -> bool {
         let mut device = [PollFd::new(&self.device, PollFlags::IN)];

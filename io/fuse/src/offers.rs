@@ -75,6 +75,10 @@ impl Offers {
         &self.offers[..self.used.load(SeqCst) as usize]
     }
 
+    pub(crate) fn size([_, word, _]: &Offer) -> Option<u64> {
+        Some(word.load(SeqCst) & SIZE).filter(|size| *size > 0)
+    }
+
     /// Returns whether the offer is due, and has no task yet.
     pub(crate) fn begin([_, word, due]: &Offer, now: u64) -> bool {
         let is_due = |it| (1..=SIZE).contains(&it) && due.load(SeqCst) <= now;

@@ -8,6 +8,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
 use crate::attach::{self, MountError, MountOptions};
+use crate::deputy::Table;
 use crate::handshake::{BUFFER, shake_hands};
 use crate::inode_probe::LOCK_XATTR;
 use crate::loop_device::LoopDevice;
@@ -36,6 +37,8 @@ pub struct Session {
     inode_probe: Option<InodeProbe>,
     /// For want of an inode probe, or when that fails.
     side_door: Option<SideDoor>,
+    /// What the watchdog and the deputy know of the files.
+    table: Option<Table>,
     queue: Arc<Queue>,
     device: Option<(u32, u32)>,
     requests: AtomicU64,
@@ -60,13 +63,14 @@ impl Session {
         let inode_probe = InodeProbe::new(mountpoint, kernel.root);
         let side_door =
             SideDoor::new(kernel.clone(), loop_device.as_ref().map(|it| it.path.clone()));
+        let table = watchdog::start(&kernel, mountpoint).ok();
         let abilities = Abilities {
             shortens_files: inode_probe.is_some() || side_door.is_some(),
             prunes: kernel.notify(Notice::Prune(&[])),
             probes_inodes: inode_probe.is_some(),
             sees_callers: abilities::proc_is_of_our_pid_namespace(),
             numbers_every_caller: abilities::is_in_the_first_pid_namespace(),
-            aborts_when_killed: watchdog::start(&kernel, mountpoint).is_ok(),
+            aborts_when_killed: table.is_some(),
             ..offered
         };
         let write_backs = WriteBacks::new(kernel.clone());
@@ -87,6 +91,7 @@ impl Session {
             write_backs,
             inode_probe,
             side_door,
+            table,
             requests,
             watch,
         })
@@ -98,7 +103,7 @@ impl Session {
 
     /// Starts a process, so it is called once, and early. `None` unless the connection is aborted when we die.
     pub fn start_deputy(&self) -> Option<Deputy> {
-        self.abilities.aborts_when_killed.then(|| Deputy::start(&self.kernel).ok())?
+        Deputy::start(&self.kernel, self.table?).ok()
     }
 
     pub fn queue(&self) -> Arc<Queue> {

@@ -127,7 +127,16 @@ pub fn with_only(
     descriptor: OwnedFd,
     work: impl FnOnce(OwnedFd) + Send + 'static,
 ) -> io::Result<()> {
-    let (kept, (tell, outcome)) = (descriptor.as_raw_fd() as u32, std::sync::mpsc::channel());
+    with_only_these([descriptor], |[descriptor]| work(descriptor))
+}
+
+fn with_only_these<const N: usize>(
+    descriptors: [OwnedFd; N],
+    work: impl FnOnce([OwnedFd; N]) + Send + 'static,
+) -> io::Result<()> {
+    let kept = descriptors.each_ref().map(|it| it.as_raw_fd() as u32);
+    let (mut in_order, (tell, outcome)) = (kept, std::sync::mpsc::channel());
+    in_order.sort_unstable();
     let close = |first: u32, last: u32, flags: u32| {
         // SAFETY: it closes only copies, in a table that no other thread has.
         match unsafe { libc::syscall(libc::SYS_close_range, first, last, flags) } {
@@ -136,13 +145,17 @@ pub fn with_only(
         }
     };
     std::thread::Builder::new().spawn(move || {
-        let unshared = close(kept + 1, u32::MAX, libc::CLOSE_RANGE_UNSHARE);
+        let unshared = close(in_order[N - 1] + 1, u32::MAX, libc::CLOSE_RANGE_UNSHARE);
         let has_own_table = unshared.is_ok();
         let _ = tell.send(unshared);
         if has_own_table {
-            let _ = close(3, kept.saturating_sub(1), 0);
-            // SAFETY: this copy is open, and nothing else owns it.
-            work(unsafe { OwnedFd::from_raw_fd(kept as i32) });
+            let mut first = 3;
+            for next in in_order {
+                let _ = close(first, next.saturating_sub(1), 0);
+                first = next + 1;
+            }
+            // SAFETY: these copies are open, and nothing else owns them.
+            work(kept.map(|it| unsafe { OwnedFd::from_raw_fd(it as i32) }));
         }
     })?;
     outcome.recv().map_err(io::Error::other)?
@@ -206,15 +219,15 @@ pub fn write_with_unreadable_byte(device: &impl AsRawFd, bytes: &[u8]) -> Result
     }
 }
 
-/// Leaves a tiny process behind that runs `last_act` when this one dies. Its only descriptor is the
-/// one given, as number 0. It is a fork of many threads, so `last_act` may neither allocate nor lock.
+/// Leaves a tiny process behind that runs `last_act` when this one dies. Its only descriptors are the
+/// two given, as numbers 0 and 1. It is a fork of many threads, so `last_act` may neither allocate nor lock.
 pub fn when_we_die(
-    descriptor: OwnedFd,
-    last_act: impl FnOnce(BorrowedFd) + Send + 'static,
+    descriptors: [OwnedFd; 2],
+    last_act: impl FnOnce([BorrowedFd; 2]) + Send + 'static,
 ) -> io::Result<()> {
     // The child is told when the thread that forked it ends, so that thread does nothing else.
     // Nor does it share our descriptors: the last thread that does must close them, and may wait.
-    with_only(descriptor, |descriptor| {
+    with_only_these(descriptors, |descriptors| {
         let parent = std::process::id() as libc::pid_t;
         let status =
             std::fs::read_link("/proc/self").map(|it| format!("/proc/{}/status", it.display()));
@@ -228,23 +241,26 @@ pub fn when_we_die(
                 libc::sigprocmask(libc::SIG_BLOCK, &signals, std::ptr::null_mut());
                 libc::setsid();
                 libc::prctl(libc::PR_SET_NAME, c"fuse-watchdog".as_ptr());
-                libc::dup2(descriptor.as_raw_fd(), 0);
-                libc::syscall(libc::SYS_close_range, 1, u32::MAX, 0);
-                libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGUSR1);
+                libc::dup2(descriptors[0].as_raw_fd(), 0);
+                libc::dup2(descriptors[1].as_raw_fd(), 1);
+                libc::syscall(libc::SYS_close_range, 2, u32::MAX, 0);
+                // This signal also wakes it if it has been stopped. Others may send it too.
+                libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGCONT);
                 libc::sigemptyset(&mut signals);
-                libc::sigaddset(&mut signals, libc::SIGUSR1);
+                libc::sigaddset(&mut signals, libc::SIGCONT);
+                let mut signal: libc::siginfo_t = std::mem::zeroed();
                 let second = libc::timespec { tv_sec: 1, tv_nsec: 0 };
                 while libc::getppid() == parent
                     && !is_dumping_core(&status)
-                    && libc::sigtimedwait(&signals, std::ptr::null_mut(), &second) < 0
-                {
-                }
-                last_act(BorrowedFd::borrow_raw(0));
+                    && (libc::sigtimedwait(&signals, &mut signal, &second) < 0
+                        || signal.si_pid() != parent)
+                {}
+                last_act([BorrowedFd::borrow_raw(0), BorrowedFd::borrow_raw(1)]);
                 libc::_exit(0);
             }
             child
         };
-        drop(descriptor);
+        drop(descriptors);
         if let Some(child) = Pid::from_raw(child.max(0)) {
             let wait = || rustix::process::waitpid(Some(child), WaitOptions::empty());
             let _ = rustix::io::retry_on_intr(wait);

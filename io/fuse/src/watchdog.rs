@@ -4,36 +4,115 @@
 //! notice may be waiting, beyond the reach of `SIGKILL`, for a lock held by a request that we will
 //! now never answer. It would keep the descriptor open for ever, and with it hang the mount's
 //! users and every `sync` on the machine. After a crash it would keep the process from ending at all.
+//!
+//! An abort leaves the cached pages, which mappings and `sendfile` would go on using for ever. A recent
+//! kernel takes no notice after it, so the watchdog first has them dropped, by tasks that may wait.
 
 use std::ffi::{CStr, CString};
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::os::unix::ffi::OsStringExt;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, UnmountFlags};
+use rustix::process::{Pid, WaitOptions};
+use rustix::time::Timespec;
 
 use crate::attach::device_of;
-use crate::{Kernel, NodeId, sys};
+use crate::deputy::Table;
+use crate::handshake::BUFFER;
+use crate::sys::Writers;
+use crate::{ALL_PAGES, Kernel, NodeId, sys};
 
-/// Fails if we have no way to abort the connection.
-pub(crate) fn start(kernel: &Kernel, mountpoint: &Path) -> io::Result<()> {
+const TASKS_MAX: usize = 256;
+/// If no task ends for so long, all are waiting for requests that only the abort will end.
+const TASK_PATIENCE: Duration = Duration::from_millis(250);
+const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
+
+/// Returns the table of the files that it will see to. Fails if we have no way to abort the connection.
+pub(crate) fn start(kernel: &Kernel, mountpoint: &Path) -> io::Result<Table> {
     let device @ (major, minor) = device_of(rustix::fs::CWD, mountpoint)?;
-    match open_abort_switch(major << 20 | minor) {
-        Ok(switch) => sys::when_we_die(switch, |switch| _ = rustix::io::write(switch, b"1")),
+    let (switch, path) = match open_abort_switch(major << 20 | minor) {
+        Ok(switch) => (switch, None),
         // Whoever could hide the root can also unmount by force, even in a user namespace.
         Err(_) if kernel.root != NodeId::ROOT => {
             let path = CString::new(std::path::absolute(mountpoint)?.into_os_string().into_vec())?;
-            sys::when_we_die(kernel.device.try_clone()?, move |connection| {
-                let _ = abort_by_unmounting(connection, &path, device);
-                // Freeing it could wait for a lock that another thread held at the fork.
-                std::mem::forget(path)
-            })
+            (kernel.device.try_clone()?, Some(path))
         }
-        Err(error) => Err(error.into()),
+        Err(error) => return Err(error.into()),
+    };
+    // Beside a clone, the requests that we have read fail when our own descriptor closes.
+    let connection =
+        sys::clone_connection(&kernel.device).or_else(|_| kernel.device.try_clone())?;
+    rustix::io::ioctl_fionbio(&connection, true)?;
+    let (table, mut drops) = (Table::new()?, Drops::new());
+    sys::when_we_die([switch, connection], move |[switch, connection]| {
+        drops.run(connection, table.files());
+        _ = match &path {
+            Some(path) => abort_by_unmounting(connection, path, device),
+            None => rustix::io::write(switch, b"1").map(drop),
+        };
+        drops.run(connection, std::iter::empty());
+        // Freeing them could wait for a lock that another thread held at the fork.
+        std::mem::forget((path, drops))
+    })?;
+    Ok(table)
+}
+
+/// A file, and the size that has been [offered](crate::Offers) for it.
+type File = (NodeId, Option<u64>);
+
+struct Drops {
+    writers: Writers<File>,
+    tasks: [Option<Pid>; TASKS_MAX],
+    request: Vec<u8>,
+}
+
+impl Drops {
+    fn new() -> Drops {
+        let (writers, request) = (Writers::new(TASKS_MAX), vec![0; BUFFER]);
+        Drops { writers, tasks: [None; TASKS_MAX], request }
+    }
+
+    /// Returns once all tasks have ended, or are stuck. Meanwhile it fails every request, as the abort will.
+    fn run(&mut self, connection: BorrowedFd, files: impl Iterator<Item = File>) {
+        let (mut files, mut last_end) = (files.peekable(), Instant::now());
+        loop {
+            for (at, task) in self.tasks.iter_mut().enumerate().filter(|(_, it)| it.is_none()) {
+                let Some(file) = files.peek() else { break };
+                *task = self.writers.start(at, connection, (Drops::see_to, *file));
+                files.next_if(|_| task.is_some());
+            }
+            let requests = PollFd::new(&connection, PollFlags::IN);
+            _ = poll(&mut [requests], Some(&LOOK_EVERY));
+            match rustix::io::read(connection, &mut self.request[..]) {
+                Ok(_) => _ = rustix::io::write(connection, &Kernel::refusal_of(&self.request)),
+                // The connection has ended, and no longer lets us sleep.
+                Err(Errno::NODEV) => _ = poll(&mut [], Some(&LOOK_EVERY)),
+                Err(_) => {}
+            }
+            while let Ok(Some((ended, _))) = rustix::process::wait(WaitOptions::NOHANG) {
+                self.tasks.iter_mut().for_each(|task| _ = task.take_if(|it| *it == ended));
+                last_end = Instant::now();
+            }
+            let is_done = files.peek().is_none() && self.tasks.iter().all(Option::is_none);
+            if is_done || last_end.elapsed() > TASK_PATIENCE {
+                return;
+            }
+        }
+    }
+
+    /// As the deputy does. With the greater size, a read at the file's old end has to ask, and fails.
+    fn see_to((node, size): File, connection: BorrowedFd) {
+        let dropped = rustix::io::write(connection, &Kernel::notice_of_pages(node, &ALL_PAGES));
+        if let (Ok(_), Some(size)) = (dropped, size) {
+            _ = rustix::io::write(connection, &Kernel::notice_of_lock(node));
+            _ = sys::write_with_unreadable_byte(&connection, &Kernel::notice_of_size(node, size));
+        }
     }
 }
 
@@ -43,14 +122,14 @@ fn abort_by_unmounting(
     path: &CStr,
     device: (u32, u32),
 ) -> Result<(), Errno> {
-    // It gets the lowest free number, which is 1.
+    // It gets the lowest free number, which is 2.
     let root = rustix::fs::open(path, OFlags::PATH, Mode::empty())?;
     let has_our_number = device_of(&root, c"")? == device;
     // Once the connection has ended, another mount may have got our place and our number.
     let has_ended =
         poll(&mut [PollFd::new(&connection, PollFlags::empty())], Some(&Default::default()))? > 0;
     if has_our_number && !has_ended {
-        rustix::mount::unmount(c"/proc/self/fd/1", UnmountFlags::FORCE)?;
+        rustix::mount::unmount(c"/proc/self/fd/2", UnmountFlags::FORCE)?;
     }
     Ok(())
 }

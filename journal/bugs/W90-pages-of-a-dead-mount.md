@@ -1,0 +1,26 @@
+# W90. A dead mount went on showing its pages
+
+A tester of the mount found it. It is fixed for a mount whose watchdog outlives it.
+
+## How it showed
+A mount's process was killed, and another mount replaced and synced a file that was open there. `read` failed, but `sendfile`, `splice` and a mapping gave the old bytes for as long as anybody looked, and `sendfile` ended at the old size.
+
+## Cause
+Those calls use the kernel's pages and size without a request, and an abort of the connection leaves both. [The deputy](W22-frozen-mount.md) dies with its mount, and the watchdog only aborted.
+
+## Fix
+The watchdog now has the deputy's table and a clone of the connection. Before it aborts, it starts a task for each file, which drops the pages and gives the kernel the size that was offered to the deputy.
+Meanwhile it fails every request with `ENOTCONN`, so that no drop waits for a dirty page and no caller for the abort. It aborts once all tasks have ended, or none has for 0.25 s. The abort frees those, and their drops go on.
+
+## Cost
+A mapping on a dead mount gives `SIGBUS` at its next use, also if nobody has changed its file, and so does a program that runs from there. The abort comes up to 0.25 s after the last drop.
+The watchdog's clone keeps the connection open, so the mount's death now wakes a watchdog that was stopped, and callers wait for one whose control group is frozen.
+`FIONREAD` there shows an invented size. If the watchdog is killed during those moments, its tasks can be stuck as the deputy's can ([H23](H23-killed-with-its-watchdog.md)).
+
+## What is left
+- `umount -f` aborts the connection of a living mount. The watchdog then sends its notices all the same, but Linux 7.3 refuses them. `POSIX_FADV_DONTNEED` would need a descriptor, which can no longer be opened, and skips mapped pages.
+- If the watchdog is killed too, or the mount had no way to start one, nothing of ours runs.
+- No size is offered for a file that is open with `O_APPEND` ([W3](W3-reads-that-do-not-ask.md)).
+
+## Tests
+The case `killed_mount_shows_replaced_bytes`. `mount_that_is_unmounted_by_force_shows_replaced_bytes` is expected to fail.
