@@ -7,13 +7,13 @@
 The path was only made absolute, as `/film/../film`. The mount followed it again before it answered requests, and so waited for itself.
 
 ## Fix
-Each `..` is resolved before mounting. A symbolic link whose own target leads through the mountpoint is not.
+Each `..` and each symbolic link is resolved before mounting, once any dead mount has been cleared away. The first fix left links out, which we found by reading.
 
 ## Cost
 None.
 
 ## Test
-The case `mount_is_named_by_a_path_through_itself`.
+The cases `mount_is_named_by_a_path_through_itself` and `mount_is_named_by_a_link_through_itself`.
 
 ## Attack
 Mountpoints named `.`, `..`, `m/sub/..`, `../m/../m/` and `link/../m` were each mounted where Linux resolves them, and unmounted again. One through a missing directory failed at once.

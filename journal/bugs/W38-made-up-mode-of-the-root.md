@@ -13,11 +13,20 @@ Mode 0 also kept the trial itself out, and that counted as a success. So on [Lin
 Before its first caller is told the root's attributes, the mount has the kernel ask until it sees that it has the true mode and owner (`nodes/mount/src/kernel/root.rs`). The trial is given a mode that lets it in,
 which no caller meets for the same reason. A mount still starts without waiting for the root's server.
 
+That first fix let the caller go on after 10 s, after an error, or if the mount could not reach its root, and root's mount then let anybody in. We found that by reading.
+Now the caller waits for as long as it takes, or gets the error. The timer was there for a mount that takes its own calls for a caller's, and such a mount now finds that out by asking itself.
+The made-up mode is 700, and its owner is the mount's user.
+
+## Still open
+A mount that cannot reach its root, as after `umount -l`, or that does not know its own calls, has no proof. If a notice overtakes its very first answer, the made-up mode judges that call.
+Only the mount's own user gets in then. To fail until there is a proof would make such a mount useless for good, and no notice sets a mode.
+
 ## Cost
-A few requests, once for each mount. The first caller goes on without that proof if the mount cannot reach its own root, or has not done so in 10 s.
+A few requests, once for each mount. The first caller waits while the path to the mountpoint is held up.
 
 ## Tests
 The cases `first_call_on_a_mount_meets_a_made_up_mode` and `ordinary_users_mount_trusts_notices_that_take_no_lock`.
+`first_call_on_a_mount_that_is_slow_to_reach_its_root` and `first_call_on_a_detached_mount_is_let_in` are for the timer and the mode, and `first_call_on_a_detached_mount_is_kept_out` is expected to fail.
 The second showed that the cases' imitation of those kernels had stopped working, since notices are no longer sent by `writev`. It is mended, and L8's case passes with it.
 
 ## Attack

@@ -8,6 +8,7 @@ use std::ffi::CString;
 use std::io::{self, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -90,6 +91,19 @@ pub(crate) fn prepare_mountpoint(mountpoint: &Path) -> io::Result<()> {
         unmount(mountpoint)?;
     }
     if mountpoint.metadata()?.is_dir() { Ok(()) } else { Err(Errno::NOTDIR.into()) }
+}
+
+/// Prepares the mountpoint, and returns its path without links or `..`. Those can lead through the mount
+/// itself, and a mount that followed them would wait for its own answer.
+pub fn resolve_mountpoint(given: &Path) -> Result<PathBuf, MountError> {
+    let resolve = || {
+        prepare_mountpoint(given)?;
+        let real = given.canonicalize()?;
+        // The text of a link in `/proc` may be a path of another mount namespace.
+        let inode = |it: &Path| it.metadata().map(|it| (it.dev(), it.ino())).ok();
+        Ok(if inode(&real) == inode(given) { real } else { given.into() })
+    };
+    resolve().map_err(|error| MountError::Mountpoint(given.into(), error))
 }
 
 fn mount(

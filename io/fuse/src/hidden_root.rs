@@ -79,10 +79,16 @@ fn placeholder() -> Attr {
     Attr { ino: 1, mode: libc::S_IFDIR | 0o755, nlink: 2, ..Attr::default() }
 }
 
+/// The kernel goes by these until it takes in the true ones, so they let only our own user in.
+fn made_up_root() -> Attr {
+    let (uid, gid) = (rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw());
+    Attr { mode: libc::S_IFDIR | 0o700, uid, gid, ..placeholder() }
+}
+
 fn answer_walk(kernel: &Kernel, request: &[u8]) {
     let Ok(header) = Header::decode(&mut Fields(request)) else { return };
     let reply = Reply::new(kernel.clone(), header.id, header.takes_a_reply());
-    let attr = placeholder();
+    let attr = made_up_root();
     match header.opcode {
         opcode::LOOKUP => reply.entry(&Entry {
             node: REAL_ROOT,

@@ -17,6 +17,14 @@ use crate::{NodeId, Timespec, hidden_root, sys};
 
 /// An extended attribute that no file has, and that [`Visited::pass_lock`] asks to remove.
 pub(crate) const LOCK_XATTR: &str = "system.fuse_lock";
+/// Another, which is empty for the mount itself. Linux checks no permission for either.
+pub(crate) const SELF_XATTR: &str = "system.fuse_self";
+
+/// Whether the mount at this path can tell this thread for its own. It cannot if a program in another pid
+/// namespace has mounted for it.
+pub fn knows_its_own_calls(mountpoint: &Path) -> bool {
+    rustix::fs::getxattr(mountpoint, SELF_XATTR, &mut [0u8; 0]).is_ok()
+}
 
 #[derive(Clone)]
 pub struct InodeProbe {

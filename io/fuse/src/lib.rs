@@ -32,11 +32,11 @@ mod wire;
 mod write_backs;
 
 pub use abilities::Abilities;
-pub use attach::{MountError, MountOptions, node_at, unmount};
+pub use attach::{MountError, MountOptions, node_at, resolve_mountpoint, unmount};
 pub use baton_kernel_cache::NodeId;
 pub use deputy::{Deputy, Post};
 pub use hidden_root::{ROOT_NAME, SideDoor};
-pub use inode_probe::{InodeProbe, Visited};
+pub use inode_probe::{InodeProbe, Visited, knows_its_own_calls};
 pub use kernel::{ALL_PAGES, Kernel, Notice};
 pub use last_fetches::{Fetch, Fetches};
 pub use offers::{Offers, Raising};

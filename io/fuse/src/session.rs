@@ -10,7 +10,7 @@ use rustix::io::Errno;
 use crate::attach::{self, MountError, MountOptions};
 use crate::deputy::Table;
 use crate::handshake::{BUFFER, shake_hands};
-use crate::inode_probe::LOCK_XATTR;
+use crate::inode_probe::{LOCK_XATTR, SELF_XATTR};
 use crate::loop_device::LoopDevice;
 use crate::request::{Header, OWN_FILE, opcode};
 use crate::sentinel::Sentinel;
@@ -228,6 +228,12 @@ impl Session {
                     if header.node == NodeId::ROOT && name == REQUEST_COUNT_XATTR =>
                 {
                     reply_with_count(reply, requests, size);
+                }
+                Ok(Operation::GetXattr { name, size: 0 }) if name == SELF_XATTR => {
+                    match header.caller.is_the_mount() {
+                        true => reply.count(0),
+                        false => reply.error(Errno::NODATA),
+                    }
                 }
                 Ok(Operation::RemoveXattr { name }) if name == LOCK_XATTR => {
                     reply.error(Errno::NODATA);

@@ -79,6 +79,7 @@ impl Mount {
         mut options: Options,
     ) -> Result<Mount, MountError> {
         options.kernel.name = "baton";
+        let at = &baton_fuse::resolve_mountpoint(at)?;
         let session = Arc::new(Session::mount(at, &options.kernel)?);
         lacks::report(session.abilities());
         options.client.write_through |= !session.abilities().hears_syncs;
@@ -110,6 +111,11 @@ impl Mount {
             sweeper,
             waits: file_system.waits(),
         })
+    }
+
+    /// Without links or `..`.
+    pub fn mountpoint(&self) -> &Path {
+        &self.mountpoint
     }
 
     pub fn client(&self) -> &Client {

@@ -4,34 +4,43 @@
 //! [trial](super::trial) do, and then checks permissions by the mode that it has.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use baton_fuse::{Caller, NodeId, apart};
+use baton_fuse::{Caller, Errno, NodeId, apart, knows_its_own_calls};
 use baton_protocol::Inode;
-use tokio::time::timeout;
 
 use super::Caches;
+use crate::convert::Result;
 use crate::threads::Pool;
 
 /// Each fails only if something else touches the inode at that very time.
 const ATTEMPTS: usize = 100;
-/// If a program in another pid namespace has mounted for us, we cannot tell our own request from
-/// a caller's, and it waits for itself.
-const PATIENCE: Duration = Duration::from_secs(10);
 
 impl Caches {
     /// Before the first caller is told the root's attributes, has the kernel ask until it has listened.
-    pub async fn show_root(self: &Arc<Self>, caller: Caller) {
+    pub async fn show_root(self: &Arc<Self>, caller: Caller) -> Result<()> {
         if self.root_is_shown.initialized() || caller.is_the_mount() {
-            return;
+            return Ok(());
         }
         let caches = self.clone();
-        let show = move || {
-            let root = caches.reach_somehow(NodeId::ROOT).ok()?;
-            (0..ATTEMPTS).find(|_| root.takes_in_its_rules() != Ok(false))
+        let show = move || apart(|| caches.ask_for_the_root());
+        let shown = async { Pool::Requests.run(show).await.unwrap_or(Err(Errno::IO)) };
+        self.root_is_shown.get_or_try_init(|| shown).await?;
+        Ok(())
+    }
+
+    /// A mount that cannot ask does without, since the made-up mode lets no other user in.
+    fn ask_for_the_root(&self) -> std::result::Result<(), Errno> {
+        // A call of ours that passes for a caller's would wait for itself.
+        let can_ask = !self.enters_by_the_root() || knows_its_own_calls(&self.mountpoint);
+        let Some(Ok(root)) = can_ask.then(|| self.reach_somehow(NodeId::ROOT)) else {
+            return Ok(());
         };
-        let shown = async { _ = timeout(PATIENCE, Pool::Requests.run(|| apart(show))).await };
-        self.root_is_shown.get_or_init(|| shown).await;
+        for _ in 0..ATTEMPTS {
+            if root.takes_in_its_rules()? {
+                return Ok(());
+            }
+        }
+        Err(Errno::STALE)
     }
 
     /// Attributes that let the trial in. An ordinary user's mount begins with a mode that lets nobody in.

@@ -89,7 +89,7 @@ impl Names {
         };
         let is_leased = !attr.valid_for.is_zero();
         if context.node == NodeId::ROOT {
-            self.caches.show_root(caller).await;
+            self.caches.show_root(caller).await?;
         }
         if id.is_directory() {
             let is_misplaced = caches.ledger().is_misplaced(context.node, &attr.value);

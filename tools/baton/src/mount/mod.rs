@@ -189,7 +189,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
     };
 
-    let mountpoint = without_detours(std::path::absolute(&args.mountpoint)?);
+    let mountpoint = std::path::absolute(&args.mountpoint)?;
     let endpoint = Endpoint::bind(&args.watching).await?;
     let dialer = crate::target::connect(&addresses, args.credential.as_deref()).await?;
     let options = args.options(&mountpoint, dialer.rights())?;
@@ -207,6 +207,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         RealHost::keyless(dialer.clone())
     };
     let mut mount = Mount::start(host.clone(), &mountpoint, options)?;
+    let mountpoint = mount.mountpoint().to_owned();
     tokio::spawn(fail_once_refused(dialer, mount.client().clone()));
     tracing::info!(mountpoint = %mountpoint.display(), session = %mount.client().session(), "mounted");
     mounts::leave_note(&mountpoint, &addresses);
@@ -236,16 +237,6 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     }
     tracing::info!("unmounted");
     Ok(())
-}
-
-/// Resolves each `..`. A path that leads through the mount itself would wait for its first answer.
-fn without_detours(path: PathBuf) -> PathBuf {
-    let direct = || {
-        let detour = path.ancestors().find(|it| it.ends_with(".."))?;
-        let (start, rest) = (detour.canonicalize().ok()?, path.strip_prefix(detour).ok()?);
-        Some(start.components().chain(rest.components()).collect())
-    };
-    direct().unwrap_or(path)
 }
 
 /// Calls wait out every other outage, but these never end.
