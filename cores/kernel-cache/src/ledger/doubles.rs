@@ -120,7 +120,7 @@ impl Ledger {
     /// Whether a caller that we cannot see is to start again, because the kernel knows the inode by another
     /// name. Linux starts again only once, so that is asked once, and not for each directory of a long path. One
     /// that has another parent gets a stand-in.
-    pub fn must_start_again(&mut self, entry: Entry, here: &Place, now: Tick) -> bool {
+    pub fn must_start_again(&self, entry: Entry, here: &Place, now: Tick) -> bool {
         let node = self.node_for(entry.ino);
         let may_be_a_source = if entry.kind == Kind::Directory {
             self.was_used_within(node, TARGET_FOLLOWS_WITHIN, now)
@@ -130,7 +130,7 @@ impl Ledger {
         };
         may_be_a_source
             && self.last_name(node).is_some_and(|it| it != here)
-            && !self.starts_again(node)
+            && self.nodes.get(&node).is_some_and(|it| it.last_name != LastName::Refused)
     }
 
     /// Whether no rename can have taken the file's last name, nor take it without asking.
@@ -142,11 +142,9 @@ impl Ledger {
             && !self.last_name(file).is_some_and(has_a_timeout)
     }
 
-    /// A call that has found the node is about to get `ESTALE`. Returns whether one has since the kernel was last
-    /// told of it.
-    pub fn starts_again(&mut self, node: NodeId) -> bool {
-        let refuse = |it: &mut Node| std::mem::replace(&mut it.last_name, LastName::Refused);
-        self.nodes.get_mut(&node).map(refuse) == Some(LastName::Refused)
+    /// A call that has found the node is about to get `ESTALE`.
+    pub fn starts_again(&mut self, node: NodeId) {
+        self.each(&[node], |_, it| it.last_name = LastName::Refused);
     }
 
     fn last_name(&self, node: NodeId) -> Option<&Place> {

@@ -87,6 +87,8 @@ struct Node {
     has_changed_hands: bool,
     /// Or of any other mode or ACL.
     has_changed_modes: bool,
+    /// Or since the mount began to show it the mode, if it ever has.
+    keeps_the_shown_mode: bool,
     is_unleased: bool,
     /// Changes of our own during which the kernel must keep asking for the attributes.
     attrs_withheld: u32,
@@ -120,6 +122,7 @@ impl Node {
             ownership: (inode.mode, inode.uid, inode.gid),
             has_changed_hands: false,
             has_changed_modes: false,
+            keeps_the_shown_mode: false,
             is_unleased: false,
             attrs_withheld: 0,
             changes_elsewhere: 0,
@@ -328,6 +331,28 @@ impl Ledger {
         }
     }
 
+    /// The mount is about to make sure that the kernel has taken in the mode which it was last told.
+    pub fn begin_showing_mode(&mut self, dir: NodeId) {
+        self.each(&[dir], |_, it| it.keeps_the_shown_mode = true);
+    }
+
+    /// Whether the kernel has been told no other mode since then.
+    pub fn keeps_the_shown_mode(&self, dir: NodeId) -> bool {
+        self.nodes.get(&dir).is_some_and(|it| it.keeps_the_shown_mode)
+    }
+
+    /// Whether it may have judged a call by another mode than the one that it was last told.
+    pub fn has_changed_modes(&self, dir: NodeId) -> bool {
+        self.nodes.get(&dir).is_some_and(|it| it.has_changed_modes)
+    }
+
+    /// It has made sure of that, while a call that is yet to be answered had the directory locked.
+    pub fn mode_is_shown(&mut self, dir: NodeId) {
+        if self.keeps_the_shown_mode(dir) {
+            self.mode_is_taken_in(dir);
+        }
+    }
+
     /// Enough of what the kernel was last told for it to do no harm if it is told again.
     pub fn as_last_told(&self, node: NodeId) -> Option<Inode> {
         let Node { kind, ownership: (mode, uid, gid), pages, .. } = self.nodes.get(&node)?;
@@ -448,6 +473,7 @@ impl Ledger {
         let acl = acl::xattr(inode, acl::ACCESS);
         known.has_changed_hands |= !known.has_the_owner_of(inode);
         known.has_changed_modes |= !known.has_the_mode_of(inode);
+        known.keeps_the_shown_mode &= known.has_the_mode_of(inode);
         known.ownership = (inode.mode, inode.uid, inode.gid);
         known.is_unleased = valid_for.is_zero();
         if getattr {

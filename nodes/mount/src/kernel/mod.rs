@@ -153,6 +153,23 @@ impl Caches {
         let _ = Pool::Requests.run(|| apart(show)).await;
     }
 
+    /// A call has these directories locked. Has the kernel take in their modes, and returns whether it would
+    /// then judge the call with more certainty than it has. The way there may need a lock that waits for the call.
+    pub async fn show_modes(self: &Arc<Self>, dirs: [NodeId; 2]) -> bool {
+        let caches = self.clone();
+        let show = move |dir: NodeId| {
+            let visited = caches.reach_somehow(dir).ok()?;
+            (0..OWNER_ATTEMPTS).find(|_| {
+                caches.ledger().begin_showing_mode(dir);
+                visited.takes_in_its_rules() == Ok(true)
+                    && caches.ledger().keeps_the_shown_mode(dir)
+            })
+        };
+        let shown = Pool::Requests.run(move || apart(|| dirs.iter().all(|it| show(*it).is_some())));
+        matches!(timeout(UNKNOWN_HOLDER_PATIENCE, shown).await, Ok(Ok(true)))
+            && dirs.iter().any(|dir| self.ledger().has_changed_modes(*dir))
+    }
+
     /// Nobody revokes our own change from us, and others may see it before the kernel hears that
     /// it is made. So the kernel forgets the old attributes first.
     pub async fn changing(self: &Arc<Self>, node: NodeId) -> Changing<'_> {

@@ -23,6 +23,14 @@ impl Drop for ChangingNames<'_> {
     }
 }
 
+/// What a lookup may tell the kernel of the inode that it has found.
+pub(super) enum Show {
+    Itself,
+    Double,
+    /// That depends on the true count of its links.
+    NotYet,
+}
+
 impl Names {
     /// Prepares for the request, if it changes names.
     pub async fn begin_change(
@@ -41,14 +49,15 @@ impl Names {
         Some(changing)
     }
 
-    /// Whether this lookup may be the second of a rename whose first has found the same inode, by a name that it
-    /// has lost since.
-    pub(super) async fn needs_a_double(
+    /// This lookup may be the second of a rename whose first has found the same inode, by a name that it
+    /// has lost since. Without `knows_links`, the attributes are made up.
+    pub(super) async fn guard_renames(
         &self,
         dir: NodeId,
         caller: Caller,
         found: &Found,
-    ) -> Result<bool> {
+        knows_links: bool,
+    ) -> Result<Show> {
         let (entry, here) = (found.entry.value, (dir, found.name.clone()));
         let (node, mut others, was_inside_itself) = {
             let ledger = self.caches.ledger();
@@ -59,24 +68,28 @@ impl Names {
             |(dir, name): &Place| self.client.cached_name(self.caches.id(*dir).ok()?, name);
         others.retain(|it| cached(it).is_none_or(|it| it.value != Some(entry)));
         if others.is_empty() && !was_inside_itself {
-            return Ok(false);
+            return Ok(Show::Itself);
         }
         let has_one_name = entry.id.is_directory() || found.attr.value.nlink == 1;
         match caller::renames(caller.thread).await {
             _ if caller.is_the_mount() => {}
             Some(true) if self.caches.position(caller.thread) == Position::Walking => {}
-            Some(true) if has_one_name => return Ok(true),
+            Some(true) if has_one_name => return Ok(Show::Double),
             Some(true) => {
                 for (dir, name) in &others {
                     let Ok(dir) = self.caches.id(*dir) else { continue };
                     if !self.client.lookup(dir, name).await.is_ok_and(|it| it.value == Some(entry))
                     {
-                        return Ok(true);
+                        return Ok(Show::Double);
                     }
                 }
             }
-            None if was_inside_itself => return Ok(true),
+            None if was_inside_itself => return Ok(Show::Double),
             None if has_one_name && self.caches.ledger().must_start_again(entry, &here, now()) => {
+                if !knows_links && !entry.id.is_directory() {
+                    return Ok(Show::NotYet);
+                }
+                self.caches.ledger().starts_again(node);
                 return Err(Errno::STALE.into());
             }
             _ => {}
@@ -88,20 +101,24 @@ impl Names {
             let chore = self.caches.ledger().leave(node, old, caller.thread);
             chore.into_iter().for_each(|chore| self.caches.start(chore));
         }
-        Ok(false)
+        Ok(Show::Itself)
     }
 
     /// On a mount that cannot see all of its callers: the chores that spare them an `ESTALE` if these files
     /// have been renamed.
     pub fn leave_in_advance(&self, stale: &[Stale]) -> Vec<Chore> {
-        let (mut ledger, trial) = (self.caches.ledger(), self.caches.trial());
         let leave = |it: &Stale| match it {
-            Stale::Inode(id) if !trial.reads_stacks() && !trial.notices_miss_locks() => {
-                ledger.leave_in_advance(*id)
-            }
-            _ => None,
+            Stale::Inode(id) => self.leave_last_name(*id),
+            Stale::Name(..) => None,
         };
         stale.iter().filter_map(leave).collect()
+    }
+
+    /// The same for one file.
+    pub fn leave_last_name(&self, file: Id) -> Option<Chore> {
+        let trial = self.caches.trial();
+        let is_of_use = !trial.reads_stacks() && !trial.notices_miss_locks();
+        is_of_use.then(|| self.caches.ledger().leave_in_advance(file))?
     }
 
     /// If the name is one of several of a file, returns the chore that must follow its removal.
@@ -190,6 +207,11 @@ impl Names {
 /// Whether the kernel will take a link from the file that the request's last name leads to.
 fn may_unlink(operation: &Operation) -> bool {
     matches!(operation, Operation::Unlink { .. } | Operation::Rename { flags: 0, .. })
+}
+
+/// Those that the kernel has locked, if the request changes names.
+pub fn changed_directories(dir: NodeId, operation: &Operation) -> Option<[NodeId; 2]> {
+    Some([dir, changed_by(dir, operation)?.last()?.0])
 }
 
 fn changed_by(dir: NodeId, operation: &Operation) -> Option<Vec<Place>> {

@@ -17,6 +17,8 @@ use baton_net::clock::tick as now;
 use baton_protocol::{AttrChange, Entry, Error as Refusal, Id, Kind, Name, NewInode, acl};
 use tokio::time::timeout;
 
+use self::changes::Show;
+pub use self::changes::changed_directories;
 pub use self::found::{Listed, LookedUp, enter};
 use self::listing::OpenDirectory;
 use self::moves::Watch;
@@ -162,24 +164,39 @@ impl Names {
         } else if let Some(node) = duties::find_for_errand(&*self.caches, dir, &name) {
             return Ok(LookedUp::Again(node.ok_or(Errno::NOENT)?));
         }
-        let found = match self.find(dir.id, name, Some(caller)).await? {
-            LookedUp::Found(found) => found,
-            answer => return Ok(answer),
-        };
-        if self.needs_a_double(dir.node, caller, &found).await? {
-            return Ok(LookedUp::Double(found));
+        let mut needs_attrs = false;
+        loop {
+            let (found, is_true) = match self.find(dir.id, &name, Some(caller), needs_attrs).await?
+            {
+                (LookedUp::Found(found), is_true) => (found, is_true),
+                (answer, _) => return Ok(answer),
+            };
+            match self.guard_renames(dir.node, caller, &found, is_true).await? {
+                Show::NotYet => needs_attrs = true,
+                Show::Double => return Ok(LookedUp::Double(found)),
+                Show::Itself => {
+                    duties::make_way(&*self.caches, dir.node, &found).await;
+                    return Ok(LookedUp::Found(found));
+                }
+            }
         }
-        duties::make_way(&*self.caches, dir.node, &found).await;
-        Ok(LookedUp::Found(found))
     }
 
-    /// A `walker` is on its way along a path, and may do with the name alone.
-    async fn find(&self, dir: Id, name: Name, walker: Option<Caller>) -> Result<LookedUp> {
+    /// A `walker` is on its way along a path, and may do with the name alone, unless we need the attributes.
+    /// Also returns whether those are the true ones.
+    async fn find(
+        &self,
+        dir: Id,
+        name: &Name,
+        walker: Option<Caller>,
+        needs_attrs: bool,
+    ) -> Result<(LookedUp, bool)> {
+        let name = name.clone();
         for _ in 0..LOOKUP_ATTEMPTS {
             let Leased { value, valid_for } =
                 self.client.lookup(dir, &name).await.map_err(in_directory)?;
             let Some(value) = value else {
-                return Ok(LookedUp::Absent(Leased { value: name, valid_for }));
+                return Ok((LookedUp::Absent(Leased { value: name, valid_for }), true));
             };
             let mut attr = pin!(self.client.getattr(value.id));
             let attr = match timeout(ATTRIBUTES_PATIENCE, &mut attr).await {
@@ -188,14 +205,14 @@ impl Names {
                     // A slow change may hide the inode. This lookup may have the directory locked,
                     // and can do without attributes: whoever needs them asks again, except for a test
                     // of ownership.
-                    let name_is_enough = match walker {
+                    let name_is_enough = match walker.filter(|_| !needs_attrs) {
                         Some(it) => it.uid == 0 || !caller::acts_as_owner(it.thread).await,
                         None => false,
                     };
                     let node = self.caches.ledger().node_for(value.ino);
                     if let Some(attr) = name_is_enough.then(|| self.to_be_ignored(node)).flatten() {
                         let entry = Leased::uncached(value);
-                        return Ok(LookedUp::Found(Found { name, entry, attr }));
+                        return Ok((LookedUp::Found(Found { name, entry, attr }), false));
                     }
                     attr.await
                 }
@@ -208,7 +225,7 @@ impl Names {
                     let (node, thread) =
                         (self.caches.node_for(&attr.value), walker.map_or(0, |it| it.thread));
                     self.caches.before_telling((node, thread), &attr.value).await;
-                    return Ok(LookedUp::Found(Found { name, entry, attr }));
+                    return Ok((LookedUp::Found(Found { name, entry, attr }), true));
                 }
             }
         }
@@ -286,7 +303,7 @@ impl Names {
                     return Ok((found, open));
                 }
             }
-            if let LookedUp::Found(found) = self.find(dir, name.clone(), None).await? {
+            if let (LookedUp::Found(found), _) = self.find(dir, &name, None, true).await? {
                 return self.open_rival(found, caller, flags).await;
             }
         }

@@ -44,6 +44,10 @@ const SEARCH_SHARE: u32 = 100;
 /// watch then has two to find who has entered it.
 const IN_USE_FOR: u32 = 3;
 const ROOTED_FOR: Duration = Duration::from_millis(100);
+/// A caller that we cannot see waits for the ancestors of a directory that has not been used for so long.
+const IDLE_AFTER: Duration = Duration::from_secs(1);
+/// It waits no longer, since one absent shard must not stop all calls below its directories.
+const ANCESTORS_PATIENCE: Duration = Duration::from_millis(500);
 const DOUBTED_MAX: usize = 1024;
 
 #[derive(Default)]
@@ -131,25 +135,35 @@ impl Names {
         let doubted = self.doubted_ancestors(context.node);
         if doubted.is_empty() || caller.is_the_mount() {
             return Ok(doubted.is_empty());
-        } else if caller::renames(caller.thread).await == Some(true)
-            && self.caches.position(caller.thread) != Position::Elsewhere
-        {
-            for &dir in &doubted {
-                let Ok(id) = self.caches.id(dir) else { continue };
-                let Ok(attr) = self.client.getattr(id).await else { continue };
-                if self.caches.ledger().is_misplaced(dir, &attr.value) {
-                    // All that is above it is set right too.
-                    self.hold_until_in_place(caller.thread, dir, &attr.value).await?;
-                    break;
-                }
+        }
+        let is_idle = !self.caches.ledger().was_used_within(context.node, IDLE_AFTER, now());
+        let follow = self.hold_until_rooted(caller.thread, &doubted);
+        match caller::renames(caller.thread).await {
+            Some(true) if self.caches.position(caller.thread) != Position::Elsewhere => {
+                follow.await?
             }
+            // Any walk may be a rename's. We hear of the moves above a directory that is in use.
+            None if is_idle => _ = timeout(ANCESTORS_PATIENCE, follow).await,
+            _ => {}
         }
         let mut all = self.watch.doubted.lock();
         if all.len() < DOUBTED_MAX {
-            all.extend(doubted);
+            all.extend(&doubted);
         }
         self.watch.may_have_moved.notify_one();
         Ok(false)
+    }
+
+    async fn hold_until_rooted(self: &Arc<Self>, thread: u32, ancestors: &[NodeId]) -> Result<()> {
+        for &dir in ancestors {
+            let Ok(id) = self.caches.id(dir) else { continue };
+            let Ok(attr) = self.client.getattr(id).await else { continue };
+            if self.caches.ledger().is_misplaced(dir, &attr.value) {
+                // All that is above it is set right too.
+                return self.hold_until_in_place(thread, dir, &attr.value).await;
+            }
+        }
+        Ok(())
     }
 
     fn doubted_ancestors(&self, dir: NodeId) -> Vec<NodeId> {

@@ -51,6 +51,8 @@ pub enum Answer {
     File(OpenFile),
     Directory(Caller),
     Listing(Listed),
+    /// `ESTALE`, so that the kernel judges a change of names again, by the modes that it now has for these.
+    JudgeAgain([NodeId; 2]),
 }
 
 impl From<LookedUp> for Answer {
@@ -110,6 +112,10 @@ impl FileSystem {
         }
         match answer {
             Answer::Done => reply.done(),
+            Answer::JudgeAgain(dirs) => {
+                dirs.into_iter().for_each(|dir| caches.ledger().mode_is_shown(dir));
+                reply.error(Errno::STALE);
+            }
             Answer::Data(data) => reply.data(&data),
             Answer::Pieces(pieces) => reply.pieces(&pieces),
             Answer::Count(count) => reply.count(count as u32),
@@ -222,8 +228,12 @@ impl FileSystem {
 
     fn send_entry(&self, context: &RequestContext, found: (Occasion, &Found), reply: Reply) {
         let (entry, chore) = enter(&mut self.caches.ledger(), context, found, now());
+        // No revocation may come to tell of such a file's rename.
+        let is_unwatched = found.0 == Occasion::Lookup && entry.attr_timeout.is_zero();
+        let leave = (is_unwatched && entry.attr.nlink == 1)
+            .then(|| self.names.leave_last_name(found.1.entry.value.id));
         reply.entry(&entry);
-        chore.into_iter().for_each(|chore| self.caches.start(chore));
+        chore.into_iter().chain(leave.flatten()).for_each(|chore| self.caches.start(chore));
     }
 }
 

@@ -36,7 +36,7 @@ use crate::file_handles::HandleTable;
 use crate::files::{Files, Piece};
 use crate::kernel::{Caches, LOCK_PATIENCE};
 use crate::locks::{Holders, Locks};
-use crate::names::Names;
+use crate::names::{Names, changed_directories};
 use crate::options::Options;
 use crate::owners::{Namer, for_user};
 use crate::squash::Squash;
@@ -264,11 +264,22 @@ impl FileSystem {
                     Some(squash) => squash.admit(node, caller, &operation).await?,
                     None => None,
                 };
+                let hides_its_powers = caller.thread == 0 && caller.uid != 0;
+                let dirs = changed_directories(node, &operation).filter(|_| hides_its_powers);
                 let answer = this.answer(context, caller, operation, for_a_lock.as_deref());
                 let answer = Client::acting_as(who, answer).await;
                 OptionFuture::from(rewritten.map(|node| this.files.show_to_twins(node))).await;
                 if let Ok(Answer::Found(_) | Answer::Double(_)) = answer {
                     this.expiry.review_found(node, caller.thread).await?;
+                }
+                // The caller may have a capability, of which only the kernel knows.
+                if let Some(dirs) = dirs.filter(|_| matches!(answer, Err(Failure(Errno::ACCESS))))
+                    && this.caches.show_modes(dirs).await
+                {
+                    return match this.expiry.review(admitted, Err(Errno::STALE.into())).await {
+                        Err(Failure(Errno::STALE)) => Ok(Answer::JudgeAgain(dirs)),
+                        refusal => refusal,
+                    };
                 }
                 this.expiry.review(admitted, answer).await
             });
