@@ -18,7 +18,7 @@ A `touch` by somebody else than the owner, and a change of a `user.` attribute, 
 
 ## Cost
 The wire and the store's format change. Such a request is nine bytes longer for each directory. Where a directory's mode has changed since the kernel first saw it, and the caller neither owns it nor has its group as the main one, each change reads the caller's status in `/proc`.
-A caller that the mount cannot see, is not root, and may write such a directory only by `CAP_DAC_OVERRIDE`, is refused, unless it has no ACL and this mount made the last change.
+A caller that the mount cannot see, is not root, and may write such a directory only by `CAP_DAC_OVERRIDE`, makes its call twice.
 A user's change of a file's `user.` attribute first gets the file's attributes.
 
 ## Tests

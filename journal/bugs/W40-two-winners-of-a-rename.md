@@ -19,15 +19,24 @@ A recall used to wait a read lease for an inode that the kernel had forgotten, i
 
 The client had the same flaw, behind a second reading of both names. It now reads the ancestors again too, and never believes that a directory has two names.
 
-**Still open:** for a caller that the mount cannot see, Linux takes `ESTALE` for a name that it has cached as a reason to ask again, and does not start the call again. So a rename that replaces, and an exchange, can still have two winners.
-A second `ESTALE` would fail every other call, and nothing in the request tells the two kinds of lookup apart. Files with several links are left out too, since their names alternate all the time.
-What is left to try is a look, by a lookup of the mount's own, whether the old directory is locked.
+Linux takes `ESTALE` for a name that it has cached as a reason to ask again, and does not start the call again. So a rename that replaces, and an exchange, still had two winners, which the tests of the first fix found.
+A call that does start again checks the directory's permissions first. So the mount drops the directory's attributes with its first `ESTALE`, and gives a second if the same lookup comes before the kernel has been told those.
+It does so only while it is waiting for the lock under which a rename would hold the old name, as [W42](W42-estale-for-new-names.md) describes.
+
+**Still open,** for a caller that the mount cannot see:
+- Another call in that directory, between the two lookups, looks like a new start. Requests of such callers carry no number of a thread.
+- The lock is not passed for directories, on Linux 6.19 to 7.0, or on a mount that sees its other callers. Without that a second `ESTALE` would fail every exchange of two names that another mount has exchanged before.
+- Files with several links are left out, since their names alternate all the time. An `ESTALE` for them is [W76](W76-estale-for-a-new-link.md).
+
+A look whether the old directory is locked would not do. A `mkdir` holds the same lock as a rename, and a slow lookup there would fail a plain `open`.
 
 ## Cost
 The first lookup of an inode by a new name takes a look in `/proc` and one notice, or a second try. If the new name is a rename's source, that rename moves a double, so `inotify` on that mount reports no `IN_MOVE_SELF`.
+The second `ESTALE` comes after 50 ms, and reaches the program if the call had started again already. When two mounts kept exchanging the same two files, one in a hundred of the unseen calls failed so, and changed nothing.
 
 ## Tests
 The cases named `one_rename_…`, `one_of_two_exchanges_is_lost` and `rename_finds_a_directory_inside_itself`. `unseen_calls_reach_what_has_been_renamed` guards against an `ESTALE` that reaches its program.
+`one_rename_of_a_linked_file_has_two_unseen_winners` is expected to fail.
 
 ## Attack
 Two mounts renamed files and directories at random, two levels deep, beside readers, with one mount blind and with neither. Three published one directory by exchange and one file by rename, beside readers and processes that worked inside.

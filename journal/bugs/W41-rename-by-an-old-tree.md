@@ -10,11 +10,14 @@ Linux tests for cycles with its own dentries, before it sends a request. A walk 
 A directory's attributes get no timeout while the client's cache cannot vouch for the places of its ancestors, and the watch of [W9](W9-moved-working-directory.md) looks at those at once.
 A rename that asks for them waits until the ancestors are in place. If the attributes are cached, the directory is in use, and the other mount's rename has waited for this mount to follow.
 
-**Still open:** a caller that the mount cannot see does not wait, since every call in a working directory would then wait for the shards of all its ancestors. Nor is a rename held if the mount failed to follow while those attributes are still cached.
-Linux refuses without a request, and the one that comes before is that of any walk. So what is left to try is to have every such caller wait, which would let one absent shard stop all calls below its directories.
+Any walk of a caller that the mount cannot see may be a rename's. So it waits too, but only for a directory that has not been used for a second. The mount hears of the moves above the others.
+
+**Still open:** such a caller waits no more than half a second, since one absent shard would otherwise stop all calls below its directories. Nor is a rename held if the mount failed to follow while those attributes are still cached.
+Linux refuses without a request, and the one that comes before is that of any walk. The refused call changes nothing.
 
 ## Cost
 A request for a directory's attributes takes a look in the cache for each ancestor. If one is missing it takes a look in `/proc`, and a rename waits for that ancestor's shard.
+So does an unseen caller's first call in an idle directory, for up to half a second.
 
 ## Tests
-The case `rename_goes_by_an_old_tree`. `unseen_rename_goes_by_an_old_tree` is expected to fail.
+The cases `rename_goes_by_an_old_tree` and `unseen_rename_goes_by_an_old_tree`. `unseen_rename_goes_by_an_old_tree_whose_shard_is_slow` is expected to fail.

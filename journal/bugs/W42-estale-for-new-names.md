@@ -12,13 +12,15 @@ Linux starts a call again only once, and not at all for the lookup of a name tha
 A rename holds the old name's directory locked. So when a file's attributes are revoked, as its rename does, such a mount passes that lock in the background. From then on no rename can hold the old name
 without having asked for it again, and a lookup by the new one is simply answered.
 
+No revocation comes if the lookup of the old name had no lease on that name or on the attributes. So the mount passes the lock after each such lookup too. We found that gap by reading.
+
 ## Still open
-The `ESTALE` remains until the lock has been passed, and if no revocation comes because the attributes were not cached. It also remains for a directory that was used in the last second and has not been followed,
+The `ESTALE` remains until the lock has been passed. It also remains for a directory that was used in the last second and has not been followed,
 for a caller that a mount with root cannot see, and on Linux 6.19 to 7.0, whose notices take no lock. To leave it out would give one rename two winners, which is worse.
-What is left to try is to pass the lock a while after every lookup that had no lease, which would cost a notice for each busy directory all the time.
+Until the lock is passed, a `mkdir` and a rename send the same requests, so no answer is right for both.
 
 ## Cost
-On a mount without root or in a pid namespace, the first revocation of a file since its last lookup takes one more notice, which waits for the directory's lock. Those of one directory share a notice.
+On a mount without root or in a pid namespace, the first revocation of a file since its last lookup takes one more notice, which waits for the directory's lock. So does each lookup of a file that gets no lease, as in a busy directory. Those of one directory share a notice.
 
 ## Tests
-The case `unseen_calls_on_two_new_names`. `unseen_calls_on_new_names_of_which_no_word_has_come` is expected to fail.
+The cases `unseen_calls_on_two_new_names` and `unseen_calls_on_new_names_of_which_no_word_has_come`. `unseen_mkdir_onto_a_new_name_where_notices_take_no_lock` is expected to fail.

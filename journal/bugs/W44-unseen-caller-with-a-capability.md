@@ -9,15 +9,20 @@ On a mount that cannot see its callers, the root of a user namespace made a dire
 ## Fix
 The answer to a `setattr` ends that doubt. Linux never ignores it, and waits for it under the lock with which it judges changes of names.
 
+That left another mount's `chmod`, and ACLs, as a tester of the mount found. A request names no capabilities, so only the kernel can judge such a caller.
+Before it refuses, the mount now has the kernel ask until it has taken in the directory's mode. The call has the directory locked meanwhile, so none that an older mode has let through is left.
+The doubt ends with an answer of `ESTALE`, upon which Linux judges the call anew.
+
 ## What is left
-Such a caller is still refused if the directory has an ACL, or another mount has changed its mode. A request names no capabilities, and nothing says which mode the kernel went by.
-What is left to try is to answer `ESTALE` once, so that the kernel judges the call anew.
+Such a caller is still refused if it gives a read-only directory another parent, since nothing says which inode the kernel has judged. So it is for a `touch` or a `user.` attribute after another mount's `chmod`,
+which Linux does not start again if it is made through a descriptor. A change of names is refused if the mount cannot reach the directory within 2 s.
 
 ## Cost
-None.
+Such a refusal takes some calls of the mount's own. A call that has started again already, or that Linux does not start again, as `bind`, gets `ESTALE` in place of `EACCES`.
 
-## Test
-The case `unseen_caller_with_a_capability_is_refused_after_its_own_chmod`. `unseen_caller_with_a_capability_is_refused_after_another_mounts_chmod` is expected to fail.
+## Tests
+The cases `unseen_caller_with_a_capability_is_refused_after_its_own_chmod`, `…_after_another_mounts_chmod` and `unseen_callers_are_judged_again_by_a_new_mode_or_acl`.
+`unseen_caller_with_a_capability_cannot_move_a_closed_directory` is expected to fail.
 
 ## Attack
 Two users kept making names in a directory whose times their mount kept setting, while another mount closed and opened it 320 times. No name appeared after a `chmod` had returned, whether their mount could see them or not.

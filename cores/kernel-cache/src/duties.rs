@@ -258,6 +258,7 @@ pub async fn do_chore(driver: &impl Driver, chore: Chore) {
             while left > 0 {
                 driver.expire_names(dir, Vec::new()).await;
                 left = driver.with_ledger(|ledger| ledger.have_left(dir, left));
+                driver.wake();
             }
         }
         Chore::Move { dir, to, until, mover } => {

@@ -10,9 +10,10 @@
 
 use std::time::Duration;
 
+use baton_client_core::Stale;
 use baton_protocol::{Entry, Id, Inode, Kind, Tick};
 
-use super::{Ledger, Node};
+use super::{Found, Ledger, Node, RequestContext};
 use crate::node_id::NodeId;
 use crate::places::Place;
 use crate::recall::Chore;
@@ -41,8 +42,6 @@ pub(super) enum LastName {
     Leaving,
     /// We have had that lock since.
     Left,
-    /// A call that found the inode by a new name has been made to start again.
-    Refused,
 }
 
 impl Ledger {
@@ -84,6 +83,13 @@ impl Ledger {
         let place = known.found_by.clone().filter(|_| has_room)?;
         known.last_name = LastName::Leaving;
         self.leave(node, place, 0)
+    }
+
+    /// Whether a revocation is still to come if what a lookup has found loses its name.
+    pub fn will_hear_of_a_rename(&self, dir: &RequestContext, found: &Found, now: Tick) -> bool {
+        let Found { name, entry, attr } = found;
+        now < self.until(dir, &Stale::Name(dir.id, name.clone()), entry.valid_for)
+            && now < self.until(dir, &Stale::Inode(entry.value.id), attr.valid_for)
     }
 
     pub(crate) fn names_left_in(&self, dir: NodeId) -> usize {
@@ -130,7 +136,7 @@ impl Ledger {
         };
         may_be_a_source
             && self.last_name(node).is_some_and(|it| it != here)
-            && self.nodes.get(&node).is_some_and(|it| it.last_name != LastName::Refused)
+            && self.nodes.get(&node).is_some_and(|it| !it.is_refused)
     }
 
     /// Whether no rename can have taken the file's last name, nor take it without asking.
@@ -144,7 +150,28 @@ impl Ledger {
 
     /// A call that has found the node is about to get `ESTALE`.
     pub fn starts_again(&mut self, node: NodeId) {
-        self.each(&[node], |_, it| it.last_name = LastName::Refused);
+        self.each(&[node], |_, it| it.is_refused = true);
+    }
+
+    /// The same for a lookup in `dir`. If the kernel has the name cached, it does not start again but only asks
+    /// again. Returns whether that would matter, in which case it must be made to forget the directory's attributes.
+    /// A call that does start again then asks for those first.
+    #[must_use]
+    pub fn refuse_lookup(&mut self, dir: NodeId, node: NodeId) -> bool {
+        self.starts_again(node);
+        let is_held = self.is_leaving(node);
+        self.each(&[dir], |_, it| it.just_refused = is_held.then_some(node));
+        is_held
+    }
+
+    /// The file whose lookup there has been refused, unless a call may have started again since. It is given once.
+    pub fn take_refused(&mut self, dir: NodeId) -> Option<NodeId> {
+        self.nodes.get_mut(&dir)?.just_refused.take()
+    }
+
+    /// Whether we are waiting for the lock under which a rename may be holding the file's last name.
+    pub fn is_leaving(&self, file: NodeId) -> bool {
+        self.nodes.get(&file).is_some_and(|it| it.last_name == LastName::Leaving)
     }
 
     fn last_name(&self, node: NodeId) -> Option<&Place> {

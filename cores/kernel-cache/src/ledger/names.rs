@@ -114,7 +114,8 @@ impl Ledger {
         let is_new = known.lookups == 1;
         let is_found_as_before =
             known.found_by.replace(place.clone()).is_some_and(|it| it == place);
-        (known.found_in, known.last_name) = (Some(dir), LastName::MayBeHeld);
+        (known.found_in, known.last_name, known.is_refused) =
+            (Some(dir), LastName::MayBeHeld, false);
         if is_directory && occasion == Occasion::Change {
             known.unrest.changed_by_us(now);
         }

@@ -228,10 +228,10 @@ impl FileSystem {
 
     fn send_entry(&self, context: &RequestContext, found: (Occasion, &Found), reply: Reply) {
         let (entry, chore) = enter(&mut self.caches.ledger(), context, found, now());
-        // No revocation may come to tell of such a file's rename.
-        let is_unwatched = found.0 == Occasion::Lookup && entry.attr_timeout.is_zero();
-        let leave = (is_unwatched && entry.attr.nlink == 1)
-            .then(|| self.names.leave_last_name(found.1.entry.value.id));
+        let is_unwatched = found.0 == Occasion::Lookup
+            && entry.attr.nlink == 1
+            && !self.caches.ledger().will_hear_of_a_rename(context, found.1, now());
+        let leave = is_unwatched.then(|| self.names.leave_last_name(found.1.entry.value.id));
         reply.entry(&entry);
         chore.into_iter().chain(leave.flatten()).for_each(|chore| self.caches.start(chore));
     }

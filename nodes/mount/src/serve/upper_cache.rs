@@ -36,8 +36,9 @@ impl UpperCache for KernelCache {
         let caches = self.caches.clone();
         let file_system = self.file_system.get().and_then(Weak::upgrade);
         file_system.iter().for_each(|it| it.names.hear_of_revocations(&stale));
+        let mut recall = caches.ledger().revoke(stale.clone(), now());
+        // A lookup that is answered from now on sees the revocation, and does this for itself.
         let chores = file_system.as_ref().map(|it| it.names.leave_in_advance(&stale));
-        let mut recall = caches.ledger().revoke(stale, now());
         let mappings = file_system.as_ref().map(|it| it.files.revoke_mappings(&mut recall));
         Box::pin(async move {
             // To drop it would call back into the client, which only the future may do.
