@@ -17,6 +17,7 @@ A filter that judges by what the sender hands to a virtual network card, which m
 
 ## Tests
 The cases `large_packets_lost_between_the_only_two_servers` and `large_packets_lost_on_every_way_to_a_mount`, and `a_way_that_opens_and_then_hangs_up_is_given_up_for_a_relay` in `io/net/tests/dialling.rs`.
+`merged_packets_lost_between_the_only_two_servers` has such a filter, and is expected to fail.
 
 ## Attack
 Nine cuts of a mount, six of the whole network, and the loss of 15% of a mount's packets for 20 s never led to small segments. The end of a cut sometimes leads to a needless relay, as often as before.

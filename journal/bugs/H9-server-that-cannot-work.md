@@ -34,7 +34,7 @@ And a second spin on one server within ten minutes is left as long.
 ## Tests
 The tests in `clocks.rs`, and the cases `server_cut_from_one_store_daemon`, `server_takes_no_new_connections`, `clock_of_one_server_jumps`, `one_of_two_servers_is_restarted_with_a_wrong_clock`, `stuck_shard_thread` and `spinning_shard_thread`.
 For a spin in a task, `a_request_that_is_stuck_is_refused_in_the_end_and_its_shard_serves_others_meanwhile` on real processes, and `a_suspect_is_neither_tried_nor_refused_and_goes_on_once_it_is_cleared` in the shard's `damage.rs`.
-`so_does_one_that_starts_with_a_wrong_clock` and the case `one_server_alone_is_refused_its_log` are expected to fail. The first test of a spin may fail its bound.
+`so_does_one_that_starts_with_a_wrong_clock` and the cases `one_server_alone_is_refused_its_log`, `one_of_two_servers_takes_no_new_connections`, `second_spin_on_one_server` and `successor_that_spins_in_its_replay` are expected to fail. The first test of a spin may fail its bound.
 
 ## Attack
 Five servers with TLS shared four cores with sixteen spinning processes for 40 s. No detector fired, and no shard changed hands. Nor did any with 48 such processes. A busy Ceph was not tried.

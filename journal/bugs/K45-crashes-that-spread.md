@@ -18,6 +18,7 @@ Three new actions in the stored strikes. Calls on a directory whose import is re
 
 ## Tests
 `a_replay_an_import_or_a_checkpoint_is_not_tried_again_once_it_has_killed_two_servers` in the shard's `damage.rs`, and `an_import_that_panics_kills_two_servers_and_no_third` and `a_request_that_takes_all_of_its_servers_memory_kills_one_server` on real processes.
+`so_does_one_whose_server_is_killed_for_its_memory_at_once` is expected to fail.
 
 ## Attack
 A kill or a restart leaves no strike, unless one step has been stuck for 10 s. But a step that is so slow and then ends has its strike for a moment, and the rest of the same replay was refused for it, with no death at all.

@@ -52,8 +52,12 @@ With the first fix switched off, five of the shard's stories and the simulator's
 
 **Promise D52 is broken** for a modified client that answers reminders, and stands as it was. To evict such a client is to evict a mount whose blocks are stuck, or whose writes are kept for damage, since the shard sees the same of both.
 That would break B9 and D17, and lose data. `a_rogue_that_answers_reminders_and_never_flushes_is_evicted_within_sixteen_write_leases` is expected to fail.
-D17 is not kept in full either: those who wait for stuck blocks fail after one write lease, or after sixteen if a gateway says that it keeps them waiting.
-`a_reader_outwaits_blocks_that_are_stuck_for_two_write_leases` is expected to fail, and so does seed 7119808 with `--gateways`. A writer could say in `Flushing` that it is uploading, and have the sixteen. That has not been tried.
+D17 is not kept in full either: those who wait for stuck blocks fail after sixteen write leases. Without that limit a thief could keep them waiting for ever.
+
+## Waiters who failed after one write lease
+The simulator found it, with `--gateways` and seed 7119808. Those who waited for stuck blocks had the sixteen leases only if a gateway said that it kept them waiting, which one that they never reach cannot.
+A writer now says in `Flushing` whether it is uploading, in wire version 14, and the one write lease begins again with each such answer. The test is `a_reader_outwaits_blocks_that_are_stuck_for_two_write_leases`.
+It costs time: behind a writer that never gets through, or a thief who says so, a call now fails after sixteen leases. A thief could have those by trickling before. Evictions are as they were.
 
 ## An attempt that was undone
 4921a1c7 had gateways and servers report every session from which any part of an upload had come. It evicted a writer after fifteen write leases in which it had committed nothing, had been seen to upload nothing, and had given no reason.

@@ -178,6 +178,8 @@ pub enum ToShard {
         id: Id,
         /// Where they end.
         end: u64,
+        /// Some of their blocks have yet to be stored.
+        is_uploading: bool,
     },
     /// First on a link: how far the shard's log had come when it last replied to this session.
     Seen(Reach),

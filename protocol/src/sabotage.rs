@@ -69,7 +69,7 @@ pub const fn is_off(_: Defence) -> bool {
 }
 
 /// With `BATON_TEST_POISON=HOW:WORDS`, work whose description, ended by a full stop, contains the
-/// words will `panic`, `abort`, `spin` for ever, or `swell` to 512 MiB and end without a last word.
+/// words will `panic`, `abort`, `spin` for ever, `vanish` without a last word, or first `swell` to 512 MiB.
 /// Only a build with debug assertions has this.
 #[cfg(debug_assertions)]
 pub fn die_if_poisoned(work: impl std::fmt::Display) {
@@ -80,6 +80,7 @@ pub fn die_if_poisoned(work: impl std::fmt::Display) {
     match poison.filter(|(_, words)| format!("{work}.").contains(words)) {
         None => {}
         Some(("abort", _)) => std::process::abort(),
+        Some(("vanish", _)) => std::process::exit(137),
         Some(("spin", _)) => loop {
             std::hint::spin_loop();
         },

@@ -311,7 +311,9 @@ impl Shard {
                 let kept = (is_full, end, gives_way);
                 cx.in_stored_state(|cx| clients.callbacks.keeping(cx, id, session, kept));
             }
-            ToShard::Flushing { id, end } => clients.callbacks.flushing(cx, id, session, end),
+            ToShard::Flushing { id, end, is_uploading } => {
+                clients.callbacks.flushing(cx, (id, session), end, is_uploading);
+            }
             ToShard::Watching { id } => {
                 clients.callbacks.expect_hold(cx, id, (credential, session))
             }

@@ -3,6 +3,7 @@
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use baton_testing::{Cluster, eventually, syncfs};
@@ -105,6 +106,23 @@ fn a_request_that_takes_all_of_its_servers_memory_kills_one_server() {
     eventually("its server dies", || SERVERS.iter().any(|server| cluster.has_ended(server)));
     let struck = SERVERS.map(|server| cluster.log(server).matches("this task is fatal").count());
     assert_eq!((struck.iter().sum(), alive(&cluster)), (1_usize, 2));
+}
+
+#[test]
+fn so_does_one_whose_server_is_killed_for_its_memory_at_once() {
+    let cluster = cluster("vanish:Change of i05 ");
+    let mut chmod = Command::new("chmod");
+    let mut chmod = chmod.arg("700").arg(cluster.mount(0).join("poisoned")).spawn().unwrap();
+    let deaths = || SERVERS.iter().filter(|server| cluster.has_ended(server)).count();
+    eventually("it is refused, or kills again", || {
+        deaths() > 1 || chmod.try_wait().unwrap().is_some()
+    });
+    let deaths = deaths();
+    drop(cluster);
+    chmod.wait().unwrap();
+    baton_known_bugs::expect_failure("K45", "one server after another", || {
+        assert_eq!(deaths, 1, "it has stopped one server after another");
+    });
 }
 
 #[test]

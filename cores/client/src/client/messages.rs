@@ -93,7 +93,9 @@ impl Core {
             ToClient::Watched { id } => self.files.watched(id),
             ToClient::Recall { id } => self.files.recalled(&mut self.session, id, link),
             ToClient::Reminder { id } => {
-                turn.send(link, ToShard::Flushing { id, end: self.files.buffered_end(id) });
+                let (end, is_uploading) =
+                    (self.files.buffered_end(id), self.files.is_uploading(id));
+                turn.send(link, ToShard::Flushing { id, end, is_uploading });
             }
             ToClient::Unlocked { id, owner } => turn.effects.push(Effect::Unlocked { id, owner }),
             ToClient::Parked { seq, kept } => requests.parked(turn, links, link.shard, seq, kept),

@@ -121,6 +121,10 @@ impl Files {
         self.files.get(&id).map_or(0, |file| file.size_over(0))
     }
 
+    pub fn is_uploading(&self, id: Id) -> bool {
+        self.files.get(&id).is_some_and(|file| file.batches.iter().any(|it| !it.uploads.is_empty()))
+    }
+
     pub fn is_sole_writer(&self, session: &Session, id: Id) -> bool {
         self.files.get(&id).is_some_and(|file| file.may_buffer(session))
     }

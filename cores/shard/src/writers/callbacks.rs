@@ -408,8 +408,14 @@ impl Callbacks {
     }
 
     /// The writer is overdue, and has writes that end there on their way.
-    pub fn flushing(&mut self, cx: &Context, id: Id, writer: SessionId, end: u64) {
-        if self.debts.answered(cx, id, writer) {
+    pub fn flushing(
+        &mut self,
+        cx: &Context,
+        (id, writer): (Id, SessionId),
+        end: u64,
+        is_uploading: bool,
+    ) {
+        if self.debts.answered(cx, id, writer, is_uploading) {
             self.flush_requests.entry((id, writer)).or_default().kept_end = end;
         }
     }

@@ -9,7 +9,7 @@
 //! who wait for it get an error. It keeps its writes, since no shard can tell a thin link from ill will.
 //! A writer **defaults**, and is evicted, only if it has not even answered a reminder in such a time.
 //!
-//! A thief can trickle, or have a gateway or the shard keep it waiting. So those excuse a writer for
+//! A thief can trickle, say that it is uploading, or have a gateway or the shard keep it waiting. So those excuse a writer for
 //! only so long.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -146,10 +146,16 @@ impl Debts {
     }
 
     /// The writer has answered a reminder. Returns whether it owes anything.
-    pub fn answered(&mut self, cx: &Context, id: Id, writer: SessionId) -> bool {
+    pub fn answered(
+        &mut self,
+        cx: &Context,
+        id: Id,
+        writer: SessionId,
+        is_uploading: bool,
+    ) -> bool {
         let Some(overdue) = self.overdue_of(id, writer) else { return false };
-        if overdue.answered.is_none() {
-            // It may have been cut off until now.
+        // It may have been cut off until now. And no canary takes the way that its blocks do.
+        if overdue.answered.is_none() || is_uploading {
             overdue.waited.good = Duration::ZERO;
         }
         (overdue.ignored, overdue.answered) = (Counted::default(), Some(cx.served()));

@@ -171,7 +171,7 @@ fn a_gateway_excuses_only_the_writer_that_it_keeps_waiting_and_for_sixteen_lease
 
 fn is_flushing(message: &ToClient) -> Option<ToShard> {
     let ToClient::Reminder { id } = *message else { return None };
-    Some(ToShard::Flushing { id, end: 1 })
+    Some(ToShard::Flushing { id, end: 1, is_uploading: false })
 }
 
 #[test]
@@ -202,7 +202,7 @@ fn a_writer_is_not_late_while_the_log_is_slow_although_blocks_are_not() {
     for _ in 0..2 * LEASES.write.as_secs() {
         it.stage.stalled.push(A);
         it.stage.ask(WRITER, A, Op::RenewHold { id, token });
-        it.stage.send(WRITER, A, ToShard::Flushing { id, end: 1 });
+        it.stage.send(WRITER, A, ToShard::Flushing { id, end: 1, is_uploading: false });
         it.stage.ask(OTHER, A, chmod(Id::ROOT, 0o700));
         it.stage.pass(SECOND / 2);
         it.stage.tell(A, Input::Canary(ready()));

@@ -97,7 +97,7 @@ impl Rogue {
                 }
                 ToClient::Revoke { number, .. } => drop((link.send)(ToShard::Revoked { number })),
                 ToClient::Reminder { id } if self.answers_reminders => {
-                    _ = (link.send)(ToShard::Flushing { id, end: 0 })
+                    _ = (link.send)(ToShard::Flushing { id, end: 0, is_uploading: false })
                 }
                 ToClient::FlushRequest { .. } if self.answers_reminders => {}
                 ToClient::FlushRequest { id, .. }

@@ -231,3 +231,25 @@ fn a_holder_s_upgrade_does_not_queue_behind_those_who_wait_for_it() {
         join(waiter.1.lock(flock(LockMode::Exclusive), true), upgrade).await.0.unwrap();
     });
 }
+
+#[test]
+fn a_rename_between_shards_that_waits_for_a_silent_reader_holds_up_no_listing() {
+    let took = tell_once(0, Settings::default(), async |stage| {
+        // Parts are prepared in the order of their ids, and the anchor is older than the shot.
+        let (from, to) = ((stage.anchors[2], name("frame")), (stage.shot, name("frame")));
+        let (mover, silent) = (stage.cluster.client(), stage.cluster.client());
+        mover.create(from.0, &from.1, Kind::File).await.unwrap();
+        sleep(2 * READ_LEASE).await;
+        silent.list(stage.shot).await.unwrap();
+        let cut = stage.cluster.isolate_client(&silent);
+        let rename = mover.spawn(async move |it| it.rename(from, to, RenameMode::Replace).await);
+        sleep(ms(100)).await;
+        let took = timed(stage.operator.list(stage.anchors[2])).await;
+        rename.await.unwrap().unwrap();
+        cut.heal();
+        took
+    });
+    baton_known_bugs::expect_failure("H90", "the listing took", || {
+        assert!(took < READ_LEASE / 4, "the listing took {took:?}");
+    });
+}

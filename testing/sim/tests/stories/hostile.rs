@@ -206,9 +206,7 @@ fn a_reader_outwaits_blocks_that_are_stuck_for_two_write_leases() {
         file.sync().await.unwrap();
         read
     });
-    baton_known_bugs::expect_failure("L6", "the read failed", || {
-        assert!(read.is_ok(), "the read failed");
-    });
+    assert!(read.is_ok(), "the read failed");
 }
 
 /// Moves the shot to a shard that cannot read its pages until the fault is healed.
