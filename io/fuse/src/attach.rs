@@ -36,6 +36,8 @@ pub struct MountOptions {
     pub plain: bool,
     /// Let files be mapped for writing even on a plain mount, where `syncfs` does not save their stores.
     pub loose_mappings: bool,
+    /// Goes into every file handle, so that one of another file system with the same node ids is stale.
+    pub generation: u32,
 }
 
 #[derive(Debug, thiserror::Error)]

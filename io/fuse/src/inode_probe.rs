@@ -13,6 +13,7 @@ use rustix::fs::{AtFlags, CWD, Mode, OFlags, RawDir, SeekFrom, StatxFlags, statx
 use rustix::io::Errno;
 
 use crate::attach::device_of;
+use crate::kernel::{Generation, Kernel};
 use crate::{NodeId, Timespec, hidden_root, sys};
 
 /// An extended attribute that no file has, and that [`Visited::pass_lock`] asks to remove.
@@ -31,6 +32,7 @@ pub struct InodeProbe {
     mountpoint: PathBuf,
     device: (u32, u32),
     root: NodeId,
+    generation: Generation,
 }
 
 /// An inode that the kernel has.
@@ -38,22 +40,26 @@ pub struct Visited(pub(crate) OwnedFd);
 
 impl InodeProbe {
     /// `None` without the privilege. Sends no request.
-    pub(crate) fn new(mountpoint: &Path, root: NodeId) -> Option<InodeProbe> {
+    pub(crate) fn new(mountpoint: &Path, kernel: &Kernel) -> Option<InodeProbe> {
         let anywhere = rustix::fs::open("/proc", OFlags::CLOEXEC, Mode::empty()).ok()?;
-        if matches!(sys::open_node(&anywhere, 0, OFlags::PATH), Err(Errno::PERM | Errno::NOSYS)) {
+        if matches!(
+            sys::open_node(&anywhere, (0, 0), OFlags::PATH),
+            Err(Errno::PERM | Errno::NOSYS)
+        ) {
             return None;
         }
         Some(InodeProbe {
             mountpoint: std::path::absolute(mountpoint).ok()?,
             device: device_of(CWD, mountpoint).ok()?,
-            root,
+            root: kernel.root,
+            generation: kernel.generation,
         })
     }
 
     /// Fails if the mount is nowhere in our mount namespace. The kernel expires the name of what is visited.
     pub fn visit(&self, node: NodeId) -> Result<Visited, Errno> {
-        sys::open_node(&self.open_root()?, hidden_root::for_kernel(node, self.root), OFlags::PATH)
-            .map(Visited)
+        let handle = (hidden_root::for_kernel(node, self.root), self.generation.of(node));
+        sys::open_node(&self.open_root()?, handle, OFlags::PATH).map(Visited)
     }
 
     /// Reaches a directory by its path, which leaves its name as it is.

@@ -24,8 +24,22 @@ pub struct Kernel {
     pub(crate) device: Arc<OwnedFd>,
     /// The number by which this kernel knows [`NodeId::ROOT`].
     pub(crate) root: NodeId,
+    pub(crate) generation: Generation,
     is_unmounted: Arc<AtomicBool>,
     couriers: Arc<OnceLock<Couriers>>,
+}
+
+/// See [`MountOptions::generation`](crate::MountOptions::generation).
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Generation(pub u32);
+
+impl Generation {
+    /// Linux insists on zero for the root, and our own file is in no file system.
+    pub fn of(self, node: NodeId) -> u32 {
+        let none =
+            [NodeId(0), NodeId::ROOT, crate::hidden_root::REAL_ROOT, crate::request::OWN_FILE];
+        if none.contains(&node) { 0 } else { self.0 }
+    }
 }
 
 #[derive(Debug)]
@@ -50,10 +64,11 @@ pub enum Notice<'a> {
 }
 
 impl Kernel {
-    pub(crate) fn new(device: OwnedFd, root: NodeId) -> Kernel {
+    pub(crate) fn new(device: OwnedFd, root: NodeId, generation: Generation) -> Kernel {
         Kernel {
             device: Arc::new(device),
             root,
+            generation,
             is_unmounted: Arc::default(),
             couriers: Arc::default(),
         }

@@ -74,7 +74,7 @@ pub(crate) fn in_a_file_system_of_its_own(
 }
 
 fn serve(device: OwnedFd, mut admit: impl FnMut(&Operation) -> Result<(), Errno>) {
-    let kernel = Kernel::new(device, NodeId::ROOT);
+    let kernel = Kernel::new(device, NodeId::ROOT, Default::default());
     if shake_hands(&kernel, false).is_err() {
         return;
     }

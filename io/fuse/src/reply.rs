@@ -147,7 +147,8 @@ impl Reply {
     pub fn entry(self, entry: &Entry) {
         // Only a lookup of `.` or `..` leads to the root, so no other reply needs this.
         let node = NodeId(hidden_root::for_kernel(entry.node, self.kernel.root));
-        self.record(|out| out.entry(&Entry { node, ..*entry }));
+        let generation = self.kernel.generation.of(node);
+        self.record(|out| out.entry(&Entry { node, ..*entry }, generation));
     }
 
     pub fn attr(self, attr: &Attr, timeout: Duration) {
@@ -163,7 +164,8 @@ impl Reply {
 
     pub fn created(self, entry: &Entry, opened: &Opened) {
         self.observer.iter().for_each(|it| it.opened(opened.handle, Some(entry.node)));
-        self.record(|out| out.entry(entry).opened(opened));
+        let generation = self.kernel.generation.of(entry.node);
+        self.record(|out| out.entry(entry, generation).opened(opened));
     }
 
     /// How many bytes were written or copied, or how long an extended attribute is.
@@ -180,7 +182,12 @@ impl Reply {
     }
 
     pub fn listing(self, listing: &Listing) {
-        self.data(&listing.out.0);
+        let mut out = listing.out.0.clone();
+        for &(at, node) in &listing.entries {
+            let generation = u64::from(self.kernel.generation.of(node));
+            out[at + 8..at + 16].copy_from_slice(&generation.to_ne_bytes());
+        }
+        self.data(&out);
     }
 
     pub fn space(self, space: &Space) {
@@ -206,6 +213,8 @@ pub struct Listing {
     out: Record,
     size: usize,
     with_entries: bool,
+    /// Where each entry begins. Its generation is filled in when it is sent.
+    entries: Vec<(usize, NodeId)>,
 }
 
 impl Listing {
@@ -213,7 +222,7 @@ impl Listing {
     const ENTRY: usize = 128;
 
     pub fn new(size: u32, with_entries: bool) -> Listing {
-        Listing { out: Record::default(), size: size as usize, with_entries }
+        Listing { out: Record::default(), size: size as usize, with_entries, entries: Vec::new() }
     }
 
     fn size_of(&self, name: &[u8]) -> usize {
@@ -235,7 +244,8 @@ impl Listing {
     pub fn push(&mut self, name: &[u8], ino: u64, mode: u32, cookie: u64, entry: Option<&Entry>) {
         assert!(self.has_room_for(name), "a listing outgrew the kernel's buffer");
         if self.with_entries {
-            self.out.entry(entry.unwrap_or(&Entry::absent(Duration::ZERO)));
+            self.entries.extend(entry.map(|it| (self.out.0.len(), it.node)));
+            self.out.entry(entry.unwrap_or(&Entry::absent(Duration::ZERO)), 0);
         }
         self.out.u64(ino).u64(cookie).u32(name.len() as u32).u32((mode & libc::S_IFMT) >> 12);
         self.out.bytes(name).zeros(name.len().next_multiple_of(8) - name.len());
@@ -252,10 +262,9 @@ impl Record {
         self.u32(attr.block_size).zeros(4)
     }
 
-    fn entry(&mut self, entry: &Entry) -> &mut Self {
+    fn entry(&mut self, entry: &Entry, generation: u32) -> &mut Self {
         let (name, attr) = (entry.name_timeout, entry.attr_timeout);
-        // The generation stays zero: node ids are never used twice.
-        self.u64(entry.node.0).zeros(8).u64(name.as_secs()).u64(attr.as_secs());
+        self.u64(entry.node.0).u64(generation.into()).u64(name.as_secs()).u64(attr.as_secs());
         self.u32(name.subsec_nanos()).u32(attr.subsec_nanos()).attr(&entry.attr)
     }
 

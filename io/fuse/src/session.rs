@@ -60,7 +60,7 @@ impl Session {
             made.inspect_err(|error| tracing::info!("cannot make a loop device: {error}")).ok()
         });
         attach::raise_read_ahead(mountpoint);
-        let inode_probe = InodeProbe::new(mountpoint, kernel.root);
+        let inode_probe = InodeProbe::new(mountpoint, &kernel);
         let side_door =
             SideDoor::new(kernel.clone(), loop_device.as_ref().map(|it| it.path.clone()));
         let table = watchdog::start(&kernel, mountpoint).ok();
@@ -286,7 +286,7 @@ fn connect(
     root: NodeId,
 ) -> Result<Connection, MountError> {
     let (device, hears_syncs) = attach::attach(mountpoint, loop_device, options)?;
-    let kernel = Kernel::new(device, root);
+    let kernel = Kernel::new(device, root, crate::kernel::Generation(options.generation));
     let offered =
         match shake_hands(&kernel, !hears_syncs && !options.loose_mappings && !options.read_only) {
             Ok(offered) => offered,

@@ -79,10 +79,14 @@ fn last_errno() -> Errno {
 }
 
 /// Opens an inode of the FUSE file system that `mount` is on.
-pub fn open_node(mount: &OwnedFd, node: u64, flags: OFlags) -> Result<OwnedFd, Errno> {
+pub fn open_node(
+    mount: &OwnedFd,
+    (node, generation): (u64, u32),
+    flags: OFlags,
+) -> Result<OwnedFd, Errno> {
     const FILEID_INO64_GEN: u32 = 0x81;
-    // `struct file_handle`: its length and kind, then the node id and a generation of zero.
-    let handle = [12, FILEID_INO64_GEN, (node >> 32) as u32, node as u32, 0];
+    // `struct file_handle`: its length and kind, then the node id and its generation.
+    let handle = [12, FILEID_INO64_GEN, (node >> 32) as u32, node as u32, generation];
     let flags = (flags | OFlags::CLOEXEC).bits();
     // SAFETY: the kernel reads as much of `handle` as it says, and returns a descriptor of our own.
     unsafe {

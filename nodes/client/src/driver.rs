@@ -277,6 +277,9 @@ impl Driver {
             // Without links the core caches and buffers nothing. Otherwise a write could fail here,
             // and yet be shown to the next read.
             std::mem::take(&mut state.links).into_keys().for_each(|it| state.core.unlinked(it));
+            if state.core.stop() && !ended {
+                self.lost.notify_one();
+            }
             state.callers.clear();
             state.ending.clear();
             self.earlier.notify_one();

@@ -147,8 +147,11 @@ async fn check_pair(
     let (id, [has_metadata_moved, has_data_moved]) =
         (superblock.id, sites.moved_since(&superblock.sites));
     let Some(owner) = owner else {
+        let is_in_one_piece = |it: &Sites| it.data == it.metadata;
         ensure!(
-            !has_data_moved || sites.data == sites.metadata || !anchors(store).await?.is_empty(),
+            !has_data_moved
+                || is_in_one_piece(sites) && is_in_one_piece(&superblock.sites)
+                || !anchors(store).await?.is_empty(),
             "the data store in {url} has no {}, and file system {id:016x} had its blocks in {}: \
              check the URL",
             Owner::KEY,

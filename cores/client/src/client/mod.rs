@@ -29,6 +29,7 @@ pub struct Core {
     files: Files,
     /// The files whose requests a shard has dropped since the last poll, because of its store.
     stranded: BTreeMap<Id, StoreRefusal>,
+    has_stopped: bool,
 }
 
 /// A moment in a client's life, by the requests that it had made until then.
@@ -37,7 +38,8 @@ pub struct Moment(Seq);
 
 impl Core {
     pub fn new(config: Config) -> Core {
-        Core { session: Session::new(config), files: Files::default(), stranded: BTreeMap::new() }
+        let (session, files) = (Session::new(config), Files::default());
+        Core { session, files, stranded: BTreeMap::new(), has_stopped: false }
     }
 
     /// Sets the time of the calls that follow. Read the clock after their input has arrived.

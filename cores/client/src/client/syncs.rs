@@ -64,7 +64,16 @@ impl Core {
 
     /// The incomplete files, and then those whose writes are being kept.
     pub fn unstored(&self) -> Vec<Unstored> {
-        self.session.losses.list().chain(self.files.kept()).collect()
+        self.session.losses.list().chain(self.files.kept().filter(|_| !self.has_stopped)).collect()
+    }
+
+    /// No effect is carried out any more, so whatever is unstored is lost. Returns whether that is news.
+    pub fn stop(&mut self) -> bool {
+        let is_news = !std::mem::replace(&mut self.has_stopped, true);
+        if is_news {
+            self.files.note_all_as_lost(&mut self.session);
+        }
+        is_news
     }
 
     /// The file has no name any more. Unless it is open here, nobody can miss what it lacks.

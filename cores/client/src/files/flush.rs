@@ -455,7 +455,7 @@ impl File {
     }
 
     /// What the file would lack without the buffer and the batches from `from` on.
-    fn missing_without(&self, from: usize) -> Vec<Missing> {
+    pub fn missing_without(&self, from: usize) -> Vec<Missing> {
         let batches = || self.batches.range(from..).filter(|batch| batch.is_accepted());
         let extents = batches().flat_map(|batch| &batch.extents).chain(self.buffer.data.iter());
         let mut missing: Vec<Missing> = extents.map(bytes_of).collect();

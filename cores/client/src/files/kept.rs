@@ -96,6 +96,14 @@ impl Files {
         })
     }
 
+    /// Notes as lost all that has returned and is not known to be committed.
+    pub fn note_all_as_lost(&self, session: &mut Session) {
+        for file in self.files.values().filter(|file| file.is_dirty()) {
+            let why = file.why_kept().unwrap_or(&Error::ShutDown);
+            session.lose(file.id, why, file.missing_without(0));
+        }
+    }
+
     /// Loses the kept writes, because the session is ending. Returns whether it must end without
     /// releasing its holds, because a shard `is_stranded` and nothing is left that could be stored.
     pub fn give_up(&mut self, session: &mut Session, is_stranded: bool) -> bool {

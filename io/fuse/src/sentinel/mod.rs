@@ -118,7 +118,7 @@ impl Sentinel {
     /// file. The device could tell only one of several callers, and only `EIO`. What records an
     /// error there is a failed write-back, so we make one, in a file that has no name.
     fn record(&self, error: Errno, root: &OwnedFd) -> Result<(), Errno> {
-        let file = File::from(sys::open_node(root, OWN_FILE.0, OFlags::RDWR)?);
+        let file = File::from(sys::open_node(root, (OWN_FILE.0, 0), OFlags::RDWR)?);
         self.state().error = Some(error);
         sys::store_through_a_mapping(&file)?;
         let _ = file.sync_data();

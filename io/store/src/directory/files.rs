@@ -11,6 +11,7 @@ use rustix::fs::{CWD, RenameFlags, renameat_with};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::claim::{self, Claim, Staged};
+use super::keeper::Keeper;
 use super::settle;
 use crate::backend::{failure, if_present, unavailable};
 use crate::{Condition, StoreError, StoreOp, StoreReply, StoreResult, Usage, Version, key};
@@ -31,6 +32,7 @@ pub struct Files {
     staging: PathBuf,
     disk: u64,
     birth: Birth,
+    keeper: Option<Keeper>,
 }
 
 /// Of the staging folder, which lasts as long as the store. A copy of it has another.
@@ -64,7 +66,7 @@ impl Files {
         // XFS and others give only the number of their device, which a restart may change.
         let disk = if disk == folder.dev() { 0 } else { disk };
         let birth = Birth { inode: (!is_overlay).then(|| folder.ino()), at: folder.created().ok() };
-        Ok(Self { root: root.to_owned(), staging, disk, birth })
+        Ok(Self { root: root.to_owned(), staging, disk, birth, keeper: Keeper::of(&folder) })
     }
 
     pub fn site(&self) -> String {
@@ -204,11 +206,11 @@ impl Files {
         let folder = path.parent().unwrap_or(&self.root);
         for _ in claim::attempts() {
             let draft = Staged::draft(folder);
-            if let Some(file) = if_present(settle::new_file(draft.path()))? {
+            if let Some(file) = if_present(settle::new_file(draft.path(), self.keeper))? {
                 return Ok((draft, file));
             }
             self.check_present()?;
-            settle::new_folders(&self.root, folder)?;
+            settle::new_folders(&self.root, folder, self.keeper)?;
         }
         Err(contended(path))
     }

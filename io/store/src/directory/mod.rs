@@ -9,6 +9,7 @@
 
 mod claim;
 mod files;
+mod keeper;
 mod settle;
 mod walk;
 

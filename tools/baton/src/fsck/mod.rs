@@ -115,13 +115,18 @@ struct Report {
 
 pub async fn run(Args { deep, store, target, output }: Args) -> Result<()> {
     let dialer = &target.connect().await?;
-    let store = &*open(dialer, store).await?;
-    let (subtrees, problems) = check_ownership(dialer).await?;
+    let (store, has_metadata) = open(dialer, store).await?;
+    let scope = Scope { store: &*store, has_metadata, deep, has_names: true };
+    let stopped = stopped_shards(dialer).await?;
+    let (subtrees, problems) =
+        if stopped.is_empty() { check_ownership(dialer).await? } else { (0, Vec::new()) };
     // No walk gets through a subtree that has no owner, or means much where it has two.
     let (counts, mut problems) = match problems.is_empty() {
-        true => check_contents(dialer, store, deep).await?,
+        true => check_contents(dialer, Scope { has_names: stopped.is_empty(), ..scope }).await?,
         false => (Counts::default(), problems),
     };
+    problems.retain(|found| stopped.iter().all(|it| it.subject != found.subject));
+    problems.extend(stopped);
     // The walk has made the shards look for the heads that they had not cached.
     for ClusterProblem { problem, .. } in dialer.status().await?.problems {
         let is_known = problems.iter().any(|known| known.subject == problem.subject);
@@ -138,8 +143,32 @@ pub async fn run(Args { deep, store, target, output }: Args) -> Result<()> {
     Ok(())
 }
 
-/// Unlike other commands it takes a store whose own few objects are damaged, to report that.
-async fn open(dialer: &Dialer, url: Option<String>) -> Result<Arc<dyn Store>> {
+/// What keeps shards from starting. Such a shard answers nothing.
+async fn stopped_shards(dialer: &Dialer) -> Result<Vec<Problem>> {
+    let (status, mut problems) = (dialer.status().await?, Vec::new());
+    for shard in dialer.cluster().servers.iter().map(|server| server.shard) {
+        let mut running = status.servers.iter().flat_map(|server| &server.shards);
+        let number = shard.to_string();
+        let is_its_own = |key: &str| match Vec::from_iter(key.split('/'))[..] {
+            ["shard" | "log" | "snap", of, ..] => of == number,
+            _ => false,
+        };
+        let mut reported = status.problems.iter().map(|it| &it.problem);
+        if !running.any(|it| it.id == shard && it.serving)
+            && let Some(it) =
+                reported.find(|it| it.kind == Kind::Damaged && is_its_own(&it.subject))
+        {
+            let detail =
+                format!("{}. So shard {shard} cannot start, and no names were checked", it.detail);
+            problems.push(Problem::about(Fault::DamagedObject, &it.subject, detail));
+        }
+    }
+    Ok(problems)
+}
+
+/// Unlike other commands it takes a store whose own few objects are damaged, to report that. Also
+/// returns whether it has the metadata: a data store may have pages left from when it had.
+async fn open(dialer: &Dialer, url: Option<String>) -> Result<(Arc<dyn Store>, bool)> {
     let cluster = dialer.cluster();
     let (ours, url) = (&cluster.identity, url.as_ref().unwrap_or(&cluster.data_url));
     let (store, sites) = baton_store::locate(url).await?;
@@ -155,7 +184,7 @@ async fn open(dialer: &Dialer, url: Option<String>) -> Result<Arc<dyn Store>> {
         "the servers run {ours}, but here {url} leads to {found}; check the URL, and this \
          machine's CEPH_CONF, AWS_ENDPOINT or disks"
     );
-    Ok(store)
+    Ok((store, found == *ours))
 }
 
 async fn check_ownership(dialer: &Dialer) -> Result<(u64, Vec<Problem>)> {
@@ -169,11 +198,18 @@ async fn check_ownership(dialer: &Dialer) -> Result<(u64, Vec<Problem>)> {
     Ok((subtrees, problems))
 }
 
-async fn check_contents(
-    dialer: &Dialer,
-    store: &dyn Store,
+/// What can be checked.
+#[derive(Clone, Copy)]
+struct Scope<'a> {
+    store: &'a dyn Store,
+    has_metadata: bool,
+    /// Every shard answers.
+    has_names: bool,
     deep: bool,
-) -> Result<(Counts, Vec<Problem>)> {
+}
+
+async fn check_contents(dialer: &Dialer, scope: Scope<'_>) -> Result<(Counts, Vec<Problem>)> {
+    let Scope { store, has_metadata, has_names, deep } = scope;
     let (mut counts, mut confirmed) = (Counts::default(), None::<Vec<Problem>>);
     let mut miscounted = FxHashMap::<_, Links>::default();
     let mut places = FxHashMap::default();
@@ -187,9 +223,17 @@ async fn check_contents(
             suspects,
             found: RefCell::default(),
         };
-        walk(dialer, Named::top(Entry::ROOT), &tree).await?;
+        if has_names {
+            walk(dialer, Named::top(Entry::ROOT), &tree).await?;
+        }
         tree.progress.finish_and_clear();
-        pages::check(dialer, &tree).await?;
+        match (has_metadata, has_names) {
+            (true, true) => pages::check(dialer, &tree).await?,
+            (true, false) => drop(pages::read_all(&tree).await?),
+            // Only the pages tell of a directory that has been moved out of the walk's way.
+            (false, _) if pass + 1 == PASSES => tree.excuse_missed_names(dialer).await?,
+            (false, _) => {}
+        }
         let found = tree.found.into_inner();
 
         let Found { mut problems, mut links, .. } = found;

@@ -42,11 +42,7 @@ pub async fn check(dialer: &Dialer, tree: &Tree<'_>) -> Result<()> {
             walk(dialer, Named { path, dir: None, entry }, tree).await?;
         }
     }
-    // Otherwise this is only the data store.
-    if tree.found.borrow().counts.objects > 0 {
-        check_heads(&mut admin_client, tree).await?;
-    }
-    Ok(())
+    check_heads(&mut admin_client, tree).await
 }
 
 /// A shard that has a head in its cache does not notice that the store has lost it.
@@ -97,7 +93,7 @@ async fn linked(admin_client: &mut AdminClient, id: Id) -> Result<Option<Inode>>
 }
 
 /// Returns the inodes that the walk did not meet.
-async fn read_all(tree: &Tree<'_>) -> Result<Vec<(Id, Ino)>> {
+pub async fn read_all(tree: &Tree<'_>) -> Result<Vec<(Id, Ino)>> {
     let (store, progress) = (tree.store, output::counter("stored objects checked"));
     let listed = futures::stream::iter(baton_shard::PREFIXES).flat_map(|prefix| store.list(prefix));
     let fetch = async |listed: baton_store::Listed| {
@@ -121,11 +117,8 @@ async fn read_all(tree: &Tree<'_>) -> Result<Vec<(Id, Ino)>> {
     progress.finish_and_clear();
     let mut damaged =
         Vec::from_iter(inventory.missing().into_iter().map(|it| (it, MISSING.into())));
-    // Otherwise this is only the data store.
-    if tree.found.borrow().counts.objects > 0 {
-        let own = baton_server::damaged_objects(store).await?;
-        damaged.extend(own.into_iter().map(|(key, why)| (key.into(), why)));
-    }
+    let own = baton_server::damaged_objects(store).await?;
+    damaged.extend(own.into_iter().map(|(key, why)| (key.into(), why)));
     let problems =
         damaged.into_iter().map(|(key, why)| Problem::about(Fault::DamagedObject, key, why));
     tree.found.borrow_mut().problems.extend(problems);

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use baton_net::{AdminClient, AdminError};
+use baton_net::{AdminClient, AdminError, Dialer};
 use baton_protocol::store::{StoreOp, StoreReply};
 use baton_protocol::{Entry, Error, Extent, Id, Ino, Inode, Kind, Source, Timestamp, block};
 use baton_store::Store;
@@ -39,6 +39,7 @@ pub struct Links {
     pub recorded: u32,
     pub seen: u32,
     changed: Timestamp,
+    is_file: bool,
 }
 
 impl Visitor for Tree<'_> {
@@ -91,6 +92,32 @@ impl Tree<'_> {
         found.links.contains_key(&ino) || found.unreadable.contains(&ino)
     }
 
+    /// A file that lacks a name may have it in a directory that was moved during the walk. So its
+    /// count is not judged if any directory has changed since it was visited.
+    pub async fn excuse_missed_names(&self, dialer: &Dialer) -> Result<()> {
+        let lacks_a_name = |it: &Links| it.is_file && it.seen < it.recorded;
+        if !self.found.borrow().links.values().any(lacks_a_name) {
+            return Ok(());
+        }
+        let (mut admin_client, directories) =
+            (AdminClient::new(dialer), self.found.borrow().directories.clone());
+        for dir in directories {
+            let now = match admin_client.inode(dir).await {
+                Err(AdminError::Refused(_)) => None,
+                inode => Some(inode?),
+            };
+            let links = &mut self.found.borrow_mut().links;
+            if now.is_none_or(|now| links.get(&now.ino).is_none_or(|it| it.changed != now.ctime)) {
+                complain!(
+                    "Directories were changing, so some link counts are unchecked; add --store."
+                );
+                links.retain(|_, it| !lacks_a_name(it));
+                break;
+            }
+        }
+        Ok(())
+    }
+
     fn report(&self, fault: Fault, named: &Named, detail: String) {
         self.report_unless_changing(fault, named, detail, Timestamp(0));
     }
@@ -123,8 +150,12 @@ impl Tree<'_> {
             parent.seen += 1;
         }
         // A directory has a `.` beside its name.
-        let unseen =
-            Links { recorded: inode.nlink, seen: is_directory.into(), changed: inode.ctime };
+        let unseen = Links {
+            recorded: inode.nlink,
+            seen: is_directory.into(),
+            changed: inode.ctime,
+            is_file: !is_directory,
+        };
         let is_new = !found.links.contains_key(&ino);
         found.links.entry(ino).or_insert(unseen).seen += 1;
         found.directories.extend((is_directory && is_new).then_some(id));

@@ -192,7 +192,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let mountpoint = std::path::absolute(&args.mountpoint)?;
     let endpoint = Endpoint::bind(&args.watching).await?;
     let dialer = crate::target::connect(&addresses, args.credential.as_deref()).await?;
-    let options = args.options(&mountpoint, dialer.rights())?;
+    let mut options = args.options(&mountpoint, dialer.rights())?;
+    // A backup that is restored twice draws the same inode numbers, but each time under a new id.
+    options.kernel.generation = dialer.cluster().identity.id as u32;
     let open = || async {
         let store = RealHost::open_store(&dialer).await;
         store.context("without gateways or --keyless, a mount opens the store itself, but")

@@ -1,0 +1,18 @@
+# S35: a revocation by root revoked nothing
+
+## How it showed
+Servers ran as the user who owned their directory store, as the package's units do. Root ran `baton credential revoke`, which succeeded. The credential stayed good, also for new mounts.
+A tester of the operator's tools found it.
+
+## Cause
+The new `authority` belonged to root, and the servers could not read it, so they kept their old list. Whatever else root wrote there had the same fault, such as the blocks and folders of a mount.
+
+## Fix
+A process that is not the owner of the store's `_staging` folder, or not of its group, hands each new file and folder over before that gets its name: to that owner if it may, and else to that group.
+They also get that folder's rights for the group, whatever the umask.
+
+## Cost
+Such a process makes three more system calls for each write. Files that root has already left in a store need a `chown`, and `baton status` names them.
+
+## Test
+The case `revocation_by_root_in_the_store_of_another_user`.

@@ -1,0 +1,21 @@
+# W106: a file handle led to another file after a second restore
+
+## How it showed
+One backup of a whole store was restored, adopted and used, and then all that again. The new files of both times had the same inode numbers, and a file handle from the first read a file of the second.
+A tester of the operator's tools found it.
+
+## Cause
+`adopt` counts the generation on from the superblock and `data/owner`, and both came from the backup. A file handle had only the inode number. By our reading, a store that is formatted anew did the same.
+
+## Fix
+A mount gives Linux 32 bits of the file system's id as each inode's generation, which is part of its handles. `adopt` and `format` draw that id at random, so a handle from before gives `ESTALE`.
+
+## What is left
+The inode numbers themselves are still drawn twice. Nothing in such a store knows of the first restore, and the 8,192 generations are too few to draw one at random or from the clock.
+`backup_that_is_restored_twice_draws_the_same_inode_numbers` is expected to fail.
+
+## Cost
+File handles go stale at every `adopt`, also after a mere move of the store, and once at this upgrade. The root's stays good.
+
+## Test
+The case `file_handle_from_a_past_that_was_given_up`.

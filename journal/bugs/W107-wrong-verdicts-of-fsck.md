@@ -1,0 +1,18 @@
+# W107: three wrong verdicts of `fsck`
+
+A tester of the operator's tools found them.
+
+## How they showed, and why
+- If a shard could not start, `fsck` waited 36 s for it, and reported nothing but its silence. It read the store only after it had walked the names.
+- After the metadata had moved out of a store in one piece, it checked the old pages that were left among the blocks. It took any store with pages for the metadata's.
+- Without the metadata's store, it called a link count too high if the file's other name was in a directory that was moved out of the way of all three walks. Only the pages tell of such a directory.
+
+## Fix
+It first asks the servers whether a shard is stopped by a damaged object. It then reports that, checks only the stored objects, and says that no names were checked.
+It reads pages only in the store where the servers have their metadata. Without that store, it does not judge a file that lacks a name if any directory has changed during its last walk, and says so.
+
+## Cost
+On a busy file system whose metadata is kept apart, a link count that is too high is found only with `--store`.
+
+## Tests
+The cases `fsck_of_a_shard_that_cannot_start`, `fsck_after_the_metadata_has_moved_out_of_the_store` and `fsck_beside_renames_above_hard_links`.
