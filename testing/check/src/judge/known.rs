@@ -19,7 +19,6 @@ pub enum OpenBug {
     W22,
     W42,
     W71,
-    W76,
 }
 
 impl OpenBug {
@@ -36,7 +35,6 @@ impl OpenBug {
             OpenBug::W22 => "Linux gave an old answer for a frozen mount (B3, D7)",
             OpenBug::W42 => "an unseen caller got ESTALE for a name that a rename just gave (D32)",
             OpenBug::W71 => "a mount that takes no early answers reported the loss of one (D14)",
-            OpenBug::W76 => "an unseen caller got ESTALE for a name that a link just gave (D32)",
         }
     }
 }
@@ -46,7 +44,7 @@ pub fn check<'h>(case: &mut Case<'h>, verdict: &mut Verdict<'h>) {
     use OpenBug::*;
     let witnesses = verdict.violations.iter().flat_map(|found| &found.witness);
     let condemned: HashSet<_> = witnesses.map(|op| op.stamp).collect();
-    for bug in [H25, H67, K38, W4, W22, W42, W71, W76] {
+    for bug in [H25, H67, K38, W4, W22, W42, W71] {
         case.condemns = Some(bug);
         let mut strict = Verdict::default();
         let checks = match bug {

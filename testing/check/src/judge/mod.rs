@@ -178,24 +178,18 @@ impl<'h> Case<'h> {
         (self.condemns != Some(OpenBug::H25) && fetches.any(could_be_stored_into)).then_some(file)
     }
 
-    /// Whether it is an unseen caller's try for a name that another client may just have given by `rename`,
-    /// or by `link` if the try was slow.
+    /// Whether it is an unseen caller's try for a name that another client may just have given by `rename`.
     fn may_find_a_new_name_stale(&self, op: &Op) -> bool {
-        let begun = self.history.ops.iter().take_while(|it| it.begin < op.end);
-        let mut winners = begun.filter(|it| {
-            it.call == op.call
-                && it.client() != op.client()
-                && op.begin.saturating_sub(MOMENT) < it.end
-                && it.reply != Some(Reply::Taken)
-        });
-        self.history.clients[&op.client()].unseen
+        let mut begun = self.history.ops.iter().take_while(|it| it.begin < op.end);
+        self.condemns != Some(OpenBug::W42)
+            && self.history.clients[&op.client()].unseen
             && matches!(op.call, Call::Claim(_))
-            && winners.any(|it| match self.history.bids.get(&it.stamp) {
-                Some(Bid::Rename) => self.condemns != Some(OpenBug::W42),
-                Some(Bid::Link) => {
-                    self.condemns != Some(OpenBug::W76) && op.end - op.begin >= SECOND / 50
-                }
-                _ => false,
+            && begun.any(|it| {
+                it.call == op.call
+                    && it.client() != op.client()
+                    && op.begin.saturating_sub(MOMENT) < it.end
+                    && it.reply != Some(Reply::Taken)
+                    && self.history.bids.get(&it.stamp) == Some(&Bid::Rename)
             })
     }
 

@@ -831,20 +831,13 @@ fn only_an_unseen_caller_gets_estale_for_a_name_and_only_just_after_a_rename_gav
 }
 
 #[test]
-fn after_a_link_it_gets_estale_only_if_it_has_waited_for_attributes() {
-    let loses = |bid, who, begin, end| {
+fn no_other_way_to_give_a_name_excuses_estale() {
+    for bid in [Bid::Mkdir, Bid::Create, Bid::Symlink, Bid::Link] {
         let mut story = Story::new();
         let winner = story.long(CAT, 0, 1, Claim(1), Done);
         story.lines.push(Line::Bids(winner, bid));
-        story.long(who, begin, end, Claim(1), Failed(libc::ESTALE));
-        story
-    };
-    loses(Bid::Link, BOB, 500, 525).shows_only(OpenBug::W76);
-    loses(Bid::Link, BOB, 500, 515).breaks(Promise::NoFailure);
-    loses(Bid::Link, BOB, 1500, 1525).breaks(Promise::NoFailure);
-    loses(Bid::Link, ANN, 500, 525).breaks(Promise::NoFailure);
-    for bid in [Bid::Mkdir, Bid::Create, Bid::Symlink] {
-        loses(bid, BOB, 500, 525).breaks(Promise::NoFailure);
+        story.long(BOB, 500, 525, Claim(1), Failed(libc::ESTALE));
+        story.breaks(Promise::NoFailure);
     }
 }
 
