@@ -31,7 +31,7 @@ It does so only while it is waiting for the lock under which a rename would hold
 A look whether the old directory is locked would not do. A `mkdir` holds the same lock as a rename, and a slow lookup there would fail a plain `open`.
 
 ## Cost
-The first lookup of an inode by a new name takes a look in `/proc` and one notice, or a second try. If the new name is a rename's source, that rename moves a double, so `inotify` on that mount reports no `IN_MOVE_SELF`.
+The first lookup of an inode by a new name takes a look in `/proc` and one notice, or a second try. If the new name is a rename's source, that rename moves a double, unless it is a directory that has kept its parent and gets another name. So `inotify` on that mount reports no `IN_MOVE_SELF`.
 The second `ESTALE` comes after 50 ms, and reaches the program if the call had started again already. When two mounts kept exchanging the same two files, one in a hundred of the unseen calls failed so, and changed nothing.
 
 ## Tests

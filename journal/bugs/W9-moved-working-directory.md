@@ -48,6 +48,10 @@ No call hung or gave `ESTALE`, and every `..` was right. `git` and `rsync` faile
 - **The watch detached what was mounted below a working directory,** because the move dropped its old name and then the made-up one. A move that is followed by a lookup of the true name now drops neither.
   The test is `a_working_directory_takes_along_what_is_mounted_below_it`.
 
-## Seen once after a process's own rename
-On 541b7335, `scripts/check-black-box --seed 14203` saw `getcwd` give the old path for under 0.1 s after the process's own `rename` had returned. Its mount had been frozen a second before, and other mounts had just renamed the same directory.
-We have no reproduction and no proven cause. The rename may have moved a second copy of the directory, or a late move by the mount may have moved it back.
+## After a process's own rename
+On 541b7335, the check under faults (`scripts/check-black-box --seed 14203`) saw `getcwd` give the old path for under 0.1 s after the process's own `rename` had returned. Its mount had been frozen a second before, and other mounts had just renamed the same directory.
+
+The case `getcwd_lags_behind_its_own_renames` shows the same symptom every time. The kernel still has the directory by an older name, so the rename was shown [a double](W40-two-winners-of-a-rename.md), and moved that.
+Only a rename's target needs a double. So the mount now reads the call's new path from the caller's memory, and shows the directory itself to a lookup of any other name. That costs one more look in `/proc`.
+
+A second copy is still moved if the directory has another parent by now, if it keeps its name, or if the mount cannot read that memory. Then `getcwd` lags until the mount has followed.

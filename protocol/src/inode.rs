@@ -140,6 +140,8 @@ pub struct Presumed {
     pub gid: Option<u32>,
     /// A mask, and the bits of the mode that it selects.
     pub mode: (u16, u16),
+    /// A digest of the access ACL, or of its absence.
+    pub acl: Option<u64>,
 }
 
 impl Presumed {
@@ -148,6 +150,12 @@ impl Presumed {
         self.uid.is_none_or(|uid| uid == inode.uid)
             && self.gid.is_none_or(|gid| gid == inode.gid)
             && inode.mode & mask == bits
+            && self.acl.is_none_or(|digest| digest == digest_of_acl(inode))
+    }
+
+    /// Also presumes that the access ACL stays as it is in `inode`.
+    pub fn keep_acl(&mut self, inode: &Inode) {
+        self.acl = Some(digest_of_acl(inode));
     }
 
     /// Also presumes that these bits of the mode stay as they are in `inode`.
@@ -155,6 +163,10 @@ impl Presumed {
         let mask = mask | self.mode.0;
         self.mode = (mask, inode.mode & mask);
     }
+}
+
+fn digest_of_acl(inode: &Inode) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(acl::xattr(inode, acl::ACCESS).map_or(&[], |it| it))
 }
 
 impl AttrChange {

@@ -101,6 +101,9 @@ impl Attrs {
         let inode = self.client.getattr(id).await?.value;
         let standing = self.standing(node, caller, &inode);
         standing.judge(asked, &mut change)?;
+        if change.mode.is_some() {
+            change.presumed.keep_acl(&inode);
+        }
         if let Some((mode, acl)) = change.mode.zip(Acl::of(&inode, acl::ACCESS)) {
             let acl = acl.with_permissions(mode).beyond_the_mode();
             change.xattr = Some((acl::ACCESS.into(), acl, XattrMode::Any));

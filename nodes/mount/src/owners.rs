@@ -54,6 +54,7 @@ impl<'a> Standing<'a> {
         }
         (presumed.uid, presumed.gid) = (Some(self.inode.uid), Some(self.inode.gid));
         presumed.keep_mode(STICKY | 0o222, self.inode);
+        presumed.keep_acl(self.inode);
         let may = self.is_checked || self.powers.may_have(0o2, self.inode);
         if may { Ok(()) } else { Err(Errno::ACCESS.into()) }
     }

@@ -142,7 +142,11 @@ fn a_change_of_attributes_is_refused_once_what_it_presumes_has_changed() {
         (Presumed { uid: Some(5), ..Presumed::default() }, Err(Error::Raced)),
         (Presumed { gid: Some(5), ..Presumed::default() }, Err(Error::Raced)),
         (Presumed { mode: (0o6000, 0o4000), ..Presumed::default() }, Err(Error::Raced)),
-        (Presumed { uid: Some(0), gid: Some(0), mode: (0o7777, 0o755) }, Ok(Outcome::Done)),
+        (Presumed { acl: Some(5), ..Presumed::default() }, Err(Error::Raced)),
+        (
+            Presumed { uid: Some(0), gid: Some(0), mode: (0o7777, 0o755), acl: None },
+            Ok(Outcome::Done),
+        ),
     ];
     for (presumed, outcome) in attempts {
         let change = AttrChange { mode: Some(0o4755), presumed, ..AttrChange::default() };

@@ -73,9 +73,18 @@ impl Names {
             return Ok(Show::Itself);
         }
         let has_one_name = entry.id.is_directory() || found.attr.value.nlink == 1;
+        let is_a_source = async || {
+            let name = found.name.as_bytes();
+            entry.id.is_directory()
+                && !was_inside_itself
+                && others.iter().all(|old| old.0 == dir)
+                && caller::renames_to_another_name(caller.thread, name, LOCK_PATIENCE).await
+        };
         match caller::renames(caller.thread).await {
             _ if caller.is_the_mount() => {}
             Some(true) if self.caches.position(caller.thread) == Position::Walking => {}
+            // To move a double would leave the working directories below it behind.
+            Some(true) if is_a_source().await => {}
             Some(true) if has_one_name => return Ok(Show::Double),
             Some(true) => {
                 for (dir, name) in &others {
