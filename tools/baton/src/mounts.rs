@@ -85,7 +85,7 @@ pub fn find(path: &Path) -> Option<Inside> {
     find_among(&parse(&std::fs::read("/proc/self/mountinfo").ok()?), path)
 }
 
-/// Follows symlinks only until the path enters a mount.
+/// Follows symlinks only until the path enters a mount. From there it goes by names alone, into any mount inside.
 fn find_among(mounts: &[Mount], path: &Path) -> Option<Inside> {
     let mut path = std::path::absolute(path).ok()?;
     'again: for _ in 0..SYMLINKS_MAX {
@@ -95,9 +95,14 @@ fn find_among(mounts: &[Mount], path: &Path) -> Option<Inside> {
                 Component::ParentDir => _ = reached.pop(),
                 step => reached.push(step),
             }
-            if let Some(mount) = mounts.iter().rfind(|mount| mount.point == reached) {
-                let path = mount.root.components().chain(rest).collect();
-                return Some(Inside { mount: mount.clone(), path });
+            if let Some(outer) = mounts.iter().rposition(|mount| mount.point == reached) {
+                // A later mount lies in an earlier one, or covers it.
+                let path = reached.join(rest);
+                return mounts[outer..].iter().rev().find_map(|mount| {
+                    let below = path.strip_prefix(&mount.point).ok()?;
+                    let path = mount.root.components().chain(below.components()).collect();
+                    Some(Inside { mount: mount.clone(), path })
+                });
             }
             if let Ok(target) = reached.read_link() {
                 path = reached.parent()?.join(target).join(rest);
@@ -147,6 +152,24 @@ fn unescape(field: &[u8]) -> PathBuf {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_path_belongs_to_the_innermost_mount_that_is_not_covered() {
+        let mounts = parse(
+            b"40 21 7:0 / /nowhere/film/covered rw - fuseblk.baton /dev/loop0 rw\n\
+              41 21 7:1 / /nowhere/film rw - fuseblk.baton /dev/loop1 rw\n\
+              42 41 7:2 / /nowhere/film/archive rw - fuseblk.baton /dev/loop2 rw\n",
+        );
+        for (path, device, below) in [
+            ("/nowhere/film/shot", "7:1", "/shot"),
+            ("/nowhere/film/covered/shot", "7:1", "/covered/shot"),
+            ("/nowhere/film/archive", "7:2", "/"),
+            ("/nowhere/film/archive/shot", "7:2", "/shot"),
+        ] {
+            let Inside { mount, path } = find_among(&mounts, path.as_ref()).unwrap();
+            assert_eq!((mount.device(), path), (device, below.into()));
+        }
+    }
 
     #[test]
     fn a_path_is_found_through_spaces_bind_mounts_and_symlinks() {

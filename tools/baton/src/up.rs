@@ -187,8 +187,14 @@ async fn prepare_store(local: &mut Local, args: &Args, is_new: bool) -> anyhow::
     // As a server, since the cluster that may be running may want a credential.
     let authority = credentials::read(&*store).await?;
     let probe = authority.for_own_use("up")?;
-    let earlier = addresses(&Roster::read(&*store).await?);
-    if is_new
+    // Another directory may have taken the store over, with the names of our servers.
+    let ours = Vec::from_iter(local.servers().into_iter().zip(&local.settings.servers));
+    let mut earlier = Roster::read(&*store).await?.servers;
+    earlier.retain(|it| {
+        is_new || ours.iter().any(|(our, address)| our.name == it.name && **address != it.address)
+    });
+    let earlier = Vec::from_iter(earlier.into_iter().map(|server| server.address));
+    if !earlier.is_empty()
         && let Ok(others) = Dialer::connect_with(&earlier, Some(probe)).await
         && others.cluster().identity == identity
     {
@@ -221,10 +227,6 @@ async fn prepare_store(local: &mut Local, args: &Args, is_new: bool) -> anyhow::
         servers.try_for_each(|(server, address)| roster.enrol(&server.name, address))
     };
     Roster::update(&*store, enrol).await.map(drop)
-}
-
-fn addresses(roster: &Roster) -> Vec<String> {
-    roster.servers.iter().map(|server| server.address.clone()).collect()
 }
 
 /// Returns once each server runs its own shard.

@@ -205,11 +205,11 @@ impl Names {
                     // A slow change may hide the inode. This lookup may have the directory locked,
                     // and can do without attributes: whoever needs them asks again, except for a test
                     // of ownership.
+                    let node = self.caches.ledger().node_for(value.ino);
                     let name_is_enough = match walker.filter(|_| !needs_attrs) {
-                        Some(it) => it.uid == 0 || !caller::acts_as_owner(it.thread).await,
+                        Some(it) => !self.may_need_the_owner(it, dir, node).await,
                         None => false,
                     };
-                    let node = self.caches.ledger().node_for(value.ino);
                     if let Some(attr) = name_is_enough.then(|| self.to_be_ignored(node)).flatten() {
                         let entry = Leased::uncached(value);
                         return Ok((LookedUp::Found(Found { name, entry, attr }), false));
@@ -230,6 +230,19 @@ impl Names {
             }
         }
         Err(Errno::STALE.into())
+    }
+
+    /// Whether the kernel may refuse the call for the owner that it remembers. In a sticky directory it tests
+    /// that for removals, renames, creates and symbolic links.
+    async fn may_need_the_owner(&self, caller: Caller, dir: Id, node: NodeId) -> bool {
+        let is_anothers_in_a_sticky_one = {
+            let ledger = self.caches.ledger();
+            let dir = ledger.node(dir).and_then(|it| ledger.as_last_told(it));
+            dir.is_some_and(|it| it.mode & acl::STICKY != 0)
+                && ledger.as_last_told(node).is_some_and(|it| it.uid != caller.uid)
+        };
+        caller.uid != 0
+            && (is_anothers_in_a_sticky_one || caller::acts_as_owner(caller.thread).await)
     }
 
     /// A `stat` must ask before it shows writes that are not committed.

@@ -1,0 +1,17 @@
+# W110. A new owner could not remove a file from a sticky directory
+
+## How it showed
+After another mount's `chown`, the new owner's `unlink` or `rename` in a sticky directory gave `EPERM`. The check under faults found it twice, with no fault.
+
+## Cause
+A lookup waits 20 ms for attributes, and then answers with ones that the kernel is to ignore. Linux tests ownership with what it remembers.
+The fix of [S3](S3-former-owner.md) made a lookup wait for some such calls, and left out the rules of sticky directories and of hard links.
+
+## Fix
+A lookup also waits for a `link`. In a sticky directory it waits for any call of a user whom the kernel does not take for the owner. That covers `fs.protected_regular`, `fs.protected_symlinks`, and callers that the mount cannot see.
+
+## Cost
+Such a lookup waits for a slow shard or a silent writer, and may have its directory locked meanwhile.
+
+## Tests
+The cases `new_owner_in_a_sticky_directory_behind_a_slow_server` and `new_owner_links_behind_a_slow_server`.
