@@ -21,7 +21,7 @@ An earlier try at much the same gained nothing with four clusters on four cores.
 None that we know of.
 
 ## Tests
-The cases `starved_mount_runs_out_of_threads_during_an_outage` and `reads_never_end_if_each_look_at_the_size_is_slow`.
+The cases `starved_mount_runs_out_of_threads_during_an_outage` and `reads_never_end_if_each_look_at_the_size_is_slow`. `starved_mount_is_slow_to_take_its_invented_sizes_back` is expected to fail.
 
 ## Verdict
 The wait without end is fixed. A starved mount is still slow, since each file takes about six looks, each with a thread and two or three requests. Left to try: cheaper looks.

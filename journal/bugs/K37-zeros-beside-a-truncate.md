@@ -20,11 +20,13 @@ That drop also passed for a sign that another mount was waiting for us, so the t
 ## What is left
 - A reader that is interrupted between finding a growing file's last page and looking at the size gets that page's padding. `filemap_read` and `filemap_splice_read` take the page, read the size and copy, with no lock and no request in between.
   A drop leaves the reader its page, and no notice can fill a page that has been dropped. The size must rise before the other mount's sync returns. So the mount cannot prevent it while a last page can be cached,
-  and `splice` and, before Linux 6.6, every file that can be mapped need that. We have never seen it.
+  and `splice` and, before Linux 6.6, every file that can be mapped need that. We have never seen it, not even with 32 readers that shared one core and followed some hundreds of appends.
 - A truncate gives up waiting for other mounts after 0.25 s if another drop is waiting for it, since they may be too. Its kernel holds the write-backs until it is answered (`fuse_set_nowrite`), and so the right to buffer.
   Another mount's fetch may be waiting for that right, with a page locked that it must drop or cut to catch up.
 
-The first has no fix. For the second, the truncate would have to know that the mount which it waits for is not the one that waits for it. Only the shard knows that, and it has not been tried.
+The first has no fix. For the second, the truncate would have to know that the mount which it waits for is not the one that waits for it. We tried to wait without that timer.
+Two mounts that stored into one file and truncated it then stood still for 4 s at a time, where no call had taken 1.3 s, and the case of the third mount did not end within 40 s. So the timer stays.
+Left to try: to have the shard say which mounts have yet to catch up and which wait for the right, and give up only if the same one does both. That changes the protocol.
 
 ## Cost
 A truncate into a cached page starts a thread and sends one more notice, and takes 50 ms longer if that page is dirty.

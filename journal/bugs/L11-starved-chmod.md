@@ -11,7 +11,7 @@ Attributes with a greater size wait until the answer's mark shows that it has be
 It was not enough to make only the fetch wait: once the size has been raised, the late thread waits for that very page, and cuts it off after the store.
 
 ## What is left
-A mount without `CAP_DAC_READ_SEARCH` can neither see the mark nor pass the inode's lock, so it [does not wait](../../docs/limits.md#reads-writes-and-mappings). That has no test.
+A mount without `CAP_DAC_READ_SEARCH` can neither see the mark nor pass the inode's lock, so it [does not wait](../../docs/limits.md#reads-writes-and-mappings). `starved_chmod_loses_stores_on_a_mount_without_file_handles` is expected to fail.
 
 ## Cost
 A starved thread holds up `stat` of its file on its own mount until it runs, if another mount has lengthened that file meanwhile.

@@ -61,3 +61,5 @@ So the write fails, and `unseen_plain_write_gets_eintr` is expected to fail.
 No unseen append overwrites bytes, unless its ring shows a plain entry with the same bytes. Nor does it land in a hole that was made before it began, but for that `chmod`. The `EINTR` is impossible to avoid.
 Beyond a new end the write is still made where the kernel cannot be given a smaller size meanwhile, since every further try would fail too: for a write through
 the page cache (`fuse_perform_write` sets `FUSE_I_SIZE_UNSTABLE`). That leaves a gap, and loses nothing. Left to try: to believe no ring, which would give `EINTR` to every racing write by io_uring.
+
+The other rests have cases that are expected to fail: `append_by_io_uring_whose_entry_is_used_again_is_taken_for_another`, `unseen_append_lands_in_a_hole_on_a_mount_without_file_handles` and `unseen_writes_that_take_turns_fail_beside_a_chmod`.

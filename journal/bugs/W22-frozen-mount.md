@@ -47,3 +47,4 @@ The deputy stays, since old bytes are worse. This way to H23 has no case of its 
 
 ## Verdict
 Fixed for a mount whose own process is frozen, but for the files above. Impossible if the deputy is frozen too. Left to try: to have the mount mark in the table which files have a request in hand, so that the deputy could pass the calls that came after the freeze.
+That mark would have to be set before every answer to a `read`, an `lseek` or a change, and cleared only by a pass of the inode's lock, since a wrong one gives zeros in place of a missed append. We have not built it.

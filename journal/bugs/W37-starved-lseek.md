@@ -16,7 +16,7 @@ The file has no invented size until that thread has run, so `sendfile` and its l
 A caller that the mount cannot see is not waited for.
 
 ## Test
-The case `starved_lseek_gives_an_invented_size`.
+The case `starved_lseek_gives_an_invented_size`. `starved_lseek_of_an_unseen_caller_gives_an_invented_size` is expected to fail.
 
 ## Attack
 Random calls of `lseek` beside appends, truncates and `chmod` on three mounts, through short cuts, pauses and outages, gave no wrong end and no error.

@@ -21,7 +21,8 @@ The cases `outage_hides_an_append`, `sendfile_misses_an_append_with_no_fault`, `
 ## Attack
 `offset_after_an_append_that_began_before_its_mount_had_heard` shows the wrong offset that is left, and is expected to fail.
 
-On the writer's own mount, `sendfile` can end short of an append that has not returned, though a `read` on another mount has shown it (`sendfile_misses_a_running_append_that_a_read_has_shown`, expected to fail). No fix has been tried.
+On the writer's own mount, `sendfile` can end short of an append that has not returned, though a `read` on another mount has shown it (`sendfile_misses_a_running_append_that_a_read_has_shown`, expected to fail).
+So it can on a third mount, which hears of the size only after the commit (`sendfile_on_a_third_mount_misses_a_running_append_that_a_read_has_shown`).
 
 After appends that race, the size of a file that was open only for writing stayed short, so the next append's offset was wrong too. It is now raised before the first returns (`offset_of_a_lone_append_after_a_race`).
 
@@ -32,5 +33,6 @@ Only failing the append would be left, and racing appends are what a shared log 
 ## Verdict
 The offset of a racing append is impossible to mend. In Linux's source, `fuse_direct_write_iter` calls `generic_write_checks` with no request before it. `fuse_direct_io` adds our counts to that offset, and `fuse_file_llseek` asks nothing for `SEEK_CUR`.
 
-The running append is open, and we have made no attempt. `fuse_write_update_attr` raises the size only after our answer. Left to try: to raise it before the append is committed.
-Every fetch of the last page and every `stat` on that mount would then have to wait for the commit, or they would take the size back.
+The running append is open. `fuse_write_update_attr` raises the size only after our answer, so we tried to raise it before the commit. The last page was dropped, the kernel was made to ignore smaller attributes, and a fetch of the end waited for the write.
+We did not keep that. Two mounts that appended and followed one file made a quarter as many appends. Beside a punch they stood still for a read lease, again and again, where no call had taken 0.1 s: the fetch waits for the write, that for the other mount, and that for our drop of the fetch's page.
+The case still failed, at its first append. A third mount would have to do the same before each commit, with the same wait, so we know of nothing more to try.
