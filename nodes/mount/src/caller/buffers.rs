@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use super::SystemCall;
+use super::{SystemCall, words_in};
 
 /// As the descriptor's offset.
 const HERE: u64 = u64::MAX;
@@ -39,21 +39,16 @@ pub struct ReadCall {
 }
 
 impl ReadCall {
-    pub fn of(SystemCall { number, arguments }: SystemCall) -> Option<ReadCall> {
+    pub fn of(SystemCall { number, arguments, word }: SystemCall) -> Option<ReadCall> {
         let [descriptor, mut address, mut count, offset, ..] = arguments;
         let (kind, word, offset) = match number {
-            libc::SYS_read => (Kind::Plain, 8, HERE),
-            libc::SYS_readv => (Kind::Vector, 8, HERE),
-            libc::SYS_pread64 => (Kind::Plain, 8, offset),
-            libc::SYS_preadv | libc::SYS_preadv2 => (Kind::Vector, 8, offset),
-            libc::SYS_io_submit => (Kind::Submit, 8, 0),
-            // The same of a 32-bit program. The 64-bit calls with these numbers read no file.
-            _ if !cfg!(target_arch = "x86_64") => return None,
-            3 => (Kind::Plain, 4, HERE),
-            145 => (Kind::Vector, 4, HERE),
-            180 => (Kind::Plain, 4, offset | arguments[4] << 32),
-            333 | 378 => (Kind::Vector, 4, offset | arguments[4] << 32),
-            248 => (Kind::Submit, 4, 0),
+            libc::SYS_read => (Kind::Plain, word, HERE),
+            libc::SYS_readv => (Kind::Vector, word, HERE),
+            libc::SYS_pread64 => (Kind::Plain, word, offset),
+            libc::SYS_preadv | libc::SYS_preadv2 => (Kind::Vector, word, offset),
+            libc::SYS_io_submit => (Kind::Submit, word, 0),
+            // The `read` for 32 bits, if a 64-bit program makes it. Its own `close` reads no file.
+            3 if cfg!(target_arch = "x86_64") => (Kind::Plain, 4, HERE),
             _ => return None,
         };
         if let Kind::Submit = kind {
@@ -133,7 +128,6 @@ impl ReadCall {
     fn words(self, memory: &File, count: u64) -> io::Result<Vec<u64>> {
         let mut bytes = vec![0; count as usize * self.word];
         memory.read_exact_at(&mut bytes, self.address)?;
-        let word = |bytes: &[u8]| bytes.iter().rfold(0, |word, byte| word << 8 | u64::from(*byte));
-        Ok(bytes.chunks(self.word).map(word).collect())
+        Ok(words_in(&bytes, self.word))
     }
 }

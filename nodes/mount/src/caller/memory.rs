@@ -73,7 +73,7 @@ pub fn may_store_into(thread: u32, device: (u32, u32), node: NodeId) -> bool {
 pub async fn syncs_all_of(thread: u32, ino: u64, size: u64) -> bool {
     match system_call(thread).await {
         Some(SystemCall { number: libc::SYS_fsync | libc::SYS_fdatasync, .. }) => true,
-        Some(SystemCall { number: libc::SYS_msync, arguments: [start, len, ..] }) => {
+        Some(SystemCall { number: libc::SYS_msync, arguments: [start, len, ..], .. }) => {
             let mappings = Pool::Callers.run(move || shared_mappings(thread)).await;
             mappings.into_iter().flatten().flatten().any(
                 |Mapping { addresses, offset, ino: of, .. }| {

@@ -6,6 +6,7 @@
 
 mod buffers;
 mod memory;
+mod narrow;
 mod powers;
 pub mod processes;
 mod signals;
@@ -32,11 +33,13 @@ const QUICK_TRIES: u32 = 8;
 /// For a look into a caller's memory.
 const MEMORY_PATIENCE: Duration = Duration::from_secs(10);
 
-/// The system call in which a thread is waiting for us.
+/// The system call in which a thread is waiting for us, as a 64-bit program would make it.
 #[derive(Clone, Copy, PartialEq)]
 pub struct SystemCall {
     pub number: i64,
     pub arguments: [u64; 6],
+    /// The size of the caller's pointers.
+    word: usize,
 }
 
 /// The thread must be waiting for our answer, so that it is sure to fall asleep.
@@ -52,13 +55,18 @@ pub async fn system_call(thread: u32) -> Option<SystemCall> {
         }
         call = read()?;
     }
-    let mut words = call.split(' ');
-    let (number, mut arguments) = (words.next()?.parse().ok()?, [0; 6]);
-    for argument in &mut arguments {
-        *argument = u64::from_str_radix(words.next()?.get(2..)?, 16).ok()?;
+    parse_call(thread, &call)
+}
+
+fn parse_call(thread: u32, call: &str) -> Option<SystemCall> {
+    let mut words = call.split_whitespace();
+    let (number, mut arguments, mut addresses) = (words.next()?.parse().ok()?, [0; 6], [0; 2]);
+    for value in arguments.iter_mut().chain(&mut addresses) {
+        *value = u64::from_str_radix(words.next()?.get(2..)?, 16).ok()?;
     }
     // A worker of io_uring shows the call of the thread that started it, but no stack of its own.
-    (words.next()? != "0x0").then_some(SystemCall { number, arguments })
+    let call = (addresses[0] != 0).then_some(SystemCall { number, arguments, word: 8 })?;
+    narrow::widened(thread, call, addresses)
 }
 
 /// Whether the thread is known to be in a call by path that changes nothing.
@@ -94,7 +102,7 @@ fn may_be_a_stat(call: SystemCall) -> bool {
         libc::SYS_statx | libc::SYS_newfstatat | libc::SYS_fstat => true,
         #[cfg(target_arch = "x86_64")]
         libc::SYS_stat | libc::SYS_lstat => true,
-        // Those of a 32-bit program, and its `_llseek`. Nothing shows that a caller is one.
+        // Those for 32 bits, and `_llseek`, if a 64-bit program makes them.
         #[cfg(target_arch = "x86_64")]
         106..=108 | 140 | 195..=197 | 300 | 383 => true,
         _ => false,
@@ -118,12 +126,10 @@ pub async fn truncates_to(thread: u32, size: u64) -> bool {
 /// Whether the thread is known to be asking for a lock that will be its process's own. It is `None` while
 /// the thread runs, since a lock that has been granted must not wait for that.
 pub fn locks_as_a_process(thread: u32) -> Option<bool> {
-    let call = processes::call_of(thread)?;
-    let mut words = call.split(' ');
-    let (number, command) = (words.next(), words.nth(1).and_then(|it| it.strip_prefix("0x")));
-    let command = command.and_then(|it| i32::from_str_radix(it, 16).ok());
-    let is_fcntl = number.and_then(|it| it.parse().ok()) == Some(libc::SYS_fcntl);
-    Some(is_fcntl && matches!(command, Some(libc::F_SETLK | libc::F_SETLKW)))
+    Some(parse_call(thread, &processes::call_of(thread)?).is_some_and(|it| {
+        let command = it.arguments[1] as i32;
+        it.number == libc::SYS_fcntl && matches!(command, libc::F_SETLK | libc::F_SETLKW)
+    }))
 }
 
 /// Whether the thread is known to be in a `chdir`, which locks nothing.
@@ -232,7 +238,7 @@ fn bytes_of_write(
     let buffers = match call.number {
         libc::SYS_write | libc::SYS_pwrite64 => vec![[address, count]],
         libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => {
-            vector_at(&memory, address, count)?
+            vector_at(&memory, (address, count), call.word)?
         }
         _ => return None,
     };
@@ -267,11 +273,16 @@ fn bytes_at(memory: &File, address: u64, len: u64) -> Option<Vec<u8>> {
 }
 
 /// The address and the length of each buffer.
-fn vector_at(memory: &File, address: u64, count: u64) -> Option<Vec<[u64; 2]>> {
+fn vector_at(memory: &File, (address, count): (u64, u64), word: usize) -> Option<Vec<[u64; 2]>> {
     let count = Some(count).filter(|it| *it <= libc::UIO_MAXIOV as u64)?;
-    let vector = bytes_at(memory, address, count * size_of::<libc::iovec>() as u64)?;
-    let words = Vec::from_iter(vector.as_chunks().0.iter().map(|word| u64::from_ne_bytes(*word)));
-    Some(words.as_chunks().0.to_vec())
+    Some(
+        words_in(&bytes_at(memory, address, 2 * count * word as u64)?, word).as_chunks().0.to_vec(),
+    )
+}
+
+fn words_in(bytes: &[u8], word: usize) -> Vec<u64> {
+    let value = |bytes: &[u8]| bytes.iter().rfold(0, |value, byte| value << 8 | u64::from(*byte));
+    bytes.chunks(word).map(value).collect()
 }
 
 /// What a write's own flags say, which override its descriptor's `O_APPEND`.

@@ -9,7 +9,7 @@ use std::fs::{self, File};
 
 use bytes::Bytes;
 
-use super::{MEMORY_PATIENCE, SystemCall, bytes_at, system_call, vector_at};
+use super::{MEMORY_PATIENCE, SystemCall, bytes_at, system_call, vector_at, words_in};
 use crate::threads::Pool;
 
 /// The size of an entry of either kind.
@@ -46,7 +46,9 @@ pub async fn submitted(thread: u32, (ino, offset): (u64, u64), piece: Bytes) -> 
         let libaio = call.filter(|it| it.number == libc::SYS_io_submit);
         let entries =
             libaio.map_or_else(|| of_rings(thread, &memory), |it| of_libaio(&memory, it))?;
-        let found = entries.iter().filter_map(|it| Some((it, it.judge(&memory, offset, &piece)?)));
+        let word = call.map_or(8, |it| it.word);
+        let found =
+            entries.iter().filter_map(|it| Some((it, it.judge((&memory, word), offset, &piece)?)));
         let found = Vec::from_iter(found);
         let (_, verdict) = found.iter().find(|(entry, _)| entry.is_for(thread, ino))?;
         let may_differ = |it: &Entry| {
@@ -69,9 +71,10 @@ fn of_libaio(memory: &File, call: SystemCall) -> Option<Vec<Entry>> {
     const PWRITE: u16 = 1;
     const PWRITEV: u16 = 8;
     let [_, count, list, ..] = call.arguments;
-    let list = bytes_at(memory, list, Some(count).filter(|it| *it <= ENTRIES_MAX)? * 8)?;
-    let parse = |address: &[u8; 8]| {
-        let entry = bytes_at(memory, u64::from_ne_bytes(*address), ENTRY as u64)?;
+    let count = Some(count).filter(|it| *it <= ENTRIES_MAX)?;
+    let list = bytes_at(memory, list, count * call.word as u64)?;
+    let parse = |address: u64| {
+        let entry = bytes_at(memory, address, ENTRY as u64)?;
         let opcode = u16::from_ne_bytes(field(&entry, 16));
         matches!(opcode, PWRITE | PWRITEV).then(|| Entry {
             descriptor: Some(i32::from_ne_bytes(field(&entry, 20))),
@@ -82,7 +85,7 @@ fn of_libaio(memory: &File, call: SystemCall) -> Option<Vec<Entry>> {
             flags: u32::from_ne_bytes(field(&entry, 12)),
         })
     };
-    Some(list.as_chunks().0.iter().filter_map(parse).collect())
+    Some(words_in(&list, call.word).into_iter().filter_map(parse).collect())
 }
 
 /// The writes among the `struct io_uring_sqe`s of all of the process's rings.
@@ -124,12 +127,17 @@ impl Entry {
     }
 
     /// `None` unless the piece may be a part of this write.
-    fn judge(&self, memory: &File, offset: u64, piece: &[u8]) -> Option<Submitted> {
+    fn judge(
+        &self,
+        (memory, word): (&File, usize),
+        offset: u64,
+        piece: &[u8],
+    ) -> Option<Submitted> {
         let appends = self.appends();
         let begins_here = appends || self.offset == u64::MAX;
         let mut skip = if begins_here { 0 } else { offset.checked_sub(self.offset)? };
         let buffers = match self.is_vector {
-            true => vector_at(memory, self.address, self.count)?,
+            true => vector_at(memory, (self.address, self.count), word)?,
             false => vec![[self.address, self.count]],
         };
         let (mut rest, mut has_more) = (piece, false);
