@@ -201,10 +201,17 @@ impl FailoverDriver {
                 Input::StoreHeartbeatWritten(written.map_err(|_| NoAnswer))
             }),
             Effect::ReadStoreHeartbeat(server) => self.ask_store(async move {
-                let read = objects::get(&*node.store, &StoreHeartbeat::key(server)).await;
-                let store_heartbeat = read
-                    .map(|found| found.map(|(padded, _): ((_, Vec<u8>), _)| padded.0))
-                    .map_err(|_| NoAnswer);
+                let key = StoreHeartbeat::key(server);
+                let store_heartbeat = match objects::get(&*node.store, &key).await {
+                    Ok(found) => Ok(found.map(|(padded, _): ((_, Vec<u8>), _)| padded.0)),
+                    Err(error) if error.is::<StoreError>() => Err(NoAnswer),
+                    // It is no sign of life. A server that lives soon replaces it.
+                    Err(_) => {
+                        let why = "it cannot be read, and may be deleted";
+                        node.problems.raise_for(2 * ROSTER_CHECK, Kind::Damaged, &key, why);
+                        Ok(None)
+                    }
+                };
                 Input::StoreHeartbeatRead { server, store_heartbeat }
             }),
             Effect::Start { shard, succeeds, sighting, reason } => {
