@@ -101,6 +101,24 @@ impl Client {
         if generation() == began { Ok(()) } else { Err(Error::Lost) }
     }
 
+    /// The attributes that `fetch` gives, once the writes that they show are committed. Other clients
+    /// would show less if this one fell silent. An upper cache sees to that by itself.
+    pub(crate) async fn committed<T, F: Future<Output = Result<T>>>(
+        &self,
+        id: Id,
+        fetch: impl Fn() -> F,
+    ) -> Result<T> {
+        loop {
+            let attr = fetch().await?;
+            if self.driver().options.upper_cache.is_some()
+                || !self.is_dirty(id)
+                || self.commit_what_is_shown(id).await != Err(Error::Lost)
+            {
+                return Ok(attr);
+            }
+        }
+    }
+
     /// See [`Core::cover`](baton_client_core::Core::cover).
     pub fn cover(&self, id: Id) -> Option<Range<Tick>> {
         self.driver().with(|core| core.cover(id))

@@ -128,11 +128,10 @@ impl Paths {
     }
 
     async fn attr(&self, path: &Path, last: Last) -> Result<Attr> {
-        let attr = match self.client.stat(self.find(path, last).await?.id).await {
+        let stat = |id| self.client.committed(id, move || self.client.stat(id));
+        let attr = match stat(self.find(path, last).await?.id).await {
             // It was removed or replaced between the two steps.
-            Err(Error::Refused(Refusal::Stale)) => {
-                self.client.stat(self.find(path, last).await?.id).await
-            }
+            Err(Error::Refused(Refusal::Stale)) => stat(self.find(path, last).await?.id).await,
             attr => attr,
         };
         Ok(attr?.value)

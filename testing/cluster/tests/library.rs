@@ -410,3 +410,23 @@ fn sendfile_on_a_mount_sees_each_change_of_the_library_that_has_returned() {
         assert_eq!(sent(), b"");
     }
 }
+
+/// If the writer fell silent, other clients would be shown only what is committed.
+#[test]
+fn a_stat_commits_the_writes_that_it_shows() {
+    on_a_cluster(async |_, host| {
+        let writer = client(&host);
+        writer.paths().write("/log", Bytes::new()).await.unwrap();
+        let id = writer.paths().resolve("/log").await.unwrap().id;
+        let file = writer.open(id, Access::Write);
+        for size in 1..=20 {
+            file.write(size - 1, Bytes::from_static(b"x")).await.unwrap();
+            let shown = match size % 2 {
+                0 => writer.paths().stat("/log").await.unwrap(),
+                _ => file.attr().await.unwrap().value,
+            };
+            assert_eq!(shown.size, size);
+            assert!(!writer.is_dirty(id), "it has shown a size that is not committed");
+        }
+    });
+}

@@ -22,6 +22,8 @@ pub const SUFFIX: char = '+';
 pub const SPREAD: &str = "data/_";
 /// Holds most claims. No key can name it.
 const STAGING: &str = "_staging";
+/// Stands for the bytes of an object that the disk cannot read. It passes no checksum.
+const UNREADABLE: &[u8] = b"the disk cannot read this object";
 /// An inode counts as the room that the smallest object takes on a common disk.
 const INODE_WORTH: u64 = 4 << 10;
 /// With more than this worth of inodes left, they limit no shard.
@@ -85,9 +87,9 @@ impl Files {
         self.check_present().map_err(failure)?;
         let path = self.path_of(op.key());
         match op {
-            StoreOp::Get { .. } => self.read(&path, 0, u64::MAX).map(|body| found(body, version)),
+            StoreOp::Get { .. } => self.get(&path, 0, u64::MAX).map(|body| found(body, version)),
             StoreOp::GetRange { offset, len, .. } => {
-                self.read(&path, offset, len).map(|body| found(body, |_| Version(String::new())))
+                self.get(&path, offset, len).map(|body| found(body, |_| Version(String::new())))
             }
             StoreOp::Put { key, body, when } => return self.put(&key, &path, &body, &when),
             StoreOp::Delete { key } => self.delete(&key, &path).map(|()| StoreReply::Deleted),
@@ -145,6 +147,28 @@ impl Files {
             Some(rest) => format!("{SPREAD}{:02x}/{rest}{SUFFIX}", xxh3_64(key.as_bytes()) as u8),
             None => format!("{key}{SUFFIX}"),
         })
+    }
+
+    /// An object that the disk has lost is as damaged as one with wrong bytes, and is given as one.
+    fn get(&self, path: &Path, offset: u64, len: u64) -> io::Result<Option<Vec<u8>>> {
+        let code = |read: &io::Result<_>| read.as_ref().err().and_then(io::Error::raw_os_error);
+        let mut read = self.read(path, offset, len);
+        // A disk that is away says the same, but takes no write either.
+        let is_only_this = code(&read) == Some(libc::EIO) && self.takes_a_write();
+        if is_only_this {
+            read = self.read(path, offset, len);
+        }
+        match code(&read) {
+            Some(libc::EUCLEAN | libc::EBADMSG) => Ok(Some(UNREADABLE.into())),
+            Some(libc::EIO) if is_only_this && self.takes_a_write() => Ok(Some(UNREADABLE.into())),
+            _ => read,
+        }
+    }
+
+    fn takes_a_write(&self) -> bool {
+        let draft = Staged::draft(&self.staging);
+        let write = |mut file: File| file.write_all(b"?").and_then(|()| file.sync_all());
+        settle::new_file(draft.path()).and_then(write).is_ok()
     }
 
     fn read(&self, path: &Path, offset: u64, len: u64) -> io::Result<Option<Vec<u8>>> {

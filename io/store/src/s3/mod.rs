@@ -254,6 +254,10 @@ fn says(error: &Error, code: &str) -> bool {
 
 fn failure(error: Error) -> StoreError {
     let why = error.to_string().replace('\n', " ");
+    // That says nothing against the keys, and another machine may well be served.
+    if says(&error, "RequestTimeTooSkewed") {
+        return StoreError::Unavailable("its clock is too far from this machine's".into());
+    }
     if matches!(error, Error::PermissionDenied { .. } | Error::Unauthenticated { .. })
         || says(&error, "NoSuchBucket")
     {
