@@ -27,6 +27,7 @@ mod names;
 pub mod problems;
 pub mod security;
 mod transport;
+pub mod waiting;
 
 pub use admin_client::{AdminClient, AdminError};
 pub use baton_failover::Host;

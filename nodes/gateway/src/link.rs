@@ -7,7 +7,10 @@
 //! memory, so links take turns. No call is turned away for having waited.
 
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use baton_net::blocks::{
@@ -28,8 +31,11 @@ use crate::budget::{Budget, Room};
 use crate::{Caller, Gateway};
 
 /// A client that takes longer than this to send or to take one frame, or to accept an invitation,
-/// loses its link.
+/// loses its link, unless that has carried [`LEAST_PROGRESS`] meanwhile.
 const TRANSFER: Duration = Duration::from_secs(10);
+const LEAST_PROGRESS: usize = 64 << 10;
+/// Enough for the largest frame at that pace.
+const TRANSFERS_MAX: u64 = OBJECT_MAX / LEAST_PROGRESS as u64 + 1;
 
 struct Link<'a> {
     gateway: &'a Gateway,
@@ -41,6 +47,25 @@ struct Link<'a> {
     invitation: watch::Sender<Option<(u64, Room<'a>)>>,
     /// Since the last answer.
     received: Mutex<Progress>,
+    /// The bytes of all frames so far.
+    bytes_in: AtomicUsize,
+    bytes_out: AtomicUsize,
+}
+
+/// Gives `transfer` up once the count of bytes that `moved` gives all but stands still.
+async fn while_moving<T>(
+    moved: impl Fn() -> usize,
+    transfer: impl Future<Output = T>,
+) -> Result<T, Error> {
+    let (mut transfer, mut left) = (pin!(transfer), TRANSFERS_MAX);
+    loop {
+        let before = moved();
+        left -= 1;
+        match timeout(TRANSFER, &mut transfer).await {
+            Err(_) if left > 0 && moved() - before >= LEAST_PROGRESS => {}
+            ended => return Ok(ended?),
+        }
+    }
 }
 
 /// The calls of one kind that wait for memory, in order.
@@ -74,6 +99,8 @@ pub async fn serve(
         under_way,
         invitation,
         received: Mutex::default(),
+        bytes_in: AtomicUsize::new(0),
+        bytes_out: AtomicUsize::new(0),
     };
     let ((arrive, arrived), (answer, answered)) = (mpsc::unbounded(), mpsc::unbounded());
     let ((reads, waiting_reads), (writes, waiting_writes)) = (Waiting::new(), Waiting::new());
@@ -178,16 +205,19 @@ impl<'a> Link<'a> {
                     (room, may_run)
                 }
             };
+            let moved = || self.bytes_in.load(Relaxed);
+            let note = |bytes| _ = self.bytes_in.fetch_add(bytes, Relaxed);
             if may_run {
                 let count = |Progress { bytes, took }| {
+                    note(bytes as usize);
                     let sum = &mut *self.received.lock();
                     (sum.bytes, sum.took) = (sum.bytes + bytes, sum.took + took);
                 };
-                let body = timeout(TRANSFER, reader.body(len, count)).await??;
+                let body = while_moving(moved, reader.body(len, count)).await??;
                 let _ = arrive.unbounded_send((call, body, room));
             } else {
                 self.gateway.count_throttled();
-                timeout(TRANSFER, reader.skip_body(len)).await??;
+                while_moving(moved, reader.skip_body(len, note)).await??;
                 waiting.push(call, room);
             }
         }
@@ -209,7 +239,9 @@ impl<'a> Link<'a> {
             self.invitation.send_replace(Some((call.number, room)));
             let _ = answer.unbounded_send((call.number, Reply::Invited, Vec::new(), None));
             let mut invitation = self.invitation.subscribe();
-            timeout(TRANSFER, invitation.wait_for(Option::is_none).map(drop)).await?;
+            // The invitation, and the write after it, may each be behind other frames.
+            let moved = || self.bytes_in.load(Relaxed) + self.bytes_out.load(Relaxed);
+            while_moving(moved, invitation.wait_for(Option::is_none).map(drop)).await?;
         }
     }
 
@@ -240,7 +272,9 @@ impl<'a> Link<'a> {
             let is_stalled = reply.is_some() && self.gateway.backend.is_stalled();
             let received = std::mem::take(&mut *self.received.lock());
             let answer = Answer { reply, is_stalled, received };
-            timeout(TRANSFER, writer.send(&answer, &body)).await??;
+            let note = |bytes| _ = self.bytes_out.fetch_add(bytes, Relaxed);
+            let sending = writer.send_and_tell(&answer, &body, note);
+            while_moving(|| self.bytes_out.load(Relaxed), sending).await??;
         }
     }
 

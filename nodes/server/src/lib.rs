@@ -149,9 +149,17 @@ impl Server {
     pub async fn start(options: Options) -> anyhow::Result<Server> {
         let Options { url, name, listen, advertise, memory, keyless, security } = options;
         let say = |waiting: &str| tracing::warn!("{waiting}");
-        let file_system = wait_for_store(|| FileSystem::open(&url), say).await?;
-        wait_for_store(|| file_system.check_conditions(), say).await?;
-        wait_for_store(|| file_system.settle(), say).await?;
+        let open = async {
+            let file_system = wait_for_store(|| FileSystem::open(&url), say).await?;
+            wait_for_store(|| file_system.check_conditions(), say).await?;
+            wait_for_store(|| file_system.settle(), say).await?;
+            anyhow::Ok(file_system)
+        };
+        let mut listener = None;
+        let file_system = tokio::select! {
+            opened = open => opened?,
+            never = store::tell_of_the_wait(&listen, &mut listener) => match never {},
+        };
         let is_copy =
             file_system.copied_metadata().inspect(|why| tracing::error!("{why}")).is_some();
         let last_listed = file_system.list_logs(say).await;
@@ -163,9 +171,14 @@ impl Server {
         let store: Arc<dyn Store> = counted.clone();
         let spare_store =
             wait_for_store(|| async { Ok(baton_store::open(&url).await?) }, say).await?;
-        let listener = baton_net::listen(&listen).await.map_err(|error| {
-            anyhow!("cannot listen on {listen}: {error}; choose another HOST:PORT with --listen")
-        })?;
+        let listener = match listener {
+            Some(listener) => listener,
+            None => baton_net::listen(&listen).await.map_err(|error| {
+                anyhow!(
+                    "cannot listen on {listen}: {error}; choose another HOST:PORT with --listen"
+                )
+            })?,
+        };
         let address = advertise.unwrap_or(reachable(listener.local_addr()?));
 
         let data_url = baton_store::data_url(&url)?;

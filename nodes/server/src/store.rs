@@ -1,13 +1,16 @@
 //! The store as a server uses it: it is waited for at the start, and its refusals are reported.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use baton_net::problems::{Problems, Report};
 use baton_store::{Listing, OpenError, Store, StoreError, StoreOp, StoreResult, Usage};
+use tokio::net::TcpListener;
 
 const RETRY: Duration = Duration::from_secs(1);
+const SLOW_TO_OPEN: Duration = Duration::from_millis(500);
 
 /// Repeats a step of a process's start for as long as it fails because the store is silent or
 /// full. After a power cut the store and its users start together, and the store takes longer.
@@ -27,6 +30,16 @@ pub async fn wait_for_store<T, F: Future<Output = anyhow::Result<T>>>(
             result => return result,
         }
         tokio::time::sleep(RETRY).await;
+    }
+}
+
+/// Listens early if the store is slow to open, so that mounts know to wait too.
+pub async fn tell_of_the_wait(address: &str, listener: &mut Option<TcpListener>) -> Infallible {
+    tokio::time::sleep(SLOW_TO_OPEN).await;
+    match baton_net::listen(address).await {
+        Ok(early) => baton_net::waiting::say_so(listener.insert(early)).await,
+        // It is tried again, and reported, once the store has answered.
+        Err(_) => std::future::pending().await,
     }
 }
 

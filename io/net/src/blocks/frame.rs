@@ -8,7 +8,7 @@ use baton_protocol::codec;
 use bytes::{BufMut, Bytes};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
 
 use crate::transport::Transport;
 use crate::{Connection, Error, clock};
@@ -68,8 +68,20 @@ impl FrameReader {
         Ok(body.into())
     }
 
-    pub async fn skip_body(&mut self, len: usize) -> Result<(), Error> {
-        tokio::io::copy_buf(&mut (&mut self.0).take(len as u64), &mut tokio::io::sink()).await?;
+    pub async fn skip_body(
+        &mut self,
+        mut len: usize,
+        progress: impl Fn(usize),
+    ) -> Result<(), Error> {
+        while len > 0 {
+            let skipped = self.0.fill_buf().await?.len().min(len);
+            if skipped == 0 {
+                return Err(Error::Closed);
+            }
+            self.0.consume(skipped);
+            len -= skipped;
+            progress(skipped);
+        }
         Ok(())
     }
 }
@@ -77,6 +89,16 @@ impl FrameReader {
 impl FrameWriter {
     /// The body is the pieces, one after another.
     pub async fn send(&mut self, header: &impl Serialize, body: &[Bytes]) -> Result<(), Error> {
+        self.send_and_tell(header, body, drop).await
+    }
+
+    /// `progress` is told how many more bytes the connection has taken.
+    pub async fn send_and_tell(
+        &mut self,
+        header: &impl Serialize,
+        body: &[Bytes],
+        progress: impl Fn(usize),
+    ) -> Result<(), Error> {
         let mut head = codec::encode_onto(header, vec![0; LENGTHS]);
         let (header_len, body_len) = (head.len() - LENGTHS, body.iter().map(Bytes::len).sum());
         for (place, len) in head.chunks_mut(LENGTHS / 2).zip([header_len, body_len]) {
@@ -88,7 +110,10 @@ impl FrameWriter {
         while !unsent.is_empty() {
             match self.0.write_vectored(unsent).await? {
                 0 => return Err(Error::Closed),
-                written => IoSlice::advance_slices(&mut unsent, written),
+                written => {
+                    IoSlice::advance_slices(&mut unsent, written);
+                    progress(written);
+                }
             }
         }
         Ok(self.0.flush().await?)

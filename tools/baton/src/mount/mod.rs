@@ -166,6 +166,27 @@ pub fn arguments() -> Vec<OsString> {
     options::spell_out(std::env::args_os().collect())
 }
 
+/// Waits for as long as some server says that it is waiting for the store.
+async fn connect(
+    addresses: &[String],
+    credential: Option<&Path>,
+) -> Result<Dialer, baton_net::Error> {
+    let mut was_waiting = false;
+    loop {
+        let failure = match crate::target::connect(addresses, credential).await {
+            Err(failure @ baton_net::Error::Unreachable(_)) => failure,
+            connected => return connected,
+        };
+        let is_waiting = baton_net::waiting::is_any_waiting(addresses).await;
+        // One that has just stopped waiting gets another try.
+        if !std::mem::replace(&mut was_waiting, is_waiting) && !is_waiting {
+            return Err(failure);
+        }
+        background::announce_waiting("waiting for the store, as the servers are");
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+}
+
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let addresses: Vec<String> = args.addresses.split(',').map(String::from).collect();
     if let Some(bare) = addresses.iter().find(|address| !address.contains(':')) {
@@ -191,7 +212,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
     let mountpoint = std::path::absolute(&args.mountpoint)?;
     let endpoint = Endpoint::bind(&args.watching).await?;
-    let dialer = crate::target::connect(&addresses, args.credential.as_deref()).await?;
+    let dialer = tokio::select! {
+        dialer = connect(&addresses, args.credential.as_deref()) => dialer?,
+        () = told_to_stop() => bail!("stopped while waiting for the servers"),
+    };
     let mut options = args.options(&mountpoint, dialer.rights())?;
     // A backup that is restored twice draws the same inode numbers, but each time under a new id.
     options.kernel.generation = dialer.cluster().identity.id as u32;

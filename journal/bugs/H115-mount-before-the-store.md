@@ -1,0 +1,17 @@
+# H115. After a cold start, a mount did not wait for the store
+
+## How it showed
+A tester of the operator's tools found it, on RADOS. While the servers waited for Ceph, a mount ended at once with "no server answers". A line in fstab is not tried again, so the machine stayed without it.
+
+## Cause
+A server listened only once it had opened the store, so the mount could not tell it from a wrong address.
+
+## Fix
+A server whose store takes over half a second to open listens early, and answers one question: whether it is waiting (`io/net/src/waiting.rs`). A mount that finds no server asks that, and waits for as long as one says yes.
+A mount still fails at once if no server is running at all.
+
+## Cost
+The question is new on the wire, in version 14. It needs no credential, and tells only that a server is there.
+
+## Tests
+The case `server_and_mount_start_before_the_store`.
