@@ -13,4 +13,4 @@ A frame gets 10 s more each time that the last 10 have carried 64 KiB, and so do
 A hostile client can hold its credential's share of that memory for up to 11 minutes with one frame, where it had to begin a new one every 10 s. Below about 52 kbit/s a connection is still closed, so a block of over 64 KiB never passes.
 
 ## Tests
-The case `block_on_a_thin_link`.
+The case `block_on_a_thin_link`. `block_on_a_very_thin_link` is expected to fail.
