@@ -168,7 +168,7 @@ impl Files {
     fn takes_a_write(&self) -> bool {
         let draft = Staged::draft(&self.staging);
         let write = |mut file: File| file.write_all(b"?").and_then(|()| file.sync_all());
-        settle::new_file(draft.path()).and_then(write).is_ok()
+        settle::new_file(draft.path(), self.keeper).and_then(write).is_ok()
     }
 
     fn read(&self, path: &Path, offset: u64, len: u64) -> io::Result<Option<Vec<u8>>> {
