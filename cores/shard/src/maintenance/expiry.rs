@@ -10,6 +10,7 @@ use crate::interface::Event;
 use crate::migration::Exporter;
 use crate::namespace::Draft;
 use crate::routing::Routing;
+use crate::state::Edit;
 use crate::storage::{Cache, WriteBack};
 use crate::waiting::{Halt, Wait};
 
@@ -38,6 +39,10 @@ pub fn expire_hold(
         let rest = keeps_locks.then(|| hold.clone().released(Release::Write)).flatten();
         let heard = hold.heard;
         draft.set_hold(id, session, rest);
+        if is_evicted && cx.state.own.orphans.contains_key(&id) {
+            // Its life begins again, so that a mount which goes on reading has the time to take a new hold.
+            draft.change.edits.push(Edit::Orphan { id, is_orphan: true });
+        }
         clients.commit(cx, draft.change, session, |_| None)?;
         // That edit is no renewal.
         cx.clocks_mut().holds.entry((id, session)).and_modify(|rest| rest.heard = heard);

@@ -443,6 +443,23 @@ fn an_unlock_does_not_wait_for_a_killed_callers_change_that_the_store_refuses() 
 }
 
 #[test]
+fn a_removed_file_stays_for_a_reader_that_is_evicted() {
+    tell(async |stage| {
+        let reader = stage.cluster.client();
+        let file = reader.open(stage.file, Access::Read);
+        file.stat().await.unwrap();
+        stage.operator.unlink(stage.shot, &name("file")).await.unwrap();
+        sleep(2 * WRITE_LEASE).await;
+        let paused = stage.cluster.pause_client(&reader);
+        stage.cluster.evict(&reader);
+        sleep(READ_LEASE).await;
+        paused.heal();
+        sleep(2 * WRITE_LEASE).await;
+        assert_eq!(file.read(0..4).await.expect("the file has been freed").len(), 4);
+    });
+}
+
+#[test]
 fn a_write_that_was_committed_succeeds_although_its_client_expires_before_it_hears_of_that() {
     tell(async |stage| {
         let (reader, (writer, file)) = (stage.cluster.client(), stage.writer());
