@@ -22,4 +22,8 @@ An answer for a read, a seek or the mount's own call is now taken in. It has no 
 The test is `names::a_seek_finds_the_new_end_of_a_file_while_its_other_names_are_removed`.
 Links and renames over a second name, on both mounts at once and beside `stat` and listings, gave no error and no count of zero in 8 s.
 
-On Linux 6.19 to 7.0 the notice takes no lock, so by our reading the attributes are ignored for too short a time there. With seccomp answering notices as those kernels do, 12 s of links beside `fstat` gave no error.
+## Linux 6.19 to 7.0
+The notice takes no lock there, so the attributes were ignored for too short a time. We found that by reading, and then showed it with a starved remover, and seccomp answering notices as those kernels do.
+On such a kernel the mount now passes the lock by a call of its own, which made the removal of 1,200 links take 1.3 s in place of 0.9 s. The case is `link_behind_a_starved_removal_where_notices_take_no_lock`.
+
+**Still open:** a mount that cannot reach the directory has no way to its lock. `link_behind_a_starved_removal_on_a_detached_mount` is expected to fail.

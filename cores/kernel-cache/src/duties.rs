@@ -58,6 +58,10 @@ pub trait Driver {
     fn drop_attrs(&self, node: NodeId) -> bool;
     /// Expires the names. It waits for the directory's lock even if there are none.
     fn expire_names(&self, dir: NodeId, names: Vec<Name>) -> impl Future<Output = ()>;
+    /// Waits for the directory's lock, even where a notice would not.
+    fn pass_lock(&self, dir: NodeId) -> impl Future<Output = ()> {
+        self.expire_names(dir, Vec::new())
+    }
     /// Drops the name outright, under the same lock, and with it all that is unused below it.
     fn drop_name(&self, dir: NodeId, name: Name) -> impl Future<Output = ()>;
     /// Returns whether the errand did what it was for.
@@ -250,7 +254,7 @@ pub async fn do_chore(driver: &impl Driver, chore: Chore) {
             driver.with_ledger(|ledger| ledger.renewal_mut(dir).map(Renewal::end));
         }
         Chore::Unlink { dir, file } => {
-            driver.expire_names(dir, Vec::new()).await;
+            driver.pass_lock(dir).await;
             driver.with_ledger(|ledger| ledger.end_unlink(file));
         }
         Chore::Leave(dir) => {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use baton_fuse::{NodeId, Notice};
+use baton_fuse::{NodeId, Notice, apart};
 use baton_kernel_cache::duties::{self, Driver, Position};
 use baton_kernel_cache::{Chore, Errand, Ledger};
 use baton_net::clock::tick as now;
@@ -58,6 +58,15 @@ impl Driver for Caches {
                 }
             })
             .await;
+    }
+
+    async fn pass_lock(&self, dir: NodeId) {
+        if self.trial.notices_miss_locks() {
+            let caches = self.shared();
+            let _ = Pool::Locks.run(move || apart(|| caches.pass_by_a_call(dir))).await;
+        } else {
+            self.expire_names(dir, Vec::new()).await;
+        }
     }
 
     async fn drop_name(&self, dir: NodeId, name: Name) {

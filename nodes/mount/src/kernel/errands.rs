@@ -126,7 +126,7 @@ impl Caches {
         }
     }
 
-    fn pass_by_a_call(&self, node: NodeId) -> Result<(), Errno> {
+    pub(super) fn pass_by_a_call(&self, node: NodeId) -> Result<(), Errno> {
         let name = Name::new(NO_NAME).expect("it is valid");
         self.begin_passing();
         self.ledger().errands().arrive(this_thread(), Errand::Pass { to: node, name });

@@ -310,6 +310,12 @@ impl FileSystem {
                 this.client.withdraw_call(&waiter);
                 // Whoever sees the process end must not meet its change afterwards.
                 select(&mut answer, pin!(this.client.outwait_withdrawn_calls())).await;
+                // A caller that we cannot see may have handled its signal.
+                let is_made = matches!(answer.as_mut().output_mut(), Some((_, Ok(_))));
+                if wait == Wait::Change && is_made {
+                    let answer = answer.take_output().expect("it is done");
+                    return this.finish(&context, answer, reply);
+                }
             }
             if let Some(bytes) = cached_write {
                 // A write-back may be waiting for the write, so that goes on meanwhile.

@@ -1,0 +1,20 @@
+# K38. A handled signal failed a change that had been made
+
+## How it showed
+A `setxattr` of a caller that its mount cannot see waited for over four seconds, and the caller handled a signal meanwhile. The call failed with `EIO`, although the mount had heard that the change was made. We found it by reading.
+
+## Cause
+The mount takes any signal of such a caller for a kill. It withdraws the change and waits for the shard's answer, but then failed the call whatever that said.
+
+## Fix
+If the answer to a change of names, of extended attributes or of a lock that does not wait is a success, the caller gets it.
+
+## Still open
+A change that is withdrawn in time fails, and so does one whose shard does not answer before its deadline. [Linux does not say which signal it was](K38-read-gets-eintr-with-no-signal.md).
+Writes and other changes of attributes still fail although they are made. They take 24 s to get there, and we have left their handling of pages alone.
+
+## Cost
+None.
+
+## Test
+The case `unseen_change_fails_for_a_handled_signal_and_is_made`. It rests on a race, and failed two times of three without the fix.
