@@ -202,6 +202,28 @@ fn a_server_that_leaves_resigns_and_does_not_take_its_shard_again() {
 }
 
 #[test]
+fn the_shard_of_a_server_that_ends_once_it_has_resigned_is_taken_at_once() {
+    let is_taken = |size| {
+        let mut farm = Farm::of(size);
+        // It ends sooner than the store answers.
+        farm.cannot_read_claims = Some(1);
+        farm.servers.get_mut(&0).unwrap().inbox.push(Input::Leave);
+        while !farm.servers[&0].runs.is_empty() {
+            farm.run(0.01);
+        }
+        farm.kill(0);
+        farm.run(0.1);
+        farm.cannot_read_claims = None;
+        farm.run(0.7);
+        farm.hosts()[0] == 1
+    };
+    assert!(is_taken(3));
+    baton_known_bugs::expect_failure("H94", "has no host", || {
+        assert!(is_taken(2), "of two servers' shards, one has no host");
+    });
+}
+
+#[test]
 fn a_paused_server_is_replaced_within_a_second_and_blames_nobody_when_it_wakes() {
     let mut farm = Farm::of(3);
     farm.pause(1, true);

@@ -253,3 +253,39 @@ fn a_rename_between_shards_that_waits_for_a_silent_reader_holds_up_no_listing() 
         assert!(took < READ_LEASE / 4, "the listing took {took:?}");
     });
 }
+
+#[test]
+fn waiters_for_a_lock_keep_their_order_through_a_move() {
+    let order = |moves: bool| {
+        tell_once(0, Settings::default(), async move |stage| {
+            let (id, served) = (stage.file, Rc::new(RefCell::new(Vec::new())));
+            let (kind, last) = (LockKind::Flock, u64::MAX);
+            let flock = move |owner, mode| Lock { kind, mode, owner, pid: 1, first: 0, last };
+            let first = stage.operator.open(id, Access::Read);
+            first.lock(flock(99, LockMode::Exclusive), true).await.unwrap();
+            let mut waiters = Vec::new();
+            for owner in 0..8 {
+                let served = served.clone();
+                waiters.push(stage.cluster.client().spawn(async move |actor| {
+                    let file = actor.open(id, Access::Read);
+                    file.lock(flock(owner, LockMode::Exclusive), true).await.unwrap();
+                    served.borrow_mut().push(owner);
+                    file.lock(flock(owner, LockMode::Unlock), false).await.unwrap();
+                }));
+                sleep(ms(310)).await;
+            }
+            if moves {
+                stage.move_to(B).await;
+            }
+            sleep(2 * READ_LEASE).await;
+            first.lock(flock(99, LockMode::Unlock), false).await.unwrap();
+            join_all(waiters).await;
+            served.take()
+        })
+    };
+    assert!(order(false).is_sorted());
+    let served = order(true);
+    baton_known_bugs::expect_failure("W101", "they were served as", || {
+        assert!(served.is_sorted(), "they were served as {served:?}");
+    });
+}

@@ -572,3 +572,16 @@ fn a_wave_of_syncs_on_a_store_with_a_limited_rate_keeps_the_bound() {
         });
     });
 }
+
+#[test]
+fn a_create_outlasts_an_outage_of_over_half_an_hour() {
+    baton_known_bugs::expect_failure("H93", "Forgotten", || {
+        tell_once(0, Settings::default(), async |stage| {
+            let (client, servers) = (stage.cluster.client(), 0..stage.cluster.servers().count());
+            client.stat(stage.shot).await.unwrap();
+            Fault::all(servers.map(|it| stage.cluster.pause_server(it)))
+                .heal_after(ms(31 * 60_000));
+            client.create(stage.shot, &name("new"), Kind::File).await.unwrap();
+        });
+    });
+}

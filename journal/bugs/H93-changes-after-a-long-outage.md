@@ -1,0 +1,15 @@
+# H93: a change fails after an outage of half an hour
+
+This is open.
+
+## How it showed
+A tester of the shards found it. All servers were paused for 30.5 minutes. The waiting `mkdir`, create, `unlink`, `rename` and `ftruncate` then gave `EIO`, and none was made. Reads, writes, syncs and locks succeeded. D17 allows no such error.
+
+## Cause
+A shard remembers for an hour of service which changes it has made. So it refuses one that was first sent over half an hour ago and that it does not know, lest it make that twice. The age is the client's, and includes the outage.
+
+## Fix
+None has been tried. A client cannot tell an outage from being cut off, so the shard would have to know for how long every owner of the file has served since then. That takes a change of the stored format. The error is honest.
+
+## Test
+`a_create_outlasts_an_outage_of_over_half_an_hour`, in the simulator's `takeovers.rs`, is expected to fail.
