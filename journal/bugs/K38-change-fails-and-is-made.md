@@ -11,10 +11,11 @@ If the answer to a change of names, of extended attributes or of a lock that doe
 
 ## Still open
 A change that is withdrawn in time fails, and so does one whose shard does not answer before its deadline. [Linux does not say which signal it was](K38-read-gets-eintr-with-no-signal.md).
+So does one that has been made but still waits for its new attributes, since a killed caller must not wait for those.
 Writes and other changes of attributes still fail although they are made. They take 24 s to get there, and we have left their handling of pages alone.
 
 ## Cost
 None.
 
 ## Test
-The case `unseen_change_fails_for_a_handled_signal_and_is_made`. It rests on a race, and failed two times of three without the fix.
+The case `unseen_change_fails_for_a_handled_signal_and_is_made`. It rests on a race. It failed two times of three without the fix, and once in nine with it, so it is still expected to fail.

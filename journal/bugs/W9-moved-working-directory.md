@@ -55,3 +55,4 @@ The case `getcwd_lags_behind_its_own_renames` shows the same symptom every time.
 Only a rename's target needs a double. So the mount now reads the call's new path from the caller's memory, and shows the directory itself to a lookup of any other name. That costs one more look in `/proc`.
 
 A second copy is still moved if the directory has another parent by now, if it keeps its name, or if the mount cannot read that memory. Then `getcwd` lags until the mount has followed.
+The case still failed once in seven runs, and is expected to fail. By our reading that is when the old name's timeout is still in doubt, so that the rename gets a stand-in.
