@@ -12,6 +12,8 @@ The more requests are unanswered, the less often those that have yet to leave ar
 
 **It is fixed in part.** New calls still queue behind one round of those requests. With 40,000 files on three busy cores, the mount was back to normal after 20 s, and a create with an `fsync` took up to 8 s meanwhile.
 With 64,000 that took over 20 s, and in that one run the mount's process ended after a minute, with 5,600 threads and nothing in its log. We do not know why.
+Two more such runs on two cores had at most 1,650 threads, and the process lived. It was back to normal after 45 s in one, and not after 90 s in the other, whose cores were shared.
+It also lived through an expiry with 16,000 files while no thread could be started. Nothing of ours sends a mount a signal, and a panic is logged, so it may have been killed from outside.
 What is left to try is a queue of their own in the lane, for the requests of catch-ups that nobody waits for.
 
 ## Cost

@@ -41,3 +41,10 @@ A drill's test failed once on a starved machine, because a command gave its serv
 The procedure for a backup of both halves in their own store now has its own entry in operations.md, and the refusal prints the whole command. `procedures.rs` follows it, the move of each half with `adopt`, and the repairs of an older head and a lost owner, in a directory and on RADOS.
 
 Two more ways to harm were found, and are mended: [a backup on top of a store whose logs had been trimmed](L57-backup-on-top.md), and [`baton up` on a copy of a cluster's directory](L58-copied-cluster-directory.md). A copy of such a directory with its default store is a cluster of its own.
+
+## An image of a whole disk
+An image of a disk or of a Ceph cluster has the site of its original. A mount or a gateway on a cloned machine joined, and put its blocks into the image, so that synced files gave `EIO` elsewhere. We found it by reading.
+Both now write a probe on every kind of store, and refuse one in which a server does not find it (`mount_that_finds_an_image_of_the_stores_disk`, `gateway_that_finds_an_image_of_the_stores_disk`).
+Except on S3 they go on if that takes over 3 s or fails, so that an outage keeps no mount from starting. A gateway that is in the roster already also carries blocks until it has its answer. Each start costs a write and a deletion.
+
+A server still serves such an image. While no other server runs, nothing that it can see differs from a restart, so `server_that_finds_an_image_of_the_stores_disk` is expected to fail. To ask the running ones, as on S3, has not been tried.

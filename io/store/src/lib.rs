@@ -40,7 +40,7 @@ use futures::stream::BoxStream;
 
 use crate::directory::Directory;
 pub use crate::owner::{
-    Owner, has_namesakes, is_a_bucket, is_a_pool, is_no_namesake, is_shared, not_shared, open_data,
+    Owner, is_a_bucket, is_a_pool, is_no_namesake, is_shared, not_shared, open_data,
 };
 pub use crate::probe::{answers, probe, probe_key};
 use crate::rados::Rados;

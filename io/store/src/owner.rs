@@ -4,6 +4,7 @@
 //! looks at its owner first.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use baton_protocol::codec::unseal;
 use baton_protocol::{Identity, Sites};
@@ -12,6 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::rados::Rados;
 use crate::s3::S3;
 use crate::{Condition, OpenError, Store, StoreError, StoreOp, StoreReply};
+
+const PROBE_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Owner {
@@ -71,25 +74,23 @@ pub async fn open_data<F: Future<Output = Option<bool>>>(
     )))
 }
 
-/// A bucket's copy at another endpoint has the site of its original, so only a probe tells them apart.
+/// A bucket's copy at another endpoint has the site of its original, and so has an image of a whole
+/// disk or Ceph cluster. Only a probe tells them apart.
 pub async fn is_no_namesake<F: Future<Output = Option<bool>>>(
     store: &dyn Store,
     cluster: &Identity,
     sees: impl FnOnce(u64) -> F,
 ) -> Result<bool, StoreError> {
-    if !has_namesakes(cluster) {
-        return Ok(true);
+    if !is_a_bucket(&cluster.sites.data) {
+        // The site all but proves it, so an outage keeps nobody from starting.
+        let probe = tokio::time::timeout(PROBE_PATIENCE, is_shared(store, sees));
+        return Ok(!matches!(probe.await, Ok(Ok(false))));
     }
     match is_shared(store, sees).await {
         // A full store must still be mounted, and so must one that we may only read.
         Err(StoreError::Full | StoreError::Refused(_)) => Ok(true),
         is_shared => is_shared,
     }
-}
-
-/// Whether another data store can have the site of this one.
-pub fn has_namesakes(cluster: &Identity) -> bool {
-    is_a_bucket(&cluster.sites.data)
 }
 
 pub fn is_a_bucket(site: &str) -> bool {

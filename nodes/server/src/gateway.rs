@@ -69,7 +69,7 @@ impl GatewayProcess {
 
         let establish = || security.clone().establish(&store, &me.name, bound);
         let (gate, credential) = wait_for_store(establish, say).await?;
-        let is_shared = SetOnce::new_with((!baton_store::has_namesakes(&identity)).then_some(true));
+        let is_shared = SetOnce::new();
         let dialer = Dialer::knowing(Cluster::of(identity, superblock.leases), &[], credential);
         let gateway = Gateway::start(store, dialer.clone(), memory.blocks);
         let (started, seats) = (clock::tick(), memory.seats());
@@ -132,8 +132,11 @@ impl GatewayProcess {
             return Err(Error::Refused("a gateway relays nothing".into()));
         };
         let is_ours = hello.cluster == Some(self.dialer.cluster().id);
+        // Until the probe has been looked for, the site must do, unless it is only a bucket's name.
+        let has_its_site = || !baton_store::is_a_bucket(&self.dialer.cluster().identity.sites.data);
+        let may_carry = self.is_shared.get().copied().unwrap_or_else(has_its_site);
         match hello.purpose {
-            Purpose::Blocks if is_ours && self.is_shared.get() != Some(&true) => Err(Error::Closed),
+            Purpose::Blocks if is_ours && !may_carry => Err(Error::Closed),
             Purpose::Blocks if is_ours => {
                 let _seat = self.seats.take_for_blocks(rights.credential)?;
                 drop(place);
