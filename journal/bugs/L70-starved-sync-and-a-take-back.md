@@ -1,6 +1,6 @@
 # L70. A starved `fsync`, `close` or `truncate` lost the stores that it held back
 
-We found it by reading. It is fixed for callers that the mount can see.
+We found it by reading. It is fixed for callers that the mount can see, and for others up to half a write lease.
 
 ## How it showed
 On Linux 6.1, an `fsync` had waited for a write-back and then got no processor. Another thread stored into the file and began to write that back. Another mount wrote a different page, which took 2.4 s.
@@ -14,12 +14,15 @@ A later kernel's drop waits for such a write-back, so nothing is lost there, eve
 ## Fix
 Before it gives up, a take-back looks for threads that want a processor and whose stacks show them holding write-backs back (`StarvedHolders`). Those wait for no mount, so it waits until the lock has passed, or each has gone to sleep or has had 5 ms.
 
+A mount that cannot read every thread's stack waits instead while `/proc/vmstat` counts any copy of a page, of which each held write-back has one.
+
 ## Cost
 Other mounts wait for such a thread, as they do on later kernels ([H55](H55-truncate-behind-a-take-back.md)), and the mount expires if that lasts a write lease.
 A stack does not name the file, so a take-back that would have given up can also wait for a starved thread in another. The look reads the state of every thread of the machine, once for each such take-back.
+The count is that of the machine. So on the other mounts, a take-back whose holder is waiting for it can last half a write lease, and not two seconds, while any FUSE file system there is writing pages back.
 
 ## What is left
-A mount that cannot see the thread or read its stack still gives up. It cannot wait for every unknown holder, since a write whose buffer is being fetched, or a rename, may be waiting for the take-back.
+A mount that cannot see the thread or read its stack still gives up after half a write lease. The copies may be another file's, and the holder a write or a rename that is waiting for the take-back, which would then end only with the mount's expiry.
 
 ## Tests
-The case `starved_fsync_loses_the_stores_that_it_holds_back`, under Linux 6.1. `starved_fsync_of_an_unseen_caller_loses_the_stores_that_it_holds_back` is expected to fail.
+The cases `starved_fsync_loses_the_stores_that_it_holds_back` and `starved_fsync_of_an_unseen_caller_loses_the_stores_that_it_holds_back`, under Linux 6.1. `unseen_fsync_that_is_starved_for_half_a_write_lease_loses_stores` is expected to fail.

@@ -20,6 +20,10 @@ fn stack_of_sleeper(thread: u32) -> Result<String, Position> {
     if is_running || first != second { Err(Position::Running) } else { Ok(first) }
 }
 
+pub fn can_be_read() -> bool {
+    std::fs::read("/proc/thread-self/stack").is_ok()
+}
+
 /// For a thread that has asked for a directory's attributes.
 pub fn position(thread: u32) -> Position {
     stack_of_sleeper(thread).map_or_else(|position| position, |stack| position_in(&stack))

@@ -39,7 +39,7 @@ use baton_kernel_cache::duties::Driver;
 use baton_kernel_cache::{Ledger, Pages, Recall};
 use baton_net::clock::tick as now;
 use baton_protocol::permission::Need;
-use baton_protocol::{Id, Inode, Kind};
+use baton_protocol::{Id, Inode, Kind, Leases};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
@@ -86,13 +86,13 @@ impl Files {
         sync_close: bool,
         session: &Session,
         mapped_bytes: u64,
-        read_lease: Duration,
+        Leases { read: read_lease, write: write_lease }: Leases,
     ) -> Files {
         let abilities = session.abilities();
         Files {
             deadlines: session.start_deputy().map(|it| Deadlines::new(it, &caches, read_lease)),
             mappings: Mappings::new(caches.clone(), mapped_bytes),
-            revocations: Revocations::new(caches.clone()),
+            revocations: Revocations::new(caches.clone(), write_lease),
             erasures: Erasures::new(caches.clone()),
             client,
             caches,

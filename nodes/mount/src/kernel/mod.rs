@@ -34,7 +34,7 @@ use self::offers::Offered;
 pub use self::pages::Transfer;
 use self::pages::Try;
 use self::trial::Trial;
-use crate::caller::processes;
+use crate::caller::{processes, stacks};
 use crate::convert::Result;
 use crate::threads::Pool;
 
@@ -59,6 +59,7 @@ pub struct Caches {
     write_backs: Option<Arc<WriteBacks>>,
     /// Otherwise `/proc` may have other numbers for threads than we have.
     sees_callers: bool,
+    sees_every_stack: bool,
     ledger: Mutex<Ledger>,
     offered: OnceLock<Offered>,
     /// Notified whenever a chore has got further.
@@ -91,6 +92,9 @@ impl Caches {
             side_door: session.side_door(),
             write_backs: session.write_backs(),
             sees_callers: session.abilities().sees_callers,
+            sees_every_stack: session.abilities().sees_callers
+                && session.abilities().numbers_every_caller
+                && stacks::can_be_read(),
             ledger: Mutex::new(Ledger::new()),
             offered: OnceLock::new(),
             woken: Notify::new(),

@@ -8,7 +8,7 @@ use baton_client::{Client, Stale};
 use baton_fuse::{ALL_PAGES, Errno, NodeId, Notice};
 use baton_kernel_cache::{MARGIN, Pages, Size};
 use baton_net::clock::tick as now;
-use baton_protocol::{Id, Inode};
+use baton_protocol::{Id, Inode, Tick};
 use futures::FutureExt;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -80,6 +80,13 @@ impl Drop for Transfer<'_> {
     fn drop(&mut self) {
         self.0.pages(self.1, self.2);
     }
+}
+
+/// Before Linux 6.16 a write-back has a copy of its page until it is answered. Only those of the whole
+/// machine are counted, and the count can be a second old.
+fn has_copies_of_pages() -> bool {
+    let counts = std::fs::read_to_string("/proc/vmstat").unwrap_or_default();
+    counts.lines().any(|it| it.strip_prefix("nr_writeback_temp ").is_some_and(|it| it != "0"))
 }
 
 impl Caches {
@@ -261,12 +268,13 @@ impl Caches {
     ///
     /// Returns false if some may be left. The file's lock then has a holder that makes no request: as a
     /// rule a write, a rename or a truncate that has had its answer. Those hold nothing back, and may be
-    /// waiting for our caller. One that wants a processor is not, so the `is_last` try outwaits it.
+    /// waiting for our caller. One that wants a processor is not, so the last try outwaits it. If such a thread may be
+    /// hidden from us, it waits instead while any write-back is unfinished, but only until the time in `last`.
     pub async fn until_released_and_written_back(
         self: &Arc<Self>,
         node: NodeId,
         patience: Duration,
-        is_last: bool,
+        last: Option<Tick>,
     ) -> bool {
         let Some(write_backs) = self.write_backs.clone() else { return true };
         let (caches, (says, is_done)) = (self.clone(), oneshot::channel());
@@ -274,9 +282,9 @@ impl Caches {
             caches.pages(node, Pages::start_notice);
             let mut holders = None;
             let released = write_backs.wait_for_release(node, patience, || {
-                is_last
-                    && caches.sees_callers
-                    && holders.get_or_insert_with(StarvedHolders::find).are_left()
+                let Some(until) = last else { return false };
+                caches.sees_callers && holders.get_or_insert_with(StarvedHolders::find).are_left()
+                    || !caches.sees_every_stack && now() < until && has_copies_of_pages()
             });
             let written_back = write_backs.wait_for(&[node].into());
             caches.pages(node, Pages::end_notice);

@@ -97,7 +97,7 @@ impl FileSystem {
             sync_close,
             session,
             options.mapped_bytes,
-            leases.read,
+            leases,
         ));
         let names = Arc::new(Names::new(client.clone(), caches.clone(), files.clone()));
         let file_system = Arc::new(FileSystem {
