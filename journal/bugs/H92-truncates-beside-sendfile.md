@@ -7,10 +7,11 @@ We found it while we tried to repeat a wait of two seconds that the check under 
 With no fault, calls on it stood still together for 2 to 3 s, and now and then a `sendfile` gave `EIO`. With punches too, one call took 8.9 s. It did not show with `read` in place of `sendfile`, nor without truncates, nor if only one mount truncated.
 
 ## Cause
-It is not traced. The two seconds would fit a truncate, a fetch and a take-back that wait for each other until a timer ends that, as in [H55](H55-truncate-behind-a-take-back.md).
+We have the stacks of one such wait. On one mount a truncate had had its answer, and waited to drop a page that a fetch had locked. So did four of that mount's notices, and one of its own threads was asking for the size. The other mounts' truncates and fetches were waiting for their answers.
+In that run two mounts logged "a read fails, since a truncate is waiting for its page". That fits the second cycle of [H71](H71-invented-size-behind-a-truncate.md): a short fetch must have the size lowered, and Linux takes in no size until the truncate has ended. Only the fetch's failure ends it, after a second or more.
 
 ## Fix
-None has been tried.
+None has been tried. Left to try: to fail such a fetch at once if it is a readahead, which Linux repeats, as [H34](H34-zero-range-and-a-fetch.md) does.
 
 ## Test
 The case `truncates_beside_sendfile_on_three_mounts` is expected to fail sometimes.
