@@ -8,14 +8,15 @@ The mount takes any signal of such a caller for a kill. It withdraws the change 
 
 ## Fix
 If the answer to a change of names, of extended attributes or of a lock that does not wait is a success, the caller gets it.
+That answer may be on its way to its task, or need new attributes, so the mount waits half a second more for it. Without that, one run in nine of a `setxattr` still failed.
 
 ## Still open
 A change that is withdrawn in time fails, and so does one whose shard does not answer before its deadline. [Linux does not say which signal it was](K38-read-gets-eintr-with-no-signal.md).
-So does one that has been made but still waits for its new attributes, since a killed caller must not wait for those.
+So does one that has been made but waits longer for its new attributes, since a killed caller must not wait for those.
 Writes and other changes of attributes still fail although they are made. They take 24 s to get there, and we have left their handling of pages alone.
 
 ## Cost
-None.
+A killed caller that the mount cannot see may end half a second later.
 
 ## Test
-The case `unseen_change_fails_for_a_handled_signal_and_is_made`. It rests on a race. It failed two times of three without the fix, and once in nine with it, so it is still expected to fail.
+The case `unseen_removal_fails_for_a_handled_signal_and_is_made`. What is still open has no test.

@@ -56,3 +56,4 @@ Only a rename's target needs a double. So the mount now reads the call's new pat
 
 A second copy is still moved if the directory has another parent by now, if it keeps its name, or if the mount cannot read that memory. Then `getcwd` lags until the mount has followed.
 The case still failed once in seven runs, and is expected to fail. By our reading that is when the old name's timeout is still in doubt, so that the rename gets a stand-in.
+`getcwd_lags_behind_its_own_renames_once_no_name_has_a_timeout` fails without the fix, and passed 30 times of 30 with it.

@@ -44,6 +44,9 @@ use crate::squash::Squash;
 /// A long name lasts only while the client caches it. A listed file that is in use counts four times.
 const FACTS_FOR_LONG_NAMES: usize = 1_000_000;
 
+/// The shard's answer to a change has yet to reach its task, which may then need the new attributes.
+const REST_OF_AN_ANSWER: Duration = Duration::from_millis(500);
+
 /// The mount's components. Only this module knows them all.
 pub struct FileSystem {
     client: Client,
@@ -311,6 +314,9 @@ impl FileSystem {
                 // Whoever sees the process end must not meet its change afterwards.
                 select(&mut answer, pin!(this.client.outwait_withdrawn_calls())).await;
                 // A caller that we cannot see may have handled its signal.
+                if wait == Wait::Change && caller.thread == 0 {
+                    let _ = tokio::time::timeout(REST_OF_AN_ANSWER, &mut answer).await;
+                }
                 let is_made = matches!(answer.as_mut().output_mut(), Some((_, Ok(_))));
                 if wait == Wait::Change && is_made {
                     let answer = answer.take_output().expect("it is done");
