@@ -11,6 +11,7 @@ use std::path::{Component, Path, PathBuf};
 
 /// Each mount leaves its servers' addresses here, under its device number.
 const NOTES: &str = "/run/baton";
+const TERMS: &str = ".terms";
 const SYMLINKS_MAX: usize = 40;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -58,17 +59,25 @@ impl Mount {
         let note = std::fs::read_to_string(Path::new(NOTES).join(&self.device)).ok()?;
         Some(note.lines().map(String::from).collect())
     }
+
+    /// A digest of its options and its credential.
+    pub fn terms(&self) -> Option<String> {
+        std::fs::read_to_string(Path::new(NOTES).join(self.device.clone() + TERMS)).ok()
+    }
 }
 
 /// The next mount with the same number overwrites the note. Without the right to write one,
 /// commands just need `--cluster` as well.
-pub fn leave_note(mountpoint: &Path, servers: &[String]) {
+pub fn leave_note(mountpoint: &Path, servers: &[String], terms: &str) {
     if let Some(Inside { mount, .. }) = find(mountpoint) {
         // Whatever the umask, nobody else may write there: commands and later mounts believe it.
         let _ = DirBuilder::new().recursive(true).mode(0o755).create(NOTES);
-        let path = Path::new(NOTES).join(mount.device);
-        let note = File::options().write(true).create(true).truncate(true).mode(0o644).open(path);
-        let _ = note.and_then(|mut it| it.write_all(servers.join("\n").as_bytes()));
+        for (ending, text) in [(TERMS, terms), ("", &servers.join("\n"))] {
+            let path = Path::new(NOTES).join(mount.device.clone() + ending);
+            let note =
+                File::options().write(true).create(true).truncate(true).mode(0o644).open(path);
+            let _ = note.and_then(|mut it| it.write_all(text.as_bytes()));
+        }
     }
 }
 

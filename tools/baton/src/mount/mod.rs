@@ -4,6 +4,7 @@ mod background;
 mod options;
 
 use std::ffi::OsString;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -192,9 +193,16 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if let Some(bare) = addresses.iter().find(|address| !address.contains(':')) {
         bail!("`{bare}` has no port; write HOST:PORT, such as {bare}:7420");
     }
+    let terms = args.terms();
     if let Some(mount) = mounts::working_at(&args.mountpoint) {
         // `mount -a` looks for its servers among the devices, where it finds only a loop device.
         if args.background && mount.servers().is_some_and(|servers| servers == addresses) {
+            if mount.terms().is_some_and(|it| it != terms) {
+                bail!(
+                    "{} is mounted with other options or another credential; `umount` it first",
+                    args.mountpoint.display()
+                );
+            }
             complain!("{} is mounted already.", args.mountpoint.display());
             return Ok(());
         }
@@ -236,7 +244,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let mountpoint = mount.mountpoint().to_owned();
     tokio::spawn(fail_once_refused(dialer, mount.client().clone()));
     tracing::info!(mountpoint = %mountpoint.display(), session = %mount.client().session(), "mounted");
-    mounts::leave_note(&mountpoint, &addresses);
+    mounts::leave_note(&mountpoint, &addresses, &terms);
     crate::losses::answer_for(&mountpoint, mount.client().clone());
     endpoint.serve((mount.client().clone(), mount.waits(), host.problems()));
     background::announce_ready();
@@ -277,6 +285,18 @@ async fn fail_once_refused(dialer: Dialer, client: Client) {
 }
 
 impl Args {
+    /// A digest of what decides how the mount behaves. It has the credential itself, and not its path.
+    fn terms(&self) -> String {
+        let mut digest = DefaultHasher::new();
+        self.credential.as_ref().map(|it| std::fs::read(it).ok()).hash(&mut digest);
+        [self.read_only, self.suid, self.dev, self.noexec, self.direct, self.keyless]
+            .hash(&mut digest);
+        [self.sync_close, self.buffer_names, self.dirsync, self.long_names].hash(&mut digest);
+        (self.no_loop, self.loose_mappings, &self.name, &self.file_handles).hash(&mut digest);
+        (&self.cache_dir, self.cache_size.as_u64(), self.memory_cache.as_u64()).hash(&mut digest);
+        format!("{:016x}", digest.finish())
+    }
+
     fn options(&self, mountpoint: &Path, rights: Rights) -> anyhow::Result<baton_mount::Options> {
         let mut blocks = BlockCache::new(self.memory_cache.as_u64() as usize);
         if let Some(dir) = &self.cache_dir {
