@@ -12,9 +12,10 @@ use crate::{StoreError, StoreOp, key};
 /// A shard deletes hundreds of log records at once, and nobody waits for that.
 const TRIMS: usize = 16;
 /// A third of the time after which the clients of RADOS and of S3 give an operation up.
-const SLOW_UPLOAD: Duration = Duration::from_secs(10);
-/// So that one upload to a frozen daemon does not stop all others.
-const UPLOADS_MIN: usize = 2;
+const SLOW: Duration = Duration::from_secs(10);
+/// So that one transfer with a frozen daemon does not stop all others.
+const WIDTH_MIN: usize = 2;
+const LONG_READ: u64 = 128 << 10;
 
 /// One bound for each kind of traffic, so that a log append, for which every change waits, never
 /// queues behind uploads or a checkpoint. Nor does a read, or a probe, whose delay would make a busy
@@ -24,13 +25,14 @@ pub struct Lanes {
     trims: Arc<Semaphore>,
     pages: Arc<Semaphore>,
     probes: Arc<Semaphore>,
-    uploads: Arc<Uploads>,
+    uploads: Arc<Narrowing>,
+    long_reads: Arc<Narrowing>,
     blocks: Arc<Semaphore>,
 }
 
-/// A lane that narrows while uploads are slow, so that they wait here and not in the store. There
+/// A lane that narrows while its transfers are slow, so that they wait here and not in the store. There
 /// they would all time out and be sent again, and the store would never catch up.
-struct Uploads {
+struct Narrowing {
     places: Arc<Semaphore>,
     width: AtomicUsize,
     width_max: usize,
@@ -39,17 +41,24 @@ struct Uploads {
 /// An operation's place in its lane, until this is dropped.
 pub struct Place {
     permit: Option<OwnedSemaphorePermit>,
-    upload: Option<(Arc<Uploads>, Instant)>,
+    transfer: Option<(Arc<Narrowing>, Instant)>,
+}
+
+impl Place {
+    /// Whether giving it up would narrow its lane. Another try should then wait for a new one.
+    pub fn is_slow(&self) -> bool {
+        self.transfer.as_ref().is_some_and(|(_, began)| began.elapsed() > SLOW)
+    }
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
-        let Some((lane, began)) = &self.upload else { return };
+        let Some((lane, _)) = &self.transfer else { return };
         let resize = |to: &dyn Fn(usize) -> usize| {
-            let fits = |width: &usize| (UPLOADS_MIN..=lane.width_max).contains(width);
+            let fits = |width: &usize| (WIDTH_MIN..=lane.width_max).contains(width);
             lane.width.fetch_update(Relaxed, Relaxed, |width| Some(to(width)).filter(fits)).is_ok()
         };
-        let is_slow = began.elapsed() > SLOW_UPLOAD;
+        let is_slow = self.is_slow();
         if is_slow && resize(&|width| width - 1) {
             self.permit.take().into_iter().for_each(OwnedSemaphorePermit::forget);
         } else if !is_slow && resize(&|width| width + 1) {
@@ -62,8 +71,18 @@ impl Lanes {
     pub fn new(width: usize) -> Self {
         let lane = || Arc::new(Semaphore::new(width));
         let trims = Arc::new(Semaphore::new(TRIMS));
-        let uploads = Arc::new(Uploads { places: lane(), width: width.into(), width_max: width });
-        Self { log: lane(), trims, pages: lane(), probes: lane(), uploads, blocks: lane() }
+        let narrowing =
+            || Arc::new(Narrowing { places: lane(), width: width.into(), width_max: width });
+        let (uploads, long_reads) = (narrowing(), narrowing());
+        Self {
+            log: lane(),
+            trims,
+            pages: lane(),
+            probes: lane(),
+            uploads,
+            long_reads,
+            blocks: lane(),
+        }
     }
 
     /// Waits for a place. An operation with a bad key gets none.
@@ -71,9 +90,15 @@ impl Lanes {
         let key = op.key();
         key::check(key)?;
         let trims = matches!(op, StoreOp::Delete { .. });
-        let is_upload = matches!(op, StoreOp::Put { .. }) && !key::may_use_reserve(key);
+        let narrowing = match op {
+            StoreOp::Put { .. } if !key::may_use_reserve(key) => Some(&self.uploads),
+            StoreOp::GetRange { len: LONG_READ.., .. } if key::is_block(key) => {
+                Some(&self.long_reads)
+            }
+            _ => None,
+        };
         let lane = match key {
-            _ if is_upload => &self.uploads.places,
+            _ if let Some(lane) = narrowing => &lane.places,
             _ if key.starts_with(key::PROBES) => &self.probes,
             _ if key::is_block(key) => &self.blocks,
             _ if key::is_log(key) && trims => &self.trims,
@@ -83,7 +108,7 @@ impl Lanes {
             _ => &self.pages,
         };
         let permit = Some(lane.clone().acquire_owned().await.expect("lanes are never closed"));
-        Ok(Place { permit, upload: is_upload.then(|| (self.uploads.clone(), Instant::now())) })
+        Ok(Place { permit, transfer: narrowing.map(|lane| (lane.clone(), Instant::now())) })
     }
 }
 
@@ -115,15 +140,25 @@ mod tests {
         assert!(uploads[2].is_none() && others.iter().all(Option::is_some));
     }
 
-    /// The store takes a second for each upload, in order, also for one that has been given up.
     #[tokio::test(start_paused = true)]
     async fn uploads_that_would_all_time_out_in_the_store_wait_in_their_lane_instead() {
+        overload(put("data/i1"), |lanes| &lanes.uploads).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn so_do_reads_of_whole_blocks() {
+        let read = StoreOp::GetRange { key: "data/i1".into(), offset: 0, len: 4 << 20 };
+        overload(read, |lanes| &lanes.long_reads).await;
+    }
+
+    /// The store takes a second for each transfer, in order, also for one that has been given up.
+    async fn overload(op: StoreOp, lane: fn(&Lanes) -> &Narrowing) {
         const WIDTH: usize = 64;
         const UPLOADS: usize = 500;
         let (lanes, writes, idle_at) = (Lanes::new(WIDTH), Cell::new(0), Cell::new(Instant::now()));
         let upload = async |_| {
             loop {
-                let _place = lanes.enter(&put("data/i1")).await;
+                let _place = lanes.enter(&op).await;
                 writes.set(writes.get() + 1);
                 assert!(writes.get() <= UPLOADS + WIDTH, "the store is doing its work twice");
                 idle_at.set(idle_at.get().max(Instant::now()) + Duration::from_secs(1));
@@ -136,8 +171,8 @@ mod tests {
         println!("{} writes", writes.get());
 
         for _ in 0..WIDTH {
-            drop(lanes.enter(&put("data/i1")).await);
+            drop(lanes.enter(&op).await);
         }
-        assert_eq!(lanes.uploads.places.available_permits(), WIDTH, "it has not widened again");
+        assert_eq!(lane(&lanes).places.available_permits(), WIDTH, "it has not widened again");
     }
 }

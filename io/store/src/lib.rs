@@ -96,6 +96,9 @@ impl Usage {
     /// Shown as available when a store tells of no limit. Programs that look before they write
     /// must not be put off.
     const UNBOUNDED: u64 = 1 << 50;
+    const OBJECT_WORTH: u64 = 4 << 10;
+    /// With more than this worth of objects left, they limit no shard.
+    const FEW_OBJECTS: u64 = 1 << 30;
 
     fn unbounded(used: u64) -> Usage {
         let total = used.saturating_add(Self::UNBOUNDED);
@@ -111,6 +114,18 @@ impl Usage {
             available: available.saturating_sub(reserve),
             is_exact: false,
         }
+    }
+
+    /// For a store that limits the number of its objects. Each counts as the room that the smallest
+    /// takes on a common disk.
+    fn of_objects(total: u64, available: u64) -> Usage {
+        let worth = |objects: u64| objects.saturating_mul(Self::OBJECT_WORTH);
+        Usage::short_of_reserve(worth(total), worth(available))
+    }
+
+    /// Metadata is many small objects, and its writers must slow down before the last ones go.
+    fn or_if_few(self, objects: Option<Usage>) -> Usage {
+        objects.filter(|it| it.available < self.available.min(Self::FEW_OBJECTS)).unwrap_or(self)
     }
 
     /// Whether the store has told us its capacity.

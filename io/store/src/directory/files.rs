@@ -24,10 +24,6 @@ pub const SPREAD: &str = "data/_";
 const STAGING: &str = "_staging";
 /// Stands for the bytes of an object that the disk cannot read. It passes no checksum.
 const UNREADABLE: &[u8] = b"the disk cannot read this object";
-/// An inode counts as the room that the smallest object takes on a common disk.
-const INODE_WORTH: u64 = 4 << 10;
-/// With more than this worth of inodes left, they limit no shard.
-const FEW_INODES: u64 = 1 << 30;
 
 pub struct Files {
     pub root: PathBuf,
@@ -108,23 +104,20 @@ impl Files {
         Ok(bytes)
     }
 
-    /// Metadata is many small objects, and its writers must slow down before the last inodes go.
     pub fn metadata_usage(&self) -> io::Result<Usage> {
         let (bytes, inodes) = self.room()?;
-        Ok(inodes.filter(|it| it.available < bytes.available.min(FEW_INODES)).unwrap_or(bytes))
+        Ok(bytes.or_if_few(inodes))
     }
 
     /// The disk's bytes, and its inodes if it has a limit on those, each short of its own reserve.
     fn room(&self) -> io::Result<(Usage, Option<Usage>)> {
         let disk = rustix::fs::statvfs(&self.staging)?;
-        let usage = |total: u64, available: u64, unit| Usage {
-            is_exact: true,
-            ..Usage::short_of_reserve(total.saturating_mul(unit), available.saturating_mul(unit))
-        };
+        let exact = |usage| Usage { is_exact: true, ..usage };
+        let (total, available) = (disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize);
         // Some file systems that have no such limit always tell of none free.
         let is_limited = disk.f_files > 0 && disk.f_favail > 0;
-        let inodes = is_limited.then(|| usage(disk.f_files, disk.f_favail, INODE_WORTH));
-        Ok((usage(disk.f_blocks, disk.f_bavail, disk.f_frsize), inodes))
+        let inodes = is_limited.then(|| Usage::of_objects(disk.f_files, disk.f_favail));
+        Ok((exact(Usage::short_of_reserve(total, available)), inodes.map(exact)))
     }
 
     /// A store whose disk has been unmounted must not pass for an empty one, nor must another that

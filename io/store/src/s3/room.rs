@@ -8,6 +8,7 @@
 use std::sync::Mutex;
 use std::time::Duration;
 
+use baton_protocol::WINDOW;
 use futures::TryStreamExt;
 use object_store::aws::AmazonS3;
 use object_store::client::{HttpClient, HttpRequest, HttpRequestBody};
@@ -32,16 +33,28 @@ const PATIENCE: Duration = Duration::from_secs(5);
 pub struct Quota {
     signer: AmazonS3,
     http: HttpClient,
-    /// The bytes that blocks may still take, and until when that figure is trusted.
-    allowance: Mutex<(u64, Instant)>,
+    /// The bytes and the worth of objects that blocks may still take, and until when that is trusted.
+    allowance: Mutex<([u64; 2], Instant)>,
 }
 
 impl Quota {
     pub fn new(signer: AmazonS3, http: HttpClient) -> Quota {
-        Quota { signer, http, allowance: Mutex::new((u64::MAX, Instant::now())) }
+        Quota { signer, http, allowance: Mutex::new(([u64::MAX; 2], Instant::now())) }
     }
 
     pub async fn usage(&self) -> Result<Usage, StoreError> {
+        let (bytes, objects) = self.room().await?;
+        let in_blocks = |it: Usage| (it.available / Usage::OBJECT_WORTH).saturating_mul(WINDOW);
+        let available = bytes.available.min(objects.map_or(u64::MAX, in_blocks));
+        Ok(Usage { total: bytes.total - bytes.available + available, available, ..bytes })
+    }
+
+    pub async fn metadata_usage(&self) -> Result<Usage, StoreError> {
+        self.room().await.map(|(bytes, objects)| bytes.or_if_few(objects))
+    }
+
+    /// The bucket's bytes, and its objects if it has a quota of those.
+    async fn room(&self) -> Result<(Usage, Option<Usage>), StoreError> {
         let bucket = Path::default();
         let url = self.signer.signed_url(Method::HEAD, &bucket, Duration::from_secs(900)).await;
         let mut request = HttpRequest::new(HttpRequestBody::empty());
@@ -51,27 +64,40 @@ impl Quota {
         let answer = answer.map_err(unavailable)?;
         // No quota is given as -1. Other servers, and keys without the right to ask, get no figures.
         let number = |name| answer.headers().get(name)?.to_str().ok()?.parse::<u64>().ok();
-        Ok(match (number("x-rgw-bytes-used"), number("x-rgw-quota-bucket-size")) {
+        let bytes = match (number("x-rgw-bytes-used"), number("x-rgw-quota-bucket-size")) {
             (Some(used), Some(quota)) => Usage::short_of_reserve(quota, quota.saturating_sub(used)),
             (used, _) => Usage::unbounded(used.unwrap_or(0)),
-        })
+        };
+        let objects = number("x-rgw-object-count").zip(number("x-rgw-quota-bucket-objects"));
+        Ok((
+            bytes,
+            objects.map(|(used, quota)| Usage::of_objects(quota, quota.saturating_sub(used))),
+        ))
     }
 
     /// Refuses a block that would reach into the reserve.
     pub async fn admit(&self, bytes: u64) -> Result<(), StoreError> {
         let allowance = || self.allowance.lock().expect("nothing panics under this lock");
         let (left, until) = *allowance();
-        if Instant::now() >= until || left < bytes {
+        if Instant::now() >= until || after(left, bytes).is_none() {
             // Meanwhile other uploads go by the old figure, so that only one of them asks.
             allowance().1 = Instant::now() + TRUSTED_WHEN_CLOSE;
-            let left = self.usage().await.map_or(u64::MAX, |usage| usage.available);
-            let trusted = if left < CLOSE { TRUSTED_WHEN_CLOSE } else { TRUSTED };
+            let left = self.room().await.map_or([u64::MAX; 2], |(bytes, objects)| {
+                [bytes.available, objects.map_or(u64::MAX, |it| it.available)]
+            });
+            let is_close = left[0] < CLOSE || left[1] < Usage::FEW_OBJECTS;
+            let trusted = if is_close { TRUSTED_WHEN_CLOSE } else { TRUSTED };
             *allowance() = (left, Instant::now() + trusted);
         }
         let mut allowance = allowance();
-        allowance.0 = allowance.0.checked_sub(bytes).ok_or(StoreError::Full)?;
+        allowance.0 = after(allowance.0, bytes).ok_or(StoreError::Full)?;
         Ok(())
     }
+}
+
+/// What is left once a block of this size has been stored.
+fn after([bytes, objects]: [u64; 2], size: u64) -> Option<[u64; 2]> {
+    Some([bytes.checked_sub(size)?, objects.checked_sub(Usage::OBJECT_WORTH)?])
 }
 
 impl S3 {
