@@ -18,3 +18,6 @@ One more read in `/proc` for each look at such a caller.
 
 ## Test
 The case `appends_of_32_bit_programs_overwrite_each_other`, for `pwritev2` and libaio. The other calls have no case of their own.
+
+## A sibling
+A tester of this fix found that a vectored `RWF_APPEND` through the io_uring of such a program still failed with `EINTR`, since its vector was read in 64-bit words. The size of a word is now asked of the program. The case is `appends_by_the_rings_of_32_bit_programs_fail`.

@@ -10,7 +10,8 @@ Those calls use the kernel's pages and size without a request, and an abort of t
 
 ## Fix
 The watchdog now has the deputy's table and a clone of the connection. Before it aborts, it starts a task for each file, which drops the pages and gives the kernel the size that was offered to the deputy.
-Meanwhile it fails every request with `ENOTCONN`, so that no drop waits for a dirty page and no caller for the abort. It aborts once all tasks have ended, or none has for 0.25 s. The abort frees those, and their drops go on.
+Meanwhile it fails every request with `ENOTCONN`, so that no drop waits for a dirty page and no caller for the abort. It aborts once all tasks have ended, or none has ended or wanted a processor for 0.25 s. The abort frees those, and their drops go on.
+At first a task that was still running did not count. A tester of this fix found that a file with 500 MB of cached pages then kept its old size.
 
 ## Cost
 A mapping on a dead mount gives `SIGBUS` at its next use, also if nobody has changed its file, and so does a program that runs from there. The abort comes up to 0.25 s after the last drop.
@@ -23,4 +24,4 @@ The watchdog's clone keeps the connection open, so the mount's death now wakes a
 - No size is offered for a file that is open with `O_APPEND` ([W3](W3-reads-that-do-not-ask.md)).
 
 ## Tests
-The case `killed_mount_shows_replaced_bytes`. `mount_that_is_unmounted_by_force_shows_replaced_bytes` is expected to fail.
+The cases `killed_mount_shows_replaced_bytes` and `killed_mount_misses_an_append_behind_a_long_drop`. `mount_that_is_unmounted_by_force_shows_replaced_bytes` is expected to fail.

@@ -9,7 +9,7 @@
 //! kernel takes no notice after it, so the watchdog first has them dropped, by tasks that may wait.
 
 use std::ffi::{CStr, CString};
-use std::io;
+use std::io::{self, Write};
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::os::unix::ffi::OsStringExt;
 use std::path::Path;
@@ -29,8 +29,10 @@ use crate::sys::Writers;
 use crate::{ALL_PAGES, Kernel, NodeId, sys};
 
 const TASKS_MAX: usize = 256;
-/// If no task ends for so long, all are waiting for requests that only the abort will end.
+/// If no task ends or runs for so long, all are waiting for requests that only the abort will end.
 const TASK_PATIENCE: Duration = Duration::from_millis(250);
+/// The time may also have passed while we had no processor.
+const VAIN_LOOKS: u32 = 20;
 const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
 
 /// Returns the table of the files that it will see to. Fails if we have no way to abort the connection.
@@ -63,6 +65,23 @@ pub(crate) fn start(kernel: &Kernel, mountpoint: &Path) -> io::Result<Table> {
     Ok(table)
 }
 
+/// Whether this child of ours has a processor, or wants one. It allocates nothing.
+fn is_running(task: Pid) -> bool {
+    let (mut path, mut line) = ([0; 32], [0; 128]);
+    let mut look = || {
+        write!(&mut path[..], "/proc/{}/stat", task.as_raw_pid()).ok()?;
+        let path = CStr::from_bytes_until_nul(&path).ok()?;
+        let stat = rustix::fs::open(path, OFlags::RDONLY, Mode::empty()).ok()?;
+        let length = rustix::io::read(stat, &mut line[..]).ok()?;
+        let after_name = line[..length].rsplit(|it| *it == b')').next()?;
+        let mut words = str::from_utf8(after_name).ok()?.split_whitespace();
+        let (state, parent) = (words.next()?, words.next()?.parse::<u32>().ok()?);
+        // In another namespace's `/proc`, the number is somebody else's.
+        Some(state == "R" && parent == std::process::id())
+    };
+    look() == Some(true)
+}
+
 /// A file, and the size that has been [offered](crate::Offers) for it.
 type File = (NodeId, Option<u64>);
 
@@ -80,7 +99,7 @@ impl Drops {
 
     /// Returns once all tasks have ended, or are stuck. Meanwhile it fails every request, as the abort will.
     fn run(&mut self, connection: BorrowedFd, files: impl Iterator<Item = File>) {
-        let (mut files, mut last_end) = (files.peekable(), Instant::now());
+        let (mut files, mut last_end, mut vain_looks) = (files.peekable(), Instant::now(), 0);
         loop {
             for (at, task) in self.tasks.iter_mut().enumerate().filter(|(_, it)| it.is_none()) {
                 let Some(file) = files.peek() else { break };
@@ -99,8 +118,12 @@ impl Drops {
                 self.tasks.iter_mut().for_each(|task| _ = task.take_if(|it| *it == ended));
                 last_end = Instant::now();
             }
+            vain_looks = if last_end.elapsed() > TASK_PATIENCE / 5 { vain_looks + 1 } else { 0 };
+            if vain_looks > 0 && self.tasks.iter().flatten().any(|task| is_running(*task)) {
+                (last_end, vain_looks) = (Instant::now(), 0);
+            }
             let is_done = files.peek().is_none() && self.tasks.iter().all(Option::is_none);
-            if is_done || last_end.elapsed() > TASK_PATIENCE {
+            if is_done || last_end.elapsed() > TASK_PATIENCE && vain_looks > VAIN_LOOKS {
                 return;
             }
         }

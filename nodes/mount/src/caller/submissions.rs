@@ -9,6 +9,7 @@ use std::fs::{self, File};
 
 use bytes::Bytes;
 
+use super::narrow::has_narrow_words;
 use super::{MEMORY_PATIENCE, SystemCall, bytes_at, system_call, vector_at, words_in};
 use crate::threads::Pool;
 
@@ -46,7 +47,9 @@ pub async fn submitted(thread: u32, (ino, offset): (u64, u64), piece: Bytes) -> 
         let libaio = call.filter(|it| it.number == libc::SYS_io_submit);
         let entries =
             libaio.map_or_else(|| of_rings(thread, &memory), |it| of_libaio(&memory, it))?;
-        let word = call.map_or(8, |it| it.word);
+        // A ring's calls have one number everywhere, and its workers make none.
+        let of_program = || has_narrow_words(thread).map(|is_narrow| if is_narrow { 4 } else { 8 });
+        let word = libaio.map(|it| it.word).or_else(of_program)?;
         let found =
             entries.iter().filter_map(|it| Some((it, it.judge((&memory, word), offset, &piece)?)));
         let found = Vec::from_iter(found);

@@ -1,0 +1,16 @@
+# H117. A bucket at its quota of objects could not be emptied
+
+## How it showed
+A tester of the clients found it, on radosgw and with no fault. Once small files had used the quota up, every `rm` failed with `ENOSPC`, and `df` showed 1 PiB free.
+
+## Cause
+As in [H111](H111-out-of-inodes.md), the reserve counted only bytes. The ballast is sixteen objects, which sixteen records of a log use up.
+
+## Fix
+The store reads the bucket's count and quota of objects too, and keeps the same reserve of them as a directory store does of inodes. `df` shows no more than the objects that are left could hold.
+
+## Cost
+An eighth of the quota, up to 262,144 objects, is kept back. A user's quota, and those of other S3 servers, are still not seen.
+
+## Tests
+The case `files_use_up_a_buckets_quota_of_objects`.
