@@ -1,7 +1,7 @@
 # H31. A starved mount is slow to take its invented sizes back
 
 ## How it showed
-`reads_hang_after_an_outage` left 105 to 198 calls waiting 30 s after its last outage, when it shared four cores with 192 spinning processes and a round of `scripts/check-black-box`. It does so on 4a702828 too.
+One of our cases found it, on an overloaded machine. `reads_hang_after_an_outage` left 105 to 198 calls waiting 30 s after its last outage, when it shared four cores with 192 spinning processes and a round of `scripts/check-black-box`. It does so on 4a702828 too.
 
 ## Cause
 One part is traced. A mount that finds that it has stood still for 150 ms drops the pages of all open files, and a starved one finds that again and again.

@@ -1,7 +1,7 @@
 # H43: a mount hung if its mountpoint's path led through it
 
 ## How it showed
-`baton mount` was run in `/film`, with `../film` for its mountpoint. It hung, and so did every call on `/film`.
+A tester of the mount found it. `baton mount` was run in `/film`, with `../film` for its mountpoint. It hung, and so did every call on `/film`.
 
 ## Cause
 The path was only made absolute, as `/film/../film`. The mount followed it again before it answered requests, and so waited for itself.

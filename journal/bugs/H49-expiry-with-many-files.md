@@ -1,7 +1,7 @@
 # H49: a mount with very many open files did not recover from an expiry
 
 ## How it showed
-A mount with 64,000 locked files was evicted. Two minutes later a new file could still not be made there, and the mount had grown to 2.8 GB.
+A tester of the locks found it. A mount with 64,000 locked files was evicted. Two minutes later a new file could still not be made there, and the mount had grown to 2.8 GB.
 
 ## Cause
 Every file then needs a new hold and new attributes. Each of those requests was looked at again every two seconds while it waited for its turn, which made the client late. So its files lost their cover again and again,

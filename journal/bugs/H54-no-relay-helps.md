@@ -1,7 +1,7 @@
 # H54. Calls hung on a way that no relay was tried for, or that no relay could replace
 
 ## How it showed
-With large packets lost between the only two servers, a directory was exported and never imported. A mount to which all large packets were lost could not list a directory.
+A tester of the servers found it. With large packets lost between the only two servers, a directory was exported and never imported. A mount to which all large packets were lost could not list a directory.
 And a mount whose connections to one server were reset once they had opened never reached that server's shard.
 
 ## Cause

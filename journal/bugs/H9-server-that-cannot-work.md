@@ -1,7 +1,7 @@
 # H9. A server that could not do its shard's work kept the shard
 
 ## How it showed
-`fsync` waited for ever if its server could not reach one RADOS daemon, took no new connections, or had a clock so far ahead that it refused every credential. It waited 32 s if the shard's thread had stopped.
+A review of commit 61f4243 found it. `fsync` waited for ever if its server could not reach one RADOS daemon, took no new connections, or had a clock so far ahead that it refused every credential. It waited 32 s if the shard's thread had stopped.
 
 ## Cause
 A host was judged only by its heartbeats on old connections, and by its writes of `pulse/N`.

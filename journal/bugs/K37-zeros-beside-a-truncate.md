@@ -3,7 +3,7 @@
 The way to it that we could reproduce is fixed. The races that are left are open.
 
 ## How it showed
-A `read` had found its page, and waited for its own buffer. Meanwhile the file was cut to 100 bytes on the same mount. The read returned 4,096 bytes, of which 3,996 were zeros that the file had never had.
+We found it by reading, and our documents had it as a limit. A `read` had found its page, and waited for its own buffer. Meanwhile the file was cut to 100 bytes on the same mount. The read returned 4,096 bytes, of which 3,996 were zeros that the file had never had.
 A truncate on another mount did not have that effect.
 
 ## Cause

@@ -1,7 +1,7 @@
 # K45. A crash in a replay, an import or a checkpoint would spread
 
 ## How it showed
-By reading. No such crash is known.
+We found it by reading. No such crash is known.
 
 ## Cause
 The quarantine knew only requests, the steps of transactions and background jobs. Each successor would have done the same work, and died of it.

@@ -1,7 +1,7 @@
 # L11. A starved `chmod` threw stores away
 
 ## How it showed
-A process stored into bytes that another mount had appended, `msync` returned 0, and the stores were gone, because another process's `chmod` had had no processor.
+A review of commit 61f4243 found it. A process stored into bytes that another mount had appended, `msync` returned 0, and the stores were gone, because another process's `chmod` had had no processor.
 
 ## Cause
 The kernel takes over the size in a change's answer whenever its thread runs, and cuts off the pages beyond it. A `stat` and a fetch waited a second for that, and then raised the size all the same.

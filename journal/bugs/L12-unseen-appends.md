@@ -1,7 +1,7 @@
 # L12. `RWF_APPEND` overwrote synced appends
 
 ## How it showed
-By io_uring, or in a pid namespace, such writes replaced over 180 of 200 records that another mount had appended and synced.
+A review of commit 61f4243 found it. By io_uring, or in a pid namespace, such writes replaced over 180 of 200 records that another mount had appended and synced.
 
 ## Cause
 The request is that of a plain write at the kernel's size, and flags that the mount could not see were taken to be absent. A sole writer did not look at all, though another mount could append before its write was made.

@@ -1,7 +1,7 @@
 # L48: a process outlived its mount and its lock, and went on through the next mount
 
 ## How it showed
-A process held a lock, and its mount was killed and made again, as the package's unit does within a second. The lock passed to another mount. The process then overwrote, by path, what the next holder had synced.
+A tester of the locks found it. A process held a lock, and its mount was killed and made again, as the package's unit does within a second. The lock passed to another mount. The process then overwrote, by path, what the next holder had synced.
 So it did if its mount had been detached, replaced and then stopped.
 
 ## Cause

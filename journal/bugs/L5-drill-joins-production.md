@@ -1,7 +1,7 @@
 # L5: the restore drill joined production
 
 ## How it showed
-A drill's gateway took production's blocks, its mount removed production's files, and its servers deposed production's. After a move of the store, a server that was left on the old one served on.
+A review of commit 61f4243 found it. A drill's gateway took production's blocks, its mount removed production's files, and its servers deposed production's. After a move of the store, a server that was left on the old one served on.
 
 ## Cause
 `adopt` kept the id, the authority and the roster's addresses. A store in one piece could also be copied without `adopt`.

@@ -1,7 +1,7 @@
 # L57: a backup that was copied over its store was served mixed with it
 
 ## How it showed
-A backup of the metadata was copied over the store, as `rados import` or `aws s3 sync` would, and `adopt` accepted it. A file that had been renamed since then had both names and one link, so removing either lost it.
+A tester of the stores found it. A backup of the metadata was copied over the store, as `rados import` or `aws s3 sync` would, and `adopt` accepted it. A file that had been renamed since then had both names and one link, so removing either lost it.
 When a store in one piece was restored twice in that way, a new directory had the id of one that had been given up, and listed that one's files.
 
 ## Cause

@@ -1,7 +1,7 @@
 # L6: a healthy mount was evicted for a delay that was not its own
 
 ## How it showed
-Another mount wanted a file that this one was writing. About 23 s later the writer was evicted, and lost its unsynced writes and all of its locks. It took one of these:
+A review of commit 61f4243 found it. Another mount wanted a file that this one was writing. About 23 s later the writer was evicted, and lost its unsynced writes and all of its locks. It took one of these:
 
 - Its flush waited at the shard, for a slow page, for a link whose coordinator's log was refused, or for a thief's renames of the file.
 - It kept writes for damaged metadata or the quarantine.

@@ -1,7 +1,7 @@
 # L60: a healthy writer expired at a shard that it had never heard of
 
 ## How it showed
-In the simulator's seed 130021195 with `--slow-store`, a client lost its buffered creates although no fault had touched it. Its directory had moved, and the exporter's shard was then away for a write lease.
+The simulator found it. In the simulator's seed 130021195 with `--slow-store`, a client lost its buffered creates although no fault had touched it. Its directory had moved, and the exporter's shard was then away for a write lease.
 Writes and locks were lost in the same way, and a file that was open and had been removed was freed under its reader. That breaks D17.
 
 ## Cause

@@ -1,7 +1,7 @@
 # L7: a mount changed files after its lock had passed on
 
 ## How it showed
-A mount was evicted at one shard for not flushing. Its truncate was waiting at another, and emptied a file that the lock's next holder had already read.
+A review of commit 61f4243 found it. A mount was evicted at one shard for not flushing. Its truncate was waiting at another, and emptied a file that the lock's next holder had already read.
 In the simulator, a holder that was cut off together with its server removed a file after another client had got its lock.
 
 ## Cause

@@ -1,7 +1,7 @@
 # L8: calls that waited for a lock of the kernel outlived an expiry
 
 ## How it showed
-Eight renames began in one directory of a frozen mount. It expired, and when it woke, seven of them replaced its successor's synced files.
+A review of commit 61f4243 found it. Eight renames began in one directory of a frozen mount. It expired, and when it woke, seven of them replaced its successor's synced files.
 
 ## Cause
 Only the call that has the directory's lock has sent the mount anything. The others sent their first requests after the expiry, and counted as new. The test of this had been deleted, and the judge excused it.

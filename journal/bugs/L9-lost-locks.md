@@ -1,7 +1,7 @@
 # L9: a process that had lost its lock overwrote its successor's files
 
 ## How it showed
-A process held a `flock` on one file, and rewrote another by path. Its mount expired, another took the lock and synced that file, and the first process then overwrote it.
+A review of commit 61f4243 found it. A process held a `flock` on one file, and rewrote another by path. Its mount expired, another took the lock and synced that file, and the first process then overwrote it.
 
 ## Cause
 Its calls were new, and nothing had told it of the loss. Only SQLite's journals were guarded.

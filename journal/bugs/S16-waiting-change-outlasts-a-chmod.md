@@ -1,7 +1,7 @@
 # S16: a change of names that was waiting outlasted a `chmod`
 
 ## How it showed
-A user's `unlink` waited for a third mount, which was frozen. Root closed the directory on another mount, or made it sticky, and listed it. Two seconds later the file was gone.
+A tester of permissions found it. A user's `unlink` waited for a third mount, which was frozen. Root closed the directory on another mount, or made it sticky, and listed it. Two seconds later the file was gone.
 The same held for `rmdir`, `rename`, `link`, `mkdir` and creates. On a local disk, `chmod` takes the lock under which those are judged and made.
 
 ## Cause

@@ -1,7 +1,7 @@
 # W13: `link` of a file that exists gave `ENOENT`
 
 ## How it showed
-While one process called `fstat` on a file, and another linked it and removed the new name again, some of the links failed.
+A review of commit 61f4243 found it. While one process called `fstat` on a file, and another linked it and removed the new name again, some of the links failed.
 
 ## Cause
 An answer with the lowered link count overtook the answer to the `unlink`. Linux then lowered the count once more, believed zero, and refused `link` without asking.

@@ -3,7 +3,7 @@
 This is fixed for pages and sizes while only the mount's own process stands still, and open otherwise.
 
 ## How it showed
-A mount's process was stopped. Another mount replaced a page and synced it, and a mapping and `sendfile` on the first still gave the old bytes.
+A review of commit 61f4243 found it. A mount's process was stopped. Another mount replaced a page and synced it, and a mapping and `sendfile` on the first still gave the old bytes.
 
 ## Cause
 Linux serves those from its page cache and consults no timeout (`filemap_map_pages`, `filemap_splice_read`). A sync passes a reader that has been silent for a read lease.

@@ -1,7 +1,7 @@
 # W30. `sendfile` and `splice` gave zeros over bytes that had just been appended
 
 ## How it showed
-In `scripts/check-black-box --seed 8393`, a `sendfile` waited through an outage. It then gave 1,224 zeros, from the old end of a growing file to the end of that page.
+The check under faults found it. In `scripts/check-black-box --seed 8393`, a `sendfile` waited through an outage. It then gave 1,224 zeros, from the old end of a growing file to the end of that page.
 
 ## Cause
 When attributes change a file's size, up or down, Linux sets the size and then *cuts* the pages there (`truncate_pagecache`). That waits for the last page and fills the rest of it with zeros, whatever the size has become meanwhile.

@@ -1,7 +1,7 @@
 # W37. A starved `lseek` gave an invented size
 
 ## How it showed
-An `lseek` to the end had had its answer, and then no processor. An outage began, and the call gave 4,097 for a file of 100 bytes.
+A tester of the mount found it. An `lseek` to the end had had its answer, and then no processor. An outage began, and the call gave 4,097 for a file of 100 bytes.
 
 ## Cause
 Such a call has the inode's lock until it has taken the kernel's size, so the mount passes that lock before it [invents one](W3-reads-that-do-not-ask.md). A call that waits for the cluster can have the lock too,

@@ -1,7 +1,7 @@
 # W38. The first calls on a mount met a made-up mode of the root
 
 ## How it showed
-A call that came as soon as an ordinary user's mount was listed got `EACCES`, 12 times of 12. On a mount made by root, an ordinary user's first call entered a root of mode 700, also 12 times of 12.
+A tester of the mount found it. A call that came as soon as an ordinary user's mount was listed got `EACCES`, 12 times of 12. On a mount made by root, an ordinary user's first call entered a root of mode 700, also 12 times of 12.
 
 ## Cause
 The kernel has the root before the cluster has described it: with mode 0 on an ordinary user's mount, and 755 otherwise. The mount then tries out the kernel, and sends notices about the root for that.

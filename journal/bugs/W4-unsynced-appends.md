@@ -1,7 +1,7 @@
 # W4. `sendfile` and its like missed an unsynced append
 
 ## How it showed
-They ended short of another mount's append for two seconds, or for all of an outage. A mapping of the new bytes got `SIGBUS`, and the offset after an append was wrong when two mounts took turns.
+A review of commit 61f4243 found it. They ended short of another mount's append for two seconds, or for all of an outage. A mapping of the new bytes got `SIGBUS`, and the offset after an append was wrong when two mounts took turns.
 
 ## Cause
 Linux asks nothing before those calls, and other mounts were made to catch up only by a sync.

@@ -1,7 +1,7 @@
 # W40. One rename had two winners
 
 ## How it showed
-Once, with programs starved and other mounts moving two directories into each other, a `rename` of one gave `ENOTEMPTY`. Looking for the cause, we had two mounts claim each of many jobs by the same `rename`.
+A tester of the mount found it. Once, with programs starved and other mounts moving two directories into each other, a `rename` of one gave `ENOTEMPTY`. Looking for the cause, we had two mounts claim each of many jobs by the same `rename`.
 Within seconds both succeeded. Of two exchanges of the same names, one could be lost.
 
 ## Cause

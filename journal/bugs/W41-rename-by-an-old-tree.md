@@ -1,7 +1,7 @@
 # W41. A rename was refused for a cycle that was gone
 
 ## How it showed
-A process had a descriptor of `old/shot/take`, and another mount moved `shot` out of `old`. To move `old` into `take` then gave `EINVAL`, and to replace it by a directory from there gave `ENOTEMPTY`.
+A tester of the mount found it. A process had a descriptor of `old/shot/take`, and another mount moved `shot` out of `old`. To move `old` into `take` then gave `EINVAL`, and to replace it by a directory from there gave `ENOTEMPTY`.
 
 ## Cause
 Linux tests for cycles with its own dentries, before it sends a request. A walk that starts in a directory asks nothing about those above it, so the mount had not moved them.

@@ -1,7 +1,7 @@
 # W42. Calls on a renamed file gave `ESTALE`
 
 ## How it showed
-On a mount that cannot see its callers, with no fault and however long after another mount's `rename`. `mkdir`, `mknod` and `symlink` onto the new name gave `ESTALE` in place of `EEXIST`.
+A tester of the mount found it. On a mount that cannot see its callers, with no fault and however long after another mount's `rename`. `mkdir`, `mknod` and `symlink` onto the new name gave `ESTALE` in place of `EEXIST`.
 So did `rename` and `link` of two such files, and `open` of one through a renamed symbolic link.
 
 ## Cause

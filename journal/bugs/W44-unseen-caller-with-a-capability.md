@@ -1,7 +1,7 @@
 # W44: a container's root could not empty a directory that it had made read-only
 
 ## How it showed
-On a mount that cannot see its callers, the root of a user namespace made a directory, filled it and ran `chmod 555`. Its `touch` and `rm -rf` there then gave `EACCES`, for as long as the kernel kept the inode.
+A tester of the mount found it. On a mount that cannot see its callers, the root of a user namespace made a directory, filled it and ran `chmod 555`. Its `touch` and `rm -rf` there then gave `EACCES`, for as long as the kernel kept the inode.
 
 ## Cause
 [S16's fix](S16-waiting-change-outlasts-a-chmod.md) judges a change of names again once the kernel has been told of two modes of the directory, and takes an unseen caller to have no capabilities.

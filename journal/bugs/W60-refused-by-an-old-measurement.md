@@ -1,7 +1,7 @@
 # W60. A change was refused by an old measurement of the room
 
 ## How it showed
-A script made room in a full store, wrote and synced 5 MB, and closed a SQLite database. `sqlite3` on another mount then said "unable to open database file". No row was lost.
+A reviewer's script with SQLite on a full store found it. A script made room in a full store, wrote and synced 5 MB, and closed a SQLite database. `sqlite3` on another mount then said "unable to open database file". No row was lost.
 It was rare: once in a run of that script, and in none of about 100 further rounds. Where the script's own truncate made the room, it happened in 7 of 31 rounds.
 
 In five of those, creating the `-shm` file gave `ENOSPC`. In two, `stat` of the `-wal` file did, as it does while another mount keeps writes to it.

@@ -1,7 +1,7 @@
 # W71. A mount that takes no early answers is shown a directory's early times
 
 ## How it showed
-In [the round with seed 9112](E6-round-9112.md), every server died while the store refused the logs. Afterwards some syncs of the mount without a loop device gave `EIO`, although none of its writes was lost.
+The check under faults found it. In [the round with seed 9112](E6-round-9112.md), every server died while the store refused the logs. Afterwards some syncs of the mount without a loop device gave `EIO`, although none of its writes was lost.
 
 ## Cause
 D14 says that such a mount, like one with `dirsync`, gets no early answer. But a change that another mount was answered early has moved its directory's times and link count, and every path through that directory needs its attributes.

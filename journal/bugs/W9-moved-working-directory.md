@@ -1,7 +1,7 @@
 # W9. A moved working directory kept its old parent
 
 ## How it showed
-Another mount moved a process's working directory. Five seconds later `getcwd` gave the old path, and writing `../notes` destroyed a file in the old parent.
+A review of commit 61f4243 found it. Another mount moved a process's working directory. Five seconds later `getcwd` gave the old path, and writing `../notes` destroyed a file in the old parent.
 
 ## Cause
 Linux answers both from its own copy of the directory, and moves that copy only in a lookup by the new path. Nothing made that lookup until some program walked there.
