@@ -85,6 +85,16 @@ fn random_runs_through_gateways_keep_every_promise() {
     }
 }
 
+/// Any change of the cores may give this seed another run, so it may also pass.
+#[test]
+fn a_client_over_its_allowance_soon_stores_its_many_files() {
+    baton_known_bugs::allow_failure("H118", "out of steps", || {
+        let seeds = 10_004_467..10_004_468;
+        let campaign = Campaign::of(seeds, 1, workload::run_through_gateways, |_, _| {});
+        assert!(campaign.failures.is_empty(), "{:?}", campaign.failures);
+    });
+}
+
 #[test]
 fn random_runs_with_squashed_credentials_keep_every_promise() {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
