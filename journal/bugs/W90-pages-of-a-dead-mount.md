@@ -18,6 +18,13 @@ A mapping on a dead mount gives `SIGBUS` at its next use, also if nobody has cha
 The watchdog's clone keeps the connection open, so the mount's death now wakes a watchdog that was stopped, and callers wait for one whose control group is frozen.
 `FIONREAD` there shows an invented size. If the watchdog is killed during those moments, its tasks can be stuck as the deputy's can ([H23](H23-killed-with-its-watchdog.md)).
 
+## The first fix hung callers in containers
+A tester of the mount found that. A mount was the first process of a pid namespace, had dirty pages, and was killed. On Linux 6.1 and 6.12 its callers then hung in 8 tries of 10, and could not be killed.
+The watchdog has only the moments until the mount's last thread ends the namespace. It used to abort in them. Now it started drops, which waited for write-backs, and kept the connection open once it had been killed.
+
+So it aborts first, and drops afterwards, if the mount is the first process of its namespace. It does so in any namespace but the machine's before Linux 6.18, since the first process may end with the mount, and those kernels that we have tried take notices after an abort.
+The pages of a mount that is a first process therefore stay, as a rule. The case is `killed_first_process_of_a_container_hangs_its_callers`, under Linux 6.1.
+
 ## What is left
 - `umount -f` aborts the connection of a living mount. The watchdog then sends its notices all the same, but Linux 7.3 refuses them. `POSIX_FADV_DONTNEED` would need a descriptor, which can no longer be opened, and skips mapped pages.
 - If the watchdog is killed too, or the mount had no way to start one, nothing of ours runs.

@@ -7,6 +7,7 @@
 //!
 //! An abort leaves the cached pages, which mappings and `sendfile` would go on using for ever. A recent
 //! kernel takes no notice after it, so the watchdog first has them dropped, by tasks that may wait.
+//! Those would keep the connection open if it were killed meanwhile, so where that is likely it aborts first.
 
 use std::ffi::{CStr, CString};
 use std::io::{self, Write};
@@ -22,11 +23,12 @@ use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, UnmountFlags};
 use rustix::process::{Pid, WaitOptions};
 use rustix::time::Timespec;
 
+use crate::abilities::is_in_the_first_pid_namespace;
 use crate::attach::device_of;
 use crate::deputy::Table;
 use crate::handshake::BUFFER;
 use crate::sys::Writers;
-use crate::{ALL_PAGES, Kernel, NodeId, sys};
+use crate::{ALL_PAGES, Kernel, NodeId, Notice, sys};
 
 const TASKS_MAX: usize = 256;
 /// If no task ends or runs for so long, all are waiting for requests that only the abort will end.
@@ -52,13 +54,16 @@ pub(crate) fn start(kernel: &Kernel, mountpoint: &Path) -> io::Result<Table> {
         sys::clone_connection(&kernel.device).or_else(|_| kernel.device.try_clone())?;
     rustix::io::ioctl_fionbio(&connection, true)?;
     let (table, mut drops) = (Table::new()?, Drops::new());
+    let aborts_first = must_abort_first(kernel);
     sys::when_we_die([switch, connection], move |[switch, connection]| {
-        drops.run(connection, table.files());
+        if !aborts_first {
+            drops.run(connection, table.files());
+        }
         _ = match &path {
             Some(path) => abort_by_unmounting(connection, path, device),
             None => rustix::io::write(switch, b"1").map(drop),
         };
-        drops.run(connection, std::iter::empty());
+        drops.run(connection, table.files().take_while(|_| aborts_first));
         // Freeing them could wait for a lock that another thread held at the fork.
         std::mem::forget((path, drops))
     })?;
@@ -155,6 +160,13 @@ fn abort_by_unmounting(
         rustix::mount::unmount(c"/proc/self/fd/2", UnmountFlags::FORCE)?;
     }
     Ok(())
+}
+
+/// A pid namespace ends with its first process, which is this one or may be waiting for it. An old
+/// kernel takes notices after the abort too, so nothing is lost there if the watchdog does live on.
+fn must_abort_first(kernel: &Kernel) -> bool {
+    let is_old = !kernel.notify(Notice::Prune(&[]));
+    std::process::id() == 1 || is_old && !is_in_the_first_pid_namespace()
 }
 
 fn open_abort_switch(connection: u32) -> Result<OwnedFd, Errno> {
