@@ -18,3 +18,5 @@ One short connection from each client process about every 4 s. A mount that is a
 
 ## Attack
 Both tests of dialling fail with the fix taken out.
+A tester of the operator's commands found that once all servers had new addresses, a command with a path in an older mount ignored `--cluster`. A mount now notes its file system's id too.
+If its addresses are silent, the command goes by `--cluster`, provided that leads to that id. The case is `path_in_a_mount_whose_servers_have_moved`.

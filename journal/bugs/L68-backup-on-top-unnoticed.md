@@ -32,3 +32,7 @@ The cases `whole_backup_on_top_that_is_started_without_adopt` and `snapshot_of_a
 and `appends_that_overtook_a_lost_one_are_not_taken_for_stranded_records`. The simulator gives every start of a shard such a listing, so each of its crashes shows that a sound log is not refused.
 `restore_on_top_of_newer_metadata` now deletes the later checkpoint, so that `adopt` still has abandoned records to delete.
 `a_backup_on_top_of_a_store_that_is_too_large_to_list_is_refused` is expected to fail.
+
+## Attack
+A tester of the operator's tools found a rest. A quiet shard makes its checkpoint at the log's very end, and trims all but the fences. If it is killed before its next record, a quarter of a second later,
+no later record is left by which a server or `adopt` could tell. The case `backup_on_top_of_a_log_that_was_just_trimmed_to_its_end` is expected to fail. A shard could keep its last record; we have not tried that.

@@ -16,3 +16,7 @@ Such a process makes three more system calls for each write. Files that root has
 
 ## Test
 The case `revocation_by_root_in_the_store_of_another_user`.
+
+## Attack
+A server that is refused `authority` for another reason, and nothing else, still keeps its old list. The case `revocation_that_a_server_may_not_read` is expected to fail.
+We have tried no fix. Such a server would have to turn every client away, or give its shards up, and today a damaged `authority` stops no running server.

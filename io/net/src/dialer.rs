@@ -259,7 +259,11 @@ impl Dialer {
     /// The same, for a gateway too.
     pub async fn call_at(&self, address: &str, purpose: Purpose) -> Result<Connection, Error> {
         let stream = self.open(address).await?;
-        match greeting::call(stream, None, self.credential(), &self.hello(purpose)).await? {
+        let greeted = greeting::call(stream, None, self.credential(), &self.hello(purpose)).await;
+        if let Err(Error::Revoked) = greeted {
+            let _ = self.0.revoked.set(());
+        }
+        match greeted? {
             (connection, Welcome::Accepted { .. }) => Ok(connection.limit(MESSAGE_MAX)),
             (_, Welcome::Cluster(news)) if news.id != self.cluster().id => {
                 Err(self.meet_stranger(news))

@@ -50,7 +50,16 @@ pub async fn adopt(url: &str, is_in_place: bool) -> anyhow::Result<()> {
             Some(it) => it.id == old.id && it.metadata == baton_store::separate_metadata(url)?,
             None => false,
         };
-    let is_data_a_copy = sites.moved_since(&old.sites) == [false, true]
+    // A bucket's copy at another endpoint has the site of its original.
+    let namesakes = match Inquiry::new(url, Vec::new())?.may_be_copies(store).await {
+        Err(error) if error.is::<StoreError>() => return Err(error),
+        found => found.unwrap_or_default(),
+    };
+    let has_moved = match namesakes {
+        [_, true] if sites.metadata == sites.data => [true; 2],
+        _ => [0, 1].map(|half| sites.moved_since(&old.sites)[half] || namesakes[half]),
+    };
+    let is_data_a_copy = has_moved == [false, true]
         && owner.as_ref().is_some_and(|it| !it.earlier.contains(&old.id));
     let generation = old.generation.max(owner.map_or(0, |it| it.generation)) + 1;
     ensure!(generation <= baton_shard::GENERATION_MAX, "{url} has been adopted too often");
@@ -90,12 +99,16 @@ pub async fn adopt(url: &str, is_in_place: bool) -> anyhow::Result<()> {
         _ => None,
     };
     ensure!(
-        !is_data_a_copy || anchors.is_empty() || !logs.has_outlived(anchor),
-        "the metadata in {url} has been served with its blocks in {}, and those in {} are older. \
-         Check the URL or, to give up all blocks that are not there, delete its {}",
+        !is_data_a_copy || anchors.is_empty() && !has_been_served || !logs.has_outlived(anchor),
+        "the metadata in {url} has been served with its blocks in {}, and here that URL leads to an \
+         older copy of them, in {}. Check the URL and this machine's AWS_ENDPOINT or, to give up \
+         all blocks that are not there, {}",
         old.sites.data,
         sites.data,
-        Owner::KEY
+        match anchors.is_empty() {
+            true => "adopt it with a copy of the metadata".into(),
+            false => format!("delete its {}", Owner::KEY),
+        }
     );
 
     let is_sound = logs.are_whole(anchor)
@@ -106,7 +119,7 @@ pub async fn adopt(url: &str, is_in_place: bool) -> anyhow::Result<()> {
         };
     if !is_in_place && has_been_served && is_at_home && is_sound {
         ensure!(
-            !Inquiry::new(url, Vec::new())?.is_original(store).await?,
+            namesakes.contains(&true),
             "here {url} leads to no copy, but to the very store that its servers have used: {}. \
              Check this machine's CEPH_CONF, AWS_ENDPOINT or disks or, if a backup has been put \
              back into that store, run `baton adopt {url} --discard-newer --in-place`",

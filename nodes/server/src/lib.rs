@@ -153,24 +153,23 @@ impl Server {
             let file_system = wait_for_store(|| FileSystem::open(&url), say).await?;
             wait_for_store(|| file_system.check_conditions(), say).await?;
             wait_for_store(|| file_system.settle(), say).await?;
-            anyhow::Ok(file_system)
+            let last_listed = file_system.list_logs(say).await;
+            let again = || async { Ok(baton_store::open(&url).await?) };
+            anyhow::Ok((file_system, last_listed, wait_for_store(again, say).await?))
         };
         let mut listener = None;
-        let file_system = tokio::select! {
+        let (file_system, last_listed, spare_store) = tokio::select! {
             opened = open => opened?,
             never = store::tell_of_the_wait(&listen, &mut listener) => match never {},
         };
         let is_copy =
             file_system.copied_metadata().inspect(|why| tracing::error!("{why}")).is_some();
-        let last_listed = file_system.list_logs(say).await;
         let FileSystem { store, superblock, identity } = file_system;
         let Superblock { id, generation, leases, has_witnesses, .. } = superblock;
         let (guarded, problems) = (Guarded::new(store, id), Arc::<Problems>::default());
         let reporting = store::Reporting { store: guarded.clone(), problems: problems.clone() };
         let counted = Counted::new(Arc::new(reporting));
         let store: Arc<dyn Store> = counted.clone();
-        let spare_store =
-            wait_for_store(|| async { Ok(baton_store::open(&url).await?) }, say).await?;
         let listener = match listener {
             Some(listener) => listener,
             None => baton_net::listen(&listen).await.map_err(|error| {

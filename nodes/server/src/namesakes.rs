@@ -91,20 +91,22 @@ impl Inquiry {
         std::future::pending().await
     }
 
-    /// Whether each bucket is known to be the one that the servers have used.
-    pub async fn is_original(&self, store: &dyn Store) -> anyhow::Result<bool> {
+    /// Whether the metadata, and the blocks, are in a bucket that is not known to be the one that
+    /// the servers have used.
+    pub async fn may_be_copies(&self, store: &dyn Store) -> anyhow::Result<[bool; 2]> {
         let (all, _) = read(store).await?;
+        let mut copies = [false; 2];
         for bucket in &self.buckets {
-            let known = &all[usize::from(bucket.has_blocks)];
-            if !known.is_empty() && !known.contains(&bucket.endpoint) {
-                match self.ask(store, bucket, None, known, objects::PATIENCE).await {
+            let half = usize::from(bucket.has_blocks);
+            if !all[half].is_empty() && !all[half].contains(&bucket.endpoint) {
+                match self.ask(store, bucket, None, &all[half], objects::PATIENCE).await {
                     Ok(true) => {}
                     Err(error) if error.is::<StoreError>() => return Err(error),
-                    _ => return Ok(false),
+                    _ => copies[half] = true,
                 }
             }
         }
-        Ok(true)
+        Ok(copies)
     }
 
     /// Whether anybody finds a fresh probe. Fails if somebody has this file system without it.

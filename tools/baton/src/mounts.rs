@@ -12,10 +12,13 @@ use std::path::{Component, Path, PathBuf};
 /// Each mount leaves its servers' addresses here, under its device number.
 const NOTES: &str = "/run/baton";
 const TERMS: &str = ".terms";
+const FILE_SYSTEM: &str = ".id";
 const SYMLINKS_MAX: usize = 40;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Mount {
+    id: Vec<u8>,
+    parent: Vec<u8>,
     device: String,
     owner: u32,
     /// What is mounted, which for a bind mount is not the root.
@@ -60,6 +63,12 @@ impl Mount {
         Some(note.lines().map(String::from).collect())
     }
 
+    /// The id of its file system.
+    pub fn file_system(&self) -> Option<u64> {
+        let note = Path::new(NOTES).join(self.device.clone() + FILE_SYSTEM);
+        std::fs::read_to_string(note).ok()?.parse().ok()
+    }
+
     /// A digest of its options and its credential.
     pub fn terms(&self) -> Option<String> {
         std::fs::read_to_string(Path::new(NOTES).join(self.device.clone() + TERMS)).ok()
@@ -68,11 +77,12 @@ impl Mount {
 
 /// The next mount with the same number overwrites the note. Without the right to write one,
 /// commands just need `--cluster` as well.
-pub fn leave_note(mountpoint: &Path, servers: &[String], terms: &str) {
+pub fn leave_note(mountpoint: &Path, file_system: u64, servers: &[String], terms: &str) {
     if let Some(Inside { mount, .. }) = find(mountpoint) {
         // Whatever the umask, nobody else may write there: commands and later mounts believe it.
         let _ = DirBuilder::new().recursive(true).mode(0o755).create(NOTES);
-        for (ending, text) in [(TERMS, terms), ("", &servers.join("\n"))] {
+        let (id, servers) = (file_system.to_string(), servers.join("\n"));
+        for (ending, text) in [(TERMS, terms), (FILE_SYSTEM, &id), ("", &servers)] {
             let path = Path::new(NOTES).join(mount.device.clone() + ending);
             let note =
                 File::options().write(true).create(true).truncate(true).mode(0o644).open(path);
@@ -94,44 +104,58 @@ pub fn find(path: &Path) -> Option<Inside> {
     find_among(&parse(&std::fs::read("/proc/self/mountinfo").ok()?), path)
 }
 
-/// Follows symlinks only until the path enters a mount. From there it goes by names alone, into any mount inside.
+/// Follows symlinks only outside the mounts. In one it goes by names alone, and leaves the links,
+/// and each `..` that stays in that mount, to the servers.
 fn find_among(mounts: &[Mount], path: &Path) -> Option<Inside> {
     let mut path = std::path::absolute(path).ok()?;
     'again: for _ in 0..SYMLINKS_MAX {
         let (mut reached, mut rest) = (PathBuf::new(), path.components());
+        let mut inside: Option<Inside> = None;
         while let Some(step) = rest.next() {
             match step {
                 Component::ParentDir => _ = reached.pop(),
                 step => reached.push(step),
             }
-            if let Some(outer) = mounts.iter().rposition(|mount| mount.point == reached) {
-                // A later mount lies in an earlier one, or covers it.
-                let path = reached.join(rest);
-                return mounts[outer..].iter().rev().find_map(|mount| {
-                    let below = path.strip_prefix(&mount.point).ok()?;
+            match (innermost(mounts, &reached), &mut inside) {
+                (Some(mount), Some(so_far)) if so_far.mount == *mount => so_far.path.push(step),
+                (Some(mount), _) => {
+                    let below = reached.strip_prefix(&mount.point).ok()?;
                     let path = mount.root.components().chain(below.components()).collect();
-                    Some(Inside { mount: mount.clone(), path })
-                });
-            }
-            if let Ok(target) = reached.read_link() {
-                path = reached.parent()?.join(target).join(rest);
-                continue 'again;
+                    inside = Some(Inside { mount: mount.clone(), path });
+                }
+                (None, _) => {
+                    inside = None;
+                    if let Ok(target) = reached.read_link() {
+                        path = reached.parent()?.join(target).join(rest);
+                        continue 'again;
+                    }
+                }
             }
         }
-        break;
+        return inside;
     }
     None
+}
+
+/// A later mount lies in an earlier one, or covers it. One that has been moved keeps its place in
+/// the list, but names its new parent.
+fn innermost<'a>(mounts: &'a [Mount], path: &Path) -> Option<&'a Mount> {
+    let around = || mounts.iter().filter(|mount| path.starts_with(&mount.point));
+    let child_of = |outer: &&Mount| around().rfind(|it| it.parent == outer.id);
+    std::iter::successors(around().next_back(), child_of).take(mounts.len()).last()
 }
 
 fn parse(mountinfo: &[u8]) -> Vec<Mount> {
     let mounts = mountinfo.split(|byte| *byte == b'\n').filter_map(|line| {
         let fields: Vec<_> = line.split(|byte| *byte == b' ').collect();
         let kind = fields.iter().skip_while(|field| **field != b"-").nth(1)?;
-        let [_, _, device, root, point, ..] = fields[..] else { return None };
+        let [id, parent, device, root, point, ..] = fields[..] else { return None };
         let device = String::from_utf8_lossy(device).into();
         let options = String::from_utf8_lossy(fields.last()?);
         let owner = options.split(',').find_map(|it| it.strip_prefix("user_id=")?.parse().ok());
         kind.ends_with(b".baton").then(|| Mount {
+            id: id.into(),
+            parent: parent.into(),
             device,
             owner: owner.unwrap_or(0),
             root: without_hidden_directory(&unescape(root)),
@@ -165,7 +189,8 @@ mod tests {
     #[test]
     fn a_path_belongs_to_the_innermost_mount_that_is_not_covered() {
         let mounts = parse(
-            b"40 21 7:0 / /nowhere/film/covered rw - fuseblk.baton /dev/loop0 rw\n\
+            b"39 41 7:3 / /nowhere/film/moved rw - fuseblk.baton /dev/loop3 rw\n\
+              40 21 7:0 / /nowhere/film/covered rw - fuseblk.baton /dev/loop0 rw\n\
               41 21 7:1 / /nowhere/film rw - fuseblk.baton /dev/loop1 rw\n\
               42 41 7:2 / /nowhere/film/archive rw - fuseblk.baton /dev/loop2 rw\n",
         );
@@ -174,6 +199,10 @@ mod tests {
             ("/nowhere/film/covered/shot", "7:1", "/covered/shot"),
             ("/nowhere/film/archive", "7:2", "/"),
             ("/nowhere/film/archive/shot", "7:2", "/shot"),
+            ("/nowhere/film/archive/../shot", "7:1", "/shot"),
+            ("/nowhere/film/shot/../archive", "7:2", "/"),
+            ("/nowhere/film/link/../shot", "7:1", "/link/../shot"),
+            ("/nowhere/film/moved/shot", "7:3", "/shot"),
         ] {
             let Inside { mount, path } = find_among(&mounts, path.as_ref()).unwrap();
             assert_eq!((mount.device(), path), (device, below.into()));

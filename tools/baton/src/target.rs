@@ -49,10 +49,16 @@ impl Target {
             return Ok((self.connect().await?, path.strip_prefix("baton:").unwrap_or(path).into()));
         };
         let seeds = inside.mount.servers().map_or_else(|| self.seeds(), Ok)?;
-        Ok((
-            connect(&seeds, self.credential().as_deref()).await?,
-            inside.path.to_string_lossy().into(),
-        ))
+        let dialer = match connect(&seeds, self.credential().as_deref()).await {
+            // The servers may have moved. `BATON_CLUSTER` may also name another file system.
+            Err(error @ baton_net::Error::Unreachable(_)) => {
+                let is_its =
+                    |it: &Dialer| Some(it.cluster().identity.id) == inside.mount.file_system();
+                self.connect().await.ok().filter(is_its).ok_or(error)?
+            }
+            connected => connected?,
+        };
+        Ok((dialer, inside.path.to_string_lossy().into()))
     }
 }
 

@@ -190,6 +190,14 @@ async fn prepare_store(local: &mut Local, args: &Args, is_new: bool) -> anyhow::
     // Another directory may have taken the store over, with the names of our servers.
     let ours = Vec::from_iter(local.servers().into_iter().zip(&local.settings.servers));
     let mut earlier = Roster::read(&*store).await?.servers;
+    // No server ever leaves a roster.
+    let knows_us = earlier.iter().any(|it| ours.iter().any(|(our, _)| our.name == it.name));
+    ensure!(
+        is_new || knows_us || earlier.is_empty(),
+        "here {url} leads to a file system that {} has never served: {identity}. Check this \
+         machine's CEPH_CONF, AWS_ENDPOINT or disks, or choose another DIR",
+        local.dir.display()
+    );
     earlier.retain(|it| {
         is_new || ours.iter().any(|(our, address)| our.name == it.name && **address != it.address)
     });

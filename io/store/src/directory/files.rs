@@ -184,6 +184,10 @@ impl Files {
         }
         let file = published.map_err(|error| match error.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => StoreError::Full,
+            // Linux lets nothing replace a file whose inode is damaged, however long we wait.
+            _ if matches!(error.raw_os_error(), Some(libc::EUCLEAN | libc::EBADMSG)) => {
+                StoreError::Refused(error.to_string())
+            }
             _ => failure(error),
         })?;
         // From here on the object is visible, so that any failure leaves the outcome unknown.
@@ -241,7 +245,7 @@ impl Files {
     fn swap(&self, key: &str, draft: &Staged, path: &Path, expected: &Version) -> io::Result<bool> {
         for _ in claim::attempts() {
             let claim = Claim::to_replace(self.claims_on(key, path), key, draft)?;
-            if self.read(path, 0, u64::MAX)?.is_none_or(|body| version(&body) != *expected) {
+            if self.get(path, 0, u64::MAX)?.is_none_or(|body| version(&body) != *expected) {
                 return Ok(false);
             }
             if claim.replace(path)? {

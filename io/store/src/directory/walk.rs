@@ -1,6 +1,6 @@
 //! Listing a directory store, a batch at a time. Drafts that dead writers left go on the way.
 
-use std::fs::{self, ReadDir};
+use std::fs::{self, DirEntry, ReadDir};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -46,9 +46,9 @@ impl Walk {
                 self.enter(&entry.path(), key::BLOCKS.into())?;
             } else if let Some(key) = name.strip_suffix(SUFFIX) {
                 if key.starts_with(&self.prefix)
-                    && let Some(metadata) = if_present(entry.metadata())?
+                    && let Some(size) = size_of(&entry)?
                 {
-                    batch.push(Listed { key: key.to_owned(), size: metadata.len() });
+                    batch.push(Listed { key: key.to_owned(), size });
                 }
             } else if key::check(&name).is_ok() && entry.file_type()?.is_dir() {
                 self.enter(&entry.path(), name + "/")?;
@@ -62,5 +62,15 @@ impl Walk {
             self.open.extend(if_present(fs::read_dir(folder))?.map(|entries| (beginning, entries)));
         }
         self.files.check_present()
+    }
+}
+
+/// An object whose inode the disk cannot read is there all the same, and must not hide the others.
+fn size_of(entry: &DirEntry) -> io::Result<Option<u64>> {
+    match entry.metadata() {
+        Err(it) if matches!(it.raw_os_error(), Some(libc::EUCLEAN | libc::EBADMSG | libc::EIO)) => {
+            Ok(Some(0))
+        }
+        found => Ok(if_present(found)?.map(|it| it.len())),
     }
 }

@@ -242,9 +242,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     };
     let mut mount = Mount::start(host.clone(), &mountpoint, options)?;
     let mountpoint = mount.mountpoint().to_owned();
+    let file_system = dialer.cluster().identity.id;
     tokio::spawn(fail_once_refused(dialer, mount.client().clone()));
     tracing::info!(mountpoint = %mountpoint.display(), session = %mount.client().session(), "mounted");
-    mounts::leave_note(&mountpoint, &addresses, &terms);
+    mounts::leave_note(&mountpoint, file_system, &addresses, &terms);
     crate::losses::answer_for(&mountpoint, mount.client().clone());
     endpoint.serve((mount.client().clone(), mount.waits(), host.problems()));
     background::announce_ready();
