@@ -26,3 +26,15 @@ A mount without a lock is still shown the stored state, and every mount a direct
 The case `failed_change_that_is_made_after_its_lock_has_passed_on`. In the simulator's `expiry.rs`, `a_locks_next_holder_is_not_shown_the_state_before_a_change_that_the_store_has_yet_to_take`
 and `a_rename_between_shards_that_has_failed_is_not_taken_up_again_when_the_store_recovers`.
 The simulator's checker now lets a read of a new name fail while the store refuses, if both clients have used locks. It already did so for every other change.
+
+## Attack
+A tester of the cores found two more ways, which the old release has too.
+
+A removal or a link between shards was not noted. If the coordinator's own part comes last, its intent and the verdict are logged together, so the stored state had the old name and no intent.
+Such an intent is now noted as it is prepared. No command says whether its caller holds a lock, so that hides the change of any mount from those with locks, as a stored intent does from all.
+The story is `a_locks_next_holder_is_not_shown_a_name_whose_removal_between_shards_is_decided_and_unstored`.
+
+On the changer's own mount, the kernel kept its pages and attributes after the error, so `sendfile` and `fstat` showed the older state. The client now has them dropped as it gives the error.
+It does not wait for the drop, so they can be shown for a moment longer. The case is `failed_truncate_leaves_old_pages_to_the_locks_next_holder_on_its_mount`.
+
+`baton-check` would have condemned the new errors for reads of open files. It now counts them as a known failure.

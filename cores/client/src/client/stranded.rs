@@ -61,6 +61,8 @@ impl Core {
             }
         } else if fate != Fate::Unmade {
             pending.is_abandoned = true;
+            // The upper cache keeps its copy after an error, and the change may be made.
+            session.cache.stale.extend(pending.told.iter().cloned());
             match purpose.caller() {
                 Some(ticket) => turn.done(ticket, Err(why.unknown_outcome())),
                 None => self.files.abandon_change(session, id, why),

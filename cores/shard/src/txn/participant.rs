@@ -276,7 +276,11 @@ fn prepare(
     clients.watch_a_move(cx, id, steps, (command.credential, call.session));
     let intent = Intent { txn, steps: steps.to_vec(), coordinator, part, is_stuck: false };
     let edits = vec![Edit::Intent { id, call, intent: Some(intent) }];
+    // A coordinator on this shard can decide before the intent is stored, and nobody here knows
+    // whether its caller holds a lock.
+    let hidden = if cx.owns(coordinator) { ends.clone() } else { Vec::new() };
     clients.commit(cx, Change { edits, ends, ..Change::default() }, call.session, |_| None)?;
+    cx.note_change_under_lock(hidden);
     if !only_checks(id, steps) {
         clients.records.expect(call, txn, Some(part));
     }

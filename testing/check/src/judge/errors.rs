@@ -320,6 +320,16 @@ fn may_be_refused(case: &Case, op: &Op, refusal: &Fault, unstored: &Unstored) ->
         let mut clients = case.history.clients.keys();
         is_stuck() || clients.any(|&c| case.buffering.touches(c, &footprint, since, op.end))
     };
+    // The locks of a real program are not in the history, nor is the end of one whose unlock failed.
+    let is_hidden_from_locks = |path: String| {
+        let mut earlier = case.history.ops.iter().take_while(|it| it.begin <= op.end);
+        let may_lock =
+            |call: &Call| matches!(call, Lock(_) | AwaitLock(_) | Share(_)) || call.is_program();
+        log_is_refused
+            && case.condemns != Some(OpenBug::L69)
+            && unstored.has(&path, op)
+            && earlier.any(|it| it.client() == op.client() && may_lock(&it.call))
+    };
     // No shard can start without its log.
     let mut meanwhile = case.trouble.during(refusal.begin, refusal.end.min(op.end));
     let is_condemned = case.condemns == Some(OpenBug::H67) && op.call.only_reads();
@@ -345,7 +355,9 @@ fn may_be_refused(case: &Case, op: &Op, refusal: &Fault, unstored: &Unstored) ->
         Get(_) => is_stuck(),
         _ if case.history.needs_room(op) => true,
         _ if log_is_refused && case.borrowed_by(op, op.begin).is_some() => true,
-        Read(file, _) | Peek(file, _) | Tail(file, _) | Stat(file) => is_kept(file),
+        Read(file, _) | Peek(file, _) | Tail(file, _) | Stat(file) => {
+            is_kept(file) || is_hidden_from_locks(file.path())
+        }
         // The step says that it had read the bytes, and failed only at its `fstat`.
         Reread(name)
             if case.history.steps.contains_key(&op.stamp)
@@ -354,7 +366,7 @@ fn may_be_refused(case: &Case, op: &Op, refusal: &Fault, unstored: &Unstored) ->
         {
             true
         }
-        Reread(name) => is_kept(File::Frame(name.0)),
+        Reread(name) => is_kept(File::Frame(name.0)) || is_hidden_from_locks(name.path()),
         // The call that made the file also wrote it.
         Look(spot) if !spot.is_symlink() && unstored.has(&spot.path(), op) => true,
         Probe(name) | Fetch(name) | Grip(name) => is_kept(File::Frame(name.0)) || names_are_kept(),

@@ -15,6 +15,7 @@ pub enum OpenBug {
     K38,
     K43,
     L12,
+    L69,
     W4,
     W22,
     W42,
@@ -31,6 +32,9 @@ impl OpenBug {
             OpenBug::K38 => "an unseen caller could not truncate a file with kept writes (D29)",
             OpenBug::K43 => "ftruncate gave EINTR to a caller that the mount cannot see (D19)",
             OpenBug::L12 => "a write whose flags the mount cannot see gave EINTR (D19)",
+            OpenBug::L69 => {
+                "a client with locks could not read a file with an unstored change (D31)"
+            }
             OpenBug::W4 => "sendfile or its like missed an unsynced write, for a moment",
             OpenBug::W22 => "Linux gave an old answer for a frozen mount (B3, D7)",
             OpenBug::W42 => "an unseen caller got ESTALE for a name that a rename just gave (D32)",
@@ -44,7 +48,7 @@ pub fn check<'h>(case: &mut Case<'h>, verdict: &mut Verdict<'h>) {
     use OpenBug::*;
     let witnesses = verdict.violations.iter().flat_map(|found| &found.witness);
     let condemned: HashSet<_> = witnesses.map(|op| op.stamp).collect();
-    for bug in [H25, H67, K38, W4, W22, W42, W71] {
+    for bug in [H25, H67, K38, L69, W4, W22, W42, W71] {
         case.condemns = Some(bug);
         let mut strict = Verdict::default();
         let checks = match bug {

@@ -123,6 +123,19 @@ fn a_truncate_overtakes_kept_writes_unless_its_mount_cannot_see_the_caller() {
 }
 
 #[test]
+fn a_client_with_locks_may_fail_to_read_only_a_file_whose_change_is_stuck() {
+    let story = |effect, locker, frame| {
+        let story = Story::new().under(effect, 5000, 9000).and(locker, 1000, Lock(0), Done);
+        let story = story.and(ANN, 5100, Advance(frame, 5), Failed(ENOSPC));
+        story.and(BOB, 6000, Reread(FrameName(FRAME, 2)), Failed(ENOSPC))
+    };
+    story(Effect::StoreFull, BOB, FRAME).shows_only(OpenBug::L69);
+    story(Effect::StoreFull, ANN, FRAME).breaks(Promise::FullStore);
+    story(Effect::StoreFull, BOB, Stamp(78)).breaks(Promise::FullStore);
+    story(Effect::ReserveOnly, BOB, FRAME).breaks(Promise::FullStore);
+}
+
+#[test]
 fn an_open_file_whose_removal_is_stuck_can_be_read_though_its_stat_may_fail() {
     let mut story = Story::new().under(Effect::StoreFull, 5000, 9000);
     let reread = story.long(BOB, 6000, 6010, Reread(FrameName(FRAME, 2)), Failed(ENOSPC));

@@ -366,7 +366,7 @@ fn a_locks_next_holder_is_not_shown_the_state_before_a_change_that_the_store_has
                 lock.lock(flock(&old, LockMode::Unlock), false).await.unwrap();
             }
 
-            let (next, _lock) = worker(&stage).await;
+            let (next, lock) = worker(&stage).await;
             for text in ["doomed", "new"] {
                 next.lookup(shot, &name(text)).await.expect_err("the older state is shown");
             }
@@ -377,12 +377,42 @@ fn a_locks_next_holder_is_not_shown_the_state_before_a_change_that_the_store_has
             // All else goes on, as do all reads of a client without locks.
             next.stat(shot).await.and(next.lookup(shot, &name("kept")).await).unwrap();
             assert_eq!(stage.operator.lookup(shot, &name("doomed")).await, Ok(Some(doomed)));
+            lock.lock(flock(&next, LockMode::Unlock), false).await.unwrap();
+            assert_eq!(next.lookup(shot, &name("new")).await, Ok(None));
             refusing.heal();
             sleep(READ_LEASE).await;
             assert_eq!(next.lookup(shot, &name("doomed")).await, Ok(None));
             assert_eq!(next.stat(file).await.unwrap().size, 1);
         });
     }
+}
+
+#[test]
+fn a_locks_next_holder_is_not_shown_a_name_whose_removal_between_shards_is_decided_and_unstored() {
+    tell(async |stage| {
+        let (old, lock) = worker(&stage).await;
+        let (from, to) = ((stage.anchors[0], name("frame")), (stage.shot, name("frame")));
+        old.create(from.0, &from.1, Kind::File).await.unwrap();
+        old.rename(from, to.clone(), RenameMode::Replace).await.unwrap();
+        old.lookup(to.0, &to.1).await.unwrap();
+        let apart = stage.cluster.hold("fault: shards apart", Victim::Service, |it| {
+            matches!(it, Traffic::Peer { from: ROOT, to: A })
+        });
+        let (removed, refusing) = futures::join!(old.unlink(to.0, &to.1), async {
+            sleep(ms(300)).await;
+            let refusing = stage.cluster.make_store_refuse(Refusing::Log(A));
+            apart.heal();
+            refusing
+        });
+        removed.unwrap_err();
+        lock.lock(flock(&old, LockMode::Unlock), false).await.unwrap();
+        let (next, _lock) = worker(&stage).await;
+        next.lookup(to.0, &to.1).await.expect_err("the older state is shown");
+        next.stat(stage.shot).await.and(next.lookup(stage.shot, &name("file")).await).unwrap();
+        refusing.heal();
+        sleep(READ_LEASE).await;
+        assert_eq!(next.lookup(to.0, &to.1).await, Ok(None));
+    });
 }
 
 #[test]
