@@ -14,3 +14,4 @@ An eighth of the quota, up to 262,144 objects, is kept back. A user's quota, and
 
 ## Tests
 The case `files_use_up_a_buckets_quota_of_objects`.
+`files_use_up_a_quota_of_objects_that_the_bucket_does_not_show` is expected to fail.

@@ -17,6 +17,7 @@ On those kernels, and on a mount without a loop device, each such notice passes 
 
 ## Tests
 The case `mount_killed_with_its_watchdog_hangs_its_callers`, under Linux 6.1.
+`dead_mounts_callers_wait_for_a_watchdog_that_cannot_run` is expected to fail on any kernel. A tracer holds the watchdog there, in place of a frozen control group.
 
 ## Attack
 `mount_killed_with_its_watchdog_and_an_unread_request` shows what is left, under Linux 6.1: a page is read ahead while the mount is stopped, and the courier goes on to wait for that.

@@ -18,3 +18,4 @@ None.
 
 ## Tests
 `an_unlock_does_not_wait_for_a_killed_callers_change_that_the_store_refuses` in the simulator's `expiry.rs`.
+`an_unlock_does_not_wait_for_a_killed_callers_change_that_has_met_a_move` there is expected to fail. Its unlock takes 9.8 s.

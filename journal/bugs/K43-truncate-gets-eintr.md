@@ -17,6 +17,7 @@ A look in `/proc`, only where the truncate would have been refused.
 
 ## Tests
 The case `truncate_by_io_uring_gets_eintr`. `unseen_truncate_gets_eintr` is expected to fail.
+So is `a_client_that_has_been_away_for_many_blind_fences_reports_no_loss_of_what_was_stored` in the simulator's `witnesses.rs`, for another error with this mark.
 
 ## Verdict
 Impossible for a caller that the mount cannot see. We have read these in Linux's source:

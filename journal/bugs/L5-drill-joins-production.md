@@ -48,3 +48,6 @@ Both now write a probe on every kind of store, and refuse one in which a server 
 Except on S3 they go on if that takes over 3 s or fails, so that an outage keeps no mount from starting. A gateway that is in the roster already also carries blocks until it has its answer. Each start costs a write and a deletion.
 
 A server still serves such an image. While no other server runs, nothing that it can see differs from a restart, so `server_that_finds_an_image_of_the_stores_disk` is expected to fail. To ask the running ones, as on S3, has not been tried.
+
+A probe that cannot be written tells nothing, so a copy that is full passes, and takes blocks once it has room. `mount_that_finds_an_image_which_is_full`, `mount_that_finds_a_full_bucket_of_the_same_name` and
+`gateway_that_finds_a_full_bucket_of_the_same_name` are expected to fail, and so is `server_whose_usual_endpoint_leads_to_a_copy`.

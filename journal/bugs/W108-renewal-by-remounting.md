@@ -15,3 +15,4 @@ Once a credential's file or a line of fstab has been changed, `mount -a` fails f
 
 ## Test
 The case `second_mount_with_another_credential_or_other_options`.
+`remount_with_another_credential_changes_nothing` is expected to fail.

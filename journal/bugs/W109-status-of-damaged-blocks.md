@@ -18,3 +18,4 @@ Up to 16 reports in place of one.
 
 ## Tests
 The case `two_damaged_blocks_at_once`. `status_names_a_block_that_has_been_mended` is expected to fail.
+So are `status_forgets_a_damaged_block_when_its_server_restarts` and `status_misses_some_of_many_damaged_blocks`.

@@ -21,6 +21,7 @@ Once such a mount is detached, nothing leads to its root. After a truncate or an
 
 ## Tests
 The cases `ordinary_users_mount_sends_zeros_of_a_renamed_file`, `ordinary_users_mount_puts_zeros_over_an_append` and `ordinary_users_mount_misses_a_synced_append_while_it_is_cut_off`.
+`ordinary_users_detached_mount_fails_at_the_last_page` and `read_only_detached_mount_fails_at_the_last_page` are expected to fail.
 
 ## Attack
 Calls that came as such a mount was listed found [W38](W38-made-up-mode-of-the-root.md). An unseen writer on it outlasted other mounts' truncates, and the case of a renamed file passes on Linux 6.1 too.

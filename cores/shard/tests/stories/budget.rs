@@ -50,7 +50,9 @@ impl Modelled {
         file
     }
 
-    fn call(&mut self, op: Op) {
+    /// Returns how long it took.
+    fn call(&mut self, op: Op) -> Duration {
+        let mut took = Duration::ZERO;
         let request = self.stage.ask_handling(WRITER, self.at, op, vec![Cap::Inode(self.entry.id)]);
         let reply = (1..20_000).find_map(|step| {
             if step % 500 == 0 {
@@ -60,12 +62,14 @@ impl Modelled {
             }
             self.stage.reply(WRITER, self.at, &request).or_else(|| {
                 self.stage.pass(SECOND / 100);
+                took += SECOND / 100;
                 None
             })
         });
         reply.expect("a reply").outcome.unwrap();
         self.stage.send(WRITER, self.at, message::ToShard::Goodbye);
         self.stage.break_link(WRITER, self.at);
+        took
     }
 
     fn block(&self, number: u64) -> BlockId {
@@ -348,6 +352,32 @@ fn rewriting_a_file_again_and_again_does_not_wait_for_an_old_cut_to_be_freed() {
     }
     let Ok(inode) = file.stage.inode(A, id) else { panic!("the file is gone") };
     assert!(inode.is_freeing, "the rewriting has waited until the first cut was freed");
+}
+
+/// The stage's small limits make freeing slow, so thousands of extents stand for millions.
+#[test]
+fn a_punch_does_not_wait_for_the_freeing_of_a_large_cut() {
+    let wait_behind = |extents: u64| {
+        let mut file = Modelled::new();
+        let (id, token, offset) = (file.entry.id, file.token, |at: u64| 2 * WINDOW + 2 * at);
+        let end = 200 + extents + 13 * 400;
+        for start in (0..end).step_by(200) {
+            let extents = (start..start + 200).map(|at| Extent::inline(offset(at), "x".into()));
+            file.call(Op::Flush(flush(id, token, extents.collect())));
+        }
+        let mut punch_from = |at| {
+            let hole = Extent { offset: offset(at), len: 2 * (end - at), source: Source::Hole };
+            file.call(Op::Flush(flush(id, token, vec![hole])))
+        };
+        // Each cut lies over the earlier ones, and the fourteenth hides those extents.
+        for at in (1..14).map(|n| end - 400 * n).chain([200]) {
+            assert!(punch_from(at) < SECOND);
+        }
+        let took = punch_from(0);
+        assert!(took < LEASES.read + 2 * SECOND, "the next punch took {took:?}");
+    };
+    wait_behind(400);
+    baton_known_bugs::expect_failure("K64", "the next punch took", || wait_behind(4000));
 }
 
 #[test]

@@ -473,6 +473,48 @@ fn an_unlock_does_not_wait_for_a_killed_callers_change_that_the_store_refuses() 
 }
 
 #[test]
+fn an_unlock_does_not_wait_for_a_killed_callers_change_that_has_met_a_move() {
+    baton_known_bugs::expect_failure("H73", "the unlock took", || {
+        tell(async |stage| {
+            let ((old, lock), file, caller) = (worker(&stage).await, stage.file, Caller::default());
+            old.stat(file).await.unwrap();
+            let gate = Gate::default();
+            let is_request = |it: &ToShard| matches!(it, ToShard::Request(_));
+            let _late = Rule::hold(&gate, sent_by(&old, Some(A), is_request));
+            let its = Some(caller.clone());
+            drop(old.spawn(async move |old| Client::called_by(its, old.truncate(file, 1)).await));
+            sleep(ms(10)).await;
+            old.client.withdraw_call(&caller);
+            stage.move_to(ROOT).await;
+            let refusing = stage.cluster.make_store_refuse(Refusing::Log(ROOT));
+            gate.open();
+            let took = timed(lock.lock(flock(&old, LockMode::Unlock), false)).await;
+            assert!(took < READ_LEASE + secs(2), "the unlock took {took:?}");
+            refusing.heal();
+        });
+    });
+}
+
+#[test]
+fn a_size_that_the_low_level_stat_has_shown_does_not_go_back() {
+    baton_known_bugs::expect_failure("W121", "a later stat showed", || {
+        tell(async |stage| {
+            let (writer, file) = stage.writer();
+            let before = stage.operator.client.stat(stage.file).await.unwrap().value.size;
+            file.write(0..8).await.unwrap();
+            let shown = writer.client.stat(stage.file).await.unwrap().value.size;
+            assert!(shown > before);
+            stage.cluster.kill_client(&writer);
+            let later = stage.operator.client.stat(stage.file).await.unwrap().value.size;
+            assert!(
+                later >= shown,
+                "one stat showed {shown} bytes, and a later stat showed {later}"
+            );
+        });
+    });
+}
+
+#[test]
 fn a_removed_file_stays_for_a_reader_that_is_evicted() {
     tell(async |stage| {
         let reader = stage.cluster.client();

@@ -9,8 +9,9 @@ use std::time::Duration;
 use baton_client::{Access, Client, File, RenameMode};
 use baton_protocol::message::ToShard;
 use baton_protocol::{Entry, Id, Kind, Lock, LockKind, LockMode, NewInode, Op};
+use baton_sim::history::Victim;
 use baton_sim::nodes::{Actor, Settings, name};
-use baton_sim::world::{Traffic, ms, now, secs, sleep, within};
+use baton_sim::world::{Gate, Rule, Traffic, ms, now, secs, sleep, within};
 use futures::future::{join, join_all};
 
 use crate::stage::*;
@@ -71,6 +72,54 @@ fn five_thousand_writes_that_wait_for_a_dead_client_keep_no_other_call_out() {
         }
         waiting.client.rmdir(stage.shot, &name("frames")).await.unwrap();
     });
+}
+
+/// The slow writer is alive, but its blocks are late. Another writer has the stage's file.
+async fn read_behind_reads_of_a_slow_writers_files(stage: Stage, count: usize) {
+    let (slow, reader) = (stage.cluster.client(), stage.cluster.client());
+    let dir = make(&slow.client, stage.shot, "frames", Kind::Directory).await.id;
+    let _busy = stage.cluster.trouble(Victim::Store);
+    let created = (0..count).map(async |number| {
+        let name = name(&number.to_string());
+        slow.client.create_open(dir, &name, NewInode::default()).await.unwrap().1
+    });
+    let theirs = join_all(created).await;
+    slow.client.sync_all().await.unwrap();
+    let (late, machine) = (Gate::default(), slow.machine());
+    let _late = Rule::hold(
+        &late,
+        move |traffic| matches!(traffic, Traffic::Store { by, .. } if by == machine),
+    );
+    join_all(theirs.iter().map(async |file| file.write(0, vec![1; 256].into()).await.unwrap()))
+        .await;
+
+    let reads = join_all(theirs.iter().map(|file| reader.client.stat(file.id())));
+    let unrelated = async {
+        sleep(secs(1)).await;
+        let (writer, file) = stage.writer();
+        file.write(0..4).await.unwrap();
+        assert!(writer.client.is_dirty(stage.file));
+        let read = within(READ_LEASE + secs(2), reader.stat(stage.file)).await;
+        assert!(read.is_some(), "a stat of a healthy writer's file is still waiting");
+        late.open();
+    };
+    assert!(join(reads, unrelated).await.0.iter().all(Result::is_ok));
+    drop(theirs);
+    for number in 0..count {
+        reader.client.unlink(dir, &name(&number.to_string())).await.unwrap();
+    }
+    reader.client.rmdir(stage.shot, &name("frames")).await.unwrap();
+}
+
+#[test]
+fn reads_that_wait_for_a_slow_writer_keep_no_other_read_out() {
+    let tell = |count| {
+        tell_once(0, Settings::default(), async move |stage| {
+            read_behind_reads_of_a_slow_writers_files(stage, count).await;
+        });
+    };
+    tell(200);
+    baton_known_bugs::expect_failure("K64", "is still waiting", || tell(500));
 }
 
 #[test]

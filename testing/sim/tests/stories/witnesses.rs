@@ -97,6 +97,33 @@ async fn lose_all_three(stage: &Stage, no_appends: Rule) {
     assert_eq!((stage.cluster.host(A).status().blind_fences, witnesses(stage).len()), (1, 2));
 }
 
+#[test]
+fn a_client_that_has_been_away_for_many_blind_fences_reports_no_loss_of_what_was_stored() {
+    let tell = |fences| {
+        let ending = run(0, false, five_servers(), async move |stage| {
+            let client = client(&stage).await;
+            let (appends, new) = (Gate::default(), name("new"));
+            let slow = Rule::hold(&appends, is_append_by(OWNER));
+            client.create(stage.shot, &new, Kind::File).await.unwrap();
+            let away = stage.cluster.pause_client(&client);
+            drop(slow);
+            appends.open();
+            sleep(secs(1)).await;
+            for _ in 0..fences {
+                kill(&stage, 0..5).heal();
+                sleep(secs(8)).await;
+            }
+            assert_it_survives(&stage).await;
+            away.heal();
+            let synced = client.client.sync_all().await;
+            assert!(synced.is_ok(), "nothing is lost, and the sync gave {synced:?}");
+        });
+        ending.result.unwrap();
+    };
+    tell(2);
+    baton_known_bugs::expect_failure("K43", "nothing is lost, and the sync gave", || tell(66));
+}
+
 /// Its client would have forgotten a hold that the successor still knows.
 #[test]
 fn no_hold_comes_back_when_three_servers_die_just_after_it_was_given_up() {

@@ -1,0 +1,15 @@
+# K41. After an expiry, a file is two inodes to Linux
+
+This is open.
+
+## How it showed
+Our documents had it as a limit. A mount expires while one of its files is open for writing. That file is then mapped twice: by its name, and by a bind mount or a file handle from before the expiry. A store into the first mapping does not show in the second.
+
+## Cause
+The mount [gives each open file a new inode](../old-nodes.md), to keep what began before the expiry apart from what comes after. A bind mount and a file handle lead to an inode without its name, and so to the old one.
+
+## Fix
+None. Bind the file's directory instead.
+
+## Tests
+The cases `bind_mount_of_a_file_leads_to_its_old_inode` and `file_handle_leads_to_an_old_inode` are expected to fail. They show the mappings, and not the changes that can fail.
