@@ -19,24 +19,26 @@ A recall used to wait a read lease for an inode that the kernel had forgotten, i
 
 The client had the same flaw, behind a second reading of both names. It now reads the ancestors again too, and never believes that a directory has two names.
 
-Linux takes `ESTALE` for a name that it has cached as a reason to ask again, and does not start the call again. So a rename that replaces, and an exchange, still had two winners, which the tests of the first fix found.
-A call that does start again checks the directory's permissions first. So the mount drops the directory's attributes with its first `ESTALE`, and gives a second if the same lookup comes before the kernel has been told those.
-It does so only while it is waiting for the lock under which a rename would hold the old name, as [W42](W42-estale-for-new-names.md) describes.
-
 **Still open,** for a caller that the mount cannot see:
-- Another call in that directory, between the two lookups, looks like a new start. Requests of such callers carry no number of a thread.
-- The lock is not passed for directories, on Linux 6.19 to 7.0, or on a mount that sees its other callers. Without that a second `ESTALE` would fail every exchange of two names that another mount has exchanged before.
+- Linux takes `ESTALE` for a name that it has cached as a reason to ask again, and does not start the call again. So a rename that replaces, and an exchange, can still have two winners.
 - Files with several links are left out, since their names alternate all the time. An `ESTALE` for them is [W76](W76-estale-for-a-new-link.md).
+
+## A second fix, which was undone
+A call that does start again checks the directory's permissions first. So the mount dropped the directory's attributes with its first `ESTALE`, and gave a second if the same lookup came before the kernel had been told those,
+and the old name's directory stayed locked for 50 ms. That gave such a rename one winner, unless another call came between the lookups.
+
+A tester of names found what it did to readers. While another mount kept publishing a file by `rename` from a busy directory, one plain `open` in ten failed with `ESTALE`: the second refusal used up Linux's one new start, which then found the next file.
+With no race, so did an `open` through a replaced link to a replaced file. That is worse than two winners of a rename that replaces, so the second `ESTALE` is gone.
+We did not try to spare the name after a second refusal. Requests of such callers carry no number of a thread, so with two readers one can still get the other's refusal. A longer wait for the lock would stall each rename that loses.
 
 A look whether the old directory is locked would not do. A `mkdir` holds the same lock as a rename, and a slow lookup there would fail a plain `open`.
 
 ## Cost
 The first lookup of an inode by a new name takes a look in `/proc` and one notice, or a second try. If the new name is a rename's source, that rename moves a double, unless it is a directory that has kept its parent and gets another name. So `inotify` on that mount reports no `IN_MOVE_SELF`.
-The second `ESTALE` comes after 50 ms, and reaches the program if the call had started again already. When two mounts kept exchanging the same two files, one in a hundred of the unseen calls failed so, and changed nothing.
 
 ## Tests
-The cases named `one_rename_…`, `one_of_two_exchanges_is_lost` and `rename_finds_a_directory_inside_itself`. `unseen_calls_reach_what_has_been_renamed` guards against an `ESTALE` that reaches its program.
-`one_rename_of_a_linked_file_has_two_unseen_winners` is expected to fail.
+The cases named `one_rename_…`, `one_of_two_exchanges_is_lost` and `rename_finds_a_directory_inside_itself`. `unseen_calls_reach_what_has_been_renamed` and `unseen_open_through_a_link_that_has_been_replaced` guard against an `ESTALE` that reaches its program.
+`open/W40` lists those that are expected to fail.
 
 ## Attack
 Two mounts renamed files and directories at random, two levels deep, beside readers, with one mount blind and with neither. Three published one directory by exchange and one file by rename, beside readers and processes that worked inside.

@@ -153,27 +153,6 @@ impl Ledger {
         self.each(&[node], |_, it| it.is_refused = true);
     }
 
-    /// The same for a lookup in `dir`. If the kernel has the name cached, it does not start again but only asks
-    /// again. Returns whether that would matter, in which case it must be made to forget the directory's attributes.
-    /// A call that does start again then asks for those first.
-    #[must_use]
-    pub fn refuse_lookup(&mut self, dir: NodeId, node: NodeId) -> bool {
-        self.starts_again(node);
-        let is_held = self.is_leaving(node);
-        self.each(&[dir], |_, it| it.just_refused = is_held.then_some(node));
-        is_held
-    }
-
-    /// The file whose lookup there has been refused, unless a call may have started again since. It is given once.
-    pub fn take_refused(&mut self, dir: NodeId) -> Option<NodeId> {
-        self.nodes.get_mut(&dir)?.just_refused.take()
-    }
-
-    /// Whether we are waiting for the lock under which a rename may be holding the file's last name.
-    pub fn is_leaving(&self, file: NodeId) -> bool {
-        self.nodes.get(&file).is_some_and(|it| it.last_name == LastName::Leaving)
-    }
-
     fn last_name(&self, node: NodeId) -> Option<&Place> {
         let known = self.nodes.get(&node)?;
         if known.kind == Kind::Directory {

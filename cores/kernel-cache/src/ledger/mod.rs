@@ -70,8 +70,6 @@ struct Node {
     last_name: LastName,
     /// A call that found the inode by a new name has got `ESTALE`.
     is_refused: bool,
-    /// The file for which a lookup here has got that, if the kernel has not been told our attributes since.
-    just_refused: Option<NodeId>,
     /// When this directory, or one below it, was last used, as far as we know.
     used_at: Option<Tick>,
     /// Entries sent, less those forgotten.
@@ -117,7 +115,6 @@ impl Node {
             doubles_due: 0,
             last_name: LastName::MayBeHeld,
             is_refused: false,
-            just_refused: None,
             used_at: None,
             lookups: 0,
             stand_ins: 0,
@@ -482,7 +479,6 @@ impl Ledger {
         known.keeps_the_shown_mode &= known.has_the_mode_of(inode);
         known.ownership = (inode.mode, inode.uid, inode.gid);
         known.is_unleased = valid_for.is_zero();
-        known.just_refused = None;
         if getattr {
             known.acl = acl.cloned();
         }

@@ -50,15 +50,13 @@ impl Names {
     }
 
     /// This lookup may be the second of a rename whose first has found the same inode, by a name that it
-    /// has lost since. Without `knows_links`, the attributes are made up. `refused` is a file for which
-    /// the kernel has got `ESTALE`, and has started no call again.
+    /// has lost since. Without `knows_links`, the attributes are made up.
     pub(super) async fn guard_renames(
         &self,
         dir: NodeId,
         caller: Caller,
         found: &Found,
         knows_links: bool,
-        refused: Option<NodeId>,
     ) -> Result<Show> {
         let (entry, here) = (found.entry.value, (dir, found.name.clone()));
         let (node, mut others, was_inside_itself) = {
@@ -100,12 +98,7 @@ impl Names {
                 if !knows_links && !entry.id.is_directory() {
                     return Ok(Show::NotYet);
                 }
-                if self.caches.ledger().refuse_lookup(dir, node) {
-                    self.caches.forget_attrs(dir);
-                }
-                return Err(Errno::STALE.into());
-            }
-            None if refused == Some(node) && self.stays_held(node).await => {
+                self.caches.ledger().starts_again(node);
                 return Err(Errno::STALE.into());
             }
             _ => {}
@@ -118,12 +111,6 @@ impl Names {
             chore.into_iter().for_each(|chore| self.caches.start(chore));
         }
         Ok(Show::Itself)
-    }
-
-    /// Whether a rename may still be holding the file's last name after a moment. It may be the caller's.
-    async fn stays_held(&self, file: NodeId) -> bool {
-        self.caches.wait(now() + LOCK_PATIENCE, |ledger| !ledger.is_leaving(file)).await;
-        self.caches.ledger().is_leaving(file)
     }
 
     /// On a mount that cannot see all of its callers: the chores that spare them an `ESTALE` if these files

@@ -164,14 +164,14 @@ impl Names {
         } else if let Some(node) = duties::find_for_errand(&*self.caches, dir, &name) {
             return Ok(LookedUp::Again(node.ok_or(Errno::NOENT)?));
         }
-        let (refused, mut needs_attrs) = (self.caches.ledger().take_refused(dir.node), false);
+        let mut needs_attrs = false;
         loop {
             let (found, is_true) = match self.find(dir.id, &name, Some(caller), needs_attrs).await?
             {
                 (LookedUp::Found(found), is_true) => (found, is_true),
                 (answer, _) => return Ok(answer),
             };
-            match self.guard_renames(dir.node, caller, &found, is_true, refused).await? {
+            match self.guard_renames(dir.node, caller, &found, is_true).await? {
                 Show::NotYet => needs_attrs = true,
                 Show::Double => return Ok(LookedUp::Double(found)),
                 Show::Itself => {
