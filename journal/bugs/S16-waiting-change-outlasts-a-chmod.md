@@ -14,6 +14,7 @@ If those have changed, the shard answers `Raced`, and the mount judges again. A 
 
 A `touch` by somebody else than the owner, and a change of a `user.` attribute, had the same flaw. They now presume the owner, the group, the bits that allow writing, and a digest of the ACL. The first fix left the ACL out, which we found by reading.
 We also found that a `chmod` sent the named entries as its mount had last seen them, and so could bring back one that another mount had just taken out. It now presumes the ACL too.
+A tester of names found that a near mount's endless `chmod` then starved a far one's, since each changed the digest. That now leaves out the bits which the mode mirrors (`a_chmod_does_not_race_with_another_but_does_with_a_change_of_a_named_entry`).
 
 `open`, `truncate` and the rule for hard links are judged before the inode is locked on a local disk too, so they can overlap a `chmod` there as here.
 

@@ -166,6 +166,20 @@ mod tests {
     }
 
     #[test]
+    fn a_chmod_does_not_race_with_another_but_does_with_a_change_of_a_named_entry() {
+        let with = |acl| Inode { xattrs: vec![(ACCESS.into(), acl)], ..Inode::default() };
+        let (acl, mut presumed) = (shared_with_one_user(), crate::Presumed::default());
+        presumed.keep_acl(&with(acl.clone()));
+
+        let after_chmod = Acl::parse(&acl).unwrap().with_permissions(0o640);
+        assert!(presumed.holds_for(&with(after_chmod.bytes.into())));
+        let mut after_setfacl = acl.to_vec();
+        after_setfacl[HEADER + ENTRY + 2] = 4;
+        assert!(!presumed.holds_for(&with(after_setfacl.into())));
+        assert!(!presumed.holds_for(&Inode::default()));
+    }
+
+    #[test]
     fn a_setgid_directory_passes_on_its_group_and_to_directories_the_bit() {
         let parent = Inode { mode: 0o2775, gid: 50, ..Inode::default() };
         let new = |kind| inherit(NewInode { kind, mode: 0o777, ..Default::default() }, 2, &parent);

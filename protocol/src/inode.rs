@@ -140,7 +140,7 @@ pub struct Presumed {
     pub gid: Option<u32>,
     /// A mask, and the bits of the mode that it selects.
     pub mode: (u16, u16),
-    /// A digest of the access ACL, or of its absence.
+    /// A digest of the access ACL but for the bits that the mode mirrors, or of its absence.
     pub acl: Option<u64>,
 }
 
@@ -153,7 +153,7 @@ impl Presumed {
             && self.acl.is_none_or(|digest| digest == digest_of_acl(inode))
     }
 
-    /// Also presumes that the access ACL stays as it is in `inode`.
+    /// Also presumes that the access ACL stays as it is in `inode`, whatever a `chmod` does to it.
     pub fn keep_acl(&mut self, inode: &Inode) {
         self.acl = Some(digest_of_acl(inode));
     }
@@ -166,7 +166,9 @@ impl Presumed {
 }
 
 fn digest_of_acl(inode: &Inode) -> u64 {
-    xxhash_rust::xxh3::xxh3_64(acl::xattr(inode, acl::ACCESS).map_or(&[], |it| it))
+    let acl =
+        acl::Acl::of(inode, acl::ACCESS).and_then(|it| it.with_permissions(0).beyond_the_mode());
+    xxhash_rust::xxh3::xxh3_64(&acl.unwrap_or_default())
 }
 
 impl AttrChange {

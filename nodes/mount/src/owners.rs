@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use baton_client::{Client, User};
 use baton_fuse::{Caller, Errno, NodeId, SetAttr, SetTime};
-use baton_protocol::acl::{SETGID, SETUID, STICKY};
+use baton_protocol::acl::{self, SETGID, SETUID, STICKY};
 use baton_protocol::{AttrChange, Error as Refusal, Id, Inode, Kind, Presumed};
 
 use crate::caller::{Power, Powers, links_are_protected};
@@ -53,7 +53,9 @@ impl<'a> Standing<'a> {
             return Ok(());
         }
         (presumed.uid, presumed.gid) = (Some(self.inode.uid), Some(self.inode.gid));
-        presumed.keep_mode(STICKY | 0o222, self.inode);
+        // Linux skips an ACL whose mask is empty.
+        let mask = acl::xattr(self.inode, acl::ACCESS).map_or(0, |_| 0o070);
+        presumed.keep_mode(STICKY | 0o222 | mask, self.inode);
         presumed.keep_acl(self.inode);
         let may = self.is_checked || self.powers.may_have(0o2, self.inode);
         if may { Ok(()) } else { Err(Errno::ACCESS.into()) }
