@@ -19,4 +19,4 @@ Writes and other changes of attributes still fail although they are made. They t
 A killed caller that the mount cannot see may end half a second later.
 
 ## Test
-The case `unseen_removal_fails_for_a_handled_signal_and_is_made`. What is still open has no test.
+The case `unseen_removal_fails_for_a_handled_signal_and_is_made`. `unseen_change_fails_for_a_handled_signal_in_an_outage` is expected to fail. A change that fails and is made all the same has no test.

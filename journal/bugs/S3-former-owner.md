@@ -13,11 +13,12 @@ attributes of sticky directories, and hard links. A change carries what it has p
 The kernel refuses a new owner before it asks us, so a `chown` makes the other kernels ask:
 - The mounts that have the file open, or had its inode cached, catch up. A mount keeps the attributes of open directories and working directories cached for that.
 - `RecallName` revokes the name by which the `chown` found the inode, or the one that its mount has given it since, so that a path leads to a lookup.
-- A lookup for a call that tests ownership waits for the attributes, however slow they are.
+- A lookup for a call that tests ownership waits for the attributes, however slow they are, if the mount can see the call. A tester of names found that `utime`, `utimes`, `futimesat` and `setxattrat` had been left out, which is mended.
 
 **Still open:** a new owner is refused until a `stat` if it gets to the inode in another way, such as an `O_PATH` descriptor, on a mount that no longer cached the attributes. Linux tells us of no such descriptor.
 With `default_permissions`, which ACLs require, `fuse_do_setattr` (`fs/fuse/dir.c`) begins with `setattr_prepare`, which refuses the call before any request is made, however old the attributes are, and no notice sets an owner. So only a `chown` that reached every mount whose kernel has the inode would be exact,
 and none can reach one that is frozen or cut off. That part cannot be mended. For idle mounts it would take a lease on each cached inode for ever, and a `stat` of the mount's own for each `chown`, which we have not built. The call changes nothing, and succeeds after a `stat`.
+A caller that the mount cannot see is also refused if the attributes take over 20 ms, outside a sticky directory (`unseen_new_owner_behind_a_slow_server`). To wait there would make all of its lookups of others' files wait for those files' servers. We have not tried that.
 
 ## Cost
 The wire changes. A `chown` that changes a file's owner or group takes one more round trip, and waits up to half a read lease for a mount that has it open or cached and is slow.

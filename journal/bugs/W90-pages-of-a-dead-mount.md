@@ -31,4 +31,4 @@ The pages of a mount that is a first process therefore stay, as a rule. The case
 - No size is offered for a file that is open with `O_APPEND` ([W3](W3-reads-that-do-not-ask.md)).
 
 ## Tests
-The cases `killed_mount_shows_replaced_bytes` and `killed_mount_misses_an_append_behind_a_long_drop`. `mount_that_is_unmounted_by_force_shows_replaced_bytes` is expected to fail.
+The cases `killed_mount_shows_replaced_bytes` and `killed_mount_misses_an_append_behind_a_long_drop`. `mount_that_is_unmounted_by_force_shows_replaced_bytes` and `killed_mount_misses_an_append_to_a_file_that_it_has_open_to_append` are expected to fail.

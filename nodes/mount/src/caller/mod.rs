@@ -188,10 +188,14 @@ pub async fn changes_owner(thread: u32) -> Option<bool> {
 /// Whether the thread is known to be in a call by path that may be only for an inode's owner.
 pub async fn acts_as_owner(thread: u32) -> bool {
     const FCHMODAT2: i64 = 452;
+    const SETXATTRAT: i64 = 463;
+    const REMOVEXATTRAT: i64 = 466;
     system_call(thread).await.is_some_and(|call| match call.number {
         libc::SYS_fchmodat | FCHMODAT2 | libc::SYS_fchownat | libc::SYS_utimensat => true,
         libc::SYS_setxattr | libc::SYS_lsetxattr | libc::SYS_linkat => true,
-        libc::SYS_removexattr | libc::SYS_lremovexattr => true,
+        libc::SYS_removexattr | libc::SYS_lremovexattr | SETXATTRAT | REMOVEXATTRAT => true,
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_utime | libc::SYS_utimes | libc::SYS_futimesat => true,
         #[cfg(target_arch = "x86_64")]
         libc::SYS_chmod | libc::SYS_chown | libc::SYS_lchown | libc::SYS_link => true,
         _ => false,
