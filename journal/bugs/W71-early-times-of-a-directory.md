@@ -19,6 +19,7 @@ The first does harm only after a second fault, and then says so.
 We tried the error: a directory whose inode had any change that was answered early and not stored could not be read by such a mount. One `create` by another mount then made `stat` of its directory fail for as long as the store refused,
 and `a_client_that_wants_no_early_answers_is_shown_nothing_that_is_not_stored` failed. Linux asks for a directory's attributes in the same way for a `stat` and for a path through it, so a new name in the root would close the whole mount after a single fault. It was undone.
 The stored times would be worse: a program that goes by them would take a directory for unchanged, with no error, after a single fault. No fourth answer exists, and the early one was given before the refusal was known.
+A reviewer of this argument found no other way but to give no early answer at all, since every change of names moves its directory's times, and such a mount can come at any moment. That is `--witnesses off`.
 
 ## Tests
 `such_a_client_reports_the_loss_of_a_directorys_times_only_if_it_was_shown_them` in the simulator's `refusals.rs` has the expected failure. `baton-check` counts the errors as a known failure.
