@@ -16,5 +16,7 @@ The question is asked again, and by the same routes, as a read of a block is. On
 The cases `df_while_the_servers_restart` and `df_while_the_store_is_away`.
 
 ## Attack
+1,500 calls of statfs waited through an outage and an expiry and then all succeeded, and signals and a stop of the mount ended waiting ones.
+
 A tester of the operator's tools found that `statfs` now hung on an idle keyless mount whose credential had been revoked, since only a dial of a shard noted a revocation. Every dial that is told of one now does.
 The case is `statfs_of_an_idle_mount_after_a_revocation`.

@@ -16,3 +16,6 @@ An eighth of the disk's inodes, up to 262,144, is kept back. When inodes are tha
 
 ## Tests
 The cases `directories_use_up_the_inodes` and `files_use_up_the_inodes`.
+
+## Attack
+An ext4 with 4,096 inodes was filled until ENOSPC, its server was killed and started again, and everything could be removed. When another program took the very last inode, removals failed and df showed the free bytes, until it gave some back.

@@ -17,3 +17,6 @@ Such calls wait where they used to fail.
 
 ## Tests
 The case `clock_of_a_bucket_is_wrong_for_a_while`. `clock_of_a_bucket_stays_wrong` is expected to fail.
+
+## Attack
+A read, a synced write and a new server all waited through over 25 s of refusals for a wrong clock, and then went on. The logs and the commands name the clock, while status speaks only of a store that is unavailable.

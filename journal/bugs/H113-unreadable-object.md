@@ -17,6 +17,8 @@ A read that meets `EIO` makes up to two small writes. A disk that takes none is 
 The case `block_that_the_disk_cannot_read`, which shows `EUCLEAN`.
 
 ## Attack
+Reads that failed with EIO for 12 s, of blocks, directories, claims or the superblock, gave at worst EIO, and all was well afterwards with no restart.
+
 A tester of the operator's tools found two rests. A damaged inode ended every listing, which held each server's start up for 30 s. Such an object is now listed, with a size of 0 (`record_that_nobody_needs_and_the_disk_cannot_read`).
 And an unreadable `end/N` hung every change, since a swap read it in the old way. It is now replaced (`end_that_the_disk_cannot_read`).
 Linux lets nothing replace a file whose inode itself is damaged. That write now counts as refused, so changes fail with `EIO` until the disk is mended (`end_that_the_disk_can_neither_read_nor_replace`).

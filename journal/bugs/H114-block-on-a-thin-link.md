@@ -14,3 +14,6 @@ A hostile client can hold its credential's share of that memory for up to 11 min
 
 ## Tests
 The case `block_on_a_thin_link`. `block_on_a_very_thin_link` is expected to fail.
+
+## Attack
+At 2 Mbit/s, through a gateway with TLS, 9 MiB were read and 9 MiB were written and synced, each in about 42 s and with the right bytes.

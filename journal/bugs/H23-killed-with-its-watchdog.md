@@ -1,7 +1,7 @@
 # H23: a mount that was killed with its watchdog left its callers stuck
 
 ## How it showed
-Under Linux 6.1, a mount and its watchdog were killed during an outage. Twenty seconds later a `stat` had neither failed nor returned.
+A review of commit 61f4243 found it. Under Linux 6.1, a mount and its watchdog were killed during an outage. Twenty seconds later a `stat` had neither failed nor returned.
 
 ## Cause
 A thread that sent a notice was waiting, beyond the reach of any signal, for a page that one of the mount's unanswered reads had locked. It shared the process's descriptors, so the connection stayed open.

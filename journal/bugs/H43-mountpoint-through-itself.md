@@ -17,3 +17,5 @@ The cases `mount_is_named_by_a_path_through_itself` and `mount_is_named_by_a_lin
 
 ## Attack
 Mountpoints named `.`, `..`, `m/sub/..`, `../m/../m/` and `link/../m` were each mounted where Linux resolves them, and unmounted again. One through a missing directory failed at once.
+
+With `--background`, mountpoints named by `/proc/self/cwd` and by links that lead through the mount were mounted and unmounted rightly. A killed mount was replaced by way of a link, a link with a slash, a chain of links and a linked parent.

@@ -19,3 +19,6 @@ None.
 ## Tests
 `an_unlock_does_not_wait_for_a_killed_callers_change_that_the_store_refuses` in the simulator's `expiry.rs`.
 `an_unlock_does_not_wait_for_a_killed_callers_change_that_has_met_a_move` there is expected to fail. Its unlock takes 9.8 s.
+
+## Attack
+Three dozen callers were killed in their changes 0.4 s after the store began to refuse one or two logs. In seven runs the unlock, at another shard, returned within 0.01 s, and the lock's next holder was not shown the state before a change that was made later.

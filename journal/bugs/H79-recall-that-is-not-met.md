@@ -15,3 +15,7 @@ With witnesses, closing a file that has nothing left to commit causes an append 
 
 ## Tests
 `no_hold_comes_back_when_three_servers_die_just_after_it_was_given_up` in the simulator's `witnesses.rs`, and that seed.
+
+## Attack
+With witnesses, all three servers were killed within 8 ms of the closing of twenty files. Another mount then wrote them all within 0.4 s in ten of ten rounds, where it waited 20 s in eight of ten before the fix.
+On a bucket whose writes take 30 ms, creating an empty file, closing it and changing its mode went from 4 to 67 ms, and `tar x` and `cp -a` of tiny files took a quarter longer.

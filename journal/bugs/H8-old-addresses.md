@@ -1,7 +1,7 @@
 # H8. A mount kept to servers' old addresses
 
 ## How it showed
-Two servers were replaced on new addresses while a mount was syncing on the third. When that died, `fsync` never returned. An idle mount also hung if a gateway had been given a dead server's address.
+A review of commit 61f4243 found it. Two servers were replaced on new addresses while a mount was syncing on the third. When that died, `fsync` never returned. An idle mount also hung if a gateway had been given a dead server's address.
 
 ## Cause
 A dialer asked for news only when a shard fell silent, or while blocks travelled by gateways. A refusal ended a dial before any survey.

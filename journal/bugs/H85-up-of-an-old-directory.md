@@ -14,3 +14,6 @@ One try to connect, if the addresses differ.
 
 ## Test
 The case `up_of_an_old_directory_whose_store_is_in_use`.
+
+## Attack
+An old directory was refused while a second cluster, with another number of servers, ran on its store, and started once that had stopped. It did start while the second's servers were frozen, and the second's mount still worked afterwards.

@@ -14,3 +14,6 @@ None.
 
 ## Test
 The case `damaged_pulse_of_a_dead_server`.
+
+## Attack
+With two of three servers dead and all three pulses damaged, by junk, by zeros and by being empty, the last server took over. The others rejoined, and status and fsck were then clean.

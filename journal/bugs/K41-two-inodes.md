@@ -3,7 +3,7 @@
 This is open.
 
 ## How it showed
-Our documents had it as a limit. A mount expires while one of its files is open for writing. That file is then mapped twice: by its name, and by a bind mount or a file handle from before the expiry. A store into the first mapping does not show in the second.
+We found it by reading. Our documents had it as a limit. A mount expires while one of its files is open for writing. That file is then mapped twice: by its name, and by a bind mount or a file handle from before the expiry. A store into the first mapping does not show in the second.
 
 ## Cause
 The mount [gives each open file a new inode](../old-nodes.md), to keep what began before the expiry apart from what comes after. A bind mount and a file handle lead to an inode without its name, and so to the old one.

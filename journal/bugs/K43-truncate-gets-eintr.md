@@ -1,7 +1,7 @@
 # K43. `ftruncate` failed with `EINTR`
 
 ## How it showed
-A truncate by io_uring, or by a caller that the mount could not see, failed with no signal. It asked for the size that its kernel still believed, after another mount had changed the file.
+A review of commit 61f4243 found it. A truncate by io_uring, or by a caller that the mount could not see, failed with no signal. It asked for the size that its kernel still believed, after another mount had changed the file.
 
 ## Cause
 After a failed asynchronous write, Linux truncates the file to that size. Making that truncate would cut off another mount's bytes, so one that might be it is refused.

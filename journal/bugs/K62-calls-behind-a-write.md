@@ -3,7 +3,7 @@
 This is open.
 
 ## How it showed
-Our documents had it as a limit. A mount with the right to buffer a file is frozen. A `write` on another mount waits a write lease for it, as it may. An `lseek` to the file's end on that mount waits with it, beyond the bound of four seconds.
+We found it by reading. Our documents had it as a limit. A mount with the right to buffer a file is frozen. A `write` on another mount waits a write lease for it, as it may. An `lseek` to the file's end on that mount waits with it, beyond the bound of four seconds.
 
 ## Cause
 `fuse_direct_write_iter` holds the inode's lock until the mount answers, and `fuse_file_llseek` and `fuse_fsync` take that lock.

@@ -3,7 +3,7 @@
 This is open.
 
 ## How it showed
-Our documents had it as a limit, and two stories show it. While 500 reads of one client wait for a writer whose blocks are late, its `stat` of a healthy writer's file passes the bound. With 200 it does not.
+We found it by reading. Our documents had it as a limit, and two stories show it. While 500 reads of one client wait for a writer whose blocks are late, its `stat` of a healthy writer's file passes the bound. With 200 it does not.
 And once fourteen cuts of a file overlap, the next punch waits until the last of them has been freed, however large that is.
 
 ## Cause

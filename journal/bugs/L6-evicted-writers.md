@@ -54,6 +54,9 @@ With the first fix switched off, five of the shard's stories and the simulator's
 That would break B9 and D17, and lose data. `a_rogue_that_answers_reminders_and_never_flushes_is_evicted_within_sixteen_write_leases` is expected to fail.
 D17 is not kept in full either: those who wait for stuck blocks fail after sixteen write leases. Without that limit a thief could keep them waiting for ever.
 
+With a write lease of 4 s and one writer's block held up at the bucket, another mount's `stat` outwaited 20 s and was right, failed with `EIO` after 96 s, and ended within 3 s if the writer was killed or frozen; a writer that lived lost nothing. The older build outwaited those 20 s too, so this shows no harm, and not the gain.
+In both builds a create in that directory on the waiting mount waits as long, and a second lookup of that name cannot be interrupted.
+
 ## Waiters who failed after one write lease
 The simulator found it, with `--gateways` and seed 7119808. Those who waited for stuck blocks had the sixteen leases only if a gateway said that it kept them waiting, which one that they never reach cannot.
 A writer now says in `Flushing` whether it is uploading, in wire version 14, and the one write lease begins again with each such answer. The test is `a_reader_outwaits_blocks_that_are_stuck_for_two_write_leases`.

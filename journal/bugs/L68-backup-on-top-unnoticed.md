@@ -34,5 +34,7 @@ and `appends_that_overtook_a_lost_one_are_not_taken_for_stranded_records`. The s
 `a_backup_on_top_of_a_store_that_is_too_large_to_list_is_refused` is expected to fail.
 
 ## Attack
+No honest start was refused in 31 rounds of killing, freezing and restarting loaded servers on a directory store, 17 with witnesses and 24 on RADOS, nor after a proper restore, and a gap in only one shard's log was refused.
+
 A tester of the operator's tools found a rest. A quiet shard makes its checkpoint at the log's very end, and trims all but the fences. If it is killed before its next record, a quarter of a second later,
 no later record is left by which a server or `adopt` could tell. The case `backup_on_top_of_a_log_that_was_just_trimmed_to_its_end` is expected to fail. A shard could keep its last record; we have not tried that.

@@ -28,6 +28,8 @@ and `a_rename_between_shards_that_has_failed_is_not_taken_up_again_when_the_stor
 The simulator's checker now lets a read of a new name fail while the store refuses, if both clients have used locks. It already did so for every other change.
 
 ## Attack
+Thirty-six kinds of change were made under a lock as one or two logs were refused, with the holder unlocking, killed or its mount dead, with and without witnesses and buffered names: a next holder on another mount was never shown the older state, and no rename between shards that began after the refusal was made later.
+
 A tester of the cores found two more ways, which the old release has too.
 
 A removal or a link between shards was not noted. If the coordinator's own part comes last, its intent and the verdict are logged together, so the stored state had the old name and no intent.

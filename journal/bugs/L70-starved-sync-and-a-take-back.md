@@ -26,3 +26,6 @@ A mount that cannot see the thread or read its stack still gives up after half a
 
 ## Tests
 The cases `starved_fsync_loses_the_stores_that_it_holds_back` and `starved_fsync_of_an_unseen_caller_loses_the_stores_that_it_holds_back`, under Linux 6.1. `unseen_fsync_that_is_starved_for_half_a_write_lease_loses_stores` is expected to fail.
+
+## Attack
+The change was read, and its case passed twice under Linux 6.1 on busy cores, while that of the unseen caller failed as expected. A starved `close` or `truncate` was not tried.

@@ -21,3 +21,6 @@ The case `appends_of_32_bit_programs_overwrite_each_other`, for `pwritev2` and l
 
 ## A sibling
 A tester of this fix found that a vectored `RWF_APPEND` through the io_uring of such a program still failed with `EINTR`, since its vector was read in 64-bit words. The size of a word is now asked of the program. The case is `appends_by_the_rings_of_32_bit_programs_fail`.
+
+## Attack
+Programs for i386 on two mounts appended through the vDSO with writes of 3 MiB, vectors of 1,000 buffers, `pwritev2` at offset -1 and io_uring, and nothing was lost or torn.

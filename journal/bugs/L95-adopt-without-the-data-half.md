@@ -15,3 +15,6 @@ Metadata whose data store is lost altogether can be adopted only with an empty o
 
 ## Test
 The case `adopt_of_the_original_without_its_data_half`.
+
+## Attack
+A store was split, joined again and copied without its owner, and each was adopted and served whole. The metadata alone, and a copy of it, were refused.

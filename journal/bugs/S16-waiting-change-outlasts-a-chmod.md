@@ -29,3 +29,5 @@ The case `a_waiting_change_of_names_outlasts_a_chmod`, which also checks that a 
 ## Attack
 A user who may write only by a supplementary group or an ACL ran `tar`, `rsync`, `cp -a` and `rm -r`, and nine kinds of change beside another mount's endless harmless `chmod`. That was on mounts with the defaults, with `buffer_names`,
 with witnesses, with a root-squashed credential, and that cannot see their callers. No call failed, and none of the nine took over 0.1 s. The root of a user namespace found [W44](W44-unseen-caller-with-a-capability.md).
+
+With every fast path on, 300 files with inherited ACLs took `chmod`, `touch` and `user.` attributes from two users without an error, and four mounts shared one such file's `chmod` fairly.

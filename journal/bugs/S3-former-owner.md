@@ -1,7 +1,7 @@
 # S3: a file's former owner kept `chmod`
 
 ## How it showed
-After root's `chown` on another mount, the former owner's `chmod` succeeded, and with `-o suid` made a program that ran as root. The new owner's was refused.
+A review of commit 61f4243 found it. After root's `chown` on another mount, the former owner's `chmod` succeeded, and with `-o suid` made a program that ran as root. The new owner's was refused.
 
 ## Cause
 Linux tests ownership with the attributes that it remembers, and the mount trusted those tests. It also worked out new modes from attributes that could change before the request arrived.

@@ -18,5 +18,7 @@ Such a process makes three more system calls for each write. Files that root has
 The case `revocation_by_root_in_the_store_of_another_user`.
 
 ## Attack
+Revocations and a direct mount's blocks reached the servers under a umask of 077, in stores that were theirs by owner, by group or by ACL, and so did a revocation by another member of the group. In a store that is root's and open to the servers only through its rights for others, a revocation still has no effect.
+
 A server that is refused `authority` for another reason, and nothing else, still keeps its old list. The case `revocation_that_a_server_may_not_read` is expected to fail.
 We have tried no fix. Such a server would have to turn every client away, or give its shards up, and today a damaged `authority` stops no running server.

@@ -14,3 +14,7 @@ Such a file of a dead mount takes room for a write lease and a read lease after 
 
 ## Test
 `a_removed_file_stays_for_a_reader_that_is_evicted` in the simulator's `expiry.rs`.
+
+## Attack
+Twenty-four removed or replaced files on three shards, some also locked or written, stayed readable three write leases after their mount was evicted: while it ran, in a pause of up to 4 s, thirty times in a row, with witnesses, and with a move or a takeover just after. Before the fix, eighteen of them went stale.
+A mount that is frozen for about a write lease, and not evicted, still loses such files: with a lease of 6 s, 5.2 s was enough for half of them.

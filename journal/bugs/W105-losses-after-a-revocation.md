@@ -14,3 +14,6 @@ A flush that was under way counts as lost too, though the shard may have made it
 
 ## Test
 The case `losses_after_a_revocation`.
+
+## Attack
+A credential was revoked while files were being written and closed and a mapping was dirty, with and without buffered names. Every file that lacked a write was listed and logged, and no whole one was listed.

@@ -19,3 +19,6 @@ File handles go stale at every `adopt`, also after a mere move of the store, and
 
 ## Test
 The case `file_handle_from_a_past_that_was_given_up`.
+
+## Attack
+Handles of the root, directories, files, hard links, symbolic links and FIFOs stayed the same and good across two restarts of the cluster and its mount, also after a listing had brought the inodes in, and on Linux 6.1 and 6.12 too.

@@ -16,3 +16,6 @@ On a busy file system whose metadata is kept apart, a link count that is too hig
 
 ## Tests
 The cases `fsck_of_a_shard_that_cannot_start`, `fsck_after_the_metadata_has_moved_out_of_the_store` and `fsck_beside_renames_above_hard_links`.
+
+## Attack
+fsck found nothing wrong in sound stores that had been split, joined or crashed dozens of times, with and without --store where they had been moved. It named the record when one of three shards could not start.

@@ -22,6 +22,8 @@ An answer for a read, a seek or the mount's own call is now taken in. It has no 
 The test is `names::a_seek_finds_the_new_end_of_a_file_while_its_other_names_are_removed`.
 Links and renames over a second name, on both mounts at once and beside `stat` and listings, gave no error and no count of zero in 8 s.
 
+Where notices take no lock, three `cp -al` and `rm -r` at once left every link count right, also in a pid namespace and without file handles. An `umount` straight after the removal of a link gave `EBUSY` in 2 of 15 tries, and succeeded 10 ms later; the build before gave none.
+
 ## Linux 6.19 to 7.0
 The notice takes no lock there, so the attributes were ignored for too short a time. We found that by reading, and then showed it with a starved remover, and seccomp answering notices as those kernels do.
 On such a kernel the mount now passes the lock by a call of its own, which made the removal of 1,200 links take 1.3 s in place of 0.9 s. The case is `link_behind_a_starved_removal_where_notices_take_no_lock`.

@@ -3,7 +3,7 @@
 This also closes what was left of [W2](W2-zeros-and-short-reads.md).
 
 ## How it showed
-With no fault, `lseek` gave the end from before another mount's truncate, `splice` gave zeros over an append, and calls hung for up to 10 s. A file that had been renamed or removed was sent with zeros
+A tester of the mount found it. With no fault, `lseek` gave the end from before another mount's truncate, `splice` gave zeros over an append, and calls hung for up to 10 s. A file that had been renamed or removed was sent with zeros
 beyond its end. While the mount was cut off or frozen, `sendfile` and its like missed synced appends.
 
 ## Cause

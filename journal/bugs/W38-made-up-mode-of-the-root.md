@@ -31,3 +31,5 @@ The second showed that the cases' imitation of those kernels had stopped working
 
 ## Attack
 Five first calls at once, two of which changed the root, met each of 36 new mounts: root's and an ordinary user's, with and without file handles, in a pid namespace or not. For half of them another mount kept changing the root. None failed, or took over 0.4 s.
+
+Three first calls and one that was killed met each of 24 new mounts, root's and an ordinary user's, while another mount kept changing the root's mode, and half of them with the server paused: none failed. A user also got in after the mount had been moved, bound elsewhere or covered, but waited for as long as a frozen mount covered the mountpoint.

@@ -44,3 +44,5 @@ The cases named `one_rename_…`, `one_of_two_exchanges_is_lost` and `rename_fin
 Two mounts renamed files and directories at random, two levels deep, beside readers, with one mount blind and with neither. Three published one directory by exchange and one file by rename, beside readers and processes that worked inside.
 `git` and `rsync` ran in trees that both mounts renamed. No call failed wrongly, and none hung. While a mount exchanges a directory without a pause, a call in that directory on the same mount waited up to 6 s on a loaded machine.
 [W42](W42-estale-for-new-names.md) and [W73](W73-double-inside-itself.md) were found.
+
+Five processes on three mounts that see their callers raced for 285 renames of a directory, and two mounts made 3,600 exchanges, with no double winner and none lost. On a mount that cannot see its callers, the second `ESTALE` made a plain `open` fail in one of ten calls while another mount kept publishing that file from a directory that was busy there. That fix has been undone.

@@ -21,3 +21,6 @@ So does an unseen caller's first call in an idle directory, for up to half a sec
 
 ## Tests
 The cases `rename_goes_by_an_old_tree` and `unseen_rename_goes_by_an_old_tree`. `unseen_rename_goes_by_an_old_tree_whose_shard_is_slow` is expected to fail.
+
+## Attack
+About 9,000 random renames, exchanges, links and walks through old descriptors, made in turn on a mount that cannot see its callers and on another, gave no wrong `EINVAL`, `ENOTEMPTY` or `..` against a local file system. Nor did 300 with pauses of up to 2.5 s.

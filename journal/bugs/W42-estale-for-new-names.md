@@ -24,3 +24,6 @@ On a mount without root or in a pid namespace, the first revocation of a file si
 
 ## Tests
 The cases `unseen_calls_on_two_new_names` and `unseen_calls_on_new_names_of_which_no_word_has_come`. `unseen_mkdir_onto_a_new_name_where_notices_take_no_lock` is expected to fail.
+
+## Attack
+Of about 17,000 random calls in turn on two mounts, one of which cannot see its callers, one gave `ESTALE` for `EEXIST`, and the build before gave two in 15,000. While the old directory is locked, a `mkdir` onto a cached name that has been replaced, and an `open` through a replaced link to a replaced file, gave `ESTALE`. That came with the second fix of W40, which has been undone.

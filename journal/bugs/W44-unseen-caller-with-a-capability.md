@@ -26,3 +26,5 @@ The cases `unseen_caller_with_a_capability_is_refused_after_its_own_chmod`, `…
 
 ## Attack
 Two users kept making names in a directory whose times their mount kept setting, while another mount closed and opened it 320 times. No name appeared after a `chmod` had returned, whether their mount could see them or not.
+
+The root of a user namespace made 13 kinds of change after another mount's `chmod 555`, also without file handles and where notices take no lock, and only `bind` failed, with `ESTALE`. Beside 20 changes of mode a second, 8 of about 1,800 calls gave `ESTALE`. No name appeared after an ACL had shut its user out, in 112 rounds.

@@ -18,3 +18,6 @@ Such a lookup waits for the file's attributes, and may have its directory locked
 
 ## Tests
 The case `unseen_mkdir_onto_a_new_link_whose_attributes_are_slow`.
+
+## Attack
+Random links, renames and creates on a mount that cannot see its callers and on another were compared with a local file system, and no call hung or took over 0.3 s. One of about 17,000 gave `ESTALE` for a name that existed, and we did not establish whether a rename or a link had given that.

@@ -48,6 +48,8 @@ No call hung or gave `ESTALE`, and every `..` was right. `git` and `rsync` faile
 - **The watch detached what was mounted below a working directory,** because the move dropped its old name and then the made-up one. A move that is followed by a lookup of the true name now drops neither.
   The test is `a_working_directory_takes_along_what_is_mounted_below_it`.
 
+A process renamed a directory above its working directory 300 times, each right after another mount had renamed it, and `getcwd` was right every time. Races of three mounts for renames of a directory, with trailing slashes and `./`, had one winner each.
+
 ## After a process's own rename
 On 541b7335, the check under faults (`scripts/check-black-box --seed 14203`) saw `getcwd` give the old path for under 0.1 s after the process's own `rename` had returned. Its mount had been frozen a second before, and other mounts had just renamed the same directory.
 

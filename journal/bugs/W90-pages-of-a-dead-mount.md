@@ -32,3 +32,6 @@ The pages of a mount that is a first process therefore stay, as a rule. The case
 
 ## Tests
 The cases `killed_mount_shows_replaced_bytes` and `killed_mount_misses_an_append_behind_a_long_drop`. `mount_that_is_unmounted_by_force_shows_replaced_bytes` and `killed_mount_misses_an_append_to_a_file_that_it_has_open_to_append` are expected to fail.
+
+## Attack
+About 150 mounts were killed or stopped under mapped stores and mixed calls, as root and as a user, frozen, detached, and mounted again at once; outside a pid namespace and with few files, no old page was left. The watchdog gave up too early on busy cores with 300 files, and missed an append behind the drop of 500 MB; and on Linux 6.1 and 6.12, killing a mount whose pid namespace ends with it left the watchdog's tasks and all callers stuck, which the earlier build did not. The changes above followed.

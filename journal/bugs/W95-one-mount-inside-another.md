@@ -16,5 +16,7 @@ None.
 The case `one_mount_inside_another`, and `a_path_belongs_to_the_innermost_mount_that_is_not_covered` in `tools/baton/src/mounts.rs`.
 
 ## Attack
+Absolute paths and plain relative ones reached the right mount.
+
 A tester of the operator's commands found that `../shot` in the inner mount still went to the inner file system, and that a mount which `mount --move` had put into a newer one was missed.
 A path is now walked name by name, and a mount's parent counts as well as its place in the list. The unit test has both. Whether a `..` leaves a mount is decided by the names alone, also after a symbolic link in that mount.
