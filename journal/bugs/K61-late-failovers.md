@@ -16,3 +16,6 @@ For a lack of processors there is no fix. A call cannot be answered before a suc
 
 ## Tests
 The case `takeover_by_servers_that_are_short_of_processors` is expected to fail sometimes. Those sightings have no test.
+
+## In the simulator
+In seed 10012919 of `--squashed`, a sync of all files took 4.009 s beside one stalled link of another client. It was waiting for other clients to catch up. `a_sync_beside_one_stalled_link_keeps_its_bound` in `testing/sim/tests/stories/seeds.rs` is expected to fail.

@@ -10,11 +10,11 @@ Those calls use the kernel's pages and size without a request, and an abort of t
 
 ## Fix
 The watchdog now has the deputy's table and a clone of the connection. Before it aborts, it starts a task for each file, which drops the pages and gives the kernel the size that was offered to the deputy.
-Meanwhile it fails every request with `ENOTCONN`, so that no drop waits for a dirty page and no caller for the abort. It aborts once all tasks have ended, or none has ended or wanted a processor for 0.25 s. The abort frees those, and their drops go on.
-At first a task that was still running did not count. A tester of this fix found that a file with 500 MB of cached pages then kept its old size.
+Meanwhile it fails every request with `ENOTCONN`, so that no drop waits for a dirty page and no caller for the abort. It aborts once all tasks have ended, or none has ended or wanted a processor for 2 s. The abort frees those, and their drops go on.
+At first a task that was still running did not count. A tester of this fix found that a file with 500 MB of cached pages then kept its old size. With 300 dirty files on busy cores, a patience of 0.25 s left a mapping stale in 4 of 8 kills, and one of 2 s in none of 8.
 
 ## Cost
-A mapping on a dead mount gives `SIGBUS` at its next use, also if nobody has changed its file, and so does a program that runs from there. The abort comes up to 0.25 s after the last drop.
+A mapping on a dead mount gives `SIGBUS` at its next use, also if nobody has changed its file, and so does a program that runs from there. The abort comes up to 2 s after the last drop, and calls that the mount had read can wait for it.
 The watchdog's clone keeps the connection open, so the mount's death now wakes a watchdog that was stopped, and callers wait for one whose control group is frozen.
 `FIONREAD` there shows an invented size. If the watchdog is killed during those moments, its tasks can be stuck as the deputy's can ([H23](H23-killed-with-its-watchdog.md)).
 
@@ -26,6 +26,7 @@ So it aborts first, and drops afterwards, if the mount is the first process of i
 The pages of a mount that is a first process therefore stay, as a rule. The case is `killed_first_process_of_a_container_hangs_its_callers`, under Linux 6.1.
 
 ## What is left
+- If 256 tasks all sleep for over 2 s, the files that have none yet keep their pages.
 - `umount -f` aborts the connection of a living mount. The watchdog then sends its notices all the same, but Linux 7.3 refuses them. `POSIX_FADV_DONTNEED` would need a descriptor, which can no longer be opened, and skips mapped pages.
 - If the watchdog is killed too, or the mount had no way to start one, nothing of ours runs.
 - No size is offered for a file that is open with `O_APPEND` ([W3](W3-reads-that-do-not-ask.md)).

@@ -32,7 +32,7 @@ use crate::{ALL_PAGES, Kernel, NodeId, Notice, sys};
 
 const TASKS_MAX: usize = 256;
 /// If no task ends or runs for so long, all are waiting for requests that only the abort will end.
-const TASK_PATIENCE: Duration = Duration::from_millis(250);
+const TASK_PATIENCE: Duration = Duration::from_secs(2);
 /// The time may also have passed while we had no processor.
 const VAIN_LOOKS: u32 = 20;
 const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };

@@ -85,14 +85,33 @@ fn random_runs_through_gateways_keep_every_promise() {
     }
 }
 
-/// Any change of the cores may give this seed another run, so it may also pass.
+/// Any change of the cores may give the seed another run, so it may also pass.
+fn show_by_seed<F>(bug: &str, symptom: &str, seed: u64, run: impl FnOnce() -> F)
+where
+    F: Future<Output = ()> + 'static,
+{
+    let result = simulate(seed, false, run()).result;
+    baton_known_bugs::allow_failure(bug, symptom, || result.unwrap());
+}
+
 #[test]
 fn a_client_over_its_allowance_soon_stores_its_many_files() {
-    baton_known_bugs::allow_failure("H118", "out of steps", || {
-        let seeds = 10_004_467..10_004_468;
-        let campaign = Campaign::of(seeds, 1, workload::run_through_gateways, |_, _| {});
-        assert!(campaign.failures.is_empty(), "{:?}", campaign.failures);
-    });
+    show_by_seed("H118", "out of steps", 10_004_467, workload::run_through_gateways);
+}
+
+#[test]
+fn the_move_of_a_directory_that_goes_straight_back_ends() {
+    show_by_seed("H119", "never finished", 10_034_209, workload::run_through_gateways);
+}
+
+#[test]
+fn a_removed_directory_is_not_taken_for_a_damaged_one() {
+    show_by_seed("W123", "damaged: it is missing", 10_035_748, || workload::run(false));
+}
+
+#[test]
+fn a_sync_beside_one_stalled_link_keeps_its_bound() {
+    show_by_seed("K61", "took too long", 10_012_919, workload::run_squashed);
 }
 
 #[test]
