@@ -23,4 +23,6 @@ Three reads in `/proc` for each look, which is made only while something waits f
 The case `ends_of_files_cannot_be_read_after_two_outages_behind_a_fetch`, in which two calls failed and two hung before, and `a_look_at_a_thread_ends_only_the_cut_of_an_earlier_answer`.
 
 ## Attack
-Its case passed twice on Linux 7.3 with a real disk and once on 6.12. On 6.1 no `sendfile` had answered after 15 s, in both runs and as before the fix; the cause is not known.
+Its case passed twice on Linux 7.3 with a real disk and once on 6.12. On 6.1 no `sendfile` had answered after 15 s, in both runs and as before the fix.
+There `sendfile` asks for the attributes as a `read` does, and the stacks show it waiting for those, while the mount's drops wait for the page that is being fetched.
+The case never lets that fetch end, so it cannot judge that kernel. By our reading the calls end when the fetch does.

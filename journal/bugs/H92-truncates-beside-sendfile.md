@@ -11,9 +11,25 @@ That they were this bug is not proven, since the history does not say which read
 ## Cause
 We have the stacks of one such wait. On one mount a truncate had had its answer, and waited to drop a page that a fetch had locked. So did four of that mount's notices, and one of its own threads was asking for the size. The other mounts' truncates and fetches were waiting for their answers.
 In that run two mounts logged "a read fails, since a truncate is waiting for its page". That fits the second cycle of [H71](H71-invented-size-behind-a-truncate.md): a short fetch must have the size lowered, and Linux takes in no size until the truncate has ended. Only the fetch's failure ends it, after a second or more.
+A trace of all fetches showed how it begins. A fetch waits for its turn at a file that is open for writing. Meanwhile its mount's truncate is answered, and another mount's makes the file shorter still.
+At each try the fetch keeps the other mounts out, and for twice as long as before.
 
-## Fix
-None has been tried. Left to try: to fail such a fetch at once if it is a readahead, which Linux repeats, as [H34](H34-zero-range-and-a-fetch.md) does.
+The longer waits have a second cycle, which we infer from that trace and from the code. A punch keeps other mounts' fetches out until it has ended, and does not end until those mounts have caught up.
+One of them cannot, since its truncate and its notices are waiting for the page of such a fetch. It gives up after half a read lease. With several callers those seconds add up.
 
-## Test
-The case `truncates_beside_sendfile_on_three_mounts` is expected to fail sometimes.
+## What we tried
+Three mounts truncated and sent for 14 s, and then also punched, wrote and read. Each figure is of one run, on a busy machine.
+
+| Change | Truncates and `sendfile`: longest call, and calls over 0.9 s | All five: longest call, and calls over 2 s |
+|---|---|---|
+| None | 1.5 s, 13 | 7.7 s, 52 |
+| Such a fetch fails at once if it is a readahead, as in [H34](H34-zero-range-and-a-fetch.md), and a truncate's answer has the size that the fetch has found | 1.3 s, 8 | 5.8 s, 53 |
+| Also, that answer waits up to 0.5 s for the fetches in hand, and a fetch that has had the size lowered is answered without reading again | 0.6 s, 0 | 7.1 s, 43 |
+
+Most of these fetches are of one page, so failing readaheads does little. The last row narrows the first cycle and leaves the second, which is the one that breaks the bound of four seconds.
+It also changes what keeps zeros from readers, and we have not tested that. So none of it was kept.
+
+Left to try for the second cycle: a punch could let others' fetches in before it waits for their mounts, if no write can come in with them. That takes a right which the protocol does not have.
+
+## Tests
+The cases `truncates_beside_sendfile_on_three_mounts` and `punches_and_truncates_beside_sendfile_on_three_mounts` are expected to fail sometimes.
