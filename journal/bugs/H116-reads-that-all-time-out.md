@@ -7,11 +7,9 @@ A tester of the clients found it. Sixteen readers shared 1.5 MB/s from radosgw. 
 The S3 library gives a request 30 s, with its body. Read-ahead kept 64 reads of 4 MiB under way, each of which then needed longer, and each began again from its first byte. Only the lane of uploads narrowed when it was slow.
 
 ## Fix
-Reads of 128 KiB or more have a lane of their own, which narrows in the same way, on RADOS too (`io/store/src/lanes.rs`). On S3 a slow transfer also gives up its place before it is tried again.
-With that the sixteen readers got 192 MiB in 196 s, and the link carried 279 MiB.
-
-## Cost
-The first 30 s of such an overload are still wasted, and a read that is tried again waits behind the read-ahead of others. A store can have twice as many reads of blocks under way as before.
+None. We gave reads of 128 KiB or more a lane of their own, which narrowed in the same way. With that the sixteen readers got 192 MiB in 196 s.
+But a tester of the stores then let 24 blocks never answer, as behind one frozen daemon. Each of their timeouts narrowed the lane, until they held all of it, and after 70 s reads of sound files hung too.
+That fault is the more common one, so the lane was undone. A fix is left to try: narrow only for a transfer that was moving bytes, which the lanes cannot see today.
 
 ## Tests
-`so_do_reads_of_whole_blocks` in `io/store/src/lanes.rs`.
+In `io/store/src/lanes.rs`, `so_do_reads_of_whole_blocks` is expected to fail. `reads_of_blocks_that_never_answer_leave_room_for_others` shows what the lane broke.

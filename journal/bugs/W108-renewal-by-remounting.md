@@ -16,3 +16,6 @@ Once a credential's file or a line of fstab has been changed, `mount -a` fails f
 ## Test
 The case `second_mount_with_another_credential_or_other_options`.
 `remount_with_another_credential_changes_nothing` is expected to fail.
+
+## Attack
+A tester found that the digest emptied a pipe, so that a mount could no longer take its credential from one. Only a regular file now goes into it, so two credentials from pipes count as the same. The case is `credential_from_a_pipe`.

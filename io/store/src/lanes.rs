@@ -12,10 +12,9 @@ use crate::{StoreError, StoreOp, key};
 /// A shard deletes hundreds of log records at once, and nobody waits for that.
 const TRIMS: usize = 16;
 /// A third of the time after which the clients of RADOS and of S3 give an operation up.
-const SLOW: Duration = Duration::from_secs(10);
-/// So that one transfer with a frozen daemon does not stop all others.
-const WIDTH_MIN: usize = 2;
-const LONG_READ: u64 = 128 << 10;
+const SLOW_UPLOAD: Duration = Duration::from_secs(10);
+/// So that one upload to a frozen daemon does not stop all others.
+const UPLOADS_MIN: usize = 2;
 
 /// One bound for each kind of traffic, so that a log append, for which every change waits, never
 /// queues behind uploads or a checkpoint. Nor does a read, or a probe, whose delay would make a busy
@@ -25,14 +24,13 @@ pub struct Lanes {
     trims: Arc<Semaphore>,
     pages: Arc<Semaphore>,
     probes: Arc<Semaphore>,
-    uploads: Arc<Narrowing>,
-    long_reads: Arc<Narrowing>,
+    uploads: Arc<Uploads>,
     blocks: Arc<Semaphore>,
 }
 
-/// A lane that narrows while its transfers are slow, so that they wait here and not in the store. There
+/// A lane that narrows while uploads are slow, so that they wait here and not in the store. There
 /// they would all time out and be sent again, and the store would never catch up.
-struct Narrowing {
+struct Uploads {
     places: Arc<Semaphore>,
     width: AtomicUsize,
     width_max: usize,
@@ -41,24 +39,17 @@ struct Narrowing {
 /// An operation's place in its lane, until this is dropped.
 pub struct Place {
     permit: Option<OwnedSemaphorePermit>,
-    transfer: Option<(Arc<Narrowing>, Instant)>,
-}
-
-impl Place {
-    /// Whether giving it up would narrow its lane. Another try should then wait for a new one.
-    pub fn is_slow(&self) -> bool {
-        self.transfer.as_ref().is_some_and(|(_, began)| began.elapsed() > SLOW)
-    }
+    upload: Option<(Arc<Uploads>, Instant)>,
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
-        let Some((lane, _)) = &self.transfer else { return };
+        let Some((lane, began)) = &self.upload else { return };
         let resize = |to: &dyn Fn(usize) -> usize| {
-            let fits = |width: &usize| (WIDTH_MIN..=lane.width_max).contains(width);
+            let fits = |width: &usize| (UPLOADS_MIN..=lane.width_max).contains(width);
             lane.width.fetch_update(Relaxed, Relaxed, |width| Some(to(width)).filter(fits)).is_ok()
         };
-        let is_slow = self.is_slow();
+        let is_slow = began.elapsed() > SLOW_UPLOAD;
         if is_slow && resize(&|width| width - 1) {
             self.permit.take().into_iter().for_each(OwnedSemaphorePermit::forget);
         } else if !is_slow && resize(&|width| width + 1) {
@@ -71,18 +62,8 @@ impl Lanes {
     pub fn new(width: usize) -> Self {
         let lane = || Arc::new(Semaphore::new(width));
         let trims = Arc::new(Semaphore::new(TRIMS));
-        let narrowing =
-            || Arc::new(Narrowing { places: lane(), width: width.into(), width_max: width });
-        let (uploads, long_reads) = (narrowing(), narrowing());
-        Self {
-            log: lane(),
-            trims,
-            pages: lane(),
-            probes: lane(),
-            uploads,
-            long_reads,
-            blocks: lane(),
-        }
+        let uploads = Arc::new(Uploads { places: lane(), width: width.into(), width_max: width });
+        Self { log: lane(), trims, pages: lane(), probes: lane(), uploads, blocks: lane() }
     }
 
     /// Waits for a place. An operation with a bad key gets none.
@@ -90,15 +71,9 @@ impl Lanes {
         let key = op.key();
         key::check(key)?;
         let trims = matches!(op, StoreOp::Delete { .. });
-        let narrowing = match op {
-            StoreOp::Put { .. } if !key::may_use_reserve(key) => Some(&self.uploads),
-            StoreOp::GetRange { len: LONG_READ.., .. } if key::is_block(key) => {
-                Some(&self.long_reads)
-            }
-            _ => None,
-        };
+        let is_upload = matches!(op, StoreOp::Put { .. }) && !key::may_use_reserve(key);
         let lane = match key {
-            _ if let Some(lane) = narrowing => &lane.places,
+            _ if is_upload => &self.uploads.places,
             _ if key.starts_with(key::PROBES) => &self.probes,
             _ if key::is_block(key) => &self.blocks,
             _ if key::is_log(key) && trims => &self.trims,
@@ -108,7 +83,7 @@ impl Lanes {
             _ => &self.pages,
         };
         let permit = Some(lane.clone().acquire_owned().await.expect("lanes are never closed"));
-        Ok(Place { permit, transfer: narrowing.map(|lane| (lane.clone(), Instant::now())) })
+        Ok(Place { permit, upload: is_upload.then(|| (self.uploads.clone(), Instant::now())) })
     }
 }
 
@@ -142,17 +117,39 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn uploads_that_would_all_time_out_in_the_store_wait_in_their_lane_instead() {
-        overload(put("data/i1"), |lanes| &lanes.uploads).await;
+        overload(put("data/i1")).await;
+    }
+
+    fn long_read() -> StoreOp {
+        StoreOp::GetRange { key: "data/i1".into(), offset: 0, len: 4 << 20 }
+    }
+
+    #[test]
+    fn so_do_reads_of_whole_blocks() {
+        baton_known_bugs::expect_failure("H116", "the store is doing its work twice", || {
+            let mut runtime = tokio::runtime::Builder::new_current_thread();
+            runtime
+                .enable_time()
+                .start_paused(true)
+                .build()
+                .unwrap()
+                .block_on(overload(long_read()));
+        });
     }
 
     #[tokio::test(start_paused = true)]
-    async fn so_do_reads_of_whole_blocks() {
-        let read = StoreOp::GetRange { key: "data/i1".into(), offset: 0, len: 4 << 20 };
-        overload(read, |lanes| &lanes.long_reads).await;
+    async fn reads_of_blocks_that_never_answer_leave_room_for_others() {
+        let (lanes, read) = (Lanes::new(64), long_read());
+        for _ in 0..4 {
+            let stuck = [(); 24].map(|()| lanes.enter(&read).now_or_never());
+            assert!(lanes.enter(&read).now_or_never().is_some(), "a sound read waits");
+            tokio::time::sleep(Duration::from_secs(30)).await;
+            drop(stuck);
+        }
     }
 
     /// The store takes a second for each transfer, in order, also for one that has been given up.
-    async fn overload(op: StoreOp, lane: fn(&Lanes) -> &Narrowing) {
+    async fn overload(op: StoreOp) {
         const WIDTH: usize = 64;
         const UPLOADS: usize = 500;
         let (lanes, writes, idle_at) = (Lanes::new(WIDTH), Cell::new(0), Cell::new(Instant::now()));
@@ -173,6 +170,6 @@ mod tests {
         for _ in 0..WIDTH {
             drop(lanes.enter(&op).await);
         }
-        assert_eq!(lane(&lanes).places.available_permits(), WIDTH, "it has not widened again");
+        assert_eq!(lanes.uploads.places.available_permits(), WIDTH, "it has not widened again");
     }
 }

@@ -195,7 +195,7 @@ impl S3 {
 impl Store for S3 {
     /// radosgw answers most losers of a swap with a 500. The retry gets the clear answer.
     async fn execute(&self, op: StoreOp) -> StoreResult {
-        let place = self.lanes.enter(&op).await?;
+        let _place = self.lanes.enter(&op).await?;
         let may_use_reserve = key::may_use_reserve(op.key());
         if let (StoreOp::Put { body, .. }, false) = (&op, may_use_reserve) {
             self.quota.admit(body.len() as u64).await?;
@@ -210,10 +210,7 @@ impl Store for S3 {
         let creates_a_head =
             matches!(&op, StoreOp::Put { key, when: Condition::Absent, .. } if key::is_head(key));
         for pause in RETRIES {
-            if creates_a_head
-                || place.is_slow()
-                || !matches!(result, Err(StoreError::Unavailable(_)))
-            {
+            if creates_a_head || !matches!(result, Err(StoreError::Unavailable(_))) {
                 break;
             }
             tokio::time::sleep(pause).await;

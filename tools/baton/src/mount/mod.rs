@@ -289,7 +289,9 @@ impl Args {
     /// A digest of what decides how the mount behaves. It has the credential itself, and not its path.
     fn terms(&self) -> String {
         let mut digest = DefaultHasher::new();
-        self.credential.as_ref().map(|it| std::fs::read(it).ok()).hash(&mut digest);
+        // A pipe can be read only once.
+        let file = self.credential.as_ref().filter(|it| it.is_file());
+        file.map(|it| std::fs::read(it).ok()).hash(&mut digest);
         [self.read_only, self.suid, self.dev, self.noexec, self.direct, self.keyless]
             .hash(&mut digest);
         [self.sync_close, self.buffer_names, self.dirsync, self.long_names].hash(&mut digest);
