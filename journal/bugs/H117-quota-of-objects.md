@@ -15,3 +15,7 @@ An eighth of the quota, up to 262,144 objects, is kept back. A user's quota, and
 ## Tests
 The case `files_use_up_a_buckets_quota_of_objects`.
 `files_use_up_a_quota_of_objects_that_the_bucket_does_not_show` is expected to fail.
+
+## A bug of the fix
+A tester of this fix found that radosgw still tells of a quota that has been disabled, and does not say that it is. So we now enforce such a quota of objects, as we already did one of bytes. Set it to -1 instead.
+We kept the fix, since with the old bug nothing could even be removed. The case `quota_that_is_switched_off_refuses_writes` is expected to fail.
