@@ -20,3 +20,5 @@ The cases `df_while_the_servers_restart` and `df_while_the_store_is_away`.
 
 A tester of the operator's tools found that `statfs` now hung on an idle keyless mount whose credential had been revoked, since only a dial of a shard noted a revocation. Every dial that is told of one now does.
 The case is `statfs_of_an_idle_mount_after_a_revocation`.
+
+After the mend, statfs on a keyless mount with a revoked credential failed and did not hang, and a mount with another credential went on through the loss of its gateway and a server.

@@ -19,3 +19,6 @@ The case `files_use_up_a_buckets_quota_of_objects`.
 ## A bug of the fix
 A tester of this fix found that radosgw still tells of a quota that has been disabled, and does not say that it is. So we now enforce such a quota of objects, as we already did one of bytes. Set it to -1 instead.
 We kept the fix, since with the old bug nothing could even be removed. The case `quota_that_is_switched_off_refuses_writes` is expected to fail.
+
+## Attack
+On radosgw, 500 files were written with no quota, with one of bytes and with a large one of objects. A quota of objects that has been disabled is still reported by radosgw, and now gives ENOSPC; the old release does that only for a disabled quota of bytes.

@@ -14,3 +14,6 @@ None. A stopped file system that another directory has served has the same names
 
 ## Test
 The case `up_of_an_old_directory_that_finds_another_file_system`.
+
+## Attack
+An honest up still worked on a running cluster, after down, after adopt --in-place, and when repeated after a first try that was refused because the store was in use.

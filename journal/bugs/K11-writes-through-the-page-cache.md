@@ -3,7 +3,7 @@
 This is fixed, but for the old bytes that a mapping can show during a write. K10, in which [Linux 6.1 itself loses a store](../mapped-pages.md#a-store-that-linux-61-loses), on ext4 too, is open.
 
 ## How it showed
-Under Linux 6.1, on a mount with a pid namespace of its own, appends of 6,000 bytes through a descriptor that had got `O_APPEND` from `fcntl` had another mount's bytes inside them.
+We found it by reading, and our documents had it as a limit. Under Linux 6.1, on a mount with a pid namespace of its own, appends of 6,000 bytes through a descriptor that had got `O_APPEND` from `fcntl` had another mount's bytes inside them.
 And while the mount's threads were held up, a `write` failed with `ENOSPC` and a mapping went on showing its bytes. By our reading it could also undo the mapping's stores, and one that succeeded could leave the old bytes there.
 
 ## Cause

@@ -1,7 +1,7 @@
 # K61. A failover now and then takes longer than its bound
 
 ## How it showed
-In one failover with 4,300 clients an `fsync` took 5.2 s. In runs of the independent check, calls took 4.6 and 4.7 s. After a partition, a shard once took 15 s to return to its server.
+The benchmarks and the check under faults found it. In one failover with 4,300 clients an `fsync` took 5.2 s. In runs of the independent check, calls took 4.6 and 4.7 s. After a partition, a shard once took 15 s to return to its server.
 With seed 4740 an append took 4.17 s on an overloaded machine, when one shard was taken over and another resigned half a second later. It seems to have waited for both.
 
 ## Cause

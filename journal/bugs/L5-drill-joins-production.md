@@ -23,6 +23,8 @@ The five cases of L5, and the drills and moves of `testing/cluster/tests/stores/
 - Once both halves had moved without `adopt`, half a copy was no longer noticed. The first server now notes the new sites (`half_a_copy_after_a_change_of_disks`).
 - A gateway with a copy of the bucket at another endpoint joined, and took blocks. On S3 it now carries none until a server has seen its probe, and ends if none does. One that may not delete leaves five bytes behind at each start (`gateway_that_finds_a_bucket_of_the_same_name`).
 
+Mounts that probe started at once when twelve came together, with one server frozen, with a read-only or full directory store, and on RADOS, where a gateway joined too. The directory store was left with no probe after the first three.
+
 ## A server with a bucket's copy, and `adopt` on the original
 A server whose endpoint led to a copy of the bucket joined the original, and logged into the copy. Now the store lists the endpoints that servers have used. A server that starts writes a probe into each bucket. The other servers look for it,
 and if its endpoint is new, so does the server itself at the listed ones. It ends if somebody has the file system without the probe, and with a new endpoint it waits until somebody has found it. Servers that were silent are asked until one answers.

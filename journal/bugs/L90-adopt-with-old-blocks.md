@@ -17,3 +17,6 @@ As with any store, a copy from after the servers' last start is still taken for 
 
 ## Tests
 The cases `adopt_of_the_original_with_an_old_bucket_of_the_same_name` and `adopt_of_the_original_with_blocks_from_before_its_first_start`.
+
+## Attack
+A store whose bucket had been copied to a new endpoint was adopted and read back while the old endpoint hung up or was silent, whole, as the data half alone, and with restored metadata. A silent endpoint costs adopt 10 s.
