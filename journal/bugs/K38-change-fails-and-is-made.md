@@ -20,3 +20,6 @@ A killed caller that the mount cannot see may end half a second later.
 
 ## Test
 The case `unseen_removal_fails_for_a_handled_signal_and_is_made`. `unseen_change_fails_for_a_handled_signal_in_an_outage` is expected to fail. A change that fails and is made all the same has no test.
+
+## Attack
+Eighty unseen callers handled a signal during a mkdir, rename, link or symlink, while their server stood still for 3.8 to 6 s. None failed and was made all the same, where 20 did before, and no change of 16 killed callers appeared after their end.

@@ -29,3 +29,5 @@ The cases `starved_fsync_loses_the_stores_that_it_holds_back` and `starved_fsync
 
 ## Attack
 The change was read, and its case passed twice under Linux 6.1 on busy cores, while that of the unseen caller failed as expected. A starved `close` or `truncate` was not tried.
+
+On Linux 6.1 and 6.12, two mounts that cannot see their callers wrote from mappings of each other's files, truncated and punched, while a write-back was pending elsewhere on the machine. Neither expired and no last store was lost, but the longest write went from 2.7 s to 10.7 s, and the longest call beside punches from 16 s to 23 s.

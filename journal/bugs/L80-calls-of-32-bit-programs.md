@@ -24,3 +24,5 @@ A tester of this fix found that a vectored `RWF_APPEND` through the io_uring of 
 
 ## Attack
 Programs for i386 on two mounts appended through the vDSO with writes of 3 MiB, vectors of 1,000 buffers, `pwritev2` at offset -1 and io_uring, and nothing was lost or torn.
+
+After the mend, 400 vectored appends by the rings of two programs for i386 all succeeded, as did those for x86-64, with none lost or torn.

@@ -31,3 +31,5 @@ A user who may write only by a supplementary group or an ACL ran `tar`, `rsync`,
 with witnesses, with a root-squashed credential, and that cannot see their callers. No call failed, and none of the nine took over 0.1 s. The root of a user namespace found [W44](W44-unseen-caller-with-a-capability.md).
 
 With every fast path on, 300 files with inherited ACLs took `chmod`, `touch` and `user.` attributes from two users without an error, and four mounts shared one such file's `chmod` fairly.
+
+After the mend, the far mount's worst chmod took 0.18 s, and three mounts' loops of chmod undid none of 2,300 changes and removals of the ACL, with the fast paths on or off.

@@ -39,3 +39,5 @@ Two mounts that gave the same directories away by turns, amid moves, never waite
 
 The black box then found the new owner refused with `buffer_names`. A `chown` told nobody while its mount could still buffer the file's changes, though another had the file open or its name cached.
 Now it tells nobody only if the directory is still delegated too, and the file is open nowhere else. The case is `new_owner_of_a_file_that_was_created_in_a_buffer`.
+
+After the mend, a new owner's utime, futimesat and setxattrat succeeded behind a paused server.

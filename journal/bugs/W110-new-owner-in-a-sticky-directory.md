@@ -18,3 +18,5 @@ The cases `new_owner_in_a_sticky_directory_behind_a_slow_server` and `new_owner_
 
 ## Attack
 Behind a paused server, the new owner removed and renamed in a sticky directory whether or not the mount could see it, and passed `fs.protected_regular` on Linux 6.12 unless it was root. Outside a sticky directory, an unseen new owner still gets `EPERM` for `chmod`, times and the link of a pipe, which is [S3](S3-former-owner.md). Any new owner did for the system calls `utime`, `utimes`, `futimesat` and `setxattrat`, which is mended.
+
+After the mend, a new owner's utime, futimesat and setxattrat succeeded behind a paused server.

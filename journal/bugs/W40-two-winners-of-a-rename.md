@@ -46,3 +46,5 @@ Two mounts renamed files and directories at random, two levels deep, beside read
 [W42](W42-estale-for-new-names.md) and [W73](W73-double-inside-itself.md) were found.
 
 Five processes on three mounts that see their callers raced for 285 renames of a directory, and two mounts made 3,600 exchanges, with no double winner and none lost. On a mount that cannot see its callers, the second `ESTALE` made a plain `open` fail in one of ten calls while another mount kept publishing that file from a directory that was busy there. That fix has been undone.
+
+With the second ESTALE undone, the readers of a published file got none in the load that had shown it.

@@ -36,3 +36,5 @@ The cases `killed_mount_shows_replaced_bytes` and `killed_mount_misses_an_append
 
 ## Attack
 About 150 mounts were killed or stopped under mapped stores and mixed calls, as root and as a user, frozen, detached, and mounted again at once; outside a pid namespace and with few files, no old page was left. The watchdog gave up too early on busy cores with 300 files, and missed an append behind the drop of 500 MB; and on Linux 6.1 and 6.12, killing a mount whose pid namespace ends with it left the watchdog's tasks and all callers stuck, which the earlier build did not. The changes above followed.
+
+After the mends, about 150 more kills hung no caller, among them 12 on Linux 6.12, also where the pid namespace ended with the mount. With 300 dirty files on busy cores, all 256 tasks slept for the 2 s and a later file stayed stale in 6 of 31 kills, and with 200 files in none of 10.
