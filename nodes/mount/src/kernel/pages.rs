@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::{Caches, LOCK_PATIENCE, UNKNOWN_HOLDER_PATIENCE};
-use crate::caller::processes::NamedThread;
+use crate::caller::processes::{NamedThread, has_copies_of_pages};
 use crate::caller::stacks::StarvedHolders;
 use crate::convert::Result;
 use crate::threads::{Pool, on_a_new_thread};
@@ -80,13 +80,6 @@ impl Drop for Transfer<'_> {
     fn drop(&mut self) {
         self.0.pages(self.1, self.2);
     }
-}
-
-/// Before Linux 6.16 a write-back has a copy of its page until it is answered. Only those of the whole
-/// machine are counted, and the count can be a second old.
-fn has_copies_of_pages() -> bool {
-    let counts = std::fs::read_to_string("/proc/vmstat").unwrap_or_default();
-    counts.lines().any(|it| it.strip_prefix("nr_writeback_temp ").is_some_and(|it| it != "0"))
 }
 
 impl Caches {
