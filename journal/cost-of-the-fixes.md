@@ -22,6 +22,23 @@ Commit 289a6798 against 61f4243, in turn, three runs each, on a quiet machine wi
 **A render task waits about seven times as long, a change of names takes about twice as long, and `ls -l` ten to thirteen times.**
 The figures in [benchmarks.md](../docs/benchmarks.md) and [scale.md](../docs/scale.md) are from before these fixes.
 
+## The last fixes
+
+Commit 342ea1ca was measured in the same way, with no wrong answer. Its last fixes added nothing that these runs can show.
+
+| Each run | 61f4243 | 342ea1ca |
+|---|---:|---:|
+| A task's wait, p50, ms | 52, 61, 65 | 2,212, 504, 430 |
+| A task's wait, p99, ms | 78, 111, 114 | 4,293, 877, 631 |
+| `git clone`, s | 5.71, 5.90, 5.73 | 9.70, 9.47, 8.65 |
+| `make`, s | 1.56, 1.56, 1.74 | 2.68, 2.89, 2.59 |
+| Creating a large directory, s | 6.07, 6.39, 6.63 | 11.36, 11.26, 11.76 |
+| Removing it, s | 4.49, 3.97, 3.89 | 8.31, 7.98, 7.65 |
+| `ls -l`, cold, s | 0.21, 0.22, 0.44 | 2.54, 1.72, 2.51 |
+| `ls -l`, warm, s | 0.10, 0.09, 0.22 | 3.06, 2.74, 2.92 |
+
+The host was busy in the first two runs of 342ea1ca: its cores waited for 165 and 12 s, against under half a second in every other run. That may explain the 2,212 ms, but we have not shown it.
+
 ## Where it comes from
 
 Two earlier commits were measured in the same way, each on another day. These are their medians.
