@@ -18,4 +18,4 @@ Linux moves that, and the copy that holds the working directory stays behind unt
 No fix has been tried.
 
 ## Tests
-It has none. `getcwd_lags_behind_its_own_renames` shows the same symptom after a rename that the mount has missed. The judge of the black box condemns this one.
+The case `getcwd_lags_behind_a_second_own_move` is expected to fail. It rests on a race. `getcwd_lags_behind_its_own_renames` shows the same symptom after a rename that the mount has missed. The judge of the black box condemns this one.
