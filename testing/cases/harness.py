@@ -1,33 +1,38 @@
-"""Runs each case of a file against a cluster of its own, in a process of its own.
-
-A case returns None when all is well, and otherwise one line that says what went wrong.
-"""
-import contextlib, ctypes, errno, glob, mmap, os, random, shutil, signal, struct, subprocess, sys, tempfile, threading, time, traceback
-from concurrent.futures import ThreadPoolExecutor
+"""What every case uses: the mark `@case`, its cluster, and a few calls. README.md says how to write one."""
+import contextlib, ctypes, dataclasses, errno, glob, mmap, os, random, shutil, signal, struct, subprocess, threading, time
+from collections.abc import Callable
 
 BATON = os.path.abspath(os.environ.get("BATON", "target/release/baton"))
-CASE_SECONDS = 420
-LOG_LINES_SHOWN = 15
-# Begins the verdict on a case that came to no answer of its own.
-BROKE = "it broke: "
-CLONE_NEWNS, CLONE_NEWNET, MNT_DETACH, PR_SET_CHILD_SUBREAPER = 0x20000, 0x40000000, 2, 36
+CLONE_NEWNS, CLONE_NEWNET, MNT_DETACH = 0x20000, 0x40000000, 2
 libc = ctypes.CDLL(None, use_errno=True)
 cases = {}
 
 
-def case(*up, small=None):
-    """`up` are flags of `baton up`. They may name {dir}, and {small}: a tmpfs of that size."""
+@dataclasses.dataclass(frozen=True)
+class Case:
+    function: Callable
+    up: tuple
+    bug: str
+    small: str | None
+    kernel: str | None
+    busy: bool
+    fails: str | None
+
+    @property
+    def name(self):
+        """Such as `locks::holders::flock_outlives_its_close`."""
+        return f"{self.function.__module__}.{self.function.__name__}".replace(".", "::")
+
+
+def case(*up, bug, small=None, kernel=None, busy=False, fails=None):
+    """`up` are flags of `baton up`. They may name {dir}, and {small}: a tmpfs of that size. README.md explains the rest."""
+    assert fails in (None, "always", "sometimes"), f"a case fails always or sometimes, not {fails!r}"
+
     def register(function):
-        cases[function.__name__] = (function, up, small)
+        it = Case(function, up, bug, small, kernel, busy, fails)
+        assert cases.setdefault(it.name, it) is it, f"two cases are called {it.name}"
         return function
     return register
-
-
-def fast():
-    """The flags that turn on every fast path which is not yet the default."""
-    up, mount = (subprocess.run([BATON, it, "--help"], capture_output=True, text=True).stdout for it in ("up", "mount"))
-    options = [it.replace("-", "_") for it in ("buffer-names", "long-names") if f"  --{it}" in mount]
-    return ["--tls", "--gateways", "2"] + ["--witnesses", "on"] * ("--witnesses" in up) + ["--mount-options", ",".join(options)] * bool(options)
 
 
 def run(*command, seconds=60):
@@ -223,91 +228,3 @@ class Cluster:
         time.sleep(1)
         for mount in glob.glob(self.dir + "/mnt/*") + [self.small]:
             run("umount", "-l", mount)
-
-
-def play(name, folder):
-    """Runs the case in this process. What it returns goes into a file, so that no crash can pass for a symptom."""
-    function, up, small = cases[name]
-    cluster, deaths = Cluster(folder), []
-    threading.excepthook = lambda it: (deaths.append(it.exc_value), traceback.print_exception(it.exc_value))
-    try:
-        if small:
-            os.mkdir(cluster.small)
-            subprocess.check_call(["mount", "-t", "tmpfs", "-o", "size=" + small, "none", cluster.small])
-        flags = [flag.format(dir=cluster.dir, small=cluster.small) for flag in up]
-        assert cluster.baton("up", cluster.dir, *flags) == 0, "the cluster did not start"
-        verdict = function(cluster) or (f"{BROKE}a thread died of {deaths[0]!r}" if deaths else "ok")
-    except Exception as error:
-        traceback.print_exc()
-        verdict = f"{BROKE}{error!r}"
-    with open(folder + "/verdict", "w") as file:
-        print(verdict, file=file)
-    os._exit(0)
-
-
-def children():
-    return [int(pid) for path in glob.glob("/proc/self/task/*/children") for pid in get(path).split()]
-
-
-def reap():
-    """Collects the processes that have ended, and returns their pids."""
-    ended = []
-    with contextlib.suppress(ChildProcessError):
-        while pid := os.waitpid(-1, os.WNOHANG)[0]:
-            ended.append(pid)
-    return ended
-
-
-def end_descendants():
-    """Orphans become our children, so this reaches all that a case has started, and nothing else."""
-    deadline = time.time() + 30
-    while (left := children()) and time.time() < deadline:
-        for pid in left:
-            os.kill(pid, signal.SIGKILL)
-        time.sleep(0.05)
-        reap()
-
-
-def verdict_of(player, folder):
-    path, deadline = folder + "/verdict", time.time() + CASE_SECONDS
-    # A player that has answered may still be stuck in a call, until its mount is killed.
-    while time.time() < deadline:
-        has_ended = player in reap()
-        if os.path.exists(path) and (line := get(path).decode()).endswith("\n"):
-            return " ".join(line.split())
-        if has_ended:
-            return BROKE + "its process died"
-        time.sleep(0.05)
-    return f"{BROKE}no answer in {CASE_SECONDS} s"
-
-
-def judge(name):
-    """Plays the case with mounts and ports of its own, and leaves no process, mount or file behind."""
-    assert libc.unshare(CLONE_NEWNS | CLONE_NEWNET) == 0 and run("mount", "--make-rprivate", "/") == 0, "the cases need root"
-    assert run("ip", "link", "set", "lo", "up") == 0, "the cases need iproute2"
-    libc.prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-    folder = tempfile.mkdtemp(prefix="baton-")
-    try:
-        with open(folder + "/output", "w") as output:
-            player = subprocess.Popen([sys.executable, "-B", sys.argv[0], "--play", name, folder], stdout=output, stderr=output)
-        if (verdict := verdict_of(player.pid, folder)) != "ok":
-            for path in [folder + "/output", *sorted(glob.glob(folder + "/cluster/log/*.log"))]:
-                if os.path.isfile(path):
-                    lines = get(path).decode(errors="replace").splitlines()[-LOG_LINES_SHOWN:]
-                    print(f"---- the end of {os.path.basename(path)}", *lines, sep="\n", file=sys.stderr, flush=True)
-    finally:
-        Cluster(folder).destroy()
-        end_descendants()
-        points = [line.split()[1] for line in get("/proc/self/mounts").decode().splitlines()]
-        for point in reversed([it for it in points if it.startswith(folder + "/")]):
-            libc.umount2(point.encode(), MNT_DETACH)
-        shutil.rmtree(folder, ignore_errors=True)
-    print(f"{name}: {verdict}", flush=True)
-    return verdict == "ok"
-
-
-def main():
-    if sys.argv[1:2] == ["--play"]:
-        play(*sys.argv[2:])
-    sys.exit(not all([judge(name) for name in sys.argv[1:] or cases]))

@@ -1,0 +1,235 @@
+"""Appends that Linux sends in several pieces."""
+import contextlib, ctypes, glob, json, mmap, os, resource, signal, struct, time
+from harness import BATON, background, case, child, error_of, get, libc, put, run
+from helpers.constants import IN_MEMORY, PAGE
+from helpers.files import address_of, appends_beside_short_ones
+from helpers.mounts import another_mount, with_late_notices
+from helpers.processes import soon, wait_until_held_up
+
+
+def mount_as_before_linux_6_6(c):
+    """A tracer takes `FUSE_DIRECT_IO_ALLOW_MMAP` out of the kernel's offer and leaves, so the mount's writes go through the page cache."""
+    TRACEME, SYSCALL, SETOPTIONS, GET_SYSCALL_INFO, SYSGOOD_AND_CLONES, WALL, INIT = 0, 24, 0x4200, 0x420e, 9, 0x40000000, 26
+    os.mkdir(path := c.dir + "/mnt/other"), put(log := c.dir + "/log/other.log", b"")
+
+    def trace():
+        command = [BATON, "mount", json.loads(get(c.dir + "/cluster.json"))["servers"][0], path]
+        pid = child(lambda: (os.dup2(os.open(log, os.O_WRONLY), 2), libc.prctl(1, 0), libc.ptrace(TRACEME, 0, None, None), os.execv(BATON, command)))
+        put(c.dir + "/run/other.pid", b"%d" % pid), os.waitpid(pid, 0)
+        assert libc.ptrace(SETOPTIONS, pid, None, SYSGOOD_AND_CLONES) == 0 and libc.ptrace(SYSCALL, pid, None, None) == 0
+        memory, call, buffers = os.open(f"/proc/{pid}/mem", os.O_RDWR), ctypes.create_string_buffer(88), {}
+        while b" mounted " not in get(log):
+            thread, status = os.waitpid(-1, WALL)
+            if libc.ptrace(GET_SYSCALL_INFO, thread, len(call), call) < 0:
+                continue
+            stage, result, _, second_argument = struct.unpack_from("B23xqQQ", call)
+            if stage == 1:
+                buffers[thread] = second_argument
+            elif stage == 2 and result == 104:
+                with contextlib.suppress(OSError, OverflowError, struct.error):
+                    length, opcode, flags = struct.unpack("II48xI", os.pread(memory, 60, buffers[thread]))
+                    if (length, opcode) == (result, INIT):
+                        os.pwrite(memory, struct.pack("I", flags & ~0x10), buffers[thread] + 56)
+            its_signal = os.WSTOPSIG(status) & 0x7f
+            libc.ptrace(SYSCALL, thread, None, 0 if its_signal in (signal.SIGTRAP, signal.SIGSTOP) else its_signal)
+
+    assert os.waitpid(child(trace), 0)[1] == 0
+    c.signal("other", signal.SIGCONT)  # A thread that began just as the tracer left still has its `SIGSTOP`.
+    soon(lambda: b"cannot map a file that bypasses" in get(log))
+    assert b"cannot map a file that bypasses" in get(log), "the offer was not changed"
+    return path
+
+
+@case("--servers", "1", bug="K11", fails="sometimes")
+def mapping_goes_back_during_a_write_through_the_page_cache(c):
+    """The write has filled its first page, and waits for the rest of its buffer, which a frozen mount has. Another mount's write has that first page dropped meanwhile."""
+    put(c.b + "/f", b"o" * 2 * PAGE), put(c.b + "/buffer", b"n" * 2 * PAGE)
+    fd, (hear, say), (wait, go) = os.open(mount_as_before_linux_6_6(c) + "/f", os.O_RDWR), os.pipe(), os.pipe()
+
+    def write():
+        buffer = mmap.mmap(os.open(c.a + "/buffer", os.O_RDONLY), 2 * PAGE, access=mmap.ACCESS_COPY)
+        buffer.madvise(mmap.MADV_RANDOM)
+        buffer[0] = ord("n")  # The first page is now its own.
+        os.write(say, b"x"), os.read(wait, 1)
+        assert os.pwrite(fd, buffer, 0) == 2 * PAGE
+
+    writer, pages = child(write), mmap.mmap(fd, PAGE)
+    assert pages[:1] == b"o"
+    os.read(hear, 1), c.signal("mount-0", signal.SIGSTOP)
+    while run("grep", "-q", "^State:.[^T]", *glob.glob(f"/proc/{c.pid('mount-0')}/task/*/status")) == 0:
+        time.sleep(0.01)
+    os.write(go, b"x"), wait_until_held_up(writer, lambda stack: "fuse_perform_write" in stack and "filemap_fault" in stack)
+    first = pages[:1]
+    os.pwrite(theirs := os.open(c.b + "/f", os.O_WRONLY), b"o", 200), os.fsync(theirs)
+    second = pages[:1]
+    c.signal("mount-0", signal.SIGCONT), os.waitpid(writer, 0)
+    if (first, second) == (b"n", b"o"):
+        return "a mapping showed the bytes of a write, and then the old ones again"
+
+
+@case("--store", "{small}/store", small="1G", bug="W11")
+def very_long_append_is_torn(c):
+    return appends_beside_short_ones(c, c.a, [b"a" * (72 << 20)])
+
+
+@case("--store", "{small}/store", small="1G", bug="W11")
+def long_append_is_torn_while_a_reader_stands_still(c):
+    """The reader is on a third mount, which is frozen for a while in the middle. A short count would be honest."""
+    put(c.b + "/log", b"")
+    os.read(os.open(another_mount(c) + "/log", os.O_RDONLY), 1)
+    ours, theirs = (os.open(it + "/log", os.O_WRONLY | os.O_APPEND) for it in (c.a, c.b))
+    data, counts = b"a" * (72 << 20), []
+    for _ in range(3):
+        os.write(ours, b"b"), time.sleep(0.2)
+    c.signal("other", signal.SIGSTOP)
+    append = background(lambda: counts.append(os.write(ours, data)))
+    time.sleep(0.5)
+    os.write(theirs, b"b")
+    c.signal("other", signal.SIGCONT)
+    append.join()
+    if get(c.b + "/log").strip(b"b") != data[:counts[0]]:
+        return f"one call appended {counts[0]} bytes, and another mount's byte is inside them"
+
+
+@case("--store", "{small}/store", small="1G", bug="W11")
+def long_pwritev2_of_a_sole_writer_is_torn(c, may_be_short=True):
+    """It follows a plain write, and the other mount begins to append at about the same time."""
+    for megabytes, delay in [(60, 0), (60, 0.02), (100, 0.02)]:
+        put(c.a + (name := f"/log-{megabytes}-{delay}"), b"")
+        ours, data = os.open(c.a + name, os.O_WRONLY), b"a" * (megabytes << 20)
+        os.stat(c.b + name)
+        os.write(ours, b"o"), os.fstat(ours), os.write(ours, b"o")
+        other = background(lambda: (time.sleep(delay), os.write(os.open(c.b + name, os.O_WRONLY | os.O_APPEND), b"b")))
+        count = os.pwritev(ours, [data], 0, os.RWF_APPEND)
+        other.join()
+        data = data[:count] if may_be_short else data
+        if (log := get(c.b + name)) not in (b"oob" + data, b"oo" + data + b"b"):
+            return f"appends of {len(data)} bytes and of one made {len(log) - 2}, with that byte at {log.find(b'b')}"
+
+
+@case("--store", "{small}/store", small="1G", bug="W11", fails="sometimes")
+def long_pwritev2_of_a_sole_writer_is_short(c):
+    return long_pwritev2_of_a_sole_writer_is_torn(c, may_be_short=False)
+
+
+@case("--store", "{small}/store", small="1G", bug="H33")
+def long_append_waits_for_a_fetch_that_waits_for_its_end(c):
+    """There is no fault. A mapping follows the file's end, and another mount writes its first byte."""
+    put(c.b + "/log", b"0")
+    other = another_mount(c, "unshare", "--pid", "--fork", "--kill-child")
+
+    def follow():
+        fd = os.open(other + "/log", os.O_RDWR)
+        while True:
+            with mmap.mmap(fd, 0) as pages:
+                pages[-1]
+
+    def write():
+        fd = os.open(c.b + "/log", os.O_WRONLY)
+        while True:
+            os.pwrite(fd, b"1", 0)
+
+    others, fd = [child(follow), child(write)], os.open(other + "/log", os.O_WRONLY | os.O_APPEND)
+    for _ in range(60):
+        (append := background(os.write, fd, b"a" * 300_001)).join(15)
+        if append.is_alive():
+            return "an append had not returned after 15 s"
+    assert all(os.waitpid(it, os.WNOHANG)[0] == 0 for it in others), "a load or a write failed"
+
+
+@case(bug="W11")
+def long_appends_are_interleaved(c):
+    """A short count or an error would be honest."""
+    size, counts = 4 << 20, {b"a": [], b"b": []}
+    put(c.a + "/log", b"")
+
+    def append(mount, letter):
+        fd = os.open(mount + "/log", os.O_WRONLY | os.O_APPEND)
+        for _ in range(10):
+            error_of(lambda: counts[letter].append(os.write(fd, letter * size)))
+
+    for thread in [background(append, c.a, b"a"), background(append, c.b, b"b")]:
+        thread.join()
+    log, at = get(c.b + "/log"), 0
+    while at < len(log):
+        count = counts[letter := log[at:at + 1]].pop(0)
+        if log[at:at + count] != letter * count:
+            return f"one write appended {count} bytes, and another mount's bytes are inside them"
+        at += count
+
+
+@case(bug="W31")
+def append_that_linux_cuts_short_writes_no_more(c):
+    put(c.a + "/log", b"")
+    fd, buffer = os.open(c.a + "/log", os.O_WRONLY | os.O_APPEND), mmap.mmap(-1, 4 << 20)
+
+    def under_a_limit(room):
+        resource.setrlimit(resource.RLIMIT_FSIZE, (os.fstat(fd).st_size + room, resource.RLIM_INFINITY))
+        try:
+            return os.write(fd, buffer)
+        finally:
+            resource.setrlimit(resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
+
+    def before_a_protected_page(room):
+        assert libc.mprotect(ctypes.c_void_p(address_of(buffer) + room), ctypes.c_size_t(PAGE), 0) == 0
+        return os.write(fd, buffer)
+
+    for append in (under_a_limit, before_a_protected_page):
+        for room in (3 << 20, PAGE):
+            before, count = os.stat(c.b + "/log").st_size, append(room)
+            os.fsync(fd)
+            if (grown := os.stat(c.b + "/log").st_size - before) != count:
+                return f"an append {append.__name__.replace('_', ' ')} returned {count}, and wrote {grown} bytes"
+
+
+@case("--store", "{small}/store", small="200M", bug="K11", kernel="6.1")
+def failed_write_stays_in_its_pages_or_takes_their_stores(c):
+    """Before Linux 6.6 the kernel fetches those pages again. The file is open elsewhere, so the write is not kept."""
+    size = 64 * PAGE
+    put(c.a + "/f", b"0" * size)
+    theirs, fd = os.open(c.b + "/f", os.O_WRONLY), os.open(c.a + "/f", os.O_RDWR)
+    os.pwrite(theirs, b"0", 0), os.pwrite(fd, b"0", 0), os.fsync(fd)
+    pages = mmap.mmap(fd, size)
+    assert pages[:] == b"0" * size
+    c.fill()
+    pages[0] = pages[size - 1] = ord("S")
+
+    def write():
+        return error_of(os.pwrite, fd, b"w" * (size - 2), 1), pages[:], os.pread(fd, size, 0)
+
+    error, shown, _ = with_late_notices(c, 3, write)
+    assert error, "the write succeeded on a full store"
+    if shown != (stored := b"S" + b"0" * (size - 2) + b"S"):
+        return f"a write failed with {error}, and the mapping then began with {shown[:3]}"
+    c.free(), pages.flush()
+    if get(c.b + "/f") != stored:
+        return f"a write failed with {error}, and the file has not just the stores beside it"
+
+
+@case(*IN_MEMORY, small="1G", bug="W11")
+def appends_by_writev(c):
+    def append(mount, letter):
+        fd = os.open(mount + "/log", os.O_WRONLY | os.O_APPEND)
+        for _ in range(100):
+            assert os.writev(fd, [letter * 10 for _ in range(299)] + [b"\n"]) == 2991
+
+    put(c.a + "/log", b"")
+    for writer in [background(append, c.a, b"a"), background(append, c.b, b"b")]:
+        writer.join()
+    if (whole := sum(line in (b"a" * 2990, b"b" * 2990) for line in get(c.b + "/log").split(b"\n"))) != 200:
+        return f"{whole} of 200 appended records of 2,991 bytes are whole"
+
+
+@case(*IN_MEMORY, small="1G", bug="W11")
+def appending_writev_is_torn(c):
+    def append_records(mount, letter):
+        fd = os.open(mount + "/log", os.O_WRONLY | os.O_APPEND)
+        for _ in range(100):
+            os.writev(fd, [bytes([letter]) * 30 for _ in range(299)] + [b"\n"])
+        os.fsync(fd)
+
+    put(c.a + "/log", b"")
+    for writer in [background(append_records, c.a, ord("a")), background(append_records, c.b, ord("b"))]:
+        writer.join()
+    if (whole := sum(line in (b"a" * 8970, b"b" * 8970) for line in get(c.a + "/log").split(b"\n"))) != 200:
+        return f"{whole} of 200 records of 8971 bytes are whole, though each was appended by one call"

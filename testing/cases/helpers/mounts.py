@@ -1,0 +1,67 @@
+"""Further mounts of a cluster, and mounts in unusual states."""
+import ctypes, os, signal, subprocess, threading, time
+from harness import BATON, background, get, libc, put, threads_of
+
+
+def another_mount(c, *prefix, **how):
+    """Mounts the cluster once more, with default options. Returns None if the mount refuses to start."""
+    address = next(word for word in get(f"/proc/{c.pid('mount-0')}/cmdline").decode().split("\0") if "127." in word)
+    os.mkdir(path := c.dir + "/mnt/other")
+    process = subprocess.Popen([*prefix, BATON, "mount", address, path], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, **how)
+    put(c.dir + "/run/other.pid", str(process.pid).encode())
+    while not os.path.ismount(path):
+        if process.poll() is not None:
+            return None
+        time.sleep(0.1)
+    time.sleep(1)
+    return path
+
+
+def behind_a_frozen_mount(c, change, call):
+    """Mount B changes a file that A has open. A's kernel then begins a call, whose result is returned, before A has heard."""
+    c.signal("mount-0", signal.SIGSTOP)
+    change(fd := os.open(c.b + "/f", os.O_WRONLY))
+    os.fsync(fd)
+    result = []
+    thread = background(lambda: result.append(call()))
+    time.sleep(0.5)
+    c.signal("mount-0", signal.SIGCONT)
+    thread.join()
+    return result[0]
+
+
+def put_a_in_a_container(c):
+    """A mount that cannot see its callers takes the place of mount A."""
+    c.a = another_mount(c, "unshare", "--pid", "--fork", "--kill-child")
+    put(c.dir + "/run/mount-0.pid", get(f"/proc/{c.pid('other')}/task/{c.pid('other')}/children").split()[0])
+
+
+def take_file_handles_from_a(c, *prefix):
+    """A mount that cannot open a file by its handle takes the place of mount A."""
+    c.a = another_mount(c, *prefix, "setpriv", "--bounding-set=-dac_read_search")
+
+
+def with_late_notices(c, seconds, call, *arguments, mount="mount-0"):
+    """For so long, the mount's threads for calls into the kernel get no processor, nor does any that it starts."""
+    CONT, SEIZE, INTERRUPT, TRACE_CLONE, EVENT_STOP, OWN_TRACEES = 7, 0x4206, 0x4207, 8, 128, 0x60000000
+    ptrace, are_held = lambda order, thread, data=0: libc.ptrace(order, thread, None, ctypes.c_long(data)), threading.Event()
+
+    def hold():
+        # They all go on when this thread ends.
+        for thread, name in threads_of(c.pid(mount)).items():
+            if ptrace(SEIZE, thread, TRACE_CLONE) == 0 and name == "kernel-call":
+                ptrace(INTERRUPT, thread)
+        end = time.time() + seconds
+        are_held.set()
+        while time.time() < end:
+            thread, status = os.waitpid(-1, OWN_TRACEES | os.WNOHANG)
+            if thread and os.WIFSTOPPED(status) and status >> 16 != EVENT_STOP:
+                ptrace(CONT, thread, 0 if status >> 16 else os.WSTOPSIG(status))
+            time.sleep(0.001)
+
+    holder = background(hold)
+    assert are_held.wait(30)
+    try:
+        return call(*arguments)
+    finally:
+        holder.join()

@@ -1,0 +1,128 @@
+"""Starting, stopping, copying and adopting stores."""
+import contextlib, errno, glob, json, os, signal, socket, subprocess, time
+from harness import BATON, background, get, put, run
+
+SPLIT = ("--store", "{dir}/meta,data={dir}/data")
+WRITE_BACK = 13  # A changed directory is written to its pages after 10 s.
+ALONE = ("--servers", "1", "--mounts", "1", "--read-lease", "500ms")
+
+
+def frame(letter, size=300_000):
+    """Long enough to be kept in a block."""
+    return letter.encode() * size
+
+
+def within(seconds, function, *arguments):
+    """What the call returns, or the name of its errno, or "a hang"."""
+    outcome = ["a hang"]
+
+    def call():
+        try:
+            outcome[0] = function(*arguments)
+        except OSError as error:
+            outcome[0] = errno.errorcode[error.errno]
+
+    background(call).join(seconds)
+    return outcome[0]
+
+
+def shown(outcome):
+    return outcome if isinstance(outcome, str) else f"{len(outcome)} bytes of {outcome[:1].decode(errors='replace')!r}"
+
+
+def address():
+    with socket.socket() as probe:
+        probe.bind(("127.0.0.1", 0))
+        return "127.0.0.1:%d" % probe.getsockname()[1]
+
+
+def servers(c):
+    return json.loads(get(c.dir + "/cluster.json"))["servers"]
+
+
+def elsewhere(*paths):
+    """Runs a command as on another machine, where each second path leads to what is at the first."""
+    binds = "".join(f"mount --bind {real} {path} && " for real, path in zip(paths[::2], paths[1::2]))
+    return ["unshare", "-m", "sh", "-c", binds + 'exec "$@"', "-"]
+
+
+def start(c, name, *arguments, prefix=()):
+    """A further process, which the harness ends along with the cluster."""
+    with open(f"{c.dir}/log/{name}.log", "ab") as log:
+        process = subprocess.Popen([*prefix, BATON, *arguments], stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+    put(f"{c.dir}/run/{name}.pid", b"%d" % process.pid)
+    return process
+
+
+def mount(c, name, seeds, *options, prefix=()):
+    """The path of a further mount, or None if it does not start."""
+    os.mkdir(path := f"{c.dir}/mnt/{name}")
+    process = start(c, "mount-" + name, "mount", seeds, path, *options, prefix=prefix)
+    for _ in range(200):
+        time.sleep(0.1)
+        if process.poll() is not None:
+            return None
+        # A process that is ending has no mounts to show.
+        with contextlib.suppress(OSError):
+            if f" {path} ".encode() in get(f"/proc/{process.pid}/mountinfo"):
+                return f"/proc/{process.pid}/root{path}" if prefix else path
+
+
+def stop(c, *names, how=signal.SIGTERM):
+    for name in names:
+        if c.is_running(name):
+            c.signal(name, how)
+    while any(map(c.is_running, names)):
+        time.sleep(0.05)
+    time.sleep(0.3)
+
+
+def stop_servers(c, how=signal.SIGTERM):
+    stop(c, "server-0", "server-1", "server-2", how=how)
+
+
+def up(c, seconds=40):
+    return c.baton("up", c.dir, seconds=seconds) == 0
+
+
+def copy(source, target):
+    subprocess.check_call(["cp", "-aT", source, target])
+
+
+def back_up(c, *folders):
+    """As operations.md asks: every server is stopped for the copy, and then started again."""
+    assert c.baton("down", c.dir) == 0
+    for folder in folders:
+        copy(f"{c.dir}/{folder}", f"{c.dir}/{folder}-copy")
+    assert up(c)
+
+
+def adopt(url):
+    return run(BATON, "adopt", url, "--discard-newer") == 0
+
+
+def records(metadata, shard=0):
+    return sorted(glob.glob(f"{metadata}/log/{shard}/*+"))
+
+
+def settle_on_pages(c, mount=None):
+    """Writes so much that the shard makes a checkpoint once it is quiet. All changes are then in pages, and none in the log."""
+    for n in range(8):
+        put(f"{mount or c.a}/filler-{n}", frame("f", 15_000))
+    time.sleep(WRITE_BACK + 2)
+
+
+def serve(c, url, name="server-0", at=None, prefix=()):
+    """The address of one more server once it serves a shard, or None if it ends."""
+    put(log := f"{c.dir}/log/{name}.log", b"")
+    process = start(c, name, "server", url, "--name", name, "--listen", at := at or address(), "--keyless", prefix=prefix)
+    while process.poll() is None:
+        if b" serving shard=" in get(log):
+            return at
+        time.sleep(0.1)
+
+
+def said(c, *arguments, seconds=60):
+    """Whether the command succeeded, and all that it printed."""
+    ran = subprocess.run([BATON, *arguments], env=os.environ | {"BATON_CLUSTER": c.dir}, capture_output=True, text=True, timeout=seconds)
+    return ran.returncode == 0, ran.stdout + ran.stderr

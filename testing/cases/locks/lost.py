@@ -1,0 +1,291 @@
+"""Processes that have lost a lock, and the changes that they still have under way."""
+import fcntl, mmap, os, signal, struct, subprocess, time
+from harness import background, case, child, error_of, get, libc, put, run
+from helpers.constants import SHORT_LEASE
+from helpers.locks import LONG_LEASES, Worker, changes_behind_a_reader, lock_files, lose_a_lock
+from helpers.processes import wait_until
+from helpers.shards import directory, extra_mount
+from helpers.stores import within
+
+
+@case(*SHORT_LEASE, bug="L9")
+def holder_of_a_lost_lock_overwrites_its_successor(c):
+    """The usual guard: take a lock on one file, and rewrite another by its path."""
+    put(c.a + "/queue", b"0")
+    fcntl.flock(os.open(c.a + "/queue.lock", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
+    c.expire(lambda: (fcntl.flock(os.open(c.b + "/queue.lock", os.O_RDWR), fcntl.LOCK_EX), put(c.b + "/queue", b"B" * 8192)))
+    error_of(put, c.a + "/queue", b"A")
+    if get(c.b + "/queue") != b"B" * 8192:
+        return "a process that had lost its lock, and was never told, overwrote what the new holder had synced"
+
+
+@case(*LONG_LEASES, bug="L7")
+def changes_outlast_the_lock_of_a_mount_that_is_evicted(c):
+    return changes_behind_a_reader(c, fcntl.flock, lambda _: c.baton("evict", "mount-0"))
+
+
+@case("--servers", "1", "--write-lease", "6s", "--store", "{small}/store", small="256M", bug="H46")
+def many_lost_locks_hold_up_other_processes(c):
+    put(c.a + "/f", b"")
+    lock_files(c, 1, 1500)
+    c.signal("mount-0", signal.SIGSTOP)
+    fcntl.lockf(os.open(c.b + "/0/0", os.O_RDWR), fcntl.LOCK_EX)
+    c.signal("mount-0", signal.SIGCONT)
+    work = lambda: wait_until(lambda: not error_of(put, c.a + "/f", b"")) and [put(f"{c.a}/new-{it}", b"A") for it in range(10)]
+    background(work).join(30)
+    if not os.path.exists(c.b + "/new-9"):
+        return "one process had lost 1,500 locks, and another could not make ten files in 30 s"
+
+
+@case("--servers", "1", "--write-lease", "6s", bug="L9", fails="always")
+def daemon_of_the_holder_of_a_lost_lock_overwrites_its_successor(c):
+    """It closes the descriptor that it has inherited, and its parent ends."""
+    lose_a_lock(c).does(f"""
+def daemon(parent):
+    error_of(os.close, old), wait_until(lambda: os.getppid() != parent), put({c.a + '/job'!r}, b'A')
+
+has_ended, running = os.pipe()
+child(lambda: (parent := os.getpid(), os.fork() or daemon(parent)))
+os.close(running), os.read(has_ended, 1)""")
+    if get(c.b + "/job") != b"B":
+        return "a process had lost its lock, and started a daemon that overwrote what the next holder had synced"
+
+
+@case("--write-lease", "6s", bug="L9")
+def child_started_after_its_parent_lost_a_lock(c):
+    put(c.a + "/queue", b"0")
+    fcntl.flock(os.open(c.a + "/queue.lock", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
+    c.expire(lambda: (fcntl.flock(os.open(c.b + "/queue.lock", os.O_RDWR), fcntl.LOCK_EX), put(c.b + "/queue", b"B" * 8192)))
+    run("sh", "-c", f"echo A > {c.a}/queue")
+    if get(c.b + "/queue") != b"B" * 8192:
+        return "a process that had lost its lock started a child, which overwrote what the new holder had synced"
+
+
+@case("--write-lease", "6s", bug="L9")
+def holder_of_a_lost_lock_maps_the_locked_file_anew(c):
+    def store(fd):
+        with mmap.mmap(fd, 8192) as page:
+            page[0] = ord("A")
+            page.flush()
+
+    def job(locks_anew):
+        fd = os.open(c.a + "/queue", os.O_RDWR)
+        if locks_anew:
+            fcntl.flock(fd, fcntl.LOCK_EX)
+        store(fd)
+
+    put(c.a + "/queue", b"0" * 8192)
+    fcntl.flock(os.open(c.a + "/queue", os.O_RDWR), fcntl.LOCK_EX)
+    c.expire(lambda: put(c.b + "/queue", b"B" * 8192))
+    os.waitpid(child(job, False), 0)
+    if get(c.b + "/queue") != b"B" * 8192:
+        return "a process that had lost its lock mapped the locked file anew, and its store overwrote what another had synced"
+    if os.waitpid(child(job, True), 0)[1] != 0 or get(c.b + "/queue")[:2] != b"AB":
+        return "a process that had locked a file anew could not store into it"
+
+
+@case("--write-lease", "6s", bug="L9")
+def holder_of_a_lost_lock_stores_into_a_page_that_another_has_fetched(c):
+    def job():
+        with mmap.mmap(os.open(c.a + "/queue", os.O_RDWR), 8192) as page:
+            os.write(go, b"x"), os.read(has_fetched, 1)
+            page[0] = ord("A")
+            page.flush()
+
+    def fetch():
+        os.read(wait, 1)
+        assert mmap.mmap(os.open(c.a + "/queue", os.O_RDONLY), 8192, mmap.MAP_PRIVATE, mmap.PROT_READ)[0] == ord("B")
+        os.write(fetched, b"x")
+
+    put(c.a + "/queue", b"0" * 8192)
+    (wait, go), (has_fetched, fetched) = os.pipe(), os.pipe()
+    child(fetch), os.close(fetched)
+    time.sleep(0.1)  # The mount dates a process by ticks, and the reader must be older than our lock.
+    fcntl.flock(os.open(c.a + "/queue", os.O_RDWR), fcntl.LOCK_EX)
+    c.expire(lambda: put(c.b + "/queue", b"B" * 8192))
+    status = os.waitpid(child(job), 0)[1]
+    if get(c.b + "/queue") != b"B" * 8192:
+        return "a process that had lost its lock stored into a page that another had fetched, and overwrote what was synced"
+    if status == 0 or get(c.a + "/queue") != b"B" * 8192:
+        return "the store of a process that had lost its lock was refused, and it was not told or others saw it"
+
+
+def loser_and_successor(c):
+    """The first has lost its lock, and still has its descriptor and its mapping. The other has locked the file since."""
+    put(c.a + "/queue", b"0" * 8192)
+    loser, successor = Worker(c), Worker(c)
+    loser.does("old = os.open(path, os.O_RDWR); fcntl.flock(old, fcntl.LOCK_EX); old_page = mmap.mmap(old, 8192)")
+    c.expire(lambda: put(c.b + "/queue", b"B" * 8192))
+    successor.does("fd = os.open(path, os.O_RDWR); fcntl.flock(fd, fcntl.LOCK_EX)")
+    return loser, successor
+
+
+@case("--write-lease", "6s", bug="L9")
+def holder_of_a_lost_lock_stores_beside_its_successors_mapping(c):
+    loser, successor = loser_and_successor(c)
+    maps = "fd = os.open(path, os.O_RDWR); page = mmap.mmap(fd, 8192)"
+    # To wait for the lock, it opens the file again. That costs the holder nothing.
+    loser.does("os.open(path, os.O_RDWR)")
+    if (error := successor.tries(maps + "; page[1] = ord('S'); page.flush()")) != "None":
+        return f"a process that had lost its lock opened the file again, and the new holder's store gave {error}"
+    for order, workers in [("first", (loser, successor)), ("last", (successor, loser))]:
+        for worker in workers:
+            worker.does(maps)
+        successor.does("page[0]")
+        outcome = loser.tries("page[0] = ord('A'); page.flush()")
+        if get(c.b + "/queue")[:3] != b"BSB" or outcome == "None":
+            return f"a process that had lost its lock mapped the file {order}, and its store into a page that the new holder had fetched stood"
+        for worker in workers:
+            worker.tries("page.close()"), worker.tries("os.close(fd)")
+
+
+@case("--write-lease", "6s", bug="L9", kernel="6.1")
+def holder_of_a_lost_lock_writes_into_a_page_with_stores(c):
+    """Before Linux 6.6 its bytes are in the page by the time that the mount refuses them."""
+    loser, successor = loser_and_successor(c)
+    loser.does("fd = os.open(path, os.O_RDWR)")
+    successor.does("page = mmap.mmap(fd, 8192); page[0] = ord('S')")
+    assert loser.tries("os.pwrite(fd, b'A', 1)") == "EIO"
+    successor.does("page.flush()")
+    if (start := get(c.b + "/queue")[:3]) != b"SBB":
+        return f"a process that had lost its lock was refused a write, and the file begins with {start} and not b'SBB'"
+
+
+@case("--write-lease", "6s", bug="L9", fails="always")
+def child_of_the_holder_of_a_lost_lock_stores_into_a_mapping_that_only_it_has(c):
+    loser, successor = loser_and_successor(c)
+    loser.does("fd = os.open(path, os.O_RDWR)")
+    loser.does("job = child(lambda: (page := mmap.mmap(fd, 8192), os.kill(os.getpid(), signal.SIGSTOP), page.write(b'A'), page.flush()))")
+    loser.does("os.waitpid(job, os.WUNTRACED)")
+    successor.does("page = mmap.mmap(fd, 8192); page[0]")
+    loser.does("os.kill(job, signal.SIGCONT); os.waitpid(job, 0)")
+    if get(c.b + "/queue") != b"B" * 8192:
+        return "the child of a process that had lost its lock mapped the file, and its store into a page that the new holder had fetched stood"
+
+
+@case("--write-lease", "6s", bug="L9")
+def lost_lock_of_a_description_outlives_its_taker(c):
+    """As after `flock --fcntl 9`, or in a daemon that locks before it forks."""
+    put(c.a + "/queue", b"0")
+    fd, whole = os.open(c.a + "/queue.lock", os.O_RDWR | os.O_CREAT), struct.pack("hhqqi4x", fcntl.F_WRLCK, 0, 0, 0, 0)
+    assert os.waitpid(child(fcntl.fcntl, fd, fcntl.F_OFD_SETLKW, whole), 0)[1] == 0
+    c.expire(lambda: put(c.b + "/queue", b"B" * 8192))
+    if error_of(put, c.a + "/queue", b"A") != "EIO":
+        return "a process that shared a lost lock of an open file description overwrote what another had synced"
+    error_of(os.close, fd)
+    put(c.a + "/queue", b"A")
+
+
+@case("--servers", "1", "--write-lease", "6s", bug="L47")
+def lock_of_other_bytes_stands_in_for_a_lost_one(c):
+    """As in a program whose threads each lock one byte of a file for their job."""
+    def lock(byte):
+        fcntl.fcntl(os.open(c.a + "/locks", os.O_RDWR), fcntl.F_OFD_SETLKW, struct.pack("hhqqi4x", fcntl.F_WRLCK, 0, byte, 1, 0))
+
+    put(c.a + "/locks", b""), put(c.a + "/job-0", b"0")
+    lock(0)
+    c.expire(lambda: put(c.b + "/job-0", b"B"))
+    lock(1)
+    if error_of(put, c.a + "/job-0", b"A") != "EIO" or get(c.b + "/job-0") != b"B":
+        return "a process that had lost the lock of one byte locked another, and then overwrote what the next holder had synced"
+    lock(0)
+    put(c.a + "/job-0", b"A")
+
+
+@case("--write-lease", "6s", bug="L9")
+def shell_takes_a_lost_lock_anew(c):
+    script = 'exec 9>"$0/lock"; flock 9; echo; read; exec 9>"$0/lock"; flock 9 && echo A >"$0/result"'
+    shell = subprocess.Popen(["bash", "-c", script, c.a], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    shell.stdout.readline()
+    time.sleep(0.1)  # The mount dates a process by ticks, and the shell must be older than our own lock.
+    put(c.a + "/queue", b"0")
+    fcntl.flock(os.open(c.a + "/queue", os.O_RDWR), fcntl.LOCK_EX)
+    c.expire(lambda: put(c.b + "/queue", b"B"))
+    shell.communicate(b"\n", timeout=60)
+    if shell.returncode != 0 or get(c.b + "/result") != b"A\n":
+        return "a shell that had lost its lock could not take it anew in the way in which it first took it"
+    if error_of(put, c.a + "/queue", b"") != "EIO" or get(c.b + "/queue") != b"B":
+        return "a process that had lost its lock emptied the locked file"
+
+
+@case("--gateways", "1", bug="L7")
+def truncate_after_an_eviction_for_not_flushing(c):
+    # In a network of its own, one more mount gets a link that drops its large packets.
+    assert c.baton("down", c.dir) == 0 and libc.unshare(0x40000000) == 0
+    assert run("ip", "link", "set", "lo", "up") == 0 and c.baton("up", c.dir) == 0
+    c.baton("balancer", "off")
+    directory(c, "work", 0), directory(c, "shot", 1)
+    put(c.a + "/shot/frame", b"x" * 100), put(c.a + "/work/log", b"")
+    old = extra_mount(c, "old", group=4242)
+    assert run("nft", "table inet t { chain out { type filter hook output priority 0; meta skgid 4242 meta length > 3000 drop; }; }") == 0
+
+    def work():
+        fcntl.flock(os.open(old + "/work/lock", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
+        os.write(os.open(old + "/work/log", os.O_WRONLY), bytes(1_000_000))
+        time.sleep(18.5)
+        os.truncate(old + "/shot/frame", 0)
+
+    child(work)
+    time.sleep(0.5)
+    # This makes the flush overdue, so the mount is rightly evicted after about 23 s.
+    background(error_of, os.stat, c.b + "/work/log")
+    time.sleep(17.5)
+    # The truncate waits at the other shard for this frozen writer.
+    os.pwrite(os.open(c.a + "/shot/frame", os.O_WRONLY), b"y", 0)
+    c.signal("mount-0", signal.SIGSTOP)
+    time.sleep(3.5)
+    c.signal("mount-old", signal.SIGSTOP)
+    fcntl.flock(os.open(c.b + "/work/lock", os.O_RDWR), fcntl.LOCK_EX)
+    before = len(get(c.b + "/shot/frame"))
+    c.signal("mount-0", signal.SIGCONT)
+    time.sleep(3)
+    if (after := len(get(c.b + "/shot/frame"))) != before:
+        return f"an evicted mount cut a synced file from {before} bytes to {after}, after its lock had passed to another"
+
+
+@case("--read-lease", "4s", bug="L69")
+def failed_change_that_is_made_after_its_lock_has_passed_on(c):
+    """The lock is at another shard, whose log is taken. A shard accepts changes for half a read lease after the first refusal."""
+    os.mkdir(c.a + "/locks")
+    assert c.baton("move", "/locks", "--to", "server-1") == 0
+    for name in ("locks/lock", "frame"):
+        put(f"{c.a}/{name}", b"x")
+    first, second = (os.open(it + "/locks/lock", os.O_RDWR) for it in (c.a, c.b))
+    fcntl.flock(first, fcntl.LOCK_EX)
+    assert run("mount", "--bind", "-o", "ro", log := c.dir + "/store/log/0", log) == 0
+    outcome = within(20, os.unlink, c.a + "/frame")
+    background(fcntl.flock, first, fcntl.LOCK_UN)
+    seen = within(10, fcntl.flock, second, fcntl.LOCK_EX) or within(10, get, c.b + "/frame")
+    assert run("umount", "-l", log) == 0
+    deadline = time.time() + 30
+    while within(30, put, c.b + "/after", b"x"):
+        assert time.time() < deadline, "the shard does not recover"
+        time.sleep(0.1)
+    if seen == b"x" and not os.path.exists(c.b + "/frame"):
+        return f"an unlink gave {outcome}, and was made after the lock's next holder had read the file"
+
+
+@case("--servers", "2", "--read-lease", "10s", "--write-lease", "60s", bug="L69")
+def failed_truncate_leaves_old_pages_to_the_locks_next_holder_on_its_mount(c):
+    """They would go anyway after about 4 s, with the read lease."""
+    os.mkdir(c.a + "/locks")
+    assert c.baton("move", "/locks", "--to", "server-1") == 0
+    for name in ("locks/lock", "frame"):
+        put(f"{c.a}/{name}", b"old")
+    first, second = (os.open(c.a + "/locks/lock", os.O_RDWR) for _ in range(2))
+    fcntl.flock(first, fcntl.LOCK_EX)
+    fd, null = os.open(c.a + "/frame", os.O_RDONLY), os.open("/dev/null", os.O_WRONLY)
+    assert os.sendfile(null, fd, 0, 9) == 3 and os.pread(fd, 9, 0) == b"old"
+    assert run("mount", "--bind", "-o", "ro", log := c.dir + "/store/log/0", log) == 0
+    outcome = within(20, os.truncate, c.a + "/frame", 1)
+    fcntl.flock(first, fcntl.LOCK_UN), fcntl.flock(second, fcntl.LOCK_EX)
+    deadline = time.time() + 2.5
+    while (seen := within(10, os.sendfile, null, fd, 0, 9)) == 3 and time.time() < deadline:
+        time.sleep(0.05)
+    assert run("umount", "-l", log) == 0
+    deadline = time.time() + 30
+    while within(30, put, c.a + "/after", b"x"):
+        assert time.time() < deadline, "the shard does not recover"
+        time.sleep(0.1)
+    if seen == 3 and within(10, get, c.b + "/frame") == b"o":
+        return f"a truncate gave {outcome}, and was made after the lock's next holder had been sent the old bytes"

@@ -1,0 +1,223 @@
+"""What it costs others that a mount has, or could have, stores in a mapping."""
+import ctypes, glob, mmap, os, random, select, signal, time
+from harness import background, busy_core, case, child, demote, error_of, get, libc, put, timed
+from helpers.constants import PAGE
+from helpers.files import mapped, send
+from helpers.lab import wait_for
+
+
+@case("--mount-options", "no_loop,loose_mappings", bug="H55")
+def write_beside_a_mount_that_maps_and_truncates(c):
+    def store():
+        pages = mmap.mmap(os.open(c.a + "/f", os.O_RDWR), 32 << 12)
+        while True:
+            pages[random.randrange(1 << 12, 32 << 12)] = 1
+            time.sleep(0.001)
+
+    def cut():
+        fd = os.open(c.a + "/f", os.O_RDWR)
+        while True:
+            error_of(os.truncate, fd, random.randrange(40, 64) << 12)
+            time.sleep(0.01)
+
+    put(c.a + "/f", b"x" * (64 << 12))
+    child(store), child(cut)
+    fd, slow, end = os.open(c.b + "/f", os.O_WRONLY), 0, time.time() + 15
+    while time.time() < end:
+        slow += timed(os.pwrite, fd, b"y", 0) >= 2
+        time.sleep(0.005)
+    if slow >= 4:
+        return f"with no fault, {slow} writes of one byte each waited for a timer of two seconds"
+
+
+@case("--mount-options", "no_loop,loose_mappings", bug="H55", busy=True, fails="sometimes")
+def write_beside_a_truncate_that_gets_no_processor(c):
+    """Its thread has had its answer, and still has the file's lock. So would it on any mount before Linux 6.16."""
+    def cut():
+        fd = os.open(c.a + "/f", os.O_WRONLY)
+        while True:
+            error_of(os.truncate, fd, random.randrange(40, 64) << 12)
+
+    put(c.a + "/f", b"x" * (64 << 12))
+    pages, fd = mmap.mmap(os.open(c.a + "/f", os.O_RDWR), 32 << 12), os.open(c.b + "/f", os.O_WRONLY)
+    child(lambda: [(pages.write_byte(1), pages.seek(1), time.sleep(0.01)) for _ in range(1 << 20)])
+    cutter, end = child(cut), time.time() + 8
+    time.sleep(0.5)
+    demote(cutter, busy_core(16))
+    while time.time() < end:
+        if (took := timed(error_of, os.pwrite, fd, b"y", 0)) >= 2:
+            return f"with no fault, a write waited {took:.0f} s for another mount's truncate"
+        time.sleep(0.1)
+
+
+@case("--mounts", "3", bug="H92", fails="sometimes")
+def truncates_beside_sendfile_on_three_mounts(c, *other_calls):
+    def repeat(mount, call):
+        fd, null = os.open(f"{c.dir}/mnt/{mount}/f", os.O_RDWR), os.open("/dev/null", os.O_WRONLY)
+        while True:
+            began, error = time.time(), error_of(call, fd, null, random.randrange(150) * 512)
+            if error or time.time() - began >= 2:
+                os.mkdir(c.dir + ("/failed" if error else "/late"))
+            time.sleep(random.random() * 0.03)
+
+    put(c.a + "/f", b"x" * 80_000)
+    for mount in range(3):
+        child(repeat, mount, lambda fd, null, at: os.ftruncate(fd, at))
+        child(repeat, mount, lambda fd, null, at: os.sendfile(null, fd, at, 512))
+        for call in other_calls:
+            child(repeat, mount, call)
+    if seen := wait_for(lambda: {"failed", "late"} & set(os.listdir(c.dir)), 12):
+        return "with no fault, a call " + ("failed" if "failed" in seen else "waited for two seconds")
+
+
+@case("--mounts", "3", bug="H92", fails="sometimes")
+def punches_and_truncates_beside_sendfile_on_three_mounts(c):
+    punch = lambda fd, null, at: libc.fallocate(fd, 3, ctypes.c_long(at), ctypes.c_long(512))
+    return truncates_beside_sendfile_on_three_mounts(c, punch, lambda fd, null, at: os.pwrite(fd, b"y" * 512, at))
+
+
+@case(bug="H24")
+def two_mounts_that_store_hold_up_an_fsync(c):
+    size = 1 << 20
+    put(c.a + "/f", bytes(size + 1))
+
+    def store(mount):
+        pages = mapped(mount + "/f", size)
+        while True:
+            pages[random.randrange(size)] = random.randrange(256)
+
+    for mount in (c.a, c.b):
+        child(store, mount)
+    time.sleep(3)
+    fd, waits = os.open(c.a + "/f", os.O_WRONLY), []
+    for n in range(4):
+        waits.append(timed(lambda: (os.pwrite(fd, b"x", size), os.fsync(fd))))
+        waits.append(timed(os.link, c.b + "/f", f"{c.b}/{n}"))
+        time.sleep(0.5)
+    if max(waits) > 8:
+        return f"with no fault, a write with its fsync or a link took {max(waits):.0f} s"
+
+
+def commits(c):
+    """How many objects the log has had. On a slow store each of them is a wait."""
+    return max(int(os.path.basename(path)[:16], 16) for path in glob.glob(c.dir + "/store/log/0/0*"))
+
+
+@case(bug="H24")
+def pages_with_many_stores_share_their_commits(c, only=""):
+    size = 256 * PAGE
+    put(c.a + "/f", bytes(size + 1))
+    pages, ours, theirs = mapped(c.a + "/f", size), os.open(c.a + "/f", os.O_WRONLY), os.open(c.b + "/f", os.O_RDWR)
+    ways = {
+        "another mount's write": lambda: (os.pwrite(theirs, b"x", size), os.fsync(theirs)),
+        "another mount's link": lambda: (os.link(c.b + "/f", c.b + "/link"), os.fsync(ours)),
+        "another mount's chmod": lambda: (os.fchmod(theirs, 0o600), os.fsync(ours)),
+        "another mount's mapping": lambda: mmap.mmap(theirs, size)[0],
+        "an fsync": lambda: os.fsync(ours),
+        "a new mapping": lambda: (mmap.mmap(pages_file := os.open(c.a + "/f", os.O_RDWR), size), os.fsync(pages_file)),
+    }
+    for value, (way, call) in enumerate((it for it in ways.items() if it[0].startswith(only)), 1):
+        pages[::64] = bytes([value]) * (size // 64)
+        os.pwrite(ours, b"x", size)  # Its answer says that the file is open elsewhere.
+        before = commits(c)
+        call()
+        if (made := commits(c) - before) > 64:
+            return f"{way} waited for {made} commits of 256 pages that had been stored into"
+        assert os.pread(theirs, size, 0) == pages[:]
+
+
+@case("--mount-options", "no_loop,loose_mappings", bug="H24")
+def pages_that_a_mount_without_a_loop_device_takes_back_share_their_commits(c):
+    return pages_with_many_stores_share_their_commits(c, ("another mount's write", "another mount's mapping"))
+
+
+@case("--write-lease", "12s", bug="H25", fails="sometimes")
+def sendfile_beside_a_descriptor_that_could_be_mapped(c):
+    put(c.a + "/f", b"0" * PAGE)
+    os.pwrite(os.open(c.a + "/f", os.O_WRONLY), b"1", 0)
+    reader, _ = os.open(c.b + "/f", os.O_RDONLY), os.open(c.b + "/f", os.O_RDWR)
+    c.signal("mount-0", signal.SIGKILL)
+    if (took := timed(os.sendfile, os.pipe()[1], reader, 0, PAGE)) > 8:
+        return f"a sendfile from a read-only descriptor waited {took:.0f} s for a dead writer"
+
+
+@case("--write-lease", "120s", bug="H25", fails="sometimes")
+def every_cached_read_beside_such_a_descriptor_passes_a_dead_writer(c):
+    ways = {
+        "read": lambda reader, _: os.pread(reader, PAGE, 0),
+        "a read-only mapping": lambda reader, _: mmap.mmap(reader, PAGE, access=mmap.ACCESS_READ)[:],
+        "a private mapping": lambda _, both: mmap.mmap(both, PAGE, access=mmap.ACCESS_COPY)[:],
+        "sendfile": lambda _, both: send(both),
+    }
+    opened = {}
+    for way in ways:
+        put(f"{c.a}/{way}", b"0" * PAGE)
+        opened[way] = [os.open(f"{c.b}/{way}", flags) for flags in (os.O_RDONLY, os.O_RDWR)]
+        mapped(f"{c.b}/{way}", PAGE).close()
+        os.pwrite(os.open(f"{c.a}/{way}", os.O_WRONLY), b"0", 0)
+    c.signal("mount-0", signal.SIGKILL)
+    for way, read in ways.items():
+        heard, tell = os.pipe()
+        child(lambda: os.write(tell, read(*opened[way])))
+        if not select.select([heard], [], [], 45)[0]:
+            return f"{way} waited for a dead writer, although nothing could be stored"
+        assert os.read(heard, PAGE) == b"0" * PAGE
+
+
+@case("--write-lease", "12s", bug="H25", fails="sometimes")
+def sendfile_beside_a_mapping_that_could_be_stored_into(c):
+    put(c.a + "/f", b"0" * PAGE)
+    reader, _ = os.open(c.b + "/f", os.O_RDONLY), mapped(c.b + "/f", PAGE)
+    os.pwrite(os.open(c.a + "/f", os.O_WRONLY), b"1", 0)
+    c.signal("mount-0", signal.SIGKILL)
+    if (took := timed(send, reader)) > 8:
+        return f"a sendfile from a read-only descriptor waited {took:.0f} s for a dead writer"
+
+
+@case("--write-lease", "6s", bug="H25")
+def first_call_after_a_freeze_fails_only_if_a_store_is_lost(c):
+    for has_stored in (False, True):
+        put(c.b + "/f", b"0" * PAGE), put(c.b + "/other", b"")
+        pages, other, outcome = mapped(c.a + "/f", PAGE), os.open(c.a + "/other", os.O_WRONLY), []
+        assert pages[:1] == b"0"
+        c.signal("mount-0", signal.SIGSTOP)
+        if has_stored:
+            pages[:1] = b"S"
+        os.pwrite(theirs := os.open(c.b + "/f", os.O_WRONLY), b"1", 0), os.fsync(theirs)
+        writing = background(lambda: outcome.append(error_of(os.write, other, b"x")))
+        time.sleep(0.5), c.signal("mount-0", signal.SIGCONT), writing.join()
+        outcome += [error_of(pages.flush), get(c.b + "/f")[:1]]
+        if outcome != (["EIO", "EIO", b"1"] if has_stored else [None, None, b"1"]):
+            return f"after a {'store' if has_stored else 'load'} and a freeze, a write, msync and the file gave {outcome}"
+        pages.close()
+
+
+@case("--write-lease", "6s", bug="H25")
+def mount_that_has_only_loaded_from_a_mapping_expires(c):
+    put(c.b + "/f", b"0" * PAGE)
+    fd = os.open(c.a + "/f", os.O_RDWR)
+    pages = mmap.mmap(fd, PAGE)
+    assert pages[:1] == b"0"
+    c.expire(lambda: (os.pwrite(theirs := os.open(c.b + "/f", os.O_WRONLY), b"1", 0), os.fsync(theirs)))
+    if error := error_of(os.pwrite, fd, b"2", 1):
+        return f"a mount that had written and locked nothing was frozen, and its next write gave {error}"
+
+
+@case("--store", "{small}/store", small="200M", bug="H25", fails="sometimes")
+def sendfile_beside_such_a_descriptor_on_a_full_store(c):
+    wait, go = os.pipe()
+
+    def keep_full():
+        os.read(wait, 1)
+        while True:
+            c.fill(), time.sleep(0.02)
+
+    child(keep_full)
+    put(c.b + "/f", b"0" * PAGE)
+    reader, _ = os.open(c.a + "/f", os.O_RDONLY), os.open(c.a + "/f", os.O_RDWR)
+    os.write(go, b"!")
+    while not error_of(os.mkdir, f"{c.b}/{random.random()}") or not error_of(os.chmod, c.b, random.choice([0o755, 0o775])):
+        time.sleep(0.01)
+    time.sleep(3)
+    if error := error_of(os.sendfile, os.pipe()[1], reader, 0, PAGE):
+        return f"while the store refused the logs, a sendfile from a read-only descriptor gave {error}"
