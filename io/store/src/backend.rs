@@ -4,6 +4,11 @@ use std::io;
 
 use crate::StoreError;
 
+/// No retry changes these. RADOS says `ESHUTDOWN` to a client that is on its blocklist, and the last
+/// three of what a pool's kind or limits rule out.
+const LASTING: [i32; 5] =
+    [libc::EROFS, libc::ESHUTDOWN, libc::EOPNOTSUPP, libc::EFBIG, libc::EMSGSIZE];
+
 pub async fn on_a_thread<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, StoreError> + Send + 'static,
 ) -> Result<T, StoreError> {
@@ -14,10 +19,10 @@ pub fn unavailable(error: impl ToString) -> StoreError {
     StoreError::Unavailable(error.to_string())
 }
 
-/// Tells a refusal from silence. RADOS says `ESHUTDOWN` to a client that is on its blocklist.
+/// Tells a refusal from silence.
 pub fn failure(error: io::Error) -> StoreError {
     let is_refusal = error.kind() == io::ErrorKind::PermissionDenied
-        || matches!(error.raw_os_error(), Some(libc::EROFS | libc::ESHUTDOWN));
+        || error.raw_os_error().is_some_and(|it| LASTING.contains(&it));
     if is_refusal { StoreError::Refused(error.to_string()) } else { unavailable(error) }
 }
 

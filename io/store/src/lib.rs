@@ -42,7 +42,8 @@ use crate::directory::Directory;
 pub use crate::owner::{
     Owner, is_a_bucket, is_a_pool, is_no_namesake, is_shared, not_shared, open_data,
 };
-pub use crate::probe::{answers, probe, probe_key};
+use crate::probe::Checked;
+pub use crate::probe::{answers, metadata_probe_key, probe, probe_key};
 use crate::rados::Rados;
 pub use crate::rados::exit;
 use crate::s3::S3;
@@ -71,6 +72,12 @@ pub trait Store: Send + Sync + 'static {
     /// living on the reserve for deletions, which a store may know although it gives no figures.
     async fn keep_reserve(&self) -> Result<(), StoreError> {
         Ok(())
+    }
+
+    /// What is wrong with the conditional writes of the store that holds this key, if anything.
+    /// Only a bucket can change in that after `format`, by moving to another server.
+    async fn flaw(&self, _beside: &str) -> Result<Option<OpenError>, StoreError> {
+        Ok(None)
     }
 }
 
@@ -242,6 +249,10 @@ async fn open_place(place: &Place) -> Result<(Arc<dyn Store>, String), OpenError
     Ok(match place {
         Place::Directory(root) => with_site(Directory::open(root)?, Directory::site),
         Place::Pool(url) => with_site(Rados::open(url).await?, Rados::site),
-        Place::Bucket(url) => with_site(S3::open(url).await?, S3::site),
+        Place::Bucket(url) => {
+            let bucket = S3::open(url).await?;
+            let site = bucket.site();
+            (Arc::new(Checked::new(bucket)), site)
+        }
     })
 }

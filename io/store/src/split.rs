@@ -5,18 +5,23 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, future::ready};
 
-use crate::{Listing, Store, StoreError, StoreOp, StoreResult, Usage, key};
+use crate::{Listing, OpenError, Store, StoreError, StoreOp, StoreResult, Usage, key};
 
 pub struct Split {
     pub metadata: Arc<dyn Store>,
     pub data: Arc<dyn Store>,
 }
 
+impl Split {
+    fn half(&self, key: &str) -> &dyn Store {
+        if key::is_block(key) { &*self.data } else { &*self.metadata }
+    }
+}
+
 #[async_trait]
 impl Store for Split {
     async fn execute(&self, op: StoreOp) -> StoreResult {
-        let half = if key::is_block(op.key()) { &self.data } else { &self.metadata };
-        half.execute(op).await
+        self.half(op.key()).execute(op).await
     }
 
     fn list(&self, prefix: &str) -> Listing {
@@ -41,5 +46,9 @@ impl Store for Split {
 
     async fn keep_reserve(&self) -> Result<(), StoreError> {
         self.metadata.keep_reserve().await
+    }
+
+    async fn flaw(&self, beside: &str) -> Result<Option<OpenError>, StoreError> {
+        self.half(beside).flaw(beside).await
     }
 }

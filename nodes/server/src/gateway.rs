@@ -53,8 +53,9 @@ impl GatewayProcess {
     pub async fn start(options: GatewayOptions) -> anyhow::Result<Arc<GatewayProcess>> {
         let GatewayOptions { url, name, listen, advertise, memory, security } = options;
         let say = |waiting: &str| tracing::warn!("{waiting}");
-        let FileSystem { store, superblock, identity } =
-            wait_for_store(|| FileSystem::open(&url), say).await?;
+        let file_system = wait_for_store(|| FileSystem::open(&url), say).await?;
+        wait_for_store(|| file_system.check_conditions(), say).await?;
+        let FileSystem { store, superblock, identity } = file_system;
         let (guarded, problems) = (Guarded::new(store, identity.id), Arc::<Problems>::default());
         let reporting = store::Reporting { store: guarded.clone(), problems: problems.clone() };
         let counted = Counted::new(Arc::new(reporting));

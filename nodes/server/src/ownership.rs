@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use baton_net::Dialer;
-use baton_protocol::{Identity, ShardId};
-use baton_store::{Condition, Owner, Store, StoreError, StoreOp, StoreReply, Version};
+use baton_protocol::{Identity, ShardId, Sites};
+use baton_store::{Condition, Owner, Store, StoreError, StoreOp, StoreReply};
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 
@@ -87,20 +87,14 @@ impl FileSystem {
     }
 
     /// `format` has probed the store, but a bucket may since have moved to a server that ignores
-    /// conditions. So the superblock is written over itself, under conditions that do not hold.
+    /// conditions. One that cannot be tried now is tried before it gets a conditional write.
     pub(crate) async fn check_conditions(&self) -> anyhow::Result<()> {
-        if !baton_store::is_a_bucket(&self.identity.sites.metadata) {
-            return Ok(());
-        }
-        for when in [Condition::Absent, Condition::Matches(Version("0".repeat(32)))] {
-            match objects::put(&*self.store, superblock::KEY, &self.superblock, when).await {
-                Ok(()) => bail!(
-                    "the server of {} ignores conditional writes, and would lose data: use one that \
-                     honours If-Match and If-None-Match",
-                    self.identity.sites.metadata
-                ),
+        let Sites { metadata, data } = &self.identity.sites;
+        for (key, site) in [(superblock::KEY, metadata), (Owner::KEY, data)] {
+            match self.store.flaw(key).await {
+                Ok(Some(flaw)) => bail!("{site}: {flaw}"),
                 Err(error @ StoreError::Unavailable(_)) => return Err(error.into()),
-                Err(StoreError::Lost | StoreError::Full | StoreError::Refused(_)) => {}
+                Ok(None) | Err(_) => {}
             }
         }
         Ok(())

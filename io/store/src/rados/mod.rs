@@ -11,6 +11,8 @@ mod pool;
 mod segments;
 
 use std::io;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -47,6 +49,7 @@ pub struct Rados {
     canary: String,
     lanes: Lanes,
     pace: Mutex<Pace>,
+    has_had_figures: AtomicBool,
     segments: Segments,
 }
 
@@ -61,7 +64,8 @@ impl Rados {
         let (lanes, segments) = (Lanes::new(LANE_WIDTH), Segments::new(pool));
         let canary = format!("probe/{:x}", fastrand::u64(..));
         let pace = Mutex::new(Pace::new(Instant::now()));
-        Ok(Self { pool, name: url.pool.clone(), canary, pace, lanes, segments })
+        let has_had_figures = false.into();
+        Ok(Self { pool, name: url.pool.clone(), canary, pace, has_had_figures, lanes, segments })
     }
 
     pub fn site(&self) -> String {
@@ -215,7 +219,12 @@ impl Store for Rados {
         let pool = self.pool;
         let df = on_a_thread(move || pool.df().map_err(failure)).await?;
         let df = serde_json::from_slice(&df).map_err(unavailable)?;
-        Ok(usage_of(&self.name, &df).unwrap_or(Usage::unbounded(0)))
+        let usage = usage_of(&self.name, &df);
+        match (usage, self.has_had_figures.fetch_or(usage.is_some(), Relaxed)) {
+            (Some(usage), _) => Ok(usage),
+            (None, true) => Err(unavailable("Ceph no longer gives figures for the pool")),
+            (None, false) => Ok(Usage::unbounded(0)),
+        }
     }
 
     /// The reserve is Ceph's own margin, and a write that does not ask for it shows whether the

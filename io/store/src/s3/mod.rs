@@ -1,22 +1,25 @@
 //! A store in an S3 bucket. A version is an ETag.
 
+mod errors;
 mod room;
+mod settings;
 
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::ready};
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::AmazonS3;
 use object_store::client::{HttpConnector, ReqwestConnector};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
-    ClientConfigKey, ClientOptions, Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode,
-    RetryConfig, UpdateVersion,
+    Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion,
 };
 
-use self::room::Quota;
+use self::errors::{failure, says, status};
+use self::room::{Quota, Room};
+use self::settings::Settings;
 use crate::lanes::Lanes;
 use crate::url::BucketUrl;
 use crate::{
@@ -28,8 +31,6 @@ const LANE_WIDTH: usize = 64;
 /// The pauses before a failed request is sent again.
 const RETRIES: [Duration; 3] =
     [Duration::from_millis(5), Duration::from_millis(50), Duration::from_millis(500)];
-/// How radosgw and MinIO say "full". Amazon never does.
-const FULL: [&str; 3] = ["QuotaExceeded", "InsufficientCapacity", "XMinioStorageFull"];
 
 pub struct S3 {
     bucket: PrefixStore<AmazonS3>,
@@ -51,8 +52,8 @@ impl S3 {
             Err(error) => Err(OpenError {
                 may_pass: matches!(error, StoreError::Unavailable(_)),
                 why: format!(
-                    "{url}: check that the bucket exists, and AWS_ENDPOINT, AWS_ACCESS_KEY_ID and \
-                 AWS_SECRET_ACCESS_KEY ({error})"
+                    "{url}: check that the bucket exists, and AWS_ENDPOINT, AWS_REGION, \
+                     AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY ({error})"
                 ),
             }),
         }
@@ -64,37 +65,11 @@ impl S3 {
     }
 
     fn connect(url: &BucketUrl, endpoint: Option<&str>) -> Result<Self, String> {
-        let mut builder = AmazonS3Builder::from_env();
-        if let Some(file) = &url.conf {
-            let settings = std::fs::read_to_string(file)
-                .map_err(|error| format!("cannot read {file}: {error}"))?;
-            let lines = settings.lines().filter(|line| !line.starts_with('#'));
-            for (name, value) in lines.filter_map(|line| line.split_once('=')) {
-                let name =
-                    name.trim().to_lowercase().parse().map_err(|e| format!("{file}: {e}"))?;
-                builder = builder.with_config(name, value.trim());
-            }
-        }
-        if let Some(endpoint) = endpoint {
-            builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);
-        }
-        let endpoint = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint]
-            .iter()
-            .find_map(|key| builder.get_config_value(key))
-            .unwrap_or_default();
-        let setting = |key| builder.get_config_value(&key).unwrap_or_default();
-        if setting(AmazonS3ConfigKey::Endpoint).starts_with("http://")
-            && setting(AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp)) == "false"
-        {
-            return Err("the endpoint is plain HTTP; use https, or set AWS_ALLOW_HTTP=true".into());
-        }
-        let allow_http = setting(AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp));
-        let options = ClientOptions::new().with_config(ClientConfigKey::AllowHttp, allow_http);
-        let http = ReqwestConnector::default().connect(&options).map_err(|e| e.to_string())?;
+        let Settings { builder, http, endpoint } = Settings::of(url, endpoint)?;
+        let http = ReqwestConnector::default().connect(&http).map_err(|e| e.to_string())?;
         // We retry ourselves, since only we can keep "full" from hiding an earlier unknown outcome.
         let once = RetryConfig { max_retries: 0, ..RetryConfig::default() };
         let bucket = builder
-            .with_bucket_name(&url.bucket)
             .with_retry(once)
             .with_disable_bulk_delete(true)
             .build()
@@ -167,16 +142,9 @@ impl S3 {
         match self.bucket.put_opts(path, body.into(), mode.into()).await {
             Ok(written) => Ok(StoreReply::Written(version(written.e_tag.as_deref()))),
             // "Somebody else is writing": nobody need have won.
-            Err(error)
-                if says(&error, "ConditionalRequestConflict")
-                    || error.to_string().contains("409 Conflict") =>
-            {
-                Err(failure(error))
-            }
+            Err(error) if status(&error) == Some(409) => Err(failure(error)),
             // `object_store` takes any 404 of a swap for a failed condition.
-            Err(error)
-                if error.to_string().contains("404 Not Found") && !says(&error, "NoSuchKey") =>
-            {
+            Err(error) if status(&error) == Some(404) && !says(&error, "NoSuchKey") => {
                 Err(failure(error))
             }
             // A write without a condition cannot lose, so its caller would take that for success.
@@ -185,7 +153,6 @@ impl S3 {
             {
                 Err(StoreError::Lost)
             }
-            Err(error) if FULL.iter().any(|code| says(&error, code)) => Err(StoreError::Full),
             Err(error) => Err(failure(error)),
         }
     }
@@ -198,7 +165,7 @@ impl Store for S3 {
         let _place = self.lanes.enter(&op).await?;
         let may_use_reserve = key::may_use_reserve(op.key());
         if let (StoreOp::Put { body, .. }, false) = (&op, may_use_reserve) {
-            self.quota.admit(body.len() as u64).await?;
+            self.admit(body.len() as u64).await?;
         }
         let mut result = self.attempt(&op).await;
         // The caller tries again if one piece was not enough.
@@ -234,11 +201,11 @@ impl Store for S3 {
     }
 
     async fn usage(&self) -> Result<Usage, StoreError> {
-        self.quota.usage().await
+        self.room().await.map(Room::for_blocks)
     }
 
     async fn metadata_usage(&self) -> Result<Usage, StoreError> {
-        self.quota.metadata_usage().await
+        self.room().await.map(|it| it.bytes.or_if_few(it.objects))
     }
 
     async fn keep_reserve(&self) -> Result<(), StoreError> {
@@ -249,24 +216,4 @@ impl Store for S3 {
 /// radosgw refuses in `If-Match` the quotes that it sent itself.
 fn version(tag: Option<&str>) -> Version {
     Version(tag.unwrap_or_default().trim_matches('"').to_owned())
-}
-
-/// `object_store` passes S3's error code on only as part of its message.
-fn says(error: &Error, code: &str) -> bool {
-    error.to_string().contains(&format!("<Code>{code}</Code>"))
-}
-
-fn failure(error: Error) -> StoreError {
-    let why = error.to_string().replace('\n', " ");
-    // That says nothing against the keys, and another machine may well be served.
-    if says(&error, "RequestTimeTooSkewed") {
-        return StoreError::Unavailable("its clock is too far from this machine's".into());
-    }
-    if matches!(error, Error::PermissionDenied { .. } | Error::Unauthenticated { .. })
-        || says(&error, "NoSuchBucket")
-    {
-        let code = why.split_once("<Code>").and_then(|(_, rest)| rest.split_once("</Code>"));
-        return StoreError::Refused(code.map_or(&*why, |(code, _)| code).into());
-    }
-    StoreError::Unavailable(why)
 }

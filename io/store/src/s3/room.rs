@@ -6,19 +6,23 @@
 //! a piece whenever metadata is refused.
 
 use std::sync::Mutex;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use baton_protocol::WINDOW;
 use futures::TryStreamExt;
+use object_store::Error;
 use object_store::aws::AmazonS3;
-use object_store::client::{HttpClient, HttpRequest, HttpRequestBody};
+use object_store::client::{HttpClient, HttpRequest, HttpRequestBody, HttpResponse};
 use object_store::path::Path;
 use object_store::signer::{Method, Signer};
 use tokio::time::{Instant, timeout};
 
-use super::{S3, failure};
+use super::S3;
+use super::errors::{failure, is_lasting};
 use crate::backend::unavailable;
-use crate::{Condition, Store, StoreError, StoreOp, Usage};
+use crate::{Condition, Store, StoreError, StoreOp, Usage, key};
 
 const BALLAST: &str = "ballast/";
 const PIECES: usize = 16;
@@ -33,64 +37,105 @@ const PATIENCE: Duration = Duration::from_secs(5);
 pub struct Quota {
     signer: AmazonS3,
     http: HttpClient,
+    has_had_figures: AtomicBool,
     /// The bytes and the worth of objects that blocks may still take, and until when that is trusted.
-    allowance: Mutex<([u64; 2], Instant)>,
+    allowance: Mutex<Option<([u64; 2], Instant)>>,
+}
+
+pub struct Room {
+    pub bytes: Usage,
+    /// If the bucket has a quota of those.
+    pub objects: Option<Usage>,
+}
+
+impl Room {
+    fn of(answer: &HttpResponse) -> Option<Room> {
+        // No quota is given as -1.
+        let number = |name| answer.headers().get(name)?.to_str().ok()?.parse::<u64>().ok();
+        let (used, count) = (number("x-rgw-bytes-used"), number("x-rgw-object-count"));
+        let bytes = match (used, number("x-rgw-quota-bucket-size")) {
+            (Some(used), Some(quota)) => Usage::short_of_reserve(quota, quota.saturating_sub(used)),
+            _ => Usage::unbounded(used.unwrap_or(0)),
+        };
+        let objects = count.zip(number("x-rgw-quota-bucket-objects"));
+        let objects = objects.map(|(used, all)| Usage::of_objects(all, all.saturating_sub(used)));
+        (answer.status().is_success() && used.or(count).is_some())
+            .then_some(Room { bytes, objects })
+    }
+
+    pub fn for_blocks(self) -> Usage {
+        let Room { bytes, objects } = self;
+        let in_blocks = |it: Usage| (it.available / Usage::OBJECT_WORTH).saturating_mul(WINDOW);
+        let available = bytes.available.min(objects.map_or(u64::MAX, in_blocks));
+        Usage { total: bytes.total - bytes.available + available, available, ..bytes }
+    }
+
+    fn allowance(self) -> ([u64; 2], Instant) {
+        let left = [self.bytes.available, self.objects.map_or(u64::MAX, |it| it.available)];
+        let is_close = left[0] < CLOSE || left[1] < Usage::FEW_OBJECTS;
+        (left, Instant::now() + if is_close { TRUSTED_WHEN_CLOSE } else { TRUSTED })
+    }
 }
 
 impl Quota {
     pub fn new(signer: AmazonS3, http: HttpClient) -> Quota {
-        Quota { signer, http, allowance: Mutex::new(([u64::MAX; 2], Instant::now())) }
+        Quota { signer, http, has_had_figures: false.into(), allowance: Mutex::new(None) }
     }
 
-    pub async fn usage(&self) -> Result<Usage, StoreError> {
-        let (bytes, objects) = self.room().await?;
-        let in_blocks = |it: Usage| (it.available / Usage::OBJECT_WORTH).saturating_mul(WINDOW);
-        let available = bytes.available.min(objects.map_or(u64::MAX, in_blocks));
-        Ok(Usage { total: bytes.total - bytes.available + available, available, ..bytes })
-    }
-
-    pub async fn metadata_usage(&self) -> Result<Usage, StoreError> {
-        self.room().await.map(|(bytes, objects)| bytes.or_if_few(objects))
-    }
-
-    /// The bucket's bytes, and its objects if it has a quota of those.
-    async fn room(&self) -> Result<(Usage, Option<Usage>), StoreError> {
+    async fn ask(&self) -> Result<HttpResponse, StoreError> {
         let bucket = Path::default();
         let url = self.signer.signed_url(Method::HEAD, &bucket, Duration::from_secs(900)).await;
         let mut request = HttpRequest::new(HttpRequestBody::empty());
         *request.method_mut() = Method::HEAD;
         *request.uri_mut() = url.map_err(failure)?.as_str().parse().map_err(unavailable)?;
         let answer = timeout(PATIENCE, self.http.execute(request)).await.map_err(unavailable)?;
-        let answer = answer.map_err(unavailable)?;
-        // No quota is given as -1. Other servers, and keys without the right to ask, get no figures.
-        let number = |name| answer.headers().get(name)?.to_str().ok()?.parse::<u64>().ok();
-        let bytes = match (number("x-rgw-bytes-used"), number("x-rgw-quota-bucket-size")) {
-            (Some(used), Some(quota)) => Usage::short_of_reserve(quota, quota.saturating_sub(used)),
-            (used, _) => Usage::unbounded(used.unwrap_or(0)),
-        };
-        let objects = number("x-rgw-object-count").zip(number("x-rgw-quota-bucket-objects"));
-        Ok((
-            bytes,
-            objects.map(|(used, quota)| Usage::of_objects(quota, quota.saturating_sub(used))),
-        ))
+        answer.map_err(|error| failure(Error::Generic { store: "S3", source: error.into() }))
+    }
+}
+
+impl S3 {
+    /// A bucket counts as unbounded only if it works, and has never told us any figures.
+    pub(super) async fn room(&self) -> Result<Room, StoreError> {
+        let answer = self.quota.ask().await?;
+        if let Some(room) = Room::of(&answer) {
+            self.quota.has_had_figures.store(true, Relaxed);
+            return Ok(room);
+        }
+        let status = answer.status();
+        let why = || format!("asked for the bucket's figures, it gave none ({status})");
+        if !status.is_success() {
+            if !is_lasting(status.as_u16()) && status != 404 {
+                return Err(StoreError::Unavailable(why()));
+            }
+            // The answer has no body. A read shows whether our keys lack only the right to ask.
+            self.attempt(&StoreOp::Get { key: key::PROBES.into() }).await?;
+        }
+        match self.quota.has_had_figures.load(Relaxed) {
+            true => Err(StoreError::Refused(why())),
+            false => Ok(Room { bytes: Usage::unbounded(0), objects: None }),
+        }
     }
 
-    /// Refuses a block that would reach into the reserve.
-    pub async fn admit(&self, bytes: u64) -> Result<(), StoreError> {
-        let allowance = || self.allowance.lock().expect("nothing panics under this lock");
-        let (left, until) = *allowance();
-        if Instant::now() >= until || after(left, bytes).is_none() {
+    /// Refuses a block that would reach into the reserve. While the bucket gives no new figures,
+    /// blocks use up what the last ones left.
+    pub(super) async fn admit(&self, bytes: u64) -> Result<(), StoreError> {
+        let allowance = || self.quota.allowance.lock().expect("nothing panics under this lock");
+        let known = *allowance();
+        if known.is_none_or(|(left, until)| Instant::now() >= until || after(left, bytes).is_none())
+        {
             // Meanwhile other uploads go by the old figure, so that only one of them asks.
-            allowance().1 = Instant::now() + TRUSTED_WHEN_CLOSE;
-            let left = self.room().await.map_or([u64::MAX; 2], |(bytes, objects)| {
-                [bytes.available, objects.map_or(u64::MAX, |it| it.available)]
-            });
-            let is_close = left[0] < CLOSE || left[1] < Usage::FEW_OBJECTS;
-            let trusted = if is_close { TRUSTED_WHEN_CLOSE } else { TRUSTED };
-            *allowance() = (left, Instant::now() + trusted);
+            if let Some((_, until)) = &mut *allowance() {
+                *until = Instant::now() + TRUSTED_WHEN_CLOSE;
+            }
+            match self.room().await {
+                Ok(room) => *allowance() = Some(room.allowance()),
+                Err(error) if known.is_none() => return Err(error),
+                Err(_) => {}
+            }
         }
         let mut allowance = allowance();
-        allowance.0 = after(allowance.0, bytes).ok_or(StoreError::Full)?;
+        let (left, _) = allowance.as_mut().expect("figures are never forgotten");
+        *left = after(*left, bytes).ok_or(StoreError::Full)?;
         Ok(())
     }
 }

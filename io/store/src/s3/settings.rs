@@ -1,0 +1,83 @@
+//! The `AWS_*` settings of a bucket: those of the environment, and then those of its `conf` file.
+
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key};
+use object_store::{Certificate, ClientConfigKey, ClientOptions};
+
+use crate::url::BucketUrl;
+
+const CA_BUNDLE: &str = "aws_ca_bundle";
+
+pub struct Settings {
+    pub builder: AmazonS3Builder,
+    /// The builder has these too. They are for the requests that it cannot make.
+    pub http: ClientOptions,
+    /// Empty for Amazon's own.
+    pub endpoint: String,
+}
+
+impl Settings {
+    /// An `endpoint` replaces the one that is set up.
+    pub fn of(url: &BucketUrl, endpoint: Option<&str>) -> Result<Settings, String> {
+        let (mut builder, mut http, mut bundle) =
+            (AmazonS3Builder::new(), ClientOptions::new(), None);
+        for (name, value) in environment().chain(file(url)?) {
+            match name.parse() {
+                Ok(Key::Client(key)) => http = http.with_config(key, value),
+                Ok(key) => builder = builder.with_config(key, value),
+                Err(_) if name == CA_BUNDLE => bundle = Some(value).filter(|it| !it.is_empty()),
+                Err(_) => {}
+            }
+        }
+        if let Some(path) = bundle {
+            let trusted =
+                certificates(&path).map_err(|why| format!("AWS_CA_BUNDLE {path}: {why}"))?;
+            http = trusted.into_iter().fold(http, ClientOptions::with_root_certificate);
+        }
+        if let Some(endpoint) = endpoint {
+            builder = builder.with_config(Key::S3Endpoint, endpoint);
+        }
+        let endpoint = [Key::S3Endpoint, Key::Endpoint]
+            .iter()
+            .find_map(|key| builder.get_config_value(key))
+            .unwrap_or_default();
+        let allows_http = http.get_config_value(&ClientConfigKey::AllowHttp);
+        if endpoint.starts_with("http://") && allows_http.as_deref() == Some("false") {
+            return Err("the endpoint is plain HTTP; use https, or set AWS_ALLOW_HTTP=true".into());
+        }
+        let scheme = endpoint.split_once("://").map(|(scheme, _)| scheme.to_lowercase());
+        if !endpoint.is_empty() && !matches!(scheme.as_deref(), Some("http" | "https")) {
+            return Err(format!("the endpoint {endpoint:?} must begin with https:// or http://"));
+        }
+        let builder = builder.with_client_options(http.clone()).with_bucket_name(&url.bucket);
+        Ok(Settings { builder, http, endpoint })
+    }
+}
+
+/// Other programs' variables are among these.
+fn environment() -> impl Iterator<Item = (String, String)> {
+    std::env::vars_os().filter_map(|(name, value)| {
+        let name = name.to_str().filter(|it| it.starts_with("AWS_"))?;
+        Some((name.to_lowercase(), value.into_string().ok()?))
+    })
+}
+
+fn file(url: &BucketUrl) -> Result<Vec<(String, String)>, String> {
+    let Some(file) = &url.conf else { return Ok(Vec::new()) };
+    let text =
+        std::fs::read_to_string(file).map_err(|error| format!("cannot read {file}: {error}"))?;
+    let lines = text.lines().filter(|line| !line.starts_with('#'));
+    let setting = |(name, value): (&str, &str)| {
+        let name = name.trim().to_lowercase();
+        match name.parse::<Key>() {
+            Err(error) if name != CA_BUNDLE => Err(format!("{file}: {error}")),
+            _ => Ok((name, value.trim().to_owned())),
+        }
+    };
+    lines.filter_map(|line| line.split_once('=')).map(setting).collect()
+}
+
+fn certificates(path: &str) -> Result<Vec<Certificate>, String> {
+    let pem = std::fs::read(path).map_err(|error| error.to_string())?;
+    let found = Certificate::from_pem_bundle(&pem).map_err(|error| error.to_string())?;
+    if found.is_empty() { Err("it holds no PEM certificate".into()) } else { Ok(found) }
+}
