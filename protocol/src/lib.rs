@@ -21,6 +21,7 @@ mod properties;
 mod region;
 pub mod sabotage;
 pub mod store;
+pub mod stored;
 mod time;
 mod watermark;
 pub mod witness;

@@ -24,6 +24,8 @@ mod namesakes;
 mod objects;
 mod ownership;
 mod patrol;
+#[cfg(test)]
+mod pinned;
 mod quarantine;
 mod reach;
 mod room;

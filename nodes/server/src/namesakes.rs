@@ -22,7 +22,7 @@ const AT_THE_START: Duration = Duration::from_secs(1);
 const ASK_AGAIN: Duration = Duration::from_secs(2);
 
 /// Those at which servers have found the metadata, and the blocks.
-type Endpoints = [Vec<String>; 2];
+pub type Endpoints = [Vec<String>; 2];
 
 /// What somebody who has the original says of our probe.
 struct Finding {

@@ -30,7 +30,7 @@ pub struct Strike {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Strikes(Vec<Strike>);
 
-fn key(shard: ShardId) -> String {
+pub(crate) fn key(shard: ShardId) -> String {
     format!("quarantine/{shard}")
 }
 

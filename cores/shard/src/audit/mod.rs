@@ -2,8 +2,11 @@
 
 mod inventory;
 mod leftovers;
+#[cfg(test)]
+mod pinned;
 
-use baton_protocol::codec::{Damaged, decode, unseal_bytes};
+use baton_protocol::codec::{Damaged, unseal_bytes};
+use baton_protocol::stored::Value;
 use baton_protocol::{Entry, Extent, Id, Ino, Inode, Name};
 
 pub use self::inventory::Inventory;
@@ -34,13 +37,13 @@ pub fn inodes_in(key: &str, object: &[u8]) -> Result<Vec<(Id, Ino)>, Damaged> {
     for (key, value) in page.from(Key::Directory) {
         let home = home.ok_or(Damaged::Malformed)?;
         match key {
-            Key::Directory => inodes.push((home, decode::<Inode>(value)?.ino)),
+            Key::Directory => inodes.push((home, Inode::load(value)?.ino)),
             Key::File { serial, end: 0 } if serial < 1 << 61 => {
-                decode::<Inode>(value)?;
+                Inode::load(value)?;
                 inodes.push((home.file(Ino(serial)), Ino(serial)));
             }
-            Key::File { .. } => _ = decode::<Extent>(value)?,
-            Key::Name(_) => _ = decode::<(Name, Entry)>(value)?,
+            Key::File { .. } => _ = Extent::load(value)?,
+            Key::Name(_) => _ = <(Name, Entry)>::load(value)?,
             Key::DirAllocator | Key::AllDirty | Key::Child(_) => {}
         }
     }

@@ -8,8 +8,9 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use baton_protocol::codec::{encode, seal, unseal};
+use baton_protocol::codec::{seal, unseal};
 use baton_protocol::store::{Condition, StoreOp};
+use baton_protocol::stored::Value;
 use baton_protocol::{Id, Ino, Inode, Kind, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -136,7 +137,7 @@ pub fn format(now: Timestamp) -> [StoreOp; 2] {
         ctime: now,
         ..Inode::default()
     };
-    let page = Page::of(&[(Key::Directory, &encode(&root))]);
+    let page = Page::of(&[(Key::Directory, &root.store())]);
     let key = PageId::head(Id::ROOT).key();
     let (head, anchor) = (Head { page, ..Head::default() }, head_anchor_key(Id::ROOT));
     [(seal(&anchor, &head.writes), anchor), (seal(&key, &head), key)]

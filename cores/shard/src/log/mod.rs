@@ -40,8 +40,8 @@ use baton_protocol::{ForeignTick, Id, ShardId, Tick};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use self::anchor::{Anchor, End, Note};
-pub use self::anchor::{anchor_key, end_key, position_in_anchor, term_in_anchor};
+use self::anchor::{Anchor, End};
+pub use self::anchor::{Note, anchor_key, end_key, position_in_anchor, term_in_anchor};
 use self::checkpoint::Checkpoints;
 pub use self::checkpoint::spent_checkpoints;
 use self::extension::{Delays, EXTENSION_MAX};

@@ -5,12 +5,10 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use baton_protocol::codec::{decode, encode};
 use baton_protocol::message::Cap;
+use baton_protocol::stored::Value;
 use baton_protocol::{Entry, Error, FILE_SIZE_MAX, Id, Inode, Name, NameHash, Timestamp};
 use bytes::Bytes;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
 use crate::budget::Budget;
 use crate::context::Context;
@@ -60,8 +58,8 @@ pub struct Draft<'a> {
     seen: Cell<Lsn>,
 }
 
-pub fn read<T: DeserializeOwned>(value: &[u8]) -> Result<T, Halt> {
-    decode(value).map_err(|_| Error::Corrupt.into())
+pub fn read<T: Value>(value: &[u8]) -> Result<T, Halt> {
+    T::load(value).map_err(|_| Error::Corrupt.into())
 }
 
 impl<'a> Draft<'a> {
@@ -104,7 +102,7 @@ impl<'a> Draft<'a> {
         self.seen.set(self.seen.get().max(lsn));
     }
 
-    pub fn get<T: DeserializeOwned>(&self, home: Id, key: Key) -> Result<Option<T>, Halt> {
+    pub fn get<T: Value>(&self, home: Id, key: Key) -> Result<Option<T>, Halt> {
         self.budget.charge_turn(SEEK_COST);
         let value = if let Some(value) = self.change.puts.get(&(home, key)) {
             value.as_deref()
@@ -209,9 +207,9 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
-    pub fn put<T: Serialize>(&mut self, home: Id, key: Key, value: Option<&T>) {
+    pub fn put<T: Value>(&mut self, home: Id, key: Key, value: Option<&T>) {
         self.budget.charge_turn(SEEK_COST);
-        let value = value.map(|value| Bytes::from(encode(value).into_boxed_slice()));
+        let value = value.map(|value| Bytes::from(value.store().into_boxed_slice()));
         self.change.puts.insert((home, key), value);
     }
 

@@ -30,13 +30,15 @@ const SYMLINK_MAX: usize = 4095;
 const SERIALS_OF_A_GENERATION: u64 = 1 << 32;
 
 #[derive(Default, Serialize, Deserialize)]
-struct DirAllocator {
+pub struct DirAllocator {
     subdirectories: u64,
     /// The count of blind fences that `subdirectories` allows for.
     blind_fences: u64,
     /// The generation that it allows for.
     generation: u64,
 }
+
+impl baton_protocol::stored::Value for DirAllocator {}
 
 impl Draft<'_> {
     pub fn create(

@@ -206,7 +206,7 @@ impl Draft<'_> {
         match self.name(dir, hash)? {
             Some((other, _)) if other != *name => return Err(Error::NameCollides.into()),
             found if found.as_ref().map(|(_, entry)| *entry) != from => return Err(or.into()),
-            _ => self.put(dir, Key::Name(hash), to.map(|entry| (name, entry)).as_ref()),
+            _ => self.put(dir, Key::Name(hash), to.map(|entry| (name.clone(), entry)).as_ref()),
         }
         let subdirectories = |entry: Option<Entry>| entry.is_some_and(|it| it.id.is_directory());
         let gained = i32::from(subdirectories(to)) - i32::from(subdirectories(from));

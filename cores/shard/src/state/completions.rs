@@ -32,6 +32,7 @@ pub type Part = Option<(TxnId, u16)>;
 pub struct Completion {
     /// The record goes wherever this id is moved.
     pub id: Id,
+    #[serde(with = "baton_protocol::stored")]
     pub outcome: Result<Outcome, Error>,
 }
 

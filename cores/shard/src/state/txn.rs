@@ -20,6 +20,7 @@ pub struct Transaction {
     /// The steps to take on each id, in the order in which they are prepared.
     pub parts: Vec<(Id, Vec<Step>)>,
     /// `None` until every part is prepared, or one has refused.
+    #[serde(with = "baton_protocol::stored")]
     pub verdict: Option<Result<(), Error>>,
 }
 
@@ -39,7 +40,13 @@ pub struct Intent {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Step {
     /// In this directory, a name that leads to `from` comes to lead to `to`, `or` fails thus.
-    Name { name: Name, from: Option<Entry>, to: Option<Entry>, or: Error },
+    Name {
+        name: Name,
+        from: Option<Entry>,
+        to: Option<Entry>,
+        #[serde(with = "baton_protocol::stored")]
+        or: Error,
+    },
     /// This file, as a name describes it, gains or loses a link, or is merely renamed.
     Relink { entry: Entry, by: i8 },
     /// This directory is now named in that one.

@@ -1,0 +1,150 @@
+#!/usr/bin/env python3
+"""Makes the stores that every later release must open, and describes what a mount shows of one.
+
+    store.py make BATON LEVEL    as root; writes LEVEL.tar.gz and LEVEL.txt.gz beside this script
+    store.py describe MOUNT      prints what LEVEL.txt.gz must hold
+
+The store is left as by a power cut in an outage. Shard 0 has an undelivered move to shard 1 and an
+undecided rename into shard 2, whose last changes are only in a deposit. Every shard has a log tail,
+and shard 3 a checkpoint with holds, a lock and an orphan.
+"""
+
+import fcntl
+import gzip
+import hashlib
+import json
+import os
+import signal
+import stat
+import struct
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+HERE = Path(__file__).parent
+# Owner rwx, user 1234 r-x, group r-x, mask r-x, others nothing.
+ACL = struct.pack("<I" + "HHi" * 5, 2, 1, 7, -1, 2, 5, 1234, 4, 5, -1, 16, 5, -1, 32, 0, -1)
+
+
+def describe(root: Path) -> Iterator[str]:
+    for path in sorted(root.rglob("*")):
+        it, name = path.lstat(), str(path.relative_to(root))
+        words: list[object] = [name, it.st_ino, oct(it.st_mode), it.st_uid, it.st_gid]
+        words += [it.st_nlink, it.st_rdev, it.st_size, it.st_blocks]
+        if name != "to":  # The outage changes its times.
+            words += [it.st_mtime_ns, it.st_ctime_ns]
+        if stat.S_ISLNK(it.st_mode):
+            words.append(path.readlink())
+        else:
+            words += [f"{key}={os.getxattr(path, key).hex()}" for key in sorted(os.listxattr(path))]
+        if stat.S_ISREG(it.st_mode):
+            words.append(hashlib.sha256(path.read_bytes()).hexdigest()[:12])
+        yield " ".join(map(str, words)) + "\n"
+
+
+def pattern(length: int) -> bytes:
+    return (bytes(range(251)) * (length // 251 + 1))[:length]
+
+
+def fill(at: Path, names: int) -> None:
+    (at / "large").mkdir(parents=True)
+    for number in range(names):
+        (at / f"large/frame.{number:04}.exr").write_text(str(number))
+    (at / "inline").write_bytes(pattern(100))
+    (at / "blocks").write_bytes(pattern((4 << 20) + 70_000))
+    with (at / "blocks").open("r+b") as file:
+        file.seek(100_000)
+        file.write(b"overwritten")
+    with (at / "sparse").open("wb") as file:
+        file.seek(5 << 20)
+        file.write(pattern(100_000))
+        file.truncate(9 << 20)
+    os.link(at / "inline", at / "large/link")
+    os.setxattr(at / "inline", "user.shot", b"010")
+    os.setxattr(at / "blocks", "system.posix_acl_access", ACL)
+    os.setxattr(at / "large", "system.posix_acl_default", ACL)
+    os.chown(at / "sparse", 1234, 5678)
+    (at / "symlink").symlink_to("large/link")
+    os.mkfifo(at / "fifo")
+    os.mknod(at / "device", stat.S_IFCHR | 0o600, os.makedev(1, 3))
+    at.joinpath(*"abcdefghijklmnopqrstuvwxyz").mkdir(parents=True)
+
+
+def wait_until(has_happened: Callable[[], object]) -> None:
+    deadline = time.monotonic() + 300
+    while not has_happened():
+        if time.monotonic() > deadline:
+            sys.exit("waited in vain")
+        time.sleep(0.02)
+
+
+def make(binary: str, level: str, top: Path) -> None:
+    root, store = top / "mnt/0", top / "store"
+    os.environ["BATON_CLUSTER"] = str(top)
+
+    def run(*command: str | Path) -> str:
+        return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+    def start(*command: str | Path) -> subprocess.Popen[bytes]:
+        return subprocess.Popen(command, stderr=subprocess.DEVNULL)
+
+    run(binary, "up", top, "--servers=4", "--mounts=1", "--witnesses=on", "--read-lease=4s")
+    blocked = [store / "log/1", store / "log/2"]
+    try:
+        run(binary, "balancer", "off")
+        for name in ["paged", "from", "to", "moving", "logged"]:
+            (root / name).mkdir()
+        run(binary, "pin", "/paged", "--to", "server-3")
+        run(binary, "move", "/to", "--to", "server-2")
+        # These stay open until the mount is dead.
+        held, _ = (os.open(root / "paged" / it, os.O_CREAT | os.O_RDWR) for it in ["held", "gone"])
+        fcntl.lockf(held, fcntl.LOCK_EX, 10)
+        (root / "paged/gone").unlink()
+        fill(root / "paged", 1500)
+        wait_until(lambda: any(store.glob("leaf/*")) and any(store.glob("snap/3/*")))
+        for name in ["logged", "moving"]:
+            fill(root / name, 3)
+        (root / "from/renamed").write_text("renamed")
+        os.link(root / "paged/inline", root / "logged/across")
+        run("sync", "-f", root)
+        expected = list(describe(root))
+
+        for folder in blocked:
+            run("mount", "--bind", "-o", "ro", folder, folder)
+        (root / "to/deposited").symlink_to("only a deposit has this")
+        it = (root / "to/deposited").lstat()
+        expected.append(
+            f"to/deposited {it.st_ino} 0o120777 0 0 1 0 {it.st_size} {it.st_blocks} "
+            f"{it.st_mtime_ns} {it.st_ctime_ns} only a deposit has this\n"
+        )
+        stuck = [
+            start(binary, "move", "/moving", "--to", "server-1"),
+            start("mv", root / "from/renamed", root / "to/renamed"),
+        ]
+        wait_until((store / "tail/2+").exists)
+        shard = json.loads(run(binary, "status", "--json"))["servers"][0]["shards"][0]
+        gauges = shard["gauges"]
+        assert gauges["moves_in_flight"] == gauges["transactions_in_flight"] == 1, gauges
+        for pid in sorted(top.glob("run/*.pid"), reverse=True):
+            os.kill(int(pid.read_text()), signal.SIGKILL)
+        for process in stuck:
+            process.kill()
+            process.wait()
+    finally:
+        subprocess.run(["umount", "-l", root, *blocked], check=False)
+    run("tar", "-C", top, "--sort=name", "-czf", HERE / f"{level}.tar.gz", "store", "cluster.json")
+    (HERE / f"{level}.txt.gz").write_bytes(gzip.compress("".join(expected).encode()))
+
+
+if __name__ == "__main__":
+    match sys.argv[1:]:
+        case ["make", binary, level]:
+            with tempfile.TemporaryDirectory() as scratch:
+                make(binary, level, Path(scratch))
+        case ["describe", mount]:
+            sys.stdout.writelines(describe(Path(mount)))
+        case _:
+            sys.exit(__doc__)
