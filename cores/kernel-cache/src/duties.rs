@@ -115,33 +115,26 @@ pub async fn pass_gate(
     }
 
     let (doubt, arrived) = (driver.with_ledger(|ledger| ledger.last_doubt()), driver.now());
-    let bars_until =
-        |ledger: &Ledger| ledger.gate(dir).map_or(Some(Tick(0)), |it| it.bars_until(doubt));
+    let is_barred = |ledger: &Ledger| ledger.gate(dir).is_some_and(|it| it.bars(doubt));
     let (mut pause, mut last_seen) = (FIRST_LOOK_AFTER, arrived);
-    loop {
-        let (barred, now) = (driver.with_ledger(|ledger| bars_until(ledger)), driver.now());
-        if let Some(until) = barred.filter(|until| *until <= now) {
-            if until > arrived {
-                driver.with_ledger(|ledger| ledger.jam(dir, now));
-            }
-            return Ok(());
-        }
+    while driver.with_ledger(|ledger| is_barred(ledger)) {
+        let now = driver.now();
         if pause > FIRST_LOOK_AFTER {
             // The lock's holder makes the same request, and to hold it back would be a deadlock.
             match driver.position(context.thread) {
                 Position::Elsewhere => return Ok(()),
                 Position::Walking | Position::Running => last_seen = now,
-                Position::Unknown
-                    if barred.is_some() || now - last_seen < UNKNOWN_THREAD_PATIENCE => {}
+                Position::Unknown if now - last_seen < UNKNOWN_THREAD_PATIENCE => {}
                 Position::Unknown => return Err(Refused),
             }
         }
-        if barred.is_none() && now - arrived > EXPIRE_AFTER {
+        if now - arrived > EXPIRE_AFTER {
             driver.start(Chore::Expire(dir));
         }
-        driver.wait(now + pause, |ledger| bars_until(ledger) == Some(Tick(0))).await;
+        driver.wait(now + pause, |ledger| !is_barred(ledger)).await;
         pause = LOOK_AT_LEAST_EVERY.min(pause * 2);
     }
+    Ok(())
 }
 
 /// `None` unless the lookup is an errand's. If that is to find a node, the kernel will ignore the
@@ -166,8 +159,7 @@ pub async fn make_way(driver: &impl Driver, parent: NodeId, found: &Found) {
     }
     let (dir, to) = (NodeId(found.entry.value.ino.0), (parent, found.name.clone()));
     let starts = driver.with_ledger(|ledger| {
-        let can_move =
-            ledger.places().has_moved(dir, parent) && ledger.may_move(dir, &to, driver.now());
+        let can_move = ledger.places().has_moved(dir, parent) && ledger.may_move(dir, &to);
         can_move.then(|| ledger.places().start_move(dir))
     });
     let Some(starts) = starts else { return };
@@ -196,7 +188,7 @@ pub async fn follow(
     let starts = driver.with_ledger(|ledger| {
         ledger.places().of(dir) == places
             && !ledger.is_being_renamed(dir)
-            && ledger.may_move(dir, &to, driver.now())
+            && ledger.may_move(dir, &to)
             && ledger.places().start_move(dir)
     });
     starts.then_some(())?;
@@ -229,18 +221,12 @@ pub async fn before_carrying(
     found: Leased<Option<NodeId>>,
 ) {
     let ((dir, name), believed) = change.source(from);
-    let Some((life, node)) = driver.with_ledger(|ledger| {
-        let gate = ledger.gate(*dir)?;
-        Some((gate.life(name), gate.last_node(name).flatten()))
-    }) else {
+    let Some(node) = driver.with_ledger(|ledger| ledger.gate(*dir)?.last_node(name)) else {
         return;
     };
     if believed.iter().any(|node| *node != found.value) {
         // Another mount has replaced the name. Walks that are past the gate would find the wrong inode.
-        if life.is_long {
-            driver.run(Errand::Expire { dir: *dir, name: name.clone(), node }).await;
-        }
-        driver.wait(life.short_until, |_| false).await;
+        driver.run(Errand::Expire { dir: *dir, name: name.clone(), node }).await;
     }
 }
 

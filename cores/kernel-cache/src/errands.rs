@@ -26,8 +26,8 @@ pub enum Errand {
     /// Rename it from one parent to the other, and be told that this is done. The name leads to `dir` in
     /// the first, and is absent from the second. Unlike a lookup, a rename waits for its locks.
     Carry { dir: NodeId, from: NodeId, to: NodeId, name: Name },
-    /// Rename it from the root into `to`, only for the sake of the locks, and be told that it is absent.
-    Pass { to: NodeId, name: Name },
+    /// Take its lock, and let go again.
+    Pass(NodeId),
 }
 
 #[derive(Default)]
@@ -87,7 +87,6 @@ impl Errands {
             Errand::Move { dir, parent, name } if (*parent, name) == asked => Some(Some(*dir)),
             Errand::Carry { dir, from, name, .. } if (*from, name) == asked => Some(Some(*dir)),
             Errand::Carry { to, name, .. } if (*to, name) == asked => Some(None),
-            Errand::Pass { name, .. } if name == asked.1 => Some(None),
             Errand::Expire { dir, name, node } if (*dir, name) == asked && is_locked => Some(*node),
             _ => None,
         };
@@ -102,7 +101,7 @@ impl Errands {
 
     /// Whether the thread's requests must wait for nothing, since others are waiting for it to get to a lock.
     pub fn passes(&self, thread: u32) -> bool {
-        self.0.get(&thread).is_some_and(|it| matches!(it.errand, Some(Errand::Pass { .. })))
+        self.0.get(&thread).is_some_and(|it| matches!(it.errand, Some(Errand::Pass(_))))
     }
 
     /// Whether the kernel has asked about the errand's name, and not just used what it had.

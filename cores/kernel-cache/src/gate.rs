@@ -5,9 +5,9 @@
 //!
 //! Dropping a name needs the directory's lock, and dropping attributes does not. So a name that is
 //! taken back first becomes **doubtful**, which shuts the gate: the directory's attributes are dropped
-//! and get no new timeout, and path walks wait until the name has been dropped too, or has timed out.
+//! and get no new timeout, and path walks wait until the name has been dropped too.
 
-use baton_protocol::{Name, Tick};
+use baton_protocol::Name;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::node_id::NodeId;
@@ -16,41 +16,19 @@ use crate::node_id::NodeId;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Doubt(pub(crate) u64);
 
-/// How long the kernel may go on using a name unless it gets a notice.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Life {
-    pub is_long: bool,
-    /// Any short timeout has run out by then.
-    pub short_until: Tick,
-}
-
-impl Life {
-    pub fn or(self, other: Life) -> Life {
-        Life {
-            is_long: self.is_long || other.is_long,
-            short_until: self.short_until.max(other.short_until),
-        }
-    }
-}
-
 /// A name, and the node that it leads to, if any.
 type Lead = (Name, Option<NodeId>);
-/// When a short name is gone, and the node that it leads to, if any.
-type Timed = (Tick, Option<NodeId>);
 
 /// Doubtful names that are dropped together. Even without any, the drop waits for the lock.
 #[derive(Default)]
 struct Batch {
     long: FxHashMap<Name, Option<NodeId>>,
-    short: FxHashMap<Name, Option<NodeId>>,
-    short_until: Tick,
     oldest: Doubt,
 }
 
 #[derive(Default)]
 pub struct Gate {
     long: FxHashMap<Name, Option<NodeId>>,
-    short: FxHashMap<Name, Timed>,
     /// One batch is dropped at a time, while the next gathers.
     dropping: Option<Batch>,
     waiting: Option<Batch>,
@@ -68,12 +46,6 @@ impl Gate {
         self.long.insert(name.clone(), node);
     }
 
-    pub fn promise_short(&mut self, name: &Name, (until, node): Timed) {
-        assert!(self.changing == 0, "a name was promised during a change");
-        let promised = self.short.entry(name.clone()).or_default();
-        *promised = (until.max(promised.0), node);
-    }
-
     pub fn has_long(&self, name: &Name) -> bool {
         self.long.contains_key(name)
     }
@@ -82,72 +54,48 @@ impl Gate {
         self.long.len()
     }
 
-    /// What is promised of the name, doubtful or not.
-    pub fn life(&self, name: &Name) -> Life {
-        self.batches().fold(self.trusted_life(name), |life, batch| {
-            let short_until = batch.short.get(name).map_or(Tick(0), |_| batch.short_until);
-            life.or(Life { is_long: batch.long.contains_key(name), short_until })
-        })
+    /// Whether the name is promised, doubtful or not.
+    pub fn has_a_timeout(&self, name: &Name) -> bool {
+        self.last_node(name).is_some()
     }
 
-    fn trusted_life(&self, name: &Name) -> Life {
-        let short_until = self.short.get(name).map_or(Tick(0), |promise| promise.0);
-        Life { is_long: self.has_long(name), short_until }
-    }
-
-    /// What the name has been promised to lead to, unless that promise is doubtful or has run out.
-    pub fn trusted_nodes(&self, name: &Name, now: Tick) -> impl Iterator<Item = Option<NodeId>> {
-        let timed = self.short.get(name).filter(|promise| promise.0 > now).map(|promise| promise.1);
-        self.long.get(name).copied().into_iter().chain(timed)
+    /// What the name has been promised to lead to, unless that promise is doubtful.
+    pub fn trusted_node(&self, name: &Name) -> Option<Option<NodeId>> {
+        self.long.get(name).copied()
     }
 
     pub fn doubtful_nodes(&self, name: &Name) -> impl Iterator<Item = Option<NodeId>> {
-        self.batches().flat_map(|it| [it.long.get(name), it.short.get(name)]).flatten().copied()
+        self.batches().filter_map(|it| it.long.get(name)).copied()
     }
 
-    /// What the name was last promised to lead to, if it is long, short or doubtful.
+    /// What the name was last promised to lead to, doubtful or not.
     pub fn last_node(&self, name: &Name) -> Option<Option<NodeId>> {
-        let short = || self.short.get(name).map(|promise| promise.1);
-        self.long.get(name).copied().or_else(short).or_else(|| self.doubtful_nodes(name).last())
+        self.trusted_node(name).or_else(|| self.doubtful_nodes(name).last())
     }
 
     /// Makes the name doubtful, if it is promised.
     pub fn doubt(&mut self, name: &Name, doubt: Doubt) {
-        self.doubt_as(name, self.trusted_life(name), None, doubt);
+        if self.has_long(name) {
+            self.doubt_as_promised(name, None, doubt);
+        }
     }
 
-    /// Makes the name doubtful as if it had been promised that life, which covers any that it has.
-    /// Unless it is promised, it is taken to lead to `node`.
-    pub fn doubt_as(&mut self, name: &Name, life: Life, node: Option<NodeId>, doubt: Doubt) {
-        if life == Life::default() {
-            return;
-        }
+    /// Makes the name doubtful. Unless it has been promised, it is taken to lead to `node`.
+    pub fn doubt_as_promised(&mut self, name: &Name, node: Option<NodeId>, doubt: Doubt) {
         let node = self.last_node(name).unwrap_or(node);
         self.long.remove(name);
-        self.short.remove(name);
-        let batch = self.shut(life.short_until, doubt);
-        batch.long.extend(life.is_long.then(|| (name.clone(), node)));
-        batch.short.extend((life.short_until > Tick(0)).then(|| (name.clone(), node)));
+        self.shut(doubt).long.insert(name.clone(), node);
     }
 
     pub fn doubt_long_names(&mut self, doubt: Doubt) {
         if !self.long.is_empty() {
             let names = std::mem::take(&mut self.long);
-            self.shut(Tick(0), doubt).long.extend(names);
+            self.shut(doubt).long.extend(names);
         }
     }
 
-    pub fn doubt_short_names(&mut self, doubt: Doubt) {
-        if let Some(until) = self.short.values().map(|promise| promise.0).max() {
-            let names = std::mem::take(&mut self.short);
-            self.shut(until, doubt).short.extend(names.into_iter().map(|(name, it)| (name, it.1)));
-        }
-    }
-
-    fn shut(&mut self, short_until: Tick, oldest: Doubt) -> &mut Batch {
-        let batch = self.waiting.get_or_insert_with(|| Batch { oldest, ..Batch::default() });
-        batch.short_until = batch.short_until.max(short_until);
-        batch
+    fn shut(&mut self, oldest: Doubt) -> &mut Batch {
+        self.waiting.get_or_insert_with(|| Batch { oldest, ..Batch::default() })
     }
 
     fn batches(&self) -> impl Iterator<Item = &Batch> {
@@ -158,13 +106,11 @@ impl Gate {
         self.batches().next().is_some()
     }
 
-    /// How long the names that were doubtful by `doubt` may still be used: `None` for as long as
-    /// they have not been dropped.
-    pub fn bars_until(&self, doubt: Doubt) -> Option<Tick> {
-        self.batches().filter(|batch| batch.oldest <= doubt).try_fold(Tick(0), |until, batch| {
-            let are_expired = batch.long.keys().all(|name| self.expired.contains(name));
-            are_expired.then_some(until.max(batch.short_until))
-        })
+    /// Whether the kernel may still use a name that was doubtful by `doubt`.
+    pub fn bars(&self, doubt: Doubt) -> bool {
+        let mut names =
+            self.batches().filter(|it| it.oldest <= doubt).flat_map(|it| it.long.keys());
+        names.any(|name| !self.expired.contains(name))
     }
 
     /// `None` if nothing is doubtful, or if another drop is under way.
@@ -174,7 +120,7 @@ impl Gate {
         }
         self.dropping = self.waiting.take();
         let batch = self.dropping.as_ref()?;
-        Some((batch.long.keys().chain(batch.short.keys()).cloned().collect(), batch.oldest))
+        Some((batch.long.keys().cloned().collect(), batch.oldest))
     }
 
     pub fn end_drop(&mut self, oldest: Doubt) {
@@ -187,23 +133,6 @@ impl Gate {
 
     pub fn begin_change(&mut self) {
         self.changing += 1;
-    }
-
-    /// The kernel has locked the directory for a change, so it has taken in every name that it was
-    /// given under that lock. The doubtful short ones are gone by `until`.
-    pub fn was_locked(&mut self, until: Tick) {
-        for batch in self.dropping.iter_mut().chain(&mut self.waiting) {
-            batch.short_until = batch.short_until.min(until);
-        }
-    }
-
-    /// The kernel may only now be taking in some short name.
-    pub fn prolong(&mut self, until: Tick) {
-        self.short.values_mut().for_each(|promise| promise.0 = promise.0.max(until));
-        let batches = self.dropping.iter_mut().chain(&mut self.waiting);
-        for batch in batches.filter(|batch| !batch.short.is_empty()) {
-            batch.short_until = batch.short_until.max(until);
-        }
     }
 
     /// A rename may be about to bring a long timeout to a name that has been expired.
@@ -234,22 +163,9 @@ impl Gate {
         }
     }
 
-    /// Strikes the names that have timed out. Returns whether any are left that will.
-    pub fn sweep(&mut self, now: Tick) -> bool {
-        self.short.retain(|_, promise| promise.0 >= now);
-        if self.short.is_empty() {
-            self.short.shrink_to_fit();
-        }
-        self.has_timeouts()
-    }
-
-    pub fn has_timeouts(&self) -> bool {
-        !self.short.is_empty()
-    }
-
     pub fn is_idle(&self) -> bool {
         let is_busy = self.is_shut() || self.is_changing() || self.is_expiring;
-        !is_busy && self.long.is_empty() && !self.has_timeouts()
+        !is_busy && self.long.is_empty()
     }
 
     pub fn check_invariants(&self) {

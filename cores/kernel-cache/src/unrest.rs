@@ -9,14 +9,11 @@ use baton_protocol::Tick;
 
 /// How long after a change we expect another.
 const UNSETTLED_FOR: Duration = Duration::from_secs(3);
-/// How long a directory gets no short names, once somebody has had to wait for one to time out.
-const JAMMED_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Unrest {
     ours_until: Tick,
     others_until: Tick,
-    jammed_until: Tick,
 }
 
 impl Unrest {
@@ -28,19 +25,11 @@ impl Unrest {
         self.others_until = now + UNSETTLED_FOR;
     }
 
-    pub fn jam(&mut self, now: Tick) {
-        self.jammed_until = now + JAMMED_FOR;
-    }
-
     pub fn is_ours_to_change(&self, now: Tick) -> bool {
         now < self.ours_until
     }
 
     pub fn is_others_to_change(&self, now: Tick) -> bool {
         now < self.others_until
-    }
-
-    pub fn is_jammed(&self, now: Tick) -> bool {
-        now < self.jammed_until
     }
 }

@@ -1,22 +1,17 @@
 //! Mounting and unmounting.
 //!
 //! Only a FUSE file system that sits on a block device can hear of `sync` and `syncfs`,
-//! so we mount on a loop device that holds no data. Where that is not allowed we make a plain
-//! FUSE mount, through `fusermount3` if we are not root, and tell the caller what is missing.
+//! so we mount on a loop device that holds no data.
 
 use std::ffi::CString;
-use std::io::{self, IoSliceMut};
-use std::mem::MaybeUninit;
+use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
-use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
 
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
+use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
 use rustix::io::Errno;
 use rustix::mount::{MountFlags, UnmountFlags};
-use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
 
 const READ_AHEAD_KIB: &str = "4096";
 
@@ -32,9 +27,7 @@ pub struct MountOptions {
     /// Let device nodes be opened.
     pub dev: bool,
     pub no_exec: bool,
-    /// Make a plain FUSE mount even where a loop device is to be had.
-    pub plain: bool,
-    /// Let files be mapped for writing even on a plain mount, where `syncfs` does not save their stores.
+    /// Let files be mapped for writing even where their stores are not safe.
     pub loose_mappings: bool,
     /// Goes into every file handle, so that one of another file system with the same node ids is stale.
     pub generation: u32,
@@ -48,7 +41,27 @@ pub enum MountError {
     NoDevice,
     #[error("cannot mount on {0}: {1}; name an existing directory")]
     Mountpoint(PathBuf, io::Error),
-    #[error("mounting is not allowed ({0}): run as root, or install the fuse3 package")]
+    #[error(
+        "a mount needs the machine's root, and this process {0}: mount as root, or in a privileged \
+         container, or mount on the host and bind that into the container"
+    )]
+    NotRoot(String),
+    #[error(
+        "/proc is not that of this pid namespace, so the mount could not see its callers: \
+         run `mount -t proc proc /proc`, or give `unshare` its `--mount-proc`"
+    )]
+    ForeignProc,
+    #[error(
+        "cannot read {0} ({1}), so the mount could not see its callers: it needs a kernel with \
+         CONFIG_STACKTRACE, kernel.yama.ptrace_scope below 3, and no security profile that forbids it"
+    )]
+    NoStacks(&'static str, io::Error),
+    #[error(
+        "cannot make a loop device ({0}), without which sync and syncfs would not reach the mount: \
+         run `modprobe loop`, or make the container privileged"
+    )]
+    NoLoopDevice(io::Error),
+    #[error("Linux has refused the mount ({0}): see `dmesg`, and the rules of any security module")]
     Refused(String),
     #[error(
         "this kernel lacks FUSE features ({0:#x}) without which reads and writes could be wrong: \
@@ -59,31 +72,13 @@ pub enum MountError {
     Handshake(Errno),
 }
 
-/// Returns our end of the connection, and whether the mount sits on the loop device.
-pub(crate) fn attach(
-    mountpoint: &Path,
-    loop_device: Option<&Path>,
-    options: &MountOptions,
-) -> Result<(OwnedFd, bool), MountError> {
-    let device = match rustix::fs::open("/dev/fuse", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())
-    {
-        Ok(device) => device,
-        Err(Errno::NOENT | Errno::NODEV) => return Err(MountError::NoDevice),
-        Err(error) => return Err(MountError::Refused(format!("/dev/fuse: {error}"))),
-    };
-    if let Some(source) = loop_device {
-        match mount(&device, "fuseblk", source, mountpoint, options) {
-            Ok(()) => return Ok((device, true)),
-            Err(error) => tracing::info!("cannot mount on a loop device: {error}"),
-        }
-    }
-    let device = match mount(&device, "fuse", Path::new(options.name), mountpoint, options) {
-        Ok(()) => device,
-        Err(Errno::PERM) => mount_through_fusermount(mountpoint, options)
-            .map_err(|error| MountError::Refused(format!("fusermount3: {error}")))?,
-        Err(error) => return Err(MountError::Refused(error.to_string())),
-    };
-    Ok((device, false))
+/// Opens what will be our end of a connection.
+pub(crate) fn open_device() -> Result<OwnedFd, MountError> {
+    let flags = OFlags::RDWR | OFlags::CLOEXEC;
+    rustix::fs::open("/dev/fuse", flags, Mode::empty()).map_err(|error| match error {
+        Errno::NOENT | Errno::NODEV => MountError::NoDevice,
+        error => MountError::Refused(format!("/dev/fuse: {error}")),
+    })
 }
 
 /// Clears away a mount whose daemon has died, so that starting again simply works.
@@ -108,10 +103,9 @@ pub fn resolve_mountpoint(given: &Path) -> Result<PathBuf, MountError> {
     resolve().map_err(|error| MountError::Mountpoint(given.into(), error))
 }
 
-fn mount(
+pub(crate) fn mount(
     device: &OwnedFd,
-    kind: &str,
-    source: &Path,
+    loop_device: &Path,
     mountpoint: &Path,
     options: &MountOptions,
 ) -> Result<(), Errno> {
@@ -121,51 +115,24 @@ fn mount(
     flags.set(MountFlags::NODEV, !options.dev);
     flags.set(MountFlags::NOEXEC, options.no_exec);
     let data = format!(
-        "fd={},rootmode=40000,user_id={},group_id={},allow_other,default_permissions{}",
+        "fd={},rootmode=40000,user_id={},group_id={},allow_other,default_permissions,blksize=4096",
         device.as_raw_fd(),
         rustix::process::getuid().as_raw(),
         rustix::process::getgid().as_raw(),
-        if kind == "fuseblk" { ",blksize=4096" } else { "" },
     );
     let data = CString::new(data).map_err(|_| Errno::INVAL)?;
-    rustix::mount::mount(source, mountpoint, format!("{kind}.{}", options.name), flags, &*data)
-}
-
-/// The setuid helper mounts, and passes the device back over a socket.
-fn mount_through_fusermount(mountpoint: &Path, options: &MountOptions) -> io::Result<OwnedFd> {
-    let mut list = format!("default_permissions,noatime,fsname={0},subtype={0}", options.name);
-    list += if options.read_only { ",ro" } else { "" };
-    list += if options.no_exec { ",noexec" } else { "" };
-    let (ours, theirs) = UnixStream::pair()?;
-    run(Command::new("fusermount3")
-        .args(["-o", &list, "--"])
-        .arg(mountpoint)
-        .env("_FUSE_COMMFD", "0")
-        .stdin(Stdio::from(OwnedFd::from(theirs))))?;
-
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-    let mut control = RecvAncillaryBuffer::new(&mut space);
-    let (byte, flags) = (&mut [0], RecvFlags::CMSG_CLOEXEC);
-    rustix::net::recvmsg(&ours, &mut [IoSliceMut::new(byte)], &mut control, flags)?;
-    let device = control.drain().find_map(|message| match message {
-        RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next(),
-        _ => None,
-    });
-    device.ok_or_else(|| io::Error::other("it passed no descriptor back"))
-}
-
-fn run(command: &mut Command) -> io::Result<()> {
-    let output = command.output()?;
-    let complaint = String::from_utf8_lossy(&output.stderr);
-    if output.status.success() { Ok(()) } else { Err(io::Error::other(complaint.trim())) }
+    rustix::mount::mount(
+        loop_device,
+        mountpoint,
+        format!("fuseblk.{}", options.name),
+        flags,
+        &*data,
+    )
 }
 
 /// Takes the mount out of the namespace at once. It ends when its last open file is closed.
 pub fn unmount(mountpoint: &Path) -> io::Result<()> {
-    match rustix::mount::unmount(mountpoint, UnmountFlags::DETACH) {
-        Err(Errno::PERM) => run(Command::new("fusermount3").args(["-uz", "--"]).arg(mountpoint)),
-        result => Ok(result?),
-    }
+    Ok(rustix::mount::unmount(mountpoint, UnmountFlags::DETACH)?)
 }
 
 /// The major and minor number of a file system. An empty path means `dir` itself.
@@ -177,10 +144,8 @@ pub(crate) fn device_of(dir: impl AsFd, path: impl rustix::path::Arg) -> Result<
 }
 
 /// The handshake cannot set this. The mount works without it.
-pub(crate) fn raise_read_ahead(mountpoint: &Path) {
-    let Ok((major, minor)) = device_of(CWD, mountpoint) else { return };
-    let suffix = if major == 0 { "" } else { "-fuseblk" };
-    let read_ahead = format!("/sys/class/bdi/{major}:{minor}{suffix}/read_ahead_kb");
+pub(crate) fn raise_read_ahead((major, minor): (u32, u32)) {
+    let read_ahead = format!("/sys/class/bdi/{major}:{minor}-fuseblk/read_ahead_kb");
     if let Err(error) = std::fs::write(read_ahead, READ_AHEAD_KIB) {
         tracing::debug!(%error, "read-ahead stays at the kernel's default");
     }

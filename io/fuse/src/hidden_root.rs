@@ -6,11 +6,13 @@
 //! child is attached at the mount point. The hidden directory is mounted just for a moment, in a mount
 //! namespace of our own, so no other process ever sees it.
 //!
-//! Nobody ever locks that directory, which makes it a [`SideDoor`] to the kernel's inodes too.
+//! That directory can be mounted again at any time, which makes it a [`SideDoor`] to the file system.
 
 use std::collections::BTreeSet;
-use std::os::fd::{AsRawFd, OwnedFd};
-use std::path::{Path, PathBuf};
+use std::ffi::CString;
+use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
@@ -23,12 +25,15 @@ use rustix::mount::{
 
 use crate::request::{Header, opcode};
 use crate::wire::Fields;
-use crate::{Attr, Entry, Kernel, NodeId, Operation, Reply, Request, Visited, sys};
+use crate::{
+    Attr, Entry, HandleId, Kernel, NodeId, Opened, Operation, Reply, Request, Visited, sys,
+};
 
 /// The name of the real root in the hidden directory. `/proc/self/mountinfo` shows it.
 pub const ROOT_NAME: &str = ".mount-root";
 /// The kernel's number for the real root. No file system may use it for another inode.
 pub(crate) const REAL_ROOT: NodeId = NodeId(u64::MAX - 1);
+const FOR_EVER: Duration = Duration::from_secs(u32::MAX as u64);
 
 /// Translates a number that the kernel has sent.
 pub(crate) fn from_kernel(number: u64) -> NodeId {
@@ -74,28 +79,24 @@ pub(crate) fn attach(real_root: &OwnedFd, mountpoint: &Path) -> Result<(), Errno
     rustix::mount::move_mount(real_root, "", CWD, mountpoint, flags)
 }
 
-/// The kernel may not keep these.
-fn placeholder() -> Attr {
-    Attr { ino: 1, mode: libc::S_IFDIR | 0o755, nlink: 2, ..Attr::default() }
-}
-
-/// The kernel goes by these until it takes in the true ones, so they let only our own user in.
-fn made_up_root() -> Attr {
-    let (uid, gid) = (rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw());
-    Attr { mode: libc::S_IFDIR | 0o700, uid, gid, ..placeholder() }
+/// Those of the hidden directory, and of the real root until the kernel has taken in the true ones.
+/// They let only root in.
+fn made_up() -> Attr {
+    Attr { ino: 1, mode: libc::S_IFDIR | 0o700, nlink: 2, ..Attr::default() }
 }
 
 fn answer_walk(kernel: &Kernel, request: &[u8]) {
     let Ok(header) = Header::decode(&mut Fields(request)) else { return };
     let reply = Reply::new(kernel.clone(), header.id, header.takes_a_reply());
-    let attr = made_up_root();
+    let attr = made_up();
     match header.opcode {
         opcode::LOOKUP => reply.entry(&Entry {
             node: REAL_ROOT,
             attr,
-            name_timeout: Duration::from_secs(u32::MAX.into()),
+            name_timeout: FOR_EVER,
             attr_timeout: Duration::ZERO,
         }),
+        opcode::GETATTR if header.node == NodeId::ROOT => reply.attr(&attr, FOR_EVER),
         opcode::GETATTR => reply.attr(&attr, Duration::ZERO),
         // A security module may ask for a label.
         opcode::GETXATTR => reply.error(Errno::NODATA),
@@ -103,31 +104,38 @@ fn answer_walk(kernel: &Kernel, request: &[u8]) {
     }
 }
 
-/// Reaches regular files without the privilege that file handles take, as in a user namespace, and
-/// when the mount is attached nowhere. In
-/// the hidden directory, each has its node id and any suffix for a name. Unlike a handle, that name is
-/// looked up each time, and so gives the kernel new attributes.
+/// The way to the file system that needs no path, for when its mount is detached, covered or moved.
 #[derive(Clone)]
-pub struct SideDoor(Kernel, Option<PathBuf>);
+pub struct SideDoor {
+    kernel: Kernel,
+    loop_device: CString,
+}
 
 impl SideDoor {
-    /// `None` if there is no hidden directory, or it cannot be mounted again. Sends no request.
-    pub(crate) fn new(kernel: Kernel, loop_device: Option<PathBuf>) -> Option<SideDoor> {
-        let opens = |door: &SideDoor| door.0.root == REAL_ROOT && door.open().is_ok();
-        let on_the_device = loop_device.map(|path| SideDoor(kernel.clone(), Some(path)));
-        on_the_device.into_iter().chain([SideDoor(kernel, None)]).find(opens)
+    pub(crate) fn new(kernel: Kernel, loop_device: &Path) -> Result<SideDoor, Errno> {
+        let loop_device =
+            CString::new(loop_device.as_os_str().as_bytes()).map_err(|_| Errno::INVAL)?;
+        let door = SideDoor { kernel, loop_device };
+        door.open().map(|_| door)
     }
 
-    /// Given the device of a connection that is in use, Linux mounts the same file system again. We
-    /// attach that nowhere, and do not keep it, since it would outlast an unmount.
-    fn open(&self) -> Result<OwnedFd, Errno> {
-        let kind = if self.1.is_some() { "fuseblk" } else { "fuse" };
-        let context = rustix::mount::fsopen(kind, FsOpenFlags::FSOPEN_CLOEXEC)?;
-        // Without the other options of a mount, Linux can find the file system but not make a new one.
-        if let Some(loop_device) = &self.1 {
-            rustix::mount::fsconfig_set_string(&context, "source", loop_device)?;
+    /// Returns a new mount of the hidden directory that is attached nowhere, as an `O_PATH` descriptor. It
+    /// must not be kept, since it would outlast an unmount. This sends no request, uses no other
+    /// descriptor and does not allocate.
+    pub fn open(&self) -> Result<OwnedFd, Errno> {
+        // Linux finds a file system only if it is asked for as read-only exactly when it is so now.
+        let mount = self.mount(false).or_else(|_| self.mount(true))?;
+        // Until then the device is ours. Afterwards it may be another mount's.
+        if self.kernel.is_unmounted() { Err(Errno::NODEV) } else { Ok(mount) }
+    }
+
+    /// Without the other options of a mount, Linux can find the file system but not make a new one.
+    fn mount(&self, read_only: bool) -> Result<OwnedFd, Errno> {
+        let context = rustix::mount::fsopen(c"fuseblk", FsOpenFlags::FSOPEN_CLOEXEC)?;
+        rustix::mount::fsconfig_set_string(&context, c"source", &*self.loop_device)?;
+        if read_only {
+            rustix::mount::fsconfig_set_flag(&context, c"ro")?;
         }
-        rustix::mount::fsconfig_set_string(&context, "fd", self.0.device.as_raw_fd().to_string())?;
         rustix::mount::fsconfig_create(&context)?;
         rustix::mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())
     }
@@ -154,8 +162,15 @@ fn node_named(name: &[u8]) -> Option<NodeId> {
 /// the lookup that a file handle would have caused. Others get here only by a forged handle.
 pub(crate) fn answer(request: Request, reply: Reply) -> Option<(Request, Reply)> {
     match &request.operation {
+        Operation::GetAttr { .. } => reply.attr(&made_up(), FOR_EVER),
+        Operation::ReleaseDir { .. } => reply.done(),
         _ if !request.caller.is_the_mount() => reply.error(Errno::STALE),
-        Operation::GetAttr { .. } => reply.attr(&placeholder(), Duration::ZERO),
+        Operation::OpenDir => reply.opened(&Opened {
+            handle: HandleId(0),
+            direct: false,
+            keep_pages: false,
+            flush_on_close: false,
+        }),
         Operation::Lookup { name } => match node_named(name) {
             Some(node) => {
                 let operation = Operation::Lookup { name: ".".into() };

@@ -1,37 +1,26 @@
 //! Calls that we make on our own mount, to learn or change what no notice can.
 //!
 //! Each sends us requests, so it must not run on a thread that answers them. We reach an inode by
-//! its file handle, which takes the privilege of root, and hold nothing open between calls, which
-//! would keep the mount busy.
+//! its file handle, and hold nothing open between calls, which would keep the mount busy.
 
-use std::ffi::OsString;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, RawDir, SeekFrom, StatxFlags, statx};
+use rustix::fs::{AtFlags, Mode, OFlags, RawDir, SeekFrom, StatxFlags, statx};
 use rustix::io::Errno;
 
 use crate::attach::device_of;
 use crate::kernel::{Generation, Kernel};
-use crate::{NodeId, Timespec, hidden_root, sys};
+use crate::{NodeId, SideDoor, Timespec, hidden_root, sys};
 
 /// An extended attribute that no file has, and that [`Visited::pass_lock`] asks to remove.
 pub(crate) const LOCK_XATTR: &str = "system.fuse_lock";
-/// Another, which is empty for the mount itself. Linux checks no permission for either.
-pub(crate) const SELF_XATTR: &str = "system.fuse_self";
-
-/// Whether the mount at this path can tell this thread for its own. It cannot if a program in another pid
-/// namespace has mounted for it.
-pub fn knows_its_own_calls(mountpoint: &Path) -> bool {
-    rustix::fs::getxattr(mountpoint, SELF_XATTR, &mut [0u8; 0]).is_ok()
-}
 
 #[derive(Clone)]
 pub struct InodeProbe {
     mountpoint: PathBuf,
     device: (u32, u32),
-    root: NodeId,
+    side_door: SideDoor,
     generation: Generation,
 }
 
@@ -39,26 +28,18 @@ pub struct InodeProbe {
 pub struct Visited(pub(crate) OwnedFd);
 
 impl InodeProbe {
-    /// `None` without the privilege. Sends no request.
-    pub(crate) fn new(mountpoint: &Path, kernel: &Kernel) -> Option<InodeProbe> {
-        let anywhere = rustix::fs::open("/proc", OFlags::CLOEXEC, Mode::empty()).ok()?;
-        if matches!(
-            sys::open_node(&anywhere, (0, 0), OFlags::PATH),
-            Err(Errno::PERM | Errno::NOSYS)
-        ) {
-            return None;
-        }
-        Some(InodeProbe {
-            mountpoint: std::path::absolute(mountpoint).ok()?,
-            device: device_of(CWD, mountpoint).ok()?,
-            root: kernel.root,
-            generation: kernel.generation,
-        })
+    pub(crate) fn new(
+        (mountpoint, device): (PathBuf, (u32, u32)),
+        side_door: SideDoor,
+        kernel: &Kernel,
+    ) -> InodeProbe {
+        InodeProbe { mountpoint, device, side_door, generation: kernel.generation }
     }
 
-    /// Fails if the mount is nowhere in our mount namespace. The kernel expires the name of what is visited.
+    /// The kernel expires the name of what is visited.
     pub fn visit(&self, node: NodeId) -> Result<Visited, Errno> {
-        let handle = (hidden_root::for_kernel(node, self.root), self.generation.of(node));
+        let handle =
+            (hidden_root::for_kernel(node, hidden_root::REAL_ROOT), self.generation.of(node));
         sys::open_node(&self.open_root()?, handle, OFlags::PATH).map(Visited)
     }
 
@@ -67,43 +48,24 @@ impl InodeProbe {
         Visited::directory(dir, self.device, path)
     }
 
-    /// Any mount of the file system will do. The first may have been moved, or outlived by a bind mount.
+    /// The kernel passes on every `statfs`, so this returns once a request has gone through its queue.
+    pub fn send_a_request(&self) -> Result<(), Errno> {
+        rustix::fs::fstatfs(self.side_door.open()?).map(drop)
+    }
+
+    /// Any directory of the file system will do. The side door is the slower way to one.
     pub(crate) fn open_root(&self) -> Result<OwnedFd, Errno> {
-        self.open_mount(&self.mountpoint).or_else(|error| {
-            let mounts = std::fs::read("/proc/self/mountinfo").unwrap_or_default();
-            mountpoints(&mounts, self.device).find_map(|at| self.open_mount(&at).ok()).ok_or(error)
-        })
+        // What is there may be another file system, which an `open` would have to wait for.
+        let is_ours = |it: &OwnedFd| device_of(it, "") == Ok(self.device);
+        let there =
+            rustix::fs::open(&self.mountpoint, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
+        let root = there.ok().filter(is_ours).map_or_else(|| self.side_door.open(), Ok)?;
+        Visited(root).open_directory()
     }
-
-    fn open_mount(&self, at: &Path) -> Result<OwnedFd, Errno> {
-        let root = rustix::fs::open(at, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
-        if device_of(&root, "")? != self.device {
-            return Err(Errno::XDEV);
-        }
-        Ok(root)
-    }
-}
-
-/// Where a device is mounted, by the lines of `mountinfo`.
-fn mountpoints(mounts: &[u8], (major, minor): (u32, u32)) -> impl Iterator<Item = PathBuf> {
-    let device = format!("{major}:{minor}");
-    mounts.split(|&byte| byte == b'\n').filter_map(move |line| {
-        let mut fields = line.split(|&byte| byte == b' ');
-        fields.nth(2).filter(|it| *it == device.as_bytes())?;
-        // A backslash and three octal digits stand for a byte.
-        let mut pieces = fields.nth(1)?.split(|&byte| byte == b'\\');
-        let mut path = pieces.next()?.to_vec();
-        for piece in pieces {
-            let (digits, rest) = piece.split_at_checked(3)?;
-            path.push(u8::from_str_radix(str::from_utf8(digits).ok()?, 8).ok()?);
-            path.extend(rest);
-        }
-        Some(OsString::from_vec(path).into())
-    })
 }
 
 impl Visited {
-    /// Fails unless the path leads to this directory of that device. It takes no privilege.
+    /// Fails unless the path leads to this directory of that device.
     pub fn directory(dir: NodeId, device: (u32, u32), path: &Path) -> Result<Visited, Errno> {
         Visited::at(path, OFlags::DIRECTORY, (device, dir.0))
     }

@@ -23,6 +23,7 @@ mod own_file;
 mod queue;
 mod reply;
 mod request;
+mod requirements;
 mod sentinel;
 mod session;
 mod sys;
@@ -36,7 +37,7 @@ pub use attach::{MountError, MountOptions, node_at, resolve_mountpoint, unmount}
 pub use baton_kernel_cache::NodeId;
 pub use deputy::{Deputy, Post};
 pub use hidden_root::{ROOT_NAME, SideDoor};
-pub use inode_probe::{InodeProbe, Visited, knows_its_own_calls};
+pub use inode_probe::{InodeProbe, Visited};
 pub use kernel::{ALL_PAGES, Kernel, Notice};
 pub use last_fetches::{Fetch, Fetches};
 pub use offers::{Offers, Raising};
@@ -45,6 +46,7 @@ pub use reply::{Attr, Entry, Listing, Opened, Reply, Space};
 pub use request::{
     Caller, Lock, LockKind, LockRequest, Operation, Request, SetAttr, SetTime, WriteSource,
 };
+pub use requirements::check_requirements;
 pub use rustix::io::Errno;
 pub use rustix::param::page_size;
 pub use session::{REQUEST_COUNT_XATTR, Session};

@@ -1,5 +1,6 @@
 //! One mount: how it starts, and the loop that reads requests.
 
+use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
@@ -10,14 +11,14 @@ use rustix::io::Errno;
 use crate::attach::{self, MountError, MountOptions};
 use crate::deputy::Table;
 use crate::handshake::{BUFFER, shake_hands};
-use crate::inode_probe::{LOCK_XATTR, SELF_XATTR};
+use crate::inode_probe::LOCK_XATTR;
 use crate::loop_device::LoopDevice;
 use crate::request::{Header, OWN_FILE, opcode};
 use crate::sentinel::Sentinel;
 use crate::wire::Fields;
 use crate::{
     Abilities, Caller, Deputy, InodeProbe, Kernel, NodeId, Notice, Operation, Queue, Reply,
-    Request, SideDoor, WriteBacks, abilities, hidden_root, watchdog,
+    Request, SideDoor, WriteBacks, check_requirements, hidden_root, watchdog,
 };
 
 /// There is work for two after this many requests without a pause, or with a read this long.
@@ -32,15 +33,14 @@ pub struct Session {
     abilities: Abilities,
     /// Only where the kernel sends no request for a sync.
     sentinel: Option<Arc<Sentinel>>,
-    /// There too, and wherever we cannot tell, for want of a loop device.
+    /// There too.
     write_backs: Option<Arc<WriteBacks>>,
-    inode_probe: Option<InodeProbe>,
-    /// For want of an inode probe, or when that fails.
-    side_door: Option<SideDoor>,
+    inode_probe: InodeProbe,
+    side_door: SideDoor,
     /// What the watchdog and the deputy know of the files.
-    table: Option<Table>,
+    table: Table,
     queue: Arc<Queue>,
-    device: Option<(u32, u32)>,
+    device: (u32, u32),
     requests: AtomicU64,
     /// Held by the one thread that waits for the next request.
     watch: Mutex<()>,
@@ -49,42 +49,41 @@ pub struct Session {
 impl Session {
     /// Mounts and shakes hands. Applications wait until some thread calls [`Session::serve`].
     pub fn mount(mountpoint: &Path, options: &MountOptions) -> Result<Session, MountError> {
-        attach::prepare_mountpoint(mountpoint)
+        check_requirements()?;
+        let mountpoint = &attach::prepare_mountpoint(mountpoint)
+            .and_then(|()| std::path::absolute(mountpoint))
             .map_err(|error| MountError::Mountpoint(mountpoint.into(), error))?;
-        let loop_device = (!options.plain).then(LoopDevice::new);
-        let source = loop_device.iter().flatten().next().map(|it| it.path.as_path());
-        let connect = |root| connect(mountpoint, source, options, root);
-        let (kernel, offered) =
-            with_hidden_root(mountpoint, connect).unwrap_or_else(|| connect(NodeId::ROOT))?;
-        let loop_device = loop_device.and_then(|made| {
-            made.inspect_err(|error| tracing::info!("cannot make a loop device: {error}")).ok()
-        });
-        attach::raise_read_ahead(mountpoint);
-        let inode_probe = InodeProbe::new(mountpoint, &kernel);
-        let side_door =
-            SideDoor::new(kernel.clone(), loop_device.as_ref().map(|it| it.path.clone()));
-        let table = watchdog::start(&kernel, mountpoint).ok();
-        let abilities = Abilities {
-            shortens_files: inode_probe.is_some() || side_door.is_some(),
-            prunes: kernel.notify(Notice::Prune(&[])),
-            probes_inodes: inode_probe.is_some(),
-            sees_callers: abilities::proc_is_of_our_pid_namespace(),
-            numbers_every_caller: abilities::is_in_the_first_pid_namespace(),
-            aborts_when_killed: table.is_some(),
-            ..offered
+        let connection = attach::open_device()?;
+        let loop_device = LoopDevice::new().map_err(MountError::NoLoopDevice)?;
+        let (kernel, offered) = connect(connection, &loop_device.path, mountpoint, options)?;
+        let equip = || -> std::io::Result<_> {
+            let device = attach::device_of(rustix::fs::CWD, mountpoint)?;
+            let side_door = SideDoor::new(kernel.clone(), &loop_device.path)?;
+            Ok((device, side_door, watchdog::start(&kernel, mountpoint)?))
         };
-        let write_backs = WriteBacks::new(kernel.clone());
-        let sentinel = loop_device.filter(|_| abilities.hears_syncs).and_then(|it| {
-            let (kernel, probe) = (kernel.clone(), inode_probe.clone());
-            Some(Sentinel::post(it.file, it.trigger?, kernel, probe, write_backs.clone()))
-        });
-        let write_backs = (sentinel.is_some() || !abilities.hears_syncs).then_some(write_backs);
-        // These are the old kernels, and those that we cannot tell from them.
-        write_backs.iter().for_each(|_| kernel.use_couriers());
+        let (device, side_door, table) = match equip() {
+            Ok(equipment) => equipment,
+            Err(error) => {
+                // The connection must end first, or the unmount would wait for its answers.
+                drop(kernel);
+                let _ = attach::unmount(mountpoint);
+                return Err(MountError::Refused(error.to_string()));
+            }
+        };
+        attach::raise_read_ahead(device);
+        let inode_probe = InodeProbe::new((mountpoint.clone(), device), side_door.clone(), &kernel);
+        let abilities = Abilities { prunes: kernel.notify(Notice::Prune(&[])), ..offered };
+        let write_backs = loop_device.trigger.as_ref().map(|_| WriteBacks::new(kernel.clone()));
+        let sentinel =
+            loop_device.trigger.zip(write_backs.clone()).map(|(trigger, write_backs)| {
+                kernel.use_couriers();
+                let (kernel, probe) = (kernel.clone(), inode_probe.clone());
+                Sentinel::post(loop_device.file, trigger, kernel, probe, write_backs)
+            });
         let (requests, watch) = Default::default();
         Ok(Session {
             queue: Queue::new(kernel.clone()),
-            device: attach::device_of(rustix::fs::CWD, mountpoint).ok(),
+            device,
             kernel,
             abilities,
             sentinel,
@@ -101,9 +100,9 @@ impl Session {
         self.kernel.clone()
     }
 
-    /// Starts a process, so it is called once, and early. `None` unless the connection is aborted when we die.
+    /// Starts a process, so it is called once, and early.
     pub fn start_deputy(&self) -> Option<Deputy> {
-        Deputy::start(&self.kernel, self.table?).ok()
+        Deputy::start(&self.kernel, self.table).ok()
     }
 
     pub fn queue(&self) -> Arc<Queue> {
@@ -111,7 +110,7 @@ impl Session {
     }
 
     /// The number that `stat` gives for the mount's files.
-    pub fn device(&self) -> Option<(u32, u32)> {
+    pub fn device(&self) -> (u32, u32) {
         self.device
     }
 
@@ -120,15 +119,15 @@ impl Session {
     pub fn unmount(&self, mountpoint: &Path) -> std::io::Result<()> {
         let device = attach::device_of(rustix::fs::CWD, mountpoint).ok();
         // Once the connection has ended, another mount may have got our number.
-        let is_ours = device.is_some() && device == self.device && !self.kernel.has_ended();
+        let is_ours = device == Some(self.device) && !self.kernel.has_ended();
         if is_ours { attach::unmount(mountpoint) } else { Ok(()) }
     }
 
-    pub fn inode_probe(&self) -> Option<InodeProbe> {
+    pub fn inode_probe(&self) -> InodeProbe {
         self.inode_probe.clone()
     }
 
-    pub fn side_door(&self) -> Option<SideDoor> {
+    pub fn side_door(&self) -> SideDoor {
         self.side_door.clone()
     }
 
@@ -194,7 +193,7 @@ impl Session {
             let mut header = Header::decode(&mut fields)?;
             let mut reply = Reply::new(self.kernel(), header.id, header.takes_a_reply());
             let requests = self.requests.fetch_add(1, Ordering::Relaxed);
-            let is_hidden = header.node == NodeId::ROOT && self.kernel.root != NodeId::ROOT;
+            let is_hidden = header.node == NodeId::ROOT;
             header.node = hidden_root::from_kernel(header.node.0);
             let operation = Operation::decode(&header, &mut fields);
             if header.opcode == opcode::DESTROY {
@@ -212,7 +211,9 @@ impl Session {
                 watch = None;
             }
             match operation {
-                Ok(operation) if is_hidden && header.opcode != opcode::SYNCFS => {
+                Ok(operation)
+                    if is_hidden && !matches!(operation, Operation::SyncFs | Operation::StatFs) =>
+                {
                     let request = Request { node: header.node, caller: header.caller, operation };
                     if let Some((request, reply)) = hidden_root::answer(request, reply) {
                         handler(request, reply, stamp);
@@ -228,12 +229,6 @@ impl Session {
                     if header.node == NodeId::ROOT && name == REQUEST_COUNT_XATTR =>
                 {
                     reply_with_count(reply, requests, size);
-                }
-                Ok(Operation::GetXattr { name, size: 0 }) if name == SELF_XATTR => {
-                    match header.caller.is_the_mount() {
-                        true => reply.count(0),
-                        false => reply.error(Errno::NODATA),
-                    }
                 }
                 Ok(Operation::RemoveXattr { name }) if name == LOCK_XATTR => {
                     reply.error(Errno::NODATA);
@@ -257,47 +252,28 @@ impl Session {
     }
 }
 
-type Connection = (Kernel, Abilities);
-
-/// Returns `None` without the privilege to make a mount namespace.
-fn with_hidden_root(
-    mountpoint: &Path,
-    connect: impl Fn(NodeId) -> Result<Connection, MountError> + Sync,
-) -> Option<Result<Connection, MountError>> {
-    let refused = |error| MountError::Refused(format!("cannot attach the root: {error}"));
-    let connect = || {
-        let connection = connect(hidden_root::REAL_ROOT)?;
-        let root = hidden_root::detach_real_root(&connection.0, mountpoint, &mut vec![0; BUFFER]);
-        Ok((connection, root.map_err(refused)?))
-    };
-    let in_private = || hidden_root::enter_private_namespace().is_ok().then(connect);
-    let connected = std::thread::scope(|scope| scope.spawn(in_private).join());
-    Some(connected.expect("mounting does not panic")?.and_then(|(connection, root)| {
-        // On failure the connection must end first, or dropping `root` would wait for its answers.
-        let attached = hidden_root::attach(&root, mountpoint).map(|()| connection);
-        attached.map_err(refused)
-    }))
-}
-
+/// Mounts the hidden directory where no other process sees it, shakes hands, and attaches the real root.
 fn connect(
+    device: OwnedFd,
+    loop_device: &Path,
     mountpoint: &Path,
-    loop_device: Option<&Path>,
     options: &MountOptions,
-    root: NodeId,
-) -> Result<Connection, MountError> {
-    let (device, hears_syncs) = attach::attach(mountpoint, loop_device, options)?;
-    let kernel = Kernel::new(device, root, crate::kernel::Generation(options.generation));
-    let offered =
-        match shake_hands(&kernel, !hears_syncs && !options.loose_mappings && !options.read_only) {
-            Ok(offered) => offered,
-            Err(error) => {
-                drop(kernel);
-                let _ = attach::unmount(mountpoint);
-                return Err(error);
-            }
-        };
-    rustix::io::ioctl_fionbio(&kernel.device, true).map_err(MountError::Handshake)?;
-    Ok((kernel, Abilities { hears_syncs, ..offered }))
+) -> Result<(Kernel, Abilities), MountError> {
+    let refused = |error: Errno| MountError::Refused(error.to_string());
+    let in_private = || {
+        hidden_root::enter_private_namespace().map_err(refused)?;
+        attach::mount(&device, loop_device, mountpoint, options).map_err(refused)?;
+        let generation = crate::kernel::Generation(options.generation);
+        let kernel = Kernel::new(device, hidden_root::REAL_ROOT, generation);
+        let offered = shake_hands(&kernel, false)?;
+        rustix::io::ioctl_fionbio(&kernel.device, true).map_err(MountError::Handshake)?;
+        let root = hidden_root::detach_real_root(&kernel, mountpoint, &mut vec![0; BUFFER]);
+        Ok::<_, MountError>((root.map_err(refused)?, (kernel, offered)))
+    };
+    let connected = std::thread::scope(|scope| scope.spawn(in_private).join());
+    let (root, connection) = connected.expect("mounting does not panic")?;
+    // On failure the connection must end first, or dropping `root` would wait for its answers.
+    hidden_root::attach(&root, mountpoint).map(|()| connection).map_err(refused)
 }
 
 /// The count has a fixed width, so that it still fits a buffer that was sized by an earlier call.

@@ -10,7 +10,7 @@ use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::path::PathBuf;
 use std::sync::atomic::AtomicU64;
 
-use rustix::fs::{MemfdFlags, OFlags};
+use rustix::fs::{CWD, FileType, MemfdFlags, Mode, OFlags};
 use rustix::io::Errno;
 use rustix::process::{Pid, Signal, WaitOptions};
 
@@ -57,7 +57,7 @@ pub fn loop_device(backing: &File) -> io::Result<(PathBuf, File)> {
         if number < 0 {
             return Err(io::Error::last_os_error());
         }
-        let path = PathBuf::from(format!("/dev/loop{number}"));
+        let path = loop_node(number)?;
         let configured = File::options().read(true).write(true).open(&path).and_then(|device| {
             // SAFETY: the kernel reads one `loop_config`, which outlives the call.
             let status = unsafe { libc::ioctl(device.as_raw_fd(), LOOP_CONFIGURE, &config) };
@@ -72,6 +72,22 @@ pub fn loop_device(backing: &File) -> io::Result<(PathBuf, File)> {
         }
     }
     Err(io::ErrorKind::ResourceBusy.into())
+}
+
+/// A container's `/dev` has only the devices that there were when it started.
+fn loop_node(number: i32) -> io::Result<PathBuf> {
+    let path = PathBuf::from(format!("/dev/loop{number}"));
+    if !path.exists() {
+        let numbers = std::fs::read_to_string(format!("/sys/block/loop{number}/dev"))?;
+        let parse = |(major, minor): (&str, &str)| major.parse().ok().zip(minor.parse().ok());
+        let (major, minor) = numbers.trim().split_once(':').and_then(parse).ok_or(Errno::NODEV)?;
+        let (kind, device) = (FileType::BlockDevice, rustix::fs::makedev(major, minor));
+        match rustix::fs::mknodat(CWD, &path, kind, Mode::RUSR | Mode::WUSR, device) {
+            Ok(()) | Err(Errno::EXIST) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(path)
 }
 
 fn last_errno() -> Errno {

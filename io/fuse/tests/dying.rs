@@ -7,7 +7,7 @@ use std::time::Duration;
 use baton_fuse::*;
 use rustix::process::{Signal, getpid, kill_process};
 
-const TEST: &str = "a_killed_mount_frees_its_callers_also_in_a_user_namespace";
+const TEST: &str = "a_killed_mount_frees_its_callers_also_without_the_control_file_system";
 
 /// `$0` is this program, which plays the mount when `MOUNT_AT` is set.
 const SCRIPT: &str = r#"
@@ -20,7 +20,7 @@ const SCRIPT: &str = r#"
 
 /// Never answers a `mkdir`, which therefore keeps the lock that the notice needs.
 fn mount_and_die(at: &Path) {
-    let options = MountOptions { name: "test", plain: true, ..MountOptions::default() };
+    let options = MountOptions { name: "test", ..MountOptions::default() };
     let session = Session::mount(at, &options).unwrap();
     std::fs::write(at.with_extension("ready"), "").unwrap();
     let root = Attr { mode: libc::S_IFDIR | 0o755, nlink: 2, ..Attr::default() };
@@ -39,15 +39,13 @@ fn mount_and_die(at: &Path) {
 }
 
 #[test]
-fn a_killed_mount_frees_its_callers_also_in_a_user_namespace() {
+fn a_killed_mount_frees_its_callers_also_without_the_control_file_system() {
     if let Some(at) = std::env::var_os("MOUNT_AT") {
         return mount_and_die(at.as_ref());
     }
-    for namespaces in [&["--mount"][..], &["--mount", "--map-root-user"]] {
-        let dir = tempfile::tempdir().unwrap();
-        let mut shell = Command::new("unshare");
-        shell.args(namespaces).args(["bash", "-c", SCRIPT]).arg(std::env::current_exe().unwrap());
-        let output = shell.arg(TEST).env("MOUNT_AT", dir.path().join("mount")).output().unwrap();
-        assert!(output.status.success(), "{namespaces:?}: {output:?}");
-    }
+    let dir = tempfile::tempdir().unwrap();
+    let mut shell = Command::new("unshare");
+    shell.args(["--mount", "bash", "-c", SCRIPT]).arg(std::env::current_exe().unwrap());
+    let output = shell.arg(TEST).env("MOUNT_AT", dir.path().join("mount")).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
 }

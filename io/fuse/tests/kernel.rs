@@ -29,9 +29,9 @@ struct OneFile {
 }
 
 impl OneFile {
-    fn mount(plain: bool, content: Option<&'static str>) -> OneFile {
+    fn mount(content: Option<&'static str>) -> OneFile {
         let dir = tempfile::tempdir().unwrap();
-        let options = MountOptions { name: "test", plain, ..MountOptions::default() };
+        let options = MountOptions { name: "test", ..MountOptions::default() };
         let session = Session::mount(dir.path(), &options).unwrap();
         let state = Arc::new(Mutex::new(State { content, ..State::default() }));
         let (kernel, abilities) = (session.kernel(), session.abilities());
@@ -97,18 +97,15 @@ fn text(file: &File) -> String {
 }
 
 #[test]
-fn syncfs_arrives_exactly_when_the_session_says_that_it_does() {
-    for plain in [false, true] {
-        let mount = OneFile::mount(plain, None);
-        rustix::fs::syncfs(File::open(mount.dir.path()).unwrap()).unwrap();
-        let arrived = mount.state().syncs > 0;
-        assert_eq!((arrived, mount.abilities.hears_syncs), (!plain, !plain));
-    }
+fn syncfs_arrives() {
+    let mount = OneFile::mount(None);
+    rustix::fs::syncfs(File::open(mount.dir.path()).unwrap()).unwrap();
+    assert!(mount.state().syncs > 0);
 }
 
 #[test]
 fn an_absent_name_is_cached_until_the_kernel_is_told() {
-    let mount = OneFile::mount(true, None);
+    let mount = OneFile::mount(None);
     assert!(!mount.file().exists());
     mount.state().content = Some("here now");
     assert!(!mount.file().exists());
@@ -122,7 +119,7 @@ fn an_absent_name_is_cached_until_the_kernel_is_told() {
 #[test]
 fn a_notice_for_any_name_waits_for_a_lookup_of_one_that_the_kernel_does_not_have() {
     for name in ["file", "another"] {
-        let mount = OneFile::mount(true, Some("here now"));
+        let mount = OneFile::mount(Some("here now"));
         mount.state().held = Some(Vec::new());
         std::thread::scope(|scope| {
             let looking = scope.spawn(|| mount.file().exists());
@@ -146,7 +143,7 @@ fn a_notice_for_any_name_waits_for_a_lookup_of_one_that_the_kernel_does_not_have
 
 #[test]
 fn unused_inodes_are_forgotten_when_pruned() {
-    let mount = OneFile::mount(true, Some("text"));
+    let mount = OneFile::mount(Some("text"));
     let in_use = File::open(mount.file()).unwrap();
     assert_eq!(mount.kernel.notify(Notice::Prune(&[FILE])), mount.abilities.prunes);
     if !mount.abilities.prunes {
@@ -165,7 +162,7 @@ fn unused_inodes_are_forgotten_when_pruned() {
 
 #[test]
 fn pages_outlive_new_attributes_of_the_same_size_and_time() {
-    let mount = OneFile::mount(true, Some("old"));
+    let mount = OneFile::mount(Some("old"));
     let file = File::open(mount.file()).unwrap();
     assert_eq!(text(&file), "old");
 
@@ -182,7 +179,7 @@ fn pages_outlive_new_attributes_of_the_same_size_and_time() {
 
 #[test]
 fn a_notice_lengthens_the_file_and_changes_no_byte() {
-    let mount = OneFile::mount(true, Some("short"));
+    let mount = OneFile::mount(Some("short"));
     let file = File::open(mount.file()).unwrap();
     assert_eq!(text(&file), "short");
     assert!(mount.kernel.notify(Notice::AtLeast(FILE, 5)));

@@ -44,7 +44,6 @@ impl Counting {
         let dir = tempfile::tempdir().unwrap();
         let options = MountOptions { name: "test", ..MountOptions::default() };
         let session = Arc::new(Session::mount(dir.path(), &options).unwrap());
-        assert!(session.abilities().hears_syncs);
         let state = Shared::default();
         for (session, state) in std::iter::repeat_n((session, state.clone()), 2) {
             spawn(move || {

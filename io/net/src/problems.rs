@@ -17,6 +17,8 @@ use crate::{Dialer, Error, clock};
 
 pub const METADATA_STORE: &str = "the metadata store";
 pub const DATA_STORE: &str = "the data store";
+/// How often a client repeats what stays true for as long as it runs.
+pub const REMIND_EVERY: Duration = Duration::from_secs(60);
 const REPORTING: Duration = Duration::from_secs(2);
 
 /// Further problems of the same kind are gathered under the subject [`OVERFLOW`].
@@ -43,6 +45,8 @@ pub enum Kind {
     Quarantined,
     /// The subject is a shard whose log grows, because it cannot be checkpointed or trimmed.
     LogUntrimmed,
+    /// The subject is a mount whose kernel cannot be trusted with names.
+    UncachedNames,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -55,7 +59,7 @@ pub enum Severity {
 }
 
 impl Kind {
-    pub const ALL: [Kind; 8] = [
+    pub const ALL: [Kind; 9] = [
         Kind::Damaged,
         Kind::StoreFull,
         Kind::StoreRefuses,
@@ -64,6 +68,7 @@ impl Kind {
         Kind::LostWrites,
         Kind::Quarantined,
         Kind::LogUntrimmed,
+        Kind::UncachedNames,
     ];
 
     /// As in JSON, and in the label of a metric.
@@ -77,6 +82,7 @@ impl Kind {
             Kind::LostWrites => "lost_writes",
             Kind::Quarantined => "quarantined",
             Kind::LogUntrimmed => "log_untrimmed",
+            Kind::UncachedNames => "uncached_names",
         }
     }
 
@@ -85,6 +91,7 @@ impl Kind {
             Kind::StoreNearlyFull | Kind::LostWrites | Kind::Quarantined | Kind::LogUntrimmed => {
                 Severity::Warning
             }
+            Kind::UncachedNames => Severity::Warning,
             _ => Severity::Error,
         }
     }
@@ -105,6 +112,9 @@ impl Kind {
             }
             Kind::LogUntrimmed => {
                 "Takeovers get slower meanwhile. See in the server's log what the store does not do"
+            }
+            Kind::UncachedNames => {
+                "Its answers are right, but slow. Use Linux 6.6 to 6.18, or 7.1 or later"
             }
             Kind::LostWrites => "Its programs were given errors. Run their tasks again",
         }
@@ -209,7 +219,11 @@ impl Problems {
 
     fn record_of(&self, witness: Witness, Report { kind, subject, detail }: &Report) {
         // A store that goes on saying no is asked again, but writes are lost only once.
-        let seconds = if matches!(kind, Kind::LostWrites | Kind::Damaged) { 3600 } else { 10 };
+        let seconds = match kind {
+            Kind::LostWrites | Kind::Damaged => 3600,
+            Kind::UncachedNames => 3 * REMIND_EVERY.as_secs(),
+            _ => 10,
+        };
         self.insert((witness, *kind, subject), detail, Some(Duration::from_secs(seconds)));
     }
 

@@ -44,13 +44,11 @@ fn is_acl(name: &[u8]) -> bool {
 pub struct Attrs {
     client: Client,
     caches: Arc<Caches>,
-    /// A file without a security label says that the file system has none.
-    denies_labels: bool,
 }
 
 impl Attrs {
-    pub fn new(client: Client, caches: Arc<Caches>, denies_labels: bool) -> Attrs {
-        Attrs { client, caches, denies_labels }
+    pub fn new(client: Client, caches: Arc<Caches>) -> Attrs {
+        Attrs { client, caches }
     }
 
     /// Makes the change that a `setattr` stands for, with all that follows from it.
@@ -178,11 +176,7 @@ impl Attrs {
 
     pub async fn get_xattr(&self, id: Id, name: &[u8]) -> Result<Bytes> {
         let inode = self.client.getattr(id).await?.value;
-        // The kernel caches no label, and `ls -l` asks for every file's until it hears that the
-        // file system has none.
-        let is_label = self.denies_labels && name == b"security.selinux";
-        let absent = if is_label { Errno::OPNOTSUPP } else { Errno::NODATA };
-        Ok(acl::xattr(&inode, name).ok_or(absent)?.clone())
+        Ok(acl::xattr(&inode, name).ok_or(Errno::NODATA)?.clone())
     }
 
     pub async fn list_xattrs(&self, id: Id, caller: Caller) -> Result<Bytes> {

@@ -18,7 +18,6 @@
 //! | `kernel` | carrying out the rules of `baton-kernel-cache` for what the kernel may keep |
 //! | `caller` | the signals that reach waiting threads, and what `/proc` adds to a request |
 //! | `options`, `file_handles` | the choices of whoever mounts, and the inodes that only a file handle still names |
-//! | `lacks` | what the operator is told about this kernel |
 //! | `threads` | the threads for calls that may wait for our own answers |
 //! | `handles`, `convert` | the kernel's numbers for open files, and its encodings |
 
@@ -30,7 +29,6 @@ mod file_handles;
 mod files;
 mod handles;
 mod kernel;
-mod lacks;
 mod locks;
 mod names;
 mod options;
@@ -45,8 +43,9 @@ use std::sync::Arc;
 
 use baton_client::{Client, Host};
 use baton_fuse::Session;
-pub use baton_fuse::{MountError, MountOptions};
+pub use baton_fuse::{MountError, MountOptions, check_requirements};
 use baton_net::latency::Recorder;
+use baton_net::problems::{Kind, REMIND_EVERY, Report};
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
@@ -67,7 +66,7 @@ pub struct Mount {
     files: Arc<Files>,
     holders: Arc<Holders>,
     readers: mpsc::Receiver<io::Result<()>>,
-    sweeper: AbortHandle,
+    chores: Vec<AbortHandle>,
     waits: Arc<Recorder>,
 }
 
@@ -81,10 +80,8 @@ impl Mount {
         options.kernel.name = "baton";
         let at = &baton_fuse::resolve_mountpoint(at)?;
         let session = Arc::new(Session::mount(at, &options.kernel)?);
-        lacks::report(session.abilities());
-        options.client.write_through |= !session.abilities().hears_syncs;
-        let wants_long_names = options.long_names;
-        let file_system = FileSystem::new(host, &session, at, options);
+        let name = options.client.name.clone();
+        let file_system = FileSystem::new(host.clone(), &session, at, options);
         let chores =
             futures::future::join(file_system.clone().keep_house(), threads::keep_pools_alive());
         let sweeper = tokio::spawn(chores).abort_handle();
@@ -100,7 +97,9 @@ impl Mount {
             };
             std::thread::Builder::new().name("fuse".into()).spawn(read).expect("threads can start");
         }
-        lacks::report_naming(file_system.choose_naming(session.abilities()), wants_long_names);
+        let chosen = file_system.choose_naming(session.abilities());
+        let reminder = chosen.err().map(|why| report_uncached_names(host, name, why));
+        let reminder = reminder.map(|it| tokio::spawn(it).abort_handle());
         Ok(Mount {
             mountpoint: at.into(),
             session,
@@ -108,7 +107,7 @@ impl Mount {
             files: file_system.files().clone(),
             holders: file_system.holders().clone(),
             readers,
-            sweeper,
+            chores: reminder.into_iter().chain([sweeper]).collect(),
             waits: file_system.waits(),
         })
     }
@@ -141,8 +140,18 @@ impl Mount {
     /// Flushes everything and ends the session. Fails if any file lacks a lost write.
     pub async fn shutdown(self) -> baton_client::Result<()> {
         self.files.collect_all_stores().await;
-        self.sweeper.abort();
+        self.chores.iter().for_each(AbortHandle::abort);
         self.holders.end();
         self.client.shutdown().await
+    }
+}
+
+/// Keeps the mount among the problems that `baton status` shows. Never returns.
+async fn report_uncached_names(host: Arc<dyn Host>, subject: String, why: &str) {
+    let detail = format!("the kernel {why}, so it keeps no names, and each costs a request");
+    let report = Report { kind: Kind::UncachedNames, subject, detail };
+    loop {
+        host.report(report.clone());
+        tokio::time::sleep(REMIND_EVERY).await;
     }
 }

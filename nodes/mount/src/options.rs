@@ -14,8 +14,6 @@ pub struct Options {
     pub client: baton_client::Options,
     /// `close` waits as `fsync` does.
     pub sync_close: bool,
-    /// The kernel keeps names until they are revoked, and not for a quarter of a second.
-    pub long_names: bool,
     /// The most memory for copies of pages that may be mapped for writing, and so for those pages.
     /// They get at least 256 MiB.
     pub mapped_bytes: u64,

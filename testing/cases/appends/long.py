@@ -116,7 +116,7 @@ def long_pwritev2_of_a_sole_writer_is_short(c):
 def long_append_waits_for_a_fetch_that_waits_for_its_end(c):
     """There is no fault. A mapping follows the file's end, and another mount writes its first byte."""
     put(c.b + "/log", b"0")
-    other = another_mount(c, "unshare", "--pid", "--fork", "--kill-child")
+    other = another_mount(c)
 
     def follow():
         fd = os.open(other + "/log", os.O_RDWR)

@@ -1,18 +1,17 @@
-"""Changes of names by callers that the mount cannot see."""
+"""Changes of names whose right answer depends on what the mount sees of their caller."""
 import glob, itertools, os, random, signal, struct, subprocess, time
 from concurrent.futures import ThreadPoolExecutor
 from harness import background, case, child, error_of, get, libc, put, run
-from helpers.locks import mount_that_cannot_see, with_notices_that_take_no_lock
-from helpers.mounts import put_a_in_a_container
+from helpers.locks import another_mount, with_notices_that_take_no_lock
 from helpers.processes import pauser
-from helpers.renames import judged_by_an_old_tree, paths_after_moves, wins_of_one_rename
+from helpers.renames import paths_after_moves, wins_of_one_rename
 
 CLONE_FS = 0x200
 
 
 @case(bug="W9")
-def unseen_rename_waits_for_its_own_lock(c):
-    """Two mounts move two directories into each other and out again. One cannot see its callers."""
+def rename_waits_for_its_own_lock(c):
+    """Two mounts move two directories into each other and out again."""
     def tangle(root):
         names = random.choice([["a/left", "c/right/left"], ["c/right", "a/left/right"]])
         return error_of(os.rename, *(f"{root}/{it}" for it in random.sample(names, 2)))
@@ -22,7 +21,6 @@ def unseen_rename_waits_for_its_own_lock(c):
             tangle(c.b)
 
     os.makedirs(c.b + "/a/left"), os.makedirs(c.b + "/c/right")
-    put_a_in_a_container(c)
     child(keep_tangling)
     end = time.time() + 15
     while (began := time.time()) < end:
@@ -31,14 +29,8 @@ def unseen_rename_waits_for_its_own_lock(c):
             return f"with no fault, the rename of a directory took {took:.1f} s, and gave {error or 0}"
 
 
-@case(bug="W9")
-def getcwd_of_an_unseen_process_lags(c):
-    put_a_in_a_container(c)
-    return paths_after_moves(c, 0)
-
-
 @case(bug="W9", fails="always")
-def getcwd_of_an_idle_unseen_thread_lags(c):
+def getcwd_of_an_idle_thread_lags(c):
     """It has a working directory of its own, which that of its process in /proc does not show."""
     def work():
         assert libc.unshare(CLONE_FS) == 0
@@ -47,13 +39,12 @@ def getcwd_of_an_idle_unseen_thread_lags(c):
     return ThreadPoolExecutor().submit(work).result()
 
 
-@case("--servers", "2", bug="W9", fails="sometimes")
-def unseen_walk_gives_up_on_a_lock(c, rest=0):
+@case("--servers", "2", bug="W9")
+def walk_gives_up_on_a_lock(c, rest=0):
     """A removal has the old parent locked while it looks for what a frozen server has."""
     for it in ("wip/take", "wip/far", "final"):
         os.makedirs(f"{c.b}/{it}")
     assert c.baton("move", "/wip/far", "--to", "server-1") == 0
-    put_a_in_a_container(c)
     take, final = os.open(c.a + "/wip/take", os.O_PATH), os.stat(c.b + "/final").st_ino
     time.sleep(rest)
     c.signal("server-1", signal.SIGSTOP)
@@ -63,26 +54,17 @@ def unseen_walk_gives_up_on_a_lock(c, rest=0):
     parents = []
     error_of(lambda: parents.append(os.stat("..", dir_fd=take).st_ino))
     if parents not in ([], [final]):
-        return "on a mount that cannot see its callers, .. led to the old parent while a removal had that locked"
+        return ".. led to the old parent while a removal had that locked"
 
 
 @case("--servers", "2", bug="W9")
-def unseen_walk_from_an_idle_directory_gives_up_on_a_lock(c):
-    return unseen_walk_gives_up_on_a_lock(c, 7)
+def walk_from_an_idle_directory_gives_up_on_a_lock(c):
+    return walk_gives_up_on_a_lock(c, 7)
 
 
 @case(bug="W41")
-def unseen_rename_goes_by_an_old_tree(c):
-    """The directories are idle for long enough that the mount does not follow their move at once."""
-    put_a_in_a_container(c)
-    if error := judged_by_an_old_tree(c, 0, 8, lambda top, take: os.rename("old", "old", src_dir_fd=top, dst_dir_fd=take)):
-        return f"a rename gave {error}, because one of its directories had once been below the other"
-
-
-@case(bug="W41", fails="always")
-def unseen_rename_goes_by_an_old_tree_whose_shard_is_slow(c):
+def rename_goes_by_an_old_tree_whose_shard_is_slow(c):
     """Only the directory that has moved is on that shard."""
-    put_a_in_a_container(c)
     os.makedirs(c.b + "/old/shot/take")
     assert c.baton("move", "/old/shot", "--to", "server-1") == 0 and c.baton("move", "/old/shot/take", "--to", "server-0") == 0
     top, take = (os.open(f"{c.a}/{it}", os.O_PATH) for it in (".", "old/shot/take"))
@@ -94,35 +76,31 @@ def unseen_rename_goes_by_an_old_tree_whose_shard_is_slow(c):
 
 
 @case(bug="W40")
-def one_rename_has_two_unseen_winners(c):
-    put_a_in_a_container(c)
+def one_rename_has_two_winners(c):
     return wins_of_one_rename(c, lambda it: put(it, b""), "doing/") or wins_of_one_rename(c, os.mkdir, "todo/claimed-")
 
 
-@case(bug="W40", fails="sometimes")
-def one_rename_that_replaces_has_two_unseen_winners(c):
-    put_a_in_a_container(c)
+@case(bug="W40")
+def one_rename_that_replaces_has_two_winners(c):
     make = lambda it: (put(it, b""), put(c.b + "/doing/" + os.path.basename(it), b""), os.stat(c.a + "/doing/" + os.path.basename(it)))
     return wins_of_one_rename(c, make, "doing/")
 
 
-@case(bug="W40", fails="sometimes")
-def one_rename_within_a_directory_has_two_unseen_winners(c):
-    put_a_in_a_container(c)
+@case(bug="W40")
+def one_rename_within_a_directory_has_two_winners(c):
     make = lambda it: (put(it, b""), put(c.b + "/todo/old-" + os.path.basename(it), b""), os.stat(c.a + "/todo/old-" + os.path.basename(it)))
     return wins_of_one_rename(c, make, "todo/old-")
 
 
-@case(bug="W40", fails="sometimes")
-def one_rename_of_a_linked_file_has_two_unseen_winners(c):
-    put_a_in_a_container(c)
+@case(bug="W40")
+def one_rename_of_a_linked_file_has_two_winners(c):
     return wins_of_one_rename(c, lambda it: (put(it, b""), os.link(it, it + "-too")), "doing/")
 
 
 @case("--servers", "1", "--mounts", "3", bug="W40")
-def unseen_open_through_a_link_that_has_been_replaced(c):
+def open_through_a_link_that_has_been_replaced(c):
     """The link and its file come from a directory that is locked, by a removal that waits for a frozen reader."""
-    put_a_in_a_container(c), os.mkdir(c.b + "/else")
+    os.mkdir(c.b + "/else")
     for it in ("staging", "live"):
         os.mkdir(f"{c.b}/{it}"), put(f"{c.b}/{it}/data", b"0"), os.symlink("data", f"{c.b}/{it}/link")
     put(c.b + "/staging/slow", b""), os.link(c.b + "/staging/slow", c.b + "/else/slow")
@@ -136,8 +114,8 @@ def unseen_open_through_a_link_that_has_been_replaced(c):
         return f"an open of a name that always existed gave {error}"
 
 
-@case(bug="W111", fails="sometimes")
-def unseen_unlink_of_a_file_whose_other_name_is_being_replaced(c):
+@case(bug="W111")
+def unlink_of_a_file_whose_other_name_is_being_replaced(c):
     """Mount B publishes each draft by a second link. Mount A removes a draft just as the next one replaces it."""
     def watch():
         while True:
@@ -147,7 +125,7 @@ def unseen_unlink_of_a_file_whose_other_name_is_being_replaced(c):
         time.sleep(random.random() * 0.005)
         return error_of(os.unlink, draft)
 
-    put_a_in_a_container(c), os.mkdir(c.b + "/saved"), os.mkdir(c.b + "/drafts"), put(c.b + "/drafts/0", b"")
+    os.mkdir(c.b + "/saved"), os.mkdir(c.b + "/drafts"), put(c.b + "/drafts/0", b"")
     for _ in range(3):
         child(watch)
     end = time.time() + 10
@@ -163,13 +141,12 @@ def unseen_unlink_of_a_file_whose_other_name_is_being_replaced(c):
 
 
 @case(bug="W40")
-def unseen_calls_reach_what_has_been_renamed(c):
+def calls_reach_what_has_been_renamed(c):
     """Each finds a file by a new name, below two directories that have new names too. None may give ESTALE."""
     watches = libc.inotify_init()
     calls = {"open": get, "stat": os.stat, "O_PATH": lambda it: os.chmod(f"/proc/self/fd/{os.open(it, os.O_PATH)}", 0o600), "create": lambda it: put(it, b""),
              "link": lambda it: os.link(it, it + "2"), "rename": lambda it: os.rename(it, it + "2"), "unlink": os.unlink,
              "inotify": lambda it: libc.inotify_add_watch(watches, it.encode(), 2) > 0 or os.close(-1)}
-    put_a_in_a_container(c)
     for rest in (0, 7):
         for what in calls:
             os.makedirs(f"{c.a}/{what}{rest}/a/a"), put(f"{c.a}/{what}{rest}/a/a/a", b"")
@@ -181,11 +158,10 @@ def unseen_calls_reach_what_has_been_renamed(c):
                 return f"{what} of a file that another mount had renamed gave {error}"
 
 
-def unseen_calls_on_new_names(c, meanwhile):
+def calls_on_new_names(c, meanwhile):
     """Linux starts the first three again only once, and the others not at all."""
     calls = {"rename": (os.rename, None), "link": (os.link, "EEXIST"), "open": (lambda _, link: get(link), None),
              "mkdir": (lambda file, _: os.mkdir(file), "EEXIST"), "symlink": (os.symlink, "EEXIST")}
-    put_a_in_a_container(c)
     for what in calls:
         put(f"{c.a}/{what}-file.tmp", b""), os.symlink(f"{what}-file", f"{c.a}/{what}-link.tmp")
     meanwhile(lambda: [os.rename(f"{c.b}/{what}-{it}.tmp", f"{c.b}/{what}-{it}") for what in calls for it in ("file", "link")])
@@ -195,24 +171,23 @@ def unseen_calls_on_new_names(c, meanwhile):
 
 
 @case(bug="W42")
-def unseen_calls_on_two_new_names(c):
-    return unseen_calls_on_new_names(c, lambda rename: (rename(), time.sleep(3)))
+def calls_on_two_new_names(c):
+    return calls_on_new_names(c, lambda rename: (rename(), time.sleep(3)))
 
 
 @case(bug="W42")
-def unseen_calls_on_new_names_of_which_no_word_has_come(c):
+def calls_on_new_names_of_which_no_word_has_come(c):
     """The mount is told of no change to files that another mount has open for writing."""
     def meanwhile(rename):
         for path in glob.glob(c.b + "/*-file.tmp"):
             os.write(os.open(path, os.O_WRONLY), b"x")
             os.stat(c.a + path[len(c.b):])
         rename()
-    return unseen_calls_on_new_names(c, meanwhile)
+    return calls_on_new_names(c, meanwhile)
 
 
 @case(bug="W76")
-def unseen_mkdir_onto_a_new_link_whose_attributes_are_slow(c):
-    put_a_in_a_container(c)
+def mkdir_onto_a_new_link_whose_attributes_are_slow(c):
     for n in range(3):
         put(f"{c.b}/old{n}", b""), os.link(f"{c.b}/old{n}", f"{c.b}/second{n}")
         os.write(os.open(f"{c.b}/old{n}", os.O_WRONLY), b"x")
@@ -226,16 +201,16 @@ def unseen_mkdir_onto_a_new_link_whose_attributes_are_slow(c):
             return f"mkdir onto a name that another mount had linked gave {error}"
 
 
-@case("--servers", "1", bug="W42", fails="always")
-def unseen_mkdir_onto_a_new_name_where_notices_take_no_lock(c):
-    with_notices_that_take_no_lock(lambda: mount_that_cannot_see(c))
+@case("--servers", "1", bug="W42")
+def mkdir_onto_a_new_name_where_notices_take_no_lock(c):
+    with_notices_that_take_no_lock(lambda: another_mount(c, "unshare", "--fork", "--kill-child"))
     put(c.a + "/draft", b""), os.rename(c.b + "/draft", c.b + "/final")
     time.sleep(1)
     if (error := error_of(os.mkdir, c.a + "/final")) != "EEXIST":
         return f"mkdir onto a name that another mount had given by rename gave {error}"
 
 
-def unseen_caller_with_a_capability(c, root_of_the_chmod):
+def caller_with_a_capability(c, root_of_the_chmod):
     """The root of a user namespace is such a caller."""
     os.mkdir(home := c.a + "/home"), os.chown(home, 5001, 5001), os.chdir(home)
     user = "setpriv --reuid 5001 --regid 5001 --clear-groups --inh-caps +dac_override --ambient-caps +dac_override".split()
@@ -248,15 +223,13 @@ def unseen_caller_with_a_capability(c, root_of_the_chmod):
 
 
 @case("--servers", "1", bug="W44")
-def unseen_caller_with_a_capability_is_refused_after_its_own_chmod(c):
-    mount_that_cannot_see(c)
-    return unseen_caller_with_a_capability(c, c.a)
+def caller_with_a_capability_is_refused_after_its_own_chmod(c):
+    return caller_with_a_capability(c, c.a)
 
 
 @case("--servers", "1", bug="W44")
-def unseen_caller_with_a_capability_is_refused_after_another_mounts_chmod(c):
-    mount_that_cannot_see(c)
-    return unseen_caller_with_a_capability(c, c.b)
+def caller_with_a_capability_is_refused_after_another_mounts_chmod(c):
+    return caller_with_a_capability(c, c.b)
 
 
 def as_5001(*command, capable=True):
@@ -265,13 +238,12 @@ def as_5001(*command, capable=True):
 
 
 @case("--servers", "1", bug="W44")
-def unseen_callers_are_judged_again_by_a_new_mode_or_acl(c):
+def callers_are_judged_again_by_a_new_mode_or_acl(c):
     """The one with a capability gets through each time, and the one without never."""
     def close_by_an_acl(path, n):
         entries = [(1, 7, -1), (2, 5, 5001), (2, 7, 6000 + n), (4, 7, -1), (16, 7, -1), (32, 7, -1)]
         os.setxattr(path, "system.posix_acl_access", struct.pack("I", 2) + b"".join(struct.pack("HHi", *it) for it in entries))
 
-    mount_that_cannot_see(c)
     os.chdir(c.a), os.mkdir("x"), os.mkdir("y")
     calls = ["mkdir x/d", "rmdir x/d", "touch x/f", "ln x/f y/g", "mv y/g x/h", "ln -s f y/l", "rm x/f x/h"]
     for close in (lambda path, n: os.chmod(path, 0o555 | n % 2 << 7), close_by_an_acl):
@@ -283,9 +255,8 @@ def unseen_callers_are_judged_again_by_a_new_mode_or_acl(c):
                 return f"without a capability, mkdir in a closed directory gave {error!r}"
 
 
-@case("--servers", "1", bug="W44", fails="always")
-def unseen_caller_with_a_capability_cannot_move_a_closed_directory(c):
-    mount_that_cannot_see(c)
+@case("--servers", "1", bug="W44")
+def caller_with_a_capability_cannot_move_a_closed_directory(c):
     os.chdir(c.a), os.makedirs("x/d", 0o555), os.mkdir("y")
     if error := as_5001("mv", "x/d", "y/d"):
         assert "Permission denied" in error, error

@@ -1,49 +1,45 @@
-"""Writes and truncates by callers that the mount cannot see."""
+"""Writes whose right place depends on what the mount sees of their caller."""
 import ctypes, errno, fcntl, itertools, os, random, signal, threading, time
 from harness import background, case, child, error_of, get, libc, put
 from helpers.constants import PAGE
 from helpers.files import appends_beside_short_ones, appends_that_are_left, opened_on_a
-from helpers.mounts import another_mount, behind_a_frozen_mount, put_a_in_a_container, take_file_handles_from_a
+from helpers.mounts import another_mount, behind_a_frozen_mount
 from helpers.starving import crowded_core, feed, starved_in
 
 
 @case(bug="L12")
-def append_in_a_container_overwrites_synced_appends(c):
+def append_on_a_new_mount_overwrites_synced_appends(c):
     """The mount has a pid namespace of its own. To refuse to start there would be honest."""
-    if other := another_mount(c, "unshare", "--pid", "--fork", "--kill-child"):
+    if other := another_mount(c):
         return appends_that_are_left(c, other, lambda fd, data: os.pwritev(fd, [data], 0, os.RWF_APPEND))
 
 
-@case(bug="K43", fails="sometimes")
-def unseen_truncate_gets_eintr(c):
-    put_a_in_a_container(c)
+@case(bug="K43")
+def truncate_gets_eintr(c):
     fd = opened_on_a(c, os.O_WRONLY)
     if behind_a_frozen_mount(c, lambda it: os.pwrite(it, b"B" * 100, 100), lambda: libc.ftruncate(fd, ctypes.c_long(100))) != 0:
         return "an ftruncate failed, with no signal"
 
 
 @case(bug="L12")
-def unseen_append_lands_in_a_hole(c):
+def append_lands_in_a_hole(c):
     """A plain write at the same offset sends the same request."""
-    put_a_in_a_container(c)
     fd = opened_on_a(c, os.O_WRONLY)
     error = behind_a_frozen_mount(c, lambda it: os.ftruncate(it, 1 << 20), lambda: error_of(os.pwritev, fd, [b"A" * 100], 0, os.RWF_APPEND))
     if not error and (at := get(c.b + "/f").index(b"A")) != 1 << 20:
         return f"an append landed at {at}, in a file that had been synced with {1 << 20} bytes"
 
 
-@case(bug="L12", fails="sometimes")
-def unseen_plain_write_gets_eintr(c):
-    put_a_in_a_container(c)
+@case(bug="L12")
+def plain_write_gets_eintr(c):
     fd = opened_on_a(c, os.O_WRONLY)
     if behind_a_frozen_mount(c, lambda it: os.pwrite(it, b"B", 1000), lambda: libc.pwrite(fd, b"A" * 100, 100, ctypes.c_long(100))) != 100:
         return "a plain write failed, with no signal"
 
 
 @case(bug="L12")
-def unseen_writes_land_right_when_they_are_made_again(c):
+def writes_land_right_when_they_are_made_again(c):
     """Python makes a call again after `EINTR`. The other mount writes further on, or cuts the file."""
-    put_a_in_a_container(c)
     ours, ahead, cut = b"A" * 100, lambda it: os.pwrite(it, b"B", 1000), lambda it: os.ftruncate(it, 50)
     for change, flags, wanted in [(ahead, os.RWF_APPEND, 1001), (cut, os.RWF_APPEND, 50), (cut, 0, 100)]:
         put(c.b + "/f", b"o" * 100)
@@ -55,14 +51,14 @@ def unseen_writes_land_right_when_they_are_made_again(c):
 
 
 @case("--store", "{small}/store", small="1G", bug="W11")
-def long_append_in_a_container_is_torn(c):
-    return appends_beside_short_ones(c, another_mount(c, "unshare", "--pid", "--fork", "--kill-child"), [b"a" * (8 << 20)])
+def long_append_on_a_new_mount_is_torn(c):
+    return appends_beside_short_ones(c, another_mount(c), [b"a" * (8 << 20)])
 
 
 @case("--store", "{small}/store", small="1G", bug="L12")
-def long_unseen_append_overwrites_another(c):
+def long_append_overwrites_another(c):
     """The mount cannot see that the call is an append. A short count or an error would be honest."""
-    other = another_mount(c, "unshare", "--pid", "--fork", "--kill-child")
+    other = another_mount(c)
     for name in (f"/log-{n}" for n in range(12)):
         put(other + name, b"")
         ours, theirs = os.open(other + name, os.O_WRONLY), os.open(c.b + name, os.O_WRONLY | os.O_APPEND)
@@ -76,9 +72,8 @@ def long_unseen_append_overwrites_another(c):
 
 
 @case("--mounts", "3", bug="L12")
-def unseen_append_of_small_buffers_overwrites_another(c):
+def append_of_small_buffers_overwrites_another(c):
     """A reader's mount stands still, so that the other append lands between two pieces. A short count or an error would be honest."""
-    put_a_in_a_container(c)
     for name, is_warm in [("/first", False), ("/second", True)]:
         put(c.b + name, b"")
         os.read(os.open(c.dir + "/mnt/2" + name, os.O_RDONLY), 1)
@@ -97,9 +92,9 @@ def unseen_append_of_small_buffers_overwrites_another(c):
 
 
 @case(bug="L12")
-def unseen_writes_fail_though_they_take_turns(c):
+def writes_fail_though_they_take_turns(c):
     """Each begins where that mount's last one ended, as a later piece would. A few failures are excused, as for io_uring."""
-    put_a_in_a_container(c), put(c.b + "/f", b"")
+    put(c.b + "/f", b"")
     ours, theirs, failed = os.open(c.a + "/f", os.O_RDWR), os.open(c.b + "/f", os.O_WRONLY), 0
     write = lambda fd, at: libc.pwrite(fd, b"x" * 1000, 1000, ctypes.c_long(at)) != 1000
     for at in range(0, 400_000, 2000):
@@ -109,9 +104,8 @@ def unseen_writes_fail_though_they_take_turns(c):
 
 
 @case(bug="L12")
-def unseen_write_of_a_first_stripe_fails(c):
+def write_of_a_first_stripe_fails(c):
     """Two mounts each write their own part of a new file at once, as the ranks of a parallel job do. A stall of the mount excuses a few failures."""
-    put_a_in_a_container(c)
     both, counts = threading.Barrier(2), []
 
     def write(fd, at):
@@ -129,9 +123,9 @@ def unseen_write_of_a_first_stripe_fails(c):
 
 
 @case("--servers", "1", bug="L12", busy=True)
-def unseen_append_behind_a_starved_chmod_lands_in_a_hole(c, replace_a=put_a_in_a_container):
+def append_behind_a_starved_chmod_lands_in_a_hole(c):
     """The other mount stops waiting for ours, and then the chmod gives the kernel the old size."""
-    replace_a(c), put(c.b + "/f", b"o" * 100)
+    put(c.b + "/f", b"o" * 100)
     core, ours, theirs = crowded_core(), os.open(c.a + "/f", os.O_WRONLY), os.open(c.b + "/f", os.O_WRONLY)
     late = starved_in(c, core, os.fchmod, ours, 0o664)
     os.ftruncate(theirs, PAGE), os.fsync(theirs)
@@ -141,18 +135,13 @@ def unseen_append_behind_a_starved_chmod_lands_in_a_hole(c, replace_a=put_a_in_a
         return f"an append landed at {at}, in a file that had been synced with {PAGE} bytes"
 
 
-@case(bug="L12", busy=True, fails="sometimes")
-def unseen_append_lands_in_a_hole_on_a_mount_without_file_handles(c):
-    return unseen_append_behind_a_starved_chmod_lands_in_a_hole(c, lambda c: take_file_handles_from_a(c, "unshare", "--pid", "--fork", "--kill-child"))
-
-
-@case(bug="L12", fails="sometimes")
-def unseen_writes_that_take_turns_fail_beside_a_chmod(c):
+@case(bug="L12")
+def writes_that_take_turns_fail_beside_a_chmod(c):
     def disturb(path, link):
         while True:
             os.chmod(path, 0o644), os.link(path, link), os.unlink(link)
 
-    put_a_in_a_container(c), put(c.b + "/f", b"")
+    put(c.b + "/f", b"")
     ours, theirs, end = os.open(c.a + "/f", os.O_RDWR), os.open(c.b + "/f", os.O_WRONLY), time.time() + 5
     for n, mount in enumerate((c.a, c.a, c.b)):
         child(disturb, mount + "/f", f"{mount}/{n}")
@@ -165,9 +154,8 @@ def unseen_writes_that_take_turns_fail_beside_a_chmod(c):
 
 
 @case("--servers", "1", bug="W74")
-def unseen_writer_fails_for_good_after_a_truncate(c):
+def writer_fails_for_good_after_a_truncate(c):
     """As a log that is copied and cut. Each write begins where the last has ended, as the pieces of one call do."""
-    put_a_in_a_container(c)
     for n in range(10):
         put(c.b + (name := f"/{n}"), b"")
         ours, theirs = (os.open(mount + name, os.O_WRONLY) for mount in (c.a, c.b))
@@ -178,16 +166,16 @@ def unseen_writer_fails_for_good_after_a_truncate(c):
             return "after another mount's truncate had returned, a write failed twenty times in a row"
 
 
-@case(bug="W11", fails="sometimes")
-def writev_in_a_container_is_torn(c):
-    return appends_beside_short_ones(c, another_mount(c, "unshare", "--pid", "--fork", "--kill-child"), [b"a"] * 1024)
+@case(bug="W11")
+def writev_on_a_new_mount_is_torn(c):
+    return appends_beside_short_ones(c, another_mount(c), [b"a"] * 1024)
 
 
 @case("--store", "{small}/store", small="1G", bug="W11")
-def long_appends_in_a_container_keep_others_out(c, may_be_short=True):
+def long_appends_on_a_new_mount_keep_others_out(c):
     """One follows another without a pause. The other mount must get its turn all the same."""
     put(c.b + "/log", b"")
-    other, size = another_mount(c, "unshare", "--pid", "--fork", "--kill-child"), 2 << 20
+    other, size = another_mount(c), 2 << 20
     ours, theirs = (os.open(it + "/log", os.O_WRONLY | os.O_APPEND) for it in (other, c.b))
     counts = [os.write(ours, b"a" * size)]
     turns = background(lambda: [(os.write(theirs, b"b"), time.sleep(0.05)) for _ in range(3)])
@@ -200,20 +188,15 @@ def long_appends_in_a_container_keep_others_out(c, may_be_short=True):
     between = itertools.accumulate(len(run) for run in get(c.b + "/log").split(b"b"))
     if not set(between) <= set(itertools.accumulate(counts)):
         return "another mount's bytes are inside an append"
-    if set(counts) != {size} and not may_be_short:
+    if set(counts) != {size}:
         return f"an append of {size} bytes ended after {min(counts)}"
 
 
-@case("--store", "{small}/store", small="1G", bug="W11", fails="sometimes")
-def long_append_in_a_container_is_short(c):
-    return long_appends_in_a_container_keep_others_out(c, may_be_short=False)
-
-
 @case("--servers", "1", bug="K11", kernel="6.1")
-def short_append_in_a_container_is_torn(c):
+def short_append_on_a_new_mount_is_torn(c):
     """Before Linux 6.6 the kernel cuts it after its first page. Mount B appends single bytes all the while."""
     put(c.b + "/log", b"")
-    ours = os.open(another_mount(c, "unshare", "--pid", "--fork", "--kill-child") + "/log", os.O_RDWR)
+    ours = os.open(another_mount(c) + "/log", os.O_RDWR)
     fcntl.fcntl(ours, fcntl.F_SETFL, os.O_APPEND)
     theirs, record = os.open(c.b + "/log", os.O_WRONLY | os.O_APPEND), b"a" * 6000
     other, end = child(lambda: [os.write(theirs, b"b") for _ in range(1 << 20)]), time.time() + 5

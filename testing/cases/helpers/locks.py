@@ -19,10 +19,6 @@ def another_mount(c, *prefix):
     c.a = path
 
 
-def mount_that_cannot_see(c):
-    another_mount(c, "unshare", "--pid", "--fork", "--kill-child")
-
-
 def with_notices_that_take_no_lock(start):
     """As from Linux 6.19 to 7.0: whatever `start` starts is told at once that a notice has not found its name."""
     def filtered():

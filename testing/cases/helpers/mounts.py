@@ -30,17 +30,6 @@ def behind_a_frozen_mount(c, change, call):
     return result[0]
 
 
-def put_a_in_a_container(c):
-    """A mount that cannot see its callers takes the place of mount A."""
-    c.a = another_mount(c, "unshare", "--pid", "--fork", "--kill-child")
-    put(c.dir + "/run/mount-0.pid", get(f"/proc/{c.pid('other')}/task/{c.pid('other')}/children").split()[0])
-
-
-def take_file_handles_from_a(c, *prefix):
-    """A mount that cannot open a file by its handle takes the place of mount A."""
-    c.a = another_mount(c, *prefix, "setpriv", "--bounding-set=-dac_read_search")
-
-
 def with_late_notices(c, seconds, call, *arguments, mount="mount-0"):
     """For so long, the mount's threads for calls into the kernel get no processor, nor does any that it starts."""
     CONT, SEIZE, INTERRUPT, TRACE_CLONE, EVENT_STOP, OWN_TRACEES = 7, 0x4206, 0x4207, 8, 128, 0x60000000

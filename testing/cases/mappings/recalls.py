@@ -6,7 +6,7 @@ from helpers.files import mapped, send
 from helpers.lab import wait_for
 
 
-@case("--mount-options", "no_loop,loose_mappings", bug="H55")
+@case("--mount-options", "loose_mappings", bug="H55")
 def write_beside_a_mount_that_maps_and_truncates(c):
     def store():
         pages = mmap.mmap(os.open(c.a + "/f", os.O_RDWR), 32 << 12)
@@ -30,7 +30,7 @@ def write_beside_a_mount_that_maps_and_truncates(c):
         return f"with no fault, {slow} writes of one byte each waited for a timer of two seconds"
 
 
-@case("--mount-options", "no_loop,loose_mappings", bug="H55", busy=True, fails="sometimes")
+@case("--mount-options", "loose_mappings", bug="H55", busy=True, fails="sometimes")
 def write_beside_a_truncate_that_gets_no_processor(c):
     """Its thread has had its answer, and still has the file's lock. So would it on any mount before Linux 6.16."""
     def cut():
@@ -126,7 +126,7 @@ def pages_with_many_stores_share_their_commits(c, only=""):
         assert os.pread(theirs, size, 0) == pages[:]
 
 
-@case("--mount-options", "no_loop,loose_mappings", bug="H24")
+@case("--mount-options", "loose_mappings", bug="H24")
 def pages_that_a_mount_without_a_loop_device_takes_back_share_their_commits(c):
     return pages_with_many_stores_share_their_commits(c, ("another mount's write", "another mount's mapping"))
 

@@ -3,7 +3,6 @@ import ctypes, mmap, os, random, signal, subprocess, time
 from harness import background, case, child, demote, error_of, get, libc, put, timed
 from helpers.constants import MS_SYNC, PAGE, SHORT_LEASE
 from helpers.files import by_sendfile, mapped, size_without_sync
-from helpers.mounts import put_a_in_a_container, take_file_handles_from_a
 from helpers.processes import pauser, soon
 from helpers.starving import crowded_core, feed, starved_in
 
@@ -36,14 +35,8 @@ def starved_chmod_loses_stores_before_msync(c):
     return stores_behind_a_starved_call(c, "chmod", lambda fd: os.fchmod(fd, 0o664))
 
 
-@case(bug="L11", busy=True, fails="sometimes")
-def starved_chmod_loses_stores_on_a_mount_without_file_handles(c):
-    take_file_handles_from_a(c)
-    return starved_chmod_loses_stores_before_msync(c)
-
-
 @case(bug="L70", kernel="6.1", busy=True)
-def starved_fsync_loses_the_stores_that_it_holds_back(c, before=lambda c: None, seconds=4):
+def starved_fsync_loses_the_stores_that_it_holds_back(c, seconds=4):
     """Before Linux 6.16 it holds write-backs back while it waits for earlier ones, and their pages count as clean."""
     def sync():
         """Linux lets a thread that wakes go first, unless it has had more than its share."""
@@ -52,7 +45,7 @@ def starved_fsync_loses_the_stores_that_it_holds_back(c, before=lambda c: None, 
             pass
         os.fsync(ours), time.sleep(60)
 
-    before(c), put(c.a + "/f", b"o" * 3 * PAGE)
+    put(c.a + "/f", b"o" * 3 * PAGE)
     deputy = int(subprocess.check_output(["pgrep", "-P", str(c.pid("mount-0")), "fuse-deputy"]).split()[0])
     core, ours, theirs = crowded_core(), os.open(c.a + "/f", os.O_RDWR), os.open(c.b + "/f", os.O_WRONLY)
     pages, freeze, syncer = mmap.mmap(ours, 3 * PAGE), pauser(c, 2, "mount-0"), child(sync)
@@ -73,14 +66,9 @@ def starved_fsync_loses_the_stores_that_it_holds_back(c, before=lambda c: None, 
         return f"with no fault, a store was lost behind a starved fsync, and the next gave {error}"
 
 
-@case(bug="L70", kernel="6.1", busy=True)
-def starved_fsync_of_an_unseen_caller_loses_the_stores_that_it_holds_back(c):
-    return starved_fsync_loses_the_stores_that_it_holds_back(c, put_a_in_a_container)
-
-
-@case(*SHORT_LEASE, bug="L70", kernel="6.1", busy=True, fails="sometimes")
-def unseen_fsync_that_is_starved_for_half_a_write_lease_loses_stores(c):
-    return starved_fsync_loses_the_stores_that_it_holds_back(c, put_a_in_a_container, 5)
+@case(*SHORT_LEASE, bug="L70", kernel="6.1", busy=True)
+def fsync_that_is_starved_for_half_a_write_lease_loses_stores(c):
+    return starved_fsync_loses_the_stores_that_it_holds_back(c, 5)
 
 
 def store_behind_a_late_erasure(c, call, is_made, flags):

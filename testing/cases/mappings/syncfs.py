@@ -1,29 +1,9 @@
 """What syncfs and fsync cover, and which losses they report."""
 import contextlib, fcntl, mmap, os, signal, subprocess, time
-from harness import busy_core, case, child, error_of, get, libc, put, run, threads_of
+from harness import busy_core, case, child, error_of, get, libc, put, threads_of
 from helpers.constants import IN_MEMORY, SHORT_LEASE
-from helpers.files import mapped, mapping
-from helpers.mounts import another_mount
+from helpers.files import mapping
 
-CLONE_NEWNS = 0x20000
-
-
-@case(bug="L13")
-def syncfs_without_a_loop_device(c):
-    """As in a container that has /dev/fuse and no loop devices. To refuse the mount or the mapping would be honest."""
-    assert libc.unshare(CLONE_NEWNS) == 0 and run("mount", "--make-rprivate", "/") == 0
-    assert run("mount", "--bind", "/dev/null", "/dev/loop-control") == 0
-    size, pages = 32 << 20, []
-    put(c.b + "/f", b"0" * size)
-    if not (other := another_mount(c)) or error_of(lambda: pages.append(mapped(other + "/f", size))):
-        return None
-    top = os.open(other, os.O_RDONLY)
-    pages[0][:] = b"A" * size
-    if libc.syncfs(top) != 0:
-        return None
-    c.signal("other", signal.SIGKILL)
-    if (left := get(c.b + "/f").count(b"A")) != size:
-        return f"syncfs returned 0, and after the mount's death {left} of {size} stored bytes are left"
 
 
 @case(*SHORT_LEASE, bug="L15", kernel="6.1")
@@ -62,23 +42,6 @@ def syncfs_after_the_death_of_a_mount_and_its_heir(c):
     time.sleep(1)
     if 0 in [libc.syncfs(fd) for _ in range(3)]:
         return "a mount was killed with its heir and an unsynced write, and a later syncfs returned 0"
-
-
-@case("--mount-options", "no_loop", bug="L13")
-def syncfs_with_no_loop(c):
-    """To refuse the mapping is honest, as long as the file can be mapped for reading, and privately."""
-    size, pages = 32 << 20, []
-    put(c.a + "/f", b"0" * size)
-    assert mmap.mmap(os.open(c.a + "/f", os.O_RDONLY), size, access=mmap.ACCESS_READ)[-1:] == b"0"
-    assert mmap.mmap(os.open(c.a + "/f", os.O_RDWR), size, access=mmap.ACCESS_COPY)[-1:] == b"0"
-    if error_of(lambda: pages.append(mapped(c.a + "/f", size))):
-        return None
-    pages[0][:] = b"A" * size
-    if libc.syncfs(os.open(c.a, os.O_RDONLY)) != 0:
-        return None
-    c.signal("mount-0", signal.SIGKILL)
-    if (left := get(c.b + "/f").count(b"A")) != size:
-        return f"syncfs returned 0, and after the mount's death {left} of {size} stored bytes are left"
 
 
 @case(*IN_MEMORY, small="2G", bug="L2")

@@ -1,6 +1,6 @@
 """Permissions that are judged by an owner who has changed."""
-import ctypes, os, random, signal, stat, struct, subprocess, time
-from harness import BATON, case, child, error_of, get, libc, put
+import ctypes, os, random, signal, stat, struct, time
+from harness import case, child, error_of, get, libc, put
 from helpers.users import ARTIST, OTHER, Turns, as_user, shared_folder
 
 ACL = struct.pack("<I" + "HHI" * 5, 2, 1, 7, 0, 2, 7, ARTIST, 4, 5, 0, 16, 7, 0, 32, 5, 0)
@@ -286,19 +286,6 @@ def new_owner_sets_times_by_an_old_call_behind_a_slow_server(c):
             raise OSError(ctypes.get_errno(), "utime")
 
     return new_owner_behind_a_slow_server(c, utime) if os.uname().machine == "x86_64" else None
-
-
-@case(bug="S3", fails="sometimes")
-def unseen_new_owner_behind_a_slow_server(c):
-    address = next(word for word in get(f"/proc/{c.pid('mount-0')}/cmdline").decode().split("\0") if "127." in word)
-    c.a = c.dir + "/mnt/other"
-    os.mkdir(c.a)
-    mount = subprocess.Popen(["unshare", "--pid", "--fork", "--kill-child", BATON, "mount", address, c.a])
-    put(c.dir + "/run/other.pid", b"%d" % mount.pid)
-    while not os.path.ismount(c.a):
-        assert mount.poll() is None
-        time.sleep(0.05)
-    return new_owner_behind_a_slow_server(c)
 
 
 @case(bug="W110")

@@ -3,7 +3,7 @@ import contextlib, fcntl, glob, os, resource, signal, struct, subprocess, termio
 from harness import BATON, background, case, child, demote, error_of, get, put, run
 from helpers.constants import IN_MEMORY, PAGE, SHORT_LEASE
 from helpers.files import by_sendfile, size_without_sync
-from helpers.mounts import another_mount, put_a_in_a_container
+from helpers.mounts import another_mount
 from helpers.processes import compiled, pauser, soon
 from helpers.starving import crowded_core, feed
 
@@ -113,12 +113,6 @@ def starved_lseek_gives_an_invented_size(c):
         c.signal(f"server-{server}", signal.SIGCONT)
     if (end := int(os.read(hear, 20))) != 100:
         return f"lseek gave {end} for the end of a file of 100 bytes"
-
-
-@case(bug="W37", busy=True, fails="sometimes")
-def starved_lseek_of_an_unseen_caller_gives_an_invented_size(c):
-    put_a_in_a_container(c)
-    return starved_lseek_gives_an_invented_size(c)
 
 
 @case("--store", "{dir}/store", bug="H71")

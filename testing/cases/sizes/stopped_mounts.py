@@ -3,7 +3,7 @@ import contextlib, ctypes, fcntl, glob, mmap, os, select, signal, struct, subpro
 from concurrent.futures import ThreadPoolExecutor
 from harness import background, case, child, error_of, get, libc, put, run
 from helpers.constants import MNT_FORCE, PAGE, SHORT_LEASE
-from helpers.locks import mount_that_cannot_see
+from helpers.containers import Container
 
 
 def read_on_a_frozen_mount(c, prepare, with_its_children=False):
@@ -251,9 +251,10 @@ def killed_first_process_of_a_container_hangs_its_callers(c):
     names, (has_stored, says) = [f"/{n}" for n in range(30)], os.pipe()
     for name in names:
         put(c.a + name, b"o" * 65536)
-    mount_that_cannot_see(c)
-    child(store), os.read(has_stored, 1)
-    c.signal("mount-0", signal.SIGKILL)
+    container = Container(c)
+    c.a = f"/proc/self/fd/{os.open(container.path, os.O_PATH)}"
+    container.start(store), os.read(has_stored, 1)
+    os.kill(container.pid, signal.SIGKILL)
     (caller := background(error_of, os.stat, c.a + "/nothing")).join(15)
     hangs = caller.is_alive()
     libc.umount2(c.a.encode(), MNT_FORCE)

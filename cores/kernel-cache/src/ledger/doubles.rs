@@ -4,16 +4,10 @@
 //! without asking us, and if the target is above the source it reports `ENOTEMPTY`. But another mount may have
 //! moved the inode in between. So the rename is then shown a **double**, a stand-in for that call alone, which
 //! the kernel takes for another inode. That leaves the verdict to the shards.
-//!
-//! A caller that we cannot see may be about to open what it finds. It gets `ESTALE` instead, and starts again.
-//! Not every call does, so a mount that has such callers makes sure in advance that no rename holds an old name.
 
-use std::time::Duration;
+use baton_protocol::{Entry, Inode, Kind};
 
-use baton_client_core::Stale;
-use baton_protocol::{Entry, Id, Inode, Kind, Tick};
-
-use super::{Found, Ledger, Node, RequestContext};
+use super::{Ledger, Node};
 use crate::node_id::NodeId;
 use crate::places::Place;
 use crate::recall::Chore;
@@ -21,8 +15,6 @@ use crate::recall::Chore;
 /// The kernel asks for a name that it has twice: to revalidate it, and afresh when that finds another node.
 const LOOKUPS_OF_A_TARGET: u8 = 2;
 
-/// A rename looks its target up this soon after its source, unless it is starved.
-const TARGET_FOLLOWS_WITHIN: Duration = Duration::from_secs(1);
 /// They pile up only while a lock is held for long.
 const LEFT_NAMES_MAX: usize = 1024;
 
@@ -31,17 +23,6 @@ pub(super) struct LeftName {
     node: NodeId,
     place: Place,
     thread: u32,
-}
-
-/// What has become of the name by which the kernel last found an inode.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum LastName {
-    /// A rename may have taken it for its source.
-    MayBeHeld,
-    /// We are waiting for its directory's lock.
-    Leaving,
-    /// We have had that lock since.
-    Left,
 }
 
 impl Ledger {
@@ -73,39 +54,13 @@ impl Ledger {
         (has_room && is_first).then_some(Chore::Leave(dir))
     }
 
-    /// The file may be about to lose its name. Returns the chore after which a caller that we cannot see may find
-    /// it by another, unless that is running.
-    #[must_use]
-    pub fn leave_in_advance(&mut self, file: Id) -> Option<Chore> {
-        let node = self.node(file).filter(|_| !file.is_directory())?;
-        let has_room = self.left_names.len() < LEFT_NAMES_MAX / 2;
-        let known = self.nodes.get_mut(&node).filter(|it| it.last_name == LastName::MayBeHeld)?;
-        let place = known.found_by.clone().filter(|_| has_room)?;
-        known.last_name = LastName::Leaving;
-        self.leave(node, place, 0)
-    }
-
-    /// Whether a revocation is still to come if what a lookup has found loses its name.
-    pub fn will_hear_of_a_rename(&self, dir: &RequestContext, found: &Found, now: Tick) -> bool {
-        let Found { name, entry, attr } = found;
-        now < self.until(dir, &Stale::Name(dir.id, name.clone()), entry.valid_for)
-            && now < self.until(dir, &Stale::Inode(entry.value.id), attr.valid_for)
-    }
-
     pub(crate) fn names_left_in(&self, dir: NodeId) -> usize {
         self.left_names.iter().filter(|it| it.place.0 == dir).count()
     }
 
     /// We have had the directory's lock since so many of its names were left. Returns how many are still in doubt.
     pub(crate) fn have_left(&mut self, dir: NodeId, count: usize) -> usize {
-        let left = self.left_names.extract_if(.., |it| it.place.0 == dir).take(count);
-        let mut nodes = Vec::from_iter(left.map(|it| it.node));
-        nodes.retain(|node| self.left_names.iter().all(|it| it.node != *node));
-        self.each(&nodes, |_, it| {
-            if it.last_name == LastName::Leaving {
-                it.last_name = LastName::Left;
-            }
-        });
+        self.left_names.extract_if(.., |it| it.place.0 == dir).take(count).for_each(drop);
         self.names_left_in(dir)
     }
 
@@ -121,36 +76,6 @@ impl Ledger {
     /// Whether a stand-in for the directory has just been found below the kernel's own copy.
     pub fn was_inside_itself(&self, entry: Entry) -> bool {
         self.nodes.get(&NodeId(entry.ino.0)).is_some_and(|it| it.doubles_due > 0)
-    }
-
-    /// Whether a caller that we cannot see is to start again, because the kernel knows the inode by another
-    /// name. Linux starts again only once, so that is asked once, and not for each directory of a long path. One
-    /// that has another parent gets a stand-in.
-    pub fn must_start_again(&self, entry: Entry, here: &Place, now: Tick) -> bool {
-        let node = self.node_for(entry.ino);
-        let may_be_a_source = if entry.kind == Kind::Directory {
-            self.was_used_within(node, TARGET_FOLLOWS_WITHIN, now)
-                && !self.places.has_moved(node, here.0)
-        } else {
-            !self.has_left(node)
-        };
-        may_be_a_source
-            && self.last_name(node).is_some_and(|it| it != here)
-            && self.nodes.get(&node).is_some_and(|it| !it.is_refused)
-    }
-
-    /// Whether no rename can have taken the file's last name, nor take it without asking.
-    fn has_left(&self, file: NodeId) -> bool {
-        let has_a_timeout = |(dir, name): &Place| {
-            self.gate(*dir).is_some_and(|gate| gate.doubtful_nodes(name).count() > 0)
-        };
-        self.nodes.get(&file).is_some_and(|it| it.last_name == LastName::Left)
-            && !self.last_name(file).is_some_and(has_a_timeout)
-    }
-
-    /// A call that has found the node is about to get `ESTALE`.
-    pub fn starts_again(&mut self, node: NodeId) {
-        self.each(&[node], |_, it| it.is_refused = true);
     }
 
     fn last_name(&self, node: NodeId) -> Option<&Place> {

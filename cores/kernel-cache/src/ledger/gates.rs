@@ -7,12 +7,11 @@ use baton_client_core::Stale;
 use baton_protocol::{Entry, Id, Kind, Name, Tick};
 
 use super::{Ledger, Node};
-use crate::gate::{Doubt, Gate, Life};
+use crate::gate::{Doubt, Gate};
 use crate::node_id::NodeId;
 use crate::places::Place;
 use crate::recall::Recall;
 use crate::renewal::Renewal;
-use crate::timing::NAME_IS_GONE_IN;
 
 /// A change of names that the kernel has asked for. Meanwhile it is promised no name in their
 /// directories.
@@ -52,11 +51,6 @@ impl Ledger {
         self.nodes.get(&dir)?.gate.as_deref()
     }
 
-    /// Whether the directory has doubtful names.
-    pub fn is_shut(&self, dir: NodeId) -> bool {
-        self.gate(dir).is_some_and(Gate::is_shut)
-    }
-
     /// Acts on the directory's gate, which is kept only while it has something in it.
     pub(crate) fn with_gate<T>(
         &mut self,
@@ -89,11 +83,6 @@ impl Ledger {
         self.last_doubt
     }
 
-    /// Somebody has had to wait for a name there to time out.
-    pub(crate) fn jam(&mut self, dir: NodeId, now: Tick) {
-        self.each(&[dir], |_, dir| dir.unrest.jam(now));
-    }
-
     pub(super) fn recall_name(&mut self, place: &Place, recall: &mut Recall) {
         let doubt = self.next_doubt();
         self.each(&[place.0], |node, dir| {
@@ -115,16 +104,15 @@ impl Ledger {
 
     /// Whether the directory is promised under any name but this. Told of it here, the kernel would
     /// move its dentry, timeout and all.
-    pub(crate) fn is_trusted_elsewhere(&self, dir: NodeId, here: &Place, now: Tick) -> bool {
+    pub(crate) fn is_trusted_elsewhere(&self, dir: NodeId, here: &Place) -> bool {
         self.places.of(dir).iter().filter(|place| *place != here).any(|(parent, name)| {
-            self.gate(*parent)
-                .is_some_and(|it| it.trusted_nodes(name, now).any(|it| it == Some(dir)))
+            self.gate(*parent).is_some_and(|it| it.trusted_node(name) == Some(Some(dir)))
         })
     }
 
     /// Whether the kernel would have to be told of a stand-in there: this is a directory that it may
     /// have under another parent, or under another name that has a timeout.
-    pub fn has_moved(&self, entry: Entry, here: &Place, now: Tick) -> bool {
+    pub fn has_moved(&self, entry: Entry, here: &Place) -> bool {
         let dir = NodeId(entry.ino.0);
         let is_doubtful = |place: &Place| {
             place != here
@@ -132,37 +120,36 @@ impl Ledger {
         };
         entry.kind == Kind::Directory
             && (self.places.has_moved(dir, here.0)
-                || self.is_trusted_elsewhere(dir, here, now)
+                || self.is_trusted_elsewhere(dir, here)
                 || self.places.of(dir).iter().any(is_doubtful))
     }
 
     /// What the kernel may take the name to lead to, without asking.
-    fn believed_nodes(&self, (dir, name): &Place, now: Tick) -> Vec<Option<NodeId>> {
+    fn believed_nodes(&self, (dir, name): &Place) -> Vec<Option<NodeId>> {
         let gate = self.gate(*dir).into_iter();
-        gate.flat_map(|it| it.trusted_nodes(name, now).chain(it.doubtful_nodes(name))).collect()
-    }
-
-    fn life(&self, (dir, name): &Place) -> Life {
-        self.gate(*dir).map(|gate| gate.life(name)).unwrap_or_default()
+        gate.flat_map(|it| it.trusted_node(name).into_iter().chain(it.doubtful_nodes(name)))
+            .collect()
     }
 
     /// The kernel has locked the directories of these names, and asks us to change them. Others may see
     /// the change before the kernel does, so the recall must be carried out first. Walks there then
     /// wait until the kernel has let go of the lock.
-    pub fn begin_change(&mut self, places: Vec<Place>, now: Tick) -> (Change, Recall) {
+    pub fn begin_change(&mut self, places: Vec<Place>) -> (Change, Recall) {
         let (mut change, mut recall) = (Change::default(), Recall::default());
-        places.iter().for_each(|place| self.all_have_run_in(place.0, now));
         // A rename carries each name's timeout to the other.
-        let carried = places.iter().fold(Life::default(), |life, it| life.or(self.life(it)));
-        change.believed = places.iter().map(|place| self.believed_nodes(place, now)).collect();
+        let has_a_timeout =
+            |(dir, name): &Place| self.gate(*dir).is_some_and(|it| it.has_a_timeout(name));
+        let is_carried = places.iter().any(has_a_timeout);
+        change.believed = places.iter().map(|place| self.believed_nodes(place)).collect();
         self.renames.extend(<[Place; 2]>::try_from(places.clone()));
         for place in places {
             let (doubt, occupant) = (self.next_doubt(), self.places.occupant(&place));
             let real = self.stands_in_for(place.0);
             self.with_gate(place.0, |gate| {
                 gate.begin_change();
-                gate.doubt_as(&place.1, carried, occupant, doubt);
-                gate.was_locked(now + NAME_IS_GONE_IN);
+                if is_carried {
+                    gate.doubt_as_promised(&place.1, occupant, doubt);
+                }
             });
             self.each(&[place.0], |node, dir| dir.recall_gate(node, &mut recall));
             // The kernel does not know that a change in a stand-in is one in the real directory too.

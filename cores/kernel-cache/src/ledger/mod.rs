@@ -10,7 +10,6 @@ mod links;
 mod live;
 mod moves;
 mod names;
-mod takers;
 #[cfg(test)]
 mod tests;
 mod twins;
@@ -24,11 +23,10 @@ use baton_protocol::{Entry, Id, Ino, Inode, Kind, Tick, acl};
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use self::doubles::{LastName, LeftName};
+use self::doubles::LeftName;
 pub use self::gates::Change;
 use self::live::{Live, Standing};
 pub use self::names::{Found, Naming, Occasion, Terms};
-use self::takers::Taker;
 use self::twins::Users;
 use crate::errands::Errands;
 use crate::gate::{Doubt, Gate};
@@ -67,9 +65,6 @@ struct Node {
     revoked_name: Option<Box<Place>>,
     /// So many more lookups of this directory may be those of a rename whose source is inside it.
     doubles_due: u8,
-    last_name: LastName,
-    /// A call that found the inode by a new name has got `ESTALE`.
-    is_refused: bool,
     /// When this directory, or one below it, was last used, as far as we know.
     used_at: Option<Tick>,
     /// Entries sent, less those forgotten.
@@ -89,8 +84,6 @@ struct Node {
     has_changed_hands: bool,
     /// Or of any other mode or ACL.
     has_changed_modes: bool,
-    /// Or since the mount began to show it the mode, if it ever has.
-    keeps_the_shown_mode: bool,
     is_unleased: bool,
     /// Changes of our own during which the kernel must keep asking for the attributes.
     attrs_withheld: u32,
@@ -113,8 +106,6 @@ impl Node {
             found_in: None,
             revoked_name: None,
             doubles_due: 0,
-            last_name: LastName::MayBeHeld,
-            is_refused: false,
             used_at: None,
             lookups: 0,
             stand_ins: 0,
@@ -125,7 +116,6 @@ impl Node {
             ownership: (inode.mode, inode.uid, inode.gid),
             has_changed_hands: false,
             has_changed_modes: false,
-            keeps_the_shown_mode: false,
             is_unleased: false,
             attrs_withheld: 0,
             changes_elsewhere: 0,
@@ -167,8 +157,6 @@ pub struct Ledger {
     linked: FxHashSet<Id>,
     /// One of those for each removal of a name that the kernel may have yet to take in.
     unlinks: Vec<Id>,
-    /// The threads of the machine bound these.
-    takers: FxHashMap<u32, Taker>,
     errands: Errands,
     nodes: FxHashMap<NodeId, Node>,
     /// One node of each inode. `twins` leads to any others.
@@ -204,7 +192,6 @@ impl Ledger {
             left_names: Vec::new(),
             linked: FxHashSet::default(),
             unlinks: Vec::new(),
-            takers: FxHashMap::default(),
             errands: Errands::default(),
             nodes: FxHashMap::default(),
             by_id: FxHashMap::default(),
@@ -251,7 +238,6 @@ impl Ledger {
         thread: u32,
         at: Tick,
     ) -> RequestContext {
-        self.has_run(thread, at);
         RequestContext { node, id, thread, at, revocations_before: self.revocations }
     }
 
@@ -262,10 +248,6 @@ impl Ledger {
     /// Its stand-ins may still keep it on the books.
     pub(crate) fn is_forgotten(&self, node: NodeId) -> bool {
         self.nodes.get(&node).is_none_or(|it| it.lookups == 0)
-    }
-
-    pub fn nodes(&self) -> Vec<NodeId> {
-        self.nodes.keys().copied().collect()
     }
 
     pub fn node(&self, id: Id) -> Option<NodeId> {
@@ -331,28 +313,6 @@ impl Ledger {
     pub fn mode_is_taken_in(&mut self, node: NodeId) {
         if let Some(dir) = self.nodes.get_mut(&node).filter(|it| it.kind == Kind::Directory) {
             dir.has_changed_modes = false;
-        }
-    }
-
-    /// The mount is about to make sure that the kernel has taken in the mode which it was last told.
-    pub fn begin_showing_mode(&mut self, dir: NodeId) {
-        self.each(&[dir], |_, it| it.keeps_the_shown_mode = true);
-    }
-
-    /// Whether the kernel has been told no other mode since then.
-    pub fn keeps_the_shown_mode(&self, dir: NodeId) -> bool {
-        self.nodes.get(&dir).is_some_and(|it| it.keeps_the_shown_mode)
-    }
-
-    /// Whether it may have judged a call by another mode than the one that it was last told.
-    pub fn has_changed_modes(&self, dir: NodeId) -> bool {
-        self.nodes.get(&dir).is_some_and(|it| it.has_changed_modes)
-    }
-
-    /// It has made sure of that, while a call that is yet to be answered had the directory locked.
-    pub fn mode_is_shown(&mut self, dir: NodeId) {
-        if self.keeps_the_shown_mode(dir) {
-            self.mode_is_taken_in(dir);
         }
     }
 
@@ -476,7 +436,6 @@ impl Ledger {
         let acl = acl::xattr(inode, acl::ACCESS);
         known.has_changed_hands |= !known.has_the_owner_of(inode);
         known.has_changed_modes |= !known.has_the_mode_of(inode);
-        known.keeps_the_shown_mode &= known.has_the_mode_of(inode);
         known.ownership = (inode.mode, inode.uid, inode.gid);
         known.is_unleased = valid_for.is_zero();
         if getattr {
@@ -573,12 +532,9 @@ impl Ledger {
     pub fn revoke_timeouts(&mut self) -> Recall {
         self.revocations += 1;
         self.recent.clear();
-        let (mut recall, doubt) = (Recall::default(), self.next_doubt());
+        let mut recall = Recall::default();
         for &node in self.live.iter() {
             let known = self.nodes.get_mut(&node).expect("only known nodes are live");
-            if let Some(gate) = &mut known.gate {
-                gate.doubt_short_names(doubt);
-            }
             known.recall_gate(node, &mut recall);
             known.recall_inode(node, &mut recall);
         }
@@ -594,12 +550,10 @@ impl Ledger {
             if known.attrs_until < now {
                 known.attrs_until = Tick(0);
             }
-            let has_timeouts = known.gate.as_mut().is_some_and(|gate| gate.sweep(now));
             known.gate.take_if(|gate| gate.is_idle());
             known.renewal.take_if(|renewal| renewal.is_idle(now));
             doubtful.extend(known.pages.start_check(now + MARGIN).then_some((*node, known.id)));
-            let has_promises =
-                known.attrs_until > Tick(0) || has_timeouts || known.renewal.is_some();
+            let has_promises = known.attrs_until > Tick(0) || known.renewal.is_some();
             match known.pages.is_open() {
                 _ if has_promises || known.pages.may_be_mapped() => Standing::Restless,
                 true if known.pages.size().is_settling() => Standing::Restless,
@@ -670,8 +624,7 @@ impl Ledger {
     /// Panics if the ledger contradicts itself. It visits every node, so it is for tests.
     pub fn check_invariants(&self) {
         for (node, known) in &self.nodes {
-            let has_promises = known.attrs_until > Tick(0)
-                || known.gate.as_ref().is_some_and(|gate| gate.has_timeouts());
+            let has_promises = known.attrs_until > Tick(0);
             assert!(!has_promises || self.live.is_restless(node), "{node:?} would never be swept");
             if node.0 > STAND_INS {
                 assert!(!has_promises, "something was promised of the stand-in {node:?}");

@@ -50,8 +50,8 @@ impl Ledger {
 
     /// Whether the mount may move the directory into `parent`. If it is trusted anywhere but `here`, our
     /// news is out of date. And the kernel would refuse to make a directory its own ancestor.
-    pub(crate) fn may_move(&self, dir: NodeId, here: &Place, now: Tick) -> bool {
-        !self.is_trusted_elsewhere(dir, here, now)
+    pub(crate) fn may_move(&self, dir: NodeId, here: &Place) -> bool {
+        !self.is_trusted_elsewhere(dir, here)
             && here.0 != dir
             && !self.places.ancestry(here.0).any(|place| place.0 == dir)
     }
@@ -78,12 +78,6 @@ impl Ledger {
 
     pub fn has_directories(&self) -> bool {
         self.places.all().next().is_some()
-    }
-
-    /// Those that the kernel may have in the root.
-    pub fn top_directories(&self) -> Vec<NodeId> {
-        let tops = self.places.all().filter(|place| place.0 == NodeId::ROOT);
-        tops.filter_map(|place| self.places.occupant(place)).collect()
     }
 
     pub fn names_a_directory(&self, subject: &Stale) -> bool {

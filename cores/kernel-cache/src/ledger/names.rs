@@ -5,23 +5,18 @@
 //! under that lock: those to listings, to changes, and to lookups of what the kernel does not have.
 //! But the kernel **revalidates** a name that it has without the lock, and would put a timeout back
 //! on a name that we had just taken away. So a revalidation gets no timeout.
-//!
-//! | Name | Timeout | Given | Ended by |
-//! |---|---|---|---|
-//! | long | an hour | under the lock | a notice, while the gate is shut |
-//! | short | 0.25 s | under the lock, where names cannot be long | the same, or its timeout |
+//! Any other answer gets one of an hour, which a notice ends while the gate is shut.
 
 use std::time::Duration;
 
 use baton_client_core::{Attr, Leased, Stale};
 use baton_protocol::{Entry, Id, Inode, Kind, Name, Tick};
 
-use super::doubles::LastName;
 use super::{Ledger, RequestContext, STAND_INS};
 use crate::node_id::NodeId;
 use crate::places::Place;
 use crate::recall::Chore;
-use crate::timing::{LONG_NAME_TIMEOUT, MARGIN, NAME_LEASE, NAME_TIMEOUT};
+use crate::timing::{LONG_NAME_TIMEOUT, MARGIN};
 
 /// Two readings of one lease differ by the time that their requests took to be answered.
 const SAME_LEASE_WITHIN: Duration = Duration::from_millis(20);
@@ -39,7 +34,6 @@ pub enum Naming {
     /// A notice would miss a name or detach what is mounted on it, so the kernel keeps none.
     #[default]
     Uncached,
-    Short,
     /// It can run errands, and tell a path walk from a lock's holder.
     Long,
 }
@@ -87,7 +81,7 @@ impl Ledger {
         let until = self.name_lease(context, Occasion::Lookup, &name.value, name.valid_for, now);
         // Each create is preceded by the lookup of an absent name.
         match until.filter(|_| !self.is_unsettled(context.node, now)) {
-            Some(until) => self.promise_name(context, (&name.value, None), until, now),
+            Some(until) => self.promise_name(context, (&name.value, None), until),
             None => Duration::ZERO,
         }
     }
@@ -103,7 +97,7 @@ impl Ledger {
         let (Found { name, entry, attr }, dir) = (found, context.node);
         let (is_directory, zero) = (entry.value.kind == Kind::Directory, Duration::ZERO);
         let place = (dir, name.clone());
-        if self.has_moved(entry.value, &place, now) {
+        if self.has_moved(entry.value, &place) {
             let node = self.stand_in(entry.value, &attr.value);
             self.places.add(node, place);
             self.expect_a_target(entry.value, dir);
@@ -114,8 +108,7 @@ impl Ledger {
         let is_new = known.lookups == 1;
         let is_found_as_before =
             known.found_by.replace(place.clone()).is_some_and(|it| it == place);
-        (known.found_in, known.last_name, known.is_refused) =
-            (Some(dir), LastName::MayBeHeld, false);
+        known.found_in = Some(dir);
         if is_directory && occasion == Occasion::Change {
             known.unrest.changed_by_us(now);
         }
@@ -140,7 +133,7 @@ impl Ledger {
             if occasion == Occasion::Lookup && !is_new {
                 terms.chore = self.revalidate(dir, found, now);
             } else if is_directory || self.is_file_worth_caching(dir, occasion, now) {
-                terms.name_timeout = self.promise_name(context, (name, Some(node)), until, now);
+                terms.name_timeout = self.promise_name(context, (name, Some(node)), until);
             }
         }
         terms
@@ -208,18 +201,15 @@ impl Ledger {
     }
 
     fn caches_files(&self, dir: NodeId, now: Tick) -> bool {
-        let Some(unrest) = self.nodes.get(&dir).map(|dir| &dir.unrest) else { return false };
-        !unrest.is_ours_to_change(now)
-            && (self.naming == Naming::Long || !unrest.is_others_to_change(now))
+        self.nodes.get(&dir).is_some_and(|dir| !dir.unrest.is_ours_to_change(now))
     }
 
     /// For an answer that the kernel takes in under the directory's lock.
     fn promise_name(
         &mut self,
-        &RequestContext { node: dir, thread, .. }: &RequestContext,
+        &RequestContext { node: dir, .. }: &RequestContext,
         (name, node): (&Name, Option<NodeId>),
         until: Tick,
-        now: Tick,
     ) -> Duration {
         let known = self.nodes.get_mut(&dir).expect("the name has a lease");
         // A directory's attributes share a lease with its names, but revoked ones may still be
@@ -228,15 +218,7 @@ impl Ledger {
             known.gate.get_or_insert_default().promise_long(name, node);
             return LONG_NAME_TIMEOUT;
         }
-        // Nothing would tell us when a thread that we cannot see has run.
-        if self.naming == Naming::Uncached || thread == 0 || known.unrest.is_jammed(now) {
-            return Duration::ZERO;
-        }
-        let gone_by = until.min(now + NAME_LEASE);
-        known.gate.get_or_insert_default().promise_short(name, (gone_by, node));
-        self.live.insert(dir);
-        self.gave_short_name(thread, dir, now);
-        NAME_TIMEOUT.min(until - (now + MARGIN))
+        Duration::ZERO
     }
 
     /// For an answer that the kernel may take in without the lock. Only a listing of our own can

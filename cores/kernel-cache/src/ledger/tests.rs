@@ -4,7 +4,7 @@ use baton_protocol::Name;
 
 use super::*;
 use crate::recall::Chore;
-use crate::timing::{LONG_NAME_TIMEOUT, NAME_LEASE, NAME_TIMEOUT};
+use crate::timing::LONG_NAME_TIMEOUT;
 
 const LEASE: Duration = Duration::from_secs(2);
 const NOW: Tick = Tick(1_000_000_000);
@@ -64,21 +64,13 @@ fn drop_names(ledger: &mut Ledger) -> Vec<Name> {
 
 #[test]
 fn a_revocation_takes_back_its_own_name_and_no_other() {
-    let mut ledger = ledger(Naming::Short);
-    assert_eq!(absent(&mut ledger, "a"), NAME_TIMEOUT);
+    let mut ledger = ledger(Naming::Long);
+    assert_eq!(absent(&mut ledger, "a"), LONG_NAME_TIMEOUT);
     absent(&mut ledger, "b");
 
     assert_eq!(revoke(&mut ledger, "never asked for"), Recall::default());
     assert!(revoke(&mut ledger, "a").gates.contains(&ROOT));
     assert_eq!(drop_names(&mut ledger), [name("a")]);
-}
-
-#[test]
-fn a_short_name_that_cannot_be_dropped_holds_walks_until_its_own_lease_ends() {
-    let mut ledger = ledger(Naming::Short);
-    look_up(&mut ledger, "a", directory(2));
-    revoke(&mut ledger, "a");
-    assert_eq!(ledger.gate(ROOT).unwrap().bars_until(ledger.last_doubt), Some(NOW + NAME_LEASE));
 }
 
 #[test]
@@ -89,12 +81,6 @@ fn a_revalidation_gets_no_timeout() {
     assert!(again.iter().all(|terms| terms.name_timeout.is_zero()));
     assert_eq!(again.map(|terms| terms.chore), [None, None, Some(Chore::RenewNames(ROOT))]);
     assert_eq!(tell(&mut long, Occasion::Renewal, "a", file(2)).name_timeout, LONG_NAME_TIMEOUT);
-
-    let mut short = ledger(Naming::Short);
-    for (text, entry) in [("d", directory(2)), ("f", file(3))] {
-        assert_eq!(look_up(&mut short, text, entry).name_timeout, NAME_TIMEOUT);
-        assert!((0..100).all(|_| look_up(&mut short, text, entry).name_timeout.is_zero()));
-    }
 }
 
 #[test]
@@ -126,7 +112,7 @@ fn a_directory_that_is_promised_under_one_name_has_a_stand_in_under_another() {
 
 #[test]
 fn an_answer_overtaken_by_its_revocation_is_not_cached() {
-    let mut ledger = ledger(Naming::Short);
+    let mut ledger = ledger(Naming::Long);
     let context = ledger.begin(ROOT, 7, NOW).unwrap();
     revoke(&mut ledger, "a");
     let mut timeout = |text, ino| {
@@ -138,29 +124,30 @@ fn an_answer_overtaken_by_its_revocation_is_not_cached() {
 }
 
 #[test]
-fn a_contended_directory_caches_only_its_subdirectories() {
-    let mut ledger = ledger(Naming::Short);
-    revoke(&mut ledger, "another frame.exr");
+fn a_directory_that_we_are_changing_caches_only_its_subdirectories() {
+    let mut ledger = ledger(Naming::Long);
+    let (change, _) = ledger.begin_change(vec![(ROOT, name("another frame.exr"))]);
+    ledger.end_change(change, NOW);
     assert!(look_up(&mut ledger, "frame.exr", file(2)).name_timeout.is_zero());
     assert!(!look_up(&mut ledger, "logs", directory(3)).name_timeout.is_zero());
 }
 
 #[test]
 fn our_own_change_first_takes_back_the_names_that_it_changes() {
-    let (mut ledger, place) = (ledger(Naming::Short), || vec![(ROOT, name("absent"))]);
+    let (mut ledger, place) = (ledger(Naming::Long), || vec![(ROOT, name("absent"))]);
     absent(&mut ledger, "absent");
-    let (change, recall) = ledger.begin_change(place(), NOW);
+    let (change, recall) = ledger.begin_change(place());
     assert!(recall.gates.contains(&ROOT) && absent(&mut ledger, "absent").is_zero());
 
     ledger.end_change(change, NOW);
     assert_eq!(drop_names(&mut ledger), [name("absent")]);
     assert!(absent(&mut ledger, "absent").is_zero());
-    assert_eq!(ledger.begin_change(place(), NOW).1, Recall::default());
+    assert_eq!(ledger.begin_change(place()).1, Recall::default());
 }
 
 #[test]
 fn nothing_is_left_once_promises_run_out_and_the_kernel_forgets() {
-    let mut ledger = ledger(Naming::Short);
+    let mut ledger = ledger(Naming::Long);
     let node = look_up(&mut ledger, "a", file(9)).node;
     assert!(ledger.revoke_all().attrs.contains_key(&node));
     drop_names(&mut ledger);
@@ -183,12 +170,12 @@ fn a_revoked_long_name_shuts_its_gate_until_it_is_dropped_and_no_other_name_is()
     assert!(gate_timeout(&mut ledger).is_zero());
     let doubt = ledger.last_doubt;
     let (names, oldest) = ledger.with_gate(ROOT, Gate::start_drop).flatten().unwrap();
-    assert_eq!((names, ledger.gate(ROOT).unwrap().bars_until(doubt)), (vec![name("a")], None));
+    assert_eq!((names, ledger.gate(ROOT).unwrap().bars(doubt)), (vec![name("a")], true));
 
     // A walk does not wait for a doubt that arose after it had arrived.
     revoke(&mut ledger, "b");
     ledger.with_gate(ROOT, |gate| gate.end_drop(oldest));
-    assert_eq!(ledger.gate(ROOT).unwrap().bars_until(doubt), Some(Tick(0)));
+    assert!(!ledger.gate(ROOT).unwrap().bars(doubt));
     assert!(gate_timeout(&mut ledger).is_zero());
     drop_names(&mut ledger);
     assert!(ledger.gate(ROOT).is_none() && !gate_timeout(&mut ledger).is_zero());
@@ -203,37 +190,4 @@ fn a_kernel_that_forgets_the_surplus_keeps_the_ledger_bounded() {
         assert!(ledger.nodes.len() <= 100 && ledger.by_age.len() <= 200);
     }
     ledger.check_invariants();
-}
-
-#[test]
-fn a_short_name_is_not_taken_for_gone_while_its_thread_may_be_starved() {
-    let (mut ledger, ran_for) = (ledger(Naming::Short), Duration::from_secs(5));
-    absent(&mut ledger, "a");
-    let mut now = NOW;
-    let mut pass_time = |ledger: &mut Ledger, ran_for| {
-        now = now + NAME_LEASE / 2;
-        for thread in ledger.late_takers(now) {
-            assert_eq!(ledger.hear_of_taker(thread, Some(ran_for), now), None);
-        }
-        ledger.sweep(now);
-        now
-    };
-    (0..4).for_each(|_| _ = pass_time(&mut ledger, ran_for));
-    assert!(revoke(&mut ledger, "a").gates.contains(&ROOT));
-
-    let is_barred =
-        |it: &Ledger, now| it.gate(ROOT).unwrap().bars_until(it.last_doubt()) > Some(now);
-    for ran_for in [ran_for, ran_for, ran_for, 2 * ran_for] {
-        let now = pass_time(&mut ledger, ran_for);
-        assert!(is_barred(&ledger, now + NAME_TIMEOUT));
-    }
-    let now = pass_time(&mut ledger, 2 * ran_for);
-    assert!(!is_barred(&ledger, now) && ledger.late_takers(now).is_empty());
-}
-
-#[test]
-fn a_thread_that_cannot_be_seen_gets_no_short_name() {
-    let mut ledger = ledger(Naming::Short);
-    let context = ledger.begin(ROOT, 0, NOW).unwrap();
-    assert_eq!(ledger.tell_absent(&context, &leased(name("a")), NOW), Duration::ZERO);
 }

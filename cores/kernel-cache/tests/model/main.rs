@@ -129,11 +129,6 @@ fn seeds() -> std::ops::Range<u64> {
 }
 
 #[test]
-fn short_names_are_never_stale_and_nothing_deadlocks() {
-    seeds().try_for_each(|seed| run(seed, Naming::Short, None)).unwrap();
-}
-
-#[test]
 fn long_names_are_never_stale_and_nothing_deadlocks() {
     seeds().try_for_each(|seed| run(seed, Naming::Long, None)).unwrap();
 }
@@ -145,29 +140,25 @@ fn uncached_names_are_never_stale_and_need_no_notice() {
 
 #[test]
 fn each_duty_of_the_mount_is_missed_when_it_is_left_out() {
-    use Naming::*;
     use Sabotage::*;
     // Each search starts at a seed that has shown the fault, to save time.
-    for (sabotage, naming, first_seed, symptom) in [
-        (AttributesAreNotDropped, Short, 0, "stale"),
-        (NamesAreNotDropped, Short, 0, "stale"),
-        (WalksAreNotHeld, Short, 14, "stale"),
-        (RevalidationsCountAsLocked, Short, 8, "stale"),
-        (OwnChangesKeepNames, Short, 76, "stale"),
-        (AttributesAreNotDropped, Long, 1, "stale"),
-        (WalksAreNotHeld, Long, 0, "stale"),
-        (LockHoldersAreHeld, Long, 0, "deadlock"),
-        (RevalidationsCountAsLocked, Long, 28, "stale"),
-        (NewInodesAreNotWaitedFor, Long, 17, "stale"),
-        (OldParentsAreNotLocked, Long, 56, "stale"),
-        (SlowChangesAreWaitedOut, Long, 3, "slow change"),
-        (LedgerHearsLate, Long, 378, "stale"),
-        (LeaseIsNotChecked, Long, 378, "stale"),
-        (OwnChangesKeepNames, Long, 3, "stale"),
-        (ReplacedNamesAreCarried, Long, 7, "stale"),
+    for (sabotage, first_seed, symptom) in [
+        (NamesAreNotDropped, 0, "stale"),
+        (AttributesAreNotDropped, 1, "stale"),
+        (WalksAreNotHeld, 0, "stale"),
+        (LockHoldersAreHeld, 0, "deadlock"),
+        (RevalidationsCountAsLocked, 28, "stale"),
+        (NewInodesAreNotWaitedFor, 17, "stale"),
+        (OldParentsAreNotLocked, 56, "stale"),
+        (SlowChangesAreWaitedOut, 3, "slow change"),
+        (LedgerHearsLate, 378, "stale"),
+        (LeaseIsNotChecked, 378, "stale"),
+        (OwnChangesKeepNames, 3, "stale"),
+        (ReplacedNamesAreCarried, 7, "stale"),
     ] {
-        let fault = (first_seed..20_000).find_map(|seed| run(seed, naming, Some(sabotage)).err());
-        println!("{sabotage:?}, {naming:?} names: {fault:?}");
+        let fault =
+            (first_seed..20_000).find_map(|seed| run(seed, Naming::Long, Some(sabotage)).err());
+        println!("{sabotage:?}: {fault:?}");
         assert!(fault.is_some_and(|it| it.contains(symptom)), "{sabotage:?} went unnoticed");
     }
 }

@@ -114,7 +114,7 @@ impl Driver for Mount {
                 Errand::Expire { dir, name, .. } => {
                     caller.walk(&(dir, name)).await.is_ok() && trusts_no_name(&task)
                 }
-                Errand::Carry { .. } | Errand::Pass { .. } => unreachable!("{errand:?}"),
+                Errand::Carry { .. } | Errand::Pass(_) => unreachable!("{errand:?}"),
                 Errand::Move { parent, name, .. } => {
                     caller.walk(&(parent, name)).await.is_ok_and(|it| it.inode.is_some())
                         && task.ledger.borrow_mut().errands().was_answered(number)
@@ -233,11 +233,7 @@ pub fn list(world: &Shared, thread: u32, dir: NodeId) -> Vec<(Name, Entry)> {
         let named = cluster::cached(world, &Key::Name((dir, name.clone())))?;
         let node = Some(NodeId(named.value)).filter(|_| named.value != ABSENT)?;
         let attr = cluster::cached(world, &Key::Attributes(node))?;
-        let has_moved = world.ledger.borrow().has_moved(
-            cluster::entry(node),
-            &(dir, name.clone()),
-            mount.now(),
-        );
+        let has_moved = world.ledger.borrow().has_moved(cluster::entry(node), &(dir, name.clone()));
         let (value, found) = (attr.value, found(name.clone(), named, attr));
         (!has_moved).then(|| (name, tell(&mount, (&context, occasion), &found, value)))
     };
@@ -249,7 +245,7 @@ pub async fn rename(world: &Shared, [from, to]: [Place; 2]) -> bool {
     let (ledger, tasks, began) = (&world.ledger, &world.tasks, world.tasks.now());
     let places =
         if world.has(OwnChangesKeepNames) { vec![] } else { vec![from.clone(), to.clone()] };
-    let (change, recall) = ledger.borrow_mut().begin_change(places, began);
+    let (change, recall) = ledger.borrow_mut().begin_change(places);
     duties::recall(&Mount(world.clone()), &recall).await;
     let is_made = cluster::rename(world, from.clone(), to.clone()).await;
     for (dir, since, _) in world.mount.borrow().at_gates.values() {

@@ -30,7 +30,7 @@ use crate::{InodeProbe, Kernel, Operation, Reply, RequestId, WriteBacks, own_fil
 
 pub(crate) struct Sentinel {
     kernel: Kernel,
-    inode_probe: Option<InodeProbe>,
+    inode_probe: InodeProbe,
     device: Device,
     write_backs: Arc<WriteBacks>,
     state: Mutex<State>,
@@ -54,7 +54,7 @@ impl Sentinel {
         loop_device: File,
         Trigger(firings, backing): Trigger,
         kernel: Kernel,
-        inode_probe: Option<InodeProbe>,
+        inode_probe: InodeProbe,
         write_backs: Arc<WriteBacks>,
     ) -> Arc<Sentinel> {
         let bell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK);
@@ -90,7 +90,7 @@ impl Sentinel {
         match self.write_backs.wait_for_all().and_then(|()| self.sync()) {
             Err(error) if !self.kernel.is_unmounted() => {
                 // It stays open until the firing has ended, since closing it may end the mount.
-                let root = self.inode_probe.as_ref().and_then(|it| it.open_root().ok());
+                let root = self.inode_probe.open_root().ok();
                 let is_recorded =
                     root.as_ref().is_some_and(|root| self.record(error, root).is_ok());
                 firing.end(if is_recorded { Ok(()) } else { Err(error) })

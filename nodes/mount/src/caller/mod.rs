@@ -138,14 +138,15 @@ pub async fn changes_directory(thread: u32) -> bool {
     call.is_some_and(|it| matches!(it.number, libc::SYS_chdir | libc::SYS_fchdir))
 }
 
-/// Whether the thread is in one of the `rename` calls, if we can see it.
-pub async fn renames(thread: u32) -> Option<bool> {
-    Some(match system_call(thread).await?.number {
-        libc::SYS_renameat | libc::SYS_renameat2 => true,
+/// Whether the thread is in one of the `rename` calls, or makes the like for io_uring or the NFS server.
+pub async fn renames(thread: u32) -> bool {
+    match system_call(thread).await.map(|it| it.number) {
+        Some(libc::SYS_renameat | libc::SYS_renameat2) => true,
         #[cfg(target_arch = "x86_64")]
-        libc::SYS_rename => true,
-        _ => false,
-    })
+        Some(libc::SYS_rename) => true,
+        Some(libc::SYS_io_uring_enter) | None => stacks::renames(thread).await,
+        Some(_) => false,
+    }
 }
 
 /// Whether the thread is known to be in a `rename` whose new path does not end in this name. Its memory may be

@@ -3,7 +3,6 @@
 
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -191,35 +190,7 @@ pub fn time_unless_past(thread: u32, is_inside: impl FnOnce() -> bool) -> Option
     processor_time(thread)
 }
 
-/// Whether some thread of ours sleeps as it does when it waits for a lock in the kernel, or we cannot tell.
-pub fn is_any_own_thread_held_up() -> bool {
-    let is_held_up = |thread| {
-        let stat = fs::read_to_string(format!("/proc/self/task/{thread}/stat"));
-        stat.is_ok_and(|it| field(&it, STATE) == Some("D"))
-    };
-    let mut threads = numbers("/proc/self/task").peekable();
-    threads.peek().is_none() || threads.any(is_held_up)
-}
-
-/// A thread of ours, whatever number `/proc` has for it.
-pub struct OwnThread(fs::File);
-
-impl OwnThread {
-    pub fn this() -> Option<OwnThread> {
-        fs::File::open("/proc/thread-self/stat").ok().map(OwnThread)
-    }
-
-    /// Whether it sleeps as it does when it waits for a lock in the kernel. `None` if it is in another
-    /// kind of sleep, as while a courier waits in its place.
-    pub fn is_held_up(&self) -> Option<bool> {
-        let mut stat = [0; 128];
-        let len = self.0.read_at(&mut stat, 0).ok()?;
-        let state = field(str::from_utf8(&stat[..len]).ok()?, STATE)?;
-        matches!(state, "D" | "R").then_some(state == "D")
-    }
-}
-
-/// The same for a thread that may not share our descriptors.
+/// A thread of ours that may not share our descriptors.
 pub struct NamedThread(Option<PathBuf>);
 
 impl NamedThread {

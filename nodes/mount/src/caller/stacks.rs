@@ -41,6 +41,16 @@ fn position_in(stack: &str) -> Position {
     }
 }
 
+/// For a thread that shows no system call. It must be waiting for our answer, so that it is sure to fall asleep.
+pub(super) async fn renames(thread: u32) -> bool {
+    loop {
+        match stack_of_sleeper(thread) {
+            Err(Position::Running) => tokio::time::sleep(Duration::from_millis(1)).await,
+            stack => return stack.is_ok_and(|it| it.contains("rename")),
+        }
+    }
+}
+
 /// Whether a program has asked for the change that the thread is waiting for. The kernel's own truncate,
 /// after a write that has failed, does not come this way.
 pub fn changes_attributes(thread: u32) -> bool {

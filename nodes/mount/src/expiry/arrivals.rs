@@ -1,15 +1,13 @@
 //! Tells the requests that may have been made before an expiry from those that cannot have been.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use baton_client::Generation;
-use baton_fuse::{Caller, Kernel, Operation, Session};
+use baton_fuse::{Caller, InodeProbe, Kernel, Operation, Session};
 
 use super::held_back::{Began, HeldBack};
-use super::queues::Queues;
 use crate::kernel::Caches;
 use crate::threads::on_a_new_thread;
 
@@ -25,11 +23,8 @@ const NO_THREAD: u32 = u32::MAX;
 pub struct Arrivals {
     kernel: Kernel,
     caches: Arc<Caches>,
-    mountpoint: PathBuf,
-    /// `None` if `/proc` does not have the callers.
-    held_back: Option<HeldBack>,
-    /// `None` if it has them all.
-    queues: Option<Queues>,
+    inode_probe: InodeProbe,
+    held_back: HeldBack,
     generation: AtomicU64,
     /// The thread whose request is the marker. It is [`NO_THREAD`] again once that has been read.
     marker: AtomicU32,
@@ -38,22 +33,15 @@ pub struct Arrivals {
 }
 
 impl Arrivals {
-    pub fn new(session: &Session, caches: Arc<Caches>, mountpoint: PathBuf) -> Arc<Arrivals> {
-        let kernel = session.kernel();
-        let held_back = session.abilities().sees_callers.then(|| HeldBack::new(session.queue()));
-        let (generation, marker) = (AtomicU64::new(0), AtomicU32::new(NO_THREAD));
-        let caught_up = Generation(0).into();
-        let sees_everybody = held_back.is_some() && session.abilities().numbers_every_caller;
-        let queues = (!sees_everybody).then(|| Queues::new(caches.clone()));
+    pub fn new(session: &Session, caches: Arc<Caches>) -> Arc<Arrivals> {
         Arc::new(Arrivals {
-            kernel,
+            kernel: session.kernel(),
             caches,
-            mountpoint,
-            held_back,
-            queues,
-            generation,
-            marker,
-            caught_up,
+            inode_probe: session.inode_probe(),
+            held_back: HeldBack::new(session.queue()),
+            generation: AtomicU64::new(0),
+            marker: AtomicU32::new(NO_THREAD),
+            caught_up: Generation(0).into(),
         })
     }
 
@@ -69,8 +57,7 @@ impl Arrivals {
         operation: &Operation,
         stamp: Generation,
     ) -> Generation {
-        let Some(held_back) = &self.held_back else { return stamp };
-        match held_back.began(caller, operation, stamp).await {
+        match self.held_back.began(caller, operation, stamp).await {
             Began::By(generation) => generation.min(stamp),
             Began::After(generation) if stamp < generation => {
                 self.catch_up(generation).await;
@@ -80,19 +67,14 @@ impl Arrivals {
         }
     }
 
-    /// What tells whether a lock has held this thread back, if `/proc` does not.
-    pub(super) fn queues_for(&self, thread: u32) -> Option<&Queues> {
-        self.queues.as_ref().filter(|_| thread == 0)
-    }
-
     /// The thread's call fails, so its next is a new one, however like this it is.
     pub fn failed(&self, thread: u32) {
-        self.held_back.iter().for_each(|it| it.end(thread));
+        self.held_back.end(thread);
     }
 
     /// A request of this thread has been read.
     pub fn note(&self, thread: u32) {
-        self.held_back.iter().for_each(|it| it.remember(thread));
+        self.held_back.remember(thread);
         if self.marker.load(SeqCst) == thread {
             let _ = self.marker.compare_exchange(thread, NO_THREAD, SeqCst, SeqCst);
         }
@@ -112,12 +94,7 @@ impl Arrivals {
         if generation <= *caught_up {
             return;
         }
-        if let Some(held_back) = &self.held_back {
-            held_back.note_all(*caught_up, generation).await;
-        }
-        if let Some(queues) = &self.queues {
-            queues.join_all().await;
-        }
+        self.held_back.note_all(*caught_up, generation).await;
         if self.kernel.has_unread_requests() {
             self.send_marker().await;
             while self.kernel.has_unread_requests() && self.marker.load(SeqCst) != NO_THREAD {
@@ -137,14 +114,13 @@ impl Arrivals {
         self.caches.recall(recall).await;
     }
 
-    /// The kernel passes on every `statfs`, and asks nothing else first.
     async fn send_marker(self: &Arc<Self>) {
         let (this, (started, has_started)) = (self.clone(), tokio::sync::oneshot::channel());
         // A new thread, since one from a pool could have an older request in the queue.
         on_a_new_thread(move || {
             this.marker.store(rustix::thread::gettid().as_raw_pid() as u32, SeqCst);
             let _ = started.send(());
-            let _ = rustix::fs::statfs(&this.mountpoint);
+            let _ = this.inode_probe.send_a_request();
         });
         let _ = has_started.await;
     }

@@ -4,7 +4,7 @@
 //! only the kernel knows:
 //!
 //! - how long a request has been in its queue ([`Arrivals`]);
-//! - which calls it has held back behind its own locks (`held_back`, or `queues` if we cannot see them);
+//! - which calls it has held back behind its own locks (`held_back`);
 //! - that a lookup may be followed by a change, in a new request of the same system call;
 //! - which descriptor or mapping is behind a request that names none. Its node says so, because
 //!   the ledger gives a file a new one for all that is opened after an expiry.
@@ -14,7 +14,6 @@
 
 mod arrivals;
 mod held_back;
-mod queues;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -104,11 +103,7 @@ impl Expiry {
             }
             _ => (None, Stake::None),
         };
-        let is_held_back = match self.arrivals.queues_for(thread) {
-            Some(queues) => queues.may_hold_back(node, operation).await,
-            None => false,
-        };
-        if is_held_back || changed.is_some_and(|node| self.caches.ledger().is_old(node)) {
+        if changed.is_some_and(|node| self.caches.ledger().is_old(node)) {
             self.catch_up().await;
             self.arrivals.failed(thread);
             return Err(Error::Lost.into());
@@ -145,20 +140,6 @@ impl Expiry {
             }
         }
         refusal.map_or(answer, |errno| Err(errno.into()))
-    }
-
-    /// Fails a lookup that has found something, if it may have waited for the directory's lock through
-    /// the expiry. Its call could go on to a change under another lock. One that is made while a change has
-    /// the lock needs none.
-    pub async fn review_found(&self, dir: NodeId, thread: u32) -> Result<()> {
-        let is_revalidation = || self.caches.ledger().is_locked_for_us(dir);
-        match self.arrivals.queues_for(thread) {
-            Some(queues) if !is_revalidation() && queues.waits_at(dir).await => {
-                self.catch_up().await;
-                Err(Errno::NOMEM.into())
-            }
-            _ => Ok(()),
-        }
     }
 
     /// A caller that hears of an expiry may try again at once, and that call must count as new.

@@ -13,7 +13,7 @@ use super::Caches;
 use crate::threads::Pool;
 
 /// A notice for a name that nobody uses only waits for the lock.
-pub(super) const NO_NAME: &[u8] = b".baton-no-name";
+const NO_NAME: &[u8] = b".baton-no-name";
 
 impl Driver for Caches {
     fn now(&self) -> Tick {

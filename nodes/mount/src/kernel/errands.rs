@@ -2,25 +2,20 @@
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_fuse::{Errno, NodeId, Notice, Visited, apart};
+use baton_fuse::{Errno, NodeId, Visited, apart};
 use baton_kernel_cache::{Errand, Place};
-use baton_protocol::Name;
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use tokio::time::timeout;
 
 use super::Caches;
-use super::driver::NO_NAME;
 use crate::caller::stacks;
 use crate::threads::Pool;
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
-/// A mount without privilege may be unable to search some.
-const DIRECTORIES_TRIED: usize = 16;
 
 /// The number by which our own thread's requests come.
 pub(super) fn this_thread() -> u32 {
@@ -87,73 +82,40 @@ impl Caches {
                 outcome => outcome,
             },
             Errand::Move { parent, ref name, .. } => {
-                if let Ok(visited) = visit(parent) {
-                    visited.look_up(name.as_bytes())?;
-                } else {
-                    look_up_path(&self.path(parent)?.join(OsStr::from_bytes(name.as_bytes())))?;
-                }
+                visit(parent)?.look_up(name.as_bytes())?;
                 self.ledger().errands().was_answered(thread).then_some(()).ok_or(Errno::AGAIN)
             }
             Errand::Carry { from, to, ref name, .. } => {
-                let (from, to) = (self.reach_somehow(from)?, self.reach_somehow(to)?);
+                let (from, to) = (self.visit_node(from)?, self.visit_node(to)?);
                 self.ledger().errands().arrive(thread, errand.clone());
                 from.rename_into(&to, name.as_bytes())
             }
-            Errand::Pass { to, ref name } => {
+            Errand::Pass(dir) => {
                 self.ledger().errands().arrive(thread, errand.clone());
-                let (root, to) = (self.reach_somehow(NodeId::ROOT)?, self.reach_somehow(to)?);
-                let _ = root.rename_into(&to, name.as_bytes());
-                self.ledger().errands().was_answered(thread).then_some(()).ok_or(Errno::AGAIN)
+                self.visit_node(dir)?.pass_lock()
             }
         }
     }
 
-    /// Blocks until we have had the lock that all renames between directories share, if any two
-    /// directories can be reached.
-    pub fn pass_lock_of_renames(&self) {
-        self.begin_passing();
-        let (name, tops) =
-            (Name::new(NO_NAME).expect("it is valid"), self.ledger().top_directories());
-        let pass = |to| self.make_call(&Errand::Pass { to, name: name.clone() }).is_ok();
-        tops.into_iter().take(DIRECTORIES_TRIED).any(pass);
-        self.ledger().errands().end(this_thread());
-    }
-
-    /// Blocks until we have had the lock of this file or directory.
-    pub fn pass_inode_lock(&self, node: NodeId) {
-        if !self.trial.notices_miss_locks() || self.pass_by_a_call(node).is_err() {
-            self.kernel.notify(Notice::Name(node, NO_NAME));
-        }
-    }
-
-    pub(super) fn pass_by_a_call(&self, node: NodeId) -> Result<(), Errno> {
-        let name = Name::new(NO_NAME).expect("it is valid");
-        self.begin_passing();
-        self.ledger().errands().arrive(this_thread(), Errand::Pass { to: node, name });
-        let visited = self.reach_somehow(node).or_else(|_| self.walk_to_file(node));
-        let outcome = visited.and_then(|it| it.pass_lock());
-        self.ledger().errands().end(this_thread());
-        outcome
-    }
-
-    /// A thread that has to wait here is taken to be in the lock's queue.
-    fn begin_passing(&self) {
+    /// Blocks until we have had the lock of this directory.
+    pub(super) fn pass_by_a_call(&self, dir: NodeId) -> Result<(), Errno> {
         while !self.ledger().errands().begin(this_thread()) {
             std::thread::sleep(LOOK_EVERY);
         }
+        let outcome = self.make_call(&Errand::Pass(dir));
+        self.ledger().errands().end(this_thread());
+        outcome
     }
 
     /// Has the kernel find the name, as it would for any program.
     pub async fn look_up(self: &Arc<Self>, (dir, name): Place) -> Result<(), Errno> {
         let caches = self.clone();
-        let call = move || caches.reach_somehow(dir)?.look_up(name.as_bytes());
+        let call = move || caches.visit_node(dir)?.look_up(name.as_bytes());
         Pool::Requests.run(|| apart(call)).await.unwrap_or(Err(Errno::IO))
     }
 
-    /// Without privilege, only a path leads there.
-    pub(super) fn reach_somehow(&self, dir: NodeId) -> Result<Visited, Errno> {
-        let by_path = |error| Visited::directory(dir, self.device.ok_or(error)?, &self.path(dir)?);
-        self.reach(dir, false).or_else(by_path)
+    pub(super) fn visit_node(&self, node: NodeId) -> Result<Visited, Errno> {
+        self.reach(node, false)
     }
 
     /// A file handle waits for nothing, but costs the directory its name's timeout. A path does not.
@@ -169,10 +131,4 @@ impl Caches {
         path.extend(names.iter().map(|name| OsStr::from_bytes(name.as_bytes())));
         Ok(path)
     }
-}
-
-/// Takes no privilege.
-pub(super) fn look_up_path(path: &Path) -> Result<(), Errno> {
-    let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_DONT_SYNC;
-    statx(CWD, path, flags, StatxFlags::empty()).map(drop)
 }

@@ -19,8 +19,8 @@ use std::time::Duration;
 
 use baton_client::Client;
 use baton_fuse::{Errno, InodeProbe, Kernel, NodeId, Notice, Session, SideDoor, WriteBacks, apart};
-use baton_kernel_cache::duties::{self, Position};
-use baton_kernel_cache::{Ledger, MARGIN, NAME_LEASE, Recall};
+use baton_kernel_cache::duties;
+use baton_kernel_cache::{Ledger, MARGIN, Recall};
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Inode};
 use futures::future::join_all;
@@ -34,7 +34,7 @@ use self::offers::Offered;
 pub use self::pages::Transfer;
 use self::pages::Try;
 use self::trial::Trial;
-use crate::caller::{processes, stacks};
+use crate::caller::stacks;
 use crate::convert::Result;
 use crate::threads::Pool;
 
@@ -42,10 +42,11 @@ use crate::threads::Pool;
 pub const LOCK_PATIENCE: Duration = Duration::from_millis(50);
 /// How long we wait for a file's lock while none of its requests shows what the holder is waiting for.
 pub const UNKNOWN_HOLDER_PATIENCE: Duration = Duration::from_secs(2);
+const SLOW_RECALL: Duration = Duration::from_secs(1);
 /// Each fails only if something else touches the inode at that very time.
 const OWNER_ATTEMPTS: usize = 16;
 pub const SWEEP_EVERY: Duration = Duration::from_millis(50);
-/// With long names the kernel is asked to keep no more inodes than this, and sheds so many at a time.
+/// The kernel is asked to keep no more inodes than this, and sheds so many at a time.
 const INODES_MAX: usize = 500_000;
 const PRUNED_AT_ONCE: usize = 32 << 10;
 
@@ -86,15 +87,13 @@ impl Caches {
         Arc::new_cyclic(|this| Caches {
             this: this.clone(),
             mountpoint,
-            device: session.device(),
+            device: Some(session.device()),
             kernel: session.kernel(),
-            inode_probe: session.inode_probe(),
-            side_door: session.side_door(),
+            inode_probe: Some(session.inode_probe()),
+            side_door: Some(session.side_door()),
             write_backs: session.write_backs(),
-            sees_callers: session.abilities().sees_callers,
-            sees_every_stack: session.abilities().sees_callers
-                && session.abilities().numbers_every_caller
-                && stacks::can_be_read(),
+            sees_callers: true,
+            sees_every_stack: stacks::can_be_read(),
             ledger: Mutex::new(Ledger::new()),
             offered: OnceLock::new(),
             woken: Notify::new(),
@@ -147,7 +146,7 @@ impl Caches {
         }
         let (caches, owner) = (self.clone(), (inode.uid, inode.gid));
         let show = move || {
-            let file = caches.inode_probe.as_ref()?.visit(node).ok()?;
+            let file = caches.visit_node(node).ok()?;
             for _ in 0..OWNER_ATTEMPTS {
                 file.believed_owner().ok().filter(|believed| *believed != owner)?;
                 caches.own_call(node, || file.true_size()).ok()?;
@@ -155,23 +154,6 @@ impl Caches {
             Some(())
         };
         let _ = Pool::Requests.run(|| apart(show)).await;
-    }
-
-    /// A call has these directories locked. Has the kernel take in their modes, and returns whether it would
-    /// then judge the call with more certainty than it has. The way there may need a lock that waits for the call.
-    pub async fn show_modes(self: &Arc<Self>, dirs: [NodeId; 2]) -> bool {
-        let caches = self.clone();
-        let show = move |dir: NodeId| {
-            let visited = caches.reach_somehow(dir).ok()?;
-            (0..OWNER_ATTEMPTS).find(|_| {
-                caches.ledger().begin_showing_mode(dir);
-                visited.takes_in_its_rules() == Ok(true)
-                    && caches.ledger().keeps_the_shown_mode(dir)
-            })
-        };
-        let shown = Pool::Requests.run(move || apart(|| dirs.iter().all(|it| show(*it).is_some())));
-        matches!(timeout(UNKNOWN_HOLDER_PATIENCE, shown).await, Ok(Ok(true)))
-            && dirs.iter().any(|dir| self.ledger().has_changed_modes(*dir))
     }
 
     /// Nobody revokes our own change from us, and others may see it before the kernel hears that
@@ -198,7 +180,7 @@ impl Caches {
         // The attributes go first, since the first poll drops them.
         futures::join!(duties::recall(&**self, &recall), pages);
         let took = now() - began;
-        if took > NAME_LEASE + MARGIN {
+        if took > SLOW_RECALL {
             tracing::info!(?took, "the kernel was slow to forget");
         }
     }
@@ -213,19 +195,6 @@ impl Caches {
                 let _ = Pool::Locks.run(move || kernel.notify(Notice::Prune(&surplus))).await;
             }
         }
-    }
-
-    /// Keeps short names on the books while their threads may be starved. Returns the directories in which
-    /// that has come too late to hold the walks.
-    pub fn look_at_late_takers(&self) -> Vec<NodeId> {
-        let late = self.ledger().late_takers(now());
-        let look = |thread| {
-            // It may sleep while it takes an answer in, to drop a file's pages.
-            let is_inside = || self.trial.position(thread) != Position::Unknown;
-            let has_run_for = processes::time_unless_past(thread, is_inside);
-            self.ledger().hear_of_taker(thread, has_run_for, now())
-        };
-        late.into_iter().filter_map(look).collect()
     }
 
     /// A starved mount does this again and again. Each drop of all pages would wait for a fetch, until
@@ -251,7 +220,6 @@ impl Caches {
             let asleep_at = now();
             tokio::time::sleep(SWEEP_EVERY).await;
             let woken_at = now();
-            self.look_at_late_takers();
             // The kernel's timeouts stand still while the machine is suspended, and start late if
             // we are frozen just before we send one.
             if woken_at - asleep_at > MARGIN {

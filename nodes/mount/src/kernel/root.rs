@@ -5,8 +5,7 @@
 
 use std::sync::Arc;
 
-use baton_fuse::{Caller, Errno, NodeId, apart, knows_its_own_calls};
-use baton_protocol::Inode;
+use baton_fuse::{Caller, Errno, NodeId, apart};
 
 use super::Caches;
 use crate::convert::Result;
@@ -28,26 +27,13 @@ impl Caches {
         Ok(())
     }
 
-    /// A mount that cannot ask does without, since the made-up mode lets no other user in.
     fn ask_for_the_root(&self) -> std::result::Result<(), Errno> {
-        // A call of ours that passes for a caller's would wait for itself.
-        let can_ask = !self.enters_by_the_root() || knows_its_own_calls(&self.mountpoint);
-        let Some(Ok(root)) = can_ask.then(|| self.reach_somehow(NodeId::ROOT)) else {
-            return Ok(());
-        };
+        let root = self.visit_node(NodeId::ROOT)?;
         for _ in 0..ATTEMPTS {
             if root.takes_in_its_rules()? {
                 return Ok(());
             }
         }
         Err(Errno::STALE)
-    }
-
-    /// Attributes that let the trial in. An ordinary user's mount begins with a mode that lets nobody in.
-    pub fn root_for_the_trial(&self) -> Option<Inode> {
-        let root = self.ledger().as_last_told(NodeId::ROOT)?;
-        let is_shut = self.enters_by_the_root() && root.mode == 0;
-        // With no right for the group, the kernel asks for no ACL, which would take a server.
-        (is_shut && !self.root_is_shown.initialized()).then_some(Inode { mode: 0o101, ..root })
     }
 }

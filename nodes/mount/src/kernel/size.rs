@@ -1,7 +1,5 @@
 //! Sets right the size that the kernel believes a file to have, by means that it cannot ignore.
 
-use std::ffi::OsStr;
-use std::os::unix::ffi::OsStrExt;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -414,15 +412,6 @@ impl Caches {
         let name = Some(name).filter(|it| it.len() == SECRET_NAME_LEN && caller.is_the_mount())?;
         let node = NodeId(str::from_utf8(name).ok()?.parse().ok()?);
         self.forget_attrs(node).then_some(node)
-    }
-
-    /// It may wait for a directory's lock, and the file may have gone.
-    pub(super) fn walk_to_file(&self, node: NodeId) -> Result<Visited, Errno> {
-        let names = self.ledger().last_path(node).ok_or(Errno::NOENT)?;
-        let mut path = self.mountpoint.clone();
-        path.extend(names.iter().map(|name| OsStr::from_bytes(name.as_bytes())));
-        let file = Visited::file(node.ino().0, self.device.ok_or(Errno::NODEV)?, &path)?;
-        (self.ledger().node_for(node.ino()) == node).then_some(file).ok_or(Errno::STALE)
     }
 
     /// Makes a call that may bring the kernel a new size, and so cut the node's pages.

@@ -13,7 +13,7 @@ use baton_kernel_cache::duties::Position;
 use parking_lot::Mutex;
 
 use super::Caches;
-use super::errands::{look_up_path, this_thread};
+use super::errands::this_thread;
 use crate::caller::stacks;
 
 const NAME: &str = ".baton-trial";
@@ -67,11 +67,6 @@ impl Trial {
         if self.reads_stacks.load(SeqCst) { stacks::position(thread) } else { Position::Unknown }
     }
 
-    /// If not, it lacks root or the callers' `/proc`, and so may not see their system calls either.
-    pub fn reads_stacks(&self) -> bool {
-        self.reads_stacks.load(SeqCst)
-    }
-
     /// Whether a notice about a name that the kernel does not have returns without taking a lock.
     pub fn notices_miss_locks(&self) -> bool {
         self.notices_miss_locks.load(SeqCst)
@@ -93,30 +88,28 @@ fn ever(succeeds: impl Fn() -> bool) -> bool {
 }
 
 impl Caches {
-    /// Tries the kernel, and from then on gives it the longest names that both it and `allowed` permit.
-    /// It blocks, and others must be serving requests.
-    pub fn choose_naming(&self, allowed: Naming, sees_callers: bool) -> Naming {
-        let reads_stacks = sees_callers && ever(|| self.stacks_show_who_has_the_lock());
+    /// Tries the kernel, and from then on gives it long names if it can take them. It blocks, and others
+    /// must be serving requests.
+    pub fn choose_naming(&self, expires_names: bool) -> Result<(), &'static str> {
+        let reads_stacks = ever(|| self.stacks_show_who_has_the_lock());
         self.trial.reads_stacks.store(reads_stacks, SeqCst);
         self.trial.notices_miss_locks.store(!self.notices_find_absent_names(), SeqCst);
-        let naming = match allowed {
-            _ if self.trial.notices_miss_locks() => Naming::Uncached,
-            Naming::Long if !(reads_stacks && ever(|| self.stacks_show_who_waits())) => {
-                Naming::Short
-            }
-            allowed => allowed,
-        };
-        self.ledger().set_naming(naming);
-        naming
+        if !expires_names || self.trial.notices_miss_locks() {
+            return Err("cannot be told safely that a name has expired");
+        } else if !(reads_stacks && ever(|| self.stacks_show_who_waits())) {
+            return Err("has stacks that do not tell a path walk from a lock's holder");
+        }
+        tracing::info!("the kernel will keep names until they are revoked");
+        self.ledger().set_naming(Naming::Long);
+        Ok(())
     }
 
     /// A `mkdir` is a path walk before its lookup, and the lock's holder after it.
     fn stacks_show_who_has_the_lock(&self) -> bool {
-        let Some(probe) = &self.inode_probe else { return false };
         self.ledger().attrs_changing(NodeId::ROOT);
         self.forget_attrs(NodeId::ROOT);
         let (outcome, requests) =
-            self.trial.watch(|| probe.visit(NodeId::ROOT)?.make_directory(NAME.as_bytes()));
+            self.trial.watch(|| self.visit_node(NodeId::ROOT)?.make_directory(NAME.as_bytes()));
         self.ledger().attrs_changed(NodeId::ROOT);
         match requests[..] {
             [.., Some(Position::Walking), None, Some(Position::Elsewhere)] => true,
@@ -128,9 +121,8 @@ impl Caches {
 
     /// Without that, an expiry would hold up paths for as long as its directory is locked.
     fn stacks_show_who_waits(&self) -> bool {
-        let Some(probe) = &self.inode_probe else { return false };
         self.trial.shows_waits.store(false, SeqCst);
-        let _ = self.trial.watch(|| probe.visit(NodeId::ROOT)?.look_up(NAME.as_bytes()));
+        let _ = self.trial.watch(|| self.visit_node(NodeId::ROOT)?.look_up(NAME.as_bytes()));
         self.trial.shows_waits.load(SeqCst)
     }
 
@@ -138,7 +130,8 @@ impl Caches {
     fn notices_find_absent_names(&self) -> bool {
         // If memory is short, the kernel may have let go of the name by itself.
         (0..3).any(|_| {
-            let (_, requests) = self.trial.watch(|| look_up_path(&self.mountpoint.join(NAME)));
+            let (_, requests) =
+                self.trial.watch(|| self.visit_node(NodeId::ROOT)?.look_up(NAME.as_bytes()));
             !requests.contains(&None)
                 || self.kernel.notify(Notice::Name(NodeId::ROOT, NAME.as_bytes()))
         })

@@ -1,6 +1,6 @@
 //! Our own changes of names, which the kernel must stop trusting before anybody can see them.
 
-use baton_client::{Leased, RenameMode, Stale};
+use baton_client::{Leased, RenameMode};
 use baton_fuse::{Caller, Errno, NodeId, Operation};
 use baton_kernel_cache::duties::{self, Driver, Position};
 use baton_kernel_cache::{Change, Chore, Found, Place};
@@ -23,14 +23,6 @@ impl Drop for ChangingNames<'_> {
     }
 }
 
-/// What a lookup may tell the kernel of the inode that it has found.
-pub(super) enum Show {
-    Itself,
-    Double,
-    /// That depends on the true count of its links.
-    NotYet,
-}
-
 impl Names {
     /// Prepares for the request, if it changes names.
     pub async fn begin_change(
@@ -40,7 +32,7 @@ impl Names {
     ) -> Option<ChangingNames<'_>> {
         let places = changed_by(dir, operation)?;
         let unlinked = places.last().filter(|_| may_unlink(operation)).cloned();
-        let (change, recall) = self.caches.ledger().begin_change(places, now());
+        let (change, recall) = self.caches.ledger().begin_change(places);
         let mut changing = ChangingNames(&self.caches, change, None);
         self.caches.recall(recall).await;
         if let Some(place) = unlinked.filter(|_| self.caches.ledger().has_linked_files()) {
@@ -50,14 +42,13 @@ impl Names {
     }
 
     /// This lookup may be the second of a rename whose first has found the same inode, by a name that it
-    /// has lost since. Without `knows_links`, the attributes are made up.
-    pub(super) async fn guard_renames(
+    /// has lost since. Returns whether it must therefore be shown a double.
+    pub(super) async fn needs_a_double(
         &self,
         dir: NodeId,
         caller: Caller,
         found: &Found,
-        knows_links: bool,
-    ) -> Result<Show> {
+    ) -> Result<bool> {
         let (entry, here) = (found.entry.value, (dir, found.name.clone()));
         let (node, mut others, was_inside_itself) = {
             let ledger = self.caches.ledger();
@@ -68,7 +59,7 @@ impl Names {
             |(dir, name): &Place| self.client.cached_name(self.caches.id(*dir).ok()?, name);
         others.retain(|it| cached(it).is_none_or(|it| it.value != Some(entry)));
         if others.is_empty() && !was_inside_itself {
-            return Ok(Show::Itself);
+            return Ok(false);
         }
         let has_one_name = entry.id.is_directory() || found.attr.value.nlink == 1;
         let is_a_source = async || {
@@ -80,28 +71,21 @@ impl Names {
         };
         match caller::renames(caller.thread).await {
             _ if caller.is_the_mount() => {}
-            Some(true) if self.caches.position(caller.thread) == Position::Walking => {}
+            _ if caller.thread == 0 => return Err(Errno::ACCESS.into()),
+            true if self.caches.position(caller.thread) == Position::Walking => {}
             // To move a double would leave the working directories below it behind.
-            Some(true) if is_a_source().await => {}
-            Some(true) if has_one_name => return Ok(Show::Double),
-            Some(true) => {
+            true if is_a_source().await => {}
+            true if has_one_name => return Ok(true),
+            true => {
                 for (dir, name) in &others {
                     let Ok(dir) = self.caches.id(*dir) else { continue };
                     if !self.client.lookup(dir, name).await.is_ok_and(|it| it.value == Some(entry))
                     {
-                        return Ok(Show::Double);
+                        return Ok(true);
                     }
                 }
             }
-            None if was_inside_itself => return Ok(Show::Double),
-            None if has_one_name && self.caches.ledger().must_start_again(entry, &here, now()) => {
-                if !knows_links && !entry.id.is_directory() {
-                    return Ok(Show::NotYet);
-                }
-                self.caches.ledger().starts_again(node);
-                return Err(Errno::STALE.into());
-            }
-            _ => {}
+            false => {}
         }
         // After this answer, nothing else would show that a rename may be holding an old name.
         // Only a revalidation can come between a rename's lookups, so a directory must have displaced another.
@@ -110,24 +94,7 @@ impl Names {
             let chore = self.caches.ledger().leave(node, old, caller.thread);
             chore.into_iter().for_each(|chore| self.caches.start(chore));
         }
-        Ok(Show::Itself)
-    }
-
-    /// On a mount that cannot see all of its callers: the chores that spare them an `ESTALE` if these files
-    /// have been renamed.
-    pub fn leave_in_advance(&self, stale: &[Stale]) -> Vec<Chore> {
-        let leave = |it: &Stale| match it {
-            Stale::Inode(id) => self.leave_last_name(*id),
-            Stale::Name(..) => None,
-        };
-        stale.iter().filter_map(leave).collect()
-    }
-
-    /// The same for one file.
-    pub fn leave_last_name(&self, file: Id) -> Option<Chore> {
-        let trial = self.caches.trial();
-        let is_of_use = !trial.reads_stacks() && !trial.notices_miss_locks();
-        is_of_use.then(|| self.caches.ledger().leave_in_advance(file))?
+        Ok(false)
     }
 
     /// If the name is one of several of a file, returns the chore that must follow its removal.
@@ -216,11 +183,6 @@ impl Names {
 /// Whether the kernel will take a link from the file that the request's last name leads to.
 fn may_unlink(operation: &Operation) -> bool {
     matches!(operation, Operation::Unlink { .. } | Operation::Rename { flags: 0, .. })
-}
-
-/// Those that the kernel has locked, if the request changes names.
-pub fn changed_directories(dir: NodeId, operation: &Operation) -> Option<[NodeId; 2]> {
-    Some([dir, changed_by(dir, operation)?.last()?.0])
 }
 
 fn changed_by(dir: NodeId, operation: &Operation) -> Option<Vec<Place>> {

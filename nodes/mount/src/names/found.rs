@@ -50,7 +50,7 @@ impl Listed {
                 let (node, inode) = (ledger.node_for(entry.ino), &found.attr.value);
                 ledger.pages(node).is_none_or(|pages| pages.may_be_told(inode))
                     && !ledger.would_miscount(node, inode)
-                    && !ledger.has_moved(entry, &(context.node, name.clone()), now)
+                    && !ledger.has_moved(entry, &(context.node, name.clone()))
             });
             // Only a revalidation causes a chore.
             let known = found.map(|it| enter(ledger, context, (self.occasion, &it), now).0);

@@ -17,8 +17,6 @@ use baton_net::clock::tick as now;
 use baton_protocol::{AttrChange, Entry, Error as Refusal, Id, Kind, Name, NewInode, acl};
 use tokio::time::timeout;
 
-use self::changes::Show;
-pub use self::changes::changed_directories;
 pub use self::found::{Listed, LookedUp, enter};
 use self::listing::OpenDirectory;
 use self::moves::Watch;
@@ -67,8 +65,7 @@ impl Names {
         let (caches, id) = (&*self.caches, context.id);
         if caches.trial().is_on(context.thread) {
             caches.trial().asked_for_attrs();
-            let attr = caches.root_for_the_trial().map(|it| Leased::uncached(it.into()));
-            return Ok(attr.or_else(|| self.to_be_ignored(context.node)).ok_or(Errno::STALE)?);
+            return Ok(self.to_be_ignored(context.node).ok_or(Errno::STALE)?);
         } else if caches.ledger().errands().passes(context.thread) {
             return Ok(self.to_be_ignored(context.node).ok_or(Errno::STALE)?);
         }
@@ -99,13 +96,7 @@ impl Names {
                 self.hold_until_in_place(context.thread, context.node, &attr.value).await?;
             }
             let has_lease = || is_leased || self.client.has_lease_on(id);
-            loop {
-                duties::pass_gate(caches, context, has_lease).await.map_err(|_| Errno::STALE)?;
-                let is_shut = caches.ledger().is_shut(context.node);
-                if !is_shut || !caches.look_at_late_takers().contains(&context.node) {
-                    break;
-                }
-            }
+            duties::pass_gate(caches, context, has_lease).await.map_err(|_| Errno::STALE)?;
         } else if is_leased {
             let renewal = caches.ledger().asked_for_attrs(context, now());
             renewal.into_iter().for_each(|chore| caches.start(chore));
@@ -164,39 +155,25 @@ impl Names {
         } else if let Some(node) = duties::find_for_errand(&*self.caches, dir, &name) {
             return Ok(LookedUp::Again(node.ok_or(Errno::NOENT)?));
         }
-        let mut needs_attrs = false;
-        loop {
-            let (found, is_true) = match self.find(dir.id, &name, Some(caller), needs_attrs).await?
-            {
-                (LookedUp::Found(found), is_true) => (found, is_true),
-                (answer, _) => return Ok(answer),
-            };
-            match self.guard_renames(dir.node, caller, &found, is_true).await? {
-                Show::NotYet => needs_attrs = true,
-                Show::Double => return Ok(LookedUp::Double(found)),
-                Show::Itself => {
-                    duties::make_way(&*self.caches, dir.node, &found).await;
-                    return Ok(LookedUp::Found(found));
-                }
-            }
+        let found = match self.find(dir.id, &name, Some(caller)).await? {
+            LookedUp::Found(found) => found,
+            answer => return Ok(answer),
+        };
+        if self.needs_a_double(dir.node, caller, &found).await? {
+            return Ok(LookedUp::Double(found));
         }
+        duties::make_way(&*self.caches, dir.node, &found).await;
+        Ok(LookedUp::Found(found))
     }
 
-    /// A `walker` is on its way along a path, and may do with the name alone, unless we need the attributes.
-    /// Also returns whether those are the true ones.
-    async fn find(
-        &self,
-        dir: Id,
-        name: &Name,
-        walker: Option<Caller>,
-        needs_attrs: bool,
-    ) -> Result<(LookedUp, bool)> {
+    /// A `walker` is on its way along a path, and may do with the name alone.
+    async fn find(&self, dir: Id, name: &Name, walker: Option<Caller>) -> Result<LookedUp> {
         let name = name.clone();
         for _ in 0..LOOKUP_ATTEMPTS {
             let Leased { value, valid_for } =
                 self.client.lookup(dir, &name).await.map_err(in_directory)?;
             let Some(value) = value else {
-                return Ok((LookedUp::Absent(Leased { value: name, valid_for }), true));
+                return Ok(LookedUp::Absent(Leased { value: name, valid_for }));
             };
             let mut attr = pin!(self.client.getattr(value.id));
             let attr = match timeout(ATTRIBUTES_PATIENCE, &mut attr).await {
@@ -206,13 +183,13 @@ impl Names {
                     // and can do without attributes: whoever needs them asks again, except for a test
                     // of ownership.
                     let node = self.caches.ledger().node_for(value.ino);
-                    let name_is_enough = match walker.filter(|_| !needs_attrs) {
+                    let name_is_enough = match walker {
                         Some(it) => !self.may_need_the_owner(it, dir, node).await,
                         None => false,
                     };
                     if let Some(attr) = name_is_enough.then(|| self.to_be_ignored(node)).flatten() {
                         let entry = Leased::uncached(value);
-                        return Ok((LookedUp::Found(Found { name, entry, attr }), false));
+                        return Ok(LookedUp::Found(Found { name, entry, attr }));
                     }
                     attr.await
                 }
@@ -225,7 +202,7 @@ impl Names {
                     let (node, thread) =
                         (self.caches.node_for(&attr.value), walker.map_or(0, |it| it.thread));
                     self.caches.before_telling((node, thread), &attr.value).await;
-                    return Ok((LookedUp::Found(Found { name, entry, attr }), true));
+                    return Ok(LookedUp::Found(Found { name, entry, attr }));
                 }
             }
         }
@@ -316,7 +293,7 @@ impl Names {
                     return Ok((found, open));
                 }
             }
-            if let (LookedUp::Found(found), _) = self.find(dir, &name, None, true).await? {
+            if let LookedUp::Found(found) = self.find(dir, &name, None).await? {
                 return self.open_rival(found, caller, flags).await;
             }
         }
@@ -342,7 +319,6 @@ impl Names {
         let node = self.caches.node_for(inode);
         let is_open = self.files.any_of(node, |_| true);
         if inode.kind != Kind::File || !is_allowed || has_setid || is_open {
-            self.caches.ledger().starts_again(node);
             return Err(Errno::STALE.into());
         }
         let open = self.files.open(node, id, flags).await?;

@@ -6,14 +6,12 @@
 //! The mount that has made the rename waits for that.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use baton_client::{Error, Stale};
 use baton_fuse::{Caller, Errno, NodeId};
 use baton_kernel_cache::duties::{self, Driver, Position, UNKNOWN_THREAD_PATIENCE};
-use baton_kernel_cache::{Ledger, Place, RequestContext};
+use baton_kernel_cache::{Place, RequestContext};
 use baton_net::clock::tick as now;
 use baton_protocol::{Error as Refusal, Id, Inode, Name, NameHash, Tick};
 use futures::{StreamExt, stream};
@@ -28,14 +26,10 @@ use crate::convert::Result;
 use crate::threads::Pool;
 
 const LOOK_EVERY: Duration = Duration::from_millis(5);
-/// A move that fails so often cannot be made, as when the mount's user may not search the new parent.
+/// A move that fails so often cannot be made.
 const FAILURES_MAX: u32 = 16;
-/// A caller that we cannot see is taken to have the lock for which a move has been seen to wait so often.
-const STUCK_LOOKS_MAX: u32 = 10;
 /// Another mount waits no longer for a move that has been seen so often to be behind a change of ours.
 const BLOCKED_LOOKS_MAX: usize = 10;
-/// One that has waited longer for its lock gets `ESTALE`, upon which it lets go and walks again.
-const LOCKER_KNOWN_FOR: Duration = Duration::from_secs(5);
 const FOLLOWED_AT_ONCE: usize = 16;
 /// We look for working directories for no more than one part in so many of the time.
 const SEARCH_SHARE: u32 = 100;
@@ -44,10 +38,6 @@ const SEARCH_SHARE: u32 = 100;
 /// watch then has two to find who has entered it.
 const IN_USE_FOR: u32 = 3;
 const ROOTED_FOR: Duration = Duration::from_millis(100);
-/// A caller that we cannot see waits for the ancestors of a directory that has not been used for so long.
-const IDLE_AFTER: Duration = Duration::from_secs(1);
-/// It waits no longer, since one absent shard must not stop all calls below its directories.
-const ANCESTORS_PATIENCE: Duration = Duration::from_millis(500);
 const DOUBTED_MAX: usize = 1024;
 
 #[derive(Default)]
@@ -78,7 +68,7 @@ enum Attempt {
 
 impl Names {
     /// Returns once `..` leads to a parent that the directory has had since the request was made, or the
-    /// caller is seen not to be on a walk, or seems to have a lock that the move needs.
+    /// caller is seen not to be on a walk.
     pub(super) async fn hold_until_in_place(
         self: &Arc<Self>,
         thread: u32,
@@ -86,14 +76,9 @@ impl Names {
         inode: &Inode,
     ) -> Result<()> {
         let (mut failures, mut last_seen) = (0, now());
-        let (is_asking, mut stuck_looks) = (Arc::new(AtomicBool::new(true)), 0);
-        // Whoever has a lock has been told of the directory before it took that.
-        let may_have_a_lock = Ledger::is_stand_in(dir)
-            || self.caches.ledger().was_used_within(dir, LOCKER_KNOWN_FOR, now());
         let start = || {
-            let (this, is_asking) = (self.clone(), is_asking.clone());
-            is_asking.store(true, SeqCst);
-            tokio::spawn(async move { this.follow(dir, || is_asking.store(false, SeqCst)).await })
+            let this = self.clone();
+            tokio::spawn(async move { this.follow(dir).await })
         };
         let mut attempt = None;
         while attempt.is_some() || self.caches.ledger().is_misplaced(dir, inode) {
@@ -109,12 +94,7 @@ impl Names {
             // The holder of a lock that the move needs makes the same request. After `ESTALE` it lets go.
             match self.caches.position(thread) {
                 Position::Elsewhere if !caller::changes_directory(thread).await => break,
-                Position::Unknown if !self.caches.ledger().is_renaming_between_directories() => {
-                    stuck_looks += u32::from(!is_asking.load(SeqCst) && self.is_stuck(dir));
-                    if may_have_a_lock && stuck_looks >= STUCK_LOOKS_MAX {
-                        break;
-                    }
-                }
+                Position::Unknown if !self.caches.ledger().is_renaming_between_directories() => {}
                 _ => last_seen = now(),
             }
             if failures >= FAILURES_MAX || now() - last_seen > UNKNOWN_THREAD_PATIENCE {
@@ -136,15 +116,10 @@ impl Names {
         if doubted.is_empty() || caller.is_the_mount() {
             return Ok(doubted.is_empty());
         }
-        let is_idle = !self.caches.ledger().was_used_within(context.node, IDLE_AFTER, now());
-        let follow = self.hold_until_rooted(caller.thread, &doubted);
-        match caller::renames(caller.thread).await {
-            Some(true) if self.caches.position(caller.thread) != Position::Elsewhere => {
-                follow.await?
-            }
-            // Any walk may be a rename's. We hear of the moves above a directory that is in use.
-            None if is_idle => _ = timeout(ANCESTORS_PATIENCE, follow).await,
-            _ => {}
+        if caller::renames(caller.thread).await
+            && self.caches.position(caller.thread) != Position::Elsewhere
+        {
+            self.hold_until_rooted(caller.thread, &doubted).await?;
         }
         let mut all = self.watch.doubted.lock();
         if all.len() < DOUBTED_MAX {
@@ -218,12 +193,6 @@ impl Names {
         }
     }
 
-    /// Whether we are waiting for a lock in the kernel, and no change that is with us explains that.
-    fn is_stuck(&self, dir: NodeId) -> bool {
-        let is_explained = self.caches.ledger().is_below_a_change(dir);
-        !is_explained && processes::is_any_own_thread_held_up()
-    }
-
     /// Has the watch look at once, if a directory may have lost its name.
     pub fn hear_of_revocations(&self, stale: &[Stale]) {
         let ledger = self.caches.ledger();
@@ -276,12 +245,11 @@ impl Names {
                 return Ok(Attempt::InPlace);
             }
         }
-        self.follow(dir, || ()).await
+        self.follow(dir).await
     }
 
-    /// Brings the kernel's copy of the directory to where it is now, from the root down. `has_asked` is
-    /// called once the shards have said where that is.
-    async fn follow(&self, dir: NodeId, has_asked: impl FnOnce()) -> Result<Attempt> {
+    /// Brings the kernel's copy of the directory to where it is now, from the root down.
+    async fn follow(&self, dir: NodeId) -> Result<Attempt> {
         let (mut steps, mut id, mut node) = (Vec::<Step>::new(), self.caches.id(dir)?, Some(dir));
         while id != Id::ROOT {
             let places = node.map(|it| self.caches.ledger().places_of(it)).unwrap_or_default();
@@ -295,7 +263,6 @@ impl Names {
             (id, node) = (parent, self.caches.ledger().node(parent));
         }
 
-        has_asked();
         let mut parent = NodeId::ROOT;
         while let Some(Step { id, name, places }) = steps.pop() {
             let real = self.caches.ledger().node(id);

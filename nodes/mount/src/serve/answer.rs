@@ -51,8 +51,6 @@ pub enum Answer {
     File(OpenFile),
     Directory(Caller),
     Listing(Listed),
-    /// `ESTALE`, so that the kernel judges a change of names again, by the modes that it now has for these.
-    JudgeAgain([NodeId; 2]),
 }
 
 impl From<LookedUp> for Answer {
@@ -112,10 +110,6 @@ impl FileSystem {
         }
         match answer {
             Answer::Done => reply.done(),
-            Answer::JudgeAgain(dirs) => {
-                dirs.into_iter().for_each(|dir| caches.ledger().mode_is_shown(dir));
-                reply.error(Errno::STALE);
-            }
             Answer::Data(data) => reply.data(&data),
             Answer::Pieces(pieces) => reply.pieces(&pieces),
             Answer::Count(count) => reply.count(count as u32),
@@ -228,12 +222,8 @@ impl FileSystem {
 
     fn send_entry(&self, context: &RequestContext, found: (Occasion, &Found), reply: Reply) {
         let (entry, chore) = enter(&mut self.caches.ledger(), context, found, now());
-        let is_unwatched = found.0 == Occasion::Lookup
-            && entry.attr.nlink == 1
-            && !self.caches.ledger().will_hear_of_a_rename(context, found.1, now());
-        let leave = is_unwatched.then(|| self.names.leave_last_name(found.1.entry.value.id));
         reply.entry(&entry);
-        chore.into_iter().chain(leave.flatten()).for_each(|chore| self.caches.start(chore));
+        chore.into_iter().for_each(|chore| self.caches.start(chore));
     }
 }
 

@@ -4,6 +4,7 @@
 //! client has cached is answered there and then; only what must wait goes to the runtime.
 
 mod answer;
+mod outsiders;
 mod patience;
 mod upper_cache;
 
@@ -17,7 +18,7 @@ use baton_client::{Client, Generation, Host};
 use baton_fuse::{
     Abilities, Caller, Errno, Fetches, NodeId, Operation, Reply, Request, Session, WriteSource,
 };
-use baton_kernel_cache::{Ledger, Naming, RequestContext};
+use baton_kernel_cache::{Ledger, RequestContext};
 use baton_net::clock::tick as now;
 use baton_net::latency::Recorder;
 use baton_protocol::permission::Need;
@@ -36,16 +37,13 @@ use crate::file_handles::HandleTable;
 use crate::files::{Files, Piece};
 use crate::kernel::{Caches, LOCK_PATIENCE};
 use crate::locks::{Holders, Locks};
-use crate::names::{Names, changed_directories};
+use crate::names::Names;
 use crate::options::Options;
 use crate::owners::{Namer, for_user};
 use crate::squash::Squash;
 
 /// A long name lasts only while the client caches it. A listed file that is in use counts four times.
 const FACTS_FOR_LONG_NAMES: usize = 1_000_000;
-
-/// The shard's answer to a change has yet to reach its task, which may then need the new attributes.
-const REST_OF_AN_ANSWER: Duration = Duration::from_millis(500);
 
 /// The mount's components. Only this module knows them all.
 pub struct FileSystem {
@@ -63,9 +61,7 @@ pub struct FileSystem {
     handle_table: Option<Arc<HandleTable>>,
     waits: Arc<Recorder>,
     read_lease: Duration,
-    long_names: bool,
     squash: Option<Squash>,
-    sees_callers: bool,
 }
 
 impl FileSystem {
@@ -76,28 +72,22 @@ impl FileSystem {
         mountpoint: &Path,
         mut options: Options,
     ) -> Arc<FileSystem> {
-        let Options { long_names, sync_close, .. } = options;
-        let mountpoint = std::path::absolute(mountpoint).unwrap_or_else(|_| mountpoint.into());
-        let caches = Caches::new(session, mountpoint.clone());
-        let holders = Holders::new(session.device());
-        if session.abilities().sees_callers {
-            holders.follow_others_at(&mountpoint);
-        }
-        let arrivals = Arrivals::new(session, caches.clone(), mountpoint);
+        let caches = Caches::new(session, mountpoint.into());
+        let holders = Holders::new(Some(session.device()));
+        holders.follow_others_at(mountpoint);
+        let arrivals = Arrivals::new(session, caches.clone());
         let kernel_cache =
             Arc::new(KernelCache::new(caches.clone(), arrivals.clone(), holders.clone()));
         options.client.upper_cache = Some(kernel_cache.clone());
-        if long_names {
-            options.client.cached_facts = options.client.cached_facts.max(FACTS_FOR_LONG_NAMES);
-        }
+        options.client.cached_facts = options.client.cached_facts.max(FACTS_FOR_LONG_NAMES);
         let leases = host.leases();
         let client = Client::new(host, options.client);
-        let attrs = Attrs::new(client.clone(), caches.clone(), long_names);
+        let attrs = Attrs::new(client.clone(), caches.clone());
         let files = Arc::new(Files::new(
             client.clone(),
             caches.clone(),
             attrs.clone(),
-            sync_close,
+            options.sync_close,
             session,
             options.mapped_bytes,
             leases,
@@ -121,8 +111,6 @@ impl FileSystem {
             files,
             names,
             arrivals,
-            long_names,
-            sees_callers: session.abilities().sees_callers,
         });
         kernel_cache.serve(&file_system);
         file_system
@@ -144,35 +132,20 @@ impl FileSystem {
         self.waits.clone()
     }
 
-    /// Tries the kernel, to find which names it can be given. It blocks, and others must be serving.
-    pub fn choose_naming(&self, abilities: Abilities) -> Naming {
-        // Long names need every caller's stack.
-        let sees_everybody = abilities.sees_callers && abilities.numbers_every_caller;
-        let allowed = match self.long_names && sees_everybody {
-            _ if !abilities.expires_names => Naming::Uncached,
-            true => Naming::Long,
-            false => Naming::Short,
-        };
-        self.caches.choose_naming(allowed, abilities.sees_callers)
+    /// Tries the kernel, and says why if it can be given no names. It blocks, and others must be serving.
+    pub fn choose_naming(&self, abilities: Abilities) -> std::result::Result<(), &'static str> {
+        self.caches.choose_naming(abilities.expires_names)
     }
 
     /// Does the work that no request asks for. Never returns.
     pub async fn keep_house(self: Arc<Self>) {
         let sweep = self.caches.clone().sweep(self.client.clone());
-        let shed = self.long_names.then(|| self.caches.clone().shed());
+        let shed = self.caches.clone().shed();
         let guard = self.files.guard_open_files(self.read_lease);
         let owners = self.names.watch_owners(self.read_lease);
         let places = self.names.watch_places(self.read_lease);
         let deadlines = self.files.keep_deadlines();
-        tokio::join!(
-            sweep,
-            guard,
-            deadlines,
-            owners,
-            places,
-            OptionFuture::from(shed),
-            self.client.log_losses()
-        );
+        tokio::join!(sweep, guard, deadlines, owners, places, shed, self.client.log_losses());
     }
 
     /// Answers the kernel's requests until the file system is unmounted. Several threads may serve at once.
@@ -184,7 +157,7 @@ impl FileSystem {
     }
 
     fn take(self: &Arc<Self>, request: Request, reply: Reply, began: Generation) {
-        let Request { node, mut caller, operation } = request;
+        let Request { node, caller, operation } = request;
         let span = tracing::trace_span!("request", id = reply.id().0, node = node.0, caller.thread)
             .entered();
         match &operation {
@@ -194,11 +167,6 @@ impl FileSystem {
             _ => tracing::trace!("{operation:?}"),
         }
         self.arrivals.note(caller.thread);
-        if !self.sees_callers && !caller.is_the_mount() {
-            // Under this number, `/proc` would tell us of some other thread. Our own threads keep
-            // theirs, by which we know the trial and the errands.
-            caller.thread = 0;
-        }
         let node = match operation {
             Operation::Forget(forgotten) => {
                 return forgotten.into_iter().for_each(|(node, count)| self.forget(node, count));
@@ -214,8 +182,6 @@ impl FileSystem {
             }
             _ => node,
         };
-        let passes = self.caches.ledger().errands().passes(caller.thread);
-        let began = if passes { self.client.generation() } else { began };
         let known = self.caches.ledger().begin(node, caller.thread, now());
         let by_handle = || {
             let is_dot = matches!(&operation, Operation::Lookup { name } if name == ".");
@@ -241,52 +207,8 @@ impl FileSystem {
         let its_waiter = waiter.clone();
         let mut answer = Box::pin(async move {
             let began = this.arrivals.date(caller, &operation, began).await;
-            let call = Client::began_in(began, async move {
-                let admitted = this.expiry.admit((node, caller.thread), &operation, began).await?;
-                if let Err(refusal) = this.locks.guard(context.id, caller, &operation).await {
-                    if let Operation::Write {
-                        handle,
-                        offset,
-                        data,
-                        source: WriteSource::Pages,
-                        ..
-                    } = &operation
-                    {
-                        this.files
-                            .unwrite(&*this.files.get(*handle)?, caller, (*offset, data))
-                            .await;
-                    }
-                    let answer = match this.locks.may_reopen(context.id, &operation) {
-                        true => this.files.truncate_nothing((node, context.id)).await,
-                        false => Err(refusal),
-                    };
-                    return this.expiry.review(admitted, answer.map(Answer::Changed)).await;
-                }
-                let rewritten = this.rewritten_by(node, &operation);
-                let who = match &this.squash {
-                    Some(squash) => squash.admit(node, caller, &operation).await?,
-                    None => None,
-                };
-                let hides_its_powers = caller.thread == 0 && caller.uid != 0;
-                let dirs = changed_directories(node, &operation).filter(|_| hides_its_powers);
-                let answer = this.answer(context, caller, operation, for_a_lock.as_deref());
-                let answer = Client::acting_as(who, answer).await;
-                OptionFuture::from(rewritten.map(|node| this.files.show_to_twins(node))).await;
-                if let Ok(Answer::Found(_) | Answer::Double(_)) = answer {
-                    this.expiry.review_found(node, caller.thread).await?;
-                }
-                // The caller may have a capability, of which only the kernel knows.
-                if let Some(dirs) = dirs.filter(|_| matches!(answer, Err(Failure(Errno::ACCESS))))
-                    && this.caches.show_modes(dirs).await
-                {
-                    return match this.expiry.review(admitted, Err(Errno::STALE.into())).await {
-                        Err(Failure(Errno::STALE)) => Ok(Answer::JudgeAgain(dirs)),
-                        refusal => refusal,
-                    };
-                }
-                this.expiry.review(admitted, answer).await
-            });
-            (began, Client::called_by(its_waiter, call).await)
+            let call = this.carry_out(context, caller, operation, began, for_a_lock.as_deref());
+            (began, Client::called_by(its_waiter, Client::began_in(began, call)).await)
         });
         if let Poll::Ready(answer) = answer.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
             return self.finish(&context, answer, reply);
@@ -313,10 +235,6 @@ impl FileSystem {
                 this.client.withdraw_call(&waiter);
                 // Whoever sees the process end must not meet its change afterwards.
                 select(&mut answer, pin!(this.client.outwait_withdrawn_calls())).await;
-                // A caller that we cannot see may have handled its signal.
-                if wait == Wait::Change && caller.thread == 0 {
-                    let _ = tokio::time::timeout(REST_OF_AN_ANSWER, &mut answer).await;
-                }
                 let is_made = matches!(answer.as_mut().output_mut(), Some((_, Ok(_))));
                 if wait == Wait::Change && is_made {
                     let answer = answer.take_output().expect("it is done");
@@ -339,6 +257,49 @@ impl FileSystem {
             }
         };
         tokio::spawn(waiting.instrument(span.exit()));
+    }
+
+    /// Answers the request, unless its caller may not make it or an expiry has come in between.
+    async fn carry_out(
+        &self,
+        context: RequestContext,
+        caller: Caller,
+        operation: Operation,
+        began: Generation,
+        listener: Option<&Listener>,
+    ) -> Result<Answer> {
+        let RequestContext { node, id, .. } = context;
+        if outsiders::is_refused(caller, &operation) {
+            self.undo_in_the_kernel(caller, &operation).await?;
+            return Err(Errno::ACCESS.into());
+        }
+        let admitted = self.expiry.admit((node, caller.thread), &operation, began).await?;
+        if let Err(refusal) = self.locks.guard(id, caller, &operation).await {
+            self.undo_in_the_kernel(caller, &operation).await?;
+            let answer = match self.locks.may_reopen(id, &operation) {
+                true => self.files.truncate_nothing((node, id)).await,
+                false => Err(refusal),
+            };
+            return self.expiry.review(admitted, answer.map(Answer::Changed)).await;
+        }
+        let rewritten = self.rewritten_by(node, &operation);
+        let who = match &self.squash {
+            Some(squash) => squash.admit(node, caller, &operation).await?,
+            None => None,
+        };
+        let answer =
+            Client::acting_as(who, self.answer(context, caller, operation, listener)).await;
+        OptionFuture::from(rewritten.map(|node| self.files.show_to_twins(node))).await;
+        self.expiry.review(admitted, answer).await
+    }
+
+    /// For a request that is refused. A write may have put its bytes into the page cache already.
+    async fn undo_in_the_kernel(&self, caller: Caller, operation: &Operation) -> Result<()> {
+        if let Operation::Write { handle, offset, data, source: WriteSource::Pages, .. } = operation
+        {
+            self.files.unwrite(&*self.files.get(*handle)?, caller, (*offset, data)).await;
+        }
+        Ok(())
     }
 
     /// The node through which the request may change a file's bytes or size.
@@ -422,6 +383,9 @@ impl FileSystem {
                 if let Some(node) = self.caches.entered_by_the_root(caller, &it) =>
             {
                 Ok(Answer::Again(node))
+            }
+            Lookup { name: it } if caller.thread == 0 => {
+                outsiders::show(names.lookup(&context, caller, name(it)?).await?)
             }
             Lookup { name: it } => {
                 names.lookup(&context, caller, name(it)?).await.map(Answer::from)

@@ -1,8 +1,7 @@
 //! When a thread that waits for the cluster is let go without an answer.
 //!
 //! Answering `EINTR` to every signal would break programs that expect no such thing of `stat`, so
-//! only a dying thread is let go. `/proc` says which those are. A thread that we cannot see there
-//! is let go after any signal, but only once its call has taken longer than any one fault explains.
+//! only a dying thread is let go. `/proc` says which those are.
 
 use std::time::Duration;
 
@@ -76,35 +75,24 @@ impl Patience {
 
     /// Returns once the thread should wait no longer, which for most is never.
     pub async fn run_out(&self, wait: Wait, thread: u32, listener: &Listener) {
-        let (began, one_fault) = (now(), self.leases.read + BEYOND_THE_READ_LEASE);
-        let bound = match wait {
-            Wait::Answer | Wait::Change | Wait::Lock => one_fault,
-            Wait::Write | Wait::Sync | Wait::Close => one_fault + self.leases.write,
-        };
         if wait == Wait::Close {
-            // Once our lease is over, the locks have gone without us.
-            while now() - began < bound && self.client.standing().1 < Some(one_fault) {
+            // A process that is exiting takes no more signals. Once our lease is over, its locks have
+            // gone without us.
+            let (began, one_fault) = (now(), self.leases.read + BEYOND_THE_READ_LEASE);
+            while now() - began < one_fault + self.leases.write
+                && self.client.standing().1 < Some(one_fault)
+            {
                 sleep(LOOK_EVERY).await;
-            }
-            // A process that is exiting takes no more signals.
-            if until_dying(thread).await.is_none() {
-                listener.until_interrupted().await;
             }
         } else {
             listener.until_interrupted().await;
-            if until_dying(thread).await.is_none() {
-                sleep(began + bound - now()).await;
-            }
         }
-    }
-}
-
-/// Returns `None` if we cannot see the thread.
-async fn until_dying(thread: u32) -> Option<()> {
-    loop {
-        sleep(LOOK_EVERY).await;
-        if caller::is_dying(thread)? {
-            return Some(());
+        // A caller outside our pid namespace can only be closing, syncing or looking, which it may do again.
+        loop {
+            sleep(LOOK_EVERY).await;
+            if thread == 0 || caller::is_dying(thread) == Some(true) {
+                return;
+            }
         }
     }
 }

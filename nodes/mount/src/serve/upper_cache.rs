@@ -3,7 +3,6 @@
 use std::sync::{Arc, OnceLock, Weak};
 
 use baton_client::{Error, Generation, Stale, UpperCache};
-use baton_kernel_cache::duties::Driver;
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Name};
 use futures::future::{BoxFuture, OptionFuture};
@@ -37,13 +36,10 @@ impl UpperCache for KernelCache {
         let file_system = self.file_system.get().and_then(Weak::upgrade);
         file_system.iter().for_each(|it| it.names.hear_of_revocations(&stale));
         let mut recall = caches.ledger().revoke(stale.clone(), now());
-        // A lookup that is answered from now on sees the revocation, and does this for itself.
-        let chores = file_system.as_ref().map(|it| it.names.leave_in_advance(&stale));
         let mappings = file_system.as_ref().map(|it| it.files.revoke_mappings(&mut recall));
         Box::pin(async move {
             // To drop it would call back into the client, which only the future may do.
             drop(file_system);
-            chores.into_iter().flatten().for_each(|chore| caches.start(chore));
             futures::join!(caches.recall(recall), OptionFuture::from(mappings));
         })
     }

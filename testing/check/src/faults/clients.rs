@@ -31,12 +31,11 @@ impl Cluster<'_> {
         match seat % 4 {
             _ if self.options.plain_mounts => "plain",
             2 if self.is_mount(seat) => "sync-close",
-            3 if self.is_mount(seat) => "no-loop",
             _ => "plain",
         }
     }
 
-    /// The seed says which mount in four has neither buffered names nor long ones, and which library
+    /// The seed says which mount in four has no buffered names, and which library
     /// buffers names.
     fn has_fast_names(&self, seat: Seat) -> bool {
         match seat.checked_sub(self.options.mounts) {
@@ -58,7 +57,7 @@ impl Cluster<'_> {
         seat < self.options.mounts
     }
 
-    /// Whether the seat's mount runs as in a container, where it can see none of its callers.
+    /// Whether the seat's mount runs as in a privileged container, in a pid namespace with its callers.
     fn is_contained(&self, seat: Seat) -> bool {
         self.is_mount(seat) && seat % 4 == 1 && !self.options.plain_mounts
     }
@@ -83,9 +82,8 @@ impl Cluster<'_> {
         }
         let option = Some(self.flavour(seat)).filter(|&flavour| flavour != "plain");
         command.args(["--name", client]).args(option.map(|option| format!("--{option}")));
-        command.args((option == Some("no-loop")).then_some("--loose-mappings"));
         if self.has_fast_names(seat) {
-            command.args(["--buffer-names", "--long-names"]);
+            command.arg("--buffer-names");
         }
         let name = self.client_process(seat);
         self.spawn(&name, &mut command)?;
@@ -114,9 +112,12 @@ impl Cluster<'_> {
             if !mounted {
                 self.mount(seat, &name)?;
             }
-            command = Command::new(this);
+            command = Command::new("nsenter");
+            let mount = self.pid(&self.client_process(seat));
+            let container = mount.filter(|_| self.is_contained(seat));
+            command.args(container.map(|it| format!("--pid=/proc/{it}/ns/pid_for_children")));
+            command.arg(this);
             command.args(["record", part, "--mount"]).arg(self.mountpoint(seat));
-            command.args(self.is_contained(seat).then_some("--unseen"));
         } else {
             command = self.on(&self.seats[usize::from(seat)]);
             command.arg(this).args(["record", part, "--servers", &self.addresses()]);

@@ -231,6 +231,11 @@ impl<'a> Cluster<'a> {
         Ok(())
     }
 
+    /// That of the wrapper which sets its clocks.
+    pub fn pid(&self, name: &str) -> Option<u32> {
+        self.running.lock().expect("no panics").get(name).map(|child| child.id())
+    }
+
     pub fn signal(&self, name: &str, signal: Signal) {
         if let Some(child) = self.running.lock().expect("no panics").get(name) {
             // If it has died, `check_alive` says so.

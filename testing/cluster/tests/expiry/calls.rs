@@ -16,7 +16,7 @@ use rustix::io::Errno;
 use crate::{Farm, Frozen, Job, assert_holds, assert_refused, farm, farm_on, lock, put, truncate};
 
 #[test]
-fn calls_by_path_that_waited_through_an_expiry_fail_on_a_mount_that_cannot_see_them() {
+fn calls_by_path_that_waited_through_an_expiry_fail() {
     type Call = fn(&Path) -> std::io::Result<()>;
     let calls: [Call; 6] = [
         |path| truncate(path, 1),
@@ -26,7 +26,7 @@ fn calls_by_path_that_waited_through_an_expiry_fail_on_a_mount_that_cannot_see_t
         |path| fs::set_permissions(path, Permissions::from_mode(0o600)),
         |path| std::os::unix::fs::chown(path, Some(0), Some(0)),
     ];
-    let farm = farm_on(Cluster::builder().mounts_in_pid_namespaces());
+    let farm = farm();
     // What a call first waits for depends on whether the kernel still has its names and attributes.
     for delay in [0, 500, 2500].map(Duration::from_millis) {
         let path = |work: &Path, call: usize| work.join(format!("{delay:?}-{call}/f"));
@@ -95,11 +95,6 @@ fn calls_that_waited_for_the_kernels_locks_through_an_expiry_change_nothing() {
     wait_for_the_kernels_locks(farm());
 }
 
-#[test]
-fn nor_do_they_on_a_mount_that_cannot_see_them() {
-    wait_for_the_kernels_locks(farm_on(Cluster::builder().mounts_in_pid_namespaces()));
-}
-
 fn wait_for_the_kernels_locks(farm: Farm) {
     let (here, there) = (&farm.here, &farm.there);
     for (from, to) in [("one", "one"), ("from#", "to#")] {
@@ -139,7 +134,7 @@ fn wait_for_the_kernels_locks(farm: Farm) {
 /// A lookup shares its directory's lock, and `chmod` and `truncate` wait for that of their file.
 #[test]
 fn nor_do_removals_walks_and_changes_of_attributes_that_were_in_such_a_queue() {
-    let farm = farm_on(Cluster::builder().mounts_in_pid_namespaces());
+    let farm = farm();
     let (here, there) = (&farm.here, &farm.there);
     fs::create_dir_all(there.join("shot/take")).unwrap();
     let frames = ["shot/one", "shot/two", "shot/take/three", "four"];

@@ -9,39 +9,37 @@ use std::time::Duration;
 use baton_testing::Cluster;
 use rustix::fs::{FlockOperation, flock};
 
-use crate::{Frozen, assert_eio, assert_holds, farm, farm_on, lock, put, read_write, turn};
+use crate::{Frozen, assert_eio, assert_holds, farm, lock, put, read_write, turn};
 
 #[test]
 fn a_process_that_has_lost_its_lock_changes_nothing_until_it_has_let_go_or_locked_anew() {
-    for builder in [Cluster::builder(), Cluster::builder().mounts_in_pid_namespaces()] {
-        let farm = farm_on(builder);
-        let [here, there] = [&farm.here, &farm.there].map(|work| work.join("queue"));
-        for way in 0..3 {
-            let held = lock(&farm.here);
-            put(&there, b'B');
-            farm.cluster.baton(&["evict", "mount-0"]);
-            assert_eio(held.set_len(1));
+    let farm = farm();
+    let [here, there] = [&farm.here, &farm.there].map(|work| work.join("queue"));
+    for way in 0..3 {
+        let held = lock(&farm.here);
+        put(&there, b'B');
+        farm.cluster.baton(&["evict", "mount-0"]);
+        assert_eio(held.set_len(1));
 
-            assert_eio(File::create(&here));
-            assert_eio(fs::remove_file(&here));
-            assert_eio(fs::rename(&here, here.with_extension("old")));
-            assert_eio(fs::create_dir(here.with_extension("new")));
-            assert_eio(read_write(&farm.here.join("locks/job")).write_at(b"A", 0));
-            assert_holds(&here, b'B');
+        assert_eio(File::create(&here));
+        assert_eio(fs::remove_file(&here));
+        assert_eio(fs::rename(&here, here.with_extension("old")));
+        assert_eio(fs::create_dir(here.with_extension("new")));
+        assert_eio(read_write(&farm.here.join("locks/job")).write_at(b"A", 0));
+        assert_holds(&here, b'B');
 
-            let _kept = match way {
-                0 => {
-                    let _ = flock(&held, FlockOperation::Unlock);
-                    vec![held]
-                }
-                1 => {
-                    drop(held);
-                    Vec::new()
-                }
-                _ => vec![held, lock(&farm.here)],
-            };
-            put(&here, b'C');
-        }
+        let _kept = match way {
+            0 => {
+                let _ = flock(&held, FlockOperation::Unlock);
+                vec![held]
+            }
+            1 => {
+                drop(held);
+                Vec::new()
+            }
+            _ => vec![held, lock(&farm.here)],
+        };
+        put(&here, b'C');
     }
 }
 

@@ -346,9 +346,9 @@ fn rm_can_look_at_a_file_with_kept_writes_before_it_removes_it() {
 }
 
 #[test]
-fn a_caller_that_the_mount_cannot_see_is_shown_no_size_but_can_remove_what_is_kept() {
+fn another_mount_is_shown_no_size_but_can_remove_what_is_kept() {
     let (_turn, disk) = (turn(), Disk::new(96));
-    let builder = Cluster::builder().mounts_in_pid_namespaces();
+    let builder = Cluster::builder();
     let cluster = builder.option("--store", disk.path().to_str().unwrap()).start();
     let (here, there) = (cluster.mount(0), cluster.mount(1));
     let file = read_write(&here.join("frame"));
@@ -366,7 +366,7 @@ fn a_caller_that_the_mount_cannot_see_is_shown_no_size_but_can_remove_what_is_ke
 #[test]
 fn a_truncate_that_would_change_nothing_fails_too_while_the_log_is_refused() {
     let (_turn, disk) = (turn(), Disk::new(96));
-    let builder = Cluster::builder().mounts(1).mounts_in_pid_namespaces();
+    let builder = Cluster::builder().mounts(1);
     let cluster = builder.option("--store", disk.path().to_str().unwrap()).start();
     let file = read_write(&cluster.mount(0).join("frame"));
     file.sync_all().unwrap();

@@ -139,8 +139,8 @@ fn every_way_to_read_sees_what_another_mount_has_synced() {
 }
 
 #[test]
-fn every_way_to_read_sees_each_append_of_mounts_that_write_through() {
-    let farm = Farm::with_mount_options("no_loop");
+fn every_way_to_read_sees_each_append_of_two_mounts_that_take_turns() {
+    let farm = Farm::start();
     for (way, read) in readers(&farm) {
         let [here, there] = farm.both(&way);
         let (mut theirs, mut ours) = (appending(&here), appending(&there));
@@ -288,10 +288,9 @@ fn a_failed_asynchronous_write_leaves_another_mounts_data_alone() {
     }
 }
 
-/// The standard library makes the call again after `EINTR`, and not after `EAGAIN`.
 #[test]
-fn a_caller_whom_the_mount_cannot_see_lengthens_a_file_that_another_mount_has_cut() {
-    let farm = Farm::on(Cluster::builder().mounts_in_pid_namespaces().start());
+fn a_caller_lengthens_a_file_that_another_mount_has_cut() {
+    let farm = Farm::start();
     for reads in [false, true] {
         let [here, there] = farm.both(&reads.to_string());
         let theirs = read_write(&there);

@@ -200,19 +200,17 @@ const HANDLER: &str = "signal.signal(signal.SIGUSR1, lambda *_: None)";
 
 /// The second signal sends no second interrupt.
 #[test]
-fn a_process_can_be_killed_after_a_handled_signal_whether_or_not_the_mount_sees_it() {
-    for builder in [Cluster::builder(), Cluster::builder().mounts_in_pid_namespaces()] {
-        let farm = Farm::on(builder.servers(1).start());
-        let mut waiter = Waiter::start(&farm, HANDLER, "os.mkdir(here + '/late')");
-        farm.cluster.pause("server-0");
-        waiter.go();
-        waiter.signal(Signal::USR1);
-        std::thread::sleep(Duration::from_secs(1));
-        assert!(!waiter.has_ended(), "a handled signal has ended a call within its bound");
-        waiter.signal(Signal::KILL);
-        eventually("it is gone", || waiter.has_ended());
-        farm.cluster.resume("server-0");
-    }
+fn a_process_can_be_killed_after_a_handled_signal() {
+    let farm = Farm::on(Cluster::builder().servers(1).start());
+    let mut waiter = Waiter::start(&farm, HANDLER, "os.mkdir(here + '/late')");
+    farm.cluster.pause("server-0");
+    waiter.go();
+    waiter.signal(Signal::USR1);
+    std::thread::sleep(Duration::from_secs(1));
+    assert!(!waiter.has_ended(), "a handled signal has ended a call within its bound");
+    waiter.signal(Signal::KILL);
+    eventually("it is gone", || waiter.has_ended());
+    farm.cluster.resume("server-0");
 }
 
 /// So many interrupts also overtake their requests, and come after their answers.
@@ -220,9 +218,8 @@ fn a_process_can_be_killed_after_a_handled_signal_whether_or_not_the_mount_sees_
 fn a_storm_of_handled_signals_fails_no_call_and_repeats_none() {
     // With this read lease, no call passes its bound just because the machine is busy.
     let leases = |it: Builder| it.leases(Duration::from_secs(10), Duration::from_secs(100));
-    for builder in [Cluster::builder(), Cluster::builder().mounts_in_pid_namespaces()] {
-        let said = Farm::on(leases(builder).start()).bash(
-            r#"for worker in 1 2 3 4; do python3 - <<END & done; wait; wc -c < $THERE/log
+    let said = Farm::on(leases(Cluster::builder()).start()).bash(
+        r#"for worker in 1 2 3 4; do python3 - <<END & done; wait; wc -c < $THERE/log
 import os, signal
 log = os.open("$HERE/log", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
 signal.signal(signal.SIGALRM, lambda *_: None)
@@ -232,9 +229,8 @@ for _ in range(100):
     os.write(log, b"x")
 signal.setitimer(signal.ITIMER_REAL, 0)
 END"#,
-        );
-        assert_eq!(said, "400\n");
-    }
+    );
+    assert_eq!(said, "400\n");
 }
 
 #[test]
@@ -270,11 +266,6 @@ END"#,
 #[test]
 fn a_lock_through_a_read_only_descriptor_ends_with_its_process_unless_the_description_owns_it() {
     locks_end_with_their_processes(Farm::start());
-}
-
-#[test]
-fn so_does_such_a_lock_on_a_mount_that_cannot_see_the_process() {
-    locks_end_with_their_processes(Farm::on(Cluster::builder().mounts_in_pid_namespaces().start()));
 }
 
 fn locks_end_with_their_processes(farm: Farm) {

@@ -1,4 +1,4 @@
-//! Mounts with `-o long_names`, whose kernels keep names until they are revoked.
+//! Mounts whose kernels keep names until they are revoked.
 
 use std::fs;
 use std::io::ErrorKind;
@@ -279,12 +279,4 @@ fn a_name_that_many_threads_keep_using_becomes_long_again() {
         requests(&farm.cluster.mount(1)) - before < WALKS / 10
     });
     assert_eq!(farm.bash("ln -sfn new busy/link; readlink $THERE/busy/link"), "new\n");
-}
-
-#[test]
-fn a_mount_that_cannot_see_every_caller_keeps_names_short_and_says_so() {
-    let cluster = Cluster::builder().mounts_in_pid_namespaces().time_limit(TIME_LIMIT);
-    let farm = Farm::on(cluster.option("--mount-options", "long_names").start());
-    eventually("the mount warns", || farm.cluster.log("mount-1").contains("names stay short"));
-    farm.bash("test ! -e $THERE/new; touch new; test -e $THERE/new");
 }

@@ -118,14 +118,6 @@ fn with_buffer_names_an_unpacked_tree_is_seen_at_once_and_survives_its_mount_onc
 }
 
 #[test]
-fn without_a_loop_device_the_mount_says_so_and_writes_through() {
-    let farm = Farm::start();
-    farm.with_fstab("no_loop", "exec 3> $EXTRA/work/f; echo kept >&3; kill -9 $daemon");
-    assert!(farm.cluster.log("extra").contains("every write waits until it is durable"));
-    assert_eq!(farm.bash("cat f"), "kept\n");
-}
-
-#[test]
 fn a_read_only_mount_refuses_changes_and_its_cache_directory_serves_the_next_mount() {
     let farm = Farm::start();
     farm.bash("cp /bin/bash texture; sync texture");

@@ -9,7 +9,6 @@ use std::time::Duration;
 use baton_testing::{Cluster, eventually};
 use rustix::fd::{AsFd, OwnedFd};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, RenameFlags, renameat_with, statat};
-use rustix::io::Errno;
 
 use crate::{Farm, TIME_LIMIT, in_parallel};
 
@@ -81,13 +80,6 @@ fn dot_dot_follows_each_move(farm: Farm) {
 #[test]
 fn dot_dot_leads_to_the_new_parent_as_soon_as_the_move_has_returned() {
     dot_dot_follows_each_move(Farm::start());
-    dot_dot_follows_each_move(Farm::with_mount_options("long_names"));
-}
-
-#[test]
-fn so_it_does_for_callers_that_the_mount_cannot_see() {
-    let cluster = Cluster::builder().mounts_in_pid_namespaces().time_limit(TIME_LIMIT);
-    dot_dot_follows_each_move(Farm::on(cluster.start()));
 }
 
 /// A lookup moves a directory only if it finds both the old parent and the lock of renames free.
@@ -172,7 +164,6 @@ fn a_move_is_followed_by_a_mount_that_slept_through_it_and_expired() {
         fs::rename(there.join("a").join(dir), there.join("b").join(dir)).unwrap();
     }
     theirs.lock().unwrap();
-    let is_unseen = std::env::var_os("BATON_PID_NAMESPACES").is_some();
     let look = || statat(&take, "..", AtFlags::empty());
     let found = std::thread::scope(|scope| {
         let waiting = scope.spawn(look);
@@ -180,8 +171,6 @@ fn a_move_is_followed_by_a_mount_that_slept_through_it_and_expired() {
         farm.cluster.resume("mount-0");
         waiting.join().unwrap()
     });
-    // An expiry fails such a call if the mount cannot see that it only looks.
-    let found = if is_unseen && matches!(found, Err(Errno::IO)) { look() } else { found };
     assert_eq!(found.unwrap().st_ino, rustix::fs::stat(there.join("b")).unwrap().st_ino);
     eventually("the working directory has its new path", || idler.is_in(&here.join("b/idle")));
 }

@@ -186,9 +186,8 @@ fn making_a_name_that_a_moved_directory_has_taken_says_so_while_its_old_parent_i
 }
 
 #[test]
-fn a_moved_directory_fails_no_caller_whom_the_mount_cannot_see() {
-    let farm =
-        Farm::on(Cluster::builder().mounts_in_pid_namespaces().time_limit(TIME_LIMIT).start());
+fn a_moved_directory_fails_no_caller() {
+    let farm = Farm::on(Cluster::builder().time_limit(TIME_LIMIT).start());
     farm.bash("mkdir -p a/shot b");
     let [a, b] = ["a/shot", "b/shot"].map(|dir| farm.here.join(dir));
     let _in_use = File::open(&a).unwrap();
@@ -199,10 +198,9 @@ fn a_moved_directory_fails_no_caller_whom_the_mount_cannot_see() {
     }
 }
 
-/// Such a mount takes every caller for thread zero, but must know the calls that it makes on itself.
 #[test]
-fn a_mount_with_another_pid_namespaces_proc_leaves_no_trial_behind_and_moves_directories() {
-    let farm = Farm::on(Cluster::builder().mounts_in_pid_namespaces().start());
+fn a_mount_leaves_no_trial_behind_and_moves_directories() {
+    let farm = Farm::on(Cluster::builder().start());
     // The kernel takes the new name from the mount's own thread, which may run late.
     let said = farm.bash(
         "mkdir -p a/shot b; cd a/shot; mv $THERE/a/shot $THERE/b

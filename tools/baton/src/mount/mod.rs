@@ -100,15 +100,8 @@ pub struct Args {
     /// Make every change of names or attributes wait until it is durable, even with witnesses
     #[arg(long)]
     dirsync: bool,
-    // A render task made 284 FUSE requests with it, against 477, and a twice repeated `ls -l` of
-    // 10,000 files made 20, against 20,030. A cold `ls -l` and `find` gained no time. Those figures
-    // are older than the fix of W10, which added requests. It is off because it takes root, depends
-    // on the kernel's internals, and has the limits in docs/limits.md. Turn it on for imports,
-    // builds and scans that use the same names again and again. See journal/long-names.md and
-    // journal/late-threads.md.
-    /// Let the kernel keep names until they change, and not for 0.25 s: for imports, builds and
-    /// scans. Nothing stale is seen either way. It takes root
-    #[arg(long)]
+    /// Changes nothing: names are always long where the kernel allows it
+    #[arg(long, hide = true)]
     long_names: bool,
     // Guards against changes by mistake. It is off because jobs write. Turn it on for a machine
     // that only reads. It is mount(8)'s usual option: nothing was measured, and it has no journal
@@ -134,13 +127,6 @@ pub struct Args {
     /// Run no programs from the mount
     #[arg(long)]
     noexec: bool,
-    // Saves a loop device, and gains nothing else. It is off because only a loop device lets `sync`
-    // reach the mount, so without one each write waits for the store, at a cost that was not
-    // measured, and shared mappings for writing are refused. Turn it on where no loop device may be
-    // taken. A mount that can get none does the same by itself. See journal/fuse.md.
-    /// Use no loop device. sync(2) then cannot reach the mount, so every write waits until durable
-    #[arg(long)]
-    no_loop: bool,
     // Lets programs that map files for writing, such as SQLite in WAL mode, run without a loop
     // device; nothing was measured. It is off because `syncfs` then succeeds without saving their
     // stores. Turn it on only for such a mount, if its programs use `msync` or `fsync`. See
@@ -208,6 +194,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
         bail!("batonfs is mounted on {} already; `umount` it first", args.mountpoint.display());
     }
+    baton_mount::check_requirements()?;
     if args.background && !background::is_the_daemon() {
         return background::start(&args.mountpoint, args.log.as_deref());
     }
@@ -294,8 +281,8 @@ impl Args {
         file.map(|it| std::fs::read(it).ok()).hash(&mut digest);
         [self.read_only, self.suid, self.dev, self.noexec, self.direct, self.keyless]
             .hash(&mut digest);
-        [self.sync_close, self.buffer_names, self.dirsync, self.long_names].hash(&mut digest);
-        (self.no_loop, self.loose_mappings, &self.name, &self.file_handles).hash(&mut digest);
+        [self.sync_close, self.buffer_names, self.dirsync].hash(&mut digest);
+        (self.loose_mappings, &self.name, &self.file_handles).hash(&mut digest);
         (&self.cache_dir, self.cache_size.as_u64(), self.memory_cache.as_u64()).hash(&mut digest);
         format!("{:016x}", digest.finish())
     }
@@ -323,7 +310,6 @@ impl Args {
                 suid: self.suid,
                 dev: self.dev,
                 no_exec: self.noexec,
-                plain: self.no_loop,
                 loose_mappings: self.loose_mappings,
                 ..Default::default()
             },
@@ -336,7 +322,6 @@ impl Args {
             },
             mapped_bytes: self.memory_cache.as_u64().max(usable_memory() / 8),
             sync_close: self.sync_close,
-            long_names: self.long_names,
         })
     }
 }
