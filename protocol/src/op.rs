@@ -97,6 +97,11 @@ pub enum Op {
     AwaitRecall {
         dir: Id,
     },
+    /// Answered once other sessions have flushed the creates that they had buffered in the directory,
+    /// and the attributes of the files that they have so created, or cannot.
+    AwaitBuffered {
+        dir: Id,
+    },
     /// Answered once every other holder of the file has answered a `ToClient::CatchUp`, or has been
     /// silent for a read lease. A mount holds each open file that no capability covers.
     CatchUp {
@@ -453,6 +458,7 @@ impl Op {
             | Op::AwaitTurn { dir, .. }
             | Op::Forgo { dir, .. }
             | Op::AwaitRecall { dir }
+            | Op::AwaitBuffered { dir }
             | Op::RecallName { dir, .. }
             | Op::Create { dir, .. }
             | Op::Link { dir, .. }

@@ -32,9 +32,9 @@ impl Op {
     /// Whether it only looks at names, attributes or extents, or has other clients look, and so can
     /// be answered without a log.
     pub fn only_looks(&self) -> bool {
-        use Op::{CatchUp, GetAttr, Layout, Lookup, OpenForWriting, ReadDir};
+        use Op::{AwaitBuffered, CatchUp, GetAttr, Layout, Lookup, OpenForWriting, ReadDir};
         matches!(self, Lookup { .. } | GetAttr { .. } | ReadDir { .. } | Layout { .. })
-            || matches!(self, OpenForWriting { .. } | CatchUp { .. })
+            || matches!(self, OpenForWriting { .. } | CatchUp { .. } | AwaitBuffered { .. })
     }
 
     /// Whether its reply may leave once the [witnesses](crate::witness) hold what it depends on.
@@ -55,6 +55,7 @@ impl Op {
             | Op::CatchUp { .. }
             | Op::LeaveLockQueue { .. }
             | Op::AwaitRecall { .. }
+            | Op::AwaitBuffered { .. }
             | Op::RecallName { .. }
             | Op::AwaitTurn { .. }
             | Op::Forgo { .. }
@@ -95,6 +96,7 @@ impl Op {
             | Op::TestLock { .. }
             | Op::LeaveLockQueue { .. }
             | Op::AwaitRecall { .. }
+            | Op::AwaitBuffered { .. }
             | Op::CatchUp { .. }
             | Op::AwaitTurn { .. }
             | Op::Forgo { .. }

@@ -150,6 +150,10 @@ impl Losses {
         self.files.range((from, std::ops::Bound::Unbounded)).map(|(id, _)| *id)
     }
 
+    pub fn lacking_attributes(&self) -> impl Iterator<Item = Id> {
+        self.files.iter().filter(|(_, loss)| loss.lacks_attributes).map(|(id, _)| *id)
+    }
+
     pub fn list(&self) -> impl Iterator<Item = Unstored> {
         self.files.iter().map(|(id, loss)| {
             let bytes = loss.bytes.iter().map(|it| Missing::Bytes(it.clone()).bytes()).sum();

@@ -19,11 +19,19 @@ pub struct Budget {
     /// All that requests have spent in this turn, and all that background jobs have.
     turn: [Cell<usize>; 2],
     is_background: bool,
+    /// All that has been spent in earlier turns.
+    earlier: u64,
 }
 
 impl Budget {
     pub fn new(limit: usize) -> Budget {
-        Budget { limit, work: Cell::new(0), turn: Default::default(), is_background: false }
+        Budget {
+            limit,
+            work: Cell::new(0),
+            turn: Default::default(),
+            is_background: false,
+            earlier: 0,
+        }
     }
 
     pub fn limit(&self) -> usize {
@@ -31,7 +39,12 @@ impl Budget {
     }
 
     pub fn begin_turn(&mut self) {
-        self.turn = Default::default();
+        (self.earlier, self.turn) = (self.total(), Default::default());
+    }
+
+    /// All that has ever been spent.
+    pub fn total(&self) -> u64 {
+        self.earlier + self.turn.iter().map(|it| it.get() as u64).sum::<u64>()
     }
 
     /// Returns false if the turn has no room left for work of this kind. Requests and background

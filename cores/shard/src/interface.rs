@@ -421,6 +421,9 @@ pub struct Counters {
     pub pages_written: u64,
     pub exports: u64,
     pub imports: u64,
+    /// How often a request was tried, and how many keys and holds all work has looked at.
+    pub tries: u64,
+    pub keys_visited: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

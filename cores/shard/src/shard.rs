@@ -12,7 +12,9 @@ use baton_protocol::{Id, Now, Region, ShardId, Tick};
 use crate::commit::Clients;
 use crate::context::Context;
 use crate::format::{Claim, PageId};
-use crate::interface::{ClientStatus, Config, Effect, Input, Limits, LinkId, Status, Stop};
+use crate::interface::{
+    ClientStatus, Config, Counters, Effect, Input, Limits, LinkId, Status, Stop,
+};
 use crate::io::{Answer, LogIo, Purpose};
 use crate::log::{Recovered, Recovery};
 use crate::maintenance::{
@@ -761,7 +763,7 @@ impl Shard {
                 .collect(),
             witnesses: self.cx.log.witnesses.pair().iter().flatten().map(|it| it.server).collect(),
             blind_fences: self.cx.state.terms.blind_fences_remembered() as u64,
-            counters: self.cx.io.counters,
+            counters: Counters { keys_visited: self.cx.budget.total(), ..self.cx.io.counters },
         }
     }
 

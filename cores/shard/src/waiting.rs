@@ -29,9 +29,11 @@ pub enum Wait {
     /// For any load to finish, because too many are in flight.
     AnyPage,
     Revocation(Cap),
-    /// For a change in the holds, intents or transactions of this id, or for its writer to answer a
+    /// For a change in the buffer, intents or transactions of this id, or for its writer to answer a
     /// flush request.
     File(Id),
+    /// For the last of those who have the file open to catch up.
+    Watchers(Id),
     /// For the log to take more, or to renew the shard's own lease.
     Log,
     /// For a read of the shard's claim.

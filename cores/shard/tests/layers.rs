@@ -6,8 +6,8 @@ use baton_layers::Sources;
 fn imports_run_one_way() {
     #[rustfmt::skip]
     let lowest_first = [
-        "ids", "timing", "format", "state", "peer", "quarantine", "interface",
-        "io", "waiting", "budget", "shared_map", "log", "context", "testkit",
+        "ids", "timing", "budget", "format", "state", "peer", "quarantine", "interface",
+        "io", "waiting", "shared_map", "log", "context", "testkit",
         "storage", "namespace", "routing", "sessions", "caps", "writers", "commit",
         "txn", "migration", "maintenance", "requests", "resignation",
         "audit", "shard",

@@ -102,7 +102,9 @@ impl Client {
         self.driver().with(|core| core.cached_name(dir, name))
     }
 
-    /// Never asks a server.
+    /// Never asks a server. It shows buffered writes, which other clients may never see, so it is for
+    /// an upper cache.
+    #[doc(hidden)]
     pub fn cached_attr(&self, id: Id) -> Option<Leased<Attr>> {
         self.driver().with(|core| core.cached_attr(id))
     }
@@ -129,7 +131,8 @@ impl Client {
         self.cached_name(dir, name).map_or_else(|| answer.name(dir, name).map(Leased::uncached), Ok)
     }
 
-    /// Has a symlink's target, extended attributes and a directory's parent too.
+    /// Has a symlink's target, extended attributes and a directory's parent too. The writes that it
+    /// shows are committed first, unless the client has an upper cache, which sees to that by itself.
     ///
     /// It succeeds while another client keeps writes to the file, so that the file can be found,
     /// truncated and removed. The size then includes those writes, so that whoever reads to the end
@@ -157,6 +160,15 @@ impl Client {
     }
 
     async fn attr_and_outcome(&self, id: Id) -> Result<(Leased<Attr>, Outcome)> {
+        self.committed(id, || self.attr_with_buffered_writes(id)).await
+    }
+
+    /// As [`Client::getattr`], but commits nothing. So the size and the times can go back.
+    pub(crate) async fn peek(&self, id: Id) -> Result<Leased<Attr>> {
+        self.attr_with_buffered_writes(id).await.map(|(attr, _)| attr)
+    }
+
+    async fn attr_with_buffered_writes(&self, id: Id) -> Result<(Leased<Attr>, Outcome)> {
         if let Some(cached) = self.cached_attr(id) {
             return Ok((cached, Outcome::Done));
         }
@@ -220,6 +232,7 @@ impl Client {
 
     /// `chmod`, `chown`, `truncate`, `utimensat`, `setxattr` and `removexattr`.
     /// `None` if the change was made, and the file was gone by the time that we heard so.
+    /// The attributes that it returns are this client's own view, with whatever it has buffered.
     pub async fn setattr(&self, id: Id, change: AttrChange) -> Result<Option<Leased<Attr>>> {
         let op = Op::SetAttr { id, change: change.clone() };
         self.check_permission(&op).await?;
@@ -231,7 +244,7 @@ impl Client {
                 generation::check(core).is_ok() && core.set_attr_buffered(id, &change, at)
             })
         {
-            return self.getattr(id).await.map(Some).map_err(Error::after_a_change);
+            return self.peek(id).await.map(Some).map_err(Error::after_a_change);
         }
         let answer = self.driver().ask(op).await?;
         if change.size.is_some() && !self.has_upper_cache() {
@@ -242,7 +255,7 @@ impl Client {
         let answered = answer.attr(id).filter(|_| !self.driver().with(|core| core.is_dirty(id)));
         match self.cached_attr(id).or(answered.map(Leased::uncached)) {
             Some(attr) => Ok(Some(attr)),
-            None => match self.getattr(id).await {
+            None => match self.peek(id).await {
                 Err(Error::Refused(baton_protocol::Error::Stale)) => Ok(None),
                 attr => attr.map(Some).map_err(Error::after_a_change),
             },

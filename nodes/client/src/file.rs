@@ -53,7 +53,7 @@ impl File {
 
     /// See [`Client::getattr_for_reading`].
     pub async fn attr(&self) -> Result<Leased<Attr>> {
-        self.client.committed(self.id, || self.client.getattr_for_reading(self.id)).await
+        self.client.getattr_for_reading(self.id).await
     }
 
     /// Whether no other client can be changing the file.

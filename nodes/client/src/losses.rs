@@ -6,9 +6,9 @@ use std::path::PathBuf;
 use std::pin::pin;
 
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{Error as Refusal, Id};
+use baton_protocol::{Error as Refusal, Id, Op};
 use futures::future::try_join_all;
-use futures::future::{Either, join_all, select};
+use futures::future::{Either, join, join_all, select};
 
 use crate::{Client, Error, Result};
 
@@ -35,11 +35,39 @@ impl Unstored {
 impl Client {
     /// `fsync` without a handle.
     pub async fn sync_file(&self, id: Id) -> Result<()> {
-        self.make_durable(id).await?;
         if id.is_directory() {
-            self.let_others_catch_up(id).await?;
+            self.sync_directory(id).await?;
+        } else {
+            self.make_durable(id).await?;
         }
         self.driver().with(|core| core.check_complete(id))
+    }
+
+    /// Also stores the buffered attributes of what is in the directory, and fails if any are lost.
+    async fn sync_directory(&self, dir: Id) -> Result<()> {
+        let ours = self.flush(self.driver().with(|core| core.with_buffered_attributes(dir)));
+        let (kept, theirs) = join(ours, self.driver().ask(Op::AwaitBuffered { dir })).await;
+        theirs?;
+        self.make_durable(dir).await?;
+        self.let_others_catch_up(dir).await?;
+        let mut suspects = self.driver().with(|core| core.lacking_attributes());
+        suspects.extend(kept.keys());
+        for suspect in self.born_or_named_in(dir, suspects).await? {
+            kept.get(&suspect).cloned().map_or(Ok(()), Err)?;
+            self.check_unless_removed(suspect).await?;
+        }
+        Ok(())
+    }
+
+    /// In a directory that is too large to search, any of the files may have a name.
+    async fn born_or_named_in(&self, dir: Id, files: Vec<Id>) -> Result<BTreeSet<Id>> {
+        let (mut inside, others): (BTreeSet<Id>, _) =
+            files.into_iter().partition(|id| id.home() == dir);
+        match self.search(dir, false, &others).await? {
+            (_, true) => inside.extend(others),
+            (found, false) => inside.extend(found.into_keys()),
+        }
+        Ok(inside)
     }
 
     /// `syncfs`. Fails while any file lacks a lost write, and at least once after each loss.
@@ -129,7 +157,7 @@ impl Client {
         if self.driver().with(|core| core.check_complete(id)).is_ok() {
             return Ok(());
         }
-        let is_gone = match self.getattr(id).await {
+        let is_gone = match self.peek(id).await {
             Ok(attr) => attr.value.nlink == 0,
             Err(error) => matches!(error, Error::Refused(Refusal::Stale | Refusal::NotFound)),
         };

@@ -81,7 +81,7 @@ impl Paths {
                     if symlinks > SYMLINKS_MAX {
                         return Err(Error::TooManyLinks);
                     }
-                    let target = self.client.getattr(link.id).await?.value.target.clone();
+                    let target = self.client.peek(link.id).await?.value.target.clone();
                     if target.starts_with(b"/") {
                         trail.clear();
                     }
@@ -128,7 +128,7 @@ impl Paths {
     }
 
     async fn attr(&self, path: &Path, last: Last) -> Result<Attr> {
-        let stat = |id| self.client.committed(id, move || self.client.stat(id));
+        let stat = |id| self.client.stat(id);
         let attr = match stat(self.find(path, last).await?.id).await {
             // It was removed or replaced between the two steps.
             Err(Error::Refused(Refusal::Stale)) => stat(self.find(path, last).await?.id).await,

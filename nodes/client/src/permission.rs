@@ -72,7 +72,7 @@ impl Client {
             }
             _ => return Ok(()),
         };
-        let inode = async |id, if_gone: Refusal| match self.getattr(id).await {
+        let inode = async |id, if_gone: Refusal| match self.peek(id).await {
             Err(Error::Refused(Refusal::Stale)) => Err(Error::from(if_gone)),
             attr => Ok(attr?.value),
         };
@@ -128,7 +128,7 @@ impl Client {
     /// Refuses a call that is [acting as](Client::acting_as) somebody who lacks this permission.
     pub async fn check_access(&self, id: Id, need: Need) -> Result<()> {
         match of_the_call() {
-            Some(who) => Ok(who.meet(need, &self.getattr(id).await?.value)?),
+            Some(who) => Ok(who.meet(need, &self.peek(id).await?.value)?),
             None => Ok(()),
         }
     }
@@ -136,7 +136,7 @@ impl Client {
     /// Fails unless `who` may search this directory and every one above it.
     pub async fn check_way_to(&self, mut dir: Id, who: &Identities) -> Result<()> {
         for _ in 0..ANCESTRY_MAX {
-            let inode = self.getattr(dir).await?.value;
+            let inode = self.peek(dir).await?.value;
             who.meet(Need::Search, &inode)?;
             let Some(parent) = inode.parent else { return Ok(()) };
             dir = parent;
@@ -147,7 +147,7 @@ impl Client {
     /// As [`Client::check_access`], for all that an operation needs.
     pub(crate) async fn check_permission(&self, op: &Op) -> Result<()> {
         let Some(who) = of_the_call() else { return Ok(()) };
-        for (id, need) in who.judge(op, &self.getattr(op.target()).await?.value, false)? {
+        for (id, need) in who.judge(op, &self.peek(op.target()).await?.value, false)? {
             match self.check_access(id, need).await {
                 // It is gone for good, so its shard refuses, and knows whether to try again helps.
                 Err(Error::Refused(Refusal::Stale)) => {}
@@ -167,7 +167,7 @@ impl Client {
     /// For [`Rename::into_sticky`](baton_protocol::Rename::into_sticky).
     pub(crate) async fn finds_sticky(&self, dir: Id) -> Result<bool> {
         match of_the_call().or_else(|| self.confined_to().cloned()) {
-            Some(who) => Ok(who.find_sticky(&self.getattr(dir).await?.value)),
+            Some(who) => Ok(who.find_sticky(&self.peek(dir).await?.value)),
             None => Ok(false),
         }
     }

@@ -214,6 +214,11 @@ impl Core {
         self.files.set_attr_buffered(&mut self.session, id, change, at)
     }
 
+    /// The files and directories whose buffered attributes a sync of `dir` must store.
+    pub fn with_buffered_attributes(&mut self, dir: Id) -> Vec<Id> {
+        self.files.with_buffered_attributes(&mut self.session, dir)
+    }
+
     /// Whether no other client can be caching names in the directory.
     pub fn has_delegation(&self, dir: Id) -> bool {
         self.files.has_delegation(dir)

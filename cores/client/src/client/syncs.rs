@@ -57,6 +57,11 @@ impl Core {
         self.session.losses.after(after)
     }
 
+    /// The incomplete files and directories that lack a change of their attributes.
+    pub fn lacking_attributes(&self) -> Vec<Id> {
+        self.session.losses.lacking_attributes().collect()
+    }
+
     /// The files with a flush from before an expiry. Only its answer will say whether it is lost.
     pub fn in_flight_at_expiry(&self) -> Vec<Id> {
         self.files.in_flight_at_expiry()

@@ -25,6 +25,17 @@ const UNREGISTERED_MAX: usize = 64;
 /// No shard refuses a symlink or attributes this small.
 const EXTRAS_MAX: usize = 2048;
 
+/// Who may be relying on a file's attributes.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Exposure {
+    /// It was born here, its creator has it open, and no other client has looked at it. Only such a
+    /// file's attributes are buffered, since every sync that must store them can find them.
+    Private,
+    Shared,
+    /// It may have a name in any directory.
+    Relinked,
+}
+
 impl Files {
     pub fn create_buffered(
         &mut self,
@@ -71,6 +82,7 @@ impl Files {
         }
         let grant = Grant { size: WINDOW, buffer: true, delegation: Some(delegation) };
         file.held(session, Token(seq.0), session.turn.now, Some(grant));
+        file.exposure = Exposure::Private;
         let handle = self.reserve_handle(session.turn.write_lease.generation(), Access::Write);
         self.bind(session, handle, entry.id);
         Some((entry, Some(handle)))
@@ -92,7 +104,7 @@ impl Files {
         // Paths lead through a directory even while its changes are kept, and go by its mode and owner.
         let sets_access = change.mode.is_some() || change.uid.is_some() || change.gid.is_some();
         let may = cache.inode(turn, links, id).is_some()
-            && !(id.is_directory() && sets_access)
+            && if id.is_directory() { !sets_access } else { file.exposure == Exposure::Private }
             && file.is_delegated()
             && change.may_ride_in_a_flush()
             && file.may_buffer(session)
@@ -104,6 +116,24 @@ impl Files {
             });
         }
         may
+    }
+
+    pub(super) fn expose(&mut self, id: Id, to: Exposure) {
+        self.files.entry(id).and_modify(|file| file.exposure = file.exposure.max(to));
+    }
+
+    /// The files and directories that have buffered attributes, and may have a name in `dir`.
+    pub fn with_buffered_attributes(&self, session: &mut Session, dir: Id) -> Vec<Id> {
+        let Session { turn, links, cache, .. } = session;
+        let may_be_inside = |file: &&File| match file.id.is_directory() {
+            true => {
+                let known = cache.inode(turn, links, file.id);
+                known.is_none_or(|(it, _)| it.attr.parent == Some(dir))
+            }
+            false => file.id.home() == dir || file.exposure == Exposure::Relinked,
+        };
+        let buffering = self.files.values().filter(|file| file.has_buffered_attributes());
+        buffering.filter(may_be_inside).map(|file| file.id).collect()
     }
 
     /// Asks on the second create in a row, and ever more rarely while that is refused.
@@ -139,6 +169,9 @@ impl Files {
             }
             op => vec![op.target()],
         };
+        if matches!(op, Op::Link { .. } | Op::Rename(_)) {
+            concerned.iter().for_each(|id| self.expose(*id, Exposure::Relinked));
+        }
         // It cannot meet an asynchronous create, since no unregistered file has that name.
         let is_apart = matches!(&op, Op::Create { dir, name, .. } if session.is_absent(*dir, name));
         let is_in_the_way = |id: &Id| {
@@ -194,6 +227,10 @@ impl Files {
 impl File {
     pub fn is_delegated(&self) -> bool {
         self.grant().is_some_and(|grant| grant.delegation.is_some())
+    }
+
+    fn has_buffered_attributes(&self) -> bool {
+        self.buffer.marks.attrs.is_some() || self.batches.iter().any(|it| it.marks.attrs.is_some())
     }
 
     /// The directory's hold and delegation, and how many have been born under that.

@@ -6,6 +6,7 @@ use baton_protocol::{
     AttrChange, Error as Refusal, Id, Lock, LockMode, Op, Outcome, Release, Seq, Tick, Timestamp,
 };
 
+use super::async_creates::Exposure;
 use super::buffer::{Batch, Buffer, Waiter};
 use super::hold::{Hold, OpenFileGuard};
 use super::kept::{Kept, Step};
@@ -90,6 +91,7 @@ pub(super) struct File {
     /// Asynchronous creates on their way to the shard: a file's own, or those in a directory.
     pub unregistered: usize,
     pub after_async_creates: Vec<Waiter>,
+    pub exposure: Exposure,
     /// Writes that had returned have just been dropped, and the open handles have yet to hear.
     pub loss: Option<Error>,
     /// The hold dates from before the client expired. It is released before anything else is done.
@@ -135,6 +137,7 @@ impl File {
             contents_changed: session.requests.last(),
             unregistered: 0,
             after_async_creates: Vec::new(),
+            exposure: Exposure::Shared,
             loss: None,
             is_abandoned: false,
             has_old_locks: false,
@@ -154,6 +157,7 @@ impl File {
     pub fn closed(&mut self, session: &mut Session, handle: Handle) {
         session.requests.drop_permit((self.id, handle));
         self.handles -= 1;
+        self.exposure = self.exposure.max(Exposure::Shared);
         self.reconcile_if_overtaken(session);
         if self.writers.contains(&handle) {
             // Rounded up, so that files which are closed together are committed together.

@@ -28,6 +28,7 @@ use baton_protocol::{
 };
 use bytes::Bytes;
 
+use self::async_creates::Exposure;
 use self::buffer::Waiter;
 use self::file::{File, Job};
 pub use self::loan::Borrower;
@@ -236,6 +237,7 @@ impl Files {
     }
 
     pub fn flush_requested(&mut self, session: &mut Session, id: Id, link: LinkId, nonce: u64) {
+        self.expose(id, Exposure::Shared);
         if id.is_directory() {
             // It is no longer ours alone, and the reader would like to cache it.
             self.update(session, id, File::recall);
@@ -260,14 +262,18 @@ impl Files {
     /// acknowledge that, so the shard is told at once that the writer must not overlook us.
     pub fn revoked(&mut self, session: &mut Session, cap: Cap, link: LinkId) {
         let files = match cap {
-            Cap::Inode(id) => self.files.range(id..=id),
-            Cap::Home(home) => self.files.range(home..),
+            Cap::Inode(id) => self.files.range_mut(id..=id),
+            Cap::Home(home) => self.files.range_mut(home..),
             Cap::Name(..) | Cap::Times(_) => return,
         };
         let below = files.take_while(|(id, _)| id.is_under(&cap.home()));
-        let bared =
-            below.filter(|(id, file)| cap.covers_inode(**id) && file.is_open_without_a_hold());
-        for id in Vec::from_iter(bared.map(|(id, _)| *id)) {
+        let mut bared = Vec::new();
+        for (id, file) in below.filter(|(id, _)| cap.covers_inode(**id)) {
+            // That is all that we hear of another client's rename or link.
+            file.exposure = Exposure::Relinked;
+            bared.extend(file.is_open_without_a_hold().then_some(*id));
+        }
+        for id in bared {
             self.update(session, id, |file, session| {
                 file.say_watching(session, link);
                 file.watch(session, &mut None);

@@ -3,6 +3,7 @@
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Error as Refusal, FILE_SIZE_MAX, Id, Lock, LockMode, Timestamp};
 
+use super::async_creates::Exposure;
 use super::file::Job;
 use super::{Files, Write};
 use crate::session::Session;
@@ -142,8 +143,11 @@ impl Files {
     }
 
     pub fn check_writes(&mut self, session: &Session, handle: Handle) -> Result<(), Error> {
-        let (_, opening) = self.opening(session, handle)?;
-        opening.fail_next_sync.clone().map_or(Ok(()), Err)
+        let (id, opening) = self.opening(session, handle)?;
+        let outcome = opening.fail_next_sync.clone().map_or(Ok(()), Err);
+        // A kernel gives the handle up only some time after `close` has returned.
+        self.expose(id, Exposure::Shared);
+        outcome
     }
 
     pub fn is_writer(&self, handle: Handle) -> bool {

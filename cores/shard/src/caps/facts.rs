@@ -12,7 +12,7 @@ use super::Caps;
 use crate::context::Context;
 use crate::ids::ClientId;
 use crate::namespace::{Draft, layout_weight};
-use crate::state::{Lsn, ids_in};
+use crate::state::{Lsn, Role, ids_in};
 use crate::storage::Cache;
 use crate::waiting::{Admitted, Halt};
 
@@ -238,7 +238,7 @@ impl<'a> Facts<'a> {
             let weight = (xattrs.sum::<usize>() + inode.target.len()) as u64;
             if inode.nlink == 0
                 || weight > budget
-                || own.holds_on(id).any(|(_, hold)| hold.grant.is_some())
+                || own.holds.in_role(Role::Writes, id, self.view.budget).next().is_some()
                 || own.intents_on(id).next().is_some()
                 || !self.caps.may_grant(Cap::Inode(id), self.now)
             {

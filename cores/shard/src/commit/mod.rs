@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::ids::ClientId;
 use crate::namespace::Change;
 use crate::sessions::{RecordShares, Sessions};
-use crate::state::{Edit, Step};
+use crate::state::{Edit, Role, Step};
 use crate::timing::Timing;
 use crate::waiting::{Admitted, Halt, MaintenanceJob, Wait};
 use crate::writers::{Callbacks, Evictions, Liveness, LockQueues};
@@ -92,9 +92,9 @@ impl Clients {
                 Edit::Garbage { .. } if cx.state.garbage.len() >= cx.config.limits.garbage() => {
                     continue;
                 }
-                Edit::Hold { id, .. } => {
+                Edit::Hold { id, session, ref hold } => {
                     self.listings.forget(id.home());
-                    self.callbacks.hold_changed(cx, id);
+                    self.callbacks.hold_changing(cx, (id, session), hold.as_ref());
                 }
                 Edit::Backlog { file, .. } => {
                     cx.waiting.wake(Wait::File(file));
@@ -133,6 +133,7 @@ impl Clients {
         let watchers = watchers.into_iter().filter_map(|it| sessions.of(it));
         let holders = caps.holders(Cap::Inode(id)).filter_map(|it| sessions.get(it));
         for client in holders.chain(watchers) {
+            cx.budget.charge_turn(1);
             if client.session() != session && client.lease_until() > cx.now() {
                 callbacks.expect_hold(cx, id, (credential, client.session()));
             }
@@ -186,6 +187,28 @@ impl Clients {
             id,
             read,
         )?)
+    }
+
+    /// The same for what is buffered under delegations: of the directory, and of the files born in it.
+    /// Changes that their client keeps, because the store refuses them, are not waited for.
+    pub fn see_delegated_changes(
+        &mut self,
+        cx: &mut Context,
+        dir: Id,
+        read: &Admitted,
+    ) -> Result<(), Wait> {
+        let buffers = cx.state.own.holds.starting_at(Role::Buffers, dir);
+        let below = buffers.take_while(|((id, _), _)| id.is_under(&dir));
+        let delegated = below
+            .inspect(|_| cx.budget.charge_turn(1))
+            .filter(|((id, _), hold)| id.home() == dir && hold.delegation().is_some());
+        let mut outcome = Ok(());
+        for id in Vec::from_iter(delegated.map(|((id, _), _)| id)) {
+            if let Err(Halt::Wait(wait)) = self.see_buffered_writes(cx, id, read) {
+                outcome = Err(wait);
+            }
+        }
+        outcome
     }
 
     /// The client has unmounted, and caches nothing any more.

@@ -45,7 +45,7 @@ pub fn expire_hold(
         }
         clients.commit(cx, draft.change, session, |_| None)?;
         // That edit is no renewal.
-        cx.clocks_mut().holds.entry((id, session)).and_modify(|rest| rest.heard = heard);
+        cx.clocks_mut().holds.adjust((id, session), |rest| rest.heard = heard);
         // An evicted mount is usually alive, has the file open, and is about to take a new hold.
         if is_evicted && !clients.callbacks.has_defaulted(session) {
             clients.callbacks.expect_hold(cx, id, (credential, session));
@@ -62,7 +62,7 @@ pub fn expire_hold(
 pub fn may_reap(cx: &Context, id: Id) -> bool {
     let own = &cx.state.own;
     own.orphans.get(&id).is_some_and(|at| cx.served().since(*at) >= cx.timing().orphan_life())
-        && own.holds_on(id).next().is_none()
+        && own.holds.on(id, &cx.budget).next().is_none()
 }
 
 /// Reaping must not outrun the store's deletions so far that its blocks would be left to the sweep.

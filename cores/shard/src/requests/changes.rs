@@ -17,7 +17,7 @@ use crate::quarantine::{Action, Task};
 use crate::state::{Completion, Edit, Hold, Progress, SESSION_MEMORY, ServiceTime, Step};
 use crate::storage::BULK_EXTENTS;
 use crate::waiting::{Admitted, Halt, Wait};
-use crate::writers::next_delegation;
+use crate::writers::{conflicts, next_delegation};
 
 impl Handler<'_> {
     pub(super) fn change(&mut self, admitted: &Admitted) -> Result<Response, Halt> {
@@ -264,16 +264,14 @@ impl Handler<'_> {
                     draft.set_hold(id, session, hold.released(release));
                 }
                 let (size, mtime, data_version) = (inode.size, inode.mtime, inode.data_version);
-                let holders = draft.own.holds_on(id).map(|(holder, _)| holder);
-                let mut watchers = holders.chain(self.clients.callbacks.expected_holders(id));
-                let watched = watchers.any(|watcher| watcher != session);
+                let watched = self.clients.callbacks.is_watched(self.cx, id, session);
                 outcome = Outcome::Flushed { offset, size, mtime, data_version, watched };
                 written = wear;
             }
             Op::Lock { lock, .. } if lock.first > lock.last => return Err(Error::Invalid.into()),
             Op::Lock { id, token, lock } => {
                 let hold = draft.hold(id, session, token)?;
-                if draft.conflict(id, session, &lock).is_some() {
+                if conflicts(self.cx, id, (session, lock)).next().is_some() {
                     return Err(Error::Locked.into());
                 }
                 let owner = (hold.credential, session);

@@ -62,14 +62,12 @@ pub struct Handler<'a> {
 impl Handler<'_> {
     /// Answers or redirects the request, or says what it must wait for before it is tried again.
     pub fn serve(&mut self, admitted: &Admitted) -> Result<(), Wait> {
-        // A first try is paid for with its link's time. Those that have waited are tried many at once.
-        if admitted.charged > 0 {
-            let crowd = self.clients.callbacks.crowd(self.cx, admitted.request.op.target());
-            self.cx.budget.charge_turn(crowd);
-        }
+        self.cx.io.counters.tries += 1;
         match self.try_request(admitted) {
             Err(wait) if self.drop_if_stranded(admitted, wait) => Ok(()),
-            Err(wait @ (Wait::File(_) | Wait::Revocation(_))) => self.park(admitted, wait),
+            Err(wait @ (Wait::File(_) | Wait::Watchers(_) | Wait::Revocation(_))) => {
+                self.park(admitted, wait)
+            }
             tried => tried,
         }
     }

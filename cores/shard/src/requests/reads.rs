@@ -17,6 +17,7 @@ use crate::sessions::ClientSession;
 use crate::state::{Lsn, Ownership};
 use crate::storage::check_dead;
 use crate::waiting::{Admitted, Halt, Wait, Work};
+use crate::writers::conflicts;
 
 const NAMES_PER_REPLY: usize = 1024;
 const LAYOUT_BYTES: u64 = 1 << 20;
@@ -46,8 +47,9 @@ impl Handler<'_> {
                 Outcome::Renewed(self.renew(admitted.owner(), holds))
             }
             Op::Move { dir, to } => self.move_for(dir, to, admitted.since)?,
-            Op::TestLock { id, ref lock } => {
-                Outcome::Conflict(self.draft().conflict(id, session, lock))
+            Op::TestLock { id, lock } => {
+                let rivals = conflicts(self.cx, id, (session, lock));
+                Outcome::Conflict(rivals.min_by_key(|lock| lock.first))
             }
             Op::QueueForLock { id, lock } => {
                 // The answer is only advice, so it need not wait for the log.
@@ -96,6 +98,12 @@ impl Handler<'_> {
             Op::AwaitRecall { dir } => {
                 self.clients.recall_directories(self.cx, &[Cap::Inode(dir)], session)?;
                 Outcome::Done
+            }
+            Op::AwaitBuffered { dir } => {
+                self.clients.see_delegated_changes(self.cx, dir, admitted)?;
+                // It shows nothing, and the writers have had their own answers.
+                let outcome = Ok(Outcome::Done);
+                return Ok(Response { outcome, facts: Vec::new(), after: Lsn::default() });
             }
             Op::AwaitTurn { dir, ref name }
                 if self.clients.renames.is_behind((dir, name.hashed()), session) =>
@@ -286,7 +294,7 @@ impl Handler<'_> {
                 of(&mut holders, client.session(), Some(client)).revoking_for = Some(until - now);
             }
         }
-        for (session, hold) in self.cx.state.own.holds_on(id) {
+        for (session, hold) in self.cx.state.own.holds.on(id, &self.cx.budget) {
             let holder = of(&mut holders, session, sessions.of(session));
             let silence = liveness.unrenewed_for(self.cx, id, session);
             holder.holds_for = Some(self.cx.timing().write_lease().saturating_sub(silence));
@@ -321,7 +329,7 @@ fn read_dir(
     let settled = Timestamp(facts.view.wall.0.saturating_sub(SETTLING_NANOS));
     for (name, entry) in names.iter().filter(|(_, entry)| ownership.owns(entry.id)) {
         if facts.may_grant
-            && facts.view.own.holds_on(entry.id).next().is_none()
+            && facts.view.own.holds.on(entry.id, facts.view.budget).next().is_none()
             && let Ok(inode) = facts.view.inode(entry.id)
             && inode.ctime < settled
             && inode.xattrs.iter().map(|it| 4 + it.0.len() + it.1.len()).sum::<usize>() <= 1024

@@ -23,7 +23,7 @@ impl Handler<'_> {
             let answer = self.read(admitted);
             match self.response_to(answer) {
                 Ok(response) if response.after <= self.cx.log.durable => return Ok(response),
-                Ok(_) | Err(Wait::File(_)) => {}
+                Ok(_) | Err(Wait::File(_) | Wait::Watchers(_)) => {}
                 Err(wait) => return Err(wait.into()),
             }
         }
@@ -113,7 +113,7 @@ impl Handler<'_> {
         };
         let needs_no_log = match wait {
             Wait::Move | Wait::Revocation(_) => true,
-            Wait::File(id) => self.cx.in_stored_state(|cx| {
+            Wait::File(id) | Wait::Watchers(id) => self.cx.in_stored_state(|cx| {
                 let is_hidden = id.is_directory() && cx.state.own.intents_on(id).next().is_some();
                 cx.state.own.buffering(id).is_some() && !is_hidden
             }),
@@ -155,7 +155,9 @@ impl Handler<'_> {
                     matches!(it, CreateHead(_) | WriteHead(_) | WriteHeadAnchor(_) | WriteLeaf(_))
                 })
             }),
-            Wait::Log | Wait::File(_) | Wait::Move | Wait::Revocation(_) => cx.log_refusal(),
+            Wait::Log | Wait::File(_) | Wait::Watchers(_) | Wait::Move | Wait::Revocation(_) => {
+                cx.log_refusal()
+            }
             Wait::Claim | Wait::Grace | Wait::Suspicion | Wait::Ack(_) | Wait::Room(_) => None,
             Wait::Measurement | Wait::Turn | Wait::Untried | Wait::Share => None,
         }

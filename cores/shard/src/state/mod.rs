@@ -10,6 +10,7 @@ mod dirty;
 mod gaps;
 mod hold;
 mod hold_counts;
+mod hold_table;
 mod ownership;
 mod precopy;
 mod terms;
@@ -36,6 +37,7 @@ use self::completions::{Part, Session};
 pub use self::dirty::Dirty;
 pub use self::hold::Hold;
 pub use self::hold_counts::HoldCounts;
+pub use self::hold_table::{HoldTable, Role};
 pub use self::ownership::{Ownership, longest_prefix};
 use self::precopy::PrecopyBuffer;
 pub use self::precopy::PrecopyCursor;
@@ -205,7 +207,7 @@ pub struct Silence {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SubtreeState {
     pub dirty: Dirty,
-    pub holds: BTreeMap<(Id, SessionId), Hold>,
+    pub holds: HoldTable,
     pub sessions: BTreeMap<SessionId, Session>,
     /// The credentials whose sessions have been forgotten, by generation and serial. Nothing is prepared
     /// for them any more.
@@ -272,8 +274,7 @@ impl State {
             assert!(self.ownership.owns(*id), "state is kept for {id}, which is not owned");
         }
         assert_eq!(self.hold_counts, HoldCounts::of(holds));
-        let buffered = holds.iter().filter(|(_, hold)| hold.buffers()).map(|((id, _), _)| id);
-        assert!(buffered.is_sorted_by(|a, b| a < b), "two sessions may buffer one file");
+        holds.check_invariants();
         assert_eq!(dirty.bytes(), dirty.homes.values().map(|home| home.bytes).sum::<usize>());
         assert!(dirty.homes.values().all(|home| home.latest <= latest));
         assert!(self.outbox.values().all(|(number, _)| *number <= self.exports));
@@ -284,35 +285,35 @@ impl State {
         match edit {
             Edit::Put { home, key, value } => own.dirty.put(home, key, value, lsn, now),
             Edit::Hold { id, session, mut hold } => {
-                let old = own.holds.get_mut(&(id, session));
+                let old = own.holds.set((id, session), None);
                 old.iter().for_each(|old| self.hold_counts.remove(session, old));
                 if let Some(hold) = &mut hold {
                     if let Some(old) = old.filter(|old| old.token == hold.token) {
-                        hold.locks = std::mem::take(&mut old.locks);
+                        hold.locks = old.locks;
                     }
                     hold.heard = now;
                     self.hold_counts.add(session, hold);
                 }
-                set(&mut own.holds, (id, session), hold);
+                own.holds.set((id, session), hold);
             }
             Edit::Lock { id, session, lock } => {
-                if let Some(hold) = own.holds.get_mut(&(id, session)) {
-                    self.hold_counts.remove(session, hold);
-                    hold.lock(lock);
+                own.holds.adjust((id, session), |hold| self.hold_counts.remove(session, hold));
+                own.holds.lock((id, session), lock);
+                own.holds.adjust((id, session), |hold| {
                     hold.heard = now;
                     self.hold_counts.add(session, hold);
-                }
+                });
             }
             Edit::NextBlock { id, session, number } => {
-                own.holds.entry((id, session)).and_modify(|hold| hold.next_block = number);
+                own.holds.adjust((id, session), |hold| hold.next_block = number);
             }
             Edit::InoUsed { id, session, index } => {
-                own.holds.entry((id, session)).and_modify(|hold| hold.mark_used(index));
+                own.holds.adjust((id, session), |hold| hold.mark_used(index));
             }
             Edit::Evict(session, ordered) => {
                 let record = own.session(session);
                 (record.evicted, record.heard) = (Some(ordered), now);
-                let holds = own.holds.iter_mut().filter(|((_, of), _)| *of == session);
+                let holds = own.holds.range_mut(..).filter(|((_, of), _)| *of == session);
                 holds.for_each(|(_, hold)| hold.is_evicted = true);
             }
             Edit::Completed { call, credential, part, answered_below, record } => {
@@ -335,7 +336,7 @@ impl State {
                 self.ownership.assign(&region, false);
                 self.exports += 1;
                 let subtree = own.split_off(&region);
-                for ((_, session), hold) in &subtree.holds {
+                for ((_, session), hold) in subtree.holds.iter() {
                     self.hold_counts.remove(*session, hold);
                 }
                 let (epoch, blind_fences) = (self.epoch, self.blind_fences);
@@ -358,7 +359,7 @@ impl State {
                 self.imported.insert(id.exporter, id.number);
                 subtree.clocks().for_each(|clock| *clock = clock.rebased(served, now));
                 subtree.rebase_sessions(served, now);
-                for ((_, session), hold) in &mut subtree.holds {
+                for ((_, session), hold) in subtree.holds.range_mut(..) {
                     hold.has_moved = true;
                     self.hold_counts.add(*session, hold);
                 }
@@ -379,12 +380,13 @@ impl State {
             Edit::Silences(_) => {}
             Edit::Unheard(silences) => {
                 for (key, silence) in silences {
-                    self.own.holds.entry(key).and_modify(|hold| hold.silence = silence);
+                    self.own.holds.adjust(key, |hold| hold.silence = silence);
                 }
             }
             Edit::Heard(id, session) => {
-                let hold = self.own.holds.entry((id, session));
-                hold.and_modify(|hold| (hold.silence, hold.inherited) = Default::default());
+                self.own.holds.adjust((id, session), |hold| {
+                    (hold.silence, hold.inherited) = Default::default()
+                });
             }
         }
         self.terms.lsn += 1;
@@ -411,14 +413,10 @@ impl SubtreeState {
             && self.head_counts.values().all(|writes| are_counts([*writes]))
     }
 
-    pub fn holds_on(&self, id: Id) -> impl Iterator<Item = (SessionId, &Hold)> {
-        let all = (id, SessionId(0))..=(id, SessionId(u64::MAX));
-        self.holds.range(all).map(|((_, session), hold)| (*session, hold))
-    }
-
     /// Whoever may have writes to the file that the shard has not seen.
     pub fn buffering(&self, id: Id) -> Option<(SessionId, &Hold)> {
-        self.holds_on(id).find(|(_, hold)| hold.buffers())
+        let ((of, session), hold) = self.holds.starting_at(Role::Buffers, id).next()?;
+        (of == id).then_some((session, hold))
     }
 
     /// Whether an intent hides one of the directory's names.
@@ -488,7 +486,7 @@ impl SubtreeState {
             sessions: sessions.collect(),
             revoked: self.revoked.clone(),
             dirty: self.dirty.split_off(region),
-            holds: self.holds.extract_if(.., |(id, _), _| region.contains(id)).collect(),
+            holds: self.holds.split_off(region),
             orphans: self.orphans.extract_if(.., |id, _| region.contains(id)).collect(),
             backlogs: self.backlogs.extract_if(.., |id, _| region.contains(id)).collect(),
             transactions: self.transactions.extract_if(.., |k, _| region.contains(&k.0)).collect(),

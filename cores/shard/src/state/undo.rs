@@ -60,7 +60,7 @@ impl State {
                 Undo::Put(home, key, Some(Entry { lsn, value })) => {
                     own.dirty.put(*home, *key, value.clone(), *lsn, ServiceTime::START);
                 }
-                Undo::Hold(key, hold) => set(&mut own.holds, *key, hold.clone()),
+                Undo::Hold(key, hold) => _ = own.holds.set(*key, hold.clone()),
                 Undo::Backlog(file, backlog) => set(&mut own.backlogs, *file, backlog.clone()),
                 Undo::Intent(key, intent) => set(&mut own.intents, *key, intent.clone()),
                 Undo::Export(to) => {

@@ -4,6 +4,7 @@
 //! since it ends every link, after which a mount catches up by itself.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use baton_protocol::message::ToClient;
 use baton_protocol::{Error, Id, Region, SessionId, Tick};
@@ -14,7 +15,7 @@ use crate::context::Context;
 use crate::peer::ExportedWatcher;
 use crate::sessions::Sessions;
 use crate::shared_map::SharedMap;
-use crate::state::{ExportedState, Lsn, ServiceTime};
+use crate::state::{ExportedState, Hold, Lsn, ServiceTime};
 use crate::waiting::{Admitted, Wait};
 
 /// Credentials share these. Beyond its share, a session counts as watching every file.
@@ -50,6 +51,22 @@ struct Unannounced {
     is_asked: bool,
 }
 
+/// What the last walk over a file's watchers has found. All of a crowd may be writing, and each
+/// write ends with a `CatchUp`, so those share their walks.
+struct Survey {
+    /// The two watchers that were furthest behind, after the arrivals with which each had caught up.
+    behind: [(u64, SessionId); 2],
+    /// When the watchers were last asked, and who was left out because the request was its own.
+    asked: Option<(Tick, Option<SessionId>)>,
+}
+
+impl Survey {
+    fn satisfies(&self, request: &Admitted) -> bool {
+        let [(first, laggard), (second, _)] = self.behind;
+        request.arrived <= if laggard == request.session { second } else { first }
+    }
+}
+
 #[derive(Default)]
 pub struct Callbacks {
     /// How many requests have arrived.
@@ -59,6 +76,7 @@ pub struct Callbacks {
     caught_up: BTreeMap<(Id, SessionId), u64>,
     /// The nonce of each unanswered `CatchUp`, and when it was sent.
     catching_up: BTreeMap<(Id, SessionId), (u64, ServiceTime)>,
+    surveys: BTreeMap<Id, Survey>,
     /// Since when a session that has the file open has been about to take a hold.
     expected_holds: SharedMap<(Id, SessionId), ServiceTime>,
     /// The same for the sessions that have said so of more files than there is room for.
@@ -210,20 +228,15 @@ impl Callbacks {
 
     /// The sessions that are expected to take a hold on the file.
     pub fn expected_holders(&self, id: Id) -> impl Iterator<Item = SessionId> {
-        let all = (id, SessionId(0))..=(id, SessionId(u64::MAX));
-        let of_the_file = self.expected_holds.range(all).map(|((_, session), _)| *session);
+        let of_the_file =
+            self.expected_holds.range(sessions_of(id)).map(|((_, session), _)| *session);
         of_the_file.chain(self.watching_all.keys().copied())
     }
 
     /// Whether the file may be open in any session but this.
     pub fn is_watched(&self, cx: &Context, id: Id, but: SessionId) -> bool {
-        let holders = cx.state.own.holds_on(id).map(|(holder, _)| holder);
+        let holders = cx.state.own.holds.on(id, &cx.budget).map(|(holder, _)| holder);
         !id.is_directory() && holders.chain(self.expected_holders(id)).any(|it| it != but)
-    }
-
-    /// How many sessions a request for the file may have to look at.
-    pub fn crowd(&self, cx: &Context, id: Id) -> usize {
-        cx.state.own.holds_on(id).count() + self.expected_holders(id).count()
     }
 
     /// The file has been flushed or truncated while another session watches it.
@@ -247,7 +260,7 @@ impl Callbacks {
             !is_stored
         });
         for id in due {
-            let holders = cx.state.own.holds_on(id).map(|(holder, _)| holder).collect();
+            let holders = cx.state.own.holds.on(id, &cx.budget).map(|(holder, _)| holder).collect();
             self.announce(cx, sessions, id, holders);
         }
     }
@@ -261,7 +274,8 @@ impl Callbacks {
     ) {
         let leaving = self.unannounced.extract_if(.., |id, _| region.contains(id));
         for id in Vec::from_iter(leaving.map(|(id, _)| id)) {
-            self.announce(cx, sessions, id, subtree.holds_on(id).map(|(it, _)| it).collect());
+            let holders = subtree.holds.on(id, &cx.budget).map(|(it, _)| it).collect();
+            self.announce(cx, sessions, id, holders);
         }
     }
 
@@ -292,15 +306,49 @@ impl Callbacks {
     pub fn catch_up(
         &mut self,
         cx: &mut Context,
-        (sessions, liveness): (&mut Sessions, &Liveness),
+        writers: (&mut Sessions, &Liveness),
         id: Id,
         request: &Admitted,
     ) -> Result<(), Wait> {
-        let has_waited_enough = cx.now() - request.since >= cx.timing().read_lease();
-        let holders = cx.state.own.holds_on(id).map(|(it, _)| it);
-        let holders: BTreeSet<SessionId> = holders.chain(self.expected_holders(id)).collect();
-        let mut outcome = Ok(());
-        for holder in holders.into_iter().filter(|holder| *holder != request.session) {
+        let survey = self.surveys.get(&id);
+        let asked = survey.and_then(|it| it.asked);
+        let asked = asked.filter(|(at, _)| cx.now() - *at < cx.timing().tick());
+        let left_out = asked.map_or(Some(request.session), |(_, it)| it);
+        let outcome = if survey.is_some_and(|it| it.satisfies(request)) {
+            Ok(())
+        } else if cx.now() - request.since >= cx.timing().read_lease() {
+            self.catching_up.extract_if(sessions_of(id), |_, _| true).for_each(drop);
+            Ok(())
+        } else if asked.is_some()
+            && left_out.is_none_or(|it| it == request.session)
+            && self.catching_up.range(sessions_of(id)).any(|((_, it), _)| *it != request.session)
+        {
+            Err(Wait::Watchers(id))
+        } else {
+            self.survey(cx, writers, (id, request), left_out.filter(|it| *it == request.session))
+        };
+        // Until then the request may go with its writer, before some holder has been asked.
+        if outcome.is_ok()
+            && self.unannounced.get(&id).is_some_and(|it| it.last.0 < request.arrived)
+        {
+            self.unannounced.remove(&id);
+        }
+        outcome
+    }
+
+    /// Walks over the file's watchers, and asks those that are behind the request.
+    fn survey(
+        &mut self,
+        cx: &mut Context,
+        (sessions, liveness): (&mut Sessions, &Liveness),
+        (id, request): (Id, &Admitted),
+        left_out: Option<SessionId>,
+    ) -> Result<(), Wait> {
+        let expected = self.expected_holders(id).inspect(|_| cx.budget.charge_turn(1));
+        let holders = cx.state.own.holds.on(id, &cx.budget).map(|(it, _)| it);
+        let mut behind = [(self.arrivals, SessionId(0)); 2];
+        let mut asked = Some((cx.now(), left_out));
+        for holder in BTreeSet::from_iter(holders.chain(expected)) {
             let key = (id, holder);
             let is_silent = if cx.state.own.holds.contains_key(&key) {
                 liveness.is_silent(cx, sessions, id, holder)
@@ -310,31 +358,42 @@ impl Callbacks {
                     (id.is_directory() || !it.is_linked()) && it.lease_until() <= cx.now()
                 })
             };
-            if has_waited_enough || is_silent {
+            if is_silent {
                 self.catching_up.remove(&key);
-            } else if self.caught_up.get(&key) < Some(&request.arrived) {
-                outcome = Err(Wait::File(id));
-                let is_overdue =
-                    |&(_, sent)| cx.served().since(sent) >= cx.timing().callback_resend();
-                if let Some(client) = sessions.of_mut(holder).filter(|client| client.is_linked())
-                    && self.catching_up.get(&key).is_none_or(is_overdue)
-                {
-                    if self.makes_room_to_ask(cx, key, client.credential().unwrap_or_default()) {
-                        self.catching_up.insert(key, (self.arrivals, cx.served()));
-                    } else if request.charged > 0 || !client.has_room_for_replies() {
+                continue;
+            }
+            let caught_up = self.caught_up.get(&key).copied().unwrap_or(0);
+            behind[1] = behind[1].min((caught_up, holder));
+            behind.sort_unstable();
+            let is_overdue = |&(_, sent)| cx.served().since(sent) >= cx.timing().callback_resend();
+            if holder != request.session
+                && caught_up < request.arrived
+                && let Some(client) = sessions.of_mut(holder).filter(|client| client.is_linked())
+                && self.catching_up.get(&key).is_none_or(is_overdue)
+            {
+                if self.makes_room_to_ask(cx, key, client.credential().unwrap_or_default()) {
+                    self.catching_up.insert(key, (self.arrivals, cx.served()));
+                } else {
+                    // It is asked once for each request, so none may rely on this walk.
+                    asked = None;
+                    if request.charged > 0 || !client.has_room_for_replies() {
                         continue;
                     }
-                    client.send(ToClient::CatchUp { id, nonce: self.arrivals }, &mut cx.io);
                 }
+                client.send(ToClient::CatchUp { id, nonce: self.arrivals }, &mut cx.io);
             }
         }
-        // Until then the request may go with its writer, before some holder has been asked.
-        if outcome.is_ok()
-            && self.unannounced.get(&id).is_some_and(|it| it.last.0 < request.arrived)
-        {
-            self.unannounced.remove(&id);
+        let mut survey = Survey { behind, asked };
+        if survey.satisfies(request) {
+            survey.asked = None;
+            // Without a crowd nothing is worth keeping, and a client can invent any number of files.
+            self.surveys.entry(id).and_modify(|it| *it = survey);
+            return Ok(());
         }
-        outcome
+        if self.catching_up.range(sessions_of(id)).next().is_some() {
+            self.surveys.insert(id, survey);
+        }
+        Err(Wait::Watchers(id))
     }
 
     /// Whether a `CatchUp` about this file to this session can be remembered.
@@ -354,12 +413,18 @@ impl Callbacks {
         let answered = self.caught_up.entry((id, holder)).or_default();
         *answered = nonce.min(self.arrivals).max(*answered);
         if asked <= nonce {
-            self.catching_up.remove(&(id, holder));
+            self.stop_awaiting(cx, (id, holder));
+        } else if self.catching_up.range(sessions_of(id)).nth(1).is_none() {
+            cx.waiting.wake(Wait::Watchers(id));
         }
-        // Each try walks all holders, and there may be thousands, so only the last answer wakes.
-        let mut open = self.catching_up.range((id, SessionId(0))..=(id, SessionId(u64::MAX)));
-        if asked > nonce || open.next().is_none() {
-            cx.waiting.wake(Wait::File(id));
+    }
+
+    /// There may be thousands of watchers, so only the last wakes those who wait for them.
+    fn stop_awaiting(&mut self, cx: &mut Context, key @ (id, _): (Id, SessionId)) {
+        if self.catching_up.remove(&key).is_some()
+            && self.catching_up.range(sessions_of(id)).next().is_none()
+        {
+            cx.waiting.wake(Wait::Watchers(id));
         }
     }
 
@@ -403,7 +468,7 @@ impl Callbacks {
             self.debts.keeping(id, writer);
             request.kept_end = end;
             request.gave_way = request.gave_way.max(gives_way.then_some(self.arrivals));
-            self.hold_changed(cx, id);
+            self.buffer_changed(cx, id);
         }
     }
 
@@ -456,8 +521,18 @@ impl Callbacks {
         Some(self.flush_requests.get(&(id, writer))?.kept_end.min(hold.grant?.size))
     }
 
+    /// The hold is about to be replaced by `new`. A crowd of readers takes its holds without waking anybody.
+    pub fn hold_changing(&mut self, cx: &mut Context, key: (Id, SessionId), new: Option<&Hold>) {
+        if new.into_iter().chain(cx.state.own.holds.get(&key)).any(Hold::buffers) {
+            self.buffer_changed(cx, key.0);
+        }
+        if new.is_none() && !self.expected_holds.contains_key(&key) {
+            self.stop_awaiting(cx, key);
+        }
+    }
+
     /// Wakes whoever waits for the file's buffer.
-    pub fn hold_changed(&mut self, cx: &mut Context, id: Id) {
+    fn buffer_changed(&mut self, cx: &mut Context, id: Id) {
         self.recalls.remove(&id);
         cx.waiting.wake(Wait::File(id));
     }
@@ -477,6 +552,7 @@ impl Callbacks {
         };
         self.caught_up.retain(|key, _| is_watching(key));
         self.catching_up.retain(|key, _| is_watching(key));
+        self.surveys.retain(|id, _| self.catching_up.range(sessions_of(*id)).next().is_some());
         self.recalls.retain(|_, sent| served.since(*sent) < cx.timing().callback_resend());
     }
 
@@ -490,6 +566,10 @@ impl Callbacks {
             assert!(request.keeping.is_none_or(|(said, _)| said <= self.arrivals));
         }
     }
+}
+
+fn sessions_of(id: Id) -> RangeInclusive<(Id, SessionId)> {
+    (id, SessionId(0))..=(id, SessionId(u64::MAX))
 }
 
 #[cfg(test)]

@@ -6,9 +6,8 @@ use baton_protocol::{
     Release, SessionId, Token,
 };
 
-use super::lock_queue::{are_in_conflict, locks_on};
 use crate::namespace::Draft;
-use crate::state::{Edit, Hold};
+use crate::state::{Edit, Hold, Role};
 use crate::waiting::Halt;
 
 /// The edits that take all of a hold's locks away.
@@ -82,7 +81,7 @@ impl Draft<'_> {
                 _ => return Err(Error::Invalid.into()),
             }
             let is_alone =
-                self.own.holds_on(id).all(|(of, it)| of == session || it.grant.is_none());
+                self.own.holds.in_role(Role::Writes, id, self.budget).all(|(of, _)| of == session);
             let may_buffer = is_alone || to_keep || hold.buffers();
             if may_buffer {
                 self.end(Cap::Inode(id));
@@ -117,7 +116,7 @@ impl Draft<'_> {
         is_unused: bool,
     ) -> Result<Outcome, Halt> {
         let mut hold = self.hold(id, session, token)?;
-        let is_alone = self.own.holds_on(id).all(|(of, _)| of == session);
+        let is_alone = self.own.holds.on(id, self.budget).all(|(of, _)| of == session);
         // Only a writer can be keeping writes. Anybody may take a hold without a grant.
         let may_free = is_unused && is_alone && hold.grant.is_some();
         if let Some(size) = hold.truncated_to.take() {
@@ -129,12 +128,5 @@ impl Draft<'_> {
         } else {
             Ok(Outcome::Done)
         }
-    }
-
-    /// Of the other owners' locks that stand in the way of `wanted`, the one that starts lowest.
-    pub fn conflict(&self, id: Id, session: SessionId, wanted: &Lock) -> Option<Lock> {
-        let rivals =
-            locks_on(self.own, id).filter(|held| are_in_conflict(held, &(session, *wanted)));
-        rivals.map(|(_, lock)| lock).min_by_key(|lock| lock.first)
     }
 }

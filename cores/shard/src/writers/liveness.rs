@@ -81,7 +81,7 @@ impl Liveness {
 
     pub fn begin_leases(&self, cx: &mut Context, of: SessionId, leases: Vec<(Id, ServiceTime)>) {
         for (id, began) in leases {
-            cx.clocks_mut().holds.entry((id, of)).and_modify(|hold| hold.heard = began);
+            cx.clocks_mut().holds.adjust((id, of), |hold| hold.heard = began);
         }
     }
 
@@ -241,7 +241,7 @@ impl Liveness {
     pub fn log_silences(&mut self, cx: &mut Context, sessions: &Sessions) {
         // Readers wait for a buffering writer by when its session was heard, and of that the
         // successor will know only what the holds say.
-        for ((_, session), hold) in &mut cx.clocks_mut().holds {
+        for ((_, session), hold) in cx.clocks_mut().holds.range_mut(..) {
             if let Some(writer) = sessions.of(*session).filter(|_| hold.buffers()) {
                 hold.renew(writer.heard());
             }
@@ -322,7 +322,7 @@ impl Liveness {
         let are_told =
             |it: &mut Unnotified| it.exporter == exporter && served.since(it.since) >= notice;
         for told in self.unnotified.extract_if(.., are_told).filter(|it| it.since < began) {
-            let holds = cx.clocks_mut().holds.iter_mut();
+            let holds = cx.clocks_mut().holds.range_mut(..);
             let theirs = holds.filter(|((_, of), _)| told.writers.contains(of));
             theirs.for_each(|(_, hold)| hold.renew(began));
         }

@@ -17,7 +17,7 @@ use baton_protocol::{Error, Id, Lock, LockMode, SessionId, Tick};
 
 use crate::context::Context;
 use crate::sessions::Sessions;
-use crate::state::SubtreeState;
+use crate::state::Role;
 
 /// Beyond this a waiter gets no place, and goes on asking on its timer.
 const WAITERS_MAX: usize = 1 << 16;
@@ -133,12 +133,21 @@ impl LockQueues {
     }
 }
 
-fn held(cx: &Context, id: Id) -> Vec<LockClaim> {
-    locks_on(&cx.state.own, id).collect()
+fn locks_on(cx: &Context, id: Id, role: Role) -> impl Iterator<Item = LockClaim> {
+    let holds = cx.state.own.holds.in_role(role, id, &cx.budget);
+    holds.flat_map(|(of, hold)| hold.locks.iter().map(move |lock| (of, *lock)))
 }
 
-pub fn locks_on(state: &SubtreeState, id: Id) -> impl Iterator<Item = LockClaim> {
-    state.holds_on(id).flat_map(|(of, hold)| hold.locks.iter().map(move |lock| (of, *lock)))
+fn held(cx: &Context, id: Id) -> Vec<LockClaim> {
+    locks_on(cx, id, Role::Locks).collect()
+}
+
+/// The other owners' locks that stand in the way of the claim.
+pub fn conflicts(cx: &Context, id: Id, claim: LockClaim) -> impl Iterator<Item = Lock> {
+    let role =
+        if claim.1.mode == LockMode::Exclusive { Role::Locks } else { Role::LocksExclusively };
+    let rivals = locks_on(cx, id, role).take_while(move |_| claim.1.mode != LockMode::Unlock);
+    rivals.filter(move |held| are_in_conflict(held, &claim)).map(|(_, lock)| lock)
 }
 
 /// The queues, as they follow the locks that are held and tell the waiters of their turns.

@@ -13,4 +13,4 @@ pub use self::callbacks::Callbacks;
 pub use self::delegations::next_delegation;
 pub use self::eviction::Evictions;
 pub use self::liveness::Liveness;
-pub use self::lock_queue::LockQueues;
+pub use self::lock_queue::{LockQueues, conflicts};

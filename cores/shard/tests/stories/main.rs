@@ -2,6 +2,7 @@
 
 mod budget;
 mod checkpoints;
+mod crowds;
 mod damage;
 mod flow;
 mod forgeries;

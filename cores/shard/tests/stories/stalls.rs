@@ -337,13 +337,24 @@ fn a_thief_that_says_it_watches_everything_keeps_no_other_watcher_from_being_tol
 #[test]
 fn requests_that_walk_a_crowd_of_holders_are_not_all_tried_again_in_one_turn() {
     let mut stage = stage_with(Limits { keys_per_turn: 1024, ..Limits::default() });
-    let id = stage.make(A, Id::ROOT, "frame", Kind::File).id;
+    let files = Vec::from_iter((0..20).map(|it| Id::ROOT.file(Ino(1 << 30 | it))));
     let crowd = || (200..800).map(Client);
-    crowd().for_each(|client| stage.send(client, A, ToShard::Watching { id }));
-    let requests = [(); 20].map(|()| stage.ask(THIEF, A, Op::CatchUp { id }));
-    for client in crowd() {
-        stage.send(client, A, ToShard::CaughtUp { id, nonce: u64::MAX });
+    for &id in &files {
+        crowd().for_each(|client| stage.send(client, A, ToShard::Watching { id }));
     }
+    let requests = Vec::from_iter(files.iter().map(|&id| stage.ask(THIEF, A, Op::CatchUp { id })));
+    stage.pass(SECOND / 8);
+    let answer_all = |stage: &mut Stage, client| {
+        for &id in &files {
+            stage.send(client, A, ToShard::CaughtUp { id, nonce: u64::MAX });
+        }
+    };
+    crowd().skip(1).for_each(|client| answer_all(&mut stage, client));
+    // The last answers all come in one turn.
+    stage.paused.push(A);
+    crowd().take(1).for_each(|client| answer_all(&mut stage, client));
+    stage.paused.clear();
+    stage.send(THIEF, A, ToShard::Renew { nonce: 0 });
     let answered =
         |stage: &mut Stage| requests.iter().flat_map(|it| stage.reply(THIEF, A, it)).count();
     let at_once = answered(&mut stage);

@@ -1,6 +1,6 @@
 //! Buffered creates. Calls that a story loses on purpose go straight to the library, past the history.
 
-use baton_client::{Client, Error, File};
+use baton_client::{Client, Error, File, RenameMode};
 use baton_protocol::message::ToShard;
 use baton_protocol::{AttrChange, Id, Kind, NewInode, Op, Timestamp};
 use baton_sim::nodes::{Actor, Settings, name};
@@ -214,5 +214,116 @@ fn a_directorys_mode_is_never_buffered() {
         assert!(within(ms(500), &mut chmod).await.is_none());
         cut.heal();
         chmod.await.unwrap();
+    });
+}
+
+fn private() -> AttrChange {
+    AttrChange { mode: Some(0o600), mtime: Some(Timestamp(7)), ..AttrChange::default() }
+}
+
+/// Whether the change that `private` makes outlives the client that made it.
+async fn outlives(stage: &Stage, tar: &Actor, id: Id) -> bool {
+    stage.cluster.kill_client(tar);
+    let left = stage.cluster.client().client.getattr(id).await.unwrap().value;
+    (left.mode, left.mtime) == (0o600, Timestamp(7))
+}
+
+async fn create_empty(client: &Client, dir: Id, text: &str) -> File {
+    client.create_open(dir, &name(text), NewInode::default()).await.unwrap().1
+}
+
+/// Its files were made past the history, so they must not be there for the audit.
+async fn clear(stage: &Stage, dirs: &[Id]) {
+    let client = stage.cluster.client().client;
+    for dir in dirs {
+        for (name, _) in client.readdir(*dir, Default::default()).await.unwrap().names {
+            client.unlink(*dir, &name).await.unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_sync_of_a_directory_by_any_client_stores_the_attributes_of_its_files() {
+    for (is_closed, is_by_another) in [(false, false), (true, false), (false, true), (true, true)] {
+        tell(async move |stage| {
+            let ((tar, dir), other) = (unpacker(&stage).await, stage.cluster.client());
+            let file = create_empty(&tar.client, dir, "key").await;
+            let id = file.id();
+            file.setattr(private()).await.unwrap();
+            assert!(tar.client.is_dirty(id));
+            let _open = (!is_closed).then_some(file);
+            if is_by_another { &other } else { &tar }.client.sync_file(dir).await.unwrap();
+            assert!(outlives(&stage, &tar, id).await);
+            clear(&stage, &[dir]).await;
+        });
+    }
+}
+
+#[test]
+fn a_sync_of_a_directory_stores_the_times_of_its_subdirectories() {
+    tell(async |stage| {
+        let (tar, dir) = unpacker(&stage).await;
+        tar.utimens(dir, Timestamp(7)).await.unwrap();
+        tar.client.sync_file(stage.shot).await.unwrap();
+        stage.cluster.kill_client(&tar);
+        assert_eq!(stage.operator.stat(dir).await.unwrap().mtime, Timestamp(7));
+    });
+}
+
+#[test]
+fn a_sync_of_a_directory_stores_the_attributes_of_a_file_that_another_client_has_moved_there() {
+    tell(async |stage| {
+        let ((tar, dir), other) = (unpacker(&stage).await, stage.cluster.client());
+        let to = other.create(stage.shot, &name("to"), Kind::Directory).await.unwrap().id;
+        let (file, key) = (create_empty(&tar.client, dir, "key").await, name("key"));
+        file.setattr(private()).await.unwrap();
+        other.client.rename(dir, &key, to, &key, RenameMode::Replace).await.unwrap();
+        tar.client.sync_file(to).await.unwrap();
+        assert!(outlives(&stage, &tar, file.id()).await);
+        clear(&stage, &[to]).await;
+    });
+}
+
+#[test]
+fn attributes_are_not_buffered_once_their_file_has_been_closed_linked_renamed_or_seen() {
+    for event in ["dropped", "closed", "linked", "renamed", "seen"] {
+        tell(async move |stage| {
+            let (tar, dir) = unpacker(&stage).await;
+            let (client, key, to) = (&tar.client, name("key"), name("to"));
+            let file = create(client, dir, "key").await.unwrap();
+            let (id, entry) = (file.id(), client.lookup(dir, &key).await.unwrap().value.unwrap());
+            let file = (event != "dropped").then_some(file);
+            match event {
+                // A mount hears of the `close` before it drops the file.
+                "closed" => file.as_ref().unwrap().check().unwrap(),
+                "linked" => drop(client.link(dir, &to, entry).await.unwrap()),
+                "renamed" => client.rename(dir, &key, dir, &to, RenameMode::Replace).await.unwrap(),
+                "seen" => {
+                    sleep(ms(100)).await;
+                    stage.operator.client.getattr(id).await.unwrap();
+                }
+                _ => {}
+            }
+            client.setattr(id, private()).await.unwrap();
+            assert!(outlives(&stage, &tar, id).await, "{event}");
+            clear(&stage, &[dir]).await;
+        });
+    }
+}
+
+#[test]
+fn a_sync_of_a_directory_fails_while_one_of_its_files_lacks_lost_attributes() {
+    tell(async |stage| {
+        let (tar, dir) = unpacker(&stage).await;
+        let file = create_empty(&tar.client, dir, "key").await;
+        file.sync().await.unwrap();
+        let cut = stage.cluster.isolate_client(&tar);
+        file.setattr(private()).await.unwrap();
+        cut.lasting(2 * WRITE_LEASE).await;
+        assert_eq!(tar.client.sync_file(dir).await, Err(Error::Lost));
+        assert_eq!(tar.client.sync_file(stage.shot).await, Ok(()));
+        tar.client.setattr(file.id(), private()).await.unwrap();
+        assert_eq!(tar.client.sync_file(dir).await, Ok(()));
+        clear(&stage, &[dir]).await;
     });
 }

@@ -497,20 +497,15 @@ fn an_unlock_does_not_wait_for_a_killed_callers_change_that_has_met_a_move() {
 
 #[test]
 fn a_size_that_the_low_level_stat_has_shown_does_not_go_back() {
-    baton_known_bugs::expect_failure("W121", "a later stat showed", || {
-        tell(async |stage| {
-            let (writer, file) = stage.writer();
-            let before = stage.operator.client.stat(stage.file).await.unwrap().value.size;
-            file.write(0..8).await.unwrap();
-            let shown = writer.client.stat(stage.file).await.unwrap().value.size;
-            assert!(shown > before);
-            stage.cluster.kill_client(&writer);
-            let later = stage.operator.client.stat(stage.file).await.unwrap().value.size;
-            assert!(
-                later >= shown,
-                "one stat showed {shown} bytes, and a later stat showed {later}"
-            );
-        });
+    tell(async |stage| {
+        let (writer, file) = stage.writer();
+        let before = stage.operator.client.stat(stage.file).await.unwrap().value.size;
+        file.write(0..8).await.unwrap();
+        let shown = writer.client.stat(stage.file).await.unwrap().value.size;
+        assert!(shown > before);
+        stage.cluster.kill_client(&writer);
+        let later = stage.operator.client.stat(stage.file).await.unwrap().value.size;
+        assert!(later >= shown, "one stat showed {shown} bytes, and a later stat showed {later}");
     });
 }
 
