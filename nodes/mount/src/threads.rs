@@ -73,17 +73,23 @@ impl Pool {
 }
 
 /// Keeps a thread in each pool, and in the runtime's. One that has none, and can start none, ends the process.
-pub async fn keep_pools_alive() {
+/// So they are started before this returns, and not only when the future is first polled.
+pub fn keep_pools_alive() -> impl Future<Output = Vec<()>> {
     use Pool::*;
     let pools = [Pages, Cuts, SizesForFetches, DropsForFetches, Locks, Requests, Looks, Callers];
-    join_all(pools.map(Some).into_iter().chain([None]).map(keep_alive)).await;
+    join_all(pools.map(Some).into_iter().chain([None]).map(keep_alive))
 }
 
 #[allow(clippy::disallowed_methods, reason = "this call waits for nothing")]
-async fn keep_alive(pool: Option<Pool>) {
-    loop {
-        _ = pool.map_or_else(|| tokio::task::spawn_blocking(|| ()), |it| it.run(|| ())).await;
-        sleep(NUDGE).await;
+fn keep_alive(pool: Option<Pool>) -> impl Future<Output = ()> {
+    let nudge = move || pool.map_or_else(|| tokio::task::spawn_blocking(|| ()), |it| it.run(|| ()));
+    let mut last = nudge();
+    async move {
+        loop {
+            _ = last.await;
+            sleep(NUDGE).await;
+            last = nudge();
+        }
     }
 }
 
