@@ -38,7 +38,7 @@ machines. A second workload keeps one cached file moving and holds up single mes
 Random runs still never notice a trimmed fence. Only its story does.
 
 ## Bugs hid behind an excuse or a missing fault
-At one point 20,000 seeds passed, and the system still had twelve of the bugs in [the list](../docs/testing.md#what-it-found).
+At one point 20,000 seeds passed, and the system still had twelve of the bugs in [the list](runs-of-the-checks.md#what-it-found).
 Most took a new fault or a narrower excuse, and not more seeds.
 
 - **Any trouble of a writer excused a missed write.** [A review](handoff.md) found a stale read that lived in that

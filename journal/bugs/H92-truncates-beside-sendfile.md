@@ -5,7 +5,7 @@ This is open.
 ## How it showed
 We found it while we tried to repeat a wait of two seconds that the check under faults had seen on one file. Three mounts had a file open for reading and writing, and each kept truncating it and reading it with `sendfile`.
 With no fault, calls on it stood still together for 2 to 3 s, and now and then a `sendfile` gave `EIO`. With punches too, one call took 8.9 s. It did not show with `read` in place of `sendfile`, nor without truncates, nor if only one mount truncated.
-[The last full run of the check](../../docs/testing.md#the-last-full-run) failed three rounds for waits of 2 to 6 s that were confined to a file which all clients write, truncate, punch and read, also by `sendfile`.
+[The last full run of the check](../runs-of-the-checks.md#the-last-full-run) failed three rounds for waits of 2 to 6 s that were confined to a file which all clients write, truncate, punch and read, also by `sendfile`.
 That they were this bug is not proven, since the history does not say which reads were by `sendfile`.
 With seed 151, four more rounds had waits of up to 10.3 s on such a file. In a fifth a read of one gave `EIO`, and its mount logged that a truncate was waiting for its page.
 
