@@ -3,8 +3,12 @@
 BATON := target/release/baton
 # Where `make run` keeps its cluster.
 DIR ?= run
+# Cargo has its own idea of how many jobs to run.
+unexport MAKEFLAGS MFLAGS
+# From 16 cores on, the groups of .config/nextest.toml run side by side, and only their own limits count.
+TEST_THREADS ?= $(shell n=$$(nproc); echo $$((n < 16 ? n : 4 * n)))
 
-.PHONY: run stop build deb test lint compare
+.PHONY: run stop build deb test test-long test-programs lint compare
 
 run: ## Build, and start three servers and two mounts under ./run
 	scripts/setup run
@@ -25,17 +29,27 @@ build:
 deb: build ## Build a Debian package under target/debian
 	packaging/build-deb $(BATON) target/debian
 
+# With a folder of its own, clippy need not wait for the other builds.
 lint:
 	cargo fmt --all --check
-	cargo clippy --locked --workspace --all-targets -- -D warnings
+	scripts/lint
+	cargo clippy --locked --workspace --all-targets --target-dir target/lint -- -D warnings
 
-test: ## Install what is missing, and run every check
-	scripts/setup
-	$(MAKE) lint build
-	scripts/check-black-box --self-test
+# Some tests need the switches of a debug build. nextest cannot run the examples in comments.
+test-programs:
 	cargo test --locked --workspace --no-run
-	BATON_BINARY=$(abspath $(BATON)) \
-		timeout --kill-after 30s 60m cargo test --locked --workspace --no-fail-fast \
-		--config 'target."cfg(unix)".runner = "$(abspath scripts/run-tests)"'
-	BATON=$(abspath $(BATON)) LIMIT=15m testing/cases/play
-	BATON_BINARY=$(abspath $(BATON)) LIMIT=15m scripts/test-kernels short
+	cargo build --locked --workspace --bin baton
+	cargo test --locked --workspace --doc
+
+test: ## Install what is missing, and run every test. ONLY=WORD runs those with that in their name
+	scripts/setup
+	$(MAKE) --no-print-directory --jobs 3 --output-sync lint build test-programs
+	BATON_BINARY=$(abspath $(BATON)) cargo nextest run --locked --workspace --test-threads $(TEST_THREADS) $(ONLY)
+
+test-long: test ## Also the campaigns, the whole suites under other kernels, and both checks of the promises (many hours)
+	status=0; \
+	scripts/campaign || status=1; \
+	scripts/model || status=1; \
+	BATON_BINARY=$(abspath $(BATON)) scripts/test-kernels || status=1; \
+	scripts/check-promises $$(mktemp -d)/check || status=1; \
+	exit $$status

@@ -17,18 +17,24 @@ pub fn use_own_build() {
     BINARY.get_or_init(build);
 }
 
-fn build() -> PathBuf {
-    let mut cargo = Command::new(env!("CARGO"));
-    cargo.args(["build", "--quiet", "--workspace", "--bin=baton", "--message-format=json"]);
-    cargo.args((!cfg!(debug_assertions)).then_some("--release"));
-    // Build scripts watch what Cargo sets for a test, and would all run again.
+/// For a program that runs Cargo. Build scripts watch what Cargo sets for a test, and would all run
+/// again.
+pub fn outside_cargo(program: &str) -> Command {
+    let mut command = Command::new(program);
     for (name, _) in std::env::vars_os() {
         let is_ours =
             ["CARGO_PKG_", "CARGO_MANIFEST_"].map(|of| name.to_string_lossy().starts_with(of));
         if is_ours.contains(&true) {
-            cargo.env_remove(name);
+            command.env_remove(name);
         }
     }
+    command
+}
+
+fn build() -> PathBuf {
+    let mut cargo = outside_cargo(env!("CARGO"));
+    cargo.args(["build", "--quiet", "--workspace", "--bin=baton", "--message-format=json"]);
+    cargo.args((!cfg!(debug_assertions)).then_some("--release"));
     cargo.current_dir(env!("CARGO_MANIFEST_DIR")).stderr(Stdio::inherit());
     let built = cargo.output().expect("cannot run cargo");
     assert!(built.status.success(), "cannot build baton; run `cargo build` to see why");

@@ -19,7 +19,6 @@ mod attacks;
 mod binary;
 mod clients;
 mod load;
-mod namespaces;
 
 use std::fs;
 use std::os::unix::process::CommandExt;
@@ -29,13 +28,15 @@ use std::time::{Duration, Instant};
 
 pub use attacks::{ATTACKS, Attack, Attacker, Session};
 use baton_net::admin::Status;
-pub use binary::{binary, use_own_build};
+pub use binary::{binary, outside_cargo, use_own_build};
 pub use clients::{Clients, Writers};
 pub use load::Load;
 use rustix::process::{Pid, Signal, kill_process};
 
 /// For what must happen sooner or later, also on a slow machine that runs other tests.
 const EVENTUALLY: Duration = Duration::from_secs(60);
+/// How many times as long a cluster may live where `scripts/in-kernel` emulates the machine.
+const EMULATION_TAKES: u32 = 4;
 const LOG_LINES_SHOWN: usize = 30;
 
 pub struct Builder {
@@ -44,7 +45,6 @@ pub struct Builder {
     options: Vec<String>,
     environment: Vec<(String, String)>,
     time_limit: Duration,
-    pid_namespaces: bool,
 }
 
 impl Builder {
@@ -84,12 +84,6 @@ impl Builder {
         self
     }
 
-    /// Each mount runs in a pid namespace of its own, so it sees none of its callers. Setting
-    /// `BATON_PID_NAMESPACES` asks this of every cluster.
-    pub fn mounts_in_pid_namespaces(self) -> Builder {
-        Builder { pid_namespaces: true, ..self }
-    }
-
     /// Three minutes, unless set.
     pub fn time_limit(self, time_limit: Duration) -> Builder {
         Builder { time_limit, ..self }
@@ -102,14 +96,10 @@ impl Builder {
         let dir = dir.keep().canonicalize().unwrap();
         let mut reaper = Command::new("bash");
         reaper.args(["-c", include_str!("reaper.sh"), "reaper"]).arg(&dir);
-        reaper.arg(self.time_limit.as_secs().to_string()).process_group(0);
+        let slowdown = std::env::var_os("BATON_EMULATED").map_or(1, |_| EMULATION_TAKES);
+        reaper.arg((self.time_limit * slowdown).as_secs().to_string()).process_group(0);
         let reaper = reaper.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
-        Cluster {
-            dir,
-            environment: self.environment.clone(),
-            pid_namespaces: self.pid_namespaces,
-            reaper,
-        }
+        Cluster { dir, environment: self.environment.clone(), reaper }
     }
 
     /// `BATON_MOUNT_OPTIONS` gives mount options to the clusters that ask for none themselves.
@@ -121,7 +111,10 @@ impl Builder {
         }
         let cluster = self.prepare();
         let sizes = [format!("--servers={}", self.servers), format!("--mounts={}", self.mounts)];
-        cluster.up_with(sizes.iter().chain(&self.options).map(String::as_str));
+        let options = sizes.iter().chain(&self.options).map(String::as_str);
+        if let Err(complaint) = cluster.up_with(options) {
+            panic!("the test's set-up failed, because its cluster did not start: {complaint}");
+        }
         cluster
     }
 }
@@ -130,7 +123,6 @@ impl Builder {
 pub struct Cluster {
     dir: PathBuf,
     environment: Vec<(String, String)>,
-    pid_namespaces: bool,
     reaper: Child,
 }
 
@@ -138,14 +130,7 @@ impl Cluster {
     /// Three servers, two mounts and the default leases, unless told otherwise.
     pub fn builder() -> Builder {
         let time_limit = Duration::from_secs(180);
-        Builder {
-            servers: 3,
-            mounts: 2,
-            options: Vec::new(),
-            environment: Vec::new(),
-            time_limit,
-            pid_namespaces: std::env::var_os("BATON_PID_NAMESPACES").is_some(),
-        }
+        Builder { servers: 3, mounts: 2, options: Vec::new(), environment: Vec::new(), time_limit }
     }
 
     pub fn start() -> Cluster {
@@ -177,10 +162,19 @@ impl Cluster {
     /// Runs a command that must succeed, and returns what it printed.
     #[track_caller]
     pub fn baton(&self, arguments: &[&str]) -> String {
+        match self.try_baton(arguments) {
+            Ok(printed) => printed,
+            Err(complaint) => panic!("{complaint}"),
+        }
+    }
+
+    fn try_baton(&self, arguments: &[&str]) -> Result<String, String> {
         let Output { status, stdout, stderr } = self.command(arguments).output().unwrap();
-        let complaint = String::from_utf8_lossy(&stderr);
-        assert!(status.success(), "baton {} failed ({status}): {complaint}", arguments.join(" "));
-        String::from_utf8(stdout).unwrap()
+        if !status.success() {
+            let complaint = String::from_utf8_lossy(&stderr);
+            return Err(format!("baton {} failed ({status}): {complaint}", arguments.join(" ")));
+        }
+        Ok(String::from_utf8(stdout).unwrap())
     }
 
     /// Adds `--json`.
@@ -224,16 +218,12 @@ impl Cluster {
     /// Starts whatever is not running, and waits until each server has its own shard.
     #[track_caller]
     pub fn up(&self) {
-        self.up_with([].into_iter());
+        self.up_with([].into_iter()).unwrap();
     }
 
-    #[track_caller]
-    fn up_with<'a>(&'a self, options: impl Iterator<Item = &'a str>) {
+    fn up_with<'a>(&'a self, options: impl Iterator<Item = &'a str>) -> Result<(), String> {
         let up = ["up", self.dir.to_str().unwrap()];
-        self.baton(&up.into_iter().chain(options).collect::<Vec<_>>());
-        if self.pid_namespaces {
-            self.move_mounts_into_pid_namespaces();
-        }
+        self.try_baton(&up.into_iter().chain(options).collect::<Vec<_>>()).map(drop)
     }
 
     #[track_caller]

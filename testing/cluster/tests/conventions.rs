@@ -70,7 +70,7 @@ fn the_package_holds_a_binary_that_runs_and_units_that_it_understands() {
     let root = scratch.path().join("root");
     stdout(Command::new("dpkg-deb").args(["--extract", package.trim()]).arg(&root));
     let depends = stdout(Command::new("dpkg-deb").args(["--field", package.trim(), "Depends"]));
-    assert!(depends.contains("libc6") && depends.contains("fuse3"), "{depends}");
+    assert!(depends.contains("libc6") && depends.contains("passwd"), "{depends}");
     assert_eq!(root.join("sbin/mount.baton").read_link().unwrap(), Path::new("/usr/bin/baton"));
     assert!(root.join("sbin/umount.fuseblk.baton").is_file());
     assert!(root.join("usr/share/bash-completion/completions/baton").is_file());

@@ -12,6 +12,10 @@ pub use disk::Disk;
 fn run(command: &mut Command) -> String {
     let output = command.output().unwrap_or_else(|error| panic!("{command:?}: {error}"));
     let complaint = String::from_utf8_lossy(&output.stderr);
-    assert!(output.status.success(), "{command:?}: {}\n{complaint}", output.status);
+    assert!(
+        output.status.success(),
+        "the set-up of a store failed: {command:?}: {}\n{complaint}",
+        output.status
+    );
     String::from_utf8_lossy(&output.stdout).into_owned()
 }
