@@ -3,13 +3,16 @@
 //! Each is found by trying it, or from a feature that the kernel offers in the handshake. A version
 //! says nothing, since distributions carry features back into old kernels.
 
+use crate::LostPositions;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Abilities {
     /// A file that was opened as `direct` can be mapped with `MAP_SHARED`.
     pub maps_direct_files: bool,
-    /// The session has declined that, and must open as `direct` every file that can be written.
-    /// Nothing can then be stored into a mapping, which `syncfs` would not save.
+    /// It cannot, and no write through the page cache is safe beside a mapping that can be stored into.
+    /// So the files that could be mapped for writing are to be opened as `direct` all the same.
     pub refuses_stores: bool,
+    pub lost_positions: LostPositions,
     /// `Notice::Name` spares the working directories and mount points below the name.
     pub expires_names: bool,
     /// The kernel knows `Notice::Prune`.

@@ -29,6 +29,8 @@ pub struct MountOptions {
     pub no_exec: bool,
     /// Let files be mapped for writing even where their stores are not safe.
     pub loose_mappings: bool,
+    /// Take it, without a trial, that io_uring loses its position in every handle that is `direct`.
+    pub ring_pages: bool,
     /// Goes into every file handle, so that one of another file system with the same node ids is stale.
     pub generation: u32,
 }

@@ -58,7 +58,7 @@ const NEEDED: u32 = ASYNC_READ
     | SETXATTR_EXT;
 
 /// Returns the abilities that the offer shows.
-pub(crate) fn shake_hands(kernel: &Kernel, refuses_stores: bool) -> Result<Abilities, MountError> {
+pub(crate) fn shake_hands(kernel: &Kernel) -> Result<Abilities, MountError> {
     let mut buffer = vec![0; BUFFER];
     let len = rustix::io::read(&kernel.device, &mut buffer).map_err(MountError::Handshake)?;
     let mut fields = Fields(&buffer[..len]);
@@ -71,7 +71,7 @@ pub(crate) fn shake_hands(kernel: &Kernel, refuses_stores: bool) -> Result<Abili
         return Err(MountError::LacksFeatures(NEEDED & !offered));
     }
     let second_word = fields.u32().unwrap_or(0);
-    let maps_direct_files = second_word & DIRECT_IO_ALLOW_MMAP != 0 && !refuses_stores;
+    let maps_direct_files = second_word & DIRECT_IO_ALLOW_MMAP != 0;
     let (read_ahead, time_granularity_ns) = (u32::MAX, 1);
     let mut out = Record::new();
     out.u32(PROTOCOL.0).u32(PROTOCOL.1).u32(read_ahead).u32(NEEDED | offered & INIT_EXT);
@@ -81,7 +81,6 @@ pub(crate) fn shake_hands(kernel: &Kernel, refuses_stores: bool) -> Result<Abili
     kernel.send(0, header.id.0, &[&out.0]).map_err(MountError::Handshake)?;
     Ok(Abilities {
         maps_direct_files,
-        refuses_stores,
         expires_names: second_word & HAS_EXPIRE_ONLY != 0,
         ..Abilities::default()
     })

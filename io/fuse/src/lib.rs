@@ -24,6 +24,7 @@ mod queue;
 mod reply;
 mod request;
 mod requirements;
+mod ring_positions;
 mod sentinel;
 mod session;
 mod sys;
@@ -47,6 +48,7 @@ pub use request::{
     Caller, Lock, LockKind, LockRequest, Operation, Request, SetAttr, SetTime, WriteSource,
 };
 pub use requirements::check_requirements;
+pub use ring_positions::LostPositions;
 pub use rustix::io::Errno;
 pub use rustix::param::page_size;
 pub use session::{REQUEST_COUNT_XATTR, Session};

@@ -102,6 +102,8 @@ pub enum Operation {
         size: u32,
         /// The bytes go to the page cache, and not straight to the caller.
         fills_pages: bool,
+        /// The descriptor's flags now.
+        flags: i32,
     },
     Write {
         handle: HandleId,
@@ -358,6 +360,7 @@ impl Operation {
                 offset: f.u64()?,
                 size: f.u32()?,
                 fills_pages: f.u32()? & READ_LOCKOWNER == 0,
+                flags: f.skip(8)?.u32()? as i32,
             },
             WRITE => {
                 let (handle, offset, size) = (handle(f)?, f.u64()?, f.u32()?);

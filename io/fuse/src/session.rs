@@ -14,6 +14,7 @@ use crate::handshake::{BUFFER, shake_hands};
 use crate::inode_probe::LOCK_XATTR;
 use crate::loop_device::LoopDevice;
 use crate::request::{Header, OWN_FILE, opcode};
+use crate::ring_positions::{LostPositions, find_lost_positions};
 use crate::sentinel::Sentinel;
 use crate::wire::Fields;
 use crate::{
@@ -55,6 +56,8 @@ impl Session {
             .map_err(|error| MountError::Mountpoint(mountpoint.into(), error))?;
         let connection = attach::open_device()?;
         let loop_device = LoopDevice::new().map_err(MountError::NoLoopDevice)?;
+        let lost_positions =
+            if options.ring_pages { LostPositions::Always } else { find_lost_positions() };
         let (kernel, offered) = connect(connection, &loop_device.path, mountpoint, options)?;
         let equip = || -> std::io::Result<_> {
             let device = attach::device_of(rustix::fs::CWD, mountpoint)?;
@@ -72,7 +75,12 @@ impl Session {
         };
         attach::raise_read_ahead(device);
         let inode_probe = InodeProbe::new((mountpoint.clone(), device), side_door.clone(), &kernel);
-        let abilities = Abilities { prunes: kernel.notify(Notice::Prune(&[])), ..offered };
+        let abilities = Abilities {
+            prunes: kernel.notify(Notice::Prune(&[])),
+            refuses_stores: !offered.maps_direct_files && !options.loose_mappings,
+            lost_positions,
+            ..offered
+        };
         let write_backs = loop_device.trigger.as_ref().map(|_| WriteBacks::new(kernel.clone()));
         let sentinel =
             loop_device.trigger.zip(write_backs.clone()).map(|(trigger, write_backs)| {
@@ -265,7 +273,7 @@ fn connect(
         attach::mount(&device, loop_device, mountpoint, options).map_err(refused)?;
         let generation = crate::kernel::Generation(options.generation);
         let kernel = Kernel::new(device, hidden_root::REAL_ROOT, generation);
-        let offered = shake_hands(&kernel, false)?;
+        let offered = shake_hands(&kernel)?;
         rustix::io::ioctl_fionbio(&kernel.device, true).map_err(MountError::Handshake)?;
         let root = hidden_root::detach_real_root(&kernel, mountpoint, &mut vec![0; BUFFER]);
         Ok::<_, MountError>((root.map_err(refused)?, (kernel, offered)))

@@ -97,6 +97,7 @@ impl Mount {
             };
             std::thread::Builder::new().name("fuse".into()).spawn(read).expect("threads can start");
         }
+        tracing::info!(abilities = ?session.abilities(), "tried the kernel");
         let chosen = file_system.choose_naming(session.abilities());
         let reminder = chosen.err().map(|why| report_uncached_names(host, name, why));
         let reminder = reminder.map(|it| tokio::spawn(it).abort_handle());

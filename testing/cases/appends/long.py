@@ -1,53 +1,21 @@
 """Appends that Linux sends in several pieces."""
-import contextlib, ctypes, glob, json, mmap, os, resource, signal, struct, time
-from harness import BATON, background, case, child, error_of, get, libc, put, run
-from helpers.constants import IN_MEMORY, PAGE
+import ctypes, glob, mmap, os, resource, signal, time
+from harness import background, case, child, error_of, get, libc, put, run
+from helpers.constants import IN_MEMORY, LOOSE_MAPPINGS, PAGE
 from helpers.files import address_of, appends_beside_short_ones
 from helpers.mounts import another_mount, with_late_notices
-from helpers.processes import soon, wait_until_held_up
+from helpers.processes import wait_until_held_up
+from helpers.rings import RING_PAGES
 
 
-def mount_as_before_linux_6_6(c):
-    """A tracer takes `FUSE_DIRECT_IO_ALLOW_MMAP` out of the kernel's offer and leaves, so the mount's writes go through the page cache."""
-    TRACEME, SYSCALL, SETOPTIONS, GET_SYSCALL_INFO, SYSGOOD_AND_CLONES, WALL, INIT = 0, 24, 0x4200, 0x420e, 9, 0x40000000, 26
-    os.mkdir(path := c.dir + "/mnt/other"), put(log := c.dir + "/log/other.log", b"")
-
-    def trace():
-        command = [BATON, "mount", json.loads(get(c.dir + "/cluster.json"))["servers"][0], path]
-        pid = child(lambda: (os.dup2(os.open(log, os.O_WRONLY), 2), libc.prctl(1, 0), libc.ptrace(TRACEME, 0, None, None), os.execv(BATON, command)))
-        put(c.dir + "/run/other.pid", b"%d" % pid), os.waitpid(pid, 0)
-        assert libc.ptrace(SETOPTIONS, pid, None, SYSGOOD_AND_CLONES) == 0 and libc.ptrace(SYSCALL, pid, None, None) == 0
-        memory, call, buffers = os.open(f"/proc/{pid}/mem", os.O_RDWR), ctypes.create_string_buffer(88), {}
-        while b" mounted " not in get(log):
-            thread, status = os.waitpid(-1, WALL)
-            if libc.ptrace(GET_SYSCALL_INFO, thread, len(call), call) < 0:
-                continue
-            stage, result, _, second_argument = struct.unpack_from("B23xqQQ", call)
-            if stage == 1:
-                buffers[thread] = second_argument
-            elif stage == 2 and result == 104:
-                with contextlib.suppress(OSError, OverflowError, struct.error):
-                    length, opcode, flags = struct.unpack("II48xI", os.pread(memory, 60, buffers[thread]))
-                    if (length, opcode) == (result, INIT):
-                        os.pwrite(memory, struct.pack("I", flags & ~0x10), buffers[thread] + 56)
-            its_signal = os.WSTOPSIG(status) & 0x7f
-            libc.ptrace(SYSCALL, thread, None, 0 if its_signal in (signal.SIGTRAP, signal.SIGSTOP) else its_signal)
-
-    assert os.waitpid(child(trace), 0)[1] == 0
-    c.signal("other", signal.SIGCONT)  # A thread that began just as the tracer left still has its `SIGSTOP`.
-    soon(lambda: b"cannot map a file that bypasses" in get(log))
-    assert b"cannot map a file that bypasses" in get(log), "the offer was not changed"
-    return path
-
-
-@case("--servers", "1", bug="K11", fails="sometimes")
+@case("--servers", "1", "--mounts", "3", *RING_PAGES, bug="K11", fails="sometimes")
 def mapping_goes_back_during_a_write_through_the_page_cache(c):
     """The write has filled its first page, and waits for the rest of its buffer, which a frozen mount has. Another mount's write has that first page dropped meanwhile."""
     put(c.b + "/f", b"o" * 2 * PAGE), put(c.b + "/buffer", b"n" * 2 * PAGE)
-    fd, (hear, say), (wait, go) = os.open(mount_as_before_linux_6_6(c) + "/f", os.O_RDWR), os.pipe(), os.pipe()
+    fd, (hear, say), (wait, go) = os.open(c.a + "/f", os.O_RDWR), os.pipe(), os.pipe()
 
     def write():
-        buffer = mmap.mmap(os.open(c.a + "/buffer", os.O_RDONLY), 2 * PAGE, access=mmap.ACCESS_COPY)
+        buffer = mmap.mmap(os.open(c.dir + "/mnt/2/buffer", os.O_RDONLY), 2 * PAGE, access=mmap.ACCESS_COPY)
         buffer.madvise(mmap.MADV_RANDOM)
         buffer[0] = ord("n")  # The first page is now its own.
         os.write(say, b"x"), os.read(wait, 1)
@@ -55,14 +23,14 @@ def mapping_goes_back_during_a_write_through_the_page_cache(c):
 
     writer, pages = child(write), mmap.mmap(fd, PAGE)
     assert pages[:1] == b"o"
-    os.read(hear, 1), c.signal("mount-0", signal.SIGSTOP)
-    while run("grep", "-q", "^State:.[^T]", *glob.glob(f"/proc/{c.pid('mount-0')}/task/*/status")) == 0:
+    os.read(hear, 1), c.signal("mount-2", signal.SIGSTOP)
+    while run("grep", "-q", "^State:.[^T]", *glob.glob(f"/proc/{c.pid('mount-2')}/task/*/status")) == 0:
         time.sleep(0.01)
     os.write(go, b"x"), wait_until_held_up(writer, lambda stack: "fuse_perform_write" in stack and "filemap_fault" in stack)
     first = pages[:1]
     os.pwrite(theirs := os.open(c.b + "/f", os.O_WRONLY), b"o", 200), os.fsync(theirs)
     second = pages[:1]
-    c.signal("mount-0", signal.SIGCONT), os.waitpid(writer, 0)
+    c.signal("mount-2", signal.SIGCONT), os.waitpid(writer, 0)
     if (first, second) == (b"n", b"o"):
         return "a mapping showed the bytes of a write, and then the old ones again"
 
@@ -107,7 +75,7 @@ def long_pwritev2_of_a_sole_writer_is_torn(c, may_be_short=True):
             return f"appends of {len(data)} bytes and of one made {len(log) - 2}, with that byte at {log.find(b'b')}"
 
 
-@case("--store", "{small}/store", small="1G", bug="W11", fails="sometimes")
+@case("--store", "{small}/store", small="1G", bug="W11")
 def long_pwritev2_of_a_sole_writer_is_short(c):
     return long_pwritev2_of_a_sole_writer_is_torn(c, may_be_short=False)
 
@@ -182,7 +150,7 @@ def append_that_linux_cuts_short_writes_no_more(c):
                 return f"an append {append.__name__.replace('_', ' ')} returned {count}, and wrote {grown} bytes"
 
 
-@case("--store", "{small}/store", small="200M", bug="K11", kernel="6.1")
+@case("--store", "{small}/store", small="200M", *LOOSE_MAPPINGS, bug="K11", kernel="6.1")
 def failed_write_stays_in_its_pages_or_takes_their_stores(c):
     """Before Linux 6.6 the kernel fetches those pages again. The file is open elsewhere, so the write is not kept."""
     size = 64 * PAGE

@@ -1,27 +1,23 @@
 """Writes and appends by io_uring, by libaio and by 32-bit programs."""
-import ctypes, errno, mmap, os, struct, subprocess
+import ctypes, errno, mmap, os, struct, subprocess, time
 from harness import case, error_of, get, libc, put, run, uring
 from helpers.constants import PAGE
 from helpers.files import appends_that_are_left, opened_on_a
 from helpers.mounts import behind_a_frozen_mount
+from helpers.rings import RING_PAGES, RWF_NOAPPEND, ring_write, submit
 
 
 def append_by_io_uring(fd, data):
     """One write with RWF_APPEND. Returns its result."""
-    buffer = ctypes.create_string_buffer(data)
-    return submit(23, fd, 0, ctypes.addressof(buffer), len(data), os.RWF_APPEND)
+    return ring_write(fd, [data], 0, os.RWF_APPEND)
 
 
-def submit(opcode, *fields):
-    parameters = ctypes.create_string_buffer(120)
-    ring = libc.syscall(425, 1, parameters)
-    tail, cqes = struct.unpack_from("I", parameters, 44)[0], struct.unpack_from("I", parameters, 100)[0]
-    with mmap.mmap(ring, PAGE) as queues, mmap.mmap(ring, 64, offset=0x10000000) as entry:
-        struct.pack_into("BBHiQQII", entry, 0, opcode, 0, 0, *fields)
-        struct.pack_into("I", queues, tail, 1)
-        libc.syscall(426, ring, 1, 1, 1, None, ctypes.c_size_t(0))
-        result = struct.unpack_from("i", queues, cqes + 8)[0]
-    os.close(ring)
+def made_again_after_eintr(call):
+    """A write by io_uring that races with another mount's change may fail so, until its kernel has the new size."""
+    for _ in range(7):
+        if (result := call()) != -errno.EINTR:
+            break
+        time.sleep(1)
     return result
 
 
@@ -64,11 +60,12 @@ static void *map(long ring, long offset) {
 void _start(void) {
     long ring = call(425, 1, (long)about, 0, 0, 0), failed = 0;
     volatile unsigned *queues = map(ring, 0), *entry = map(ring, 0x10000000);
-    for (unsigned n = 1; n <= 400; n++) {
+    for (unsigned n = 1, left = 400; left && !failed; n++) {
         entry[0] = 2, entry[1] = 1, entry[4] = (long)vector, entry[6] = 2, entry[7] = 0x10;
         queues[about[11] / 4] = n;
         for (long new = 1; queues[about[21] / 4] != n; new = 0) call(426, ring, new, 1, 1, 0);
-        failed |= queues[about[25] / 4 + 4 * (~n & 1) + 2] != 8;
+        int result = queues[about[25] / 4 + 4 * (~n & 1) + 2];
+        failed |= result != 8 && result != -4, left -= result == 8;
         queues[about[20] / 4] = n;
     }
     call(252, failed, 0, 0, 0, 0);
@@ -77,7 +74,7 @@ void _start(void) {
 
 @case(bug="L80")
 def appends_by_the_rings_of_32_bit_programs_fail(c):
-    """Each is an `IORING_OP_WRITEV` with `RWF_APPEND`."""
+    """Each is an `IORING_OP_WRITEV` with `RWF_APPEND`, and is made again after `EINTR`."""
     return appends_of_32_bit_programs_overwrite_each_other(c, RING_OF_32_BITS)
 
 
@@ -114,10 +111,14 @@ def plain_write_by_io_uring_fails_with_no_race(c):
 
 
 @case(bug="L12")
-def plain_write_by_io_uring_gets_eintr(c):
+def racing_write_by_io_uring_fails_once_and_changes_nothing(c):
+    """Nothing shows that it is no append."""
     fd = opened_on_a(c, os.O_WRONLY)
-    if behind_a_frozen_mount(c, lambda it: os.pwrite(it, b"B" * 100, 100), lambda: write_by_io_uring(fd, b"A" * 100, 100)) == -errno.EINTR:
-        return "a plain write failed with EINTR, with no signal"
+    first = behind_a_frozen_mount(c, lambda it: os.pwrite(it, b"B" * 100, 100), lambda: write_by_io_uring(fd, b"A" * 100, 100))
+    if (first, get(c.b + "/f")) != (-errno.EINTR, b"o" * 100 + b"B" * 100):
+        return f"a write that could have been an append returned {first}, or changed the file"
+    if (second := write_by_io_uring(fd, b"A" * 100, 100), get(c.b + "/f")) != (100, b"o" * 100 + b"A" * 100):
+        return f"the second try returned {second}, and failed or did not land at its offset"
 
 
 @case(bug="L12")
@@ -141,8 +142,8 @@ def write_by_libaio(fd, data, offset, flags):
 def submitted_writes_land_right_before_their_mount_has_heard(c):
     ours, overwrite, cut = b"A" * 100, lambda it: os.pwrite(it, b"B" * 150, 100), lambda it: os.ftruncate(it, 50)
     for how, change, write, wanted in [
-        ("an append by io_uring", overwrite, lambda: append_by_io_uring(fd, ours), b"o" * 100 + b"B" * 150 + ours),
-        ("an append by io_uring", cut, lambda: append_by_io_uring(fd, ours), b"o" * 50 + ours),
+        ("an append by io_uring", overwrite, lambda: made_again_after_eintr(lambda: append_by_io_uring(fd, ours)), b"o" * 100 + b"B" * 150 + ours),
+        ("an append by io_uring", cut, lambda: made_again_after_eintr(lambda: append_by_io_uring(fd, ours)), b"o" * 50 + ours),
         ("an append by libaio", overwrite, lambda: write_by_libaio(fd, ours, 100, os.RWF_APPEND), b"o" * 100 + b"B" * 150 + ours),
         ("a plain write by libaio", overwrite, lambda: write_by_libaio(fd, ours, 100, 0), b"o" * 100 + ours + b"B" * 50),
     ]:
@@ -150,6 +151,23 @@ def submitted_writes_land_right_before_their_mount_has_heard(c):
         if (count := behind_a_frozen_mount(c, change, write)) != 100 or get(c.b + "/f") != wanted:
             return f"{how} returned {count}, and failed or did not land where it should"
         os.close(fd)
+
+
+@case(*RING_PAGES, bug="L12")
+def submitted_writes_land_right_through_the_page_cache(c):
+    return submitted_writes_land_right_before_their_mount_has_heard(c)
+
+
+@case(bug="L12")
+def write_that_overrides_o_append_is_appended(c):
+    """Before Linux 6.9 there is no such flag, and where a ring would lose its position the write is refused."""
+    fd = opened_on_a(c, os.O_WRONLY | os.O_APPEND)
+    if (count := ring_write(fd, [b"A" * 10], 5, RWF_NOAPPEND)) != -errno.EOPNOTSUPP and (count, get(c.b + "/f").find(b"A")) != (10, 5):
+        return f"a write by io_uring at offset 5 returned {count}, and landed elsewhere"
+    for write in (lambda: error_of(os.pwritev, fd, [b"A" * 100], 100, RWF_NOAPPEND) != "ENOTSUP", lambda: write_by_libaio(fd, b"A" * 100, 100, RWF_NOAPPEND) > 0):
+        fd = opened_on_a(c, os.O_WRONLY | os.O_APPEND)
+        if behind_a_frozen_mount(c, lambda it: os.pwrite(it, b"B" * 150, 100), write) and (at := get(c.b + "/f").find(b"A")) != 100:
+            return f"a write at the old end, 100, landed at {at}"
 
 
 def append_beside_a_look_alike(fd, data, reuses_the_entry):
@@ -177,7 +195,7 @@ def append_by_io_uring_is_taken_for_another_entry(c, reuses_the_entry=False):
         return f"{left} of 150 synced bytes are left: another mount's append overwrote the rest"
 
 
-@case(bug="L12", fails="sometimes")
+@case(bug="L12")
 def append_by_io_uring_whose_entry_is_used_again_is_taken_for_another(c):
     return append_by_io_uring_is_taken_for_another_entry(c, True)
 

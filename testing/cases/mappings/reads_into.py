@@ -159,9 +159,9 @@ def read_by_a_32_bit_call_into_a_mapping(c):
     })
 
 
-@case(bug="L14", fails="sometimes")
+@case(bug="L14")
 def read_by_io_uring_into_a_mapping(c):
-    """The mount cannot see where the buffer is."""
+    """The mount cannot see where the buffer is, so an error is honest."""
     size = 16 << 20
     put(c.a + "/source", b""), put(c.a + "/array", bytes(size + 1))
     source, pages = os.open(c.a + "/source", os.O_RDWR), mapped(c.a + "/array", size)

@@ -1,7 +1,7 @@
 """Stores into shared mappings, beside other mounts' writes."""
 import ctypes, errno, fcntl, glob, mmap, os, random, resource, select, signal, struct, threading, time
 from harness import background, case, child, error_of, get, libc, put
-from helpers.constants import IN_MEMORY, MS_SYNC, PAGE, SHORT_LEASE
+from helpers.constants import IN_MEMORY, LOOSE_MAPPINGS, MS_SYNC, PAGE, SHORT_LEASE
 from helpers.files import address_of, mapped, send
 from helpers.processes import pauser
 from helpers.shards import freeze_a_reader
@@ -133,7 +133,7 @@ def take_back_that_outlasts_a_write_lease(c):
         return "a mount that was slow to write its mapping back has lost stores, or undone a synced write"
 
 
-@case("--write-lease", "120s", bug="L1", kernel="6.1")
+@case("--write-lease", "120s", *LOOSE_MAPPINGS, bug="L1", kernel="6.1")
 def fetch_of_a_killed_caller_hides_a_dirty_page(c):
     """Before Linux 6.6, a write fills the page while the mount is still fetching it for nobody. A lease on the file's block makes that slow."""
     put(c.b + "/f", os.urandom(3 << 20))
@@ -302,7 +302,7 @@ def msync_of_a_part_of_a_file_that_has_grown(c):
             return f"after a {way}, msync of the first page returned 0, and a store into the second was lost with the mount"
 
 
-@case("--servers", "1", "--mounts", "3", bug="L32", kernel="6.1")
+@case("--servers", "1", "--mounts", "3", *LOOSE_MAPPINGS, bug="L32", kernel="6.1")
 def killed_write_takes_a_later_store_with_it(c):
     """The write has been made, and is waiting for a frozen mount to catch up."""
     for name in "abc":
@@ -348,7 +348,7 @@ def read_sees_its_own_mounts_store_beside_syncfs(c):
             return "a read missed a store that had ended on its own mount"
 
 
-@case(*IN_MEMORY, small="1G", bug="L3", kernel="6.1")
+@case(*IN_MEMORY, small="1G", *LOOSE_MAPPINGS, bug="L3", kernel="6.1")
 def a_write_overwrites_bytes_beyond_its_end(c):
     """Fails under Linux 6.1. A page of the buffer is reclaimed while the write waits for a read-ahead."""
     put(c.a + "/f", b"S" * 12288)

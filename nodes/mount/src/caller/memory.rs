@@ -6,12 +6,12 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::time::{Duration, Instant};
 
-use baton_fuse::{NodeId, page_size};
+use baton_fuse::{Errno, NodeId, page_size};
 use bytes::Bytes;
 
 use super::buffers::{Buffer, ReadCall};
 use super::processes::{numbers, read_about};
-use super::{SystemCall, is_dying, system_call};
+use super::{SystemCall, is_dying, stacks, system_call};
 use crate::threads::Pool;
 
 /// Each fails only if the page is dropped, or somebody else stores into those bytes, at that very time.
@@ -110,16 +110,22 @@ impl Reader {
         (ino, offset): (u64, u64),
         pieces: &[Bytes],
         mapped: Vec<u64>,
-    ) -> io::Result<()> {
+    ) -> Result<(), Errno> {
         let thread = self.thread;
-        let Some(call) = system_call(thread).await.and_then(ReadCall::of) else { return Ok(()) };
+        let is_of_a_ring = stacks::works_for_a_ring(thread).await;
+        let call = system_call(thread).await.and_then(ReadCall::of).filter(|_| !is_of_a_ring);
+        if call.is_none() && !is_of_a_ring {
+            // It reads into the kernel's memory, as `splice` does.
+            return Ok(());
+        }
         let pieces = pieces.to_vec();
-        let store = move || {
+        let store = move || -> io::Result<()> {
             let mut mappings = shared_mappings(thread)?;
             mappings.retain(|it| it.is_writable && mapped.contains(&it.ino));
             if mappings.is_empty() {
                 return Ok(());
             }
+            let call = call.ok_or(io::ErrorKind::Unsupported)?;
             let reads = call.reads_at((thread, self.memory()?), device, (ino, offset))?;
             // Nothing says which of them this is, and another thread may be using one that has ended.
             let is_in_doubt =
@@ -144,7 +150,10 @@ impl Reader {
             }
             Ok(())
         };
-        Pool::Callers.run(store).await?
+        match Pool::Callers.run(store).await.map_err(|_| Errno::IO)? {
+            Err(why) if why.kind() == io::ErrorKind::Unsupported => Err(Errno::OPNOTSUPP),
+            stored => stored.map_err(|_| Errno::IO),
+        }
     }
 
     fn memory(&self) -> io::Result<&File> {

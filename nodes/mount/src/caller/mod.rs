@@ -11,27 +11,24 @@ mod powers;
 pub mod processes;
 mod signals;
 pub mod stacks;
-mod submissions;
+mod writers;
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use baton_fuse::{Caller, Errno};
+use baton_fuse::Caller;
 use baton_protocol::Inode;
 use baton_protocol::acl::{self, SETGID, SETUID};
-use bytes::Bytes;
 
 pub use self::memory::{Reader, may_store_into, syncs_all_of};
 pub use self::powers::{Power, Powers, links_are_protected};
 pub use self::signals::{Listener, Signals, is_dying};
-pub use self::submissions::{Submitted, submitted};
+pub use self::writers::{Appending, WholeWrite, Writer};
 use crate::threads::Pool;
 
 /// A thread that has a processor is asleep before we have looked so often.
 const QUICK_TRIES: u32 = 8;
-/// For a look into a caller's memory.
-const MEMORY_PATIENCE: Duration = Duration::from_secs(10);
 
 /// The system call in which a thread is waiting for us, as a 64-bit program would make it.
 #[derive(Clone, Copy, PartialEq)]
@@ -203,112 +200,14 @@ pub async fn acts_as_owner(thread: u32) -> bool {
     })
 }
 
-/// What is known of the call to which a piece of a write belongs.
-pub enum WholeWrite {
-    /// All that it writes, which begins with the piece.
-    Bytes(Bytes),
-    /// It has too many bytes, or Linux will stop short of some.
-    InPieces,
-    Unknown,
-}
-
-/// All that the thread is writing, if its call begins with `piece` and has no more than `at_most`.
-///
-/// The caller's memory may be a mapping of the very page that the kernel has locked for this write,
-/// and then cannot be read until we answer. That gives `EINTR`, since nothing has been written.
-pub async fn whole_write(
-    thread: u32,
-    (offset, piece): (u64, &Bytes),
-    at_most: u64,
-) -> Result<WholeWrite, Errno> {
-    let Some(call) = system_call(thread).await else { return Ok(WholeWrite::Unknown) };
-    let is_plain = matches!(call.number, libc::SYS_write | libc::SYS_pwrite64);
-    if is_plain && call.arguments[2] == piece.len() as u64 {
-        return Ok(WholeWrite::Bytes(piece.clone()));
-    }
-    let piece = piece.clone();
-    let read = Pool::Callers.run(move || bytes_of_write(thread, call, (offset, piece), at_most));
-    let whole = tokio::time::timeout(MEMORY_PATIENCE, read).await.map_err(|_| Errno::INTR)?;
-    Ok(whole.ok().flatten().unwrap_or(WholeWrite::Unknown))
-}
-
-fn bytes_of_write(
-    thread: u32,
-    call: SystemCall,
-    (offset, piece): (u64, Bytes),
-    at_most: u64,
-) -> Option<WholeWrite> {
-    let memory = File::open(format!("/proc/{thread}/mem")).ok()?;
-    let [_, address, count, ..] = call.arguments;
-    let buffers = match call.number {
-        libc::SYS_write | libc::SYS_pwrite64 => vec![[address, count]],
-        libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => {
-            vector_at(&memory, (address, count), call.word)?
-        }
-        _ => return None,
-    };
-    let len = buffers.iter().try_fold(0u64, |sum, [_, len]| sum.checked_add(*len))?;
-    if len > at_most {
-        return Some(WholeWrite::InPieces);
-    } else if len == piece.len() as u64 {
-        return Some(WholeWrite::Bytes(piece));
-    } else if offset.saturating_add(len) > file_size_limit(thread)?
-        || !memory::can_read(thread, &buffers)
-    {
-        return Some(WholeWrite::InPieces);
-    }
-    let read = |&[address, len]: &[u64; 2]| bytes_at(&memory, address, len);
-    let data = buffers.iter().map(read).collect::<Option<Vec<_>>>()?.concat();
-    data.starts_with(&piece).then(|| WholeWrite::Bytes(data.into()))
-}
-
-/// Linux ends the thread's writes there.
-fn file_size_limit(thread: u32) -> Option<u64> {
-    let limits = processes::read_about(thread, "limits")?;
-    let line = limits.lines().find_map(|line| line.strip_prefix("Max file size"))?;
-    match line.split_whitespace().next()? {
-        "unlimited" => Some(u64::MAX),
-        limit => limit.parse().ok(),
-    }
-}
-
 fn bytes_at(memory: &File, address: u64, len: u64) -> Option<Vec<u8>> {
     let mut bytes = vec![0; len as usize];
     memory.read_exact_at(&mut bytes, address).ok().map(|()| bytes)
 }
 
-/// The address and the length of each buffer.
-fn vector_at(memory: &File, (address, count): (u64, u64), word: usize) -> Option<Vec<[u64; 2]>> {
-    let count = Some(count).filter(|it| *it <= libc::UIO_MAXIOV as u64)?;
-    Some(
-        words_in(&bytes_at(memory, address, 2 * count * word as u64)?, word).as_chunks().0.to_vec(),
-    )
-}
-
 fn words_in(bytes: &[u8], word: usize) -> Vec<u64> {
     let value = |bytes: &[u8]| bytes.iter().rfold(0, |value, byte| value << 8 | u64::from(*byte));
     bytes.chunks(word).map(value).collect()
-}
-
-/// What a write's own flags say, which override its descriptor's `O_APPEND`.
-pub enum Appending {
-    AsOpened,
-    Overridden(bool),
-    /// We cannot see the caller, or the flags are in memory that the kernel has consumed.
-    Unknown,
-}
-
-pub async fn appends(thread: u32) -> Appending {
-    const RWF_NOAPPEND: i32 = 0x20;
-    let Some(call) = system_call(thread).await else { return Appending::Unknown };
-    let flags = call.arguments[5] as i32;
-    match call.number {
-        libc::SYS_io_uring_enter | libc::SYS_io_submit => Appending::Unknown,
-        libc::SYS_pwritev2 if flags & (libc::RWF_APPEND | RWF_NOAPPEND) != 0 => {
-            Appending::Overridden(flags & libc::RWF_APPEND != 0)
-        }
-        _ => Appending::AsOpened,
-    }
 }
 
 /// What decides whether the caller may open a file, and whether a change costs it setuid and setgid.

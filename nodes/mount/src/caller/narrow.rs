@@ -24,7 +24,7 @@ pub fn widened(thread: u32, call: SystemCall, [stack, code]: [u64; 2]) -> Option
 }
 
 /// Linux gives each program pairs of a small number and a value, and the first value is never zero.
-pub fn has_narrow_words(thread: u32) -> Option<bool> {
+fn has_narrow_words(thread: u32) -> Option<bool> {
     let pairs = fs::read(format!("/proc/{thread}/auxv")).ok()?;
     Some(u64::from_le_bytes(*pairs.first_chunk()?) >> 32 != 0)
 }

@@ -41,14 +41,29 @@ fn position_in(stack: &str) -> Position {
     }
 }
 
-/// For a thread that shows no system call. It must be waiting for our answer, so that it is sure to fall asleep.
-pub(super) async fn renames(thread: u32) -> bool {
+/// The thread must be waiting for our answer, so that it is sure to fall asleep. `None` if it has gone.
+async fn stack_of_waiter(thread: u32) -> Option<String> {
     loop {
+        // This returns once it is asleep. A signal can wake it for a moment.
+        super::system_call(thread).await;
         match stack_of_sleeper(thread) {
-            Err(Position::Running) => tokio::time::sleep(Duration::from_millis(1)).await,
-            stack => return stack.is_ok_and(|it| it.contains("rename")),
+            Err(Position::Running) => tokio::task::yield_now().await,
+            stack => return stack.ok(),
         }
     }
+}
+
+/// For a thread that shows no system call.
+pub(super) async fn renames(thread: u32) -> bool {
+    stack_of_waiter(thread).await.is_some_and(|it| it.contains("rename"))
+}
+
+/// Whether the thread's read or write is a ring's. Its system call does not show that, since it also
+/// makes those on its way back from any other.
+pub async fn works_for_a_ring(thread: u32) -> bool {
+    // The exception is libaio's.
+    let is_of_a_ring = |frame: &str| frame.contains(" io_") && !frame.contains(" io_submit_one");
+    stack_of_waiter(thread).await.is_none_or(|stack| stack.lines().any(is_of_a_ring))
 }
 
 /// Whether a program has asked for the change that the thread is waiting for. The kernel's own truncate,

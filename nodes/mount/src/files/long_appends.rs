@@ -50,7 +50,7 @@ impl LongAppends {
         let mut told = (let_go.receiver_count() < WAITS_MAX).then(|| let_go.subscribe())?;
         Some(async move {
             tokio::select! {
-                () = caches.expire_names(node, Vec::new()) => {}
+                () = Driver::pass_lock(&*caches, node) => {}
                 _ = told.changed() => {}
             }
         })

@@ -4,6 +4,8 @@
 //! |---|---|
 //! | `reads` | the kernel's fetches of pages, and the size at which its reads end |
 //! | `writes`, `truncate` | the calls that change a file's bytes or its size |
+//! | `placing` | whether a write lands at its offset or at the end, and that an append stays whole |
+//! | `bypass` | which handles bypass the page cache |
 //! | `cover` | the files whose writers on other mounts may overlook this one |
 //! | `deadlines` | the times at which another process drops pages, if this one stands still |
 //! | `twins` | the other nodes of a file that was open through an expiry |
@@ -15,6 +17,7 @@
 //! | `mappings` | the originals of pages, and the order of writes and write-backs |
 //! | `revocations` | the drops of pages that may have been stored into |
 
+mod bypass;
 mod cover;
 mod deadlines;
 mod erasures;
@@ -22,6 +25,7 @@ mod kept;
 mod long_appends;
 mod mappings;
 mod open_file;
+mod placing;
 mod publish;
 mod reads;
 mod revocations;
@@ -34,7 +38,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_client::{Client, File, Generation};
-use baton_fuse::{ALL_PAGES, Caller, HandleId, NodeId, Opened, Operation, Session, WriteSource};
+use baton_fuse::{
+    ALL_PAGES, Abilities, Caller, HandleId, NodeId, Opened, Operation, Session, WriteSource,
+};
 use baton_kernel_cache::duties::Driver;
 use baton_kernel_cache::{Ledger, Pages, Recall};
 use baton_net::clock::tick as now;
@@ -72,10 +78,7 @@ pub struct Files {
     read_lease: Duration,
     /// `close` waits as `fsync` does.
     sync_close: bool,
-    /// The kernel can map a handle that bypasses the page cache.
-    maps_direct_files: bool,
-    /// No handle that can write may be mapped shared.
-    refuses_stores: bool,
+    abilities: Abilities,
 }
 
 impl Files {
@@ -88,7 +91,6 @@ impl Files {
         mapped_bytes: u64,
         Leases { read: read_lease, write: write_lease }: Leases,
     ) -> Files {
-        let abilities = session.abilities();
         Files {
             deadlines: session.start_deputy().map(|it| Deadlines::new(it, &caches, read_lease)),
             mappings: Mappings::new(caches.clone(), mapped_bytes),
@@ -101,8 +103,7 @@ impl Files {
             kept_elsewhere: KeptElsewhere::default(),
             read_lease,
             sync_close,
-            maps_direct_files: abilities.maps_direct_files,
-            refuses_stores: abilities.refuses_stores,
+            abilities: session.abilities(),
         }
     }
 
@@ -159,25 +160,11 @@ impl Files {
         self.handles.any_of(node, test)
     }
 
-    /// Writers bypass the page cache. It would show their bytes before we have taken them, keep
-    /// pages locked while we wait for other mounts, and cut an append in two at a page boundary.
-    /// So do readers of a file that keeps changing, since its pages would only be dropped again.
-    /// And so do readers beside a writer that could map it, whose fetches would need the right to buffer.
-    /// Without an inode probe everybody does, since we could not tell the kernel of a truncate.
-    /// Before Linux 6.6 that rules out shared mappings, which most readable files must allow.
-    /// A mount that refuses stores uses just that, on any kernel.
     pub fn opened(&self, file: File, node: NodeId, flags: i32) -> OpenFile {
         let mut open = OpenFile::new(file, node, flags);
-        open.is_direct = if self.maps_direct_files {
-            open.is_writable()
-                || self.may_be_stored_into(node)
-                || self.caches.inode_probe().is_none()
-                || self.caches.ledger().is_contended(node, now())
-        } else {
-            !open.uses_pages()
-                || open.is_writable() && (flags & libc::O_APPEND != 0 || self.refuses_stores)
-        };
-        let may_be_stored_into = open.may_be_stored_into() && !self.refuses_stores;
+        open.is_direct = self.bypasses_pages(&open);
+        let refuses_stores = open.is_direct && !self.abilities.maps_direct_files;
+        let may_be_stored_into = open.may_be_stored_into() && !refuses_stores;
         open.mappable = may_be_stored_into.then(|| self.mappings.open(node));
         open
     }

@@ -21,7 +21,8 @@ pub struct OpenFile {
     pub is_direct: bool,
     /// Set until the kernel is known to have taken in the answer that created this handle.
     pub(super) creation: Mutex<Option<Creation>>,
-    flags: i32,
+    /// Those with which it was opened.
+    pub(super) flags: i32,
     appended: Mutex<Option<Appended>>,
     /// The thread and the end of the last piece, unless it is known to have ended an append.
     last_piece: Mutex<Option<((u32, u64), Made)>>,

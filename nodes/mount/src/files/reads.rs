@@ -125,7 +125,7 @@ impl Files {
     /// has gone. Two mounts that write a file from each other's mappings would each lock the other's
     /// page by such a fault, until their own pages had been taken back, and so again and again.
     async fn may_hold_up_a_write(&self, open: &OpenFile, caller: Caller) -> bool {
-        !self.maps_direct_files
+        !self.abilities.maps_direct_files
             && self.borrows_pages(open.node)
             && (!open.file.is_sole_writer() || open.file.is_taking_pages_back())
             // A thread need not sleep for its readahead.
@@ -180,16 +180,17 @@ impl Files {
     ///
     /// The kernel has pinned the caller's buffer. If that is a mapping of one of our files, its pages
     /// may be dropped before they are filled. So we store the bytes there too, as the caller could.
+    /// Nothing says where the buffer of io_uring is, so its read fails if there is any such mapping.
     pub async fn read(
         &self,
         open: &OpenFile,
-        offset: u64,
-        len: usize,
-        caller: Caller,
+        (offset, len): (u64, usize),
+        (caller, flags): (Caller, i32),
     ) -> Result<Vec<Bytes>> {
+        self.refuse_if_position_is_lost(open, caller.thread, flags).await?;
         let mapped = Vec::from_iter(self.mappings.ever_mapped().iter().map(|it| it.ino().0));
         let reader = (!mapped.is_empty()).then(|| Reader::of(caller.thread));
-        if open.is_direct && !self.maps_direct_files {
+        if open.is_direct && !self.abilities.maps_direct_files {
             self.follow_stores(open.node).await;
         }
         let pieces = open.file.read_pieces(offset, len).await?;
@@ -197,7 +198,7 @@ impl Files {
         if let Some(reader) = reader {
             let place = (open.node.ino().0, offset);
             let stored = reader.store_what_is_read(self.caches.device(), place, &pieces, mapped);
-            stored.await.map_err(|_| Errno::IO)?;
+            stored.await?;
         }
         Ok(pieces)
     }

@@ -459,14 +459,14 @@ impl FileSystem {
                 locks.note_opener(&mut open, caller).await;
                 Ok(Answer::File(open))
             }
-            Read { handle, offset, size, fills_pages } => {
+            Read { handle, offset, size, fills_pages, flags } => {
                 let open = files.get(handle)?;
                 Ok(Answer::Pieces(match fills_pages {
                     true => {
                         locks.look_for_mappings(&open).await?;
                         files.fetch(&open, offset, size as usize, caller).await?
                     }
-                    false => files.read(&open, offset, size as usize, caller).await?,
+                    false => files.read(&open, (offset, size as usize), (caller, flags)).await?,
                 }))
             }
             Write { handle, offset, data, source: WriteSource::Mapping, .. } => {

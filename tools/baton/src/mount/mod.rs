@@ -127,14 +127,20 @@ pub struct Args {
     /// Run no programs from the mount
     #[arg(long)]
     noexec: bool,
-    // Lets programs that map files for writing, such as SQLite in WAL mode, run without a loop
-    // device; nothing was measured. It is off because `syncfs` then succeeds without saving their
-    // stores. Turn it on only for such a mount, if its programs use `msync` or `fsync`. See
-    // journal/bugs/L13-syncfs-without-a-loop-device.md.
-    /// Without a loop device, still let files be mapped for writing. Only msync and fsync then save
-    /// their stores: sync and syncfs succeed without them
+    // Lets programs that map files for writing, such as SQLite in WAL mode, run before Linux 6.6. It is
+    // off because such a mapping can show old bytes during a `write`, and before 6.2 the kernel can lose
+    // a store. Turn it on only for those programs. See journal/bugs/K11-writes-through-the-page-cache.md.
+    /// Before Linux 6.6, still let files be mapped for writing. A mapping can then show old bytes
+    /// during a write, and before 6.2 Linux itself can lose a store
     #[arg(long)]
     loose_mappings: bool,
+    // Lets io_uring work where it would get EOPNOTSUPP, because the mount could not try it. It is off
+    // because it slows large and shared writes, and a mount that can try chooses by itself. Turn it on
+    // if the mount's log says so, and its programs use io_uring. See journal/ring-positions.md.
+    /// Send all writes but appends through the page cache, as io_uring needs on some kernels since 6.13.
+    /// Only a mount that may not use io_uring itself has to be told
+    #[arg(long)]
+    ring_pages: bool,
     /// Return once the mount works, and serve it in the background
     #[arg(long)]
     background: bool,
@@ -282,7 +288,7 @@ impl Args {
         [self.read_only, self.suid, self.dev, self.noexec, self.direct, self.keyless]
             .hash(&mut digest);
         [self.sync_close, self.buffer_names, self.dirsync].hash(&mut digest);
-        (self.loose_mappings, &self.name, &self.file_handles).hash(&mut digest);
+        (self.loose_mappings, self.ring_pages, &self.name, &self.file_handles).hash(&mut digest);
         (&self.cache_dir, self.cache_size.as_u64(), self.memory_cache.as_u64()).hash(&mut digest);
         format!("{:016x}", digest.finish())
     }
@@ -311,6 +317,7 @@ impl Args {
                 dev: self.dev,
                 no_exec: self.noexec,
                 loose_mappings: self.loose_mappings,
+                ring_pages: self.ring_pages,
                 ..Default::default()
             },
             client: baton_client::Options {

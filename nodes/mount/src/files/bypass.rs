@@ -1,0 +1,62 @@
+//! Which handles bypass the page cache.
+//!
+//! Writers should. The page cache shows their bytes before we have taken them, keeps a page locked while
+//! we wait for other mounts, and cuts an append in two at a page boundary. But on some kernels io_uring
+//! [loses its position](LostPositions) in such a handle, and nothing says at an `open` whether a ring
+//! will ever use it. `journal/ring-positions.md` weighs the two.
+
+use baton_fuse::{Errno, LostPositions};
+use baton_net::clock::tick as now;
+
+use super::{Files, OpenFile};
+use crate::caller::stacks;
+use crate::convert::Result;
+
+impl Files {
+    pub(super) fn bypasses_pages(&self, open: &OpenFile) -> bool {
+        let abilities = &self.abilities;
+        let must_refuse_stores = abilities.refuses_stores && open.may_be_stored_into();
+        let is_kept_for_rings = match abilities.lost_positions {
+            LostPositions::Never => false,
+            // Its reads and writes pass the page cache by all the same.
+            _ if open.flags & libc::O_DIRECT != 0 => true,
+            LostPositions::Always => !must_refuse_stores,
+            LostPositions::WithODirect | LostPositions::Unknown => false,
+        };
+        if open.appends() {
+            // An append needs no position.
+            true
+        } else if is_kept_for_rings {
+            false
+        } else if abilities.maps_direct_files {
+            // The pages of a file that keeps changing would only be dropped again, and the fetches
+            // beside a writer that could map it would need the right to buffer.
+            open.is_writable()
+                || self.may_be_stored_into(open.node)
+                || self.caches.ledger().is_contended(open.node, now())
+        } else {
+            // Linux refuses every shared mapping of such a handle.
+            !open.uses_pages() || must_refuse_stores
+        }
+    }
+
+    /// Fails a read or write by io_uring after which Linux would leave the position where it was.
+    /// Nothing says whether the call has an offset of its own. `flags` are the descriptor's now.
+    pub(super) async fn refuse_if_position_is_lost(
+        &self,
+        open: &OpenFile,
+        thread: u32,
+        flags: i32,
+    ) -> Result<()> {
+        let may_be_lost = match self.abilities.lost_positions {
+            LostPositions::Never => false,
+            LostPositions::WithODirect => flags & libc::O_DIRECT != 0,
+            LostPositions::Always | LostPositions::Unknown => true,
+        };
+        if open.is_direct && may_be_lost && stacks::works_for_a_ring(thread).await {
+            // After this error libuv makes the call by a thread of its own.
+            return Err(Errno::OPNOTSUPP.into());
+        }
+        Ok(())
+    }
+}
