@@ -56,6 +56,9 @@ impl State {
         for undo in undos {
             let own = &mut state.own;
             match undo {
+                // The head is deleted whatever becomes of the log, and no other evidence of that is left.
+                Undo::Put(home, key @ Key::Child(_), _)
+                    if own.dirty.get(*home, *key).is_some_and(|it| it.value.is_none()) => {}
                 Undo::Put(home, key, None) => own.dirty.take_back(*home, *key),
                 Undo::Put(home, key, Some(Entry { lsn, value })) => {
                     own.dirty.put(*home, *key, value.clone(), *lsn, ServiceTime::START);
