@@ -241,11 +241,22 @@ impl Handler<'_> {
             Ok(Outcome::Done)
         } else if !dir.is_subtree() {
             Err(Error::Invalid.into())
+        } else if self.is_reaped(dir)? {
+            // It would be offered straight back to its birthplace.
+            Err(Error::Stale.into())
         } else if self.cx.now() - asked > self.cx.timing().operator_move_wait() {
             Err(Error::MoveRefused.into())
         } else {
             self.exporter.offer(self.cx, self.cache, self.routing, dir, to);
             Err(Wait::Move.into())
+        }
+    }
+
+    /// A damaged directory is taken to be alive.
+    fn is_reaped(&self, dir: Id) -> Result<bool, Wait> {
+        match self.draft().is_partly_reaped(dir) {
+            Err(Halt::Wait(wait)) => Err(wait),
+            known => Ok(known == Ok(true)),
         }
     }
 

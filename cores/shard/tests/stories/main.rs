@@ -10,6 +10,7 @@ mod handoff;
 mod hostile;
 mod leases;
 mod mappings;
+mod removals;
 mod rights;
 mod stage;
 mod stalls;

@@ -101,12 +101,12 @@ fn a_client_over_its_allowance_soon_stores_its_many_files() {
 
 #[test]
 fn the_move_of_a_directory_that_goes_straight_back_ends() {
-    show_by_seed("H119", "never finished", 10_034_209, workload::run_through_gateways);
+    simulate(10_034_209, false, workload::run_through_gateways()).result.unwrap();
 }
 
 #[test]
 fn a_removed_directory_is_not_taken_for_a_damaged_one() {
-    show_by_seed("W123", "damaged: it is missing", 10_035_748, || workload::run(false));
+    simulate(10_035_748, false, workload::run(false)).result.unwrap();
 }
 
 #[test]
