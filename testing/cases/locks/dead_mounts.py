@@ -29,7 +29,9 @@ def lock_of_the_last_mount(c, lock, replace):
     if loser.tries(overwrites) != "EIO" or get(c.b + "/job") != b"B":
         return "a process had lost its lock with its mount, and through the next mount overwrote what the next holder had synced"
     reader.does(overwrites)
-    loser.does(f"new = os.open(path, os.O_RDWR); fcntl.{lock}(new, fcntl.LOCK_EX); {overwrites}; os.close(new)")
+    if loser.tries("os.open(path, os.O_RDWR)") != "EIO":
+        return "a process had lost its lock with its mount, and the next mount gave it a descriptor that it could map for writing"
+    loser.does(f"new = os.open(path, os.O_WRONLY); fcntl.{lock}(new, fcntl.LOCK_EX); {overwrites}; os.close(new)")
     loser.does(f"error_of(os.close, old); {overwrites}")
 
 
@@ -76,6 +78,22 @@ def holder_of_a_lost_lock_goes_through_a_mount_at_another_path(c):
     lose_a_lock(c).tries(f"put({c.dir + '/mnt/2/job'!r}, b'A')")
     if get(c.b + "/job") != b"B":
         return "a process had lost its lock on one mount, and through another overwrote what the next holder had synced"
+
+
+@case("--servers", "1", bug="L48")
+def lock_is_granted_though_the_next_mount_could_not_hear_of_it(c):
+    put(c.a + "/queue", b"")
+    assert run("mount", "-t", "tmpfs", "-o", "mode=755,size=64k", "none", "/run") == 0
+    run("dd", "if=/dev/zero", "of=/run/filler")
+    ours, theirs = (os.open(it + "/queue", os.O_RDWR) for it in (c.a, c.b))
+    if (error := error_of(fcntl.flock, ours, fcntl.LOCK_EX)) != "ENOLCK":
+        return f"with no room in /run, a lock gave {error}"
+    os.unlink("/run/filler")
+    if error_of(fcntl.flock, theirs, fcntl.LOCK_EX | fcntl.LOCK_NB):
+        return "a lock that had been refused kept another mount out"
+    os.close(theirs)
+    if error := error_of(fcntl.flock, ours, fcntl.LOCK_EX):
+        return f"with room in /run again, a lock gave {error}"
 
 
 @case("--servers", "1", bug="W43", fails="always")

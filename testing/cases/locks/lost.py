@@ -1,7 +1,7 @@
 """Processes that have lost a lock, and the changes that they still have under way."""
 import fcntl, mmap, os, signal, struct, subprocess, time
 from harness import background, case, child, error_of, get, libc, put, run
-from helpers.constants import SHORT_LEASE
+from helpers.constants import LOOSE_MAPPINGS, SHORT_LEASE
 from helpers.locks import LONG_LEASES, Worker, changes_behind_a_reader, lock_files, lose_a_lock
 from helpers.processes import wait_until
 from helpers.shards import directory, extra_mount
@@ -69,10 +69,9 @@ def holder_of_a_lost_lock_maps_the_locked_file_anew(c):
             page.flush()
 
     def job(locks_anew):
-        fd = os.open(c.a + "/queue", os.O_RDWR)
         if locks_anew:
-            fcntl.flock(fd, fcntl.LOCK_EX)
-        store(fd)
+            fcntl.flock(os.open(c.a + "/queue", os.O_RDONLY), fcntl.LOCK_EX)
+        store(os.open(c.a + "/queue", os.O_RDWR))
 
     put(c.a + "/queue", b"0" * 8192)
     fcntl.flock(os.open(c.a + "/queue", os.O_RDWR), fcntl.LOCK_EX)
@@ -82,32 +81,6 @@ def holder_of_a_lost_lock_maps_the_locked_file_anew(c):
         return "a process that had lost its lock mapped the locked file anew, and its store overwrote what another had synced"
     if os.waitpid(child(job, True), 0)[1] != 0 or get(c.b + "/queue")[:2] != b"AB":
         return "a process that had locked a file anew could not store into it"
-
-
-@case("--write-lease", "6s", bug="L9")
-def holder_of_a_lost_lock_stores_into_a_page_that_another_has_fetched(c):
-    def job():
-        with mmap.mmap(os.open(c.a + "/queue", os.O_RDWR), 8192) as page:
-            os.write(go, b"x"), os.read(has_fetched, 1)
-            page[0] = ord("A")
-            page.flush()
-
-    def fetch():
-        os.read(wait, 1)
-        assert mmap.mmap(os.open(c.a + "/queue", os.O_RDONLY), 8192, mmap.MAP_PRIVATE, mmap.PROT_READ)[0] == ord("B")
-        os.write(fetched, b"x")
-
-    put(c.a + "/queue", b"0" * 8192)
-    (wait, go), (has_fetched, fetched) = os.pipe(), os.pipe()
-    child(fetch), os.close(fetched)
-    time.sleep(0.1)  # The mount dates a process by ticks, and the reader must be older than our lock.
-    fcntl.flock(os.open(c.a + "/queue", os.O_RDWR), fcntl.LOCK_EX)
-    c.expire(lambda: put(c.b + "/queue", b"B" * 8192))
-    status = os.waitpid(child(job), 0)[1]
-    if get(c.b + "/queue") != b"B" * 8192:
-        return "a process that had lost its lock stored into a page that another had fetched, and overwrote what was synced"
-    if status == 0 or get(c.a + "/queue") != b"B" * 8192:
-        return "the store of a process that had lost its lock was refused, and it was not told or others saw it"
 
 
 def loser_and_successor(c):
@@ -122,45 +95,33 @@ def loser_and_successor(c):
 
 @case("--write-lease", "6s", bug="L9")
 def holder_of_a_lost_lock_stores_beside_its_successors_mapping(c):
+    """Neither it nor its child gets a descriptor that can be mapped for writing, until it has closed the file."""
     loser, successor = loser_and_successor(c)
-    maps = "fd = os.open(path, os.O_RDWR); page = mmap.mmap(fd, 8192)"
-    # To wait for the lock, it opens the file again. That costs the holder nothing.
-    loser.does("os.open(path, os.O_RDWR)")
-    if (error := successor.tries(maps + "; page[1] = ord('S'); page.flush()")) != "None":
-        return f"a process that had lost its lock opened the file again, and the new holder's store gave {error}"
-    for order, workers in [("first", (loser, successor)), ("last", (successor, loser))]:
-        for worker in workers:
-            worker.does(maps)
-        successor.does("page[0]")
-        outcome = loser.tries("page[0] = ord('A'); page.flush()")
-        if get(c.b + "/queue")[:3] != b"BSB" or outcome == "None":
-            return f"a process that had lost its lock mapped the file {order}, and its store into a page that the new holder had fetched stood"
-        for worker in workers:
-            worker.tries("page.close()"), worker.tries("os.close(fd)")
+    successor.does("page = mmap.mmap(fd, 8192); page[0]")
+    for flags in ("os.O_RDWR", "os.O_RDWR | os.O_CREAT", "os.O_RDWR | os.O_APPEND"):
+        for path in ("path", "f'/proc/self/fd/{old}'"):
+            if (error := loser.tries(f"os.open({path}, {flags})")) != "EIO":
+                return f"a process that had lost its lock opened {path} with {flags}, and got {error}"
+    loser.does("os.waitpid(child(lambda: (page := mmap.mmap(os.open(path, os.O_RDWR), 8192), page.write(b'A'), page.flush())), 0)")
+    if (error := successor.tries("page[1] = ord('S'); page.flush()")) != "None":
+        return f"a process that had lost its lock tried to open the file again, and the new holder's store gave {error}"
+    if get(c.b + "/queue")[:3] != b"BSB":
+        return "the child of a process that had lost its lock stored into a page that the new holder had fetched"
+    loser.tries("old_page.close()"), loser.tries("os.close(old)")
+    if (error := loser.tries("os.open(path, os.O_RDWR)")) != "None":
+        return f"a process had closed the file whose lock it had lost, and got {error} when it opened it again"
 
 
-@case("--write-lease", "6s", bug="L9", kernel="6.1")
+@case("--write-lease", "6s", *LOOSE_MAPPINGS, bug="L9", kernel="6.1")
 def holder_of_a_lost_lock_writes_into_a_page_with_stores(c):
     """Before Linux 6.6 its bytes are in the page by the time that the mount refuses them."""
     loser, successor = loser_and_successor(c)
-    loser.does("fd = os.open(path, os.O_RDWR)")
+    loser.does("fd = os.open(path, os.O_WRONLY)")
     successor.does("page = mmap.mmap(fd, 8192); page[0] = ord('S')")
     assert loser.tries("os.pwrite(fd, b'A', 1)") == "EIO"
     successor.does("page.flush()")
     if (start := get(c.b + "/queue")[:3]) != b"SBB":
         return f"a process that had lost its lock was refused a write, and the file begins with {start} and not b'SBB'"
-
-
-@case("--write-lease", "6s", bug="L9", fails="always")
-def child_of_the_holder_of_a_lost_lock_stores_into_a_mapping_that_only_it_has(c):
-    loser, successor = loser_and_successor(c)
-    loser.does("fd = os.open(path, os.O_RDWR)")
-    loser.does("job = child(lambda: (page := mmap.mmap(fd, 8192), os.kill(os.getpid(), signal.SIGSTOP), page.write(b'A'), page.flush()))")
-    loser.does("os.waitpid(job, os.WUNTRACED)")
-    successor.does("page = mmap.mmap(fd, 8192); page[0]")
-    loser.does("os.kill(job, signal.SIGCONT); os.waitpid(job, 0)")
-    if get(c.b + "/queue") != b"B" * 8192:
-        return "the child of a process that had lost its lock mapped the file, and its store into a page that the new holder had fetched stood"
 
 
 @case("--write-lease", "6s", bug="L9")
@@ -180,7 +141,7 @@ def lost_lock_of_a_description_outlives_its_taker(c):
 def lock_of_other_bytes_stands_in_for_a_lost_one(c):
     """As in a program whose threads each lock one byte of a file for their job."""
     def lock(byte):
-        fcntl.fcntl(os.open(c.a + "/locks", os.O_RDWR), fcntl.F_OFD_SETLKW, struct.pack("hhqqi4x", fcntl.F_WRLCK, 0, byte, 1, 0))
+        fcntl.fcntl(os.open(c.a + "/locks", os.O_WRONLY), fcntl.F_OFD_SETLKW, struct.pack("hhqqi4x", fcntl.F_WRLCK, 0, byte, 1, 0))
 
     put(c.a + "/locks", b""), put(c.a + "/job-0", b"0")
     lock(0)

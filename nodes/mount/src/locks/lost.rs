@@ -6,6 +6,7 @@
 //! for the children that it has started since it took the lock. It also goes for the locks of the last
 //! mount in this place, which were lost when that ended.
 
+use std::io;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
@@ -44,9 +45,8 @@ struct Held {
     /// The owner, and the handle through which it last locked. `None` if that was on an earlier mount.
     taken_by: Option<(u64, HandleId)>,
     slot: Option<Slot>,
-    /// Of whoever last took a lock. The process is zero if we cannot see it.
+    /// Of whoever last took a lock.
     process: u32,
-    user: u32,
     /// When it took its first lock.
     since: Moment,
 }
@@ -132,20 +132,21 @@ impl Holders {
         }
     }
 
-    /// The lock was asked for in `generation`, and has been granted.
+    /// The lock was asked for in `generation`, and has been granted. Fails if it is the owner's first on the
+    /// file, and the next mount could not be told of it.
     pub(super) fn locked(
         &self,
         (id, node, handle): (Id, NodeId, HandleId),
-        (caller, lock, is_private): (Caller, Lock, bool),
+        (lock, is_private): (Lock, bool),
         generation: Generation,
-    ) {
+    ) -> io::Result<()> {
         let (state, now) = (&mut *self.state.lock(), Moment::now());
         if state.held.is_empty() && state.lost.is_empty() {
             state.since = now;
         }
         let files = if generation == state.generation { &mut state.held } else { &mut state.lost };
-        let (all, kind) = (files.entry(id.serial()).or_default(), lock.kind);
-        let before = all.extract_if(.., |it| it.is_of(lock)).next();
+        let (before, kind) = (files.get(&id.serial()), lock.kind);
+        let before = before.and_then(|all| all.iter().find(|it| it.is_of(lock)));
         let (since, slot) = before.as_ref().map_or((now, None), |it| (it.since, it.slot));
         let mut ranges = before.map_or(Vec::new(), |it| without(&it.ranges, lock));
         let span = |(first, last): (u64, u64), it: &RangeInclusive<u64>| {
@@ -153,22 +154,14 @@ impl Holders {
         };
         let (first, last) = ranges.iter().fold((lock.first, lock.last), span);
         ranges.push(lock.first..=lock.last);
-        let (process, user) = (if caller.thread == 0 { 0 } else { lock.pid }, caller.uid);
-        let entry = Entry { node, kind, is_private, bytes: first..=last, process, user, since };
-        let slot = state.register.as_mut().map(|it| it.enter(slot, &entry));
+        let process = lock.pid;
+        let entry = Entry { node, kind, is_private, bytes: first..=last, process, since };
+        let slot = state.register.as_mut().map(|it| it.enter(slot, &entry)).transpose()?;
         let (device, taken_by) = (self.device, Some((lock.owner, handle)));
-        all.push(Held {
-            kind,
-            is_private,
-            ranges,
-            device,
-            node,
-            taken_by,
-            slot,
-            process,
-            user,
-            since,
-        });
+        let all = files.entry(id.serial()).or_default();
+        all.retain(|it| !it.is_of(lock));
+        all.push(Held { kind, is_private, ranges, device, node, taken_by, slot, process, since });
+        Ok(())
     }
 
     /// The owner no longer counts on these bytes.
@@ -216,10 +209,8 @@ impl Holders {
     fn relied_on(&self, caller: Caller, of: Of) -> Option<NodeId> {
         let lineage = processes::lineage(caller.thread);
         if lineage.is_empty() {
-            let state = self.state.lock();
-            let mut lost = state.all_lost(of).filter(|it| it.taken_by.is_some());
-            let relies = |it: &&Held| it.user == caller.uid && state.successors(it).is_empty();
-            return lost.find(relies).map(|it| it.node);
+            // Nothing shows that it does not.
+            return self.state.lock().all_lost(of).next().map(|it| it.node);
         }
         let (since, mut takers) = (self.state.lock().since, Takers::default());
         for (at, process) in lineage.iter().enumerate() {
@@ -270,20 +261,10 @@ impl State {
     fn take_over_from_ended_mounts(&mut self) {
         for left in self.earlier.extract_if(.., |it| it.has_ended()) {
             for entry in left.entries().to_vec() {
-                let Entry { node, kind, is_private, bytes, process, user, since } = entry;
+                let Entry { node, kind, is_private, bytes, process, since } = entry;
                 let (ranges, device, taken_by, slot) = (vec![bytes], Some(left.device), None, None);
-                let held = Held {
-                    kind,
-                    is_private,
-                    ranges,
-                    device,
-                    node,
-                    taken_by,
-                    slot,
-                    process,
-                    user,
-                    since,
-                };
+                let held =
+                    Held { kind, is_private, ranges, device, node, taken_by, slot, process, since };
                 self.lost.entry(node.ino().0).or_default().push(held);
                 self.since = self.since.min(since);
             }
@@ -336,15 +317,13 @@ impl Locks {
     pub async fn guard(&self, id: Id, caller: Caller, operation: &Operation) -> Result<()> {
         use Operation::*;
         let of = match operation {
-            // To lock a file anew, one must be able to open it.
+            // A store into its mapping would have no caller, and look like one of the lock's next holder.
+            Open { flags } if flags & libc::O_ACCMODE == libc::O_RDWR => Of::All,
+            // This cannot be mapped. A shell locks a file anew through such a descriptor.
             Open { flags } if access(*flags) == Access::Write => Of::AllBut(id),
             // Of any other file, such a process cannot have opened a descriptor that works.
             Write { source: WriteSource::Mapping, .. } => return Ok(()),
             Write { .. } | Fallocate { .. } => Of::Only(id),
-            // A store has no caller, but the fetch of its page has.
-            Read { handle, fills_pages: true, .. } if self.may_store_through(*handle) => {
-                Of::Only(id)
-            }
             CopyRange { to, .. } => Of::Only(self.files.get(*to)?.file.id()),
             Make { .. } | Symlink { .. } | Create { .. } | Link { .. } | Rename { .. } => Of::All,
             Unlink { .. } | RemoveDir { .. } => Of::All,
@@ -410,12 +389,6 @@ impl Locks {
         !self.suspects(open).await.iter().any(|it| it.has_mapped.load(SeqCst))
     }
 
-    /// Whether this descriptor can change its file, and has pages fetched only for mappings and `splice`.
-    fn may_store_through(&self, handle: HandleId) -> bool {
-        let open = self.files.get(handle);
-        open.is_ok_and(|it| it.is_direct && it.is_writable() && it.file.check_generation().is_ok())
-    }
-
     async fn relied_on(&self, caller: Caller, of: Of) -> Option<NodeId> {
         if !self.holders.has_lost(of) || caller.is_the_mount() {
             return None;
@@ -462,9 +435,9 @@ mod tests {
         let (holders, id) = (Holders::new(None), Id::ROOT.file(Ino(2)));
         let (kind, mode) = (LockKind::Range, LockMode::Exclusive);
         let lock = |owner, first, last| Lock { kind, mode, owner, pid: 1, first, last };
-        let (file, caller) = ((id, NodeId(2), HandleId(1)), Caller { uid: 0, gid: 0, thread: 1 });
+        let file = (id, NodeId(2), HandleId(1));
         for owner in [1, 2] {
-            holders.locked(file, (caller, lock(owner, 0, 9), true), Generation(0));
+            holders.locked(file, (lock(owner, 0, 9), true), Generation(0)).unwrap();
             holders.unlocked(id, lock(owner, 0, 4));
         }
         holders.unlocked(id, lock(1, 5, u64::MAX));

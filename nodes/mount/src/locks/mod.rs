@@ -139,8 +139,13 @@ impl Locks {
         }
         locked?;
         owner.is_process = owner.is_process.or_else(|| caller::locks_as_a_process(caller.thread));
-        let taken = (caller, lock, owner.is_process == Some(true));
-        self.holders.locked((id, open.node, request.handle), taken, generation);
+        let taken = (lock, owner.is_process == Some(true));
+        if let Err(error) = self.holders.locked((id, open.node, request.handle), taken, generation)
+        {
+            tracing::warn!(%error, "a lock was refused, since it cannot be noted in /run/baton");
+            open.file.lock(Lock { mode: LockMode::Unlock, ..lock }, false).await?;
+            return Err(Errno::NOLCK.into());
+        }
         // Another thread of the owner may have closed the file meanwhile, and struck it out.
         self.note(id, owner).await;
         Ok(())

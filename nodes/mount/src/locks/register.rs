@@ -34,17 +34,15 @@ pub struct Entry {
     /// From the first that it has locked to the last.
     pub bytes: RangeInclusive<u64>,
     pub process: u32,
-    pub user: u32,
     pub since: Moment,
 }
 
 impl Entry {
     fn encode(&self) -> Vec<u8> {
-        let Entry { node, kind, is_private, bytes, process, user, since } = self;
-        let (process, user, is_flock) =
-            ((*process).into(), (*user).into(), (*kind == LockKind::Flock).into());
+        let Entry { node, kind, is_private, bytes, process, since } = self;
+        let (process, is_flock) = ((*process).into(), (*kind == LockKind::Flock).into());
         let (first, last, is_private) = (*bytes.start(), *bytes.end(), (*is_private).into());
-        let words = [node.0, is_flock, first, last, process, user, since.0, is_private];
+        let words = [node.0, is_flock, first, last, process, 0, since.0, is_private];
         words.map(u64::to_le_bytes).concat()
     }
 
@@ -56,7 +54,6 @@ impl Entry {
             is_private: word(7) == 1,
             bytes: word(2)..=word(3),
             process: word(4) as u32,
-            user: word(5) as u32,
             since: Moment(word(6)),
         })
     }
@@ -70,16 +67,11 @@ pub struct Register {
     file: Option<File>,
     slots: u64,
     free: Vec<Slot>,
-    has_failed: bool,
 }
 
 impl Register {
     pub fn new(device: (u32, u32), mountpoint: &Path) -> Register {
-        let folder = match rustix::process::geteuid().as_raw() {
-            0 => "/run/baton".into(),
-            user => format!("/run/user/{user}/baton"),
-        };
-        Register::in_folder(folder.as_ref(), device, mountpoint)
+        Register::in_folder("/run/baton".as_ref(), device, mountpoint)
     }
 
     fn in_folder(folder: &Path, (major, minor): (u32, u32), mountpoint: &Path) -> Register {
@@ -89,19 +81,21 @@ impl Register {
         let real = || Some(mountpoint.parent()?.canonicalize().ok()?.join(mountpoint.file_name()?));
         let mut head = real().as_deref().unwrap_or(mountpoint).as_os_str().as_bytes().to_vec();
         head.resize(HEAD, 0);
-        Register { path, head, file: None, slots: 0, free: Vec::new(), has_failed: false }
+        Register { path, head, file: None, slots: 0, free: Vec::new() }
     }
 
     /// Writes the entry into its slot, or into a free one.
-    pub fn enter(&mut self, slot: Option<Slot>, entry: &Entry) -> Slot {
-        let slot = slot.or_else(|| self.free.pop()).unwrap_or(Slot(self.slots));
-        self.slots = self.slots.max(slot.0 + 1);
-        self.write(slot, &entry.encode());
-        slot
+    pub fn enter(&mut self, slot: Option<Slot>, entry: &Entry) -> io::Result<Slot> {
+        let used = slot.or(self.free.last().copied()).unwrap_or(Slot(self.slots));
+        self.write(used, &entry.encode())?;
+        self.free.pop_if(|_| slot.is_none());
+        self.slots = self.slots.max(used.0 + 1);
+        Ok(used)
     }
 
     pub fn strike(&mut self, slot: Slot) {
-        self.write(slot, &[0; SLOT]);
+        // An entry that stays can only make the next mount refuse too much.
+        let _ = self.write(slot, &[0; SLOT]);
         self.free.push(slot);
     }
 
@@ -112,19 +106,15 @@ impl Register {
         let _ = self.file.as_ref().map(File::unlock);
     }
 
-    fn write(&mut self, Slot(slot): Slot, bytes: &[u8]) {
-        let written =
-            self.file().and_then(|it| it.write_all_at(bytes, HEAD as u64 + slot * SLOT as u64));
-        if let Err(error) = written
-            && !std::mem::replace(&mut self.has_failed, true)
-        {
-            tracing::info!(%error, path = ?self.path, "if this mount dies, the next will not know who has lost a lock");
-        }
+    fn write(&mut self, Slot(slot): Slot, bytes: &[u8]) -> io::Result<()> {
+        self.file()?.write_all_at(bytes, HEAD as u64 + slot * SLOT as u64)
     }
 
     fn file(&mut self) -> io::Result<&File> {
         if self.file.is_none() {
             let _ = self.path.parent().map(|it| DirBuilder::new().mode(0o755).create(it));
+            // An attempt that found no room has left its file.
+            let _ = fs::remove_file(&self.path);
             let file = File::options().write(true).create_new(true).mode(0o600).open(&self.path)?;
             file.lock()?;
             file.write_all_at(&self.head, 0)?;
@@ -191,10 +181,9 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let mount = |minor, at: &str| Register::in_folder(folder.path(), (7, minor), at.as_ref());
         let (kind, is_private, since) = (LockKind::Flock, true, Moment(6));
-        let entry =
-            |node| Entry { node, kind, is_private, bytes: 2..=3, process: 4, user: 5, since };
+        let entry = |node| Entry { node, kind, is_private, bytes: 2..=3, process: 4, since };
         let mut first = mount(0, "/shows");
-        let slots = [8, 9].map(|node| first.enter(None, &entry(NodeId(node))));
+        let slots = [8, 9].map(|node| first.enter(None, &entry(NodeId(node))).unwrap());
         first.strike(slots[0]);
         assert!(mount(1, "/other").left_by_others().is_empty());
 

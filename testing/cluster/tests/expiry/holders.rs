@@ -25,7 +25,10 @@ fn a_process_that_has_lost_its_lock_changes_nothing_until_it_has_let_go_or_locke
         assert_eio(fs::remove_file(&here));
         assert_eio(fs::rename(&here, here.with_extension("old")));
         assert_eio(fs::create_dir(here.with_extension("new")));
-        assert_eio(read_write(&farm.here.join("locks/job")).write_at(b"A", 0));
+        let job = farm.here.join("locks/job");
+        assert_eio(File::options().read(true).write(true).open(&job));
+        let unmappable = File::options().write(true).open(&job).unwrap();
+        assert_eio(unmappable.write_at(b"A", 0));
         assert_holds(&here, b'B');
 
         let _kept = match way {
@@ -37,7 +40,10 @@ fn a_process_that_has_lost_its_lock_changes_nothing_until_it_has_let_go_or_locke
                 drop(held);
                 Vec::new()
             }
-            _ => vec![held, lock(&farm.here)],
+            _ => {
+                flock(&unmappable, FlockOperation::LockExclusive).unwrap();
+                vec![held, unmappable]
+            }
         };
         put(&here, b'C');
     }

@@ -86,6 +86,7 @@ fn a_lock_on_a_database_hides_its_loss_from_no_other_descriptor() {
     sql(&database, "create table t(x)");
     let old = with_shared_lock(&database);
     lose(&farm, || old.write_all_at(b"page", 4096).unwrap());
+    drop(old);
 
     let (locked, other) = (with_shared_lock(&database), read_write(&database));
     locked.sync_all().unwrap();
@@ -115,8 +116,10 @@ fn a_process_that_has_lost_its_lock_on_a_database_leaves_its_successors_journal_
     assert_eio(File::create(&log));
     assert_holds(&journal, b'B');
     assert_eio(File::create(farm.here.join("other-journal")));
+    assert_eio(File::options().read(true).write(true).open(&database));
 
-    let _new = with_shared_lock(&database);
+    let new = File::open(&database).unwrap();
+    rustix::fs::fcntl_lock(&new, FlockOperation::NonBlockingLockShared).unwrap();
     fs::remove_file(&journal).unwrap();
     drop(old);
 }
