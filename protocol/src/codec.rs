@@ -7,10 +7,10 @@ use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::{BlockId, Level};
+
 /// Raise with any change to a message. Both ends of a connection must agree on it.
 pub const WIRE_VERSION: u16 = 14;
-/// Raise with any change to a stored record.
-pub const STORE_VERSION: u16 = 12;
 
 const SEAL: usize = 10;
 
@@ -24,8 +24,22 @@ pub enum Damaged {
     Hash,
     #[error("it cannot be decoded")]
     Malformed,
-    #[error("it is in store format {0}, and this program reads format {STORE_VERSION}")]
-    Version(u16),
+    #[error("it is in store format {0}, and this program reads none before {first}", first = Level::FIRST)]
+    Older(Level),
+    /// No damage: whoever meets it must stop, and must not replace the object or do without it.
+    #[error(transparent)]
+    Newer(Newer),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Newer {
+    #[error(
+        "it is in store format {0}, and this program reads levels up to {newest}; run a newer release",
+        newest = Level::NEWEST
+    )]
+    Level(Level),
+    #[error("it has a kind of entry that this program does not know; run a newer release")]
+    Variant,
 }
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
@@ -105,31 +119,92 @@ where
     deserializer.deserialize_seq(List::<T, MAX>(PhantomData))
 }
 
-/// The object to store under `key`: the value, the format version, and a checksum of all three.
-pub fn seal<T: Serialize + ?Sized>(key: &str, value: &T) -> Bytes {
-    seal_bytes(key, encode(value))
+/// For what was stored or witnessed, and so may be from a later release.
+pub fn decode_stored<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Damaged> {
+    decode(bytes).map_err(|why| {
+        let mut again =
+            postcard::Deserializer::from_flavor(Watched { bytes, ends_in_bytes: false });
+        let is_rejected = matches!(T::deserialize(&mut again), Err(postcard::Error::SerdeDeCustom));
+        // Of our types, only an enum rejects a number. Ids, names and pages reject strings of bytes.
+        let is_variant = is_rejected && again.finalize() == Ok(false);
+        if is_variant { Damaged::Newer(Newer::Variant) } else { why }
+    })
 }
 
-pub fn seal_bytes(key: &str, mut object: Vec<u8>) -> Bytes {
-    object.extend(STORE_VERSION.to_le_bytes());
-    object.extend(checksum(key, &object));
-    object.into()
+/// Notes what was read last, since postcard's errors do not tell.
+struct Watched<'a> {
+    bytes: &'a [u8],
+    ends_in_bytes: bool,
+}
+
+impl<'a> postcard::de_flavors::Flavor<'a> for Watched<'a> {
+    type Remainder = bool;
+    type Source = &'a [u8];
+
+    fn pop(&mut self) -> postcard::Result<u8> {
+        let byte = self.try_take_n(1)?[0];
+        self.ends_in_bytes = false;
+        Ok(byte)
+    }
+
+    fn try_take_n(&mut self, count: usize) -> postcard::Result<&'a [u8]> {
+        self.ends_in_bytes = true;
+        self.bytes.split_off(..count).ok_or(postcard::Error::DeserializeUnexpectedEnd)
+    }
+
+    fn finalize(self) -> postcard::Result<bool> {
+        Ok(self.ends_in_bytes)
+    }
+}
+
+/// The object to store under `key`, if its type is the same at every level.
+pub fn seal<T: Serialize + ?Sized>(key: &str, value: &T) -> Bytes {
+    Level::FIRST.seal(key, value)
+}
+
+impl Level {
+    /// The object to store under `key`: the value, a level that suffices to read it, and a checksum
+    /// of all three.
+    pub fn seal<T: Serialize + ?Sized>(self, key: &str, value: &T) -> Bytes {
+        self.seal_bytes(key, encode(value))
+    }
+
+    pub fn seal_bytes(self, key: &str, mut object: Vec<u8>) -> Bytes {
+        object.extend(self.0.to_le_bytes());
+        object.extend(checksum(key, &object));
+        object.into()
+    }
+
+    /// The level of an object, if its seal is whole and says more than this. Otherwise this is quick.
+    pub fn passed_by(self, key: &str, object: &[u8]) -> Option<Level> {
+        let (_, level, _) = split(object).filter(|(_, level, _)| *level > self)?;
+        // A block has no seal, and may end in anything.
+        (BlockId::from_key(key).is_none() && break_seal(key, object).is_ok()).then_some(level)
+    }
 }
 
 pub fn unseal<T: DeserializeOwned>(key: &str, object: &[u8]) -> Result<T, Damaged> {
-    decode(unseal_bytes(key, object)?)
+    decode_stored(unseal_bytes(key, object)?)
 }
 
 pub fn unseal_bytes<'a>(key: &str, object: &'a [u8]) -> Result<&'a [u8], Damaged> {
-    let len = object.len().checked_sub(SEAL).ok_or(Damaged::Truncated)?;
-    let (covered, sum) = object.split_at(len + 2);
-    if sum != checksum(key, covered) {
-        return Err(Damaged::Checksum);
+    match break_seal(key, object)? {
+        (_, level) if level < Level::FIRST => Err(Damaged::Older(level)),
+        (_, level) if level > Level::NEWEST => Err(Damaged::Newer(Newer::Level(level))),
+        (value, _) => Ok(value),
     }
-    match u16::from_le_bytes([object[len], object[len + 1]]) {
-        STORE_VERSION => Ok(&object[..len]),
-        other => Err(Damaged::Version(other)),
-    }
+}
+
+fn break_seal<'a>(key: &str, object: &'a [u8]) -> Result<(&'a [u8], Level), Damaged> {
+    let (value, level, sum) = split(object).ok_or(Damaged::Truncated)?;
+    let is_whole = *sum == checksum(key, &object[..object.len() - sum.len()]);
+    is_whole.then_some((value, level)).ok_or(Damaged::Checksum)
+}
+
+fn split(object: &[u8]) -> Option<(&[u8], Level, &[u8; 8])> {
+    let (covered, sum) = object.split_last_chunk()?;
+    let (value, level) = covered.split_last_chunk()?;
+    Some((value, Level(u16::from_le_bytes(*level)), sum))
 }
 
 fn checksum(key: &str, bytes: &[u8]) -> [u8; 8] {
@@ -158,6 +233,24 @@ mod tests {
         };
         assert!(decode::<Request>(&handling(HANDLED_MAX)).is_ok());
         assert_eq!(decode::<Request>(&handling(HANDLED_MAX + 1)), Err(Damaged::Malformed));
+    }
+
+    #[test]
+    fn a_later_level_or_variant_is_newer_and_nothing_else_is() {
+        use crate::{Entry, Id};
+        let next = Level(Level::NEWEST.0 + 1);
+        let read = |object: Bytes| unseal::<Entry>("k", &object);
+        assert_eq!(read(Level::NEWEST.seal("k", &Entry::ROOT)), Ok(Entry::ROOT));
+        assert_eq!(read(next.seal("k", &Entry::ROOT)), Err(Damaged::Newer(Newer::Level(next))));
+        assert_eq!(read(seal("k", &(Id::ROOT, 1, 99u8))), Err(Damaged::Newer(Newer::Variant)));
+        assert_eq!(read(seal("k", &(Bytes::from_static(&[3]), 1, 0))), Err(Damaged::Malformed));
+        assert_eq!(read(seal("k", &(Id::ROOT, 1))), Err(Damaged::Malformed));
+        assert_eq!(read(next.seal("other", &Entry::ROOT)), Err(Damaged::Checksum));
+
+        let block = BlockId::FIRST.key(Id::ROOT);
+        assert_eq!(Level::NEWEST.passed_by("k", &next.seal("k", &())), Some(next));
+        assert_eq!(Level::NEWEST.passed_by("k", &next.seal("other", &())), None);
+        assert_eq!(Level::NEWEST.passed_by(&block, &next.seal(&block, &())), None);
     }
 
     #[test]

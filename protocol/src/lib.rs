@@ -12,6 +12,7 @@ mod id;
 mod identity;
 mod inode;
 mod layout;
+mod level;
 mod lock;
 pub mod message;
 mod name;
@@ -36,6 +37,7 @@ pub use inode::{
     XATTR_BYTES_MAX, XattrMode,
 };
 pub use layout::{BlockId, Extent, FILE_SIZE_MAX, Layout, NextBatch, Source, WINDOW};
+pub use level::Level;
 pub use lock::{Eviction, Lock, LockKind, LockMode};
 pub use name::{Name, NameHash};
 pub use op::{

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::codec::{Damaged, decode, encode};
+use crate::codec::{Damaged, decode_stored, encode};
 use crate::{Entry, Extent, Grant, Id, Ino, Kind, Name, Timestamp, Token};
 
 /// What a key of a page can hold.
@@ -18,7 +18,7 @@ pub trait Value: Serialize + DeserializeOwned {
     }
 
     fn load(bytes: &[u8]) -> Result<Self, Damaged> {
-        decode(bytes)
+        decode_stored(bytes)
     }
 }
 
@@ -34,7 +34,7 @@ impl Value for crate::Inode {
     }
 
     fn load(bytes: &[u8]) -> Result<Self, Damaged> {
-        decode(bytes).map(|Inode(inode)| inode)
+        decode_stored(bytes).map(|Inode(inode)| inode)
     }
 }
 

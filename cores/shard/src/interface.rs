@@ -11,6 +11,7 @@
 
 use std::time::Duration;
 
+use baton_protocol::codec::{Damaged, Newer};
 use baton_protocol::message::{Rights, ToClient, ToShard};
 use baton_protocol::permission::PermitKey;
 use baton_protocol::store::{Delayed, StoreOp, StoreResult};
@@ -272,6 +273,17 @@ pub enum Stop {
     Resigned,
     #[error("{key} is damaged ({why}); restore it from a replica or a backup")]
     Damaged { key: String, why: String },
+    #[error("cannot read {key}: {why}")]
+    Newer { key: String, why: Newer },
+}
+
+impl Stop {
+    pub(crate) fn unreadable(key: String, why: Damaged) -> Stop {
+        match why {
+            Damaged::Newer(why) => Stop::Newer { key, why },
+            _ => Stop::Damaged { key, why: why.to_string() },
+        }
+    }
 }
 
 /// For logs, metrics and the simulator's counts.

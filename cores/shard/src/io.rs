@@ -7,9 +7,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use baton_protocol::codec::Newer;
 use baton_protocol::message::ToClient;
 use baton_protocol::store::{Condition, StoreError, StoreOp, StoreReply, StoreResult, Version};
-use baton_protocol::{BlockId, Error, Id, ShardId, Tick};
+use baton_protocol::{BlockId, Error, Id, Level, ShardId, Tick};
 use bytes::Bytes;
 
 use crate::format::PageId;
@@ -130,6 +131,7 @@ pub struct Io {
     pub effects: Vec<Effect>,
     pub counters: Counters,
     pub stopped: bool,
+    level: Level,
     tickets: u64,
     pending: BTreeMap<Ticket, Pending>,
     backing_off: Vec<(Tick, Pending)>,
@@ -138,6 +140,17 @@ pub struct Io {
 }
 
 impl Io {
+    /// Nothing that a higher level has added may be stored. It can rise at any step.
+    pub fn level(&self) -> Level {
+        self.level
+    }
+
+    /// The cluster has been seen to have this level. Whatever is taken from a predecessor or an
+    /// exporter raises it too, so that no object is sealed lower than what it holds.
+    pub fn raise_level(&mut self, level: Level) {
+        self.level = self.level.max(level.min(Level::NEWEST));
+    }
+
     pub fn send(&mut self, link: LinkId, message: ToClient) {
         self.counters.messages += 1;
         self.effects.push(Effect::Send { link, message });
@@ -198,6 +211,15 @@ impl Io {
         result: StoreResult,
     ) -> Option<(Purpose, Answer)> {
         let mut pending = self.pending.remove(&ticket)?;
+        if let Ok(StoreReply::Found { body, .. }) = &result
+            && let Some(level) = self.level.passed_by(pending.op.key(), body)
+        {
+            if level > Level::NEWEST {
+                self.stop(Stop::Newer { key: pending.op.key().into(), why: Newer::Level(level) });
+                return None;
+            }
+            self.level = level;
+        }
         let answer = match (result, &pending.op) {
             (Ok(StoreReply::Found { body, version }), StoreOp::Put { body: ours, .. }) => {
                 if body == ours { Answer::Won(version) } else { Answer::Lost }

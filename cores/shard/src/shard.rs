@@ -107,6 +107,12 @@ impl Shard {
         self.cx.set_room(room, self.routing.peers().len());
     }
 
+    /// The shard may store what this level has added. Until it is told, it keeps to the first level, or
+    /// to that of what it has read.
+    pub fn raise_level(&mut self, level: baton_protocol::Level) {
+        self.cx.io.raise_level(level);
+    }
+
     /// When the measurement for [`Shard::set_room`] began, if the store's figures are exact. A change
     /// is then refused only by one that began after it had arrived. Call this before each poll.
     pub fn set_room_measured(&mut self, began: Option<Tick>) {

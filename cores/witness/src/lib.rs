@@ -132,8 +132,11 @@ impl Tail {
         let (key, reaches) = (Deposit::key(shard), LogMark { term: self.term, lsn: self.through });
         let when = match found {
             StoreReply::Found { body, version } => {
-                if codec::unseal::<Deposit>(&key, &body).is_ok_and(|it| it.reaches >= reaches) {
-                    self.deposited = self.through;
+                match codec::unseal::<Deposit>(&key, &body) {
+                    Ok(found) if found.reaches >= reaches => self.deposited = self.through,
+                    // It may reach further.
+                    Err(codec::Damaged::Newer(_)) => return None,
+                    _ => {}
                 }
                 Condition::Matches(version)
             }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use baton_protocol::store::Delayed;
 use baton_protocol::{
-    BlockId, Eviction, Id, SessionId, ShardId, Timestamp, Token, stretch_for_drift,
+    BlockId, Eviction, Id, Level, SessionId, ShardId, Timestamp, Token, stretch_for_drift,
 };
 use futures::StreamExt;
 use futures::future::join_all;
@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::greeting::Purpose;
 use crate::latency::Latencies;
 use crate::problems::Problem;
-use crate::{Dialer, Error, Gateway, Server};
+use crate::{Build, Dialer, Error, Gateway, Server};
 
 /// A server that takes longer than this to tell of itself is shown as down.
 const REPORT: Duration = Duration::from_secs(2);
@@ -44,6 +44,8 @@ pub enum Request {
     Settle(Vec<Unsettled>),
     /// From a server that waits for a writer's flush, to every gateway and every server.
     Delayed,
+    /// Any server does it for all.
+    Upgrade(Level),
 }
 
 /// A shard's answer to one step of an eviction.
@@ -115,6 +117,7 @@ pub struct Orders {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
+    pub level: Level,
     pub servers: Vec<ServerStatus>,
     pub gateways: Vec<GatewayStatus>,
     /// Those of all servers and gateways, each once, errors first.
@@ -148,6 +151,9 @@ pub struct ServerStatus {
     pub name: String,
     pub address: String,
     pub up: bool,
+    pub build: Build,
+    /// The cluster's, as far as it has heard.
+    pub level: Level,
     pub pid: u32,
     pub uptime_s: f64,
     pub cpu_s: f64,
@@ -183,6 +189,7 @@ pub struct GatewayStatus {
     pub name: String,
     pub address: String,
     pub up: bool,
+    pub build: Build,
     pub pid: u32,
     pub uptime_s: f64,
     pub cpu_s: f64,
@@ -296,7 +303,7 @@ impl Dialer {
 
     pub async fn ask_at(&self, address: &str, request: &Request) -> Result<Reply, Error> {
         let patience = match request {
-            Request::Order(_) => ORDER,
+            Request::Order(_) | Request::Upgrade(_) => ORDER,
             Request::Settle(_) => SETTLEMENT,
             _ => REPORT,
         };
@@ -340,6 +347,7 @@ impl Dialer {
             });
         }
         for server in &mut status.servers {
+            status.level = status.level.max(server.level);
             status.moves_completed += server.moves_completed;
             status.moves.append(&mut server.moves);
         }

@@ -17,6 +17,7 @@
 pub mod admin;
 mod admin_client;
 pub mod blocks;
+mod build;
 pub mod clock;
 mod cluster;
 mod connection;
@@ -33,6 +34,7 @@ pub use admin_client::{AdminClient, AdminError};
 pub use baton_failover::Host;
 use baton_protocol::Identity;
 use baton_protocol::codec::WIRE_VERSION;
+pub use build::Build;
 pub use cluster::{Cluster, Gateway, Server};
 pub use connection::{Connection, Receiver, Sender};
 pub use dialer::{Dialer, Link};

@@ -45,6 +45,8 @@ pub enum Kind {
     Quarantined,
     /// The subject is a shard whose log grows, because it cannot be checkpointed or trimmed.
     LogUntrimmed,
+    /// The subject is the key of an object that a later release has written.
+    Newer,
     /// The subject is a mount whose kernel cannot be trusted with names.
     UncachedNames,
 }
@@ -59,7 +61,7 @@ pub enum Severity {
 }
 
 impl Kind {
-    pub const ALL: [Kind; 9] = [
+    pub const ALL: [Kind; 10] = [
         Kind::Damaged,
         Kind::StoreFull,
         Kind::StoreRefuses,
@@ -68,6 +70,7 @@ impl Kind {
         Kind::LostWrites,
         Kind::Quarantined,
         Kind::LogUntrimmed,
+        Kind::Newer,
         Kind::UncachedNames,
     ];
 
@@ -82,6 +85,7 @@ impl Kind {
             Kind::LostWrites => "lost_writes",
             Kind::Quarantined => "quarantined",
             Kind::LogUntrimmed => "log_untrimmed",
+            Kind::Newer => "newer",
             Kind::UncachedNames => "uncached_names",
         }
     }
@@ -115,6 +119,9 @@ impl Kind {
             }
             Kind::UncachedNames => {
                 "Its answers are right, but slow. Use Linux 6.6 to 6.18, or 7.1 or later"
+            }
+            Kind::Newer => {
+                "Leave the object as it is, and give every server the release that wrote it"
             }
             Kind::LostWrites => "Its programs were given errors. Run their tasks again",
         }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_protocol::codec::unseal;
+use baton_protocol::codec::{Damaged, unseal};
 use baton_protocol::{Identity, Sites};
 use serde::{Deserialize, Serialize};
 
@@ -44,7 +44,12 @@ pub async fn open_data<F: Future<Output = Option<bool>>>(
     let (store, Sites { data, .. }) = crate::locate(url).await?;
     let read = store.execute(StoreOp::Get { key: Owner::KEY.into() }).await;
     let owner = match read {
-        Ok(StoreReply::Found { body, .. }) => unseal::<Owner>(Owner::KEY, &body).ok(),
+        Ok(StoreReply::Found { body, .. }) => match unseal::<Owner>(Owner::KEY, &body) {
+            Err(why @ Damaged::Newer(_)) => {
+                return Err(OpenError::new(format!("cannot read {} in {url}: {why}", Owner::KEY)));
+            }
+            owner => owner.ok(),
+        },
         Ok(_) => None,
         Err(error) => {
             return Err(OpenError {

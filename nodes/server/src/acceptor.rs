@@ -20,7 +20,7 @@ use crate::failover::News;
 use crate::greetings::{Greetings, source_of};
 use crate::host::{Command, Hosted};
 use crate::memory::{STRANGERS, Seats};
-use crate::{Node, Roster, namesakes, ownership, settlement};
+use crate::{Node, Roster, namesakes, ownership, settlement, upgrade};
 
 pub const GREETING: Duration = Duration::from_secs(5);
 /// Less than an operator waits for a server, so that one stalled shard does not hide the others.
@@ -240,6 +240,10 @@ async fn answer(node: &Node, request: Request) -> Reply {
             Reply::Settled(settlement::settle(&node.dialer, &*node.store, uploads).await)
         }
         Request::Delayed => Reply::Delayed(node.gateway.delayed()),
+        Request::Upgrade(level) => match upgrade::run(&*node.store, &node.dialer, level).await {
+            Ok(()) => Reply::Done,
+            Err(why) => Reply::Failed(why.to_string()),
+        },
         Request::Order(order) => {
             match Roster::update(&*node.store, |roster| roster.obey(&order)).await {
                 Ok(roster) => {

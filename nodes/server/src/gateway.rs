@@ -98,6 +98,7 @@ impl GatewayProcess {
             name: self.me.name.clone(),
             address: self.me.address.clone(),
             up: true,
+            build: baton_net::Build::ours(),
             pid: std::process::id(),
             uptime_s: (clock::tick() - self.started).as_secs_f64(),
             cpu_s: clock::cpu_seconds(),

@@ -4,6 +4,8 @@
 //! stopped. So after a pause or a failure, nothing is written until the half of the store that it
 //! goes to has been seen to be ours still. And a block is deleted only within [`TRUST`] of such a
 //! look, which `adopt` waits out.
+//!
+//! A process that meets an object of a later level stops in the same way.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -11,12 +13,13 @@ use std::time::Duration;
 use anyhow::anyhow;
 use async_trait::async_trait;
 use baton_net::clock;
-use baton_protocol::Tick;
 use baton_protocol::codec::unseal;
+use baton_protocol::{Level, Tick};
 use baton_store::{Listing, Owner, Store, StoreError, StoreOp, StoreReply, StoreResult, Usage};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
+use crate::objects::Object;
 use crate::{Superblock, objects, superblock};
 
 pub const TRUST: Duration = Duration::from_secs(2);
@@ -29,8 +32,10 @@ pub struct Guarded {
     store: Arc<dyn Store>,
     id: u64,
     times: Mutex<Times>,
-    /// The id that has taken the place of ours.
-    successor: SetOnce<u64>,
+    /// Why the store is no longer this process's to use.
+    farewell: SetOnce<String>,
+    /// As the last look found it.
+    superblock: Mutex<Option<Superblock>>,
 }
 
 #[derive(Clone, Copy)]
@@ -52,15 +57,27 @@ impl Guarded {
     pub fn new(store: Arc<dyn Store>, id: u64) -> Arc<Guarded> {
         let now = clock::tick();
         let times = Times { awake: now, confirmed: [Tick(0); 2], doubted: [now; 2] };
-        let (times, successor) = (Mutex::new(times), SetOnce::new());
-        let guarded = Arc::new(Guarded { store, id, times, successor });
+        let (times, farewell, superblock) = (Mutex::new(times), SetOnce::new(), Mutex::default());
+        let guarded = Arc::new(Guarded { store, id, times, farewell, superblock });
         tokio::spawn(watch(Arc::downgrade(&guarded)));
         guarded
     }
 
-    /// Returns once the store is known to be another file system's. The process must then end.
+    /// Returns once the store is known to be another file system's, or a later release's. The process must then end.
     pub async fn disowned(&self) -> anyhow::Error {
-        anyhow!(self.explain(*self.successor.wait().await))
+        anyhow!(self.farewell.wait().await.clone())
+    }
+
+    /// The cluster's level, as it was about a second ago.
+    pub fn level(&self) -> Level {
+        self.superblock.lock().as_ref().map(|it| it.level).unwrap_or_default()
+    }
+
+    fn unless_newer(&self, key: &str, reply: StoreReply) -> StoreResult {
+        objects::unless_newer(key, reply).map_err(|why| {
+            let _ = self.farewell.set(why.to_string());
+            StoreError::Unavailable(why.to_string())
+        })
     }
 
     fn explain(&self, successor: u64) -> String {
@@ -87,10 +104,15 @@ impl Guarded {
             Half::Data => Owner::KEY,
         };
         // An object that is lost or damaged names no successor, and the patrol reports it.
-        let reply = objects::execute(&*self.store, StoreOp::Get { key: key.into() }).await?;
-        let id = match (reply, half) {
+        let reply = objects::in_time(&*self.store, StoreOp::Get { key: key.into() }).await?;
+        let id = match (self.unless_newer(key, reply)?, half) {
             (StoreReply::Found { body, .. }, Half::Metadata) => {
-                unseal(key, &body).ok().map(|it: Superblock| it.id)
+                let found = Superblock::open(key, &body).ok();
+                let id = found.as_ref().map(|it| it.id);
+                if id == Some(self.id) {
+                    *self.superblock.lock() = found;
+                }
+                id
             }
             (StoreReply::Found { body, .. }, Half::Data) => {
                 unseal(key, &body).ok().map(|it: Owner| it.id)
@@ -98,7 +120,7 @@ impl Guarded {
             _ => None,
         };
         if let Some(id) = id.filter(|id| *id != self.id) {
-            let _ = self.successor.set(id);
+            let _ = self.farewell.set(self.explain(id));
         }
         let confirmed = &mut self.times.lock().confirmed[half as usize];
         *confirmed = began.max(*confirmed);
@@ -108,8 +130,8 @@ impl Guarded {
     async fn admit(&self, half: Half, deletes_a_block: bool) -> Result<(), StoreError> {
         let mut has_looked = false;
         loop {
-            if let Some(successor) = self.successor.get() {
-                return Err(StoreError::Unavailable(self.explain(*successor)));
+            if let Some(why) = self.farewell.get() {
+                return Err(StoreError::Unavailable(why.clone()));
             }
             let now = self.wake();
             let (confirmed, doubted) = {
@@ -156,13 +178,13 @@ impl Store for Guarded {
             StoreOp::Put { .. } => self.admit(half, false).await?,
             StoreOp::Delete { .. } => self.admit(half, is_data).await?,
         }
-        let began = clock::tick();
+        let (began, key) = (clock::tick(), op.key().to_owned());
         let result = self.store.execute(op).await;
         if let Err(StoreError::Unavailable(_) | StoreError::Refused(_)) = result {
             let doubted = &mut self.times.lock().doubted[half as usize];
             *doubted = began.max(*doubted);
         }
-        result
+        self.unless_newer(&key, result?)
     }
 
     fn list(&self, prefix: &str) -> Listing {

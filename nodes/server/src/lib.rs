@@ -35,6 +35,7 @@ mod stand_ins;
 mod store;
 mod superblock;
 mod sweep;
+mod upgrade;
 mod witness;
 
 use std::collections::BTreeMap;
@@ -48,16 +49,17 @@ pub use baton_gateway::Limits as GatewayLimits;
 use baton_net::admin::{ServerStatus, Space};
 use baton_net::problems::Problems;
 use baton_net::security::Gate;
-use baton_net::{Cluster, Dialer, clock};
+use baton_net::{Build, Cluster, Dialer, clock};
 use baton_protocol::permission::PermitKey;
 use baton_protocol::witness::WitnessId;
-use baton_protocol::{ShardId, Tick};
+use baton_protocol::{Level, ShardId, Tick};
 use baton_store::{Counted, Store};
 use baton_witness::Witness;
 pub use gateway::{GatewayOptions, GatewayProcess};
 pub use guard::Guarded;
 pub use host::record_last_task;
 pub use memory::Memory;
+pub use objects::{newer, unless_newer};
 pub use ownership::{FileSystem, check_shared};
 use parking_lot::Mutex;
 pub use patrol::damaged_objects;
@@ -108,6 +110,8 @@ struct Node {
     seats: Seats,
     permit_key: PermitKey,
     generation: u64,
+    /// The cluster's, when this server started.
+    first_level: Level,
     is_copy: bool,
     /// The last record of each log when this server started.
     last_listed: BTreeMap<ShardId, u64>,
@@ -167,7 +171,7 @@ impl Server {
         let is_copy =
             file_system.copied_metadata().inspect(|why| tracing::error!("{why}")).is_some();
         let FileSystem { store, superblock, identity } = file_system;
-        let Superblock { id, generation, leases, has_witnesses, .. } = superblock;
+        let Superblock { id, generation, leases, has_witnesses, level, .. } = superblock;
         let (guarded, problems) = (Guarded::new(store, id), Arc::<Problems>::default());
         let reporting = store::Reporting { store: guarded.clone(), problems: problems.clone() };
         let counted = Counted::new(Arc::new(reporting));
@@ -215,6 +219,7 @@ impl Server {
             permit_key,
             gate: gate.clone(),
             generation,
+            first_level: level,
             is_copy,
             last_listed,
             guarded,
@@ -317,6 +322,10 @@ impl Node {
         });
     }
 
+    fn level(&self) -> Level {
+        self.first_level.max(self.guarded.level())
+    }
+
     /// The name of the server that runs `shard`.
     fn host_name(&self, shard: ShardId) -> String {
         let cluster = self.dialer.cluster();
@@ -349,6 +358,8 @@ impl Node {
             name: self.me.name.clone(),
             address: self.me.address.clone(),
             up: true,
+            build: Build::ours(),
+            level: self.level(),
             pid: std::process::id(),
             uptime_s: (clock::tick() - self.started).as_secs_f64(),
             cpu_s: clock::cpu_seconds(),

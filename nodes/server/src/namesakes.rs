@@ -24,6 +24,8 @@ const ASK_AGAIN: Duration = Duration::from_secs(2);
 /// Those at which servers have found the metadata, and the blocks.
 pub type Endpoints = [Vec<String>; 2];
 
+impl objects::Object for Endpoints {}
+
 /// What somebody who has the original says of our probe.
 struct Finding {
     who: String,

@@ -13,6 +13,7 @@ fn what_a_server_stores_is_frozen() {
     Format::default()
         .root::<Superblock>(superblock::KEY)
         .root::<Roster>(roster::KEY)
+        .root::<roster::Trial>("tail of the roster")
         .root::<Authority>(credentials::KEY)
         .root::<namesakes::Endpoints>(namesakes::KEY)
         .root::<Owner>(Owner::KEY)

@@ -34,6 +34,8 @@ pub(crate) fn key(shard: ShardId) -> String {
     format!("quarantine/{shard}")
 }
 
+impl objects::Object for Strikes {}
+
 impl Strikes {
     pub async fn read(store: &dyn Store, shard: ShardId) -> Result<Strikes, StoreError> {
         Ok(Strikes::read_for_swap(store, shard).await?.0)
@@ -45,9 +47,10 @@ impl Strikes {
         shard: ShardId,
     ) -> Result<(Strikes, Condition), StoreError> {
         Ok(match objects::execute(store, StoreOp::Get { key: key(shard) }).await? {
-            StoreReply::Found { body, version } => {
-                (codec::unseal(&key(shard), &body).unwrap_or_default(), Condition::Matches(version))
-            }
+            StoreReply::Found { body, version } => match codec::unseal(&key(shard), &body) {
+                Err(codec::Damaged::Newer(why)) => return Err(objects::newer(&key(shard), why)),
+                strikes => (strikes.unwrap_or_default(), Condition::Matches(version)),
+            },
             _ => (Strikes::default(), Condition::Absent),
         })
     }

@@ -5,11 +5,13 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use baton_net::admin::{Order, Orders};
 use baton_net::{Gateway, Server};
-use baton_protocol::ShardId;
+use baton_protocol::codec::{Damaged, unseal};
+use baton_protocol::{Level, ShardId};
 use baton_store::{Condition, Store, StoreError, Version};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::objects;
+use crate::objects::{self, Object};
 
 pub(crate) const KEY: &str = "roster";
 const ATTEMPTS: u64 = 200;
@@ -24,13 +26,46 @@ pub struct Roster {
     pub servers: Vec<Server>,
     pub gateways: Vec<Gateway>,
     pub orders: Orders,
+    /// That of its seal. A release that lacks it cannot read the roster, and so cannot join.
+    #[serde(skip)]
+    pub(crate) level: Level,
+    /// Set while that level is only being tried. It is stored after the other fields.
+    #[serde(skip)]
+    pub(crate) trial: Option<Trial>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Trial {
+    /// The level to go back to.
+    pub from: Level,
+    /// Random, to tell one upgrade from another.
+    pub number: u64,
+}
+
+impl Object for Roster {
+    fn seal(&self, key: &str) -> Bytes {
+        match self.trial {
+            Some(trial) => self.level.seal(key, &(self, trial)),
+            None => self.level.seal(key, self),
+        }
+    }
+
+    fn open(key: &str, object: &[u8]) -> Result<Roster, Damaged> {
+        let (roster, trial) = match unseal(key, object) {
+            Ok((roster, trial)) => (roster, Some(trial)),
+            Err(_) => (unseal(key, object)?, None),
+        };
+        let level = Level::FIRST.passed_by(key, object).unwrap_or_default();
+        Ok(Roster { level, trial, ..roster })
+    }
 }
 
 impl Roster {
     /// A file system has a roster from its format on, so that a lost one is never taken for empty:
     /// servers would then be given each other's shards, and some shards no server.
     pub(crate) async fn found(store: &dyn Store) -> Result<(), StoreError> {
-        objects::put(store, KEY, &Roster::default(), Condition::Absent).await
+        let roster = Roster { level: Level::NEWEST, ..Roster::default() };
+        objects::put(store, KEY, &roster, Condition::Absent).await
     }
 
     pub async fn read(store: &dyn Store) -> anyhow::Result<Roster> {

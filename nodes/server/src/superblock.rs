@@ -2,21 +2,23 @@
 
 use std::time::Duration;
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use baton_net::clock;
 use baton_net::security::Authority;
-use baton_protocol::{Leases, ShardId, Sites};
+use baton_protocol::codec::{Damaged, unseal};
+use baton_protocol::{Leases, Level, ShardId, Sites};
 use baton_shard::Claim;
 use baton_store::{Condition, Store, StoreError, StoreOp, StoreReply};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::objects::Object;
 use crate::{Roster, credentials, objects, ownership};
 
 pub(crate) const KEY: &str = "superblock";
 /// A lease must outlast a few appends to the log.
 const READ_LEASE_MIN: Duration = Duration::from_millis(200);
 
-/// Its seal holds the format's version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Superblock {
     /// Random, and drawn again by `baton adopt`, so that nothing mistakes another for this one.
@@ -32,11 +34,45 @@ pub struct Superblock {
     pub leases: Leases,
     /// Whether shards answer early, once two other servers hold their edits.
     pub has_witnesses: bool,
+    /// The cluster's. It is that of the seal, so a release that lacks it can read no further.
+    #[serde(skip)]
+    pub level: Level,
+}
+
+impl Object for Superblock {
+    fn seal(&self, key: &str) -> Bytes {
+        self.level.seal(key, self)
+    }
+
+    fn open(key: &str, object: &[u8]) -> Result<Superblock, Damaged> {
+        let level = Level::FIRST.passed_by(key, object).unwrap_or_default();
+        Ok(Superblock { level, ..unseal(key, object)? })
+    }
 }
 
 impl Superblock {
     pub async fn find(store: &dyn Store) -> anyhow::Result<Option<Superblock>> {
         Ok(objects::get(store, KEY).await?.map(|(superblock, _)| superblock))
+    }
+
+    /// `change` may run many times.
+    pub(crate) async fn update(
+        store: &dyn Store,
+        change: impl Fn(&mut Superblock),
+    ) -> anyhow::Result<()> {
+        loop {
+            let found = objects::get::<Superblock>(store, KEY).await?;
+            let (before, version) = found.context("the store's superblock is missing")?;
+            let mut after = before.clone();
+            change(&mut after);
+            if after == before {
+                return Ok(());
+            }
+            match objects::put(store, KEY, &after, Condition::Matches(version)).await {
+                Err(StoreError::Lost) => {}
+                result => return Ok(result?),
+            }
+        }
     }
 
     pub(crate) async fn read(store: &dyn Store, url: &str) -> anyhow::Result<Superblock> {
@@ -62,6 +98,7 @@ pub async fn format(url: &str, leases: Leases, has_witnesses: bool) -> anyhow::R
         is_unadopted: false,
         leases,
         has_witnesses,
+        level: Level::NEWEST,
     };
     if Superblock::find(&*store).await?.is_none() {
         refuse_if_used(&*store, url).await?;

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use anyhow::bail;
 use baton_net::{AdminClient, AdminError, Dialer};
+use baton_protocol::codec::Damaged;
 use baton_protocol::{BlockId, Error, Id, Op, Outcome};
 use baton_shard::{Leftovers, Suspects};
 use baton_store::{Listed, Store, StoreOp, StoreReply};
@@ -70,8 +71,12 @@ pub async fn sweep(
         }
         progress(total);
     }
+    let superblock = match Superblock::find(store).await {
+        Err(error) if error.is::<baton_store::StoreError>() => return Err(error),
+        found => found,
+    };
     // A data store that once held the metadata too may still have pages, which are no longer ours.
-    let is_whole = matches!(Superblock::find(store).await, Ok(Some(it)) if it.id == dialer.cluster().identity.id);
+    let is_whole = matches!(superblock, Ok(Some(it)) if it.id == dialer.cluster().identity.id);
     for prefix in Suspects::PREFIXES.into_iter().filter(|_| is_whole) {
         let mut batches = store.list(prefix).map_ok(|listed| listed.key).try_chunks(BATCH);
         while let Some(keys) = batches.try_next().await? {
@@ -89,7 +94,8 @@ async fn sweep_leftovers(
     store: &dyn Store,
     suspects: Suspects,
 ) -> anyhow::Result<u64> {
-    let judge = match objects::execute(store, StoreOp::Get { key: suspects.judge() }).await? {
+    let judged_by = suspects.judge();
+    let judge = match objects::execute(store, StoreOp::Get { key: judged_by.clone() }).await? {
         StoreReply::Found { body, .. } => Some(body),
         _ => None,
     };
@@ -106,6 +112,7 @@ async fn sweep_leftovers(
                 Err(error) => bail!("cannot ask whether {id} has been removed: {error}"),
             }
         }
+        Err(Damaged::Newer(why)) => return Err(objects::newer(&judged_by, why).into()),
         Err(_) => Vec::new(),
     };
     for key in &leftovers {

@@ -8,7 +8,8 @@ use std::os::unix::net::UnixDatagram;
 use std::path::Path;
 use std::process::Command;
 
-use baton_protocol::codec::{STORE_VERSION, WIRE_VERSION};
+use baton_protocol::Level;
+use baton_protocol::codec::WIRE_VERSION;
 use baton_store::{Condition, StoreOp};
 use baton_testing::{Cluster, binary, command, refusal};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -142,11 +143,11 @@ fn another_release_is_refused_on_the_wire_and_in_the_store() {
     let store = store.to_str().unwrap();
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let key = "superblock".to_owned();
-        let mut body = [&b"from the future"[..], &(STORE_VERSION + 1).to_le_bytes()].concat();
+        let mut body = [&b"from the future"[..], &(Level::NEWEST.0 + 1).to_le_bytes()].concat();
         body.extend(xxh3_64_with_seed(&body, xxh3_64(key.as_bytes())).to_le_bytes());
         let put = StoreOp::Put { key, body: body.into(), when: Condition::Always };
         baton_store::open(store).await.unwrap().execute(put).await.unwrap();
     });
     let why = refusal(command(&["server", store, "--name=a", "--listen=127.0.0.1:0"]));
-    assert!(why.contains(&format!("store format {}", STORE_VERSION + 1)), "{why}");
+    assert!(why.contains(&format!("store format {}", Level::NEWEST.0 + 1)), "{why}");
 }

@@ -6,7 +6,7 @@ use std::os::unix::fs::{FileExt, symlink};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use baton_net::{AdminClient, Dialer};
-use baton_protocol::codec::{encode, seal_bytes, unseal_bytes};
+use baton_protocol::codec::{encode, unseal_bytes};
 use baton_protocol::{Entry, Ino, Inode};
 use baton_store::{Condition, Store, StoreOp, StoreReply};
 use baton_testing::{Cluster, eventually, syncfs};
@@ -100,7 +100,7 @@ async fn forge(store: &dyn Store, true_record: Vec<u8>, forgery: Vec<u8>) {
                 payload[at..at + forgery.len()].copy_from_slice(&forgery);
                 forged += 1;
             }
-            put(store, key.clone(), seal_bytes(&key, payload)).await;
+            put(store, key.clone(), baton_protocol::Level::FIRST.seal_bytes(&key, payload)).await;
         }
     }
     assert!(forged > 0);

@@ -5,7 +5,8 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use baton_testing::{Cluster, eventually};
+use baton_protocol::Level;
+use baton_testing::{Cluster, eventually, refusal};
 
 const STORES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../formats/stores");
 
@@ -25,8 +26,20 @@ fn assert_shows(mount: &Path, expected: &BTreeSet<String>) {
     assert!(differences.is_empty(), "{differences:#?}");
 }
 
+/// That of the seals in its store. An earlier release can come back for as long as it reads that.
+fn highest_level(cluster: &Cluster) -> Level {
+    let store = cluster.dir().join("store");
+    let files = Command::new("find").arg(&store).args(["-name", "*+", "-printf", "%P\n"]).output();
+    let level = |file: &str| {
+        let body = fs::read(store.join(file)).ok()?;
+        Level::FIRST.passed_by(file.trim_end_matches('+'), &body)
+    };
+    let files = String::from_utf8(files.unwrap().stdout).unwrap();
+    files.lines().filter_map(level).max().unwrap_or(Level::FIRST)
+}
+
 #[test]
-fn a_store_of_level_12_is_read_whole() {
+fn a_store_of_level_12_is_read_whole_before_and_after_its_upgrade() {
     let cluster = Cluster::builder().prepare();
     output("tar", &["-xzf", "12.tar.gz", "-C", cluster.dir().to_str().unwrap()]);
     cluster.up();
@@ -40,7 +53,18 @@ fn a_store_of_level_12_is_read_whole() {
 
     // What this release has made of it must last too.
     fs::File::open(root.join("paged/held")).unwrap().lock().unwrap();
+    assert_eq!((cluster.status().level, highest_level(&cluster)), (Level::FIRST, Level::FIRST));
+    cluster.kill("server-3");
+    let why = refusal(cluster.command(&["upgrade"]));
+    assert!(why.contains("server-3 does not answer"), "{why}");
+    assert_eq!(highest_level(&cluster), Level::FIRST);
+    cluster.up();
+    cluster.baton(&["upgrade"]);
+    assert!(cluster.status().servers.iter().all(|server| server.level == Level::NEWEST));
+    assert!(cluster.baton(&["upgrade"]).contains("already"));
+    assert_shows(&root, &expected);
     cluster.down();
+    assert_eq!(highest_level(&cluster), Level::NEWEST);
     cluster.up();
     assert_shows(&root, &expected);
     assert_eq!(cluster.json(&["fsck", "--deep"])["sound"], true);

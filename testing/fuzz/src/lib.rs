@@ -10,7 +10,7 @@ mod theft;
 
 use baton_net::greeting::{Hello, Purpose, Welcome};
 use baton_net::{Cluster, admin};
-use baton_protocol::codec::{decode, encode, seal_bytes, unseal_bytes};
+use baton_protocol::codec::{decode, encode, unseal_bytes};
 use baton_protocol::message::{Listing, ToClient, ToShard};
 use baton_protocol::{BlockId, FILE_SIZE_MAX, Id, Kind, NameHash, Op, ShardId, block};
 use baton_shard::PeerMessage;
@@ -150,7 +150,8 @@ fn start_on_a_forgery(prefixes: &[&str], bytes: &[u8]) {
     let Some((choice, payload)) = bytes.split_first() else { return };
     let keys = keys(prefixes);
     let key = keys[usize::from(*choice) % keys.len()];
-    let (mut objects, forgery) = (STORY.objects.clone(), seal_bytes(key, payload.to_vec()));
+    let (mut objects, forgery) =
+        (STORY.objects.clone(), baton_protocol::Level::FIRST.seal_bytes(key, payload.to_vec()));
     if baton_shard::inodes_in(key, &forgery).is_err() && payload.len() % 16 != 0 {
         // Nearly all inputs end here, and one in sixteen of them is enough to try a shard on.
         return;

@@ -36,6 +36,7 @@ mod status;
 mod target;
 mod top;
 mod up;
+mod upgrade;
 mod walk;
 mod warm;
 mod web;
@@ -48,7 +49,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A shared file system whose servers hand directories to each other under load
 #[derive(Parser)]
-#[command(name = "baton", version, after_help = "To try it:\n  baton up /tmp/farm")]
+#[command(name = "baton", version = version(), after_help = "To try it:\n  baton up /tmp/farm")]
 enum Command {
     Up(up::Args),
     Down(down::Args),
@@ -64,6 +65,7 @@ enum Command {
     Unpin(pin::UnpinArgs),
     Drain(drain::Args),
     Balancer(balancer::Args),
+    Upgrade(upgrade::Args),
     Gc(gc::Args),
     Bench(Box<bench::Args>),
     Caps(caps::Args),
@@ -96,6 +98,7 @@ impl Command {
             Command::Unpin(args) => pin::unpin(args).await,
             Command::Drain(args) => drain::run(args).await,
             Command::Balancer(args) => balancer::run(args).await,
+            Command::Upgrade(args) => upgrade::run(args).await,
             Command::Gc(args) => gc::run(args).await,
             Command::Bench(args) => bench::run(*args).await,
             Command::Caps(args) => caps::run(args).await,
@@ -122,7 +125,12 @@ impl Command {
     }
 }
 
+fn version() -> &'static str {
+    baton_net::Build::ours().to_string().leak()
+}
+
 fn main() -> ! {
+    option_env!("BATON_COMMIT").into_iter().for_each(baton_net::Build::set_commit);
     let command = Command::parse_from(mount::arguments());
     let format = match &command {
         Command::Server(args) => args.watching.log_format,

@@ -29,13 +29,23 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let moves = if args.output.json { String::new() } else { moves(&dialer, &status).await };
     let cluster = dialer.cluster();
     args.output.print(&status, || {
-        let heading = ["SERVER", "ADDRESS", "SUBTREES", "CLIENTS", "REQUESTS/S", "MEMORY", "STATE"];
+        let heading = [
+            "SERVER",
+            "ADDRESS",
+            "SUBTREES",
+            "CLIENTS",
+            "REQUESTS/S",
+            "MEMORY",
+            "RELEASE",
+            "STATE",
+        ];
         let servers = table(heading, status.servers.iter().map(|s| row(&cluster, &status, s)));
         format!(
-            "{servers}\n{}{}{}{}{}{moves}",
+            "{servers}\n{}{}{}{}{}{}{moves}",
             gateways(&status),
             problems(&status),
             space(&status),
+            level(&status),
             witnesses(&cluster, &status),
             orders(&cluster, &status)
         )
@@ -43,7 +53,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn row(cluster: &Cluster, status: &Status, server: &ServerStatus) -> [String; 7] {
+fn row(cluster: &Cluster, status: &Status, server: &ServerStatus) -> [String; 8] {
     let shards = || server.shards.iter();
     let figure = |figure: String| if server.up { figure } else { "-".into() };
     [
@@ -53,6 +63,7 @@ fn row(cluster: &Cluster, status: &Status, server: &ServerStatus) -> [String; 7]
         figure(shards().filter_map(|shard| shard.gauges.get("clients")).sum::<u64>().to_string()),
         figure(format!("{:.0}", server.requests_per_s)),
         figure(ByteSize(server.memory_bytes).to_string()),
+        figure(server.build.name()),
         state(cluster, status, server),
     ]
 }
@@ -91,11 +102,21 @@ fn gateways(status: &Status) -> String {
             figure(format!("{}%", 100 * hit_bytes / blocks.read_bytes.max(1))),
             figure(ByteSize(blocks.written_bytes).to_string()),
             figure(ByteSize(gateway.memory_bytes).to_string()),
+            figure(gateway.build.name()),
             if gateway.up { "up" } else { "DOWN" }.into(),
         ]
     });
-    let heading =
-        ["GATEWAY", "ADDRESS", "CLIENTS", "READ", "FROM CACHE", "WRITTEN", "MEMORY", "STATE"];
+    let heading = [
+        "GATEWAY",
+        "ADDRESS",
+        "CLIENTS",
+        "READ",
+        "FROM CACHE",
+        "WRITTEN",
+        "MEMORY",
+        "RELEASE",
+        "STATE",
+    ];
     if status.gateways.is_empty() { String::new() } else { table(heading, rows) + "\n" }
 }
 
@@ -118,6 +139,14 @@ fn space(status: &Status) -> String {
         }
     });
     lines.collect()
+}
+
+fn level(status: &Status) -> String {
+    let up = status.servers.iter().filter(|server| server.up);
+    match up.map(|server| server.build.newest_level).min().filter(|it| *it > status.level) {
+        Some(next) => format!("Level {}. `baton upgrade` raises it to {next}.\n", status.level),
+        None => format!("Level {}.\n", status.level),
+    }
 }
 
 fn witnesses(cluster: &Cluster, status: &Status) -> String {

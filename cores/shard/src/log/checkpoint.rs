@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use baton_protocol::codec::{encode, seal, seal_bytes, unseal};
+use baton_protocol::codec::{encode, unseal};
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::store::{Condition, Version};
 use baton_protocol::{Id, ShardId, Tick};
@@ -59,7 +59,7 @@ impl Writing {
         while self.sent < self.checkpoint.parts && self.sent - self.stored < PARTS_IN_FLIGHT {
             let key = self.checkpoint.key(shard, self.sent);
             let part = self.encoded.chunks(self.part_bytes).nth(self.sent.into());
-            let body = seal_bytes(&key, part.expect("the parts were counted").to_vec());
+            let body = io.level().seal_bytes(&key, part.expect("the parts were counted").to_vec());
             io.put(Purpose::Log(LogIo::WriteCheckpoint), key, body, Condition::Always);
             self.sent += 1;
         }
@@ -261,7 +261,12 @@ impl Checkpoints {
             let claim = Claim { checkpoint: Some(checkpoint), trimmed, ..self.claim.clone() };
             let key = Claim::key(config.id);
             let when = self.claim_version.clone().map_or(Condition::Absent, Condition::Matches);
-            io.put(Purpose::Log(LogIo::WriteClaim), key.clone(), seal(&key, &claim), when);
+            io.put(
+                Purpose::Log(LogIo::WriteClaim),
+                key.clone(),
+                io.level().seal(&key, &claim),
+                when,
+            );
             self.phase = Phase::Claiming(claim);
         }
         while self.deleting == 0 && !self.trimming.is_done() {

@@ -32,7 +32,7 @@ mod witnesses;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use baton_protocol::codec::{encode, seal};
+use baton_protocol::codec::encode;
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::store::Condition;
 use baton_protocol::witness::{FromWitness, TAIL_BYTES_MAX, Testimony};
@@ -452,7 +452,7 @@ impl Log {
             edits,
             part: None,
         };
-        let mut body = seal(&key, &record);
+        let mut body = io.level().seal(&key, &record);
         let bytes = body.len();
         if bytes > limit {
             let encoded = Bytes::from(encode(&std::mem::take(&mut record.edits)));
@@ -462,7 +462,7 @@ impl Log {
         let end = position + group.parts.len().max(1) as u64;
         if let Some(bytes) = group.parts.pop_front() {
             record.part = Some(Part { bytes, is_last: group.parts.is_empty() });
-            body = seal(&key, &record);
+            body = io.level().seal(&key, &record);
         }
         assert!(body.len() <= limit, "a store may refuse a record of {} bytes", body.len());
         io.counters.appends += 1;

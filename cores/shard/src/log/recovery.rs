@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_protocol::codec::{Damaged, decode, seal, unseal_bytes};
+use baton_protocol::codec::{Damaged, decode_stored, unseal_bytes};
 use baton_protocol::message::Reach;
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::store::{Condition, Version};
@@ -92,7 +92,7 @@ impl Loading {
         }
         let mut encoded = Vec::with_capacity(self.parts.values().map(Bytes::len).sum());
         std::mem::take(&mut self.parts).into_values().for_each(|it| encoded.extend_from_slice(&it));
-        let state = decode::<State>(&encoded)?;
+        let state = decode_stored::<State>(&encoded)?;
         if state.is_sound() { Ok(Some(state)) } else { Err(Damaged::Malformed) }
     }
 }
@@ -196,7 +196,9 @@ impl Recovery {
     }
 
     pub fn witness_said(&mut self, now: Tick, message: FromWitness, config: &Config, io: &mut Io) {
-        self.sealing.heard(message, &self.state);
+        if let Err(stop) = self.sealing.heard(message, &self.state, config) {
+            return io.stop(stop);
+        }
         if matches!(self.phase, Phase::Sealing)
             && let Some(preamble) = self.sealing.preamble(&self.state)
         {
@@ -231,7 +233,7 @@ impl Recovery {
                 return Ok(None);
             }
             (LogIo::ReadDeposit, _) => {
-                self.sealing.deposit_read(answer, &self.state, config);
+                self.sealing.deposit_read(answer, &self.state, config)?;
                 self.seal_or_fence(now, config, io);
                 return Ok(None);
             }
@@ -295,7 +297,7 @@ impl Recovery {
                 let key = loading.checkpoint.key(config.id, part);
                 let added = unseal_bytes(&key, &body)
                     .and_then(|bytes| loading.add(part, &body.slice_ref(bytes)));
-                match added.map_err(|why| Stop::Damaged { key, why: why.to_string() })? {
+                match added.map_err(|why| Stop::unreadable(key, why))? {
                     Some(mut state) => {
                         // The checkpoint was made no earlier than this.
                         let made = state.own.sessions.values().map(|it| it.heard).max();
@@ -371,7 +373,12 @@ impl Recovery {
         self.claim = Claim { term, host: config.host.clone(), nonce: config.nonce, ..old };
         self.phase = Phase::Claiming;
         let key = Claim::key(config.id);
-        io.put(Purpose::Log(LogIo::WriteClaim), key.clone(), seal(&key, &self.claim), when);
+        io.put(
+            Purpose::Log(LogIo::WriteClaim),
+            key.clone(),
+            io.level().seal(&key, &self.claim),
+            when,
+        );
         Ok(())
     }
 
@@ -404,10 +411,8 @@ impl Recovery {
                 _ if is_off(Defence::SuccessorWaitsOutExtensions) => Tick(0),
                 extension => self.last_dated + stretch_for_drift(extension),
             };
-            self.join_parts(&mut record).map_err(|why| Stop::Damaged {
-                key: record_key(config.id, self.position),
-                why: why.to_string(),
-            })?;
+            self.join_parts(&mut record)
+                .map_err(|why| Stop::unreadable(record_key(config.id, self.position), why))?;
             self.apply(record);
         }
         if !batch.contains_key(&(self.position + PIPELINE)) {
@@ -469,7 +474,7 @@ impl Recovery {
             part: None,
         };
         let key = record_key(config.id, self.position);
-        let body = seal(&key, &fence);
+        let body = io.level().seal(&key, &fence);
         io.put(Purpose::Log(LogIo::Append(self.position)), key, body, Condition::Absent);
         self.phase = Phase::Fencing { started: now, fence: Some(fence) };
     }
@@ -479,7 +484,7 @@ impl Recovery {
         let Some(part) = record.part.take() else { return Ok(()) };
         self.parts.extend_from_slice(&part.bytes);
         if part.is_last {
-            record.edits = decode(&std::mem::take(&mut self.parts))?;
+            record.edits = decode_stored(&std::mem::take(&mut self.parts))?;
         }
         if record.is_sound() { Ok(()) } else { Err(Damaged::Malformed) }
     }
@@ -564,7 +569,7 @@ impl Recovery {
 }
 
 fn read<T: Stored>(key: &str, body: &[u8]) -> Result<T, Stop> {
-    open(key, body).map_err(|why| Stop::Damaged { key: key.into(), why: why.to_string() })
+    open(key, body).map_err(|why| Stop::unreadable(key.into(), why))
 }
 
 fn missing(key: String) -> Stop {

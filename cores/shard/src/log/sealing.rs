@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use baton_protocol::Tick;
-use baton_protocol::codec::{seal, unseal};
+use baton_protocol::codec::{Damaged, seal, unseal};
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::store::Condition;
 use baton_protocol::witness::{
@@ -21,7 +21,7 @@ use baton_protocol::witness::{
 
 use super::witnesses::open_batch;
 use crate::format::Claim;
-use crate::interface::{Config, Effect};
+use crate::interface::{Config, Effect, Stop};
 use crate::io::{Answer, Io, LogIo, Purpose};
 use crate::state::{Edit, NUMBERS_AT_RISK, State};
 use crate::timing::Timing;
@@ -55,7 +55,7 @@ impl Preamble {
         let mut lsn = state.terms.lsn;
         for batch in tail {
             if batch.after == lsn
-                && let Some((inos_drawn, edits)) = open_batch(batch)
+                && let Ok((inos_drawn, edits)) = open_batch(batch)
             {
                 (lsn, preamble.inos_drawn) = (batch.through, inos_drawn);
                 preamble.edits.extend(edits);
@@ -131,16 +131,29 @@ impl Sealing {
     }
 
     /// A deposit that is damaged counts as none. The fence is blind either way, so no loss is hidden.
-    pub fn deposit_read(&mut self, answer: Answer, state: &State, config: &Config) {
+    pub fn deposit_read(
+        &mut self,
+        answer: Answer,
+        state: &State,
+        config: &Config,
+    ) -> Result<(), Stop> {
         let deposit = match answer {
             Answer::Found(body, _) => unseal::<Deposit>(&Deposit::key(config.id), &body).ok(),
             _ => None,
         };
         let deposit = deposit.filter(|it| it.reaches.term == state.terms.current);
-        self.deposited = Some(deposit.map_or_else(Vec::new, |it| it.tail));
+        let tail = deposit.map_or_else(Vec::new, |it| it.tail);
+        is_sound(&tail, config)?;
+        self.deposited = Some(tail);
+        Ok(())
     }
 
-    pub fn heard(&mut self, FromWitness { witness, term, testimony }: FromWitness, state: &State) {
+    pub fn heard(
+        &mut self,
+        FromWitness { witness, term, testimony }: FromWitness,
+        state: &State,
+        config: &Config,
+    ) -> Result<(), Stop> {
         let is_named = state.terms.witnesses.is_some_and(|pair| pair.contains(&witness));
         for (named, restarted) in self.asked.iter().flatten().zip(&mut self.restarted) {
             if *named != witness && named.server == witness.server {
@@ -150,9 +163,18 @@ impl Sealing {
         if let Testimony::Sealed { tail } = testimony
             && (is_named || is_off(Defence::RestartedWitnessesDoNotCount))
             && term == state.terms.current
-            && tail.iter().all(|batch| open_batch(batch).is_some())
+            && is_sound(&tail, config)?
         {
             self.sealed = Some((witness, term, tail));
         }
+        Ok(())
+    }
+}
+
+/// Fails if a later release has made one of the edits, which may have been answered.
+fn is_sound(tail: &[Batch], config: &Config) -> Result<bool, Stop> {
+    match tail.iter().find_map(|batch| open_batch(batch).err()) {
+        Some(Damaged::Newer(why)) => Err(Stop::Newer { key: Deposit::key(config.id), why }),
+        fault => Ok(fault.is_none()),
     }
 }

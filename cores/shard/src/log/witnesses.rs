@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use baton_protocol::codec::{decode, encode};
+use baton_protocol::codec::{Damaged, decode_stored, encode};
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::witness::{Batch, Order, TAIL_BYTES_MAX, ToWitness, WitnessId};
 use baton_protocol::{ShardId, Tick};
@@ -62,10 +62,11 @@ struct Unstored {
 }
 
 /// Reads a batch that a witness has handed over: the count of inode numbers drawn, and the edits.
-pub(super) fn open_batch(batch: &Batch) -> Option<(u64, Vec<Edit>)> {
-    let (inos_drawn, edits): (u64, Vec<Edit>) = decode(&batch.edits).ok()?;
+pub(super) fn open_batch(batch: &Batch) -> Result<(u64, Vec<Edit>), Damaged> {
+    let (inos_drawn, edits): (u64, Vec<Edit>) = decode_stored(&batch.edits)?;
     let is_whole = batch.through.checked_sub(batch.after) == Some(edits.len() as u64);
-    (is_whole && !edits.iter().any(Edit::is_barrier)).then_some((inos_drawn, edits))
+    let is_sound = is_whole && !edits.iter().any(Edit::is_barrier);
+    is_sound.then_some((inos_drawn, edits)).ok_or(Damaged::Malformed)
 }
 
 /// A successor must be able to put all that the witnesses hold into the one record of its fence.

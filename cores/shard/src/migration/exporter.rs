@@ -276,9 +276,10 @@ impl Exporter {
                 Some((cursor, short)) => (Some(*cursor), short.clone()),
                 None => (None, whole),
             };
+            let level = cx.io.level();
             cx.io.tell(
                 to,
-                Message::Bundle(Bundle { number, exported, counts_on, exported_caps, age }),
+                Message::Bundle(Bundle { number, exported, counts_on, exported_caps, age, level }),
             );
         }
     }

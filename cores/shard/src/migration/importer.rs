@@ -133,8 +133,9 @@ impl Importer {
         cx: &mut Context,
         (routing, clients, transactions): (&mut Routing, &mut Clients, &mut Transactions),
         from: ShardId,
-        Bundle { number, mut exported, counts_on, exported_caps, age }: Bundle,
+        Bundle { number, mut exported, counts_on, exported_caps, age, level }: Bundle,
     ) {
+        cx.io.raise_level(level);
         if cx.state.imported.get(&from).is_none_or(|last| *last < number) {
             let precopy = cx.state.precopy_buffers.get(&from);
             if counts_on.is_some_and(|cursor| precopy.is_none_or(|it| !it.cursor.includes(cursor)))

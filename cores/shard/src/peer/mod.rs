@@ -71,6 +71,8 @@ pub struct Bundle {
     pub exported_caps: Option<Arc<ExportedCaps>>,
     /// The age of the capabilities, or else for how long that successor has served.
     pub age: Duration,
+    /// The exporter's, which the importer may not have heard of yet.
+    pub level: baton_protocol::Level,
 }
 
 impl PeerMessage {

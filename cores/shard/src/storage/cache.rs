@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
+use baton_protocol::codec::Damaged;
 use baton_protocol::store::Version;
 use baton_protocol::{Error, Id, Region, Tick};
 use rustc_hash::FxHashMap;
@@ -12,7 +13,7 @@ use super::anchors::{Age, Anchors, write_anchor};
 use super::damage::{DamagedPages, IN_DOUBT};
 use crate::context::Context;
 use crate::format::{BOTH_OLDER, Head, Key, LeafId, Page, PageId, head_anchor_key, open};
-use crate::interface::Event;
+use crate::interface::{Event, Stop};
 use crate::io::{Answer, Io, Purpose};
 use crate::state::{Dirty, SubtreeState, ids_in};
 use crate::waiting::{Halt, Wait};
@@ -265,6 +266,7 @@ impl Cache {
                     self.damage(page, why, dirty, io);
                 }
             },
+            Err(why @ Damaged::Newer(_)) => io.stop(Stop::unreadable(page.key(), why)),
             Err(why) => self.damage(page, why.to_string(), dirty, io),
         }
         Loaded::Settled

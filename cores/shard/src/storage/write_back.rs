@@ -11,7 +11,6 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use baton_protocol::codec::seal;
 use baton_protocol::store::{Condition, Version};
 use baton_protocol::{Error, Id, Region};
 
@@ -216,7 +215,7 @@ impl WriteBack {
         }
         for (leaf, page) in &job.new {
             let key = PageId::leaf(home, *leaf).key();
-            let body = seal(&key, page);
+            let body = cx.io.level().seal(&key, page);
             cx.io.put(Purpose::WriteLeaf(home), key, body, Condition::Always);
         }
         job.unwritten = job.new.len();
@@ -235,7 +234,12 @@ impl WriteBack {
         let (epoch, attempt) = (cx.log.durable_epoch, self.heads_tried);
         let (key, head) =
             (PageId::head(home).key(), Head { epoch, writes, attempt, ..Head::default() });
-        cx.io.put(Purpose::CreateHead(home), key.clone(), seal(&key, &head), Condition::Absent);
+        cx.io.put(
+            Purpose::CreateHead(home),
+            key.clone(),
+            cx.io.level().seal(&key, &head),
+            Condition::Absent,
+        );
         self.jobs.insert(home, Job { head, ..Job::default() });
     }
 
@@ -268,7 +272,7 @@ impl WriteBack {
         let job = &self.jobs[&home];
         if job.unwritten == 0 {
             let key = PageId::head(home).key();
-            let body = seal(&key, &job.head);
+            let body = cx.io.level().seal(&key, &job.head);
             let when = job.replaces.clone().map_or(Condition::Absent, Condition::Matches);
             cx.io.put(Purpose::WriteHead(home), key, body, when);
         }

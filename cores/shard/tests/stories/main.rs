@@ -9,6 +9,7 @@ mod forgeries;
 mod handoff;
 mod hostile;
 mod leases;
+mod levels;
 mod mappings;
 mod removals;
 mod rights;

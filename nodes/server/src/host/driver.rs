@@ -89,7 +89,8 @@ impl Driver {
         reading: watch::Sender<Reading>,
         suspicion: Arc<Suspicion>,
     ) -> Driver {
-        let (id, nonce, shard) = (config.id, config.nonce, new(config));
+        let (id, nonce, mut shard) = (config.id, config.nonce, new(config));
+        shard.raise_level(node.level());
         Driver {
             verdicts: watchdog::start(node.clone(), id, shard.current_task(), suspicion),
             node,
@@ -134,11 +135,16 @@ impl Driver {
             tokio::task::yield_now().await;
         };
         let (shard, nonce) = (self.id, self.nonce);
-        if let Stop::Damaged { key, why } = &stop {
-            self.node.problems.raise_for(STOPPED_FOR, Kind::Damaged, key, why);
+        let problem = match &stop {
+            Stop::Damaged { key, why } => Some((Kind::Damaged, key, why.clone())),
+            Stop::Newer { key, why } => Some((Kind::Newer, key, why.to_string())),
+            Stop::Deposed | Stop::Resigned => None,
+        };
+        let damaged = problem.is_some();
+        if let Some((kind, key, why)) = problem {
+            self.node.problems.raise_for(STOPPED_FOR, kind, key, why);
             self.node.stand_ins.cannot_start(shard);
         }
-        let damaged = matches!(stop, Stop::Damaged { .. });
         match damaged {
             true => tracing::error!(%shard, "stopped: {stop}"),
             false => tracing::info!(%shard, "stopped: {stop}"),
@@ -368,6 +374,7 @@ impl Driver {
 
         self.pending_moves.open(now).into_iter().for_each(|wish| self.step(wish));
 
+        self.shard.raise_level(self.node.level());
         let cluster = self.node.dialer.cluster();
         if std::mem::replace(&mut self.shards_known, cluster.servers.len()) < self.shards_known {
             let shards = cluster.servers.iter().map(|server| server.shard);

@@ -17,7 +17,7 @@ pub use actor::{Actor, Opened, name};
 use baton_client::{BlockCache, Options};
 use baton_protocol::message::{Rights, ToShard};
 use baton_protocol::permission::Identities;
-use baton_protocol::{Id, Leases, ShardId, Timestamp};
+use baton_protocol::{Id, Leases, Level, ShardId, Timestamp};
 use baton_shard::{Effect, Event, Input, Limits};
 pub use gateway::Gateways;
 pub use host::session_of;
@@ -48,6 +48,9 @@ pub struct Settings {
     pub squashed: bool,
     /// Random runs also have thin links, and stalls of single logs and pages.
     pub is_strained: bool,
+    /// When the cluster goes from the first level to the newest. Each server hears of it a second
+    /// after the one before.
+    pub upgraded_at: Duration,
     pub cached_facts: usize,
     pub dirty_bytes: usize,
     pub inline_bytes: usize,
@@ -69,6 +72,7 @@ impl Default for Settings {
             witnesses: false,
             squashed: false,
             is_strained: false,
+            upgraded_at: Duration::ZERO,
             cached_facts,
             dirty_bytes,
             inline_bytes: 64,
@@ -78,6 +82,15 @@ impl Default for Settings {
 }
 
 impl Settings {
+    pub fn level_at(&self, server: usize) -> Level {
+        let delay = if self.upgraded_at.is_zero() { 0 } else { 1000 * server as u64 };
+        if now().saturating_sub(ms(delay)) >= self.upgraded_at {
+            Level::NEWEST
+        } else {
+            Level::FIRST
+        }
+    }
+
     /// A client that takes this long to find a successor is as good as cut off.
     pub fn strands_clients(&self) -> bool {
         self.rumour > ms(400)

@@ -91,6 +91,7 @@ impl Running {
         loop {
             let is_full = world().store.room.get() == Room::OnlyToDelete;
             self.core.borrow_mut().set_room(if is_full { 0 } else { u64::MAX });
+            self.core.borrow_mut().raise_level(cluster.settings.level_at(self.server));
             let waiting = std::iter::from_fn(|| inputs.try_recv().ok());
             for input in next.take().into_iter().chain(waiting) {
                 self.step(input, &mut effects);
@@ -194,6 +195,13 @@ impl Running {
                 });
             }
             Effect::Store { ticket, op } => {
+                if let StoreOp::Put { key, body, .. } = &op {
+                    let level = cluster.settings.level_at(0).passed_by(key, body);
+                    assert_eq!(level, None, "{key} is written before the upgrade");
+                    if cluster.settings.level_at(self.server).passed_by(key, body).is_some() {
+                        world().trace.count("levels: raised by a predecessor or an exporter");
+                    }
+                }
                 if let StoreOp::Put { key, body, .. } = &op
                     && key.starts_with("log/")
                 {
@@ -226,7 +234,7 @@ impl Running {
                     Stop::Damaged { ref key, .. } if world().store.was_damaged(key) => {
                         "damage: shards stopped"
                     }
-                    Stop::Damaged { .. } => panic!("s{shard} stopped: {stop}"),
+                    Stop::Damaged { .. } | Stop::Newer { .. } => panic!("s{shard} stopped: {stop}"),
                 });
                 return Some(stop);
             }

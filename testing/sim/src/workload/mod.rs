@@ -55,6 +55,8 @@ fn settings(buffer_names: bool) -> Settings {
         witnesses: world().seed % 2 == 1,
         squashed: false,
         is_strained: false,
+        upgraded_at: [Duration::ZERO, ms(1 + world().seed * 37 % 10_000), Duration::MAX]
+            [world().seed as usize % 3],
         cached_facts: dice.pick(&[8, 40, 10_000, 10_000]),
         dirty_bytes: dice.pick(&[16 * cell as usize, 1 << 20]),
         inline_bytes: dice.pick(&[0, 24, 16 << 10]),

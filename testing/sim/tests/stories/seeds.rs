@@ -19,6 +19,7 @@ fn random_runs_keep_every_promise_and_reach_the_rare_paths() {
         "garbage: leaves swept",
         "lease: holds expired",
         "lease: readers waited out",
+        "levels: raised by a predecessor or an exporter",
         "mapping: written back",
         "move: dropped before the export",
         "move: chunks sent ahead",

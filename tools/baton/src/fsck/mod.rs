@@ -18,7 +18,7 @@ use baton_net::admin::ClusterProblem;
 use baton_net::problems::Kind;
 use baton_protocol::codec::unseal;
 use baton_protocol::{Entry, Identity, Timestamp};
-use baton_store::{Owner, Store, StoreOp, StoreReply};
+use baton_store::{Owner, Store, StoreOp, StoreReply, StoreResult};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
@@ -146,6 +146,9 @@ pub async fn run(Args { deep, store, target, output }: Args) -> Result<()> {
 /// What keeps shards from starting. Such a shard answers nothing.
 async fn stopped_shards(dialer: &Dialer) -> Result<Vec<Problem>> {
     let (status, mut problems) = (dialer.status().await?, Vec::new());
+    if let Some(newer) = status.problems.iter().find(|it| it.problem.kind == Kind::Newer) {
+        anyhow::bail!("{}", newer.problem);
+    }
     for shard in dialer.cluster().servers.iter().map(|server| server.shard) {
         let mut running = status.servers.iter().flat_map(|server| &server.shards);
         let number = shard.to_string();
@@ -172,7 +175,7 @@ async fn open(dialer: &Dialer, url: Option<String>) -> Result<(Arc<dyn Store>, b
     let cluster = dialer.cluster();
     let (ours, url) = (&cluster.identity, url.as_ref().unwrap_or(&cluster.data_url));
     let (store, sites) = baton_store::locate(url).await?;
-    let owner = match store.execute(StoreOp::Get { key: Owner::KEY.into() }).await? {
+    let owner = match get(&*store, Owner::KEY).await? {
         StoreReply::Found { body, .. } => unseal::<Owner>(Owner::KEY, &body).ok(),
         _ => None,
     };
@@ -185,6 +188,11 @@ async fn open(dialer: &Dialer, url: Option<String>) -> Result<(Arc<dyn Store>, b
          machine's CEPH_CONF, AWS_ENDPOINT or disks"
     );
     Ok((store, found == *ours))
+}
+
+/// Fails on an object of a later level, of which this release cannot say whether it is sound.
+async fn get(store: &dyn Store, key: &str) -> StoreResult {
+    baton_server::unless_newer(key, store.execute(StoreOp::Get { key: key.into() }).await?)
 }
 
 async fn check_ownership(dialer: &Dialer) -> Result<(u64, Vec<Problem>)> {

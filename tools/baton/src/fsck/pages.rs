@@ -5,14 +5,15 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use baton_net::{AdminClient, AdminError, Dialer};
-use baton_protocol::store::{StoreOp, StoreReply};
+use baton_protocol::codec::Damaged;
+use baton_protocol::store::StoreReply;
 use baton_protocol::{Entry, Id, Ino, Inode, Op, Outcome};
 use baton_shard::Inventory;
 use futures::future::ready;
 use futures::{StreamExt, TryStreamExt};
 
 use super::tree::Tree;
-use super::{Fault, Problem};
+use super::{Fault, Problem, get};
 use crate::output;
 use crate::walk::{ADMIN_CLIENTS, Named, walk};
 
@@ -50,8 +51,7 @@ async fn check_heads(admin_client: &mut AdminClient, tree: &Tree<'_>) -> Result<
     let lack = async |(dir, writes): (Id, u64)| {
         let mut objects = [None, None];
         for (key, object) in baton_shard::anchor_and_head(dir).into_iter().zip(&mut objects) {
-            if let StoreReply::Found { body, .. } = tree.store.execute(StoreOp::Get { key }).await?
-            {
+            if let StoreReply::Found { body, .. } = get(tree.store, &key).await? {
                 *object = Some(body);
             }
         }
@@ -96,9 +96,8 @@ async fn linked(admin_client: &mut AdminClient, id: Id) -> Result<Option<Inode>>
 pub async fn read_all(tree: &Tree<'_>) -> Result<Vec<(Id, Ino)>> {
     let (store, progress) = (tree.store, output::counter("stored objects checked"));
     let listed = futures::stream::iter(baton_shard::PREFIXES).flat_map(|prefix| store.list(prefix));
-    let fetch = async |listed: baton_store::Listed| {
-        Ok((store.execute(StoreOp::Get { key: listed.key.clone() }).await?, listed.key))
-    };
+    let fetch =
+        async |listed: baton_store::Listed| Ok((get(store, &listed.key).await?, listed.key));
     let mut objects = std::pin::pin!(listed.map_ok(fetch).try_buffer_unordered(ADMIN_CLIENTS));
     let (mut unmet, mut inventory) = (Vec::new(), Inventory::default());
     while let Some((reply, key)) = objects.try_next().await? {
@@ -108,6 +107,7 @@ pub async fn read_all(tree: &Tree<'_>) -> Result<Vec<(Id, Ino)>> {
         inventory.add(&key, &body);
         match baton_shard::inodes_in(&key, &body) {
             Ok(inodes) => unmet.extend(inodes.into_iter().filter(|(_, ino)| !tree.has_met(*ino))),
+            Err(Damaged::Newer(why)) => return Err(baton_server::newer(&key, why).into()),
             Err(why) => {
                 let problem = Problem::about(Fault::DamagedObject, key, why.to_string());
                 tree.found.borrow_mut().problems.push(problem);

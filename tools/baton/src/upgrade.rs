@@ -1,0 +1,45 @@
+use std::time::Duration;
+
+use anyhow::Context;
+use baton_net::admin::Request;
+use baton_protocol::Level;
+
+use crate::output::Output;
+use crate::target::Target;
+
+/// Each server reads the superblock once a second.
+const SPREADING: Duration = Duration::from_secs(5);
+
+/// Let the servers store all that this release knows. No earlier release can serve the store afterwards
+#[derive(clap::Args)]
+#[command(
+    after_help = "It refuses unless every server and gateway is running, and can read the new \
+    level. It rewrites no files.\n\nExample:\n  baton upgrade --cluster 10.0.0.1:7420"
+)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    #[command(flatten)]
+    output: Output,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let (dialer, level) = (args.target.connect().await?, Level::NEWEST);
+    let status = dialer.status().await?;
+    let server = status.servers.iter().find(|it| it.up).context("no server is up")?;
+    dialer.ask_at(&server.address, &Request::Upgrade(level)).await?;
+    let spread = async {
+        let lags = |server: &baton_net::admin::ServerStatus| server.up && server.level < level;
+        while dialer.status().await.is_ok_and(|it| it.servers.iter().any(lags)) {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    // The level is in the store, so a server that lags only uses it later.
+    let _ = tokio::time::timeout(SPREADING, spread).await;
+    let was = status.level;
+    args.output.print(&serde_json::json!({ "level": level, "was": was }), || match was < level {
+        true => format!("The cluster has gone from level {was} to level {level}."),
+        false => format!("The cluster is at level {was} already."),
+    });
+    Ok(())
+}
