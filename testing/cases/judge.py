@@ -20,6 +20,16 @@ def describe(error: Exception) -> str:
     return f"its set-up failed: {str(error) or traceback.extract_tb(error.__traceback__)[-1].line}"
 
 
+def with_more_options(flags: list[str]) -> list[str]:
+    """BATON_MOUNT_OPTIONS adds mount options to those of every cluster."""
+    if not (more := os.environ.get("BATON_MOUNT_OPTIONS")):
+        return flags
+    if "--mount-options" not in flags:
+        return [*flags, "--mount-options", more]
+    at = flags.index("--mount-options") + 1
+    return [*flags[:at], f"{flags[at]},{more}", *flags[at + 1:]]
+
+
 def play(name: str, folder: str) -> None:
     """Runs the case in this process. What it returns goes into a file, so that no crash can pass for a symptom."""
     importlib.import_module(".".join(name.split("::")[:-1]))
@@ -34,7 +44,7 @@ def play(name: str, folder: str) -> None:
         if case.small:
             os.mkdir(cluster.small)
             subprocess.check_call(["mount", "-t", "tmpfs", "-o", "size=" + case.small, "none", cluster.small])
-        flags = [flag.format(dir=cluster.dir, small=cluster.small) for flag in case.up]
+        flags = with_more_options([flag.format(dir=cluster.dir, small=cluster.small) for flag in case.up])
         assert cluster.baton("up", cluster.dir, *flags) == 0, "the cluster did not start"
         verdict = case.function(cluster) or (f"{BROKE}a thread died of {deaths[0]!r}" if deaths else "ok")
     except Exception as error:

@@ -102,12 +102,13 @@ impl Builder {
         Cluster { dir, environment: self.environment.clone(), reaper }
     }
 
-    /// `BATON_MOUNT_OPTIONS` gives mount options to the clusters that ask for none themselves.
+    /// `BATON_MOUNT_OPTIONS` adds mount options to those of every cluster.
     pub fn start(mut self) -> Cluster {
-        if let Ok(list) = std::env::var("BATON_MOUNT_OPTIONS")
-            && !self.options.iter().any(|option| option.starts_with("--mount-options"))
-        {
-            self = self.option("--mount-options", &list);
+        if let Ok(list) = std::env::var("BATON_MOUNT_OPTIONS") {
+            match self.options.iter_mut().find(|it| it.starts_with("--mount-options=")) {
+                Some(own) => *own = format!("{own},{list}"),
+                None => self = self.option("--mount-options", &list),
+            }
         }
         let cluster = self.prepare();
         let sizes = [format!("--servers={}", self.servers), format!("--mounts={}", self.mounts)];
