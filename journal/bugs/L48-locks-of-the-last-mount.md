@@ -28,3 +28,19 @@ The cases `holder_of_a_lock_outlives_its_killed_mount` and `holder_of_a_lock_out
 Through a killed mount, a SQLite connection with a log was stopped until it was closed, and an idle one without a log went on. The shell that had locked a file and made the new mount went on after `exec 9>lock; flock 9`.
 A mount that inherits such a descriptor keeps the old locks for its life, so each of its changes by path reads `/proc`.
 A process that only had the locked file open was stopped: [W43](W43-opener-of-a-dead-mounts-locked-file.md). With a umask of 0 any user could plant notes: [S19](S19-notes-that-anybody-could-write.md).
+
+## No note, no lock
+A mount that could not write its note, as with a full or read-only `/run`, logged that and granted the lock. It now gives the lock back and answers `ENOLCK`. The case is `lock_is_granted_though_the_next_mount_could_not_hear_of_it`.
+Mounts that cannot see their callers, or lack root, are refused altogether, so `/run/user` has gone.
+
+## Why the rest stays
+**A mount at another path** is another client. Its requests for a process that has lost a lock on the first mount are those of a process that has taken that lock anew on the second, or works under another there. The first mount may be frozen,
+so that nobody on the machine knows of the loss. And the same program reaches a third client by `ssh`. A lease fences the client that holds it.
+
+**Another `/run`.** The next mount needs a record that outlives its predecessor, and that it can find. We went through the places.
+- The kernel keeps no list of FUSE locks: `fuse_setlk` passes them on and notes nothing.
+- The servers' record ends with the lease, and the dead descriptor does not.
+- The loop device lives exactly as long as the dead descriptors, but where Linux sends no request for a sync, its bytes are served by the mount that has died.
+- `/proc/1/root/run` would be the machine's, but a mount would then write outside the container that it was given.
+
+So the machine's `/run/baton` must be given to a mount's container, as its pid namespace must. Nothing inside tells a fresh `/run` from the machine's after a boot, so this cannot be refused. It is a rule of deployment, and not a proof.

@@ -55,3 +55,21 @@ The case is `holder_of_a_lost_lock_writes_into_a_page_with_stores`.
 A daemon that closes the inherited descriptor and outlives its parent is not stopped, since `/proc` then has nothing that ties it to the lock. `daemon_of_the_holder_of_a_lost_lock_overwrites_its_successor` is expected to fail.
 
 A lock that was lost with its whole mount stopped nobody on the next: [L48](L48-locks-of-the-last-mount.md). Thousands of lost locks held up every process: [H46](H46-many-lost-locks.md).
+
+## The rule that ended the mappings
+A process that counts on a lost lock now gets `EIO` when it opens the locked file for reading and writing, as it does for every other file. So do its children. Without such a descriptor there is no
+shared writable mapping, so there is nothing to search for, and the next holder's stores are never refused. This is the first of the two ways above; its price is that the process must close
+the file, or unlock it, before it opens it so again. CephFS asks the same after an eviction.
+
+A descriptor that only writes is still given, since it cannot be mapped and each `write` has a caller. So `exec 9>lock; flock 9` goes on working, and a lock can be taken anew through a descriptor that only reads or only writes.
+To refuse those too would have stopped such a shell for good. A SQLite connection that is opened while an older one of the same process still has the lost lock falls back to reading, and must be opened again.
+
+`holder_of_a_lost_lock_stores_beside_its_successors_mapping` now tries six ways to such a descriptor, and a child. It replaces the two cases that needed one.
+
+## Why the daemon cannot be stopped
+A process D that has no descriptor of the lock, and no ancestor that has one, sends the same requests whether or not the lock's holder H once started it. All that `/proc` shows of it can be the same too:
+its parent is `init` or a subreaper, and it may have called `setsid`. So one history in which D works for H, and one in which D is the next job of a scheduler, differ in nothing that the mount can read when the change comes.
+To refuse both would stop every process of the machine that is younger than the lock, against "the mount carries on".
+
+A record of all forks, from the kernel's process connector, would tell these two apart. It drops events under load, and then the mount would have to refuse everybody. It would also only move the line: H can have
+`at`, `systemd-run` or `ssh` start D, and then no fork connects them. A lock protects what its holder does, and a daemon that has closed the descriptor has said that it holds none. It must take its own.
