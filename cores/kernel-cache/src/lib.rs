@@ -14,6 +14,7 @@
 //! | `gate` | the names that are cached in one directory, and those that are being taken back |
 //! | `unrest`, `renewal` | which names are not worth caching, and which are worth a listing |
 //! | `pages`, `size` | the pages that are cached of one file, and the size that the kernel believes |
+//! | `read_gate` | when the reads that ask nothing must wait |
 //! | `originals` | what each page that may be stored into held before, by which a write-back's stores are found |
 //! | `in_hand` | the fetches and write-backs that a drop of such pages must go around, or wait for |
 //! | `places` | the parent under which the kernel has each directory |
@@ -28,6 +29,7 @@ mod node_id;
 mod originals;
 mod pages;
 mod places;
+mod read_gate;
 mod recall;
 mod renewal;
 mod size;
@@ -41,6 +43,7 @@ pub use node_id::NodeId;
 pub use originals::{Originals, Serial, Stores};
 pub use pages::{Dropping, Pages};
 pub use places::Place;
+pub use read_gate::{ReadGate, Verdict};
 pub use recall::{Chore, Mover, Recall};
 pub use size::{Late, Mark, Size};
 pub use timing::*;

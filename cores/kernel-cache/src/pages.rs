@@ -40,11 +40,12 @@ pub struct Pages {
     sizing_fetches: u32,
     /// No page is padded at an older end than that of this data version, though some may be stale.
     unpadded_for: Option<u64>,
-    /// Until then no other mount's sync can overlook this one.
-    covered_until: Tick,
-    is_being_guarded: bool,
-    /// When the latest stretch of cover began in which the size and the pages have been set right.
-    caught_up_with: Tick,
+    /// When the latest catch-up began that has set the size and the pages right.
+    caught_up_at: Tick,
+    /// When they were last found to lack something that no catch-up could bring.
+    fell_behind_at: Tick,
+    /// For each catch-up in hand, until when other mounts are sure to wait for it.
+    owed: Vec<Tick>,
     /// Tries to set them right for which other mounts may have stopped waiting, and when the last ended.
     lags: u32,
     lagged_until: Tick,
@@ -81,9 +82,9 @@ impl Pages {
             fetches: Vec::new(),
             sizing_fetches: 0,
             unpadded_for: None,
-            covered_until: Tick(0),
-            is_being_guarded: false,
-            caught_up_with: Tick(0),
+            caught_up_at: Tick(0),
+            fell_behind_at: Tick(0),
+            owed: Vec::new(),
             lags: 0,
             lagged_until: Tick(0),
         }
@@ -272,29 +273,39 @@ impl Pages {
         self.is_being_checked = false;
     }
 
-    /// Returns whether the caller should look after the file's cover, and then call [`Ledger::end_guard`](crate::Ledger::end_guard).
-    pub(crate) fn start_guard(&mut self, horizon: Tick) -> bool {
-        let is_due = self.guard_is_due_at().is_some_and(|at| at < horizon);
-        self.is_being_guarded |= is_due;
-        is_due
+    pub fn caught_up(&mut self, began: Tick) {
+        self.caught_up_at = self.caught_up_at.max(began);
     }
 
-    /// When its cover must next be looked at, if ever.
-    pub(crate) fn guard_is_due_at(&self) -> Option<Tick> {
-        (self.is_open() && !self.is_being_guarded).then_some(self.covered_until)
-    }
-
-    pub(crate) fn end_guard(&mut self, covered_until: Tick) {
-        (self.is_being_guarded, self.covered_until) = (false, covered_until);
-    }
-
-    pub fn caught_up(&mut self, cover: &Range<Tick>) {
-        self.caught_up_with = self.caught_up_with.max(cover.start);
+    /// Only a catch-up that begins later makes up for that.
+    pub fn fell_behind(&mut self, now: Tick) {
+        self.fell_behind_at = Tick(now.0 + 1);
     }
 
     /// Whether the size and the pages may lack what another mount has synced.
     pub fn may_be_behind(&self, cover: &Range<Tick>, now: Tick) -> bool {
-        cover.end <= now || self.caught_up_with < cover.start
+        cover.end <= now || self.caught_up_at < cover.start.max(self.fell_behind_at)
+    }
+
+    /// Another mount waits for a catch-up, but perhaps only until the present cover ends, even if that is renewed.
+    pub fn owe_catch_up(&mut self, until: Tick) {
+        self.owed.push(until);
+    }
+
+    pub fn end_catch_up(&mut self, until: Tick) {
+        let at = self.owed.iter().position(|it| *it == until);
+        at.into_iter().for_each(|at| _ = self.owed.swap_remove(at));
+    }
+
+    /// Whether a catch-up would help, and none is in hand.
+    pub fn needs_catch_up(&self, cover: &Range<Tick>, now: Tick) -> bool {
+        self.owed.is_empty() && now < cover.end && self.may_be_behind(cover, now)
+    }
+
+    /// Until when the size and the pages are sure to lack nothing that another mount has synced.
+    pub fn right_until(&self, cover: &Range<Tick>, now: Tick) -> Tick {
+        let end = if self.may_be_behind(cover, now) { Tick(0) } else { cover.end };
+        self.owed.iter().copied().fold(end, Tick::min)
     }
 
     pub fn start_lag(&mut self) {
@@ -418,6 +429,22 @@ mod tests {
         assert!(pages.would_show_padding(&longer));
         pages.unpadded(pages.start_drop(), &longer);
         assert!(!pages.would_show_padding(&longer) && pages.is_stale(&longer));
+    }
+
+    #[test]
+    fn a_renewed_cover_vouches_neither_for_a_slow_catch_up_nor_for_one_that_has_failed() {
+        let (mut pages, cover) = (Pages::new(&version(1)), Tick(0)..Tick(90));
+        pages.owe_catch_up(Tick(20));
+        assert_eq!(pages.right_until(&cover, Tick(5)), Tick(20));
+        pages.fell_behind(Tick(6));
+        pages.caught_up(Tick(6));
+        pages.end_catch_up(Tick(20));
+        assert!(
+            pages.right_until(&cover, Tick(7)) == Tick(0) && pages.needs_catch_up(&cover, Tick(7))
+        );
+        pages.caught_up(Tick(8));
+        assert_eq!(pages.right_until(&cover, Tick(9)), Tick(90));
+        assert_eq!(pages.right_until(&(Tick(95)..Tick(99)), Tick(96)), Tick(0));
     }
 
     #[test]

@@ -10,9 +10,6 @@
 //! another request from that thread, anybody else's getting the lock, or a look at the inode that
 //! finds a mark which only that answer carries.
 //!
-//! Some reads end at the kernel's size without asking. While other mounts can lengthen the file
-//! without waiting for us, we **invent** a size that is too great, so that those reads ask for a page.
-//!
 //! Attributes that change the size are followed by a **cut**: their thread waits for the page at that
 //! size, and fills the rest of it with zeros, whatever the size has become meanwhile. So the size of an
 //! open file is changed only by notices and by our own calls, whose end we see, and is not raised until then.
@@ -21,8 +18,6 @@ use baton_protocol::{Inode, Timestamp};
 
 /// A race with other calls on the file can defeat a correction or two, but hardly so many.
 const CORRECTIONS_MAX: u8 = 8;
-const ANSWERED_MAX: usize = 64;
-const ROOM_IN_AN_OFFER: u64 = 64 << 20;
 
 pub struct Size {
     at_least: u64,
@@ -48,16 +43,6 @@ pub struct Size {
     pass: Option<(Late, Span)>,
     /// How many truncates in a row have been refused without their size being ruled out.
     vain_corrections: u8,
-    /// The last size that we have invented, and whether the kernel may have yet to take it in.
-    invented: u64,
-    is_inventing: bool,
-    inventions: u64,
-    /// The file is not known to have reached that size.
-    is_too_great: bool,
-    /// Requests in hand after which the kernel will give its size to a program.
-    askers: u32,
-    /// The last threads that have made those since another call had the inode's lock.
-    answered: Vec<u32>,
     /// Requests in hand for which the kernel holds the inode's lock.
     locked: u32,
     /// Our own threads that are asking for attributes, and where each may be about to cut the pages.
@@ -130,12 +115,6 @@ impl Size {
             last_mark: 0,
             pass: None,
             vain_corrections: 0,
-            invented: 0,
-            is_inventing: false,
-            inventions: 0,
-            is_too_great: false,
-            askers: 0,
-            answered: Vec::new(),
             locked: 0,
             own_calls: Vec::new(),
             late_cut: None,
@@ -147,17 +126,17 @@ impl Size {
         self.at_most
     }
 
+    /// The kernel believes no less than this, once the writes that we have answered have returned.
+    pub fn least(&self) -> u64 {
+        self.late.as_ref().map_or(0, |late| late.span.0).max(self.at_least)
+    }
+
     pub fn may_seem_longer_than(&self, size: u64) -> bool {
         self.at_most > size
     }
 
     pub fn may_seem_shorter_than(&self, size: u64) -> bool {
         self.at_least < size
-    }
-
-    /// Whether that could be so even when the late answer has been taken in.
-    pub fn may_stay_shorter_than(&self, size: u64) -> bool {
-        self.may_seem_shorter_than(size) && self.late.as_ref().is_none_or(|late| late.span.0 < size)
     }
 
     /// False only if the kernel has surely believed other sizes for as long as the inode has been
@@ -203,7 +182,6 @@ impl Size {
     pub fn rely_on(&mut self, inode: &Inode) {
         if inode.data_version >= self.newest.0 {
             self.newest = (inode.data_version, inode.size);
-            self.is_too_great &= inode.size < self.invented;
         }
     }
 
@@ -271,7 +249,6 @@ impl Size {
     fn answered(&mut self, size: u64, sets: bool, thread: u32) {
         self.may_grow_to(size);
         self.late_cut = None;
-        self.is_too_great &= size < self.invented;
         self.late_answers += 1;
         self.late = Some(LateAnswer {
             thread,
@@ -431,83 +408,9 @@ impl Size {
         }
     }
 
-    /// `None` if the kernel is sure to believe an invented size already, or a cut is to come first. Otherwise the least size that
-    /// it may believe, from which on its pages must be dropped, and a mark for [`Size::start_inventing`].
-    pub fn before_inventing(&self) -> Option<(u64, Mark)> {
-        let must_wait = self.is_inventing || self.own_cut_below(u64::MAX).is_some();
-        (!self.believes_invention() && !must_wait).then_some((self.at_least, Mark(self.ends_told)))
-    }
-
-    fn believes_invention(&self) -> bool {
-        self.is_too_great && self.at_least == self.invented
-    }
-
-    /// The size to give the kernel, unless it has been told of the file's end meanwhile or is about to be.
-    /// Its last byte lies beyond every size that the kernel has had lately, where no fetch has a page locked.
-    pub fn start_inventing(&mut self, began: Mark, page: u64) -> Option<u64> {
-        if began != Mark(self.ends_told) || self.askers > 0 || self.is_inventing {
-            return None;
-        }
-        self.invent(self.at_most.max(self.invented).checked_next_multiple_of(page)? + 1);
-        Some(self.invented)
-    }
-
-    /// A size that another process may invent if this one stands still. It has room for the file to grow until the next.
-    pub fn to_be_offered(&self) -> Option<u64> {
-        (!self.is_inventing && !self.believes_invention())
-            .then(|| self.at_most.saturating_add(ROOM_IN_AN_OFFER))
-    }
-
-    /// This size is on its way to the kernel, until [`Size::end_inventing`].
-    pub fn invent(&mut self, size: u64) {
-        (self.invented, self.is_too_great) = (size, true);
-        (self.is_inventing, self.inventions) = (true, self.inventions + 1);
-        self.start_lengthening(size);
-    }
-
-    pub fn end_inventing(&mut self, began: Mark, has_grown: bool) {
-        self.is_inventing = false;
-        self.end_lengthening(began, if has_grown { self.invented } else { 0 });
-    }
-
-    /// The invented size that is on its way to the kernel.
-    pub fn being_invented(&self) -> Option<u64> {
-        self.is_inventing.then_some(self.invented)
-    }
-
-    pub fn inventions(&self) -> u64 {
-        self.inventions
-    }
-
-    /// Whether this is an invented size that the kernel may still believe.
-    pub fn is_invented(&self, size: u64) -> bool {
-        size > 0 && size == self.invented && self.may_be_believed(size)
-    }
-
-    pub fn start_asking(&mut self) {
-        self.askers += 1;
-    }
-
-    pub fn asked_by(&mut self, thread: u32) {
-        self.answered.retain(|it| *it != thread);
-        self.answered.truncate(ANSWERED_MAX - 1);
-        self.answered.insert(0, thread);
-    }
-
-    /// The threads that may be in an `lseek` which has had its answer, and has yet to take the size.
-    pub fn answered_threads(&self) -> Vec<u32> {
-        if self.is_locked_for_us() { Vec::new() } else { self.answered.clone() }
-    }
-
-    pub fn end_asking(&mut self) {
-        self.askers = self.askers.saturating_sub(1);
-        self.ends_told += 1;
-    }
-
     /// Returns whether somebody is waiting for this news.
     pub fn start_locked(&mut self) -> bool {
         self.locked += 1;
-        self.answered.clear();
         self.pass.is_some()
     }
 
@@ -665,8 +568,7 @@ mod tests {
         size.start_own_call(7);
         size.may_be_cut_by(7, 100);
         assert_eq!(size.cut_below(u64::MAX), None);
-        let (_, began) = size.before_inventing().unwrap();
-        size.start_inventing(began, 4096);
+        size.start_lengthening(4097);
         size.may_be_cut_by(7, 100);
         assert_eq!([100, 101].map(|end| size.cut_below(end)), [None, Some(100)]);
         size.end_own_call(7);
@@ -683,9 +585,9 @@ mod tests {
             size.own_cutters().1
         });
         size.has_cut(7, first);
-        assert_eq!((size.own_cutters().0, size.before_inventing()), (vec![7], None));
+        assert_eq!((size.own_cutters().0, size.cut_below(u64::MAX)), (vec![7], Some(100)));
         size.has_cut(7, second);
-        assert!(size.cut_below(u64::MAX).is_none() && size.before_inventing().is_some());
+        assert!(size.cut_below(u64::MAX).is_none());
     }
 
     #[test]
@@ -758,36 +660,6 @@ mod tests {
         size.start_pass();
         size.end_pass(true);
         assert!(!size.may_be_believed(100) && !size.has_doubts());
-    }
-
-    #[test]
-    fn no_size_is_invented_behind_a_padded_page_or_under_a_seek() {
-        let mut size = Size::new(&inode(1, 100));
-        let (_, mark) = size.before_inventing().unwrap();
-        size.may_end_at(100);
-        assert_eq!(size.start_inventing(mark, 4096), None);
-        size.start_asking();
-        let (_, mark) = size.before_inventing().unwrap();
-        assert_eq!(size.start_inventing(mark, 4096), None);
-        size.end_asking();
-        for invented in [4097, 8193] {
-            let (from, mark) = size.before_inventing().unwrap();
-            assert_eq!((from, size.start_inventing(mark, 4096)), (100, Some(invented)));
-            size.end_inventing(mark, true);
-            assert!(size.before_inventing().is_none() && size.may_seem_longer_than(100));
-            size.told(&inode(1, 100));
-        }
-    }
-
-    #[test]
-    fn an_invented_size_serves_no_more_once_the_file_has_grown_to_it() {
-        let mut size = Size::new(&inode(1, 4096));
-        let (_, mark) = size.before_inventing().unwrap();
-        assert_eq!(size.start_inventing(mark, 4096), Some(4097));
-        size.end_inventing(mark, true);
-        size.rely_on(&inode(2, 4097));
-        let (_, mark) = size.before_inventing().unwrap();
-        assert_eq!(size.start_inventing(mark, 4096), Some(8193));
     }
 
     #[test]

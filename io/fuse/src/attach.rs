@@ -70,6 +70,11 @@ pub enum MountError {
          use Linux 5.13 or later"
     )]
     LacksFeatures(u32),
+    #[error(
+        "cannot watch reads with fanotify ({0}): the kernel needs CONFIG_FANOTIFY_ACCESS_PERMISSIONS, \
+         and each mount takes one of the groups that `sysctl fs.fanotify.max_user_groups` allows"
+    )]
+    NoReadGate(io::Error),
     #[error("the kernel broke off the FUSE handshake ({0}): see `dmesg`")]
     Handshake(Errno),
 }

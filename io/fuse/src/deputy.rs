@@ -1,13 +1,11 @@
-//! A tiny process that drops the kernel's pages in time if this one stands still.
+//! A tiny process that shuts the [read gate](crate::ReadGate) and drops pages in time if this one stands still.
 //!
-//! Mappings, `sendfile` and their like use cached pages and consult no timeout. So we keep a table,
-//! in memory that the **deputy** shares, of when each file's pages are due to go. While we give signs
-//! of life it does nothing, since we drop them ourselves.
+//! Mappings, `sendfile` and their like use cached pages and consult no timeout. So we keep a table, in memory
+//! that the **deputy** shares, of when the gate must be shut and each file's pages are due to go. While we
+//! give signs of life it leaves the pages, since we drop them ourselves.
 //!
 //! A drop stops at a page that is dirty or is being fetched, until we answer. That loses nothing. But
 //! each drop needs a task of its own, and one that is slow is begun again in parts, to go around that page.
-//!
-//! It also raises sizes, as far as we have [offered](Offers) that.
 
 use std::collections::VecDeque;
 use std::io;
@@ -17,12 +15,12 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::process::{Pid, WaitOptions};
+use rustix::process::{Pid, Signal, WaitOptions, getppid};
 use rustix::time::{ClockId, Timespec, clock_gettime};
 
-use crate::offers::Offer;
-use crate::sys::{self, Writers};
-use crate::{ALL_PAGES, Kernel, NodeId, Offers, page_size};
+use crate::read_gate::{self, Group};
+use crate::side_process::{self, Alarm, Writers};
+use crate::{ALL_PAGES, Kernel, NodeId, page_size, sys};
 
 /// Signs of life must come more often than this.
 const SILENCE: Duration = Duration::from_millis(100);
@@ -32,10 +30,7 @@ const BUSY_LOOK_EVERY: Duration = Duration::from_millis(1);
 const SLOW: Duration = Duration::from_millis(8);
 const PARTS: u64 = 4;
 /// Parts get only half of the tasks for drops, so that they hold no other file up.
-const TASKS_MAX: usize = 256 + RAISINGS_MAX;
-/// Sizes get so many, and wait until all drops that are due have begun. Files whose pages are not
-/// yet due get half of them, since those may be dirty.
-const RAISINGS_MAX: usize = 64;
+const TASKS_MAX: usize = 256;
 const PARTS_MAX: usize = 4096;
 /// Only the entries that have been used take memory.
 const FILES_MAX: usize = 1 << 20;
@@ -49,21 +44,28 @@ pub(crate) struct Table {
     last_sign: &'static AtomicU64,
     used: &'static AtomicU64,
     entries: &'static [Entry],
-    offers: Offers,
+    shut_at: &'static AtomicU64,
 }
 
 impl Table {
     pub(crate) fn new() -> io::Result<Table> {
-        let (head, rest) = sys::shared_words(4 + 6 * FILES_MAX)?.split_at(4);
-        let ((entries, offers), used) = (rest.as_chunks().0.split_at(FILES_MAX), &head[1]);
-        let offers = Offers { decisions: &head[2], has_news: &head[3], used, offers };
-        Ok(Table { last_sign: &head[0], used, entries, offers })
+        let (head, rest) = sys::shared_words(3 + 3 * FILES_MAX)?.split_at(3);
+        head[2].store(NEVER, SeqCst);
+        Ok(Table {
+            last_sign: &head[0],
+            used: &head[1],
+            shut_at: &head[2],
+            entries: rest.as_chunks().0,
+        })
     }
 
-    /// All files that have a post, and some that have had one, each with the size that is offered for it.
-    pub(crate) fn files(self) -> impl Iterator<Item = (NodeId, Option<u64>)> {
-        let posts = self.entries.iter().zip(self.offers.in_use());
-        posts.map(|([node, ..], offer)| (NodeId(node.load(SeqCst)), Offers::size(offer)))
+    fn in_use(self) -> &'static [Entry] {
+        &self.entries[..self.used.load(SeqCst) as usize]
+    }
+
+    /// All files that have a post, and some that have had one.
+    pub(crate) fn files(self) -> impl Iterator<Item = NodeId> {
+        self.in_use().iter().map(|[node, ..]| NodeId(node.load(SeqCst)))
     }
 }
 
@@ -74,7 +76,7 @@ pub struct Deputy {
 
 /// A file's place in the table.
 #[derive(Clone, Copy)]
-pub struct Post(pub(crate) usize);
+pub struct Post(usize);
 
 /// In nanoseconds since the machine's start.
 fn now() -> u64 {
@@ -83,26 +85,33 @@ fn now() -> u64 {
 }
 
 impl Deputy {
+    pub(crate) fn of(table: Table) -> Deputy {
+        Deputy { table, free: Vec::new() }
+    }
+
     /// Something else must abort the connection if we die, since the deputy's tasks may be waiting for us.
-    pub(crate) fn start(kernel: &Kernel, table: Table) -> io::Result<Deputy> {
+    pub(crate) fn start(kernel: &Kernel, gate: Group, table: Table) -> io::Result<()> {
         let mut duty = Duty {
             table,
             writers: Writers::new(TASKS_MAX),
             tasks: [const { None }; TASKS_MAX],
             parts: VecDeque::with_capacity(PARTS_MAX),
-            decisions: (0, 0),
         };
-        let connection = sys::clone_connection(&kernel.device)?;
-        sys::while_we_live(connection, move |connection| duty.serve(connection))?;
-        Ok(Deputy { table, free: Vec::new() })
+        let descriptors = [sys::clone_connection(&kernel.device)?, gate.descriptor];
+        side_process::keep_running((c"fuse-deputy", Signal::KILL), descriptors, move |mount, it| {
+            if getppid() == Some(mount) {
+                duty.serve(it)
+            }
+        })
     }
 
     pub fn give_sign_of_life(&self) {
         self.table.last_sign.store(now(), SeqCst);
     }
 
-    pub fn offers(&self) -> Offers {
-        self.table.offers
+    /// In nanoseconds since the machine's start. From then on the deputy keeps shutting the gate.
+    pub fn shut_gate_at(&self, time: Option<u64>) {
+        self.table.shut_at.store(time.unwrap_or(NEVER), SeqCst);
     }
 
     /// `None` if the table is full.
@@ -124,7 +133,6 @@ impl Deputy {
         its_due.store(due, SeqCst);
     }
 
-    /// Its offer must have been withdrawn.
     pub fn relieve(&mut self, post: Post) {
         self.plan(&post, None);
         self.free.push(post.0);
@@ -150,24 +158,8 @@ impl Stretch {
     }
 }
 
-#[derive(Clone, Copy)]
-enum Work {
-    Drop([u8; 40]),
-    Raise(Offers, &'static Offer),
-}
-
-impl Work {
-    fn run(self, connection: BorrowedFd) {
-        match self {
-            Work::Drop(notice) => _ = rustix::io::write(connection, &notice),
-            Work::Raise(offers, offer) => offers.take(offer, connection),
-        }
-    }
-}
-
 struct Task {
     id: Pid,
-    raises: bool,
     /// Until it has been divided.
     stretch: Option<Stretch>,
     began: u64,
@@ -176,21 +168,24 @@ struct Task {
 /// The deputy's own state. It is a fork of many threads, so it may neither allocate nor lock.
 struct Duty {
     table: Table,
-    writers: Writers<Work>,
+    writers: Writers,
     tasks: [Option<Task>; TASKS_MAX],
     parts: VecDeque<Stretch>,
-    /// How many decisions the mount has made, and since when we have seen that number.
-    decisions: (u64, u64),
 }
 
 impl Duty {
     /// Returns once the connection has ended.
-    fn serve(&mut self, connection: BorrowedFd) {
-        let mut pause = LOOK_EVERY;
+    fn serve(&mut self, [connection, gate]: [BorrowedFd; 2]) {
+        let (mut pause, alarm) = (LOOK_EVERY, Alarm::new());
         loop {
+            // Whoever stops the mount may stop its children too.
+            alarm.set(2 * LOOK_EVERY);
             let time = Timespec { tv_sec: 0, tv_nsec: pause.as_nanos() as _ };
             if poll(&mut [PollFd::new(&connection, PollFlags::empty())], Some(&time)) == Ok(1) {
-                return;
+                return read_gate::shut(gate);
+            }
+            if self.table.shut_at.load(SeqCst) <= now() {
+                read_gate::shut(gate);
             }
             self.look_at_tasks();
             if self.table.last_sign.load(SeqCst) + SILENCE.as_nanos() as u64 > now() {
@@ -218,8 +213,8 @@ impl Duty {
     }
 
     fn start_tasks(&mut self, connection: BorrowedFd) {
-        let (now, used) = (now(), self.table.used.load(SeqCst) as usize);
-        for [node, size, due] in &self.table.entries[..used] {
+        let now = now();
+        for [node, size, due] in self.table.in_use() {
             let was_due = due.load(SeqCst);
             if was_due <= now {
                 let (node, size) = (NodeId(node.load(SeqCst)), size.load(SeqCst));
@@ -230,42 +225,18 @@ impl Duty {
                 _ = due.compare_exchange(was_due, NEVER, SeqCst, SeqCst);
             }
         }
-        let mut raisings = self.tasks.iter().flatten().filter(|task| task.raises).count();
-        while self.tasks.iter().flatten().count() - raisings < (TASKS_MAX - RAISINGS_MAX) / 2
+        while self.tasks.iter().flatten().count() < TASKS_MAX / 2
             && let Some(part) = self.parts.pop_front()
         {
             self.start(connection, part);
         }
-        // A mount that is only slow would void each try, and each try its answers.
-        let (offers, decisions) = (self.table.offers, self.table.offers.decisions.load(SeqCst));
-        if decisions != self.decisions.0 {
-            self.decisions = (decisions, now);
-        }
-        if now - self.decisions.1 < SILENCE.as_nanos() as u64 {
-            return;
-        }
-        for (offer, [_, _, pages_due]) in offers.in_use().iter().zip(self.table.entries) {
-            let is_early = (now + 1..NEVER).contains(&pages_due.load(SeqCst));
-            let tasks_max = if is_early { RAISINGS_MAX / 2 } else { RAISINGS_MAX };
-            if raisings < tasks_max && Offers::begin(offer, now) {
-                if !self.start_work(connection, Work::Raise(offers, offer), None) {
-                    return Offers::put_back(offer);
-                }
-                raisings += 1;
-            }
-        }
     }
 
     fn start(&mut self, connection: BorrowedFd, stretch: Stretch) -> bool {
-        let notice = Kernel::notice_of_pages(stretch.node, &stretch.bytes);
-        self.start_work(connection, Work::Drop(notice), Some(stretch))
-    }
-
-    fn start_work(&mut self, connection: BorrowedFd, work: Work, stretch: Option<Stretch>) -> bool {
         let Some(at) = self.tasks.iter().position(Option::is_none) else { return false };
-        let (id, raises) =
-            (self.writers.start(at, connection, (Work::run, work)), stretch.is_none());
-        self.tasks[at] = id.map(|id| Task { id, raises, stretch, began: now() });
+        let notice = Kernel::notice_of_pages(stretch.node, &stretch.bytes);
+        let id = self.writers.start(at, connection, notice);
+        self.tasks[at] = id.map(|id| Task { id, stretch: Some(stretch), began: now() });
         id.is_some()
     }
 }

@@ -8,16 +8,14 @@
 //!
 //! That directory can be mounted again at any time, which makes it a [`SideDoor`] to the file system.
 
-use std::collections::BTreeSet;
 use std::ffi::CString;
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fs::{CWD, Mode, OFlags};
+use rustix::fs::CWD;
 use rustix::io::Errno;
 use rustix::mount::{
     FsMountFlags, FsOpenFlags, MountAttrFlags, MountPropagationFlags, MoveMountFlags, OpenTreeFlags,
@@ -25,9 +23,7 @@ use rustix::mount::{
 
 use crate::request::{Header, opcode};
 use crate::wire::Fields;
-use crate::{
-    Attr, Entry, HandleId, Kernel, NodeId, Opened, Operation, Reply, Request, Visited, sys,
-};
+use crate::{Attr, Entry, HandleId, Kernel, NodeId, Opened, Operation, Reply, Request, sys};
 
 /// The name of the real root in the hidden directory. `/proc/self/mountinfo` shows it.
 pub const ROOT_NAME: &str = ".mount-root";
@@ -106,7 +102,7 @@ fn answer_walk(kernel: &Kernel, request: &[u8]) {
 
 /// The way to the file system that needs no path, for when its mount is detached, covered or moved.
 #[derive(Clone)]
-pub struct SideDoor {
+pub(crate) struct SideDoor {
     kernel: Kernel,
     loop_device: CString,
 }
@@ -139,28 +135,10 @@ impl SideDoor {
         rustix::mount::fsconfig_create(&context)?;
         rustix::mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())
     }
-
-    /// Blocks, and others must be serving requests.
-    pub fn visit(&self, file: NodeId) -> Result<Visited, Errno> {
-        // A lookup may wait for the file's pages, and a second one of its name would wait with it.
-        static NAMES_IN_USE: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
-        let in_use = || NAMES_IN_USE.lock().unwrap_or_else(PoisonError::into_inner);
-        let (hidden, flags) = (self.open()?, OFlags::PATH | OFlags::CLOEXEC);
-        let mut names = (0u32..).map(|suffix| format!("{}.{suffix}", file.0));
-        let name = names.find(|it| in_use().insert(it.clone())).ok_or(Errno::AGAIN)?;
-        let visited = rustix::fs::openat(hidden, &name, flags, Mode::empty());
-        in_use().remove(&name);
-        visited.map(Visited)
-    }
 }
 
-fn node_named(name: &[u8]) -> Option<NodeId> {
-    str::from_utf8(name).ok()?.split_once('.')?.0.parse().ok().map(NodeId)
-}
-
-/// Answers a request about the hidden directory, or returns what to ask the file system instead:
-/// the lookup that a file handle would have caused. Others get here only by a forged handle.
-pub(crate) fn answer(request: Request, reply: Reply) -> Option<(Request, Reply)> {
+/// Answers a request about the hidden directory. Others than the mount get here only by a forged handle.
+pub(crate) fn answer(request: Request, reply: Reply) {
     match &request.operation {
         Operation::GetAttr { .. } => reply.attr(&made_up(), FOR_EVER),
         Operation::ReleaseDir { .. } => reply.done(),
@@ -171,14 +149,7 @@ pub(crate) fn answer(request: Request, reply: Reply) -> Option<(Request, Reply)>
             keep_pages: false,
             flush_on_close: false,
         }),
-        Operation::Lookup { name } => match node_named(name) {
-            Some(node) => {
-                let operation = Operation::Lookup { name: ".".into() };
-                return Some((Request { node, operation, ..request }, reply));
-            }
-            _ => reply.error(Errno::NOENT),
-        },
+        Operation::Lookup { .. } => reply.error(Errno::NOENT),
         _ => reply.error(Errno::NODATA),
     }
-    None
 }

@@ -10,8 +10,9 @@ use rustix::fs::{AtFlags, Mode, OFlags, RawDir, SeekFrom, StatxFlags, statx};
 use rustix::io::Errno;
 
 use crate::attach::device_of;
+use crate::hidden_root::SideDoor;
 use crate::kernel::{Generation, Kernel};
-use crate::{NodeId, SideDoor, Timespec, hidden_root, sys};
+use crate::{NodeId, Timespec, hidden_root, sys};
 
 /// An extended attribute that no file has, and that [`Visited::pass_lock`] asks to remove.
 pub(crate) const LOCK_XATTR: &str = "system.fuse_lock";
@@ -68,11 +69,6 @@ impl Visited {
     /// Fails unless the path leads to this directory of that device.
     pub fn directory(dir: NodeId, device: (u32, u32), path: &Path) -> Result<Visited, Errno> {
         Visited::at(path, OFlags::DIRECTORY, (device, dir.0))
-    }
-
-    /// The same for a file, by its inode number.
-    pub fn file(ino: u64, device: (u32, u32), path: &Path) -> Result<Visited, Errno> {
-        Visited::at(path, OFlags::NOFOLLOW, (device, ino))
     }
 
     fn at(path: &Path, flags: OFlags, wanted: ((u32, u32), u64)) -> Result<Visited, Errno> {

@@ -2,7 +2,7 @@
 
 use std::io::IoSlice;
 use std::ops::Range;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
@@ -149,26 +149,6 @@ impl Kernel {
         notice
     }
 
-    /// The same for [`Kernel::pass_through_lock`].
-    pub(crate) fn notice_of_lock(file: NodeId) -> [u8; 34] {
-        let mut notice = [0; 34];
-        notice[..16].copy_from_slice(&header(INVAL_ENTRY, 0, 18));
-        notice[16..24].copy_from_slice(&file.0.to_ne_bytes());
-        notice[24..28].copy_from_slice(&1u32.to_ne_bytes());
-        notice[32] = b'x';
-        notice
-    }
-
-    /// The same for [`Notice::AtLeast`]. It lacks its last byte, which must be unreadable.
-    pub(crate) fn notice_of_size(file: NodeId, size: u64) -> [u8; 40] {
-        const STORE: i32 = 4;
-        let mut notice = [0; 40];
-        notice[..16].copy_from_slice(&header(STORE, 0, 24 + 1));
-        notice[16..32].copy_from_slice([file.0, size - 1].map(u64::to_ne_bytes).as_flattened());
-        notice[32..36].copy_from_slice(&1u32.to_ne_bytes());
-        notice
-    }
-
     /// The answer with which this request fails as it would once the connection has ended.
     pub(crate) fn refusal_of(request: &[u8]) -> [u8; 16] {
         let id = request[8..].first_chunk().map_or(0, |id| u64::from_ne_bytes(*id));
@@ -184,8 +164,7 @@ impl Kernel {
 
     /// Whether the connection has ended.
     pub(crate) fn has_ended(&self) -> bool {
-        let mut device = [PollFd::new(&self.device, PollFlags::empty())];
-        poll(&mut device, Some(&Default::default())).is_ok_and(|ready| ready > 0)
+        has_ended(self.device.as_fd())
     }
 
     /// Waits for whoever has this regular file locked. A notice about a name in it takes the lock
@@ -204,8 +183,10 @@ impl Kernel {
     /// The only notice that sets a size is one that stores bytes, and any byte of ours might land
     /// on a newer one. But the kernel sets the size first, so we offer a byte that it cannot read.
     fn lengthen(&self, node: NodeId, size: u64) -> bool {
-        let notice = Kernel::notice_of_size(node, size);
-        let write = move |device: &OwnedFd| sys::write_with_unreadable_byte(device, &notice);
+        const STORE: i32 = 4;
+        let mut notice = Record::new();
+        notice.bytes(&header(STORE, 0, 24 + 1)).u64(node.0).u64(size - 1).u32(1).zeros(4);
+        let write = move |device: &OwnedFd| sys::write_with_unreadable_byte(device, &notice.0);
         let sent = match self.couriers.get() {
             Some(it) => it.send(&self.device, write),
             None => write(&self.device),
@@ -218,6 +199,11 @@ impl Kernel {
         let pieces = [&header[..]].into_iter().chain(body.iter().map(AsRef::as_ref));
         rustix::io::writev(&self.device, &pieces.map(IoSlice::new).collect::<Vec<_>>()).map(drop)
     }
+}
+
+pub(crate) fn has_ended(connection: BorrowedFd) -> bool {
+    let mut device = [PollFd::new(&connection, PollFlags::empty())];
+    poll(&mut device, Some(&Default::default())).is_ok_and(|ready| ready > 0)
 }
 
 /// For a reply or a notice with a body of `len` bytes.

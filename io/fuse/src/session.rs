@@ -11,6 +11,7 @@ use rustix::io::Errno;
 use crate::attach::{self, MountError, MountOptions};
 use crate::deputy::Table;
 use crate::handshake::{BUFFER, shake_hands};
+use crate::hidden_root::SideDoor;
 use crate::inode_probe::LOCK_XATTR;
 use crate::loop_device::LoopDevice;
 use crate::request::{Header, OWN_FILE, opcode};
@@ -18,8 +19,8 @@ use crate::ring_positions::{LostPositions, find_lost_positions};
 use crate::sentinel::Sentinel;
 use crate::wire::Fields;
 use crate::{
-    Abilities, Caller, Deputy, InodeProbe, Kernel, NodeId, Notice, Operation, Queue, Reply,
-    Request, SideDoor, WriteBacks, check_requirements, hidden_root, watchdog,
+    Abilities, Caller, Deputy, HeldRead, InodeProbe, Kernel, NodeId, Notice, Operation, Queue,
+    ReadGate, Reply, Request, WriteBacks, check_requirements, hidden_root, watchdog,
 };
 
 /// There is work for two after this many requests without a pause, or with a read this long.
@@ -40,6 +41,7 @@ pub struct Session {
     side_door: SideDoor,
     /// What the watchdog and the deputy know of the files.
     table: Table,
+    read_gate: Arc<ReadGate>,
     queue: Arc<Queue>,
     device: (u32, u32),
     requests: AtomicU64,
@@ -58,11 +60,15 @@ impl Session {
         let loop_device = LoopDevice::new().map_err(MountError::NoLoopDevice)?;
         let lost_positions =
             if options.ring_pages { LostPositions::Always } else { find_lost_positions() };
+        let read_gate = Arc::new(ReadGate::new().map_err(MountError::NoReadGate)?);
         let (kernel, offered) = connect(connection, &loop_device.path, mountpoint, options)?;
         let equip = || -> std::io::Result<_> {
             let device = attach::device_of(rustix::fs::CWD, mountpoint)?;
             let side_door = SideDoor::new(kernel.clone(), &loop_device.path)?;
-            Ok((device, side_door, watchdog::start(&kernel, mountpoint)?))
+            let table = Table::new()?;
+            watchdog::start(&kernel, device, read_gate.group()?, table)?;
+            Deputy::start(&kernel, read_gate.group()?, table)?;
+            Ok((device, side_door, table))
         };
         let (device, side_door, table) = match equip() {
             Ok(equipment) => equipment,
@@ -99,6 +105,7 @@ impl Session {
             inode_probe,
             side_door,
             table,
+            read_gate,
             requests,
             watch,
         })
@@ -108,9 +115,25 @@ impl Session {
         self.kernel.clone()
     }
 
-    /// Starts a process, so it is called once, and early.
-    pub fn start_deputy(&self) -> Option<Deputy> {
-        Deputy::start(&self.kernel, self.table).ok()
+    /// The way to give the deputy its plans. Only one may be used.
+    pub fn deputy(&self) -> Deputy {
+        Deputy::of(self.table)
+    }
+
+    pub fn read_gate(&self) -> Arc<ReadGate> {
+        self.read_gate.clone()
+    }
+
+    /// Puts the [`ReadGate`] up, shut. No file may be open yet: a recent kernel decides at `open` whether its reads ask.
+    ///
+    /// `judge` is given each read, and a function that opens the gate for that read's mount. It returns
+    /// whether the read may pass. If not, the read waits for [`ReadGate::answer`]. It runs on the keeper's
+    /// thread, and so must neither use nor own a descriptor, and wake no task.
+    pub fn put_up_read_gate(
+        &self,
+        judge: impl FnMut(HeldRead, &dyn Fn()) -> bool + Send + 'static,
+    ) -> std::io::Result<()> {
+        self.read_gate.put_up(self.side_door.open()?, judge)
     }
 
     pub fn queue(&self) -> Arc<Queue> {
@@ -133,10 +156,6 @@ impl Session {
 
     pub fn inode_probe(&self) -> InodeProbe {
         self.inode_probe.clone()
-    }
-
-    pub fn side_door(&self) -> SideDoor {
-        self.side_door.clone()
     }
 
     /// `None` if the kernel is known to wait for them by itself.
@@ -204,6 +223,10 @@ impl Session {
             let is_hidden = header.node == NodeId::ROOT;
             header.node = hidden_root::from_kernel(header.node.0);
             let operation = Operation::decode(&header, &mut fields);
+            if let Ok(operation) = &operation {
+                let Some(left) = self.read_gate.serve(&header, operation, reply) else { continue };
+                reply = left;
+            }
             if header.opcode == opcode::DESTROY {
                 self.kernel.note_unmount();
             } else if header.opcode == opcode::NOTIFY_REPLY {
@@ -223,9 +246,7 @@ impl Session {
                     if is_hidden && !matches!(operation, Operation::SyncFs | Operation::StatFs) =>
                 {
                     let request = Request { node: header.node, caller: header.caller, operation };
-                    if let Some((request, reply)) = hidden_root::answer(request, reply) {
-                        handler(request, reply, stamp);
-                    }
+                    hidden_root::answer(request, reply);
                 }
                 Ok(operation) if header.node == OWN_FILE && header.takes_a_reply() => {
                     match sentinel {

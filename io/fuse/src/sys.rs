@@ -1,18 +1,17 @@
 //! What no safe wrapper offers: loop devices, mount namespaces, file handles, a thread's own
-//! descriptors, whose a thread is, a write that faults, and processes that outlive us.
+//! descriptors, whose a thread is, a write that faults, and fanotify.
 #![allow(unsafe_code)]
 
-use std::ffi::{CStr, CString};
+use std::ffi::CStr;
 use std::fs::File;
 use std::io;
-use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::path::PathBuf;
 use std::sync::atomic::AtomicU64;
 
 use rustix::fs::{CWD, FileType, MemfdFlags, Mode, OFlags};
 use rustix::io::Errno;
-use rustix::process::{Pid, Signal, WaitOptions};
+use rustix::process::{Pid, WaitOptions};
 
 /// `struct loop_config` of `<linux/loop.h>`, with the fields that stay zero run together.
 #[repr(C)]
@@ -150,7 +149,7 @@ pub fn with_only(
     with_only_these([descriptor], |[descriptor]| work(descriptor))
 }
 
-fn with_only_these<const N: usize>(
+pub fn with_only_these<const N: usize>(
     descriptors: [OwnedFd; N],
     work: impl FnOnce([OwnedFd; N]) + Send + 'static,
 ) -> io::Result<()> {
@@ -239,55 +238,6 @@ pub fn write_with_unreadable_byte(device: &impl AsRawFd, bytes: &[u8]) -> Result
     }
 }
 
-/// Leaves a tiny process behind that runs `last_act` when this one dies. Its only descriptors are the
-/// two given, as numbers 0 and 1. It is a fork of many threads, so `last_act` may neither allocate nor lock.
-pub fn when_we_die(
-    descriptors: [OwnedFd; 2],
-    last_act: impl FnOnce([BorrowedFd; 2]) + Send + 'static,
-) -> io::Result<()> {
-    // The child is told when the thread that forked it ends, so that thread does nothing else.
-    // Nor does it share our descriptors: the last thread that does must close them, and may wait.
-    with_only_these(descriptors, |descriptors| {
-        let parent = std::process::id() as libc::pid_t;
-        let status =
-            std::fs::read_link("/proc/self").map(|it| format!("/proc/{}/status", it.display()));
-        let status = CString::new(status.unwrap_or_default()).unwrap_or_default();
-        // SAFETY: the child makes only async-signal-safe calls, on its own stack, and never returns.
-        let child = unsafe {
-            let child = libc::fork();
-            if child == 0 {
-                let mut signals = std::mem::zeroed();
-                libc::sigfillset(&mut signals);
-                libc::sigprocmask(libc::SIG_BLOCK, &signals, std::ptr::null_mut());
-                libc::setsid();
-                libc::prctl(libc::PR_SET_NAME, c"fuse-watchdog".as_ptr());
-                libc::dup2(descriptors[0].as_raw_fd(), 0);
-                libc::dup2(descriptors[1].as_raw_fd(), 1);
-                libc::syscall(libc::SYS_close_range, 2, u32::MAX, 0);
-                // This signal also wakes it if it has been stopped. Others may send it too.
-                libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGCONT);
-                libc::sigemptyset(&mut signals);
-                libc::sigaddset(&mut signals, libc::SIGCONT);
-                let mut signal: libc::siginfo_t = std::mem::zeroed();
-                let second = libc::timespec { tv_sec: 1, tv_nsec: 0 };
-                while libc::getppid() == parent
-                    && !is_dumping_core(&status)
-                    && (libc::sigtimedwait(&signals, &mut signal, &second) < 0
-                        || signal.si_pid() != parent)
-                {}
-                last_act([BorrowedFd::borrow_raw(0), BorrowedFd::borrow_raw(1)]);
-                libc::_exit(0);
-            }
-            child
-        };
-        drop(descriptors);
-        if let Some(child) = Pid::from_raw(child.max(0)) {
-            let wait = || rustix::process::waitpid(Some(child), WaitOptions::empty());
-            let _ = rustix::io::retry_on_intr(wait);
-        }
-    })
-}
-
 /// Zeroed words that are shared with the processes which we fork from now on. They are never freed.
 pub fn shared_words(count: usize) -> io::Result<&'static [AtomicU64]> {
     let (len, access) = (count * size_of::<AtomicU64>(), libc::PROT_READ | libc::PROT_WRITE);
@@ -301,99 +251,9 @@ pub fn shared_words(count: usize) -> io::Result<&'static [AtomicU64]> {
     }
 }
 
-/// Runs `work` in a tiny process that is killed when this one dies, and is otherwise as in [`when_we_die`].
-pub fn while_we_live(
-    descriptor: OwnedFd,
-    mut work: impl FnMut(BorrowedFd) + Send + 'static,
-) -> io::Result<()> {
-    with_only(descriptor, move |descriptor| {
-        let parent = std::process::id() as libc::pid_t;
-        // SAFETY: the child makes only async-signal-safe calls, on its own stack, and never returns.
-        let child = unsafe {
-            let child = libc::fork();
-            if child == 0 {
-                let mut signals = std::mem::zeroed();
-                libc::sigfillset(&mut signals);
-                libc::sigprocmask(libc::SIG_BLOCK, &signals, std::ptr::null_mut());
-                libc::setsid();
-                libc::prctl(libc::PR_SET_NAME, c"fuse-deputy".as_ptr());
-                libc::dup2(descriptor.as_raw_fd(), 0);
-                libc::syscall(libc::SYS_close_range, 1, u32::MAX, 0);
-                libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL);
-                if libc::getppid() == parent {
-                    work(BorrowedFd::borrow_raw(0));
-                }
-                libc::_exit(0);
-            }
-            child
-        };
-        drop(descriptor);
-        if let Some(child) = Pid::from_raw(child.max(0)) {
-            let wait = || rustix::process::waitpid(Some(child), WaitOptions::empty());
-            let _ = rustix::io::retry_on_intr(wait);
-        }
-    })
-}
-
-/// Places for child processes that each make a few `write`s, and share our memory and descriptors.
-/// Starting one neither allocates nor locks.
-pub struct Writers<T>(Box<[MaybeUninit<Writer<T>>]>);
-
-type Errand<T> = (Pid, i32, fn(T, BorrowedFd), T);
-
-#[repr(C, align(16))]
-struct Writer<T> {
-    stack: [u8; 16 << 10],
-    errand: Errand<T>,
-}
-
-impl<T: Copy + Send + 'static> Writers<T> {
-    pub fn new(places: usize) -> Writers<T> {
-        Writers(Box::new_uninit_slice(places))
-    }
-
-    /// The place's last child must have been waited for. It is killed if we end first, and our memory outlasts us.
-    /// `work` may neither allocate nor lock, and shares `errno` with the others.
-    pub fn start(
-        &mut self,
-        place: usize,
-        to: BorrowedFd,
-        (work, what): (fn(T, BorrowedFd), T),
-    ) -> Option<Pid> {
-        extern "C" fn write<T>(errand: *mut libc::c_void) -> i32 {
-            // SAFETY: `start` has written it, and nobody writes it again while this runs.
-            let (parent, to, work, what) = unsafe { errand.cast::<Errand<T>>().read() };
-            let _ = rustix::process::set_parent_process_death_signal(Some(Signal::KILL));
-            if rustix::process::getppid() != Some(parent) {
-                return 1;
-            }
-            // SAFETY: it is only passed to the kernel.
-            work(what, unsafe { BorrowedFd::borrow_raw(to) });
-            0
-        }
-        let (writer, flags) = (self.0[place].as_mut_ptr(), libc::CLONE_VM | libc::CLONE_FILES);
-        // SAFETY: the stack grows down from the errand, and the child has both for itself.
-        let child = unsafe {
-            let errand = &raw mut (*writer).errand;
-            errand.write((rustix::process::getpid(), to.as_raw_fd(), work, what));
-            libc::clone(write::<T>, errand.cast(), flags | libc::SIGCHLD, errand.cast())
-        };
-        Pid::from_raw(child.max(0))
-    }
-}
-
 /// A line for each hierarchy, such as `0::/system.slice`.
 pub fn own_control_groups() -> String {
     std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default()
-}
-
-/// A process that crashes waits for all of its threads to stop, and until then none of them ends.
-fn is_dumping_core(status: &CStr) -> bool {
-    const SIGN: &[u8] = b"\nCoreDumping:\t1";
-    let mut text = [0; 16 << 10];
-    let file = rustix::fs::open(status, OFlags::RDONLY, rustix::fs::Mode::empty());
-    let len = file.and_then(|file| rustix::io::read(file, &mut text)).unwrap_or(0);
-    text[..len].windows(SIGN.len()).any(|it| it == SIGN)
 }
 
 /// Another descriptor of a FUSE connection. The connection lasts until all are closed, and the requests
@@ -409,34 +269,35 @@ pub fn clone_connection(device: &OwnedFd) -> io::Result<OwnedFd> {
     }
 }
 
-/// Runs `work` in a tiny process that outlives this one. Its only descriptors are those given, as
-/// numbers 0 and 1, and the second is closed first. As above, `work` may neither allocate nor lock.
-pub fn beside_us(
-    descriptors: [BorrowedFd; 2],
-    work: &mut dyn FnMut([BorrowedFd; 2]),
-) -> io::Result<()> {
-    // SAFETY: the child makes only async-signal-safe calls, on its own stack, and never returns.
-    let child = unsafe {
-        let child = libc::fork();
-        if child == 0 {
-            let mut signals = std::mem::zeroed();
-            libc::sigfillset(&mut signals);
-            libc::sigprocmask(libc::SIG_BLOCK, &signals, std::ptr::null_mut());
-            libc::setsid();
-            libc::chdir(c"/".as_ptr());
-            libc::prctl(libc::PR_SET_NAME, c"fuse-heir".as_ptr());
-            let [first, second] =
-                descriptors.map(|it| libc::fcntl(it.as_raw_fd(), libc::F_DUPFD, 2));
-            libc::dup2(first, 0);
-            libc::dup2(second, 1);
-            libc::syscall(libc::SYS_close_range, 2, u32::MAX, 0);
-            work([0, 1].map(|it| BorrowedFd::borrow_raw(it)));
-            libc::close(1);
-            libc::_exit(0);
+/// A fanotify group that may decide on reads, and is told their threads. Beyond a limit they would pass unasked.
+pub fn fanotify_group() -> io::Result<OwnedFd> {
+    let kind = libc::FAN_CLASS_PRE_CONTENT | libc::FAN_REPORT_TID | libc::FAN_NONBLOCK;
+    let flags = kind | libc::FAN_CLOEXEC | libc::FAN_UNLIMITED_QUEUE | libc::FAN_UNLIMITED_MARKS;
+    // SAFETY: it takes no pointer, and returns a descriptor of our own.
+    unsafe {
+        match libc::fanotify_init(flags, (libc::O_RDONLY | libc::O_CLOEXEC) as u32) {
+            -1 => Err(io::Error::last_os_error()),
+            group => Ok(OwnedFd::from_raw_fd(group)),
         }
-        child
-    };
-    let child = Pid::from_raw(child.max(0)).ok_or_else(io::Error::last_os_error)?;
-    let wait = move || rustix::process::waitpid(Some(child), WaitOptions::empty());
-    std::thread::Builder::new().spawn(move || rustix::io::retry_on_intr(wait)).map(drop)
+    }
+}
+
+/// Changes the group's marks for the permission to read.
+pub fn mark_reads(group: BorrowedFd, how: u32, dir: BorrowedFd) -> Result<(), Errno> {
+    let (group, dir) = (group.as_raw_fd(), dir.as_raw_fd());
+    // SAFETY: the kernel only reads the path.
+    match unsafe { libc::fanotify_mark(group, how, libc::FAN_ACCESS_PERM, dir, c".".as_ptr()) } {
+        0 => Ok(()),
+        _ => Err(last_errno()),
+    }
+}
+
+/// The file and the thread of the next read that waits for the group's permission.
+pub fn take_read(group: BorrowedFd) -> Option<(OwnedFd, u32)> {
+    // SAFETY: the event is plain data, of which the kernel writes one, with a descriptor of our own.
+    unsafe {
+        let mut event: libc::fanotify_event_metadata = std::mem::zeroed();
+        let len = libc::read(group.as_raw_fd(), (&raw mut event).cast(), size_of_val(&event));
+        (len > 0 && event.fd >= 0).then(|| (OwnedFd::from_raw_fd(event.fd), event.pid as u32))
+    }
 }

@@ -1,165 +1,147 @@
-//! A tiny process that aborts the connection when this one dies.
+//! A tiny process that ends the connection when this one dies, and keeps the kernel's caches from outliving it.
 //!
-//! The kernel does that itself once our descriptor is closed. But a thread that is sending a
+//! The kernel aborts the connection itself once our descriptor is closed. But a thread that is sending a
 //! notice may be waiting, beyond the reach of `SIGKILL`, for a lock held by a request that we will
 //! now never answer. It would keep the descriptor open for ever, and with it hang the mount's
 //! users and every `sync` on the machine. After a crash it would keep the process from ending at all.
 //!
-//! An abort leaves the cached pages, which mappings and `sendfile` would go on using for ever. A recent
-//! kernel takes no notice after it, so the watchdog first has them dropped, by tasks that may wait.
-//! Those would keep the connection open if it were killed meanwhile, so where that is likely it aborts first.
+//! An abort leaves the cached pages and sizes. So the watchdog shuts the [read gate](crate::ReadGate) for
+//! good, and has the pages dropped for the sake of mappings. A recent kernel takes no notice after the abort,
+//! so that comes once every drop has begun. Their tasks would keep the connection open if the watchdog
+//! were killed meanwhile, so where that is likely it aborts first.
 
 use std::ffi::{CStr, CString};
 use std::io::{self, Write};
+use std::iter::Peekable;
 use std::os::fd::{BorrowedFd, OwnedFd};
-use std::os::unix::ffi::OsStringExt;
-use std::path::Path;
-use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
-use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, UnmountFlags};
-use rustix::process::{Pid, WaitOptions};
+use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags};
+use rustix::process::{Pid, Signal, WaitOptions, getppid};
 use rustix::time::Timespec;
 
 use crate::abilities::is_in_the_first_pid_namespace;
-use crate::attach::device_of;
 use crate::deputy::Table;
-use crate::handshake::BUFFER;
-use crate::sys::Writers;
+use crate::handshake::{BUFFER, MAX_BACKGROUND};
+use crate::kernel::has_ended;
+use crate::read_gate::{self, Group};
+use crate::side_process::{self, Writers};
 use crate::{ALL_PAGES, Kernel, NodeId, Notice, sys};
 
-const TASKS_MAX: usize = 256;
-/// If no task ends or runs for so long, all are waiting for requests that only the abort will end.
-const TASK_PATIENCE: Duration = Duration::from_secs(2);
-/// The time may also have passed while we had no processor.
-const VAIN_LOOKS: u32 = 20;
+/// A task sleeps until the abort if its file has a fetch that the mount had read.
+const TASKS_MAX: usize = MAX_BACKGROUND as usize;
+/// Of those that have yet to be seen in their notice.
+const STARTING_MAX: usize = 256;
 const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
 
-/// Returns the table of the files that it will see to. Fails if we have no way to abort the connection.
-pub(crate) fn start(kernel: &Kernel, mountpoint: &Path) -> io::Result<Table> {
-    let device @ (major, minor) = device_of(rustix::fs::CWD, mountpoint)?;
-    let (switch, path) = match open_abort_switch(major << 20 | minor) {
-        Ok(switch) => (switch, None),
-        // Whoever could hide the root can also unmount by force, even in a user namespace.
-        Err(_) if kernel.root != NodeId::ROOT => {
-            let path = CString::new(std::path::absolute(mountpoint)?.into_os_string().into_vec())?;
-            (kernel.device.try_clone()?, Some(path))
-        }
-        Err(error) => return Err(error.into()),
-    };
+/// Fails if we have no way to abort the connection.
+pub(crate) fn start(
+    kernel: &Kernel,
+    (major, minor): (u32, u32),
+    Group { descriptor: group, most_waiting }: Group,
+    table: Table,
+) -> io::Result<()> {
+    let switch = open_abort_switch(major << 20 | minor)?;
     // Beside a clone, the requests that we have read fail when our own descriptor closes.
-    let connection =
-        sys::clone_connection(&kernel.device).or_else(|_| kernel.device.try_clone())?;
+    let connection = sys::clone_connection(&kernel.device)?;
     rustix::io::ioctl_fionbio(&connection, true)?;
-    let (table, mut drops) = (Table::new()?, Drops::new());
-    let aborts_first = must_abort_first(kernel);
-    sys::when_we_die([switch, connection], move |[switch, connection]| {
-        if !aborts_first {
-            drops.run(connection, table.files());
-        }
-        _ = match &path {
-            Some(path) => abort_by_unmounting(connection, path, device),
-            None => rustix::io::write(switch, b"1").map(drop),
-        };
-        drops.run(connection, table.files().take_while(|_| aborts_first));
-        // Freeing them could wait for a lock that another thread held at the fork.
-        std::mem::forget((path, drops))
-    })?;
-    Ok(table)
+    let (mut drops, aborts_first) = (Drops::new(), must_abort_first(kernel));
+    let status = CString::new(format!("/proc/{}/status", std::process::id()))?;
+    // This signal also wakes it if it has been stopped.
+    let who = (c"fuse-watchdog", Signal::CONT);
+    side_process::keep_running(who, [switch, connection, group], move |mount, descriptors| {
+        let [switch, connection, group] = descriptors;
+        while getppid() == Some(mount)
+            && !has_ended(connection)
+            && !is_dumping_core(&status)
+            && !side_process::is_continued_by(mount)
+        {}
+        read_gate::shut(group);
+        let mut files = table.files().peekable();
+        while !aborts_first && drops.advance(connection, &mut files) {}
+        _ = rustix::io::write(switch, b"1");
+        read_gate::fail_all_reads(group, most_waiting);
+        while drops.advance(connection, &mut files) || !drops.tasks.is_empty() {}
+    })
 }
 
-/// Whether this child of ours has a processor, or wants one. It allocates nothing.
-fn is_running(task: Pid) -> bool {
-    let (mut path, mut line) = ([0; 32], [0; 128]);
-    let mut look = || {
-        write!(&mut path[..], "/proc/{}/stat", task.as_raw_pid()).ok()?;
-        let path = CStr::from_bytes_until_nul(&path).ok()?;
-        let stat = rustix::fs::open(path, OFlags::RDONLY, Mode::empty()).ok()?;
-        let length = rustix::io::read(stat, &mut line[..]).ok()?;
-        let after_name = line[..length].rsplit(|it| *it == b')').next()?;
-        let mut words = str::from_utf8(after_name).ok()?.split_whitespace();
-        let (state, parent) = (words.next()?, words.next()?.parse::<u32>().ok()?);
-        // In another namespace's `/proc`, the number is somebody else's.
-        Some(state == "R" && parent == std::process::id())
-    };
-    look() == Some(true)
+/// Reads the start of a file in `/proc`, and allocates nothing.
+fn peek<'a>(path: &CStr, text: &'a mut [u8]) -> &'a [u8] {
+    let file = rustix::fs::open(path, OFlags::RDONLY, Mode::empty());
+    let len = file.and_then(|file| rustix::io::read(file, &mut *text)).unwrap_or(0);
+    &text[..len]
 }
 
-/// A file, and the size that has been [offered](crate::Offers) for it.
-type File = (NodeId, Option<u64>);
+/// A process that crashes waits for all of its threads to stop, and until then none of them ends.
+fn is_dumping_core(status: &CStr) -> bool {
+    const SIGN: &[u8] = b"\nCoreDumping:\t1";
+    peek(status, &mut [0; 16 << 10]).windows(SIGN.len()).any(|it| it == SIGN)
+}
 
+/// Whether this task is asleep in its notice, which an abort then no longer stops.
+fn is_writing(task: Pid) -> bool {
+    let (mut path, mut call) = ([0; 32], [0; 16]);
+    _ = write!(&mut path[..], "/proc/{}/syscall", task.as_raw_pid());
+    let call = peek(CStr::from_bytes_until_nul(&path).unwrap_or_default(), &mut call);
+    let number = str::from_utf8(call).ok().and_then(|it| it.split(' ').next()?.parse().ok());
+    number == Some(libc::SYS_write)
+}
+
+struct Task {
+    id: Pid,
+    place: usize,
+    has_begun: bool,
+}
+
+/// Its vectors never grow.
 struct Drops {
-    writers: Writers<File>,
-    tasks: [Option<Pid>; TASKS_MAX],
+    writers: Writers,
+    tasks: Vec<Task>,
+    free: Vec<usize>,
     request: Vec<u8>,
 }
 
 impl Drops {
     fn new() -> Drops {
-        let (writers, request) = (Writers::new(TASKS_MAX), vec![0; BUFFER]);
-        Drops { writers, tasks: [None; TASKS_MAX], request }
+        let (tasks, free) = (Vec::with_capacity(TASKS_MAX), Vec::from_iter(0..TASKS_MAX));
+        Drops { writers: Writers::new(TASKS_MAX), tasks, free, request: vec![0; BUFFER] }
     }
 
-    /// Returns once all tasks have ended, or are stuck. Meanwhile it fails every request, as the abort will.
-    fn run(&mut self, connection: BorrowedFd, files: impl Iterator<Item = File>) {
-        let (mut files, mut last_end, mut vain_looks) = (files.peekable(), Instant::now(), 0);
-        loop {
-            for (at, task) in self.tasks.iter_mut().enumerate().filter(|(_, it)| it.is_none()) {
-                let Some(file) = files.peek() else { break };
-                *task = self.writers.start(at, connection, (Drops::see_to, *file));
-                files.next_if(|_| task.is_some());
-            }
-            let requests = PollFd::new(&connection, PollFlags::IN);
-            _ = poll(&mut [requests], Some(&LOOK_EVERY));
-            match rustix::io::read(connection, &mut self.request[..]) {
-                Ok(_) => _ = rustix::io::write(connection, &Kernel::refusal_of(&self.request)),
-                // The connection has ended, and no longer lets us sleep.
-                Err(Errno::NODEV) => _ = poll(&mut [], Some(&LOOK_EVERY)),
-                Err(_) => {}
-            }
-            while let Ok(Some((ended, _))) = rustix::process::wait(WaitOptions::NOHANG) {
-                self.tasks.iter_mut().for_each(|task| _ = task.take_if(|it| *it == ended));
-                last_end = Instant::now();
-            }
-            vain_looks = if last_end.elapsed() > TASK_PATIENCE / 5 { vain_looks + 1 } else { 0 };
-            if vain_looks > 0 && self.tasks.iter().flatten().any(|task| is_running(*task)) {
-                (last_end, vain_looks) = (Instant::now(), 0);
-            }
-            let is_done = files.peek().is_none() && self.tasks.iter().all(Option::is_none);
-            if is_done || last_end.elapsed() > TASK_PATIENCE && vain_looks > VAIN_LOOKS {
-                return;
-            }
+    /// Starts more drops, and fails a request as the abort will. Returns false once every drop has begun, or
+    /// no more can until others have ended.
+    fn advance(
+        &mut self,
+        connection: BorrowedFd,
+        files: &mut Peekable<impl Iterator<Item = NodeId>>,
+    ) -> bool {
+        _ = poll(&mut [PollFd::new(&connection, PollFlags::IN)], Some(&LOOK_EVERY));
+        match rustix::io::read(connection, &mut self.request[..]) {
+            Ok(_) => _ = rustix::io::write(connection, &Kernel::refusal_of(&self.request)),
+            // The connection has ended, and no longer lets us sleep.
+            Err(Errno::NODEV) => _ = poll(&mut [], Some(&LOOK_EVERY)),
+            Err(_) => {}
         }
-    }
-
-    /// As the deputy does. With the greater size, a read at the file's old end has to ask, and fails.
-    fn see_to((node, size): File, connection: BorrowedFd) {
-        let dropped = rustix::io::write(connection, &Kernel::notice_of_pages(node, &ALL_PAGES));
-        if let (Ok(_), Some(size)) = (dropped, size) {
-            _ = rustix::io::write(connection, &Kernel::notice_of_lock(node));
-            _ = sys::write_with_unreadable_byte(&connection, &Kernel::notice_of_size(node, size));
+        while let Ok(Some((ended, _))) = rustix::process::wait(WaitOptions::NOHANG) {
+            self.free.extend(self.tasks.extract_if(.., |it| it.id == ended).map(|it| it.place));
         }
+        let mut starting = 0;
+        for task in self.tasks.iter_mut().filter(|it| !it.has_begun) {
+            task.has_begun = is_writing(task.id);
+            starting += usize::from(!task.has_begun);
+        }
+        while starting < STARTING_MAX
+            && let (Some(&file), Some(&place)) = (files.peek(), self.free.last())
+            && let notice = Kernel::notice_of_pages(file, &ALL_PAGES)
+            && let Some(id) = self.writers.start(place, connection, notice)
+        {
+            self.tasks.push(Task { id, place, has_begun: false });
+            _ = (files.next(), self.free.pop());
+            starting += 1;
+        }
+        starting > 0
     }
-}
-
-/// The mount stays in its place, since our own descriptor makes it busy.
-fn abort_by_unmounting(
-    connection: BorrowedFd,
-    path: &CStr,
-    device: (u32, u32),
-) -> Result<(), Errno> {
-    // It gets the lowest free number, which is 2.
-    let root = rustix::fs::open(path, OFlags::PATH, Mode::empty())?;
-    let has_our_number = device_of(&root, c"")? == device;
-    // Once the connection has ended, another mount may have got our place and our number.
-    let has_ended =
-        poll(&mut [PollFd::new(&connection, PollFlags::empty())], Some(&Default::default()))? > 0;
-    if has_our_number && !has_ended {
-        rustix::mount::unmount(c"/proc/self/fd/2", UnmountFlags::FORCE)?;
-    }
-    Ok(())
 }
 
 /// A pid namespace ends with its first process, which is this one or may be waiting for it. An old

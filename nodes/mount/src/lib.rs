@@ -82,6 +82,10 @@ impl Mount {
         let session = Arc::new(Session::mount(at, &options.kernel)?);
         let name = options.client.name.clone();
         let file_system = FileSystem::new(host.clone(), &session, at, options);
+        if let Err(error) = file_system.files().put_up_read_gate(&session) {
+            _ = session.unmount(at);
+            return Err(MountError::NoReadGate(error));
+        }
         let chores =
             futures::future::join(file_system.clone().keep_house(), threads::keep_pools_alive());
         let sweeper = tokio::spawn(chores).abort_handle();

@@ -1,6 +1,7 @@
 """Further mounts of a cluster, and mounts in unusual states."""
 import ctypes, os, signal, subprocess, threading, time
-from harness import BATON, background, get, libc, put, threads_of
+from harness import BATON, background, get, libc, put, run, threads_of
+from helpers.constants import CLONE_NEWNET
 
 
 def another_mount(c, *prefix, **how):
@@ -15,6 +16,17 @@ def another_mount(c, *prefix, **how):
         time.sleep(0.1)
     time.sleep(1)
     return path
+
+
+def mount_that_can_be_cut_off(c):
+    """Starts the cluster again in a network of its own. Returns a third mount, and functions that cut and mend its links."""
+    assert c.baton("down", c.dir) == 0 and libc.unshare(CLONE_NEWNET) == 0
+    assert run("ip", "link", "set", "lo", "up") == 0 and c.baton("up", c.dir) == 0
+    assert run("nft", "add table ip t; add chain ip t out { type filter hook output priority 0; }") == 0
+    # It is started now, since a new process would close its copies of our descriptors, and that writes mappings back.
+    nft = subprocess.Popen(["nft", "-i"], stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, bufsize=0, preexec_fn=lambda: libc.prctl(1, signal.SIGKILL))
+    order = lambda line: (nft.stdin.write(line.encode() + b"\n"), time.sleep(0.2))
+    return another_mount(c, group=4242), lambda: order("add rule ip t out meta skgid 4242 drop"), lambda: order("flush chain ip t out")
 
 
 def behind_a_frozen_mount(c, change, call):

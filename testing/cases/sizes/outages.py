@@ -2,22 +2,11 @@
 import contextlib, fcntl, glob, json, os, resource, signal, subprocess, threading, time
 from concurrent.futures import ThreadPoolExecutor
 from harness import BATON, background, case, child, error_of, get, libc, put, run, threads_of
-from helpers.constants import CLONE_NEWNET, IN_MEMORY, PAGE, SHORT_LEASE
-from helpers.files import WAYS, append, by_sendfile, calls_that_hang_after_outages, copy_by_sendfile, read_by_sendfile, short_reads, size_without_sync
-from helpers.mounts import another_mount
+from helpers.constants import IN_MEMORY, PAGE, SHORT_LEASE
+from helpers.files import WAYS, append, by_sendfile, calls_that_hang_after_outages, copy_by_sendfile, read_by_sendfile, short_reads
+from helpers.mounts import another_mount, mount_that_can_be_cut_off
 from helpers.processes import soon
 from helpers.starving import crowded_core, feed, starved_in
-
-
-def mount_that_can_be_cut_off(c):
-    """Starts the cluster again in a network of its own. Returns a third mount, and functions that cut and mend its links."""
-    assert c.baton("down", c.dir) == 0 and libc.unshare(CLONE_NEWNET) == 0
-    assert run("ip", "link", "set", "lo", "up") == 0 and c.baton("up", c.dir) == 0
-    assert run("nft", "add table ip t; add chain ip t out { type filter hook output priority 0; }") == 0
-    # It is started now, since a new process would close its copies of our descriptors, and that writes mappings back.
-    nft = subprocess.Popen(["nft", "-i"], stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, bufsize=0, preexec_fn=lambda: libc.prctl(1, signal.SIGKILL))
-    order = lambda line: (nft.stdin.write(line.encode() + b"\n"), time.sleep(0.2))
-    return another_mount(c, group=4242), lambda: order("add rule ip t out meta skgid 4242 drop"), lambda: order("flush chain ip t out")
 
 
 @case(bug="W3")
@@ -34,7 +23,7 @@ def cut_off_mount_misses_a_synced_append(c, flags=os.O_RDWR):
         return f"2 s after another mount's fsync had returned, {wrong}"
 
 
-@case(bug="W3", fails="always")
+@case(bug="W3")
 def cut_off_appender_misses_a_synced_append(c):
     return cut_off_mount_misses_a_synced_append(c, os.O_RDWR | os.O_APPEND)
 
@@ -69,13 +58,13 @@ def frozen_writer_sends_old_bytes_after_its_eviction(c):
 
 
 @case(bug="W3")
-def cut_off_mount_misses_an_append_after_the_size_that_it_once_invented(c):
+def mount_that_is_cut_off_again_misses_a_synced_append(c):
     other, cut, mend = mount_that_can_be_cut_off(c)
     put(c.b + "/log", b"o" * PAGE)
     time.sleep(3)
     reader, writer = os.open(other + "/log", os.O_RDONLY), os.open(c.b + "/log", os.O_WRONLY | os.O_APPEND)
     cut(), time.sleep(3)
-    size = max(size_without_sync(reader), PAGE + 1)
+    size = PAGE + 1
     mend(), os.fstat(reader), time.sleep(2)
     os.write(writer, b"o" * (size - PAGE)), os.fsync(writer), time.sleep(1)
     cut(), os.write(writer, b"n" * PAGE), os.fsync(writer), time.sleep(2)
@@ -85,7 +74,7 @@ def cut_off_mount_misses_an_append_after_the_size_that_it_once_invented(c):
 
 @case(bug="W30")
 def mount_that_is_cut_off_again_behind_a_fetch_misses_a_synced_append(c, size=3 << 20, fetched=0):
-    """A lease on the file's block keeps the fetch waiting, and with it the call that takes the invented size back."""
+    """A lease on the file's block keeps the fetch waiting, and with it the drop of the file's pages."""
     other, cut, mend = mount_that_can_be_cut_off(c)
     put(c.b + "/log", b"o" * size)
     reader, writer = os.open(other + "/log", os.O_RDONLY), os.open(c.b + "/log", os.O_WRONLY | os.O_APPEND)
@@ -93,8 +82,7 @@ def mount_that_is_cut_off_again_behind_a_fetch_misses_a_synced_append(c, size=3 
     for block in glob.glob(c.dir + "/store/**", recursive=True):
         error_of(lambda: os.path.getsize(block) >= 1 << 20 and fcntl.fcntl(os.open(block, os.O_RDONLY), fcntl.F_SETLEASE, fcntl.F_WRLCK))
     os.posix_fadvise(reader, fetched, PAGE, os.POSIX_FADV_WILLNEED)
-    cut(), soon(lambda: size_without_sync(reader) != size)
-    mend(), soon(lambda: size_without_sync(reader) == size)
+    cut(), time.sleep(3), mend(), os.fstat(reader)
     cut(), os.write(writer, b"n"), os.fsync(writer)
     sent = []
     background(error_of, lambda: sent.append(by_sendfile(reader, size, 1))).join(1)
@@ -102,7 +90,7 @@ def mount_that_is_cut_off_again_behind_a_fetch_misses_a_synced_append(c, size=3 
         return "after another mount's fsync had returned, sendfile ended before what it had appended"
 
 
-@case(bug="W30", fails="sometimes")
+@case(bug="W30")
 def mount_that_is_cut_off_again_behind_a_fetch_of_the_last_page_misses_a_synced_append(c):
     return mount_that_is_cut_off_again_behind_a_fetch_misses_a_synced_append(c, (3 << 20) + 100, 3 << 20)
 
@@ -124,8 +112,7 @@ def ends_of_files_cannot_be_read_after_two_outages_behind_a_fetch(c):
         fcntl.fcntl(os.open(block, os.O_RDONLY), fcntl.F_SETLEASE, fcntl.F_WRLCK)
     for reader in readers:
         os.posix_fadvise(reader, 0, PAGE, os.POSIX_FADV_WILLNEED)
-    cut(), soon(lambda: all(size_without_sync(fd) != size for fd, size in readers.items()))
-    mend(), soon(lambda: all(size_without_sync(fd) == size for fd, size in readers.items()))
+    cut(), time.sleep(3), mend(), time.sleep(2)
     cut()
     for thread in [background(lambda fd: (os.write(fd, b"n"), os.fsync(fd)), it) for it in writers]:
         thread.join()
@@ -140,7 +127,7 @@ def ends_of_files_cannot_be_read_after_two_outages_behind_a_fetch(c):
         return f"after the outages had ended, sendfile gave {ends}"
 
 
-@case("--store", "{small}/store", small="1G", bug="W3", fails="sometimes")
+@case("--store", "{small}/store", small="1G", bug="W3")
 def cut_off_mount_with_many_open_files_misses_a_synced_append(c):
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     (other, cut, mend), names, missed = mount_that_can_be_cut_off(c), [f"/{n}" for n in range(15_000)], []
@@ -199,7 +186,7 @@ def starved_chmod_hides_a_synced_append(c, flags=os.O_RDONLY):
             return f"after another mount's fsync had returned, {wrong}, because a chmod had had no processor"
 
 
-@case("--servers", "1", bug="W3", busy=True, fails="sometimes")
+@case("--servers", "1", bug="W3", busy=True)
 def synced_append_is_missed_when_a_starved_chmod_runs_at_last(c):
     core, sink = crowded_core(), os.open("/dev/null", os.O_WRONLY)
     for n in range(3):
@@ -241,7 +228,7 @@ def reads_never_end_if_each_look_at_the_size_is_slow(c):
     assert run("gcc", "-shared", "-fPIC", "-o", c.dir + "/slow.so", c.dir + "/slow.c") == 0
     other = another_mount(c, env=os.environ | {"LD_PRELOAD": c.dir + "/slow.so", "SLOW_IF": c.dir + "/slow"})
     reader, sent = os.open(other + "/f", os.O_RDONLY), []
-    c.signal("server-0", signal.SIGSTOP), soon(lambda: size_without_sync(reader) != 5000)
+    c.signal("server-0", signal.SIGSTOP), time.sleep(3)
     put(c.dir + "/slow", b"")
     sending = background(lambda: sent.append(by_sendfile(reader, 0, 9000)))
     time.sleep(0.5), c.signal("server-0", signal.SIGCONT), sending.join(30)
@@ -249,18 +236,22 @@ def reads_never_end_if_each_look_at_the_size_is_slow(c):
         return "30 s after the outage, sendfile had not given the file"
 
 
-@case("--store", "{small}/store", small="1G", bug="H31", busy=True, fails="sometimes")
-def starved_mount_is_slow_to_take_its_invented_sizes_back(c):
-    servers = lambda how: [c.signal(f"server-{n}", how) for n in range(3)]
+@case("--store", "{small}/store", small="1G", bug="H31")
+def outage_costs_each_waiting_read_many_requests(c):
+    """On a starved mount, each takes its time. The gate takes two, and the bytes one."""
+    servers, requests, sent = lambda how: [c.signal(f"server-{n}", how) for n in range(3)], lambda: int(os.getxattr(c.a, "fuse.requests")), []
     for n in range(200):
         put(f"{c.b}/{n}", b"o" * 5000)
-    readers = [os.open(f"{c.a}/{n}", os.O_RDONLY) for n in range(200)]
-    servers(signal.SIGSTOP), soon(lambda: all(size_without_sync(fd) != 5000 for fd in readers))
-    threads = [background(error_of, by_sendfile, fd, 0, 2 * PAGE) for fd in readers]
-    run("taskset", "-a", "-p", "-c", str(crowded_core(64)), str(c.pid("mount-0"))), servers(signal.SIGCONT)
-    soon(lambda: not any(it.is_alive() for it in threads), 4)
-    if waiting := sum(it.is_alive() for it in threads):
-        return f"4 s after an outage, {waiting} of {len(threads)} calls of sendfile were still waiting"
+    readers, before = [os.open(f"{c.a}/{n}", os.O_RDONLY) for n in range(200)], requests()
+    servers(signal.SIGSTOP), time.sleep(3)
+    threads = [background(lambda fd: sent.append(by_sendfile(fd, 0, 5000)), fd) for fd in readers]
+    time.sleep(1), servers(signal.SIGCONT)
+    for thread in threads:
+        thread.join()
+    if sent != [b"o" * 5000] * len(readers):
+        return "some calls failed, or gave other bytes"
+    if (each := (requests() - before) / len(readers)) > 6:
+        return f"each call of sendfile that had waited through an outage took {each:.1f} requests"
 
 
 def begin(function, *arguments):
@@ -340,7 +331,6 @@ def by_splice(fd):
 
 @case(*IN_MEMORY, small="1G", bug="W3")
 def outage_changes_what_an_untouched_file_seems_to_hold(c):
-    """The size that a mount invents meanwhile must reach no program."""
     ways = {"sendfile": lambda fd: len(read_by_sendfile(fd)), "read": lambda fd: len(os.pread(fd, 9 * PAGE, 0)),
             "lseek": lambda fd: os.lseek(fd, 0, os.SEEK_END), "fstat": lambda fd: os.fstat(fd).st_size}
     files = [(way, size, flags) for way in ways for size in (0, 100, PAGE) for flags in (os.O_RDONLY, os.O_RDWR)]
@@ -403,7 +393,7 @@ def starved_mount_runs_out_of_threads_during_an_outage(c):
 
 @case(*IN_MEMORY, small="1G", bug="W30")
 def reads_that_waited_through_an_outage_give_zeros_for_an_append(c):
-    """The appends land while mount B takes its invented sizes back. Some of the files have a `stat` waiting too."""
+    """The appends land while mount B catches up. Some of the files have a `stat` waiting too."""
     paths, wrong = [f"/{n}" for n in range(48)], []
     for path in paths:
         put(c.a + path, b"o" * 100)

@@ -4,7 +4,7 @@ from harness import BATON, background, case, child, demote, error_of, get, put, 
 from helpers.constants import IN_MEMORY, PAGE, SHORT_LEASE
 from helpers.files import by_sendfile, size_without_sync
 from helpers.mounts import another_mount
-from helpers.processes import compiled, pauser, soon
+from helpers.processes import compiled, pauser
 from helpers.starving import crowded_core, feed
 
 SMALL_DATA_STORE = ("--store", "{dir}/metadata,data={small}/data")
@@ -87,7 +87,7 @@ def size_of_refused_writes_is_shown(c):
         return f"statx with AT_STATX_DONT_SYNC showed {shown} bytes, of which the store has 100"
 
 
-@case(bug="W7", fails="sometimes")
+@case(bug="W7")
 def invented_size_is_shown(c):
     put(c.b + "/f", b"o" * 100)
     fd = os.open(c.a + "/f", os.O_RDONLY)
@@ -108,7 +108,7 @@ def starved_lseek_gives_an_invented_size(c):
     time.sleep(0.1), demote(late, core), c.signal("mount-0", signal.SIGCONT), time.sleep(0.05)
     for server in range(3):
         c.signal(f"server-{server}", signal.SIGSTOP)
-    soon(lambda: size_without_sync(fd) != 100, 3), feed(late), time.sleep(0.2)
+    time.sleep(3), feed(late), time.sleep(0.2)
     for server in range(3):
         c.signal(f"server-{server}", signal.SIGCONT)
     if (end := int(os.read(hear, 20))) != 100:
@@ -117,7 +117,7 @@ def starved_lseek_gives_an_invented_size(c):
 
 @case("--store", "{dir}/store", bug="H71")
 def size_is_invented_behind_a_truncate_that_waits_for_a_fetch(c):
-    """A lease on the file's block keeps the fetch waiting. The outage then has the mount invent a size."""
+    """A lease on the file's block keeps the fetch waiting. Then an outage begins."""
     put(c.b + "/f", b"o" * 300 * PAGE)
     reader, writer = os.open(c.a + "/f", os.O_RDONLY), os.open(c.a + "/f", os.O_WRONLY)
     signal.signal(signal.SIGIO, signal.SIG_IGN)

@@ -40,9 +40,9 @@ def sendfile_on_a_frozen_mount_sends_replaced_bytes(c):
     return read_on_a_frozen_mount(c, lambda fd: lambda: send(fd))
 
 
-@case(*SHORT_LEASE, bug="W22", fails="sometimes")
+@case(*SHORT_LEASE, bug="W22")
 def mapping_on_a_mount_that_is_frozen_with_its_deputy(c):
-    """As when a whole container is paused."""
+    """By signals, as a shell or a batch system stops a tree of processes."""
     return read_on_a_frozen_mount(c, lambda fd: (lambda pages=mmap.mmap(fd, PAGE, prot=mmap.PROT_READ): pages[:]), True)
 
 
@@ -149,7 +149,7 @@ def mount_that_is_unmounted_by_force_shows_replaced_bytes(c):
     return reads_on_a_dead_mount(c, lambda: run("umount", "-fi", c.a))
 
 
-@case("--servers", "1", *SHORT_LEASE, bug="W90", fails="sometimes")
+@case("--servers", "1", *SHORT_LEASE, bug="W90")
 def killed_mount_misses_an_append_to_a_file_that_it_has_open_to_append(c):
     put(c.b + "/f", b"o" * PAGE)
     _, reader = os.open(c.a + "/f", os.O_WRONLY | os.O_APPEND), os.open(c.a + "/f", os.O_RDONLY)
@@ -170,7 +170,7 @@ def sent(fd, offset):
 
 @case(bug="W22")
 def reads_that_waited_for_a_frozen_mount_are_wrong(c):
-    """Every other file grows meanwhile. The size that the deputy invents must reach no program, and must go again."""
+    """Every other file grows meanwhile."""
     ways = {"sendfile": lambda fd: len(data) if 0 not in (data := sent(fd, 0)) else "zeros", "read": lambda fd: len(os.pread(fd, 9 * PAGE, 0)),
             "lseek": lambda fd: os.lseek(fd, 0, os.SEEK_END), "fstat": lambda fd: os.fstat(fd).st_size}
     files = [(way, size, flags, grows) for way in ways for size in (0, 100, PAGE) for flags in (os.O_RDONLY, os.O_RDWR) for grows in (0, 1)]

@@ -14,7 +14,7 @@ mod names;
 mod tests;
 mod twins;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -166,8 +166,6 @@ pub struct Ledger {
     generation: Generation,
     last_stand_in: NodeId,
     live: Live,
-    /// When each open file's cover must be looked at. Some may have been closed since.
-    guards_due: BTreeSet<(Tick, NodeId)>,
     revocations: u64,
     /// The latest revocations, newest first.
     recent: VecDeque<Stale>,
@@ -199,7 +197,6 @@ impl Ledger {
             generation: Generation(0),
             last_stand_in: NodeId(STAND_INS),
             live: Live::default(),
-            guards_due: BTreeSet::new(),
             revocations: 0,
             recent: VecDeque::new(),
             naming: Naming::default(),
@@ -379,7 +376,6 @@ impl Ledger {
             known.pages.opened();
             self.live.insert(node);
         }
-        self.plan_guard(node);
     }
 
     /// When a lease ends, unless it was revoked while its answer was on the way to us.
@@ -562,30 +558,6 @@ impl Ledger {
             }
         });
         doubtful
-    }
-
-    /// The open files that are not known to be covered until then, and that nobody is looking after.
-    pub fn unguarded_files(&mut self, horizon: Tick) -> Vec<(NodeId, Id)> {
-        let mut due = Vec::new();
-        while let Some(&(at, node)) = self.guards_due.first()
-            && at < horizon
-        {
-            self.guards_due.pop_first();
-            let known = self.nodes.get_mut(&node);
-            due.extend(known.and_then(|it| it.pages.start_guard(horizon).then_some((node, it.id))));
-        }
-        due
-    }
-
-    /// The file is covered until then.
-    pub fn end_guard(&mut self, node: NodeId, until: Tick) {
-        self.each(&[node], |_, known| known.pages.end_guard(until));
-        self.plan_guard(node);
-    }
-
-    fn plan_guard(&mut self, node: NodeId) {
-        let at = self.nodes.get(&node).and_then(|known| known.pages.guard_is_due_at());
-        self.guards_due.extend(at.map(|at| (at, node)));
     }
 
     /// The open files whose size a late answer may still lower, each named once for that answer.

@@ -16,7 +16,7 @@ use rustix::process::{getpid, getppid};
 use super::trigger::{BLOCK, page_after};
 use crate::handshake::BUFFER;
 use crate::request::opcode;
-use crate::sys;
+use crate::side_process;
 
 /// How often it looks whether we have died, and whether the mount has gone. A sync waits meanwhile.
 const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
@@ -25,7 +25,8 @@ const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
 pub(super) fn start(device: &File, backing: OwnedFd) -> io::Result<()> {
     let (parent, mut buffer) = (getpid(), vec![0; BUFFER]);
     rustix::io::ioctl_fionbio(&backing, true)?;
-    sys::beside_us([device.as_fd(), backing.as_fd()], &mut |[device, backing]| {
+    let descriptors = [device.as_fd(), backing.as_fd()];
+    let heir = side_process::fork(c"fuse-heir", descriptors, |[device, backing]| {
         while is_mounted() && getppid() == Some(parent) {
             let _ = poll(&mut [], Some(&LOOK_EVERY));
         }
@@ -34,7 +35,8 @@ pub(super) fn start(device: &File, backing: OwnedFd) -> io::Result<()> {
             arm(device, None);
         }
         while is_mounted() && fail_next_request(device, backing, &mut buffer).is_ok() {}
-    })
+    })?;
+    std::thread::Builder::new().spawn(move || side_process::wait_for(heir)).map(drop)
 }
 
 /// A mount has its device for itself alone.

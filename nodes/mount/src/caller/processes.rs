@@ -211,10 +211,3 @@ pub fn call_of(thread: u32) -> Option<String> {
     let call = fs::read_to_string(format!("/proc/{thread}/syscall")).unwrap_or_default();
     (!call.starts_with("running")).then_some(call)
 }
-
-/// Before Linux 6.16 a write-back has a copy of its page until it is answered. Only those of the whole
-/// machine are counted, and the count can be a second old.
-pub fn has_copies_of_pages() -> bool {
-    let counts = fs::read_to_string("/proc/vmstat").unwrap_or_default();
-    counts.lines().any(|it| it.strip_prefix("nr_writeback_temp ").is_some_and(|it| it != "0"))
-}

@@ -20,10 +20,6 @@ fn stack_of_sleeper(thread: u32) -> Result<String, Position> {
     if is_running || first != second { Err(Position::Running) } else { Ok(first) }
 }
 
-pub fn can_be_read() -> bool {
-    std::fs::read("/proc/thread-self/stack").is_ok()
-}
-
 /// For a thread that has asked for a directory's attributes.
 pub fn position(thread: u32) -> Position {
     stack_of_sleeper(thread).map_or_else(|position| position, |stack| position_in(&stack))
@@ -70,6 +66,12 @@ pub async fn works_for_a_ring(thread: u32) -> bool {
 /// after a write that has failed, does not come this way.
 pub fn changes_attributes(thread: u32) -> bool {
     stack_of_sleeper(thread).is_ok_and(|stack| stack.contains("notify_change"))
+}
+
+/// Whether a thread at the read gate is in a `copy_file_range`. It is `None` until it is seen asleep there.
+pub fn waits_to_copy(thread: u32) -> Option<bool> {
+    let stack = stack_of_sleeper(thread).ok().filter(|stack| stack.contains("fanotify"))?;
+    Some(stack.contains("copy_file_range"))
 }
 
 /// Whether a thread that has taken in a new size has cut the pages there, and is waiting to drop the others.

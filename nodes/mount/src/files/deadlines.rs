@@ -1,14 +1,15 @@
-//! Tells the [`Deputy`] when each file's pages must go, in case this process stands still until then.
+//! Says until when the kernel may use each open file without asking: to the read gate, and to the [`Deputy`]
+//! in case this process stands still until then.
 //!
-//! That is just before the file's [cover](baton_client::Client::cover) ends. At the same time it invents
-//! a size, as [we do](super::cover) when we are cut off. Pages that are lent under the right to buffer may
-//! be dirty, and hold its tasks up. Only an eviction lets others change them before that right ends, so
-//! until then they go only with the inventing of a size, as far as tasks can be spared.
+//! That is just before the file's [cover](baton_client::Client::cover) ends. Pages that are lent under the right
+//! to buffer may be dirty, and hold the deputy's tasks up. Only an eviction lets others change them before that
+//! right ends, so they stay until then.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use baton_fuse::{Deputy, HandleId, NodeId, Post};
+use baton_kernel_cache::ReadGate;
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Tick};
 use parking_lot::Mutex;
@@ -17,24 +18,26 @@ use tokio::task::coop::consume_budget;
 use tokio::time::sleep;
 
 use super::{Files, OpenFile};
-use crate::kernel::{Caches, SWEEP_EVERY};
+use crate::kernel::SWEEP_EVERY;
 
 /// The deputy gets this part of a read lease for its work, and its plans are renewed as often.
 const LEADS_PER_LEASE: u32 = 8;
 
-type Posts = FxHashMap<NodeId, (Id, Post)>;
+type Posts = FxHashMap<NodeId, (Id, Option<Post>)>;
 
 pub struct Deadlines {
     lead: Duration,
-    /// It is locked before the client and the ledger.
+    /// It is locked before all else.
     posts: Mutex<(Deputy, Posts)>,
+    pub(super) gate: Arc<baton_fuse::ReadGate>,
+    /// The gate is opened and shut under this lock.
+    pub(super) rule: Arc<Mutex<ReadGate>>,
 }
 
 impl Deadlines {
-    pub fn new(deputy: Deputy, caches: &Caches, read_lease: Duration) -> Deadlines {
-        caches.begin_to_offer(deputy.offers());
+    pub fn new(deputy: Deputy, gate: Arc<baton_fuse::ReadGate>, read_lease: Duration) -> Deadlines {
         let posts = Mutex::new((deputy, FxHashMap::default()));
-        Deadlines { lead: read_lease / LEADS_PER_LEASE, posts }
+        Deadlines { lead: read_lease / LEADS_PER_LEASE, posts, gate, rule: Arc::default() }
     }
 }
 
@@ -49,55 +52,67 @@ impl Files {
         _ = self.handles.get(handle).inspect(|open| self.set_deadline(open));
     }
 
-    /// About as many as are open for reading.
-    pub(super) fn planned_files(&self) -> usize {
-        self.deadlines.as_ref().map_or(0, |it| it.posts.lock().1.len())
+    /// For before the kernel hears that a call of this mount has changed the size, so that no later copy fails for that.
+    pub fn note_own_size(&self, node: NodeId) {
+        self.plan(node, None);
     }
 
-    /// Without `id`, it only renews a plan.
-    pub(super) fn plan(&self, node: NodeId, id: Option<Id>) {
-        let Some(deadlines) = &self.deadlines else { return };
-        let (deputy, posts) = &mut *deadlines.posts.lock();
-        let post = posts.get(&node).copied();
-        let Some(id) = id.or(post.map(|(id, _)| id)) else { return };
+    /// Without `id`, it only renews a plan. Returns the file if it needs a catch-up that nobody has begun.
+    pub(super) fn plan(&self, node: NodeId, id: Option<Id>) -> Option<Id> {
+        let Deadlines { lead, posts, gate, rule } = &self.deadlines;
+        let (deputy, posts) = &mut *posts.lock();
+        let id = id.or(posts.get(&node).map(|(id, _)| *id))?;
+        let post = posts.remove(&node).and_then(|(_, post)| post);
         let (size, is_read) = self.caches.pages(node, |pages| {
             let has_pages = !pages.is_empty() || pages.has_transfers();
             (has_pages.then(|| pages.size().newest()), pages.is_open())
         });
-        let cover = (size.is_some() || is_read).then(|| self.client.cover(id));
-        let ahead_of = |end: Tick| end.0.saturating_sub(deadlines.lead.as_nanos() as u64);
-        let due = cover.flatten().map(|cover| ahead_of(cover.end));
-        let Some(post) = post.map(|(_, post)| post).or_else(|| due.and_then(|_| deputy.post(node)))
-        else {
-            return;
-        };
-        let lent_until = self.borrows_pages(node).then(|| self.client.lent_until(id)).flatten();
-        deputy.plan(&post, due.map(|due| due.max(lent_until.map_or(0, ahead_of))).zip(size));
-        let may_invent = is_read && self.may_invent(node);
-        if self.caches.offer(node, post, due.filter(|_| may_invent)) && due.is_none() {
-            posts.remove(&node);
-            deputy.relieve(post);
+        let cover = (size.is_some() || is_read).then(|| self.client.cover(id)).flatten();
+        let trust = cover.as_ref().filter(|_| is_read).map(|cover| {
+            self.caches.pages(node, |it| {
+                (it.right_until(cover, now()), it.size().least(), it.needs_catch_up(cover, now()))
+            })
+        });
+        let mut rule = rule.lock();
+        if let Some((until, least, _)) = trust {
+            if rule.trust(node, (until.earlier_by(*lead), least), now(), || gate.arrivals()) {
+                tracing::debug!(node = node.0, "the read gate is shut");
+                gate.shut();
+            }
         } else {
-            posts.insert(node, (id, post));
+            rule.close(node);
         }
+        deputy.shut_gate_at(rule.deadline().map(|it| it.0));
+        drop(rule);
+
+        let Some(cover) = cover else {
+            post.into_iter().for_each(|post| deputy.relieve(post));
+            return None;
+        };
+        let post = post.or_else(|| size.and_then(|_| deputy.post(node)));
+        if let Some(post) = &post {
+            let lent_until = self.borrows_pages(node).then(|| self.client.lent_until(id)).flatten();
+            let due = cover.end.max(lent_until.unwrap_or(Tick(0))).earlier_by(*lead);
+            deputy.plan(post, size.map(|size| (due.0, size)));
+        }
+        posts.insert(node, (id, post));
+        trust.is_some_and(|(_, _, needs_catch_up)| needs_catch_up).then_some(id)
     }
 
-    /// Never returns, if there is a deputy.
+    /// Never returns.
     pub async fn keep_deadlines(self: &Arc<Self>) {
-        let Some(deadlines) = &self.deadlines else { return };
+        let Deadlines { lead, posts, .. } = &self.deadlines;
         let mut planned_at = Tick(0);
         loop {
-            deadlines.posts.lock().0.give_sign_of_life();
-            for node in self.caches.take_raised() {
-                let (files, Ok(id)) = (self.clone(), self.caches.id(node)) else { continue };
-                tokio::spawn(async move { files.catch_up(node, id).await });
-            }
-            if planned_at + deadlines.lead <= now() {
+            posts.lock().0.give_sign_of_life();
+            if planned_at + *lead <= now() {
                 planned_at = now();
-                let nodes = Vec::from_iter(deadlines.posts.lock().1.keys().copied());
+                let nodes = Vec::from_iter(posts.lock().1.keys().copied());
                 for node in nodes {
-                    self.plan(node, None);
-                    deadlines.posts.lock().0.give_sign_of_life();
+                    if let Some(id) = self.plan(node, None) {
+                        tokio::spawn(self.catch_up_all_nodes(id));
+                    }
+                    posts.lock().0.give_sign_of_life();
                     consume_budget().await;
                 }
             }

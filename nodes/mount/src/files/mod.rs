@@ -6,10 +6,10 @@
 //! | `writes`, `truncate` | the calls that change a file's bytes or its size |
 //! | `placing` | whether a write lands at its offset or at the end, and that an append stays whole |
 //! | `bypass` | which handles bypass the page cache |
-//! | `cover` | the files whose writers on other mounts may overlook this one |
-//! | `deadlines` | the times at which another process drops pages, if this one stands still |
+//! | `read_gate` | the reads that wait because their file is in doubt |
+//! | `catch_up` | setting the kernel's size and pages right after others' changes |
+//! | `deadlines` | the times at which the gate is shut and pages are dropped |
 //! | `twins` | the other nodes of a file that was open through an expiry |
-//! | `kept` | the files of which another mount keeps writes |
 //! | `publish` | the stores that must be in a file before it is synced or gets another name |
 //! | `open_file` | one handle |
 //! | `long_appends` | the right to buffer, between the pieces of an append |
@@ -18,52 +18,42 @@
 //! | `revocations` | the drops of pages that may have been stored into |
 
 mod bypass;
-mod cover;
+mod catch_up;
 mod deadlines;
 mod erasures;
-mod kept;
 mod long_appends;
 mod mappings;
 mod open_file;
 mod placing;
 mod publish;
+mod read_gate;
 mod reads;
 mod revocations;
 mod truncate;
 mod twins;
 mod writes;
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use baton_client::{Client, File, Generation};
-use baton_fuse::{
-    ALL_PAGES, Abilities, Caller, HandleId, NodeId, Opened, Operation, Session, WriteSource,
-};
+use baton_fuse::{Abilities, Caller, HandleId, NodeId, Opened, Operation, Session, WriteSource};
 use baton_kernel_cache::duties::Driver;
 use baton_kernel_cache::{Ledger, Pages, Recall};
-use baton_net::clock::tick as now;
 use baton_protocol::permission::Need;
-use baton_protocol::{Id, Inode, Kind, Leases};
+use baton_protocol::{Id, Leases};
 use futures::future::join_all;
-use tokio::time::{sleep, timeout};
 
 use self::deadlines::Deadlines;
 use self::erasures::Erasures;
-use self::kept::KeptElsewhere;
 use self::mappings::Mappings;
 pub use self::open_file::{OpenFile, Suspect, access};
 use self::revocations::Revocations;
-use self::truncate::CORRECTION_PATIENCE;
 pub use self::writes::Piece;
 use crate::attrs::Attrs;
 use crate::convert::Result;
 use crate::handles::Handles;
 use crate::kernel::{Caches, LOCK_PATIENCE, Transfer};
-
-/// How often a catch-up looks whether a fetch is holding it up.
-const FETCH_LOOK_EVERY: Duration = Duration::from_millis(10);
 
 pub struct Files {
     client: Client,
@@ -73,8 +63,7 @@ pub struct Files {
     mappings: Arc<Mappings>,
     revocations: Arc<Revocations>,
     erasures: Arc<Erasures>,
-    deadlines: Option<Deadlines>,
-    kept_elsewhere: KeptElsewhere,
+    deadlines: Deadlines,
     read_lease: Duration,
     /// `close` waits as `fsync` does.
     sync_close: bool,
@@ -89,18 +78,17 @@ impl Files {
         sync_close: bool,
         session: &Session,
         mapped_bytes: u64,
-        Leases { read: read_lease, write: write_lease }: Leases,
+        Leases { read: read_lease, .. }: Leases,
     ) -> Files {
         Files {
-            deadlines: session.start_deputy().map(|it| Deadlines::new(it, &caches, read_lease)),
+            deadlines: Deadlines::new(session.deputy(), session.read_gate(), read_lease),
             mappings: Mappings::new(caches.clone(), mapped_bytes),
-            revocations: Revocations::new(caches.clone(), write_lease),
+            revocations: Revocations::new(caches.clone()),
             erasures: Erasures::new(caches.clone()),
             client,
             caches,
             attrs,
             handles: Handles::new(),
-            kept_elsewhere: KeptElsewhere::default(),
             read_lease,
             sync_close,
             abilities: session.abilities(),
@@ -183,6 +171,7 @@ impl Files {
             true => self.client.getattr_for_reading(id).await,
             false => self.client.getattr(id).await,
         };
+        let began = self.begin_catching_up(id);
         let mut attr = fetch().await?;
         // Nothing will be revoked from us, so only a hold tells the file's writers of us.
         if attr.valid_for.is_zero() {
@@ -190,6 +179,7 @@ impl Files {
             attr = fetch().await?;
         }
         self.caches.show_file(node, &attr.value).await;
+        self.caches.pages(node, |pages| pages.caught_up(began));
         if open.is_writable() {
             self.caches.rule_out_old_sizes(node, LOCK_PATIENCE).await;
             self.note_cover(&open);
@@ -255,65 +245,6 @@ impl Files {
             }
         });
         Ok(())
-    }
-
-    /// Sets the kernel's size and pages right, for the calls that use them without asking us.
-    pub async fn catch_up(&self, node: NodeId, id: Id) {
-        let mut shown = pin!(self.show_latest(node, id));
-        // Another mount waits for this only for a read lease.
-        if timeout(self.read_lease / 2, &mut shown).await.is_err() {
-            self.caches.pages(node, Pages::start_lag);
-            shown.await;
-            self.caches.pages(node, |pages| pages.end_lag(now()));
-        }
-        if self.any_of(node, OpenFile::is_writable) {
-            // Otherwise a write that begins after this, at the old size, could be an append.
-            self.caches.rule_out_old_sizes_if_idle(node, CORRECTION_PATIENCE).await;
-        }
-    }
-
-    async fn show_latest(&self, node: NodeId, id: Id) {
-        let cover = self.client.cover(id);
-        let Ok(attr) = self.client.getattr(id).await else { return };
-        self.caches.show_owner(node, &attr.value).await;
-        if attr.value.kind != Kind::File {
-            return;
-        }
-        self.caches
-            .show_ahead_of_late_answer(node, &attr.value, self.may_be_stored_into(node))
-            .await;
-        tokio::select! {
-            biased;
-            () = self.caches.show_file(node, &attr.value) => {}
-            () = self.show_around_fetches(node, id, &attr.value) => {}
-        }
-        cover.iter().for_each(|cover| self.caches.pages(node, |pages| pages.caught_up(cover)));
-        self.plan(node, None);
-    }
-
-    /// A fetch may be waiting for the right to buffer, with its pages locked, while the mount that has the
-    /// right waits for us to catch up. Returns only if there was such a fetch, and all else has been set right.
-    async fn show_around_fetches(&self, node: NodeId, id: Id, inode: &Inode) {
-        let is_held_up = || {
-            self.borrows_pages(node)
-                && self.client.lent_until(id).is_none()
-                && self.caches.pages(node, |it| it.has_fetches() && it.has_notices())
-        };
-        sleep(FETCH_LOOK_EVERY).await;
-        while !(is_held_up() && self.caches.needs_no_cut(node, inode)) {
-            sleep(FETCH_LOOK_EVERY).await;
-        }
-        self.revocations.overtake_fetches(node, &ALL_PAGES);
-        self.revocations.drop_around_fetches(node, ALL_PAGES).await;
-        if !self.caches.lengthen_past_fetches(node, inode).await {
-            std::future::pending().await
-        }
-    }
-
-    pub async fn catch_up_all_nodes(&self, id: Id) {
-        for node in self.nodes_of(id) {
-            self.catch_up(node, id).await;
-        }
     }
 
     /// The file's node, if the kernel has it, and that node's twins.

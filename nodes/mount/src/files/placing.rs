@@ -216,9 +216,7 @@ impl Files {
         at: Range<u64>,
         size: u64,
     ) -> Result<bool> {
-        let is_invented = self.caches.size(open.node, |it| it.is_invented(at.start));
-        if at.end > size || is_invented || self.cover_start(open) != Some(*open.cover_start.lock())
-        {
+        if at.end > size || self.cover_start(open) != Some(*open.cover_start.lock()) {
             return Ok(false);
         }
         match open.file.seek_data(at.start).await {

@@ -20,7 +20,7 @@ use crate::threads::Pool;
 /// How long a caller that we cannot see waits for the inode's lock, which it may itself be holding.
 const UNSEEN_PATIENCE: Duration = Duration::from_secs(1);
 /// These take no lock.
-const READS: [i64; 5] =
+pub(super) const READS: [i64; 5] =
     [libc::SYS_read, libc::SYS_pread64, libc::SYS_readv, libc::SYS_preadv, libc::SYS_preadv2];
 
 impl Files {
@@ -32,11 +32,7 @@ impl Files {
         inode: &Inode,
     ) -> Result<()> {
         let open = self.get(handle)?;
-        let _asking = Transfer::asking(&self.caches, open.node);
-        self.caches.size(open.node, |size| {
-            size.rely_on(inode);
-            size.asked_by(caller.thread);
-        });
+        self.caches.size(open.node, |size| size.rely_on(inode));
         self.caches.look_for_mark(open.node).await;
         // Nobody else could pass the lock that an `lseek` has, and until then the size stays as it is.
         if self.caches.size(open.node, |size| size.has_late_cut())
@@ -79,8 +75,7 @@ impl Files {
             return Err(Errno::AGAIN.into());
         }
         let _transfer = Transfer::start(&self.caches, node);
-        let (mut fetching, mut has_caught_up) =
-            (Fetching::start(&self.caches, node, asked.clone()), false);
+        let mut fetching = Fetching::start(&self.caches, node, asked.clone());
         let held = self.revocations.hold(node, Transit::Fetch, asked.clone());
         let fetch = self.mappings.begin_fetch(node, asked.clone(), caller.thread).await;
         loop {
@@ -99,14 +94,8 @@ impl Files {
             let began_at = fetching.begin_reading();
             let pieces = open.file.read_pieces(offset, len).await?;
             let end = offset + pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
-            if end < asked.end {
-                self.check_end(open, end)?;
-            }
             fetching.check_cuts(end, self.may_be_stored_into(node)).await?;
-            if !has_caught_up && self.may_be_behind(open) {
-                fetching.catch_up(&open.file.attr().await?.value).await?;
-                has_caught_up = true;
-            } else if fetching.would_show_padding(end).await? {
+            if fetching.would_show_padding(end).await? {
                 if open.file.attr().await?.value.size <= end {
                     fetching.shorten(end, self.erasures.is_zeroing(node, &asked)).await?;
                 }
@@ -194,7 +183,6 @@ impl Files {
             self.follow_stores(open.node).await;
         }
         let pieces = open.file.read_pieces(offset, len).await?;
-        self.prepare_for_next_read(open).await?;
         if let Some(reader) = reader {
             let place = (open.node.ino().0, offset);
             let stored = reader.store_what_is_read(self.caches.device(), place, &pieces, mapped);

@@ -27,7 +27,6 @@ const PAUSING_MAX: Duration = UNKNOWN_HOLDER_PATIENCE;
 
 pub struct Revocations {
     caches: Arc<Caches>,
-    write_lease: Duration,
     in_hand: Mutex<InHand>,
     /// How many [`Pause`]s each node has.
     paused: Mutex<FxHashMap<NodeId, usize>>,
@@ -73,9 +72,9 @@ impl Drop for Pause {
 }
 
 impl Revocations {
-    pub fn new(caches: Arc<Caches>, write_lease: Duration) -> Arc<Revocations> {
+    pub fn new(caches: Arc<Caches>) -> Arc<Revocations> {
         let (in_hand, paused, pausing) = Default::default();
-        Arc::new(Revocations { caches, write_lease, in_hand, paused, pausing })
+        Arc::new(Revocations { caches, in_hand, paused, pausing })
     }
 
     pub fn hold(&self, node: NodeId, transit: Transit, pages: Range<u64>) -> Held<'_> {
@@ -130,10 +129,8 @@ impl Revocations {
                     true => UNKNOWN_HOLDER_PATIENCE,
                     false => LOCK_PATIENCE,
                 };
-                // The mount expires if a take-back lasts all of a write lease.
-                let last = is_last.then(|| since + this.write_lease / 2);
                 let is_sure =
-                    this.caches.until_released_and_written_back(node, patience, last).await;
+                    this.caches.until_released_and_written_back(node, patience, is_last).await;
                 if is_sure || is_last {
                     return is_sure;
                 }
@@ -141,7 +138,7 @@ impl Revocations {
                 let passed = this.caches.until_released_and_written_back(
                     node,
                     UNKNOWN_HOLDER_PATIENCE,
-                    None,
+                    false,
                 );
                 is_holder_stuck = !passed.await;
                 drop(pause);

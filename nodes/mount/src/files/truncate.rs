@@ -93,13 +93,11 @@ impl Files {
             return Ok(attr);
         }
         // Once the kernel believes another size, the next try cannot be a rollback. It hears of a
-        // smaller one only after we have answered, and only through the probe. A greater one serves
-        // as well, but could show zeros to a reader, so it is for files that we cannot keep right
-        // anyway, or that nobody is reading.
+        // smaller one only after we have answered. A greater one serves
+        // as well, but could show zeros to a reader, so it is for files that nobody is reading.
         let (caches, inode, has_grown) =
             (self.caches.clone(), attr.value.clone(), attr.value.size > size);
-        let shortens =
-            !has_grown && caches.inode_probe().is_some() && caches.pages(node, |it| it.is_open());
+        let shortens = !has_grown && caches.pages(node, |it| it.is_open());
         let correcting = tokio::spawn(async move {
             if has_grown {
                 // Any other answer about the file keeps a notice from counting.

@@ -229,7 +229,6 @@ impl Files {
         caller: Caller,
     ) -> Result<usize> {
         let data = from.file.read(from_offset, length.min(COPY_MAX) as usize).await?;
-        self.prepare_for_next_read(from).await?;
         let (len, end) = (data.len(), to_offset + data.len() as u64);
         if len == 0 {
             return Ok(0);

@@ -120,7 +120,7 @@ impl Caches {
 
     /// A file handle waits for nothing, but costs the directory its name's timeout. A path does not.
     fn reach(&self, dir: NodeId, prefers_path: bool) -> Result<Visited, Errno> {
-        let probe = self.inode_probe.as_ref().ok_or(Errno::PERM)?;
+        let probe = &self.inode_probe;
         let walked = prefers_path.then(|| probe.walk_to(dir, &self.path(dir)?));
         walked.and_then(Result::ok).map_or_else(|| probe.visit(dir), Ok)
     }

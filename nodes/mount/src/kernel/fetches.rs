@@ -1,7 +1,6 @@
 //! Sets the kernel's size right while a fetch has some of the file's pages locked.
 //!
-//! The kernel pads a short fetch with zeros, and may ignore that it was short. And a read that began
-//! without asking us ends at the kernel's size, however long it has waited for its pages. So the size
+//! The kernel pads a short fetch with zeros, and may ignore that it was short. So the size
 //! must be right before the answer. Whatever sets it goes on to wait for the locked pages, so we start
 //! that and then look at the inode. It then cuts the pages, so until it has, the size must not be raised.
 
@@ -10,8 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use baton_fuse::{Errno, NodeId, page_size};
-use baton_kernel_cache::{Late, Pages, Size};
-use baton_protocol::Inode;
+use baton_kernel_cache::{Late, Pages};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
@@ -24,7 +22,6 @@ use crate::threads::Pool;
 const CORRECTIONS_MAX: u32 = 200;
 /// A cut that takes longer than this is taken to be waiting for the fetch's own pages.
 const CUT_PATIENCE: Duration = Duration::from_millis(10);
-const WALK_PATIENCE: Duration = Duration::from_secs(10);
 
 /// A fetch in hand. Until it is settled, drops can go around its pages.
 pub struct Fetching<'a> {
@@ -38,8 +35,6 @@ pub struct Fetching<'a> {
     shortening: Option<JoinHandle<bool>>,
     /// The change that those tries have found unfinished, and since when.
     behind: Option<(Late, Instant)>,
-    /// How many sizes had been invented when we last looked at the kernel's.
-    inventions: u64,
     /// A cut short of this takes the pages away whole, and no stores with them.
     harmless_below: u64,
 }
@@ -56,7 +51,6 @@ impl<'a> Fetching<'a> {
             corrections: 0,
             shortening: None,
             behind: None,
-            inventions: 0,
             harmless_below: 0,
         }
     }
@@ -76,7 +70,6 @@ impl<'a> Fetching<'a> {
     /// That takes a size that was raised in spite of the cut. The kernel repeats a readahead that fails.
     pub async fn check_cuts(&mut self, end: u64, may_be_stored_into: bool) -> Result<()> {
         let (caches, node, began) = (self.caches, self.node, Instant::now());
-        self.inventions = caches.size(node, |size| size.inventions());
         self.harmless_below = if may_be_stored_into { 0 } else { self.bytes.start + 1 };
         let is_harmful = |cut: &u64| *cut >= self.harmless_below;
         loop {
@@ -92,8 +85,7 @@ impl<'a> Fetching<'a> {
             let _sizing = Transfer::sizing(caches, node);
             caches.follow_late_cut(node);
             if !is_overrun
-                && caches.size(node, |size| size.being_invented()).is_none()
-                && self.look().await?.is_some_and(|believed| Some(believed) <= cut)
+                && caches.believed_size(node).await.is_some_and(|believed| Some(believed) <= cut)
             {
                 break;
             } else if began.elapsed() > MARK_PATIENCE {
@@ -123,22 +115,7 @@ impl<'a> Fetching<'a> {
             return Ok(false);
         }
         let _sizing = Transfer::sizing(caches, node);
-        // Its notice may be waiting for our pages, with a size that has been taken back unseen.
-        while timeout(MARK_PATIENCE, caches.until_invented(node)).await.is_err() {
-            if caches.believed_size(node).await < caches.size(node, |it| it.being_invented()) {
-                return Err(Errno::IO.into());
-            }
-        }
-        Ok(self.look().await?.ok_or(Errno::IO)? > end)
-    }
-
-    /// A look that goes by the root may wait for its lock, whose holder is waiting for these pages.
-    async fn look(&self) -> Result<Option<u64>> {
-        let look = self.caches.believed_size(self.node);
-        match self.caches.enters_by_the_root() {
-            false => Ok(look.await),
-            true => Ok(timeout(WALK_PATIENCE, look).await.map_err(|_| Errno::IO)?),
-        }
+        Ok(caches.believed_size(node).await.ok_or(Errno::IO)? > end)
     }
 
     /// Has the kernel ask for the size, and gives it a moment to come down to this one. That is in vain
@@ -177,33 +154,6 @@ impl<'a> Fetching<'a> {
         self.watch_for(|believed| believed <= end).await.map(drop)
     }
 
-    /// Drops the other pages if they are older than this inode, and has the kernel believe all of its size.
-    pub async fn catch_up(&mut self, inode: &Inode) -> Result<()> {
-        let (caches, node, wanted) = (self.caches, self.node, (inode.data_version, inode.size));
-        let _sizing = Transfer::sizing(caches, node);
-        caches.size(node, |size| size.rely_on(inode));
-        if caches.pages(node, |pages| pages.is_stale(inode)) {
-            caches.drop_around_fetches_from(Pool::DropsForFetches, node, 0).await;
-        }
-        let is_short = |size: &mut Size| {
-            let end = size.newer_than(inode.data_version).unwrap_or(inode.size);
-            size.may_seem_shorter_than(end).then_some(end)
-        };
-        while let Some(end) = caches.size(node, is_short)
-            && !self.holds_up_a_cut(end).await
-        {
-            self.count_correction()?;
-            let (sender, lengthen) = (caches.clone(), move |it: &Caches| it.lengthen(node, wanted));
-            tokio::spawn(
-                async move { sender.notify_from(Pool::SizesForFetches, node, lengthen).await },
-            );
-            if self.watch_for(|believed| believed >= end).await? {
-                break;
-            }
-        }
-        Ok(())
-    }
-
     /// Waits until no late answer can cut the file short of this, and so throw stores away.
     pub async fn until_no_answer_cuts(&self, end: u64) -> Result<()> {
         let (caches, node) = (self.caches, self.node);
@@ -223,15 +173,13 @@ impl<'a> Fetching<'a> {
             let size = pages.size();
             let is_overrun =
                 size.overrun_cut_below(end).is_some_and(|cut| cut >= self.harmless_below);
-            if is_overrun
-                || size.own_cut_below(end).is_some() && size.inventions() != self.inventions
-            {
+            if is_overrun {
                 return false;
             } else if end < self.bytes.end {
                 size.may_end_at(end);
                 // A short read would take back a greater size that some reader has since been told.
                 let is_overtaken = size.newer_than(data_version).is_some_and(|newer| newer > end);
-                if is_overtaken || size.inventions() != self.inventions {
+                if is_overtaken {
                     return false;
                 }
             }
@@ -253,7 +201,7 @@ impl<'a> Fetching<'a> {
     /// Returns whether the kernel's size has passed the test within a moment.
     async fn watch_for(&self, test: impl Fn(u64) -> bool) -> Result<bool> {
         let began = Instant::now();
-        while !test(self.look().await?.ok_or(Errno::IO)?) {
+        while !test(self.caches.believed_size(self.node).await.ok_or(Errno::IO)?) {
             if began.elapsed() > LOCK_PATIENCE {
                 return Ok(false);
             }

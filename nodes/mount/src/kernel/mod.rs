@@ -7,18 +7,17 @@
 mod driver;
 mod errands;
 mod fetches;
-mod offers;
 mod pages;
 mod root;
 mod size;
 mod trial;
 
 use std::path::PathBuf;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use baton_client::Client;
-use baton_fuse::{Errno, InodeProbe, Kernel, NodeId, Notice, Session, SideDoor, WriteBacks, apart};
+use baton_fuse::{Errno, InodeProbe, Kernel, NodeId, Notice, Session, WriteBacks, apart};
 use baton_kernel_cache::duties;
 use baton_kernel_cache::{Ledger, MARGIN, Recall};
 use baton_net::clock::tick as now;
@@ -30,11 +29,9 @@ use tokio::sync::{Notify, OnceCell};
 use tokio::time::timeout;
 
 pub use self::fetches::Fetching;
-use self::offers::Offered;
 pub use self::pages::Transfer;
 use self::pages::Try;
 use self::trial::Trial;
-use crate::caller::stacks;
 use crate::convert::Result;
 use crate::threads::Pool;
 
@@ -55,14 +52,9 @@ pub struct Caches {
     mountpoint: PathBuf,
     device: Option<(u32, u32)>,
     kernel: Kernel,
-    inode_probe: Option<InodeProbe>,
-    side_door: Option<SideDoor>,
+    inode_probe: InodeProbe,
     write_backs: Option<Arc<WriteBacks>>,
-    /// Otherwise `/proc` may have other numbers for threads than we have.
-    sees_callers: bool,
-    sees_every_stack: bool,
     ledger: Mutex<Ledger>,
-    offered: OnceLock<Offered>,
     /// Notified whenever a chore has got further.
     woken: Notify,
     trial: Trial,
@@ -89,13 +81,9 @@ impl Caches {
             mountpoint,
             device: Some(session.device()),
             kernel: session.kernel(),
-            inode_probe: Some(session.inode_probe()),
-            side_door: Some(session.side_door()),
+            inode_probe: session.inode_probe(),
             write_backs: session.write_backs(),
-            sees_callers: true,
-            sees_every_stack: stacks::can_be_read(),
             ledger: Mutex::new(Ledger::new()),
-            offered: OnceLock::new(),
             woken: Notify::new(),
             trial: Trial::default(),
             root_is_shown: OnceCell::new(),
@@ -105,13 +93,7 @@ impl Caches {
     }
 
     pub fn ledger(&self) -> MutexGuard<'_, Ledger> {
-        let mut ledger = self.ledger.lock();
-        self.offered.get().inspect(|offered| offered.listen(&mut ledger));
-        ledger
-    }
-
-    pub fn inode_probe(&self) -> Option<&InodeProbe> {
-        self.inode_probe.as_ref()
+        self.ledger.lock()
     }
 
     pub fn device(&self) -> Option<(u32, u32)> {

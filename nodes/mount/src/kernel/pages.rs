@@ -1,6 +1,7 @@
 //! Keeps the pages that the kernel has of a file from going stale.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -8,13 +9,13 @@ use baton_client::{Client, Stale};
 use baton_fuse::{ALL_PAGES, Errno, NodeId, Notice};
 use baton_kernel_cache::{MARGIN, Pages, Size};
 use baton_net::clock::tick as now;
-use baton_protocol::{Id, Inode, Tick};
+use baton_protocol::{Id, Inode};
 use futures::FutureExt;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::{Caches, LOCK_PATIENCE, UNKNOWN_HOLDER_PATIENCE};
-use crate::caller::processes::{NamedThread, has_copies_of_pages};
+use crate::caller::processes::NamedThread;
 use crate::caller::stacks::StarvedHolders;
 use crate::convert::Result;
 use crate::threads::{Pool, on_a_new_thread};
@@ -47,11 +48,6 @@ impl<'a> Transfer<'a> {
         Transfer(caches, node, Pages::end_sizing)
     }
 
-    pub fn asking(caches: &'a Caches, node: NodeId) -> Transfer<'a> {
-        caches.size(node, Size::start_asking);
-        Transfer(caches, node, |pages| pages.size().end_asking())
-    }
-
     /// A request for which the kernel holds the inode's lock.
     pub fn locked(caches: &'a Caches, node: NodeId) -> Transfer<'a> {
         caches.hear_of_size(node, Size::start_locked);
@@ -65,7 +61,7 @@ impl<'a> Transfer<'a> {
         &self,
         others: impl Future<Output = baton_client::Result<()>>,
     ) -> Result<()> {
-        let mut others = std::pin::pin!(others);
+        let mut others = pin!(others);
         loop {
             match timeout(MUTUAL_PATIENCE, &mut others).await {
                 Ok(outcome) => return Ok(outcome?),
@@ -261,13 +257,12 @@ impl Caches {
     ///
     /// Returns false if some may be left. The file's lock then has a holder that makes no request: as a
     /// rule a write, a rename or a truncate that has had its answer. Those hold nothing back, and may be
-    /// waiting for our caller. One that wants a processor is not, so the last try outwaits it. If such a thread may be
-    /// hidden from us, it waits instead while any write-back is unfinished, but only until the time in `last`.
+    /// waiting for our caller. One that wants a processor is not, so the last try outwaits it.
     pub async fn until_released_and_written_back(
         self: &Arc<Self>,
         node: NodeId,
         patience: Duration,
-        last: Option<Tick>,
+        is_last: bool,
     ) -> bool {
         let Some(write_backs) = self.write_backs.clone() else { return true };
         let (caches, (says, is_done)) = (self.clone(), oneshot::channel());
@@ -275,9 +270,7 @@ impl Caches {
             caches.pages(node, Pages::start_notice);
             let mut holders = None;
             let released = write_backs.wait_for_release(node, patience, || {
-                let Some(until) = last else { return false };
-                caches.sees_callers && holders.get_or_insert_with(StarvedHolders::find).are_left()
-                    || !caches.sees_every_stack && now() < until && has_copies_of_pages()
+                is_last && holders.get_or_insert_with(StarvedHolders::find).are_left()
             });
             let written_back = write_backs.wait_for(&[node].into());
             caches.pages(node, Pages::end_notice);
@@ -328,7 +321,15 @@ impl Caches {
             ledger.pages(node).is_some_and(|it| it.confirm(&attr.value, until))
         });
         if !are_current {
-            self.drop_pages(node, attr.map(|attr| attr.value.data_version)).await;
+            let mut dropped = pin!(self.drop_pages(node, attr.map(|it| it.value.data_version)));
+            // It stops at the first page that a waiting fetch has locked.
+            while timeout(LOCK_PATIENCE, &mut dropped).await.is_err() {
+                if self.pages(node, |pages| pages.has_fetches()) {
+                    self.drop_around_fetches(node, 0).await;
+                    dropped.await;
+                    break;
+                }
+            }
         }
         self.pages(node, Pages::end_check);
     }

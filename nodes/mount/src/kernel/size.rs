@@ -4,32 +4,27 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use baton_fuse::{Caller, Errno, NodeId, Notice, Visited, apart, page_size};
-use baton_kernel_cache::{Pages, Size, duties::Driver};
+use baton_fuse::{Errno, NodeId, Notice, Visited, apart};
+use baton_kernel_cache::{Pages, Size};
 use baton_protocol::Inode;
 use futures::future::select;
-use rustc_hash::FxHashMap;
 use tokio::time::{sleep, timeout};
 
 use super::errands::this_thread;
 use super::{Caches, LOCK_PATIENCE};
-use crate::caller::{processes, stacks};
+use crate::caller::stacks;
 use crate::convert;
 use crate::threads::Pool;
 
 /// Each fails only if something else touches the inode at that very time.
 const SHORTENING_ATTEMPTS: usize = 1000;
-/// One fails if it has waited through an expiry, or for a second at the root's lock.
+/// One fails if it has waited through an expiry.
 const VISITS_MAX: usize = 10;
 /// A thread that takes longer than this to run leaves its answer late, until the lock proves otherwise.
 pub(super) const MARK_PATIENCE: Duration = Duration::from_secs(1);
 /// After this, a fetch for a mapping fails. Attributes go on waiting for such a thread.
 const STARVED_PATIENCE: Duration = Duration::from_secs(20);
 pub(super) const CUT_LOOK_EVERY: Duration = Duration::from_millis(1);
-/// Linux passes on a name of this length, and no file can have one.
-const SECRET_NAME_LEN: usize = 256;
-/// An `lseek` that has had its answer ends in far less processor time.
-const TIME_TO_SEEK: Duration = Duration::from_millis(2);
 const STARVED_LOOK_EVERY: Duration = Duration::from_millis(2);
 pub(super) const MARK_LOOK_EVERY: Duration = Duration::from_micros(200);
 
@@ -69,14 +64,10 @@ impl Caches {
     }
 
     fn pass_lock(self: &Arc<Self>, node: NodeId) {
-        if self.inode_probe.is_none() {
-            self.size(node, |size| size.start_pass().then(|| size.end_pass(false)));
-            self.settled.notify_waiters();
-        } else if self.size(node, Size::start_pass) {
+        if self.size(node, Size::start_pass) {
             let caches = self.clone();
             Pool::Locks.run(move || {
-                let probe = caches.inode_probe.as_ref();
-                let passed = probe.is_some_and(|it| apart(|| it.visit(node)?.pass_lock()).is_ok());
+                let passed = caches.visit(node, |it| it.pass_lock()).is_ok();
                 caches.size(node, |size| size.end_pass(passed));
                 caches.settled.notify_waiters();
             });
@@ -128,7 +119,7 @@ impl Caches {
         let Some((answer, mark)) = self.size(node, |size| size.marked()) else { return };
         let caches = self.clone();
         let look = move || {
-            let file = caches.inode_probe.as_ref()?.visit(node).ok()?;
+            let file = caches.inode_probe.visit(node).ok()?;
             let began = Instant::now();
             while file.believed_atime().ok()? != convert::timespec(mark) {
                 let is_awaited =
@@ -140,10 +131,7 @@ impl Caches {
             }
             Some(true)
         };
-        let was_found = match self.inode_probe {
-            Some(_) => Pool::Looks.run(|| apart(look)).await.ok().flatten(),
-            None => None,
-        };
+        let was_found = Pool::Looks.run(|| apart(look)).await.ok().flatten();
         match was_found {
             Some(false) => self.size(node, |size| size.missed_mark(answer)),
             _ => self.hear_of_size(node, |size| size.looked_for(answer, was_found.is_some())),
@@ -237,20 +225,13 @@ impl Caches {
         inode: &Inode,
         gives_way: fn(&Pages) -> bool,
     ) -> bool {
-        self.until_invented(node).await;
         let has_shrunk = self.size(node, |size| {
             size.rely_on(inode);
             size.may_seem_longer_than(inode.size)
         });
         // The kernel drops pages when it takes the size in.
-        let shorten =
-            self.notify_from(Pool::Cuts, node, move |caches| caches.shorten(node, gives_way));
-        let is_reached = match (has_shrunk, self.enters_by_the_root()) {
-            (true, false) => shorten.await,
-            // The holder of the root's lock may be waiting for our caller.
-            (true, true) => timeout(MARK_PATIENCE, shorten).await == Ok(true),
-            (false, _) => true,
-        };
+        let shorten = move |caches: &Caches| caches.shorten(node, gives_way);
+        let is_reached = !has_shrunk || self.notify_from(Pool::Cuts, node, shorten).await;
         self.drop_and_lengthen(node, inode).await;
         is_reached
     }
@@ -274,9 +255,7 @@ impl Caches {
     /// Whether the kernel's size is no greater than this inode's, and no answer of ours can still change it.
     pub fn needs_no_cut(&self, node: NodeId, inode: &Inode) -> bool {
         self.size(node, |size| {
-            size.late_against(inode.size).is_none()
-                && size.being_invented().is_none()
-                && !size.may_seem_longer_than(inode.size)
+            size.late_against(inode.size).is_none() && !size.may_seem_longer_than(inode.size)
         })
     }
 
@@ -318,14 +297,9 @@ impl Caches {
         data_version: u64,
         end: u64,
     ) -> bool {
-        // Without a probe a doubt would cost much, so we count on the answer that is on its way.
-        let (is_in_doubt, patience) = match self.inode_probe {
-            Some(_) => (self.size(node, |it| it.may_seem_shorter_than(end)), MARK_PATIENCE),
-            None => (self.size(node, |it| it.may_stay_shorter_than(end)), LOCK_PATIENCE),
-        };
         let is_overtaken =
             || self.size(node, |it| it.newer_than(data_version)).is_some_and(|it| it < end);
-        if !is_in_doubt {
+        if !self.size(node, |it| it.may_seem_shorter_than(end)) {
             return true;
         } else if is_overtaken() {
             return false;
@@ -339,19 +313,18 @@ impl Caches {
                 sleep(MARK_LOOK_EVERY).await;
             }
         };
-        let _ = timeout(patience, select(pin!(notice), pin!(is_seen))).await;
+        let _ = timeout(MARK_PATIENCE, select(pin!(notice), pin!(is_seen))).await;
         !is_overtaken()
     }
 
     async fn believes_at_least(self: &Arc<Self>, node: NodeId, size: u64) -> bool {
-        self.look_by_handle(node).await.is_some_and(|believed| believed >= size)
+        self.believed_size(node).await.is_some_and(|believed| believed >= size)
     }
 
-    /// The size that the kernel believes. This waits for no page, so a second look would be no quicker.
-    async fn look_by_handle(self: &Arc<Self>, node: NodeId) -> Option<u64> {
-        let probe = self.inode_probe.clone()?;
-        let look = move || probe.visit(node).ok()?.believed_size().ok();
-        Pool::Looks.run(|| apart(look)).await.ok()?
+    /// Where the kernel ends a read. This waits for no page, so the caller may have some locked.
+    pub(super) async fn believed_size(self: &Arc<Self>, node: NodeId) -> Option<u64> {
+        let caches = self.clone();
+        Pool::Looks.run(move || caches.visit(node, |it| it.believed_size())).await.ok()?.ok()
     }
 
     pub(super) fn lengthen(&self, node: NodeId, (data_version, wanted): (u64, u64)) {
@@ -380,38 +353,13 @@ impl Caches {
         }
     }
 
-    /// Whether our only way to an inode is through the root, whose lock a program's call may have.
-    pub(super) fn enters_by_the_root(&self) -> bool {
-        self.inode_probe.is_none() && self.side_door.is_none()
-    }
-
     /// `act` is bound by the rules of [`apart`].
     fn visit<T: Send>(
         &self,
         node: NodeId,
         act: impl Fn(Visited) -> Result<T, Errno> + Sync,
     ) -> Result<T, Errno> {
-        let by_handle = self.inode_probe.as_ref().map(|it| apart(|| it.visit(node).map(&act)));
-        by_handle.unwrap_or(Err(Errno::PERM)).unwrap_or_else(|error| match &self.side_door {
-            // It takes the connection's descriptor.
-            Some(side_door) => act(self.own_call(node, || side_door.visit(node))?),
-            None if self.enters_by_the_root() => apart(|| act(self.enter_by_the_root(node)?)),
-            None => Err(error),
-        })
-    }
-
-    /// The only way for an ordinary user to a file of any name or none. It may wait for the root's lock.
-    fn enter_by_the_root(&self, node: NodeId) -> Result<Visited, Errno> {
-        let path = self.mountpoint.join(format!("{:0SECRET_NAME_LEN$}", node.0));
-        Visited::file(node.ino().0, self.device.ok_or(Errno::NODEV)?, &path)
-    }
-
-    /// The node that one of our own threads wants by this name in the root. The kernel will ignore the
-    /// answer's attributes, or the thread might wait for a page while it has the root's lock.
-    pub fn entered_by_the_root(&self, caller: Caller, name: &[u8]) -> Option<NodeId> {
-        let name = Some(name).filter(|it| it.len() == SECRET_NAME_LEN && caller.is_the_mount())?;
-        let node = NodeId(str::from_utf8(name).ok()?.parse().ok()?);
-        self.forget_attrs(node).then_some(node)
+        apart(|| act(self.inode_probe.visit(node)?))
     }
 
     /// Makes a call that may bring the kernel a new size, and so cut the node's pages.
@@ -426,9 +374,7 @@ impl Caches {
     /// Only its stack shows that it has got that far.
     fn look_for_own_cuts(&self, node: NodeId) {
         let if_held_up = |it: &mut Pages| it.has_fetches().then(|| it.size().own_cutters());
-        if self.sees_callers
-            && let Some((threads, began)) = self.pages(node, if_held_up)
-        {
+        if let Some((threads, began)) = self.pages(node, if_held_up) {
             for thread in threads.into_iter().filter(|it| stacks::is_past_its_cut(*it)) {
                 self.size(node, |size| size.has_cut(thread, began));
             }
@@ -472,79 +418,6 @@ impl Caches {
             }
         }
         self.until_cut(node, inode.size).await;
-    }
-
-    /// Where the kernel ends a read. The caller may have pages locked.
-    pub(super) async fn believed_size(self: &Arc<Self>, node: NodeId) -> Option<u64> {
-        if let Some(believed) = self.look_by_handle(node).await {
-            return Some(believed);
-        }
-        // If the side door brings a new size, that visit waits for those pages, but the next does not.
-        let mut patience = LOCK_PATIENCE;
-        loop {
-            let caches = self.clone();
-            let look = Pool::Looks.run(move || caches.visit(node, |it| it.believed_size()));
-            if let Ok(seen) = timeout(patience, look).await {
-                return seen.ok()?.ok();
-            }
-            patience = MARK_PATIENCE.min(patience * 2);
-        }
-    }
-
-    /// Makes the kernel believe that the file goes on, so that a read at its end has to ask us.
-    pub async fn invent_a_size(self: &Arc<Self>, node: NodeId) {
-        self.look_for_own_cuts(node);
-        let Some((least, began)) = self.size(node, |size| size.before_inventing()) else { return };
-        self.forget_attrs(node);
-        // An `lseek` to the end has the inode's lock from before it asks until it has taken the size.
-        // So may a call that waits for the cluster, and then none is left that has had its answer.
-        // But a truncate that waits for a fetch would keep that from taking the size back.
-        let may_wait = |it: &mut Pages| it.has_fetches() && it.size().unfinished_change().is_some();
-        let passed = async {
-            let (mut pass, mut times) =
-                (pin!(self.expire_names(node, Vec::new())), FxHashMap::default());
-            while timeout(LOCK_PATIENCE, &mut pass).await.is_err()
-                && (self.pages(node, may_wait) || self.may_have_a_starved_seek(node, &mut times))
-            {
-            }
-        };
-        // The last page is padded with zeros.
-        let dropped = self.drop_around_fetches(node, least);
-        _ = futures::join!(passed, dropped);
-        let this = self.clone();
-        let invent = move |caches: &Caches| {
-            let page = page_size() as u64;
-            let start = |it: &mut Size| {
-                caches.withdraw_offer(node).then(|| it.start_inventing(began, page))?
-            };
-            let Some(size) = caches.size(node, start) else { return };
-            let has_grown = caches.kernel.notify(Notice::Attributes(node))
-                && caches.kernel.notify(Notice::AtLeast(node, size));
-            caches.size(node, |size| size.end_inventing(began, has_grown));
-            // It has left an empty page, as in `lengthen`. A fetch may have locked that by now.
-            let empty = Vec::from_iter(has_grown.then_some(size - 1..size));
-            tokio::spawn(async move { this.drop_some_pages(node, empty).await });
-        };
-        self.notify_of_pages(node, invent).await;
-    }
-
-    /// `times` are the processor times that the threads had had when we first looked.
-    fn may_have_a_starved_seek(&self, node: NodeId, times: &mut FxHashMap<u32, Duration>) -> bool {
-        let is_starved = |thread: &u32| {
-            processes::time_unless_past(*thread, || false)
-                .is_some_and(|it| it < *times.entry(*thread).or_insert(it) + TIME_TO_SEEK)
-        };
-        self.size(node, |size| size.answered_threads()).into_iter().filter(is_starved).count() > 0
-    }
-
-    /// Returns once no invented size is on its way, so that the size can be set right for good. Its
-    /// notice sets the size and may then wait for a page, so we look too.
-    pub(super) async fn until_invented(self: &Arc<Self>, node: NodeId) {
-        while let Some(size) = self.size(node, |size| size.being_invented())
-            && self.believed_size(node).await.is_some_and(|believed| believed < size)
-        {
-            sleep(MARK_LOOK_EVERY).await;
-        }
     }
 
     /// No notice shortens a file, so we have the kernel ask until we see that it has listened.

@@ -115,6 +115,7 @@ impl FileSystem {
             Answer::Count(count) => reply.count(count as u32),
             Answer::Wrote { node, end, count } => {
                 caches.size(node, |size| size.will_reach(end, context.thread));
+                self.files.note_own_size(node);
                 match count {
                     Some(count) => reply.count(count as u32),
                     None => reply.done(),
@@ -144,6 +145,7 @@ impl FileSystem {
                 ledger.tell_attrs_once(context, context.node, &attr, now());
                 ledger.mode_is_taken_in(context.node);
                 drop(ledger);
+                self.files.note_own_size(context.node);
                 reply.attr(&convert::attr(&attr.value), Duration::ZERO);
             }
             Answer::Absent(name) => {

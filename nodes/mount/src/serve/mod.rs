@@ -141,11 +141,10 @@ impl FileSystem {
     pub async fn keep_house(self: Arc<Self>) {
         let sweep = self.caches.clone().sweep(self.client.clone());
         let shed = self.caches.clone().shed();
-        let guard = self.files.guard_open_files(self.read_lease);
         let owners = self.names.watch_owners(self.read_lease);
         let places = self.names.watch_places(self.read_lease);
         let deadlines = self.files.keep_deadlines();
-        tokio::join!(sweep, guard, deadlines, owners, places, shed, self.client.log_losses());
+        tokio::join!(sweep, deadlines, owners, places, shed, self.client.log_losses());
     }
 
     /// Answers the kernel's requests until the file system is unmounted. Several threads may serve at once.
@@ -378,11 +377,6 @@ impl FileSystem {
             Lookup { name: it } if it == "." || it == ".." => {
                 let (entry, attr) = names.look_up_by_handle(&context, it == "..").await?;
                 Ok(Answer::Nameless(entry, attr))
-            }
-            Lookup { name: it }
-                if let Some(node) = self.caches.entered_by_the_root(caller, &it) =>
-            {
-                Ok(Answer::Again(node))
             }
             Lookup { name: it } if caller.thread == 0 => {
                 outsiders::show(names.lookup(&context, caller, name(it)?).await?)

@@ -68,15 +68,17 @@ impl UpperCache for KernelCache {
         let file_system = file_system.filter(|_| self.caches.ledger().node(id).is_some());
         Box::pin(async move {
             if let Some(file_system) = file_system {
+                let files = file_system.files.catch_up_all_nodes(id);
                 file_system.locks.finish_releases(id).await;
                 file_system.names.catch_up(id, file_system.read_lease).await;
-                file_system.files.catch_up_all_nodes(id).await;
+                files.await;
             }
         })
     }
 
-    fn kept_elsewhere(&self, id: Id, why: &Error) -> bool {
+    fn kept_elsewhere(&self, id: Id, _why: &Error) -> bool {
         let file_system = self.file_system.get().and_then(Weak::upgrade);
-        file_system.is_some_and(|it| it.files.hear_of_kept_writes(id, why))
+        file_system.inspect(|it| it.files.hear_of_kept_writes(id));
+        false
     }
 }

@@ -1,0 +1,142 @@
+//! Sets the kernel's size and pages right after another mount's change, or a gap in a file's cover.
+//!
+//! `splice`, `sendfile`, `copy_file_range`, asynchronous reads and mappings use them without asking. A sync
+//! elsewhere waits until we have set them right, but only while the file has its
+//! [cover](baton_client::Client::cover). Otherwise those calls wait at the [gate](super::read_gate).
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_fuse::{ALL_PAGES, NodeId};
+use baton_kernel_cache::Pages;
+use baton_net::clock::tick as now;
+use baton_protocol::{Id, Inode, Kind, Tick};
+use tokio::time::{sleep, timeout};
+
+use super::truncate::CORRECTION_PATIENCE;
+use super::{Files, OpenFile};
+use crate::convert::Result;
+
+/// How often a catch-up looks whether a fetch is holding it up.
+const FETCH_LOOK_EVERY: Duration = Duration::from_millis(10);
+
+/// While this lasts, no renewal of the file's cover keeps the gate open.
+struct Owed(Arc<Files>, Vec<NodeId>, Tick);
+
+impl Drop for Owed {
+    fn drop(&mut self) {
+        for &node in &self.1 {
+            self.0.caches.pages(node, |pages| pages.end_catch_up(self.2));
+            self.0.plan(node, None);
+        }
+    }
+}
+
+impl Files {
+    /// The catch-up is owed from this call on, however late the future is polled.
+    pub fn catch_up_all_nodes(self: &Arc<Self>, id: Id) -> impl Future<Output = ()> + use<> {
+        let (nodes, until) = (self.nodes_of(id), self.client.cover(id).map(|it| it.end));
+        // Whoever opens a file sets it right.
+        let until = until.unwrap_or(Tick(u64::MAX));
+        nodes.iter().for_each(|it| self.caches.pages(*it, |pages| pages.owe_catch_up(until)));
+        let owed = Owed(self.clone(), nodes, until);
+        async move {
+            let owed = owed;
+            for node in owed.0.nodes_of(id) {
+                owed.0.catch_up(node, id).await;
+            }
+        }
+    }
+
+    pub async fn catch_up(&self, node: NodeId, id: Id) {
+        let mut shown = pin!(self.show_latest(node, id, false));
+        // Another mount waits for this only for a read lease.
+        if timeout(self.read_lease / 2, &mut shown).await.is_err() {
+            self.caches.pages(node, Pages::start_lag);
+            _ = shown.await;
+            self.caches.pages(node, |pages| pages.end_lag(now()));
+        }
+        if self.any_of(node, OpenFile::is_writable) {
+            // Otherwise a write that begins after this, at the old size, could be an append.
+            self.caches.rule_out_old_sizes_if_idle(node, CORRECTION_PATIENCE).await;
+        }
+    }
+
+    /// The time from which a catch-up counts. Asking for the cover notes a gap that has just ended.
+    pub(super) fn begin_catching_up(&self, id: Id) -> Tick {
+        self.client.cover(id);
+        now()
+    }
+
+    /// For a reader, it fails if another mount keeps writes, and waits for no fetch that it can go around.
+    pub(super) async fn show_latest(
+        &self,
+        node: NodeId,
+        id: Id,
+        is_for_a_reader: bool,
+    ) -> Result<()> {
+        let began = self.begin_catching_up(id);
+        let attr = match is_for_a_reader {
+            true => self.client.getattr_for_reading(id).await,
+            false => self.client.getattr(id).await,
+        };
+        let inode = attr.inspect_err(|_| self.fall_behind(node))?.value;
+        self.caches.show_owner(node, &inode).await;
+        if inode.kind != Kind::File {
+            return Ok(());
+        }
+        self.caches.show_ahead_of_late_answer(node, &inode, self.may_be_stored_into(node)).await;
+        tokio::select! {
+            biased;
+            () = self.caches.show_file(node, &inode) => {}
+            () = self.show_around_fetches((node, id), &inode, is_for_a_reader) => {}
+        }
+        self.caches.pages(node, |pages| pages.caught_up(began));
+        self.plan(node, None);
+        Ok(())
+    }
+
+    /// A fetch may be waiting for the right to buffer, with its pages locked, while the mount that has the
+    /// right waits for us to catch up. Returns only if there was such a fetch, and all else has been set right.
+    async fn show_around_fetches(&self, (node, id): (NodeId, Id), inode: &Inode, passes_any: bool) {
+        let is_held_up = || {
+            (passes_any || self.borrows_pages(node) && self.client.lent_until(id).is_none())
+                && self.caches.pages(node, |it| it.has_fetches() && it.has_notices())
+        };
+        sleep(FETCH_LOOK_EVERY).await;
+        while !(is_held_up() && self.caches.needs_no_cut(node, inode)) {
+            sleep(FETCH_LOOK_EVERY).await;
+        }
+        self.revocations.overtake_fetches(node, &ALL_PAGES);
+        self.revocations.drop_around_fetches(node, ALL_PAGES).await;
+        if !self.caches.lengthen_past_fetches(node, inode).await {
+            std::future::pending().await
+        }
+    }
+
+    fn fall_behind(&self, node: NodeId) {
+        self.caches.pages(node, |pages| pages.fell_behind(now()));
+        self.plan(node, None);
+    }
+
+    /// Another mount keeps writes to the file, because the store does not take them. Reads that need them fail,
+    /// so until a catch-up finds none, each must come to the gate.
+    pub fn hear_of_kept_writes(&self, id: Id) {
+        for node in self.nodes_of(id) {
+            self.caches.pages(node, Pages::missed_a_write);
+            self.fall_behind(node);
+        }
+    }
+
+    /// Since when other mounts' changes have waited for the kernel to catch up, if they do now.
+    pub(super) fn cover_start(&self, open: &OpenFile) -> Option<Tick> {
+        let cover = self.client.cover(open.file.id())?;
+        self.caches.pages(open.node, |it| it.in_step_since(&cover, now()))
+    }
+
+    /// No write through the handle may have taken the kernel's size yet, but for one that is in hand.
+    pub(super) fn note_cover(&self, open: &OpenFile) {
+        self.cover_start(open).into_iter().for_each(|start| *open.cover_start.lock() = start);
+    }
+}

@@ -1,0 +1,235 @@
+"""The gate at which reads wait while their file may lack what another mount has synced."""
+import contextlib, ctypes, errno, glob, mmap, os, signal, struct, subprocess, time
+from harness import BATON, background, case, child, error_of, get, libc, put, run
+from helpers.constants import PAGE
+from helpers.files import address_of, append, by_io_uring, by_sendfile
+from helpers.mounts import another_mount, mount_that_can_be_cut_off
+from helpers.processes import ends, pauser, wait_until
+
+OLD, NEW = b"o" * PAGE, b"n" * PAGE
+
+
+def by_splice(fd, offset, length):
+    out, into = os.pipe()
+    return os.read(out, count) if (count := os.splice(fd, into, length, offset_src=offset)) else b""
+
+
+def by_libaio(fd, offset, length):
+    SETUP, SUBMIT, GET_EVENTS = 206, 209, 208
+    context, buffer, event = ctypes.c_ulong(), mmap.mmap(-1, length), ctypes.create_string_buffer(32)
+    request = ctypes.create_string_buffer(struct.pack("16xHhIQQq16x", 0, 0, fd, address_of(buffer), length, offset))
+    assert libc.syscall(SETUP, 1, ctypes.byref(context)) == 0
+    if libc.syscall(SUBMIT, context, 1, ctypes.byref(ctypes.c_void_p(ctypes.addressof(request)))) != 1:
+        raise OSError(ctypes.get_errno(), "")
+    assert libc.syscall(GET_EVENTS, context, 1, 1, event, None) == 1
+    if (count := struct.unpack_from("q", event, 16)[0]) < 0:
+        raise OSError(-count, "")
+    return buffer[:count]
+
+
+def begin_reads(path):
+    """Opens the file. Returns a function that begins a read of its second page in each way, and the results so far."""
+    cached, direct, got = os.open(path, os.O_RDONLY), os.open(path, os.O_RDONLY | os.O_DIRECT), {}
+    ways = {"sendfile": (by_sendfile, cached), "splice": (by_splice, cached), "io_uring": (by_io_uring, direct), "libaio": (by_libaio, direct)}
+    assert os.pread(cached, PAGE, 0) == OLD
+
+    def read(name, way, fd):
+        got[name] = error_of(lambda: got.update({name: way(fd, PAGE, PAGE)})) or got[name]
+
+    return lambda: [background(read, name, *it) for name, it in ways.items()], got
+
+
+def wrong_ones(threads, got, is_right):
+    for thread in threads:
+        thread.join(30)
+    if len(got) < len(threads):
+        return f"only {sorted(got)} have returned"
+    return ", ".join(f"{name} gave {it if isinstance(it, str) else len(it)}" for name, it in sorted(got.items()) if not is_right(it)) or None
+
+
+def children_of(pid):
+    return {get(f"/proc/{int(it)}/comm").decode().strip(): int(it) for path in glob.glob(f"/proc/{pid}/task/*/children") for it in get(path).split()}
+
+
+def is_at_the_gate(thread):
+    return b"fanotify" in get(f"/proc/{thread}/stack")
+
+
+@case("--servers", "1", bug="W22")
+def frozen_mount_misses_an_append(c, path=None, before=lambda: None):
+    put(c.b + "/log", OLD)
+    begin, got = begin_reads((path or c.a) + "/log")
+    before(), c.signal("mount-0", signal.SIGSTOP), append(c.b + "/log", NEW)
+    threads = begin()
+    time.sleep(1), c.signal("mount-0", signal.SIGCONT)
+    return wrong_ones(threads, got, lambda it: it == NEW)
+
+
+@case("--servers", "1", bug="W22")
+def frozen_mount_misses_an_append_through_a_detached_bind_mount(c):
+    os.mkdir(bound := c.dir + "/mnt/bound")
+    assert run("mount", "--bind", c.a, bound) == 0
+    return frozen_mount_misses_an_append(c, bound, lambda: run("umount", "-li", bound, c.a))
+
+
+@case("--servers", "1", bug="W22")
+def frozen_mount_misses_an_append_after_its_deputy_was_killed(c):
+    def kill():
+        os.kill(first := children_of(c.pid("mount-0"))["fuse-deputy"], signal.SIGKILL)
+        wait_until(lambda: not error_of(children_of, c.pid("mount-0")) and children_of(c.pid("mount-0")).get("fuse-deputy", first) != first, 10)
+
+    return frozen_mount_misses_an_append(c, before=kill)
+
+
+@case("--servers", "1", bug="W3")
+def mount_misses_an_append_behind_a_waiting_syncfs(c):
+    """That call keeps every other from mounting the file system again."""
+    other, cut, mend = mount_that_can_be_cut_off(c)
+    put(c.b + "/log", OLD)
+    (begin, got), unsynced = begin_reads(other + "/log"), os.open(other + "/frame", os.O_WRONLY | os.O_CREAT)
+    os.write(unsynced, b"x"), cut(), os.write(unsynced, b"y")
+    syncing = background(libc.syncfs, unsynced)
+    append(c.b + "/log", NEW)
+    assert syncing.is_alive()
+    threads = begin()
+    time.sleep(1), mend()
+    return wrong_ones(threads, got, lambda it: it == NEW)
+
+
+@case("--servers", "1", bug="W3")
+def copy_ends_short_or_fails_for_nothing(c):
+    """Only the copy of a file that has grown may fail and only if it has waited."""
+    names, copied = ("/grows", "/stays"), {}
+    for name in names:
+        put(c.b + name, OLD)
+    files = {name: (os.open(c.a + name, os.O_RDONLY), os.open(f"{c.a}{name}.copy", os.O_WRONLY | os.O_CREAT)) for name in names}
+
+    def copy(name):
+        copied[name] = error_of(lambda: copied.update({name: os.copy_file_range(*files[name], 9 * PAGE, 0, 0)})) or copied[name]
+
+    c.signal("mount-0", signal.SIGSTOP), append(c.b + "/grows", NEW)
+    threads = [background(copy, name) for name in names]
+    time.sleep(1), c.signal("mount-0", signal.SIGCONT)
+    for thread in threads:
+        thread.join()
+    if copied["/stays"] != PAGE or copied["/grows"] not in ("EPERM", 2 * PAGE):
+        return f"copies that had waited gave {copied}"
+    if copy("/grows") or copied["/grows"] != 2 * PAGE:
+        return f"a copy that had not waited gave {copied['/grows']}"
+
+
+@case("--servers", "1", bug="W3")
+def copy_fails_for_its_own_mounts_earlier_write(c):
+    """The mount is in doubt about the file, but still has the right to buffer."""
+    source, target = (os.open(c.a + name, os.O_RDWR | os.O_CREAT) for name in ("/source", "/target"))
+    os.write(source, OLD), os.fsync(source), os.write(source, OLD)
+    pauser(c, 5, "server-0")(), time.sleep(3)
+    os.write(source, NEW)
+    if error := error_of(os.copy_file_range, source, target, 9 * PAGE, 0, 0):
+        return f"a copy gave {error}, though its file had not grown since it began"
+
+
+@case("--servers", "1", bug="W90")
+def dead_mount_answers_reads_or_keeps_them_waiting(c, end=lambda c, other: c.signal("other", signal.SIGKILL)):
+    """One round of reads is waiting at the gate when the mount ends, and one comes afterwards."""
+    other, cut, _ = mount_that_can_be_cut_off(c)
+    put(c.b + "/log", OLD)
+    rounds = [begin_reads(other + "/log") for _ in range(2)]
+    cut(), append(c.b + "/log", NEW)
+    waiting = rounds[0][0]()
+    time.sleep(1), end(c, other), time.sleep(1)
+    has_failed = lambda it: isinstance(it, str)
+    return wrong_ones(waiting, rounds[0][1], has_failed) or wrong_ones(rounds[1][0](), rounds[1][1], has_failed)
+
+
+@case("--servers", "1", bug="W90")
+def mount_that_is_unmounted_by_force_answers_reads_or_keeps_them_waiting(c):
+    return dead_mount_answers_reads_or_keeps_them_waiting(c, lambda c, other: run("umount", "-fi", other))
+
+
+def gate_keepers():
+    """The processes that dead mounts of this case have left. Only the case's own share its network."""
+    def is_ours(pid):
+        with contextlib.suppress(OSError):
+            return get(pid + "/comm") == b"fuse-gate\n" and os.readlink(pid + "/ns/net") == os.readlink("/proc/self/ns/net")
+
+    return [pid for pid in glob.glob("/proc/[0-9]*") if is_ours(pid)]
+
+
+@case("--servers", "1", "--mounts", "1", bug="W90")
+def dead_mount_leaves_a_process_for_ever(c):
+    put(c.a + "/f", OLD)
+    reader = os.open(c.a + "/f", os.O_RDONLY)
+    c.signal("mount-0", signal.SIGKILL)
+    assert wait_until(gate_keepers)
+    run("umount", "-li", c.a), time.sleep(1)
+    if not error_of(by_sendfile, reader, PAGE, 1):
+        return "sendfile succeeded on a dead mount that had been detached"
+    error_of(os.close, reader)
+    if not wait_until(lambda: not gate_keepers()):
+        return "30 s after a dead mount had gone, one of its processes was left"
+
+
+@case("--servers", "1", "--mounts", "1", bug="W90")
+def dead_mount_keeps_its_namespace_for_ever(c):
+    address = next(word for word in get(f"/proc/{c.pid('mount-0')}/cmdline").decode().split("\0") if "127." in word)
+    os.mkdir(path := c.dir + "/inside")
+    script = f"{BATON} mount {address} {path} & until mountpoint -q {path}; do sleep 0.1; done; sleep 1; kill -KILL $!; read _"
+    shell = subprocess.Popen(["unshare", "--mount", "sh", "-c", script], stdin=subprocess.PIPE)
+    assert wait_until(gate_keepers)
+    shell.communicate()
+    if not wait_until(lambda: not gate_keepers()):
+        return "30 s after all else had left a dead mount's namespace, one of its processes kept that alive"
+
+
+@case("--servers", "1", bug="W3")
+def killed_reader_keeps_a_cut_off_mount_busy(c):
+    other, cut, _ = mount_that_can_be_cut_off(c)
+    put(c.b + "/log", OLD)
+    (opened, say), (wait, go) = os.pipe(), os.pipe()
+    reader = child(lambda: (fd := os.open(other + "/log", os.O_RDONLY), os.write(say, b"x"), os.read(wait, 1), by_sendfile(fd, PAGE, 1)))
+    os.read(opened, 1), cut(), append(c.b + "/log", NEW), os.write(go, b"x")
+    assert wait_until(lambda: is_at_the_gate(reader))
+    time.sleep(0.5), os.kill(reader, signal.SIGKILL)
+    if not ends(reader, 30):
+        return "a reader at the gate could not be killed"
+    # This only asks whether the mount is in use.
+    EXPIRE = 4
+    if not wait_until(lambda: libc.umount2(other.encode(), EXPIRE) == 0 or ctypes.get_errno() == errno.EAGAIN):
+        return "30 s after its last reader was killed, the mount was still busy"
+
+
+@case("--servers", "1", bug="W3")
+def reads_at_one_mounts_gate_hold_up_another(c):
+    """Taking a mark away waits for the calls that are looking at marks, on any file system."""
+    put(c.b + "/log", OLD), put(c.dir + "/local", OLD)
+    begin, got = begin_reads(c.a + "/log")
+    c.signal("mount-0", signal.SIGSTOP), append(c.b + "/log", NEW)
+    threads = begin()
+    assert wait_until(lambda: any(is_at_the_gate(it.native_id) for it in threads))
+
+    def use_others():
+        assert libc.inotify_add_watch(watcher := libc.inotify_init(), (c.dir + "/local").encode(), 1) >= 0
+        get(c.dir + "/local"), os.close(watcher)
+        assert get(another_mount(c) + "/log") == OLD + NEW
+
+    (user := background(use_others)).join(60)
+    is_held_up = user.is_alive()
+    c.signal("mount-0", signal.SIGCONT)
+    return "other file systems waited for a frozen mount's readers" if is_held_up else wrong_ones(threads, got, lambda it: it == NEW)
+
+
+@case("--servers", "1", bug="W3")
+def gate_stays_shut_after_a_pause(c):
+    put(c.b + "/f", OLD)
+    reader, requests = os.open(c.a + "/f", os.O_RDONLY), lambda: int(os.getxattr(c.a, "fuse.requests"))
+
+    def is_open():
+        before = requests()
+        [by_sendfile(reader, 0, PAGE) for _ in range(100)]
+        return requests() - before < 100
+
+    assert wait_until(is_open)
+    c.signal("mount-0", signal.SIGSTOP), time.sleep(3), c.signal("mount-0", signal.SIGCONT)
+    if not wait_until(is_open):
+        return "30 s after a pause, each cached read still asked the mount"
