@@ -26,11 +26,12 @@ pub struct Occupant {
 }
 
 impl Cluster<'_> {
-    /// The option that changes when a seat's writes are durable.
+    /// The option that changes when a seat's changes are durable.
     fn flavour(&self, seat: Seat) -> &'static str {
         match seat % 4 {
             _ if self.options.plain_mounts => "plain",
             2 if self.is_mount(seat) => "sync-close",
+            3 if self.is_mount(seat) => "dirsync",
             _ => "plain",
         }
     }

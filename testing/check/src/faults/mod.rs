@@ -70,7 +70,7 @@ pub struct Options {
     servers: usize,
     #[arg(long, default_value_t = 2)]
     gateways: usize,
-    /// They take turns at being ordinary, in a pid namespace, and `sync_close` with `direct`.
+    /// They take turns at being ordinary, in a pid namespace, `sync_close` with `direct`, and `dirsync`.
     /// All but one in four have `buffer_names`
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(0..50))]
     mounts: Seat,

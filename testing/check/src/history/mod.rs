@@ -100,12 +100,9 @@ pub struct Client {
     pub started: Time,
     #[serde(default)]
     pub buffers_names: bool,
-    /// It is a mount without a loop device, to which Linux passes no `syncfs`.
+    /// It is a mount that takes no early answers.
     #[serde(default)]
-    pub no_loop: bool,
-    /// It uses a mount that cannot see it in `/proc`.
-    #[serde(default)]
-    pub unseen: bool,
+    pub dirsync: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -51,7 +51,7 @@ impl Syncs {
 
     /// Whether the client gets early answers, and reported the loss or died before it could.
     fn admit_a_loss(&self, client: &Client) -> bool {
-        !client.no_loop && self.reported <= self.denied
+        !client.dirsync && self.reported <= self.denied
     }
 }
 

@@ -202,7 +202,6 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
                     let mount = history.clients[&client].through == Through::Mount;
                     mount && has_path(case, op) && expired_since(op.begin)
                 }
-                ESTALE if case.may_find_a_new_name_stale(op) => true,
                 ESTALE => holds_removable_file(op) && expired_since(since),
                 ENOENT => match makers {
                     Some(makers) if !makers.is_empty() => {
@@ -340,14 +339,6 @@ fn may_be_refused(case: &Case, op: &Op, refusal: &Fault, unstored: &Unstored) ->
         return true;
     }
     match op.call {
-        // A mount that cannot see its caller must know the size, to tell a truncate from a rollback.
-        Truncate(file) | TruncatePath(file)
-            if case.history.clients[&op.client()].unseen
-                && case.condemns != Some(OpenBug::K38)
-                && case.fates.keepers(file, op).any(|keeper| keeper != op.client()) =>
-        {
-            true
-        }
         Lock(_) | AwaitLock(_) | Share(_) | Unlock(_) => log_is_refused,
         Truncate(_) | TruncatePath(_) | Chmod(_) => log_is_refused,
         Close(_) => case.history.durable.contains_key(&op.stamp),

@@ -123,19 +123,15 @@ impl<'h> Fates<'h> {
     /// Of the syncs that cover a change, the first to return and the first to succeed. Even one that
     /// fails waits until all that it covers is committed or lost, unless the store refuses it.
     pub fn syncs_after(&self, change: &Op) -> (Option<&'h Op>, Option<&'h Op>) {
-        // Without a loop device, `syncfs` starts to write dirty pages back, and waits for none.
-        let unheard =
-            matches!(change.call, Call::Store(_)) && self.history.clients[&change.client()].no_loop;
-        let widest = change.call.writes().filter(|_| unheard);
         let first = |which: for<'s> fn(&'s Syncs<'h>) -> &'s [&'h Op]| {
             let covering =
-                [widest, change.call.writes()].map(|of| self.syncs.get(&(change.client(), of)));
+                [None, change.call.writes()].map(|of| self.syncs.get(&(change.client(), of)));
             let next = covering.into_iter().flatten().map(which).filter_map(|syncs| {
                 syncs.get(syncs.partition_point(|sync| sync.begin <= change.end))
             });
             next.copied().min_by_key(|sync| sync.end)
         };
-        let unmount = || self.report_without(change).filter(|_| !unheard);
+        let unmount = || self.report_without(change);
         (first(|syncs| &syncs.returned), first(|syncs| &syncs.succeeded).or_else(unmount))
     }
 

@@ -6,19 +6,15 @@ use std::collections::HashSet;
 use serde::{Deserialize, Serialize};
 
 use super::{Case, Verdict, errors, logs, programs, registers, timing};
-use crate::history::Call;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum OpenBug {
     H25,
     H67,
-    K38,
-    K43,
     L12,
     L69,
     W4,
     W22,
-    W42,
     W71,
 }
 
@@ -29,15 +25,12 @@ impl OpenBug {
                 "a read or syncfs waited, was refused or kept others waiting as a write does (D15, D31)"
             }
             OpenBug::H67 => "a read failed after a takeover while the log was refused (D31)",
-            OpenBug::K38 => "an unseen caller could not truncate a file with kept writes (D29)",
-            OpenBug::K43 => "ftruncate gave EINTR to a caller that the mount cannot see (D19)",
             OpenBug::L12 => "a write whose flags the mount cannot see gave EINTR (D19)",
             OpenBug::L69 => {
                 "a client with locks could not read a file with an unstored change (D31)"
             }
             OpenBug::W4 => "sendfile or its like missed an unsynced write, for a moment",
             OpenBug::W22 => "Linux gave an old answer for a frozen mount (B3, D7)",
-            OpenBug::W42 => "an unseen caller got ESTALE for a name that a rename just gave (D32)",
             OpenBug::W71 => "a mount that takes no early answers reported the loss of one (D14)",
         }
     }
@@ -48,7 +41,7 @@ pub fn check<'h>(case: &mut Case<'h>, verdict: &mut Verdict<'h>) {
     use OpenBug::*;
     let witnesses = verdict.violations.iter().flat_map(|found| &found.witness);
     let condemned: HashSet<_> = witnesses.map(|op| op.stamp).collect();
-    for bug in [H25, H67, K38, L69, W4, W22, W42, W71] {
+    for bug in [H25, H67, L69, W4, W22, W71] {
         case.condemns = Some(bug);
         let mut strict = Verdict::default();
         let checks = match bug {
@@ -63,7 +56,6 @@ pub fn check<'h>(case: &mut Case<'h>, verdict: &mut Verdict<'h>) {
     }
     case.condemns = None;
     for op in case.history.ops.iter().filter(|op| case.history.interrupted.contains(&op.stamp)) {
-        let bug = if matches!(op.call, Call::Truncate(_)) { K43 } else { L12 };
-        verdict.known.push((bug, op));
+        verdict.known.push((L12, op));
     }
 }

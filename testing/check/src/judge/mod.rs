@@ -30,7 +30,7 @@ mod unstored;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
-use crate::history::{Bid, Call, Effect, Fault, File, History, Op, Reply, SECOND, Time};
+use crate::history::{Call, Effect, Fault, File, History, Op, Reply, SECOND, Time};
 use crate::load::CROWD;
 use crate::promise::Promise;
 use creates::Buffering;
@@ -176,21 +176,6 @@ impl<'h> Case<'h> {
         };
         let mut fetches = self.pages.uses(file, read.client(), (since, read.end));
         (self.condemns != Some(OpenBug::H25) && fetches.any(could_be_stored_into)).then_some(file)
-    }
-
-    /// Whether it is an unseen caller's try for a name that another client may just have given by `rename`.
-    fn may_find_a_new_name_stale(&self, op: &Op) -> bool {
-        let mut begun = self.history.ops.iter().take_while(|it| it.begin < op.end);
-        self.condemns != Some(OpenBug::W42)
-            && self.history.clients[&op.client()].unseen
-            && matches!(op.call, Call::Claim(_))
-            && begun.any(|it| {
-                it.call == op.call
-                    && it.client() != op.client()
-                    && op.begin.saturating_sub(MOMENT) < it.end
-                    && it.reply != Some(Reply::Taken)
-                    && self.history.bids.get(&it.stamp) == Some(&Bid::Rename)
-            })
     }
 
     fn may_learn_of_lost_times(&self, client: u32, from: Time, to: Time) -> bool {

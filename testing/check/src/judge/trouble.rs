@@ -126,7 +126,7 @@ impl<'h> Trouble<'h> {
     pub fn may_learn_of_lost_times(&self, client: u32, from: Time, to: Time) -> bool {
         let client = &self.history.clients[&client];
         let mut losses = self.history.faults.iter().filter(|f| f.effect == Effect::WitnessesLost);
-        client.no_loop
+        client.dirsync
             && losses.any(|loss| {
                 client.started < loss.end
                     && self.refusals(loss.begin, loss.end).any(|f| f.effect != Effect::ReserveOnly)

@@ -180,9 +180,7 @@ impl<'a> Actor<'a> {
         call.writes().filter(|file| match call {
             Call::Close(_) => flavour == Flavour::SyncClose,
             Call::Write(File::Mapped(..), _) => true,
-            Call::Write(..) | Call::Append(_) | Call::Fill(_) => {
-                flavour == Flavour::NoLoop || self.synchronous.contains(file)
-            }
+            Call::Write(..) | Call::Append(_) | Call::Fill(_) => self.synchronous.contains(file),
             _ => false,
         })
     }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use tokio::runtime::{self, Runtime};
 
 use super::cheat::{self, Replaying};
-use super::{Access, Attributes, FileSystem, Flavour, Handle, LockKind, Rename, XATTR};
+use super::{Access, Attributes, FileSystem, Handle, LockKind, Rename, XATTR};
 use crate::history::Reply;
 
 pub struct Library {
@@ -44,8 +44,7 @@ impl Library {
         let world =
             if options.cheat { Arc::new(Replaying::new(host.clone())) } else { host.clone() };
         let buffer_names = options.buffer_names;
-        let write_through = options.flavour == Flavour::NoLoop;
-        let options = Options { name, buffer_names, write_through, ..Options::default() };
+        let options = Options { name, buffer_names, ..Options::default() };
         let client = runtime.block_on(async { Client::new(world, options) });
         Ok(Library { runtime, host, paths: client.paths(), client })
     }

@@ -63,7 +63,12 @@ fn read_some(
         }
         Means::CopyFileRange => {
             let copy = scratch.open()?;
-            let len = copy_file_range(file, Some(&mut offset), &copy, Some(&mut 0), bytes.len())?;
+            let len =
+                match copy_file_range(file, Some(&mut offset), &copy, Some(&mut 0), bytes.len()) {
+                    // The file has grown while the call waited (D17), so we read instead, as `cp` does.
+                    Err(rustix::io::Errno::PERM) => return file.read_at(bytes, offset),
+                    copied => copied?,
+                };
             // If the copy is short because it was lost, the sync says why.
             let read = copy.read_exact_at(&mut bytes[..len], 0);
             read.or_else(|error| copy.sync_all().and(Err(error))).map(|()| len)
@@ -101,14 +106,14 @@ pub fn was_interrupted() -> bool {
 }
 
 pub fn write(
-    (file, is_unseen): (&File, bool),
+    file: &File,
     means: Means,
     scratch: &Scratch,
     mut offset: u64,
     mut bytes: &[u8],
 ) -> io::Result<()> {
     while !bytes.is_empty() {
-        let hides_flags = is_unseen || matches!(means, Means::IoUring | Means::Libaio);
+        let hides_flags = matches!(means, Means::IoUring | Means::Libaio);
         let written = again_if(hides_flags, || write_some(file, means, scratch, offset, bytes))?;
         if written == 0 {
             return Err(io::ErrorKind::WriteZero.into());

@@ -63,12 +63,12 @@ pub enum LockKind {
     Range,
 }
 
-/// The options of a mount that change when its writes are durable.
+/// The options of a mount that change when its changes are durable.
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum Flavour {
     Plain,
     SyncClose,
-    NoLoop,
+    Dirsync,
 }
 
 pub struct Attributes {
@@ -190,9 +190,6 @@ pub struct Options {
     /// The mount was given this option, or the library is to take it
     #[arg(long)]
     buffer_names: bool,
-    /// The mount cannot see this process, and so may ask for an `ftruncate` to be made again
-    #[arg(long, requires = "mount")]
-    unseen: bool,
     /// Also replay old messages and write past grants
     #[arg(long, requires = "servers")]
     cheat: bool,
@@ -248,8 +245,7 @@ pub fn record(options: &Options) -> Result<()> {
         through,
         started: now(),
         buffers_names: options.buffer_names,
-        unseen: options.unseen,
-        no_loop: through == Through::Mount && options.flavour == Flavour::NoLoop,
+        dirsync: through == Through::Mount && options.flavour == Flavour::Dirsync,
     }));
     false_starts.into_iter().for_each(|start| writer.write_through(&Line::FalseStart(start)));
     let recorder = &Recorder {

@@ -22,7 +22,6 @@ use crate::history::{FalseStart, Means, now};
 pub struct Mounted {
     root: PathBuf,
     client: u32,
-    is_unseen: bool,
     /// Held from the start, because `syncfs` reports only the errors since its file was opened.
     root_handle: File,
 }
@@ -37,7 +36,7 @@ impl Mounted {
         false_starts: &mut Vec<FalseStart>,
     ) -> anyhow::Result<Mounted> {
         // A store that says no fails the call while the root's shard has no server, as is lawful.
-        let (client, is_unseen) = (options.client, options.unseen);
+        let client = options.client;
         let deadline = Instant::now() + REFUSAL_PATIENCE;
         let opened = loop {
             let begin = now();
@@ -50,7 +49,7 @@ impl Mounted {
                 _ => break opened.with_context(|| format!("cannot open {}", root.display())),
             }
         };
-        Ok(Mounted { root: root.to_owned(), client, is_unseen, root_handle: opened? })
+        Ok(Mounted { root: root.to_owned(), client, root_handle: opened? })
     }
 }
 
@@ -81,7 +80,6 @@ impl FileSystem for Mounted {
         let (mapping, dirty, means) = Default::default();
         Ok(Box::new(Opened {
             file,
-            is_unseen: self.is_unseen,
             appends: access == Access::Append,
             mapping,
             dirty,
@@ -186,7 +184,6 @@ impl FileSystem for Mounted {
 
 struct Opened {
     file: File,
-    is_unseen: bool,
     appends: bool,
     mapping: OnceCell<Mmap>,
     dirty: RefCell<Option<Mapper>>,
@@ -204,7 +201,7 @@ impl Handle for Opened {
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        means::write((&self.file, self.is_unseen), self.means.get(), &self.scratch, offset, bytes)
+        means::write(&self.file, self.means.get(), &self.scratch, offset, bytes)
     }
 
     #[allow(unsafe_code)]
@@ -261,12 +258,12 @@ impl Handle for Opened {
     fn append(&self, bytes: &[u8]) -> io::Result<()> {
         match self.means.get() {
             Means::Plain => (&self.file).write_all(bytes),
-            means => means::write((&self.file, self.is_unseen), means, &self.scratch, 0, bytes),
+            means => means::write(&self.file, means, &self.scratch, 0, bytes),
         }
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        means::again_if(self.is_unseen, || Ok(rustix::fs::ftruncate(&self.file, size)?))
+        Ok(rustix::fs::ftruncate(&self.file, size)?)
     }
 
     fn punch(&self, offset: u64, len: u64) -> io::Result<()> {

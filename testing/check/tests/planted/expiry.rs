@@ -145,13 +145,13 @@ fn a_truncate_that_failed_or_whose_client_died_excuses_no_empty_read_for_ever() 
 }
 
 #[test]
-fn syncfs_vouches_for_a_dirty_page_unless_the_mount_has_no_loop_device() {
+fn syncfs_vouches_for_a_dirty_page() {
     let unseen = |who, sync| {
         let story = Story::new().and(who, 10, Store(JOB), Done).and(who, 20, sync, Done);
         story.and(CAT, 100, Read(JOB, 0), Absent)
     };
     unseen(ANN, SyncAll).breaks(Promise::Fresh);
-    unseen(BOB, SyncAll).is_lawful();
+    unseen(BOB, SyncAll).breaks(Promise::Fresh);
     unseen(BOB, Sync(JOB)).breaks(Promise::Fresh);
 }
 

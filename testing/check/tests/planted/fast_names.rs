@@ -76,7 +76,7 @@ fn an_early_answer_is_lost_only_with_three_servers_and_only_if_it_was_among_thei
     let stalled = won_twice(ANN, 5100).under(Effect::Outage, 5000, 15_000);
     reported(&lose_three(&stalled), ANN).is_lawful();
     won_twice(ANN, 9900).under(Effect::Outage, 10_000, 20_000).breaks(Promise::Names);
-    // Bob has no loop device, and so gets no early answers.
+    // Bob has `dirsync`, and so gets no early answers.
     lose_three(&won_twice(BOB, 9900)).breaks(Promise::Names);
 }
 

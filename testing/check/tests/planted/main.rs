@@ -703,13 +703,11 @@ fn a_read_that_linux_answers_by_itself_sees_every_synced_write_and_lags_little_b
 
 #[test]
 fn a_call_that_was_made_again_after_eintr_is_reported_by_the_name_of_its_bug() {
-    for (call, bug) in [(Write(CELLS, 0..1), OpenBug::L12), (Truncate(CELLS), OpenBug::K43)] {
-        let mut story = Story::new();
-        let stamp = story.does(ANN, 0, call);
-        story.is_lawful();
-        story.lines.push(Line::Interrupted(stamp));
-        story.shows_only(bug);
-    }
+    let mut story = Story::new();
+    let stamp = story.does(ANN, 0, Write(CELLS, 0..1));
+    story.is_lawful();
+    story.lines.push(Line::Interrupted(stamp));
+    story.shows_only(OpenBug::L12);
 }
 
 #[test]
@@ -814,7 +812,7 @@ fn beside_its_deputy_a_frozen_mount_misses_an_append_only_to_a_file_that_it_writ
 }
 
 #[test]
-fn only_an_unseen_caller_gets_estale_for_a_name_and_only_just_after_a_rename_gave_it() {
+fn nobody_gets_estale_for_a_name_that_a_rename_has_given() {
     let renames = |mut story: Story, when, reply| {
         let claim = story.long(CAT, when, when + 2, Claim(1), reply);
         story.lines.extend([Line::Bids(claim, Bid::Rename), Line::Step(claim, at(when + 1))]);
@@ -822,7 +820,7 @@ fn only_an_unseen_caller_gets_estale_for_a_name_and_only_just_after_a_rename_gav
     };
     let loses = |story: &Story, who, when| story.and(who, when, Claim(1), Failed(libc::ESTALE));
     let renamed = renames(Story::new(), 0, Done);
-    loses(&renamed, BOB, 500).shows_only(OpenBug::W42);
+    loses(&renamed, BOB, 500).breaks(Promise::NoFailure);
     loses(&renamed, BOB, 1500).breaks(Promise::NoFailure);
     loses(&renamed, ANN, 500).breaks(Promise::NoFailure);
     let made = Story::new().and(CAT, 0, Claim(1), Done);

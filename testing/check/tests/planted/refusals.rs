@@ -115,9 +115,9 @@ fn any_read_may_fail_once_a_server_is_lost_whose_successor_cannot_write_the_log(
 }
 
 #[test]
-fn a_truncate_overtakes_kept_writes_unless_its_mount_cannot_see_the_caller() {
+fn a_truncate_overtakes_kept_writes() {
     let story = overwritten().0.under(Effect::ReserveOnly, 50, 9000);
-    story.and(BOB, 1000, Truncate(CELLS), Failed(ENOSPC)).shows_only(OpenBug::K38);
+    story.and(BOB, 1000, Truncate(CELLS), Failed(ENOSPC)).breaks(Promise::FullStore);
     story.and(CAT, 1000, Truncate(CELLS), Failed(ENOSPC)).breaks(Promise::FullStore);
     story.and(BOB, 1000, Truncate(LOG), Failed(ENOSPC)).breaks(Promise::FullStore);
 }

@@ -15,7 +15,7 @@ pub const FRAME: Stamp = Stamp(77);
 const LEASES: Leases =
     Leases { read_lease: Duration::from_secs(2), write_lease: Duration::from_secs(20) };
 /// Clients, each in the seat of its number. Cat uses the library, and the others mounts.
-/// Bob buffers names, has no loop device, and cannot see his callers.
+/// Bob buffers names, and takes no early answers.
 pub const ANN: u8 = 1;
 pub const BOB: u8 = 2;
 pub const CAT: u8 = 3;
@@ -39,8 +39,7 @@ impl Story {
                 through: if seat == CAT { Through::Library } else { Through::Mount },
                 started: 0,
                 buffers_names: seat == BOB,
-                no_loop: seat == BOB,
-                unseen: seat == BOB,
+                dirsync: seat == BOB,
             })
         };
         Story { lines: [ANN, BOB, CAT].map(client).into(), clock_error: 0 }
