@@ -75,22 +75,21 @@ impl Patience {
 
     /// Returns once the thread should wait no longer, which for most is never.
     pub async fn run_out(&self, wait: Wait, thread: u32, listener: &Listener) {
+        let (began, one_fault) = (now(), self.leases.read + BEYOND_THE_READ_LEASE);
+        let bound = began + one_fault + self.leases.write;
         if wait == Wait::Close {
             // A process that is exiting takes no more signals. Once our lease is over, its locks have
             // gone without us.
-            let (began, one_fault) = (now(), self.leases.read + BEYOND_THE_READ_LEASE);
-            while now() - began < one_fault + self.leases.write
-                && self.client.standing().1 < Some(one_fault)
-            {
+            while now() < bound && self.client.standing().1 < Some(one_fault) {
                 sleep(LOOK_EVERY).await;
             }
         } else {
             listener.until_interrupted().await;
         }
-        // A caller outside our pid namespace can only be closing, syncing or looking, which it may do again.
         loop {
             sleep(LOOK_EVERY).await;
-            if thread == 0 || caller::is_dying(thread) == Some(true) {
+            // One that we cannot see can only be closing, syncing or looking, which it may do again.
+            if caller::is_dying(thread).unwrap_or_else(|| thread == 0 && now() >= bound) {
                 return;
             }
         }
