@@ -1,5 +1,5 @@
 """Changes of names whose right answer depends on what the mount sees of their caller."""
-import glob, itertools, os, random, signal, struct, subprocess, time
+import ctypes, errno, glob, itertools, mmap, os, random, signal, struct, subprocess, time
 from concurrent.futures import ThreadPoolExecutor
 from harness import background, case, child, error_of, get, libc, put, run
 from helpers.locks import another_mount, with_notices_that_take_no_lock
@@ -95,6 +95,33 @@ def one_rename_within_a_directory_has_two_winners(c):
 @case(bug="W40")
 def one_rename_of_a_linked_file_has_two_winners(c):
     return wins_of_one_rename(c, lambda it: (put(it, b""), os.link(it, it + "-too")), "doing/")
+
+
+def rename_by_io_uring(source, target):
+    """A worker makes it, which shows no system call."""
+    RENAMEAT, AT_FDCWD = 35, -100
+    parameters, paths = ctypes.create_string_buffer(120), [ctypes.create_string_buffer(it.encode()) for it in (source, target)]
+    assert (ring := libc.syscall(425, 1, parameters)) >= 0, "io_uring is off"
+    tail, cqes = (struct.unpack_from("I", parameters, at)[0] for at in (44, 100))
+    with mmap.mmap(ring, 4096) as queues, mmap.mmap(ring, 64, offset=0x10000000) as entry:
+        struct.pack_into("BBHiQQi", entry, 0, RENAMEAT, 0, 0, AT_FDCWD, ctypes.addressof(paths[1]), ctypes.addressof(paths[0]), AT_FDCWD)
+        struct.pack_into("I", queues, tail, 1)
+        libc.syscall(426, ring, 1, 0, 0, None, ctypes.c_size_t(0))
+        while libc.syscall(426, ring, 0, 1, 1, None, ctypes.c_size_t(0)) < 0:
+            assert ctypes.get_errno() == errno.EINTR
+        result = struct.unpack_from("i", queues, cqes + 8)[0]
+    os.close(ring)
+    if result < 0:
+        raise OSError(-result, "rename")
+
+
+@case(bug="W40")
+def one_rename_by_io_uring_has_two_winners(c):
+    def make(path):
+        target = "/doing/" + os.path.basename(path)
+        put(path, b""), os.link(path, path + "-too"), put(c.b + target, b""), os.stat(c.a + target)
+
+    return wins_of_one_rename(c, make, "doing/", rename_by_io_uring)
 
 
 @case("--servers", "1", "--mounts", "3", bug="W40")

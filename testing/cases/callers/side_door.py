@@ -137,6 +137,34 @@ def read_only_detached_mount_fails_at_the_last_page(c):
     return last_page_on_a_detached_mount(c, lambda: another_mount(c, "sh", "-c", 'exec "$@" -o ro', "-"), 0)
 
 
+def mount_that_is_not_at_its_path(c, take_away):
+    """Only its own calls make its kernel take in a smaller size, and move a directory that is in use."""
+    os.makedirs(c.b + "/wip/take"), os.mkdir(c.b + "/final"), put(c.b + "/f", b"o" * 3 * PAGE)
+    fd, take = os.open(c.a + "/f", os.O_RDONLY), os.open(c.a + "/wip/take", os.O_RDONLY)
+    os.read(fd, 3 * PAGE), take_away()
+    os.truncate(c.b + "/f", PAGE + 100), os.rename(c.b + "/wip/take", c.b + "/final/take")
+    if (shown := len(by_sendfile(fd, 0, 3 * PAGE))) != PAGE + 100:
+        return f"after another mount had cut the file to {PAGE + 100} bytes, sendfile gave {shown}"
+    if os.stat("..", dir_fd=take).st_ino != os.stat(c.b + "/final").st_ino:
+        return "after another mount had moved a directory, .. led to its old parent"
+
+
+@case("--servers", "1", bug="W9")
+def detached_mount_cannot_follow(c):
+    return mount_that_is_not_at_its_path(c, lambda: subprocess.check_call(["umount", "-li", c.a]))
+
+
+@case("--servers", "1", bug="W9")
+def covered_mount_cannot_follow(c):
+    return mount_that_is_not_at_its_path(c, lambda: subprocess.check_call(["mount", "-t", "tmpfs", "none", c.a]))
+
+
+@case("--servers", "1", bug="W9")
+def moved_mount_cannot_follow(c):
+    os.mkdir(path := c.dir + "/mnt/moved")
+    return mount_that_is_not_at_its_path(c, lambda: subprocess.check_call(["mount", "--move", c.a, path]))
+
+
 @case("--servers", "1", bug="W38")
 def mount_trusts_notices_that_take_no_lock(c):
     os.mkdir(path := c.dir + "/mnt/other")

@@ -32,14 +32,14 @@ def judged_by_an_old_tree(c, n, wait, rename):
     return error_of(rename, top, take)
 
 
-def wins_of_one_rename(c, make, target):
+def wins_of_one_rename(c, make, target, rename=os.rename):
     """Both mounts claim each job. Returns the first that did not have one winner, and how many it had."""
     def claim(root, n):
         if n % 2:
             error_of(os.stat, f"{root}/todo/{n}")
         os.write(ready, b"x"), os.read(go[root][0], 1)
         time.sleep(random.random() / 500)
-        return error_of(os.rename, f"{root}/todo/{n}", f"{root}/{target}{n}") or "won"
+        return error_of(rename, f"{root}/todo/{n}", f"{root}/{target}{n}") or "won"
 
     def work(root):
         for n in itertools.count():

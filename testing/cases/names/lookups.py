@@ -110,7 +110,7 @@ def link_behind_a_starved_removal_where_notices_take_no_lock(c, is_detached=Fals
         return f"the link of a file that still had a name gave {error}"
 
 
-@case("--servers", "1", bug="W13", busy=True, fails="sometimes")
+@case("--servers", "1", bug="W13", busy=True)
 def link_behind_a_starved_removal_on_a_detached_mount(c):
     return link_behind_a_starved_removal_where_notices_take_no_lock(c, is_detached=True)
 
