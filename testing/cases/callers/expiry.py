@@ -1,5 +1,5 @@
 """Calls that were under way when their mount expired."""
-import contextlib, ctypes, fcntl, os, signal, time
+import contextlib, ctypes, fcntl, mmap, os, signal, struct, time
 from harness import background, busy_core, case, child, demote, error_of, get, libc, put, run, timed
 from helpers.constants import IN_MEMORY, SHORT_LEASE
 from helpers.locks import Worker, another_mount, with_notices_that_take_no_lock
@@ -136,6 +136,60 @@ def calls_outlive_an_expiry_where_notices_take_no_lock(c):
     # A new call fails with the old ones until the mount's own thread has had the lock.
     if not wait_until(lambda: not error_of(os.setxattr, f, "user.new", b"A") and not error_of(lambda: os.mkdir("new", dir_fd=shot))):
         return "new calls went on failing after an expiry"
+
+
+def long_way_to(c, target):
+    """A path on which Linux judges a long ACL so often that a user's walk takes far more processor time than most calls."""
+    os.chmod(os.path.dirname(c.dir), 0o755)
+    entries = [(1, 7, -1), *((2, 0, 100_000 + it) for it in range(4000)), (4, 5, -1), (16, 7, -1), (32, 5, -1)]
+    os.setxattr(c.small, "system.posix_acl_access", struct.pack("I", 2) + b"".join(struct.pack("HHi", *it) for it in entries))
+    for n in range(30):
+        os.symlink("./" * 2000 + (str(n + 1) if n < 29 else "end"), f"{c.small}/{n}")
+    os.symlink(target, c.small + "/end")
+    # After this link the walk takes references, and so holds nothing up on the rest of the machine.
+    return f"/proc/self/root{c.small}/0"
+
+
+@case("--servers", "1", "--write-lease", "6s", small="1G", bug="L8", busy=True)
+def call_that_runs_for_long_outlives_an_expiry(c):
+    """It is on its way to the mount when that expires, and has most of that way before it."""
+    def job():
+        os.setuid(65533), libc.prctl(4, 1), os.write(tell, b"x")  # PR_SET_DUMPABLE
+        os.write(tell, str(error_of(os.unlink, path + "/frame")).encode())
+
+    os.chmod(c.a, 0o777), put(c.a + "/frame", b"A")
+    path, until_expired, core, (hear, tell) = long_way_to(c, c.a), claim(c), crowded_core(), os.pipe()
+    c.signal("mount-0", signal.SIGSTOP)
+    caller = child(job)
+    os.read(hear, 1)
+    has_run_for = lambda: int(get(f"/proc/{caller}/schedstat").split()[0])
+    began = has_run_for()
+    while has_run_for() < began + 10_000_000 and b"request_wait_answer" not in get(f"/proc/{caller}/wchan"):
+        pass
+    demote(caller, core), until_expired(), put(c.b + "/frame", b"B")
+    c.signal("mount-0", signal.SIGCONT)
+    assert wait_until(lambda: not error_of(put, c.a + "/carries-on", b""))
+    feed(caller), os.read(hear, 100)
+    if not os.path.exists(c.b + "/frame"):
+        return "an unlink that began before its mount expired, and then ran for long, removed its successor's file"
+
+
+@case("--servers", "1", "--write-lease", "6s", bug="H32")
+def program_that_computes_through_an_expiry_fails_its_next_call(c):
+    """It makes no call and never sleeps, so only its stack shows that it is in none."""
+    def job():
+        while not go[0]:
+            pass
+        os.mkdir(c.a + "/after")
+
+    until_expired, go = claim(c), mmap.mmap(-1, 1)
+    caller = child(job)
+    c.signal("mount-0", signal.SIGSTOP), until_expired(), c.signal("mount-0", signal.SIGCONT)
+    assert wait_until(lambda: not error_of(put, c.a + "/carries-on", b""))
+    time.sleep(3)
+    go[0] = 1
+    if os.waitpid(caller, 0)[1]:
+        return "a program that had computed through an expiry could not make a directory 3 s after it"
 
 
 def new_calls_on_a_crowded_machine(c, has_used_the_mount):

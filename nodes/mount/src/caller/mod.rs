@@ -9,6 +9,7 @@ mod memory;
 mod narrow;
 mod powers;
 pub mod processes;
+pub mod running;
 mod signals;
 pub mod stacks;
 mod writers;

@@ -3,7 +3,7 @@
 //!
 //! Such a call has no request with us, but its thread shows in `/proc`. So before any old request is
 //! failed, which would let the next call go, we note each thread that is held up or wants a processor.
-//! Its requests are old until it is known to have left that call.
+//! Its requests are old until it is seen to have left that call. No time that it has run proves that.
 //!
 //! On a crowded machine that look takes long. So it begins with those who have used the mount, and a call
 //! that is known to be new waits for its end.
@@ -19,12 +19,11 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::caller::processes::{self, Activity, Moment, call_of};
+use crate::caller::running::is_between_calls;
 use crate::threads::Pool;
 
 /// How often we look whether those threads have gone on.
 const LOOK_EVERY: Duration = Duration::from_millis(10);
-/// A call by path gets to its next request in far less processor time.
-const ENOUGH_TIME: Duration = Duration::from_millis(10);
 /// During the look, the threads that have been noted are looked at again after so many others.
 const REVIEW_EVERY: usize = 256;
 const CALLERS_REMEMBERED: usize = 4096;
@@ -42,8 +41,8 @@ pub enum Began {
 enum Note {
     /// It was asleep, perhaps with an old request in the kernel's queue.
     Asleep,
-    /// It may be in an old call. It had had this much processor time.
-    HeldUp { had_run_for: Duration, call: Option<String> },
+    /// It may be in an old call, which is this one if we have seen which.
+    HeldUp(Option<String>),
     /// Its next call is new.
     Past,
 }
@@ -89,7 +88,7 @@ impl HeldBack {
             callers.iter().for_each(|thread| this.note(*thread, Some(Note::Asleep)));
             for (count, thread) in processes::other_threads().enumerate() {
                 if count % REVIEW_EVERY == 0 {
-                    this.review(&queue);
+                    this.review(&queue, |_| false);
                 }
                 this.note(thread, None);
             }
@@ -103,13 +102,13 @@ impl HeldBack {
         let look = is_by_path(operation).then(|| self.look.lock().clone()).flatten();
         let (Some(look), thread) = (look, caller.thread) else { return Began::Unknown };
         let note = look.notes.lock().get(&thread).cloned();
-        let is_in_doubt = stamp < look.after || matches!(note, Some(Note::HeldUp { .. }));
+        let is_in_doubt = stamp < look.after || matches!(note, Some(Note::HeldUp(_)));
         if !is_in_doubt || thread == 0 || caller.is_the_mount() {
             return Began::Unknown;
         } else if note == Some(Note::Past) || processes::start_of(thread) > Some(look.since) {
             return Began::After(look.after);
         }
-        let Some(Note::HeldUp { had_run_for, call: noted }) = note else { return Began::Unknown };
+        let Some(Note::HeldUp(noted)) = note else { return Began::Unknown };
         // We may have read the thread's request before it has gone to sleep.
         let call = loop {
             match call_of(thread) {
@@ -117,8 +116,7 @@ impl HeldBack {
                 None => tokio::time::sleep(Duration::from_millis(1)).await,
             }
         };
-        let is_another = noted.is_some_and(|it| !call.is_empty() && it != call);
-        if is_another || has_had_enough(thread, had_run_for) {
+        if noted.is_some_and(|it| !call.is_empty() && it != call) {
             self.end(thread);
             return Began::After(look.after);
         }
@@ -140,11 +138,7 @@ impl Look {
             return;
         }
         let Some(activity) = processes::activity(thread) else { return };
-        let held_up = || {
-            let had_run_for = processes::processor_time(thread).unwrap_or_default();
-            Some(Note::HeldUp { had_run_for, call: None })
-        };
-        let note = if activity == Activity::Asleep { if_asleep } else { held_up() };
+        let note = if activity == Activity::Asleep { if_asleep } else { Some(Note::HeldUp(None)) };
         self.notes.lock().extend(note.map(|note| (thread, note)));
         if activity == Activity::HeldUp {
             // This can wait for an `execve`, which may be waiting for the end of the look.
@@ -155,7 +149,7 @@ impl Look {
 
     /// If that is the thread's next call already, it fails in the place of the old one.
     fn note_call(&self, thread: u32, seen: String) {
-        if let Some(Note::HeldUp { call: call @ None, .. }) = self.notes.lock().get_mut(&thread) {
+        if let Some(Note::HeldUp(call @ None)) = self.notes.lock().get_mut(&thread) {
             *call = Some(seen).filter(|it| !it.is_empty());
         }
     }
@@ -163,26 +157,28 @@ impl Look {
     /// Goes on while any thread may be held up, and no later look has taken this one's place.
     async fn watch(self: Arc<Self>, queue: Arc<Queue>) {
         let (look, began) = (Arc::downgrade(&self), tokio::time::Instant::now());
-        let is_held_up = |note: &Note| matches!(note, Note::HeldUp { .. });
+        let is_held_up = |note: &Note| matches!(note, Note::HeldUp(_));
         drop(self);
         loop {
             // A thread can be held up for good.
             tokio::time::sleep((began.elapsed() / 100).clamp(LOOK_EVERY, 5 * LOOK_EVERY)).await;
             let look = look.upgrade().filter(|it| it.notes.lock().values().any(is_held_up));
             let (Some(look), queue) = (look, queue.clone()) else { return };
-            let _ = Pool::Looks.run(move || look.review(&queue)).await;
+            let review = move || processes::in_haste(|| look.review(&queue, is_between_calls));
+            let _ = Pool::Callers.run(review).await;
         }
     }
 
-    /// Finds the threads that have left their calls, or whose requests have been dated.
-    fn review(&self, queue: &Queue) {
+    /// Finds the threads that have left their calls, or whose requests have been dated. `has_left`
+    /// says that of one that wants a processor.
+    fn review(&self, queue: &Queue, has_left: fn(u32) -> bool) {
         let (notes, mut past, mut asleep) = (self.notes.lock().clone(), Vec::new(), Vec::new());
         for (thread, note) in notes {
             match note {
                 Note::Past => {}
                 Note::Asleep => asleep.push(thread),
-                Note::HeldUp { had_run_for, .. } => match processes::activity(thread) {
-                    Some(_) if has_had_enough(thread, had_run_for) => past.push(thread),
+                Note::HeldUp(_) => match processes::activity(thread) {
+                    Some(Activity::Runnable) if has_left(thread) => past.push(thread),
                     Some(Activity::Asleep) | None => asleep.push(thread),
                     Some(Activity::HeldUp | Activity::Runnable) => {}
                 },
@@ -193,10 +189,6 @@ impl Look {
         }
         self.notes.lock().extend(past.into_iter().map(|thread| (thread, Note::Past)));
     }
-}
-
-fn has_had_enough(thread: u32, had_run_for: Duration) -> bool {
-    processes::processor_time(thread).is_some_and(|it| it >= had_run_for + ENOUGH_TIME)
 }
 
 /// Any other request has a descriptor, which has a generation of its own.

@@ -164,10 +164,9 @@ impl Expiry {
     /// Whether the client is known to have expired since the request was made.
     ///
     /// While the lease has lapsed and no server has said what became of it, a step may be answered,
-    /// since the change that follows it will wait in our hands. Only a call that is between two
-    /// requests just as we hear of the expiry would slip through. That is likely after a freeze or
-    /// an outage, when everything is answered at once, so then we wait a moment for the verdict.
-    /// A doubt that lasts holds nobody up.
+    /// since the change that follows it will wait in our hands, or be found by `held_back`. We wait a
+    /// moment for the verdict all the same, so that an old call hears of the expiry even if it would
+    /// have come to no change. A doubt that lasts holds nobody up.
     async fn has_outlived_its_generation(&self, request: &Admitted) -> bool {
         let mut deadline = None;
         loop {
