@@ -1,8 +1,7 @@
 //! What the kernel leaves out of a request, read from the calling thread's entry in `/proc`.
 //!
 //! Several system calls send requests that look alike and mean different things. We look only when
-//! the difference matters. A mount that may not read the entry, because it runs without root or in
-//! another pid namespace, gets `None`, and `docs/limits.md` says what follows from that.
+//! the difference matters. A caller outside our pid namespace has no entry, and is refused before that.
 
 mod buffers;
 mod memory;
@@ -82,11 +81,7 @@ pub async fn only_looks(thread: u32) -> bool {
 
 /// Whether the caller is known to have no use for the size and times of the file that it asks about.
 pub async fn needs_only_permissions(caller: Caller) -> bool {
-    // At a terminal, `rm` gives up on a file that it cannot `stat`.
-    let is_rm =
-        || std::fs::read(format!("/proc/{}/comm", caller.thread)).is_ok_and(|it| it == b"rm\n");
-    caller.is_the_mount()
-        || system_call(caller.thread).await.is_some_and(|it| !may_be_a_stat(it) || is_rm())
+    caller.is_the_mount() || system_call(caller.thread).await.is_some_and(|it| !may_be_a_stat(it))
 }
 
 /// Whether the caller may be about to see the size or the times of the file that it asks about.

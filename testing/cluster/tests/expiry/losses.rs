@@ -334,18 +334,19 @@ fn no_program_takes_a_file_with_kept_writes_for_shorter_than_it_is() {
 }
 
 #[test]
-fn rm_can_look_at_a_file_with_kept_writes_before_it_removes_it() {
+fn rm_removes_a_file_with_kept_writes_and_no_program_of_its_name_is_shown_a_size() {
     let (_turn, disk) = (turn(), Disk::new(96));
-    let (_cluster, here, there) = on(&disk);
+    let (cluster, here, there) = on(&disk);
     let file = read_write(&here.join("frame"));
     fill(&disk, &here);
     file.write_all_at(&vec![b'A'; 512 << 10], 0).unwrap();
     assert_no_space(file.sync_all());
 
-    let mut rm = Command::new("rm");
-    let mut rm = rm.arg("-i").arg(there.join("frame")).stdin(Stdio::piped()).spawn().unwrap();
-    writeln!(rm.stdin.take().unwrap(), "y").unwrap();
-    assert!(rm.wait().unwrap().success() && !here.join("frame").exists());
+    let namesake = cluster.dir().join("rm");
+    std::os::unix::fs::symlink("/usr/bin/stat", &namesake).unwrap();
+    assert!(!Command::new(namesake).arg(there.join("frame")).status().unwrap().success());
+    let removed = Command::new("rm").arg(there.join("frame")).stdin(Stdio::null()).status();
+    assert!(removed.unwrap().success() && !here.join("frame").exists());
 }
 
 #[test]
