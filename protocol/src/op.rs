@@ -93,7 +93,8 @@ pub enum Op {
         id: Id,
         lock: Lock,
     },
-    /// Answered once no other session has a [`Delegation`] of the directory. See `Error::Delegated`.
+    /// Answered once no other session has a [`Delegation`] of the directory, and any revocation there for
+    /// which this session was sent away has ended. See `Error::Delegated`.
     AwaitRecall {
         dir: Id,
     },

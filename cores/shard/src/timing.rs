@@ -248,6 +248,12 @@ impl Timing {
         self.0.write / 4
     }
 
+    /// How long a transaction waits for a reader, with its earlier parts hidden from everybody, before
+    /// it gives way and has its client wait instead.
+    pub fn hidden_wait(self) -> Duration {
+        self.0.read / 16
+    }
+
     /// How long a lock is kept for the waiter whose turn it is, besides the time for a few appends.
     /// The waiter may have to flush and to take a hold first.
     pub fn lock_turn(self) -> Duration {

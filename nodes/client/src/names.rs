@@ -3,6 +3,7 @@
 //! A request says what it expects each name to lead to, so that the shard knows at once which
 //! inodes it touches. If another client got in between, the answer is `Raced` and we look again.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -311,7 +312,8 @@ impl Client {
     }
 
     /// Makes a link, an unlink or a rename. One that spans shards does not wait for the recall of a
-    /// delegation, because it would keep others from all that it has prepared. So that wait is here.
+    /// delegation, or for a silent reader, because it would keep others from all that it has prepared.
+    /// So that wait is here.
     async fn change_names(&self, mut op: Op) -> Result<Answer> {
         self.check_permission(&op).await?;
         loop {
@@ -331,8 +333,9 @@ impl Client {
                 }
                 _ => return Err(Error::BadAnswer),
             };
-            let directories = touched.into_iter().filter(Id::is_directory);
-            let recalls = directories.map(|dir| self.driver().ask(Op::AwaitRecall { dir }));
+            let directories = BTreeSet::from_iter(touched.into_iter().map(Id::home));
+            let recalls =
+                directories.into_iter().map(|dir| self.driver().ask(Op::AwaitRecall { dir }));
             futures::future::try_join_all(recalls).await?;
         }
     }

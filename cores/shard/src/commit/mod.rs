@@ -3,11 +3,13 @@
 //! A change may be made only once no client can be relying on what it changes. So committing involves
 //! every component that knows about clients, and [`Clients`] groups those.
 
+mod deferrals;
 mod rename_queue;
 
 use baton_protocol::message::Cap;
 use baton_protocol::{Id, Region, SessionId};
 
+use self::deferrals::Deferrals;
 use self::rename_queue::RenameQueue;
 use crate::caps::{Caps, Listings};
 use crate::context::Context;
@@ -30,6 +32,7 @@ pub struct Clients {
     pub locks: LockQueues,
     pub evictions: Evictions,
     pub renames: RenameQueue,
+    pub deferrals: Deferrals,
 }
 
 impl Clients {
@@ -44,6 +47,7 @@ impl Clients {
             locks: LockQueues::default(),
             evictions: Evictions::default(),
             renames: RenameQueue::default(),
+            deferrals: Deferrals::default(),
         }
     }
 
@@ -225,6 +229,7 @@ impl Clients {
     /// Drops what has outlived its use, which keeps each component bounded.
     pub fn forget_old(&mut self, cx: &Context) {
         self.callbacks.forget_old(cx);
+        self.deferrals.forget_old(cx);
         self.liveness.forget_old(cx, &self.sessions);
         self.sessions.forget_departed(cx);
         self.listings.forget_old(cx.now());
@@ -250,6 +255,7 @@ impl Clients {
             locks,
             evictions,
             renames,
+            deferrals: _,
         } = self;
         sessions.check_invariants(cx);
         caps.check_invariants();

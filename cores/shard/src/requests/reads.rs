@@ -97,6 +97,8 @@ impl Handler<'_> {
             }
             Op::AwaitRecall { dir } => {
                 self.clients.recall_directories(self.cx, &[Cap::Inode(dir)], session)?;
+                let Clients { deferrals, caps, .. } = &mut *self.clients;
+                deferrals.await_reader(self.cx, caps, (session, dir))?;
                 Outcome::Done
             }
             Op::AwaitBuffered { dir } => {

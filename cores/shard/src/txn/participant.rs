@@ -279,7 +279,13 @@ fn prepare(
     // A coordinator on this shard can decide before the intent is stored, and nobody here knows
     // whether its caller holds a lock.
     let hidden = if cx.owns(coordinator) { ends.clone() } else { Vec::new() };
-    clients.commit(cx, Change { edits, ends, ..Change::default() }, call.session, |_| None)?;
+    clients.deferrals.preparing(call, id.home());
+    match clients.commit(cx, Change { edits, ends, ..Change::default() }, call.session, |_| None) {
+        Err(Wait::Revocation(cap)) if part > 0 && clients.deferrals.gives_way(cx, call, cap) => {
+            return Err(Error::Delegated.into());
+        }
+        committed => committed?,
+    }
     cx.note_change_under_lock(hidden);
     if !only_checks(id, steps) {
         clients.records.expect(call, txn, Some(part));

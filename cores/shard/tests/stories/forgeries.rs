@@ -65,8 +65,15 @@ fn a_transaction_cannot_skip_a_part_by_having_the_number_of_another() {
     stage.hand_over(film, A, B);
     stage.hand_over(first, A, B);
 
-    stage.call(DEAF, B, Op::GetAttr { id: moved.id, whole: false });
+    // A transaction waits for a deaf reader only at its second attempt.
     let lawful = rename((first, "x"), moved, (target, "x"));
+    stage.call(DEAF, B, Op::GetAttr { id: moved.id, whole: false });
+    let attempt = stage.call(THIEF, B, Op::Rename(Box::new(lawful.clone())));
+    assert_eq!(attempt.outcome, Err(Error::Delegated));
+    stage.call(THIEF, B, Op::AwaitRecall { dir: first });
+    stage.pass(LEASES.read);
+
+    stage.call(DEAF, B, Op::GetAttr { id: moved.id, whole: false });
     let lawful = numbered(5, Op::Rename(Box::new(lawful)));
     stage.send(THIEF, B, ToShard::Request(lawful.clone()));
     stage.pass(MOMENT);

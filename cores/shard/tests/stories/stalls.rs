@@ -200,7 +200,7 @@ fn a_rename_that_passes_its_trial_is_carried_out_once() {
         let publish = rename((from, "draft"), entry, (to, "latest"), replaced);
         let request = stage.ask(THIEF, A, Op::Rename(publish.into()));
         assert_eq!(stage.await_reply(THIEF, A, &request).0.outcome, Ok(Outcome::Done));
-        let facts = stage.call(POLITE, B, lookup(to, "latest")).facts;
+        let facts = stage.call_once(B, lookup(to, "latest")).facts;
         assert!(
             facts.iter().any(|it| matches!(it, Fact::Name { entry: Some(it), .. } if *it == entry))
         );

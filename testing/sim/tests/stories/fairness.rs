@@ -298,9 +298,7 @@ fn a_rename_between_shards_that_waits_for_a_silent_reader_holds_up_no_listing() 
         cut.heal();
         took
     });
-    baton_known_bugs::expect_failure("H90", "the listing took", || {
-        assert!(took < READ_LEASE / 4, "the listing took {took:?}");
-    });
+    assert!(took < READ_LEASE / 4, "the listing took {took:?}");
 }
 
 #[test]
@@ -336,5 +334,28 @@ fn waiters_for_a_lock_keep_their_order_through_a_move() {
     let served = order(true);
     baton_known_bugs::expect_failure("W101", "they were served as", || {
         assert!(served.is_sorted(), "they were served as {served:?}");
+    });
+}
+
+#[test]
+fn a_rename_between_shards_gets_past_readers_that_are_always_late() {
+    tell(async |stage| {
+        let (from, to) = ((stage.anchors[2], name("frame")), (stage.shot, name("frame")));
+        let (mover, slow) = (stage.cluster.client(), stage.cluster.client());
+        let dirs = (from.0, to.0);
+        mover.create(from.0, &from.1, Kind::File).await.unwrap();
+        sleep(2 * READ_LEASE).await;
+        let is_answer = |it: &ToShard| matches!(it, ToShard::Revoked { .. });
+        let _deaf = Rule::lose(sent_by(&slow, None, is_answer));
+        let looking = slow.spawn(async move |slow| {
+            for _ in 0..200 {
+                drop(join(slow.list(dirs.0), slow.list(dirs.1)).await);
+                sleep(ms(100)).await;
+            }
+        });
+        sleep(ms(500)).await;
+        let renamed = within(4 * ONE_LEASE, mover.rename(from, to, RenameMode::Replace)).await;
+        assert_eq!(renamed, Some(Ok(())));
+        looking.await;
     });
 }
