@@ -20,6 +20,8 @@ use crate::{Build, Dialer, Error, Gateway, Server};
 
 /// A server that takes longer than this to tell of itself is shown as down.
 const REPORT: Duration = Duration::from_secs(2);
+/// A server that has not found a probe by then may be frozen.
+const ASK_ANOTHER: Duration = Duration::from_millis(400);
 /// An order waits for the store.
 const ORDER: Duration = Duration::from_secs(20);
 /// Long enough for a takeover.
@@ -319,21 +321,22 @@ impl Dialer {
     }
 
     /// What the first server that can read its data store says of the probe with this number.
-    pub async fn sees_probe(&self, number: u64) -> Option<bool> {
-        let cluster = self.cluster();
-        let ask = |address: String| async move {
-            self.call_at(&address, Purpose::Probe(number)).await?.recv::<Option<bool>>().await
+    /// Thousands of mounts may ask at once, so each asks one server, and another only if that is slow.
+    pub async fn sees_probe(self, number: u64) -> Option<bool> {
+        let mut servers = self.cluster().servers.clone();
+        fastrand::shuffle(&mut servers);
+        let ask = async |server: Server| {
+            self.call(&server, Purpose::Probe(number)).await?.recv::<Option<bool>>().await
         };
         let mut replies = FuturesUnordered::new();
-        for server in &cluster.servers {
-            replies.push(timeout(ORDER, ask(server.address.clone())));
-        }
-        while let Some(reply) = replies.next().await {
-            if let Ok(Ok(Some(sees))) = reply {
-                return Some(sees);
+        loop {
+            replies.extend(servers.pop().map(|server| timeout(ORDER, ask(server))));
+            match timeout(ASK_ANOTHER, replies.next()).await {
+                Ok(Some(Ok(Ok(Some(sees))))) => return Some(sees),
+                Ok(None) => return None,
+                _ => {}
             }
         }
-        None
     }
 
     /// Fails only if a server refuses the question.

@@ -30,6 +30,7 @@ mod s3;
 mod split;
 mod traffic;
 mod url;
+mod vouched;
 
 use std::sync::Arc;
 
@@ -39,9 +40,7 @@ pub use baton_protocol::store::{Condition, StoreError, StoreOp, StoreReply, Stor
 use futures::stream::BoxStream;
 
 use crate::directory::Directory;
-pub use crate::owner::{
-    Owner, is_a_bucket, is_a_pool, is_no_namesake, is_shared, not_shared, open_data,
-};
+pub use crate::owner::{Owner, is_a_pool, open_data};
 use crate::probe::Checked;
 pub use crate::probe::{answers, metadata_probe_key, probe, probe_key};
 use crate::rados::Rados;
@@ -49,6 +48,7 @@ pub use crate::rados::exit;
 use crate::s3::S3;
 pub use crate::traffic::Counted;
 use crate::url::{BucketUrl, Place, StoreUrl};
+pub use crate::vouched::Vouched;
 
 /// An object store. One handle serves any number of tasks, and bounds its own work in flight.
 #[async_trait]

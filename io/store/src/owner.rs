@@ -4,17 +4,13 @@
 //! looks at its owner first.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use baton_protocol::codec::{Damaged, unseal};
 use baton_protocol::{Identity, Sites};
 use serde::{Deserialize, Serialize};
 
 use crate::rados::Rados;
-use crate::s3::S3;
-use crate::{Condition, OpenError, Store, StoreError, StoreOp, StoreReply};
-
-const PROBE_PATIENCE: Duration = Duration::from_secs(3);
+use crate::{OpenError, Store, StoreError, StoreOp, StoreReply, Vouched};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Owner {
@@ -35,11 +31,11 @@ impl Owner {
 }
 
 /// Opens the data store of a running cluster. Here its URL may lead somewhere else than it does on
-/// the servers, as with another `CEPH_CONF`. `sees` is as for [`is_shared`].
-pub async fn open_data<F: Future<Output = Option<bool>>>(
+/// the servers, as with another `CEPH_CONF`. `sees` is as for [`Vouched`].
+pub async fn open_data<F: Future<Output = Option<bool>> + Send + 'static>(
     url: &str,
     cluster: &Identity,
-    sees: impl FnOnce(u64) -> F,
+    sees: impl Fn(u64) -> F + Send + Sync + 'static,
 ) -> Result<Arc<dyn Store>, OpenError> {
     let (store, Sites { data, .. }) = crate::locate(url).await?;
     let read = store.execute(StoreOp::Get { key: Owner::KEY.into() }).await;
@@ -62,13 +58,11 @@ pub async fn open_data<F: Future<Output = Option<bool>>>(
         Some(Owner { id, .. }) if id != cluster.id => format!("belongs to file system {id:016x}"),
         Some(_) if data != cluster.sites.data => "is a copy".into(),
         Some(_) => {
-            return match is_no_namesake(&*store, cluster, sees).await {
-                Ok(false) => Err(not_shared(url, cluster)),
-                Ok(true) => Ok(store),
-                Err(error) => Err(OpenError {
-                    may_pass: true,
-                    why: format!("cannot tell whether {url} is the servers' store: {error}"),
-                }),
+            let vouched = Vouched::new(store, url, sees);
+            // A store that is full, or that we may only read, must still be mounted.
+            return match vouched.is_original().await {
+                Ok(false) => Err(vouched.found_a_copy().await),
+                Ok(true) | Err(_) => Ok(Arc::new(vouched)),
             };
         }
         None => format!("has no readable {}", Owner::KEY),
@@ -79,50 +73,6 @@ pub async fn open_data<F: Future<Output = Option<bool>>>(
     )))
 }
 
-/// A bucket's copy at another endpoint has the site of its original, and so has an image of a whole
-/// disk or Ceph cluster. Only a probe tells them apart.
-pub async fn is_no_namesake<F: Future<Output = Option<bool>>>(
-    store: &dyn Store,
-    cluster: &Identity,
-    sees: impl FnOnce(u64) -> F,
-) -> Result<bool, StoreError> {
-    if !is_a_bucket(&cluster.sites.data) {
-        // The site all but proves it, so an outage keeps nobody from starting.
-        let probe = tokio::time::timeout(PROBE_PATIENCE, is_shared(store, sees));
-        return Ok(!matches!(probe.await, Ok(Ok(false))));
-    }
-    match is_shared(store, sees).await {
-        // A full store must still be mounted, and so must one that we may only read.
-        Err(StoreError::Full | StoreError::Refused(_)) => Ok(true),
-        is_shared => is_shared,
-    }
-}
-
-pub fn is_a_bucket(site: &str) -> bool {
-    site.starts_with(S3::SITE)
-}
-
 pub fn is_a_pool(site: &str) -> bool {
     site.starts_with(Rados::SITE)
-}
-
-/// Whether a server finds what we write. `sees` asks one for the probe with some number.
-pub async fn is_shared<F: Future<Output = Option<bool>>>(
-    store: &dyn Store,
-    sees: impl FnOnce(u64) -> F,
-) -> Result<bool, StoreError> {
-    let number = fastrand::u64(..);
-    let (key, body) = (crate::probe_key(number), "probe".into());
-    store.execute(StoreOp::Put { key: key.clone(), body, when: Condition::Always }).await?;
-    let sees = sees(number).await;
-    let _ = store.execute(StoreOp::Delete { key }).await;
-    let why = "no server can read the data store; see `baton status`";
-    sees.ok_or_else(|| StoreError::Unavailable(why.into()))
-}
-
-pub fn not_shared(url: &str, cluster: &Identity) -> OpenError {
-    OpenError::new(format!(
-        "the servers run {cluster}, but here {url} leads to a copy of their data store, or they to \
-         a copy of ours; check this machine's CEPH_CONF, AWS_ENDPOINT or disks"
-    ))
 }

@@ -51,8 +51,8 @@ impl RealHost {
 
     /// The cluster's data store, unless its URL leads to another on this machine.
     pub async fn open_store(dialer: &Dialer) -> Result<Arc<dyn Store>, baton_store::OpenError> {
-        let cluster = dialer.cluster();
-        let sees = |number| dialer.sees_probe(number);
+        let (cluster, dialer) = (dialer.cluster(), dialer.clone());
+        let sees = move |number| dialer.clone().sees_probe(number);
         baton_store::open_data(&cluster.data_url, &cluster.identity, sees).await
     }
 

@@ -10,7 +10,7 @@ use baton_net::security::Gate;
 use baton_net::{AdminClient, Cluster, Connection, Dialer, Error};
 use baton_protocol::message::Rights;
 use baton_protocol::{Eviction, SessionId, ShardId};
-use baton_store::probe_key;
+use baton_store::{metadata_probe_key, probe_key};
 use futures::future::join_all;
 use tokio::net::TcpListener;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
@@ -20,7 +20,7 @@ use crate::failover::News;
 use crate::greetings::{Greetings, source_of};
 use crate::host::{Command, Hosted};
 use crate::memory::{STRANGERS, Seats};
-use crate::{Node, Roster, namesakes, ownership, settlement, upgrade};
+use crate::{Node, Roster, ownership, settlement, upgrade};
 
 pub const GREETING: Duration = Duration::from_secs(5);
 /// Less than an operator waits for a server, so that one stalled shard does not hide the others.
@@ -160,7 +160,7 @@ async fn serve(
         Purpose::Probe(number) | Purpose::MetadataProbe(number) => {
             let key = match hello.purpose {
                 Purpose::Probe(_) => probe_key(number),
-                _ => namesakes::metadata_probe_key(number),
+                _ => metadata_probe_key(number),
             };
             let _seat = node.seats.take(rights.credential)?;
             drop(place);

@@ -13,8 +13,7 @@ use baton_shard::{Claim, Inventory};
 use baton_store::{Condition, Owner, Store, StoreError, StoreOp, StoreReply};
 use futures::{StreamExt, TryStreamExt};
 
-use crate::namesakes::{self, Inquiry};
-use crate::{Roster, Superblock, credentials, guard, objects, ownership};
+use crate::{Roster, Superblock, credentials, guard, namesakes, objects, ownership};
 
 const EARLIER_MAX: usize = 1024;
 const AT_ONCE: usize = 32;
@@ -51,7 +50,7 @@ pub async fn adopt(url: &str, is_in_place: bool) -> anyhow::Result<()> {
             None => false,
         };
     // A bucket's copy at another endpoint has the site of its original.
-    let namesakes = match Inquiry::new(url, Vec::new())?.may_be_copies(store).await {
+    let namesakes = match namesakes::may_be_copies(store, url).await {
         Err(error) if error.is::<StoreError>() => return Err(error),
         found => found.unwrap_or_default(),
     };

@@ -11,8 +11,8 @@ use baton_net::greeting::{Arrival, Purpose, Welcome};
 use baton_net::problems::{DATA_STORE, Kind, Problems};
 use baton_net::{Cluster, Dialer, Error, clock};
 use baton_protocol::Tick;
-use baton_store::{Counted, Store};
-use tokio::sync::{OwnedSemaphorePermit, SetOnce};
+use baton_store::{Counted, Store, StoreError, Vouched};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep, timeout};
 
 use crate::acceptor::{self, GREETING};
@@ -40,9 +40,7 @@ pub struct GatewayProcess {
     seats: Seats,
     store: Arc<Counted>,
     guarded: Arc<Guarded>,
-    url: String,
-    /// Whether our data store is the servers', once that is known.
-    is_shared: SetOnce<bool>,
+    vouched: Vouched,
     dialer: Dialer,
     problems: Arc<Problems>,
 }
@@ -57,9 +55,10 @@ impl GatewayProcess {
         wait_for_store(|| file_system.check_conditions(), say).await?;
         let FileSystem { store, superblock, identity } = file_system;
         let (guarded, problems) = (Guarded::new(store, identity.id), Arc::<Problems>::default());
-        let reporting = store::Reporting { store: guarded.clone(), problems: problems.clone() };
-        let counted = Counted::new(Arc::new(reporting));
-        let store: Arc<dyn Store> = counted.clone();
+        let reporting = |store| -> Arc<dyn Store> {
+            Arc::new(store::Reporting { store, problems: problems.clone() })
+        };
+        let store = reporting(guarded.clone());
         let listener = baton_net::listen(&listen).await.map_err(|error| {
             anyhow!("cannot listen on {listen}: {error}; choose another HOST:PORT with --listen")
         })?;
@@ -70,9 +69,12 @@ impl GatewayProcess {
 
         let establish = || security.clone().establish(&store, &me.name, bound);
         let (gate, credential) = wait_for_store(establish, say).await?;
-        let is_shared = SetOnce::new();
         let dialer = Dialer::knowing(Cluster::of(identity, superblock.leases), &[], credential);
-        let gateway = Gateway::start(store, dialer.clone(), memory.blocks);
+        let asking = dialer.clone();
+        let vouched =
+            Vouched::new(guarded.clone(), &url, move |number| asking.clone().sees_probe(number));
+        let counted = Counted::new(reporting(Arc::new(vouched.clone())));
+        let gateway = Gateway::start(counted.clone(), dialer.clone(), memory.blocks);
         let (started, seats) = (clock::tick(), memory.seats());
         let process = Arc::new(GatewayProcess {
             me,
@@ -81,8 +83,7 @@ impl GatewayProcess {
             seats,
             store: counted,
             guarded,
-            url,
-            is_shared,
+            vouched,
             dialer,
             problems,
         });
@@ -112,12 +113,9 @@ impl GatewayProcess {
 
     /// Returns if its store is another file system's, or a copy, and says so. This process must then end.
     pub async fn replaced(&self) -> anyhow::Error {
-        let is_astray = async { (!self.is_shared.wait().await).then_some(()) };
         tokio::select! {
             why = self.guarded.disowned() => why,
-            Some(()) = is_astray => {
-                baton_store::not_shared(&self.url, &self.dialer.cluster().identity).into()
-            }
+            why = self.vouched.found_a_copy() => why.into(),
         }
     }
 
@@ -134,11 +132,7 @@ impl GatewayProcess {
             return Err(Error::Refused("a gateway relays nothing".into()));
         };
         let is_ours = hello.cluster == Some(self.dialer.cluster().id);
-        // Until the probe has been looked for, the site must do, unless it is only a bucket's name.
-        let has_its_site = || !baton_store::is_a_bucket(&self.dialer.cluster().identity.sites.data);
-        let may_carry = self.is_shared.get().copied().unwrap_or_else(has_its_site);
         match hello.purpose {
-            Purpose::Blocks if is_ours && !may_carry => Err(Error::Closed),
             Purpose::Blocks if is_ours => {
                 let _seat = self.seats.take_for_blocks(rights.credential)?;
                 drop(place);
@@ -174,16 +168,10 @@ impl GatewayProcess {
             {
                 self.dialer.learn(Cluster { revision, servers, gateways, ..Cluster::default() });
             }
-            if !self.is_shared.initialized() {
-                let (cluster, sees) = (self.dialer.cluster(), |it| self.dialer.sees_probe(it));
-                // Each try leaves a probe behind if we may not delete, so a server must be up first.
-                if sees(0).await.is_some() {
-                    let probe =
-                        baton_store::is_no_namesake(&*self.guarded, &cluster.identity, sees);
-                    let _ = probe.await.map(|is_shared| self.is_shared.set(is_shared));
-                }
-            }
-            let may_join = !has_joined && self.is_shared.get() == Some(&true);
+            // With a store that it cannot write to, it can still serve reads.
+            let verdict = self.vouched.is_original().await;
+            let may_join = !has_joined
+                && matches!(verdict, Ok(true) | Err(StoreError::Full | StoreError::Refused(_)));
             if may_join && self.dialer.order(Order::AddGateway(self.me.clone())).await.is_ok() {
                 has_joined = true;
                 tracing::info!(

@@ -60,7 +60,7 @@ pub use guard::Guarded;
 pub use host::record_last_task;
 pub use memory::Memory;
 pub use objects::{newer, unless_newer};
-pub use ownership::{FileSystem, check_shared};
+pub use ownership::FileSystem;
 use parking_lot::Mutex;
 pub use patrol::damaged_objects;
 pub use quarantine::Strikes;
@@ -75,7 +75,7 @@ use crate::gossip::Gossip;
 use crate::history::History;
 use crate::host::Hosted;
 use crate::memory::Seats;
-use crate::namesakes::Inquiry;
+use crate::namesakes::Compared;
 
 /// Whoever runs it also does what one server does for all: balancing, and sweeping the store.
 const FIRST_SHARD: ShardId = ShardId(0);
@@ -116,8 +116,7 @@ struct Node {
     /// The last record of each log when this server started.
     last_listed: BTreeMap<ShardId, u64>,
     guarded: Arc<Guarded>,
-    /// Unless another server vouched for its buckets at the start.
-    inquiry: Option<Inquiry>,
+    compared: Arc<Compared>,
     started: Tick,
     store: Arc<dyn Store>,
     /// For the watchdogs. It shares no pooled connection with a shard's thread, which may be stuck.
@@ -197,8 +196,9 @@ impl Server {
         refuse_a_namesake(&dialer, &earlier, &name, &address).await?;
         let mut others = earlier.servers;
         others.retain(|it| it.name != name && it.address != address && !it.address.is_empty());
-        let inquiry = Inquiry::new(&url, others)?;
-        let is_vouched = wait_for_store(|| inquiry.admit(&*store, &dialer), say).await?;
+        let admit = || Compared::admitted(store.clone(), &url, dialer.clone(), others.clone());
+        let compared = Arc::new(wait_for_store(admit, say).await?);
+        let store: Arc<dyn Store> = compared.clone();
         let enrol = || Roster::update(&*store, |roster| roster.enrol(&name, &address));
         let roster = wait_for_store(enrol, say).await?;
         let me = roster.servers.iter().find(|server| server.name == name);
@@ -223,7 +223,7 @@ impl Server {
             is_copy,
             last_listed,
             guarded,
-            inquiry: (!is_vouched).then_some(inquiry),
+            compared,
             started: clock::tick(),
             gateway: Gateway::start(store.clone(), dialer.clone(), memory.blocks),
             store,
@@ -297,11 +297,10 @@ impl Server {
     /// Returns if another process takes this server's name, or another file system its store, or if its
     /// store turns out to be a copy, and says so. This one must then end.
     pub async fn replaced(&self) -> anyhow::Error {
-        let Node { me, roster, guarded, inquiry, store, dialer, .. } = &*self.0;
+        let Node { me, roster, guarded, compared, .. } = &*self.0;
         let mut roster = roster.subscribe();
-        let is_astray = async { Some(inquiry.as_ref()?.follow_up(&**store, dialer).await) };
         tokio::select! {
-            Some(why) = is_astray => return why,
+            why = compared.found_a_copy() => return why,
             why = guarded.disowned() => return why,
             _ = roster.wait_for(|roster| !roster.servers.contains(me)) => {}
         }

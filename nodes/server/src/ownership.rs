@@ -11,7 +11,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use baton_net::Dialer;
 use baton_protocol::{Identity, ShardId, Sites};
 use baton_store::{Condition, Owner, Store, StoreError, StoreOp, StoreReply};
 use futures::TryStreamExt;
@@ -190,15 +189,6 @@ pub async fn check_halves(url: &str, ours: &[u64]) -> anyhow::Result<()> {
              give each a store of its own"
         );
     }
-    Ok(())
-}
-
-/// `Ok` if a server finds what we write to this data store. A bucket's copy at another endpoint has
-/// the site of its original, and so has an image of a whole disk.
-pub async fn check_shared(dialer: &Dialer, store: &dyn Store) -> anyhow::Result<()> {
-    let (cluster, sees) = (dialer.cluster(), |number| dialer.sees_probe(number));
-    let is_shared = baton_store::is_shared(store, sees).await?;
-    ensure!(is_shared, baton_store::not_shared(&cluster.data_url, &cluster.identity));
     Ok(())
 }
 

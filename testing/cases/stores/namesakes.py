@@ -138,7 +138,7 @@ def mount_that_finds_an_image_of_the_stores_disk(c):
     assert reader and b"a copy" in get(c.dir + "/log/mount-node.log")
 
 
-@case("--servers", "1", "--mounts", "0", bug="L5", fails="sometimes")
+@case("--servers", "1", "--mounts", "0", bug="L5")
 def mount_that_finds_an_image_which_is_full(c):
     """It cannot write its probe. Then room is made."""
     url, cloned = store_and_its_image(c)
@@ -165,6 +165,72 @@ def gateway_that_finds_an_image_of_the_stores_disk(c):
             return "a gateway whose blocks go into the image has joined the cluster"
         time.sleep(0.1)
     assert b"a copy" in get(c.dir + "/log/gateway.log")
+
+
+def image_of_a_cluster(c, *names):
+    """These servers run, and the image has their addresses."""
+    url, cloned = store_and_its_image(c)
+    addresses = [serve(c, url, name) for name in names]
+    copy(url + "/roster+", c.dir + "/clone/store/roster+")
+    return url, cloned, addresses
+
+
+def ends_for_a_copy(c, name):
+    deadline = time.time() + 60
+    while c.is_running(name) and time.time() < deadline:
+        time.sleep(0.1)
+    return not c.is_running(name) and b"a copy of the store" in get(f"{c.dir}/log/{name}.log")
+
+
+@case("--servers", "1", "--mounts", "0", bug="L5")
+def server_that_finds_an_image_beside_a_running_one(c):
+    url, cloned, (_, at) = image_of_a_cluster(c, "first", "second")
+    stop(c, "second")
+    if serve(c, url, "second", at, cloned) or not ends_for_a_copy(c, "second"):
+        return "a server has served an image, while another ran on its original"
+
+
+@case("--servers", "1", "--mounts", "0", bug="L5")
+def servers_that_vouch_for_each_others_image(c):
+    """Those with the original are frozen meanwhile."""
+    url, cloned, _ = image_of_a_cluster(c, *(originals := ("first", "second")))
+    for name in originals:
+        c.signal(name, signal.SIGSTOP)
+    assert serve(c, url, "third", None, cloned) and serve(c, url, "fourth", None, cloned)
+    for name in originals:
+        c.signal(name, signal.SIGCONT)
+    if not (ends_for_a_copy(c, "third") and ends_for_a_copy(c, "fourth")):
+        return "a server goes on with an image, beside those that have the original"
+    if not all(map(c.is_running, originals)):
+        return "a server with the original has ended"
+
+
+@case("--servers", "1", "--mounts", "0", bug="L5")
+def server_that_finds_a_full_bucket_of_the_same_name(c):
+    url, _, astray, make_room = copy_that_is_full(c)
+    process = start(c, "astray", "server", url, "--name", "astray", "--listen", address(), prefix=astray)
+    while process.poll() is None and b"waiting for the store" not in get(log := c.dir + "/log/astray.log"):
+        time.sleep(0.1)
+    make_room()
+    while process.poll() is None and b"joined" not in get(log):
+        time.sleep(0.1)
+    if b"joined" in get(log):
+        return "a server that could not write its probe has joined in a copy, once that had room"
+
+
+@case("--servers", "1", "--mounts", "0", bug="L5")
+def mount_that_finds_an_image_while_its_server_is_slow_to_look(c):
+    assert run(BATON, "format", url := bucket(c)) == 0
+    at, Copy, apply, is_slow = serve(c, url, "s3"), copy_bucket(c), Bucket.apply, [True]
+    Copy.apply = classmethod(apply.__func__)
+    Bucket.apply = classmethod(lambda _, method, key, *rest: (503, {}, b"") if is_slow[0] and key.startswith("/b/data/probe.") and key[-1] != "." else apply(method, key, *rest))
+    assert (node := mount(c, "node", at, "--direct", prefix=elsewhere(c.dir + "/copy.env", c.dir + "/s3.env")))
+    put(node + "/frame", frame("n"))
+    is_slow[0] = False
+    put(node + "/later", frame("n"))
+    if strays := [key for key in Copy.objects if key.startswith("/b/data/i")]:
+        return f"a mount has put {strays} into a copy"
+    assert get(mount(c, "reader", at, "--direct") + "/frame") == frame("n")
 
 
 @case("--servers", "1", "--mounts", "0", bug="L5", fails="always")
@@ -243,7 +309,7 @@ def copy_that_is_full(c):
     return url, at, elsewhere(c.dir + "/copy.env", c.dir + "/s3.env"), has_room.set
 
 
-@case("--servers", "1", "--mounts", "0", bug="L5", fails="sometimes")
+@case("--servers", "1", "--mounts", "0", bug="L5")
 def mount_that_finds_a_full_bucket_of_the_same_name(c):
     _, at, astray, make_room = copy_that_is_full(c)
     reader, node = mount(c, "reader", at, "--direct"), mount(c, "node", at, "--direct", prefix=astray)
@@ -253,7 +319,7 @@ def mount_that_finds_a_full_bucket_of_the_same_name(c):
         return f"fsync returned 0, and on every other mount the file gives {shown(left)}"
 
 
-@case("--servers", "1", "--mounts", "0", bug="L5", fails="sometimes")
+@case("--servers", "1", "--mounts", "0", bug="L5")
 def gateway_that_finds_a_full_bucket_of_the_same_name(c):
     url, at, astray, make_room = copy_that_is_full(c)
     gateway = start(c, "gateway", "gateway", url, "--name", "astray", "--listen", address(), prefix=astray)

@@ -18,7 +18,6 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let dialer = args.target.connect().await?;
     let store = Guarded::new(RealHost::open_store(&dialer).await?, dialer.cluster().identity.id);
-    baton_server::check_shared(&dialer, &*store).await?;
     let swept = baton_server::sweep(&dialer, &*store, |so_far| progress(&describe(so_far))).await?;
     args.output.print(&swept, || describe(swept));
     let doubtful = swept.blocks_in_doubt;

@@ -46,7 +46,8 @@ pub fn status(error: &Error) -> Option<u16> {
 
 pub fn failure(error: Error) -> StoreError {
     let (code, message) = (field(&error, "Code"), field(&error, "Message"));
-    let said = Vec::from_iter(code.into_iter().chain(message)).join(": ").replace('\n', " ");
+    let said = code.into_iter().chain(message.filter(|it| !it.is_empty()));
+    let said = Vec::from_iter(said).join(": ").replace('\n', " ");
     let is_full = FULL.iter().any(|words| said.to_lowercase().contains(words));
     let why = error.to_string().replace('\n', " ");
     match (status(&error), code.unwrap_or_default()) {

@@ -42,9 +42,6 @@ pub struct S3 {
 }
 
 impl S3 {
-    /// Begins the site of every bucket.
-    pub const SITE: &str = "bucket ";
-
     pub async fn open(url: &BucketUrl) -> Result<Self, OpenError> {
         let store = Self::at(url, None)?;
         match store.execute(StoreOp::Get { key: "probe".into() }).await {
@@ -76,7 +73,7 @@ impl S3 {
             .map_err(|error| error.to_string())?;
         let quota = Quota::new(bucket.clone(), http);
         let bucket = PrefixStore::new(bucket, url.prefix.as_str());
-        let site = format!("{}{}/{}", Self::SITE, url.bucket, url.prefix);
+        let site = format!("bucket {}/{}", url.bucket, url.prefix);
         Ok(Self { bucket, lanes: Lanes::new(LANE_WIDTH), quota, site, endpoint })
     }
 
