@@ -53,3 +53,32 @@ A server still serves such an image. While no other server runs, nothing that it
 
 A probe that cannot be written tells nothing, so a copy that is full passes, and takes blocks once it has room. `mount_that_finds_an_image_which_is_full`, `mount_that_finds_a_full_bucket_of_the_same_name` and
 `gateway_that_finds_a_full_bucket_of_the_same_name` are expected to fail, and so is `server_whose_usual_endpoint_leads_to_a_copy`.
+
+## No proof, no writes
+The two sections above had left five ways for an unproven store to pass: a probe that took 3 s, one that could not be written, a gateway that was in the roster already, a server on anything but S3, and two servers on one copy that vouched for each other. One rule replaces them:
+
+**A process writes to a store only after those who run on the original have been asked to read its probe there.**
+
+- A mount, a gateway and `gc` get their data store wrapped in `Vouched` (`io/store/src/vouched.rs`). Until a server has found the probe, it passes on only bytes that the reader verifies. A write, a deletion, a listing, a missing block and the room all try the proof again, and fail without it.
+  The router then sends the block by a server, so a mount on a full or read-only store still starts and works. A mount that finds a copy as it starts ends. One that finds out later logs that, and goes by the servers for good.
+- A server's store is wrapped in `Compared` (`namesakes.rs`), on every kind of store. Its first write to each half asks all other servers. One that has greeted is waited for. One that has not is asked again until it answers, whoever else has vouched.
+
+We first thought of making a mount wait for its proof. Then no full store could be mounted to be emptied, and no mount could have keys that only read.
+If every server ended at a late disagreement, one stray server that had started during a partition would end a whole cluster. So a server stays if a third has vouched for it and it has run for longer than the other.
+
+A mount used to ask all servers at once. For 4,300 mounts and 24 servers that is 103,200 connections and reads of the store. It now asks one at random, and another after each failure or 400 ms of silence, which makes 4,300 if the servers keep up. We have counted that, and not run it.
+Servers that start at the same moment wait a second for each other's greeting, now on every store.
+
+The new cases are `server_that_finds_an_image_beside_a_running_one`, `servers_that_vouch_for_each_others_image`, `server_that_finds_a_full_bucket_of_the_same_name` and `mount_that_finds_an_image_while_its_server_is_slow_to_look`. The three with a full copy now pass.
+
+## What cannot be fixed
+A server whose store is a whole image, or a copy behind its usual endpoint, serves it for as long as no server with the original answers it.
+
+Take a history in which a cluster stops at time T, and one server is started later, while the machines of the others stay off for good. It must serve (D54: all may be lost, and started in any order).
+Take another in which an image is made at T, the cluster goes on, and that server is started on the image while the others are stopped, frozen or cut off. It keeps nothing on its disk (D54), it reads the same bytes at the same sites, and it hears the same silence. So it does the same.
+
+- *Wait for the silent ones, or for a majority.* In the first history they never answer.
+- *Keep a note on the server's disk.* A new machine has none and must serve, and a cloned machine has the image's.
+- *Ask the mounts.* None need be running. One that has seen the original go further is turned away, fails its calls and reports that to `status` ([L16](L16-ids-after-a-repair.md)), so it is not served the past. A new mount knows nothing.
+
+`server_that_finds_an_image_of_the_stores_disk` and `server_whose_usual_endpoint_leads_to_a_copy` are those two histories, and are expected to fail.
