@@ -87,6 +87,8 @@ pub enum Op {
     QueueForLock {
         id: Id,
         lock: Lock,
+        /// How long ago it first asked, by which a successor restores the order.
+        waited: Duration,
     },
     /// Gives up a place in the queue for a lock.
     LeaveLockQueue {

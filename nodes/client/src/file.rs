@@ -184,11 +184,12 @@ impl File {
         let driver = self.client.driver();
         let unlocks = driver.unlocks_of(self.id, lock.owner);
         let mut place = PlaceInQueue { file: self, lock: Some(lock) };
-        let mut may_convert = true;
+        let (began, mut may_convert) = (driver.host.now(), true);
         loop {
             self.check_generation()?;
             let unlocked = pin!(unlocks.notified());
-            let is_our_turn = match driver.ask(Op::QueueForLock { id: self.id, lock }).await {
+            let queue = Op::QueueForLock { id: self.id, lock, waited: driver.host.now() - began };
+            let is_our_turn = match driver.ask(queue).await {
                 Ok(_) => true,
                 // Asking again keeps the place, and finds the new queue after a move or a takeover.
                 Err(Error::Refused(Refusal::Locked)) => {

@@ -253,9 +253,11 @@ impl Exporter {
                 let writers = whole.subtree.holds.keys().map(|(_, session)| *session);
                 clients.callbacks.announce_before_leaving(cx, &mut clients.sessions, &whole);
                 let watchers = clients.callbacks.export_watchers(cx, &whole.region);
+                let waiters = clients.locks.export(&whole.region, now);
                 let told = writers.chain(watchers.iter().map(|it| it.session));
+                let told = told.chain(waiters.iter().map(|it| it.session));
                 let caps = clients.caps.export(cx, &mut clients.sessions, moved, told);
-                let caps = ExportedCaps { watchers, ..caps };
+                let caps = ExportedCaps { watchers, waiters, ..caps };
                 cx.io.report(Event::Exported { dir: whole.region.root, to });
                 *export =
                     Export::Delivering(commit.clone(), (Arc::new(caps), now), Resend::default());

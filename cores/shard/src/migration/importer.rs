@@ -149,6 +149,7 @@ impl Importer {
             cx.log(Edit::Import { id, exported, with_precopy: counts_on.is_some() });
             if let Some(caps) = exported_caps {
                 clients.callbacks.import_watchers(cx, &caps.watchers);
+                clients.locks.import(cx, &mut clients.sessions, &caps.waiters);
                 let caps = (Arc::unwrap_or_clone(caps), shorten_for_drift(age));
                 clients.caps.import(cx, &mut clients.sessions, (id, &region), caps);
                 clients.liveness.import(cx, &clients.sessions, from, &region);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_protocol::message::Cap;
-use baton_protocol::{Id, SessionId};
+use baton_protocol::{Id, Lock, SessionId};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,16 @@ pub struct ExportedCaps {
     /// The revocations under way, with how much longer each holder would be waited for.
     pub revocations: Vec<(Cap, Vec<(ClientId, Duration)>)>,
     pub watchers: Vec<ExportedWatcher>,
+    pub waiters: Vec<ExportedWaiter>,
+}
+
+/// A place in the queue for a lock.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExportedWaiter {
+    pub id: Id,
+    pub session: SessionId,
+    pub lock: Lock,
+    pub waited: Duration,
 }
 
 /// A session that has said `Watching`.

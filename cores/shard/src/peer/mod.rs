@@ -9,7 +9,9 @@ use std::time::Duration;
 use baton_protocol::{Id, SessionId};
 use serde::{Deserialize, Serialize};
 
-pub use self::caps::{ExportedCapTable, ExportedCaps, ExportedClient, ExportedWatcher};
+pub use self::caps::{
+    ExportedCapTable, ExportedCaps, ExportedClient, ExportedWaiter, ExportedWatcher,
+};
 pub use self::txn::{Phase, TxnCommand, TxnMessage};
 use crate::state::{Dirty, ExportedState, PrecopyCursor};
 

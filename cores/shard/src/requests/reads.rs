@@ -51,10 +51,13 @@ impl Handler<'_> {
                 let rivals = conflicts(self.cx, id, (session, lock));
                 Outcome::Conflict(rivals.min_by_key(|lock| lock.first))
             }
-            Op::QueueForLock { id, lock } => {
+            Op::QueueForLock { id, lock, waited } => {
                 // The answer is only advice, so it need not wait for the log.
-                let outcome =
-                    self.clients.locks.wait(self.cx, id, (session, lock)).map(|()| Outcome::Done);
+                let outcome = self
+                    .clients
+                    .locks
+                    .wait(self.cx, id, (session, lock), waited)
+                    .map(|()| Outcome::Done);
                 return Ok(Response { outcome, facts: Vec::new(), after: Lsn::default() });
             }
             Op::LeaveLockQueue { id, lock } => {

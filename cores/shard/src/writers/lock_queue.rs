@@ -6,23 +6,25 @@
 //! A waiter stands behind held locks and behind other waiters' turns, but never behind a waiter that
 //! is itself blocked. The queue can therefore cause no deadlock that the locks alone would not.
 //!
-//! The queue is not logged and decides nothing: `Op::Lock` does. After a move or a takeover it forms
-//! again, in the order in which the waiters next ask.
+//! The queue is not logged and decides nothing: `Op::Lock` does. A move carries it. After a takeover it
+//! forms again, by how long each waiter says that it has waited.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_protocol::message::ToClient;
-use baton_protocol::{Error, Id, Lock, LockMode, SessionId, Tick};
+use baton_protocol::{Error, Id, Lock, LockKind, LockMode, Region, SessionId, Tick};
 
+use crate::budget::Budget;
 use crate::context::Context;
+use crate::peer::ExportedWaiter;
 use crate::sessions::Sessions;
-use crate::state::Role;
+use crate::state::{Role, ids_in};
 
 /// Beyond this a waiter gets no place, and goes on asking on its timer.
 const WAITERS_MAX: usize = 1 << 16;
-/// Each waiter is compared with each lock. After this many comparisons the others get no notice, and
-/// find their turns when they next ask.
+/// A waiter is compared with each lock and turn that could be in its way. After this many comparisons
+/// the others get no notice, and find their turns when they next ask.
 const COMPARISONS_MAX: usize = 1 << 20;
 /// This many cost as much as one key of the turn's budget.
 const COMPARISONS_PER_KEY: usize = 32;
@@ -30,7 +32,7 @@ const COMPARISONS_PER_KEY: usize = 32;
 /// A lock, held or wanted, and by which session.
 pub type LockClaim = (SessionId, Lock);
 
-pub fn are_in_conflict((one_session, one): &LockClaim, (other_session, other): &LockClaim) -> bool {
+fn are_in_conflict((one_session, one): &LockClaim, (other_session, other): &LockClaim) -> bool {
     let modes = [one.mode, other.mode];
     (one_session, one.owner) != (other_session, other.owner)
         && one.kind == other.kind
@@ -39,124 +41,193 @@ pub fn are_in_conflict((one_session, one): &LockClaim, (other_session, other): &
         && !modes.contains(&LockMode::Unlock)
 }
 
+fn is_exclusive((_, lock): &LockClaim) -> bool {
+    lock.mode == LockMode::Exclusive
+}
+
+/// What is wanted, whoever wants it. A lock that is in the way of one waiter is in the way of all with
+/// that shape, but for its own holder.
+type Shape = (bool, bool, u64, u64);
+type Owner = (SessionId, u64);
+/// Since when a waiter has waited, and a number that breaks ties.
+type Place = (Tick, u64);
+
+fn key_of(claim @ (session, lock): &LockClaim) -> (Shape, Owner, u32) {
+    let shape = (lock.kind == LockKind::Flock, is_exclusive(claim), lock.first, lock.last);
+    (shape, (*session, lock.owner), lock.pid)
+}
+
+#[derive(Clone, Copy)]
 struct Waiter {
     claim: LockClaim,
-    since: Tick,
+    place: Place,
     heard: Tick,
     /// When it was given its turn.
     turn: Option<Tick>,
 }
 
+/// The waiters for one file.
 #[derive(Default)]
-pub struct LockQueues {
-    queues: BTreeMap<Id, Vec<Waiter>>,
-    waiters: usize,
+struct Queue {
+    formed: Tick,
+    waiters: BTreeMap<(Shape, Owner, u32), Waiter>,
+    /// Those that have no turn.
+    blocked: BTreeMap<Shape, BTreeMap<Place, LockClaim>>,
+    /// The shared turns come first.
+    turns: BTreeMap<(bool, Place), LockClaim>,
 }
 
-fn turns(queue: &[Waiter]) -> impl Iterator<Item = LockClaim> {
-    queue.iter().filter(|waiter| waiter.turn.is_some()).map(|waiter| waiter.claim)
+/// Finds what is in a waiter's way, and counts what that takes.
+struct Search<H> {
+    /// Gives a held lock that is in a claim's way.
+    held: H,
+    compared: usize,
 }
 
-impl LockQueues {
-    /// Takes a place in the queue, or keeps the one that it has. Returns whether it is its turn.
-    fn join(&mut self, id: Id, claim: LockClaim, held: &[LockClaim], now: Tick) -> bool {
-        let queue = self.queues.entry(id).or_default();
-        let is_free =
-            !turns(queue).chain(held.iter().copied()).any(|it| are_in_conflict(&it, &claim));
-        if let Some(waiter) = queue.iter_mut().find(|waiter| waiter.claim == claim) {
-            waiter.heard = now;
-            waiter.turn = is_free.then(|| waiter.turn.unwrap_or(now));
-        } else if self.waiters < WAITERS_MAX {
-            self.waiters += 1;
-            queue.push(Waiter { claim, since: now, heard: now, turn: is_free.then_some(now) });
-        }
-        is_free
+impl<H: Fn(LockClaim, &mut usize) -> Option<LockClaim>> Search<H> {
+    fn obstacle(&mut self, queue: &Queue, claim: LockClaim) -> Option<LockClaim> {
+        let turns = queue.turns.range((!is_exclusive(&claim), Place::default())..);
+        let mut turns = turns.map(|(_, it)| *it).inspect(|_| self.compared += 1);
+        let turn = turns.find(|it| are_in_conflict(it, &claim));
+        turn.or_else(|| (self.held)(claim, &mut self.compared))
+    }
+}
+
+impl Queue {
+    fn insert(&mut self, waiter @ Waiter { claim, place, turn, .. }: Waiter) {
+        let key = key_of(&claim);
+        self.waiters.insert(key, waiter);
+        match turn {
+            Some(_) => self.turns.insert((is_exclusive(&claim), place), claim),
+            None => self.blocked.entry(key.0).or_default().insert(place, claim),
+        };
     }
 
-    /// The waiter has its lock, or no longer wants it.
-    fn leave(&mut self, id: Id, claim: LockClaim) {
-        if let Some(queue) = self.queues.get_mut(&id) {
-            self.waiters -= queue.extract_if(.., |waiter| waiter.claim == claim).count();
+    fn remove(&mut self, claim: &LockClaim) -> Option<Waiter> {
+        let key = key_of(claim);
+        let waiter = self.waiters.remove(&key)?;
+        self.turns.remove(&(is_exclusive(claim), waiter.place));
+        if let Some(alike) = self.blocked.get_mut(&key.0) {
+            alike.remove(&waiter.place);
+            if alike.is_empty() {
+                self.blocked.remove(&key.0);
+            }
         }
+        Some(waiter)
     }
 
     /// Gives a turn to each waiter that nothing is in the way of, in order, and returns those.
-    /// Adds the comparisons that it makes to `compared`.
     fn give_turns(
         &mut self,
-        id: Id,
-        held: Vec<LockClaim>,
+        search: &mut Search<impl Fn(LockClaim, &mut usize) -> Option<LockClaim>>,
         now: Tick,
-        compared: &mut usize,
     ) -> Vec<LockClaim> {
-        let Some(queue) = self.queues.get_mut(&id) else { return Vec::new() };
-        // Shared waiters are not compared with each other, so any number of them is cheap.
-        let is_exclusive = |(_, lock): &LockClaim| lock.mode == LockMode::Exclusive;
-        let (mut exclusive, mut shared): (Vec<_>, Vec<_>) =
-            held.into_iter().chain(turns(queue)).partition(is_exclusive);
+        let first_of = |alike: &BTreeMap<Place, LockClaim>| {
+            alike.first_key_value().map(|(place, claim)| (*place, (*claim, true)))
+        };
+        // Each comes with whether it is the first of its shape.
+        let mut next = BTreeMap::from_iter(self.blocked.values().filter_map(first_of));
+        search.compared += next.len();
         let mut given = Vec::new();
-        for Waiter { claim, turn, .. } in queue.iter_mut().filter(|waiter| waiter.turn.is_none()) {
-            if *compared >= COMPARISONS_MAX {
-                break;
-            }
-            let rivals =
-                exclusive.iter().chain(if is_exclusive(claim) { &shared[..] } else { &[] });
-            if !rivals.inspect(|_| *compared += 1).any(|it| are_in_conflict(it, claim)) {
-                *turn = Some(now);
-                if is_exclusive(claim) { &mut exclusive } else { &mut shared }.push(*claim);
-                given.push(*claim);
+        while let Some((_, (claim, is_first))) = next.pop_first()
+            && search.compared < COMPARISONS_MAX
+        {
+            let (shape, ..) = key_of(&claim);
+            match search.obstacle(self, claim) {
+                None => {
+                    let waiter = self.remove(&claim).expect("it is waiting");
+                    self.insert(Waiter { turn: Some(now), ..waiter });
+                    given.push(claim);
+                    next.extend(self.blocked.get(&shape).and_then(first_of).filter(|_| is_first));
+                }
+                Some((session, lock)) if is_first => {
+                    let owner = (session, lock.owner);
+                    let own = self.waiters.range((shape, owner, 0)..=(shape, owner, u32::MAX));
+                    let own = own.map(|(_, it)| it).filter(|it| it.turn.is_none());
+                    next.extend(own.map(|it| (it.place, (it.claim, false))));
+                }
+                Some(_) => {}
             }
         }
         given
     }
-
-    /// Drops whoever has not asked for `silence`, or not used its turn for `turn_limit`. Returns the
-    /// files whose queues have changed.
-    fn drop_absent(&mut self, silence: Duration, turn_limit: Duration, now: Tick) -> Vec<Id> {
-        let mut changed = Vec::new();
-        self.queues.retain(|id, queue| {
-            let is_absent = |waiter: &mut Waiter| match waiter.turn {
-                Some(given) => now - given > turn_limit,
-                None => now - waiter.heard > silence,
-            };
-            let dropped = queue.extract_if(.., is_absent).count();
-            self.waiters -= dropped;
-            changed.extend((dropped > 0).then_some(*id));
-            !queue.is_empty()
-        });
-        changed
-    }
-
-    /// Who waits for a lock on the file, and since when.
-    pub fn waiters(&self, id: Id) -> impl Iterator<Item = (SessionId, Tick)> {
-        self.queues.get(&id).into_iter().flatten().map(|waiter| (waiter.claim.0, waiter.since))
-    }
 }
 
-fn locks_on(cx: &Context, id: Id, role: Role) -> impl Iterator<Item = LockClaim> {
+#[derive(Default)]
+pub struct LockQueues {
+    queues: BTreeMap<Id, Queue>,
+    waiters: usize,
+    places_made: u64,
+}
+
+/// The other owners' locks that stand in the way of the claim. It calls `compared` for each that it looks at.
+fn rivals(
+    cx: &Context,
+    id: Id,
+    claim: LockClaim,
+    mut compared: impl FnMut(),
+) -> impl Iterator<Item = LockClaim> {
+    let role = if is_exclusive(&claim) { Role::Locks } else { Role::LocksExclusively };
     let holds = cx.state.own.holds.in_role(role, id, &cx.budget);
-    holds.flat_map(|(of, hold)| hold.locks.iter().map(move |lock| (of, *lock)))
-}
-
-fn held(cx: &Context, id: Id) -> Vec<LockClaim> {
-    locks_on(cx, id, Role::Locks).collect()
+    let holds = holds.take_while(move |_| claim.1.mode != LockMode::Unlock);
+    let locks = holds.flat_map(|(of, hold)| hold.locks.iter().map(move |lock| (of, *lock)));
+    locks.inspect(move |_| compared()).filter(move |held| are_in_conflict(held, &claim))
 }
 
 /// The other owners' locks that stand in the way of the claim.
 pub fn conflicts(cx: &Context, id: Id, claim: LockClaim) -> impl Iterator<Item = Lock> {
-    let role =
-        if claim.1.mode == LockMode::Exclusive { Role::Locks } else { Role::LocksExclusively };
-    let rivals = locks_on(cx, id, role).take_while(move |_| claim.1.mode != LockMode::Unlock);
-    rivals.filter(move |held| are_in_conflict(held, &claim)).map(|(_, lock)| lock)
+    rivals(cx, id, claim, || {}).map(|(_, lock)| lock)
 }
 
-/// The queues, as they follow the locks that are held and tell the waiters of their turns.
+fn search_of(
+    cx: &Context,
+    id: Id,
+    compared: usize,
+) -> Search<impl Fn(LockClaim, &mut usize) -> Option<LockClaim>> {
+    let held = move |claim, compared: &mut usize| rivals(cx, id, claim, || *compared += 1).next();
+    Search { held, compared }
+}
+
+fn charge(budget: &Budget, compared: usize) {
+    budget.charge_turn(compared / COMPARISONS_PER_KEY);
+}
+
 impl LockQueues {
-    /// Queues for a lock. `Ok` if it is the waiter's turn to ask for it.
-    pub fn wait(&mut self, cx: &Context, id: Id, claim: LockClaim) -> Result<(), Error> {
-        if self.join(id, claim, &held(cx, id), cx.now()) { Ok(()) } else { Err(Error::Locked) }
+    /// Takes a place in the queue, or keeps the one that it has. `Ok` if it is the waiter's turn to ask
+    /// for the lock.
+    pub fn wait(
+        &mut self,
+        cx: &Context,
+        id: Id,
+        claim: LockClaim,
+        waited: Duration,
+    ) -> Result<(), Error> {
+        let (now, mut search) = (cx.now(), search_of(cx, id, 0));
+        let queue = self.queues.entry(id).or_insert(Queue { formed: now, ..Queue::default() });
+        let is_free = search.obstacle(queue, claim).is_none();
+        charge(&cx.budget, search.compared);
+        if let Some(old) = queue.remove(&claim) {
+            let turn = is_free.then(|| old.turn.unwrap_or(now));
+            queue.insert(Waiter { heard: now, turn, ..old });
+        } else {
+            // One that comes to an older queue has lost its place by missing its turn.
+            let is_forming = now - queue.formed < cx.timing().read_lease();
+            let since = if is_forming { now.earlier_by(waited) } else { now };
+            self.admit(id, claim, (since, now), is_free);
+        }
+        if is_free { Ok(()) } else { Err(Error::Locked) }
     }
 
+    fn admit(&mut self, id: Id, claim: LockClaim, (since, now): (Tick, Tick), has_turn: bool) {
+        let queue = self.queues.entry(id).or_insert(Queue { formed: now, ..Queue::default() });
+        if self.waiters < WAITERS_MAX && !queue.waiters.contains_key(&key_of(&claim)) {
+            (self.waiters, self.places_made) = (self.waiters + 1, self.places_made + 1);
+            let (place, turn) = ((since, self.places_made), has_turn.then_some(now));
+            queue.insert(Waiter { claim, place, heard: now, turn });
+        }
+    }
+
+    /// The waiter has its lock, or no longer wants it.
     pub fn stop_waiting(
         &mut self,
         cx: &mut Context,
@@ -164,46 +235,96 @@ impl LockQueues {
         id: Id,
         claim: LockClaim,
     ) {
-        self.leave(id, claim);
+        let queue = self.queues.get_mut(&id).filter(|_| claim.1.mode != LockMode::Unlock);
+        self.waiters -= usize::from(queue.and_then(|it| it.remove(&claim)).is_some());
         self.notify(cx, sessions, id);
+    }
+
+    /// Who waits for a lock on the file, and since when.
+    pub fn waiters(&self, id: Id) -> impl Iterator<Item = (SessionId, Tick)> {
+        let waiters = self.queues.get(&id).into_iter().flat_map(|it| it.waiters.values());
+        waiters.map(|waiter| (waiter.claim.0, waiter.place.0))
     }
 
     /// Tells the waiters whose turn has come. The notice does not wait for the log, since a waiter's
     /// own request is logged behind the unlock.
     pub fn notify(&mut self, cx: &mut Context, sessions: &mut Sessions, id: Id) {
-        if self.waiters(id).next().is_some() {
-            self.notify_all(cx, sessions, &[id]);
-        }
+        self.notify_all(cx, sessions, &[id]);
     }
 
     fn notify_all(&mut self, cx: &mut Context, sessions: &mut Sessions, files: &[Id]) {
         let mut compared = 0;
         for &id in files {
-            for (session, lock) in self.give_turns(id, held(cx, id), cx.now(), &mut compared) {
+            let Some(queue) = self.queues.get_mut(&id) else { continue };
+            let mut search = search_of(cx, id, compared);
+            let given = queue.give_turns(&mut search, cx.now());
+            compared = search.compared;
+            drop(search);
+            for (session, lock) in given {
                 if let Some(client) = sessions.of_mut(session) {
                     client.send(ToClient::Unlocked { id, owner: lock.owner }, &mut cx.io);
                 }
             }
         }
-        cx.budget.charge_turn(compared / COMPARISONS_PER_KEY);
+        charge(&cx.budget, compared);
     }
 
+    /// Drops whoever has not asked for a read lease, or has not used its turn in time.
     pub fn pass_over_absent(&mut self, cx: &mut Context, sessions: &mut Sessions) {
-        let turn_limit = cx.timing().lock_turn() + 8 * cx.log.latency;
-        let files = self.drop_absent(cx.timing().read_lease(), turn_limit, cx.now());
-        self.notify_all(cx, sessions, &files);
+        let (now, timing) = (cx.now(), cx.timing());
+        let turn_limit = timing.lock_turn() + 8 * cx.log.latency;
+        let is_absent = |waiter: &&Waiter| match waiter.turn {
+            Some(given) => now - given > turn_limit,
+            None => now - waiter.heard > timing.read_lease(),
+        };
+        let mut changed = Vec::new();
+        self.queues.retain(|id, queue| {
+            let absent =
+                Vec::from_iter(queue.waiters.values().filter(is_absent).map(|it| it.claim));
+            absent.iter().for_each(|claim| _ = queue.remove(claim));
+            self.waiters -= absent.len();
+            changed.extend(absent.first().map(|_| *id));
+            !queue.waiters.is_empty()
+        });
+        self.notify_all(cx, sessions, &changed);
+    }
+
+    /// Gives up the queues of a region that has moved away.
+    pub fn export(&mut self, region: &Region, now: Tick) -> Vec<ExportedWaiter> {
+        let mut exported = Vec::new();
+        for id in ids_in(&self.queues, region) {
+            let queue = self.queues.remove(&id).expect("it has just been found");
+            self.waiters -= queue.waiters.len();
+            let in_order =
+                BTreeMap::from_iter(queue.waiters.values().map(|it| (it.place, it.claim)));
+            exported.extend(in_order.into_iter().map(|((since, _), (session, lock))| {
+                ExportedWaiter { id, session, lock, waited: now - since }
+            }));
+        }
+        exported
+    }
+
+    pub fn import(&mut self, cx: &mut Context, sessions: &mut Sessions, all: &[ExportedWaiter]) {
+        let now = cx.now();
+        for &ExportedWaiter { id, session, lock, waited } in all {
+            self.admit(id, (session, lock), (now.earlier_by(waited), now), false);
+        }
+        let files = BTreeSet::from_iter(all.iter().map(|it| it.id));
+        self.notify_all(cx, sessions, &Vec::from_iter(files));
     }
 
     pub fn check_invariants(&self) {
-        assert_eq!(self.waiters, self.queues.values().map(Vec::len).sum::<usize>());
+        assert_eq!(self.waiters, self.queues.values().map(|it| it.waiters.len()).sum::<usize>());
         assert!(self.waiters <= WAITERS_MAX);
+        for Queue { waiters, blocked, turns, .. } in self.queues.values() {
+            assert_eq!(turns.len(), waiters.values().filter(|it| it.turn.is_some()).count());
+            assert_eq!(waiters.len() - turns.len(), blocked.values().map(BTreeMap::len).sum());
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use baton_protocol::LockKind;
-
     use super::*;
 
     fn claim(mode: LockMode, byte: u64) -> LockClaim {
@@ -214,13 +335,14 @@ mod tests {
     #[test]
     fn all_shared_waiters_get_their_turns_at_once_and_a_costly_queue_gets_them_by_asking() {
         for (mode, told) in [(LockMode::Shared, 2000..2001), (LockMode::Exclusive, 1000..1500)] {
-            let (mut queues, (session, lock)) =
-                (LockQueues::default(), claim(LockMode::Exclusive, 0));
-            let whole = [(session, Lock { last: u64::MAX, ..lock })];
-            (1..=2000).for_each(|it| _ = queues.join(Id::ROOT, claim(mode, it), &whole, Tick(0)));
-            let given = queues.give_turns(Id::ROOT, Vec::new(), Tick(0), &mut 0);
+            let mut queues = LockQueues::default();
+            (1..=2000)
+                .for_each(|it| queues.admit(Id::ROOT, claim(mode, it), Default::default(), false));
+            let queue = queues.queues.get_mut(&Id::ROOT).unwrap();
+            let mut search = Search { held: |_, _: &mut usize| None, compared: 0 };
+            let given = queue.give_turns(&mut search, Tick(0));
             assert!(told.contains(&given.len()), "{}", given.len());
-            assert!(queues.join(Id::ROOT, claim(mode, 2000), &[], Tick(0)));
+            assert_eq!(search.obstacle(queue, claim(mode, 2000)), None);
         }
     }
 }

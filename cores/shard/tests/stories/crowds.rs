@@ -152,3 +152,36 @@ fn readers_take_and_give_up_shared_locks() {
         }
     });
 }
+
+#[test]
+fn readers_give_up_shared_locks_while_somebody_waits() {
+    assert_flat(|crowd| {
+        let (id, tokens) = (crowd.id, crowd.each_takes_a_hold(None));
+        let lock = |mode| move |token| Op::Lock { id, token, lock: whole_file(mode) };
+        let queue = Op::QueueForLock {
+            id,
+            lock: whole_file(LockMode::Exclusive),
+            waited: Default::default(),
+        };
+        crowd.each_asks(|at| lock(LockMode::Shared)(tokens[at]));
+        assert_eq!(crowd.stage.call(WRITER, A, queue.clone()).outcome, Err(Error::Locked));
+        crowd.each_asks(|at| lock(LockMode::Unlock)(tokens[at]));
+        assert_eq!(crowd.stage.call(WRITER, A, queue).outcome, Ok(Outcome::Done));
+    });
+}
+
+#[test]
+fn a_lock_passes_through_a_long_queue() {
+    assert_flat(|crowd| {
+        let (id, tokens) = (crowd.id, crowd.each_takes_a_hold(None));
+        let lock = whole_file(LockMode::Exclusive);
+        crowd.each_asks(|_| Op::QueueForLock { id, lock, waited: Default::default() });
+        for (at, (&client, token)) in crowd.members.iter().zip(tokens).enumerate() {
+            let notice = |it: &ToClient| matches!(it, ToClient::Unlocked { .. }).then_some(());
+            assert_eq!(crowd.stage.take(client, A, notice).is_some(), at > 0);
+            for lock in [lock, whole_file(LockMode::Unlock)] {
+                crowd.stage.ask(client, A, Op::Lock { id, token, lock });
+            }
+        }
+    });
+}

@@ -102,7 +102,10 @@ fn an_evicted_lock_passes_on_when_the_operator_frees_it_or_its_lease_ends_and_no
         stage.hand_over(shot, A, B);
         let is_free = |stage: &mut Stage| {
             stage.pass(LEASES.read);
-            stage.call(rival, B, Op::QueueForLock { id, lock }).outcome.is_ok()
+            stage
+                .call(rival, B, Op::QueueForLock { id, lock, waited: Duration::ZERO })
+                .outcome
+                .is_ok()
         };
         assert!(!is_free(&mut stage));
 

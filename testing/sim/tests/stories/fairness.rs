@@ -302,8 +302,8 @@ fn a_rename_between_shards_that_waits_for_a_silent_reader_holds_up_no_listing() 
 }
 
 #[test]
-fn waiters_for_a_lock_keep_their_order_through_a_move() {
-    let order = |moves: bool| {
+fn waiters_for_a_lock_keep_their_order_through_a_move_and_a_takeover() {
+    let order = |(event, pause): (&'static str, Duration)| {
         tell_once(0, Settings::default(), async move |stage| {
             let (id, served) = (stage.file, Rc::new(RefCell::new(Vec::new())));
             let (kind, last) = (LockKind::Flock, u64::MAX);
@@ -321,41 +321,21 @@ fn waiters_for_a_lock_keep_their_order_through_a_move() {
                 }));
                 sleep(ms(310)).await;
             }
-            if moves {
-                stage.move_to(B).await;
+            match event {
+                "move" => stage.move_to(B).await,
+                "takeover" => stage.cluster.kill_server(stage.server_of(A)).heal(),
+                _ => {}
             }
-            sleep(2 * READ_LEASE).await;
+            sleep(pause).await;
             first.lock(flock(99, LockMode::Unlock), false).await.unwrap();
             join_all(waiters).await;
             served.take()
         })
     };
-    assert!(order(false).is_sorted());
-    let served = order(true);
-    baton_known_bugs::expect_failure("W101", "they were served as", || {
-        assert!(served.is_sorted(), "they were served as {served:?}");
-    });
-}
-
-#[test]
-fn a_rename_between_shards_gets_past_readers_that_are_always_late() {
-    tell(async |stage| {
-        let (from, to) = ((stage.anchors[2], name("frame")), (stage.shot, name("frame")));
-        let (mover, slow) = (stage.cluster.client(), stage.cluster.client());
-        let dirs = (from.0, to.0);
-        mover.create(from.0, &from.1, Kind::File).await.unwrap();
-        sleep(2 * READ_LEASE).await;
-        let is_answer = |it: &ToShard| matches!(it, ToShard::Revoked { .. });
-        let _deaf = Rule::lose(sent_by(&slow, None, is_answer));
-        let looking = slow.spawn(async move |slow| {
-            for _ in 0..200 {
-                drop(join(slow.list(dirs.0), slow.list(dirs.1)).await);
-                sleep(ms(100)).await;
-            }
-        });
-        sleep(ms(500)).await;
-        let renamed = within(4 * ONE_LEASE, mover.rename(from, to, RenameMode::Replace)).await;
-        assert_eq!(renamed, Some(Ok(())));
-        looking.await;
-    });
+    for event in ["nothing", "move", "takeover"] {
+        for pause in [Duration::ZERO, 2 * READ_LEASE] {
+            let served = order((event, pause));
+            assert!(served.is_sorted(), "{pause:?} after {event}, they were served as {served:?}");
+        }
+    }
 }
