@@ -22,7 +22,7 @@ const DEFERRALS_MAX: usize = 1 << 16;
 #[derive(Clone, Copy)]
 enum Deferral {
     /// A part has met a reader.
-    Waiting(Cap),
+    Waiting(Call, Cap),
     /// The client has waited, so its next attempt waits too.
     Returning,
     Returned(Call),
@@ -44,11 +44,11 @@ impl Deferrals {
         let key = (call.session, cap.home());
         match self.0.get(&key) {
             Some((_, Deferral::Returned(it))) if *it == call => false,
-            Some((since, Deferral::Waiting(it))) if *it == cap => {
+            Some((since, Deferral::Waiting(of, it))) if (*of, *it) == (call, cap) => {
                 cx.now() - *since >= cx.timing().hidden_wait()
             }
             _ => {
-                self.note(key, cx.now(), Deferral::Waiting(cap));
+                self.note(key, cx.now(), Deferral::Waiting(call, cap));
                 false
             }
         }
@@ -61,7 +61,7 @@ impl Deferrals {
         caps: &mut Caps,
         key: (SessionId, Id),
     ) -> Result<(), Wait> {
-        if let Some(&(_, Deferral::Waiting(cap))) = self.0.get(&key)
+        if let Some(&(_, Deferral::Waiting(_, cap))) = self.0.get(&key)
             && caps.is_revoking(cap)
         {
             caps.want(cap, cx.now());
