@@ -20,3 +20,6 @@ The cases `machine_has_no_thread_to_spare` and `terminal_hangs_up`.
 Three servers and a mount on a directory store could start no thread for 12 s, in which files were written, synced and truncated. Nothing died or waited.
 A server that had no descriptors for 11 s lost its shard within 3 s, and then took it back. A mount that had none for 12 s kept a sync waiting, and lost nothing.
 By our reading, no script or test ends a node by `SIGHUP`. Those of `baton up` and of the checks have process groups of their own, which a terminal's hang-up did not reach before either.
+
+## A race of the fix
+The first thread of each pool was started by a task, which on a busy machine could first run after the mount was ready. The case then failed, once, at a load of 200. They are now started before the mount serves.

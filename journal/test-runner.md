@@ -1,0 +1,30 @@
+# One scheduler for every test
+
+## The problem
+`make test` took 37 minutes on 32 cores. It ran the lint, two builds, 46 test programs, 506 cases and a few tests under Linux 6.1 one after another.
+The cases ran eight at a time, each on four cores of its own, though most of them sleep until a lease ends. Expected failures were in five places, and every new case edited one index.
+
+## What the tests cost
+We ran them all once under nextest, with a wrapper that recorded each test's time and that of its processes. Other builds and tests shared the machine, at a load of 100 to 260.
+
+| Group | Tests | Seconds, summed | Of processor | At once on 32 cores |
+|---|---:|---:|---:|---|
+| Real clusters | 1,005 | 11,042 | 5,097 | 32, on 16 cores |
+| Only computing | 839 | 2,061 | 1,255 | 16, on any core at the lowest priority |
+| Starving threads, emulating, or judged by the clock | 57 | 1,751 | 1,873 | 4, on four cores each |
+| With Ceph | 51 | 1,010 | 355 | 6, beside the clusters |
+
+So the processors alone need about four and a half minutes, and the longest test takes four. That run took 792 s. Its last 150 s were a tail of a few long tests that had started late, so those now go first.
+
+## Choices
+- **A kernel is booted for each case.** The plan was to boot each once. But a boot takes about 7 s, and the cases under 6.1 take 20 to 190 s each, so one guest would have been the longest test by far. Several of them also kill or hang their mounts. The short list of Rust tests boots once for each of its programs.
+- **Each test starts its own Ceph.** We expected that to be too dear, since 40 tests had shared one. All 51 took 175 s together.
+- **Stores stay on the disk.** A tmpfs would have spared the tests each other's writes, but it changes the timing of fault tests, and an `fsync` here took 0.24 ms at the median.
+- **Cores are divided once, by slot.** To lend the reserved ones out when no such test runs would take cpusets, or a second scheduler of locks.
+- **Cases no longer have four cores each.** Those that starve threads still do. The rest float on sixteen.
+- **A case's needs are in its name,** since that is all that nextest's filters can see.
+- **The list of expected failures is printed, and not kept.** A file would be edited by every fix.
+
+## What it found
+- One case failed in that run, and for a real race: the mount started the spare thread of each pool only when a task was first polled, which could be after it had begun to serve ([H52](bugs/H52-no-threads-and-hangups.md)).
+- `sync_misses_stores` was in no index, and returned at once outside an emulated kernel. It now runs in one.
