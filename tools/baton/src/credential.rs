@@ -43,7 +43,7 @@ enum Verb {
         /// The same for groups
         #[arg(long, value_name = "IDS")]
         groups: Option<Ids>,
-        #[arg(long, default_value = "1year", value_parser = humantime::parse_duration)]
+        #[arg(long, default_value = "1year", value_parser = crate::input::validity)]
         valid_for: Duration,
         /// [default: NAME.pem]
         #[arg(long, value_name = "FILE")]

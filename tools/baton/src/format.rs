@@ -45,10 +45,10 @@ impl WitnessArgs {
 #[derive(clap::Args)]
 pub struct LeaseArgs {
     /// The longest that a silent reader can hold up a writer [default: 2s]
-    #[arg(long, value_parser = humantime::parse_duration, value_name = "TIME")]
+    #[arg(long, value_parser = crate::input::read_lease, value_name = "TIME")]
     read_lease: Option<Duration>,
     /// How long a silent writer keeps its unsynced writes and its locks [default: 20s]
-    #[arg(long, value_parser = humantime::parse_duration, value_name = "TIME")]
+    #[arg(long, value_parser = crate::input::write_lease, value_name = "TIME")]
     write_lease: Option<Duration>,
 }
 

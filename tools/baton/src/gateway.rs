@@ -12,16 +12,16 @@ use crate::server::SecurityArgs;
 pub struct Args {
     /// The store, as the servers are given it
     url: String,
-    #[arg(long, value_name = "HOST:PORT", required_unless_present = "forget")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = crate::input::address_to_listen_at, required_unless_present = "forget")]
     listen: Option<String>,
     /// Where mounts find it, if not at --listen
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = crate::input::address)]
     advertise: Option<String>,
     /// A gateway that starts under an earlier one's name takes its place [default: its address]
     #[arg(long)]
     name: Option<String>,
     /// Memory for hot blocks [default: a sixteenth of --memory]
-    #[arg(long, value_name = "SIZE")]
+    #[arg(long, value_name = "SIZE", value_parser = crate::input::size)]
     cache: Option<ByteSize>,
     #[command(flatten)]
     limits: LimitArgs,
@@ -39,17 +39,17 @@ pub struct Args {
 pub struct LimitArgs {
     /// The most memory that the process takes, whatever clients do. The caches and buffers are parts
     /// of it, and the other limits follow from what they leave [default: 16GiB, and more if they are larger]
-    #[arg(long, env = "BATON_MEMORY", value_name = "SIZE")]
+    #[arg(long, env = "BATON_MEMORY", value_name = "SIZE", value_parser = crate::input::size)]
     memory: Option<ByteSize>,
     /// Memory for blocks on their way. One credential gets three quarters of it at most [default: 1/32 of --memory]
-    #[arg(long, env = "BATON_BLOCK_BUFFERS", value_name = "SIZE")]
+    #[arg(long, env = "BATON_BLOCK_BUFFERS", value_name = "SIZE", value_parser = crate::input::size)]
     block_buffers: Option<ByteSize>,
     /// Uploads wait while one session has this much that is not known to be committed
     #[arg(
         long,
         env = "BATON_UNCOMMITTED_PER_SESSION",
         default_value = "2GiB",
-        value_name = "SIZE"
+        value_name = "SIZE", value_parser = crate::input::size
     )]
     uncommitted_per_session: ByteSize,
     /// The same for all the sessions of one credential
@@ -57,7 +57,7 @@ pub struct LimitArgs {
         long,
         env = "BATON_UNCOMMITTED_PER_CREDENTIAL",
         default_value = "64GiB",
-        value_name = "SIZE"
+        value_name = "SIZE", value_parser = crate::input::size
     )]
     uncommitted_per_credential: ByteSize,
 }

@@ -18,6 +18,7 @@ mod format;
 mod fsck;
 mod gateway;
 mod gc;
+mod input;
 mod local;
 mod locate;
 mod log_queue;

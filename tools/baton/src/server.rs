@@ -22,13 +22,13 @@ pub struct Args {
     /// A server that starts under an earlier one's name takes its place
     #[arg(long)]
     name: String,
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = crate::input::address_to_listen_at)]
     listen: String,
     /// Where clients and other servers find it, if not at --listen
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = crate::input::address)]
     advertise: Option<String>,
     /// Memory for directories, for each shard that it runs [default: 1/16 of --memory]
-    #[arg(long, value_name = "SIZE")]
+    #[arg(long, value_name = "SIZE", value_parser = crate::input::size)]
     cache: Option<ByteSize>,
     // Keeps the store's keys, with which any data can be destroyed, off the clients. It gains
     // safety, and what it costs the servers was not measured. It is off because all file data then
@@ -39,7 +39,7 @@ pub struct Args {
     #[arg(long)]
     keyless: bool,
     /// Memory for hot blocks that it carries [default: 1/64 of --memory]
-    #[arg(long, value_name = "SIZE")]
+    #[arg(long, value_name = "SIZE", value_parser = crate::input::size)]
     block_cache: Option<ByteSize>,
     #[command(flatten)]
     gateway: LimitArgs,

@@ -8,12 +8,12 @@ use baton_net::{AdminClient, AdminError, Dialer, Server};
 use baton_protocol::{Entry, Error};
 
 use crate::local::{ADMIN, Local};
-use crate::mounts;
+use crate::{input, mounts};
 
 #[derive(clap::Args)]
 pub struct Target {
     /// A directory made by `baton up`, or the HOST:PORT of one or more servers
-    #[arg(long, env = "BATON_CLUSTER", value_name = "DIR|ADDRESS")]
+    #[arg(long, env = "BATON_CLUSTER", value_name = "DIR|ADDRESS", value_parser = cluster)]
     pub cluster: Option<String>,
     /// A file from `baton credential issue`. Servers off loopback want one
     #[arg(long, env = security::VARIABLE, value_name = "FILE")]
@@ -26,10 +26,10 @@ impl Target {
         let Some(cluster) = &self.cluster else {
             bail!("which cluster? Give --cluster DIR or --cluster HOST:PORT, or set BATON_CLUSTER");
         };
-        if Path::new(cluster).is_dir() || !cluster.contains(':') {
+        if is_directory(cluster) {
             return Ok(Local::open(Path::new(cluster))?.settings.servers);
         }
-        Ok(cluster.split(',').map(String::from).collect())
+        input::addresses(cluster)
     }
 
     /// The one that was given, or else the one that `baton up --tls` made.
@@ -60,6 +60,18 @@ impl Target {
         };
         Ok((dialer, inside.path.to_string_lossy().into()))
     }
+}
+
+/// Checked at once, since a path in a mount can make a command do without it.
+fn cluster(text: &str) -> anyhow::Result<String> {
+    if !is_directory(text) {
+        input::addresses(text)?;
+    }
+    Ok(text.into())
+}
+
+fn is_directory(cluster: &str) -> bool {
+    Path::new(cluster).is_dir() || !cluster.contains(':')
 }
 
 pub async fn connect(

@@ -48,7 +48,7 @@ pub struct Args {
     #[arg(long, value_name = "URL")]
     store: Option<String>,
     /// Each server's memory for directories [default: 1GiB, or as much as before]
-    #[arg(long, value_name = "SIZE")]
+    #[arg(long, value_name = "SIZE", value_parser = crate::input::size)]
     cache: Option<ByteSize>,
     // Keeps other local users from being administrators, and a request costs a server about 2%
     // more. It is off so that a trial needs no credentials. Turn it on wherever the machine is
