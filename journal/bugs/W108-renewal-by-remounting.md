@@ -19,3 +19,13 @@ The case `second_mount_with_another_credential_or_other_options`.
 
 ## Attack
 A tester found that the digest emptied a pipe, so that a mount could no longer take its credential from one. Only a regular file now goes into it, so two credentials from pipes count as the same. The case is `credential_from_a_pipe`.
+
+## The second fix
+mount(8) runs `mount.fuseblk.baton` for a remount, or `mount.baton` if fstab names the mount. The package now ships the first too. Both let Linux change its own flags, such as `ro`,
+and refuse any of our options. They also refuse a remount after which the flags are as before, since that is how one would ask for a renewed credential to be read.
+We first meant to refuse every remount, but `remount,ro` worked and is in use. A remount from fstab would also have dropped `nosuid` and `nodev`, which are our defaults and not mount(8)'s, so they are added.
+
+The credential is read once, and its text goes into the digest. That also mends a mount that waited for the store, and read an empty pipe at its second try. A mount whose note is missing no longer counts as the same.
+
+`mount --internal-only`, the system call itself, and a machine without the package still get Linux's silent success: `fuse_parse_param` ignores every option of a remount by the old interface, and no request is sent.
+The cases are in `mounts/options.py`.

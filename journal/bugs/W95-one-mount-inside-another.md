@@ -25,3 +25,8 @@ After the mend, eleven of thirteen paths with dots, symlinks and bind mounts wer
 
 ## A bug of the fix
 A tester of this fix found that `..` after a symbolic link is now counted by names. If that leaves the mount, the command asks which cluster is meant. The case `path_that_climbs_from_a_symbolic_link` is expected to fail.
+
+## The second fix
+Names cannot tell where `name/..` leads. That also gave wrong answers: with a link to `.`, `link/../0/shot` named another directory of the file system. Linux now resolves a path up to its last `..`, if a name comes before that.
+Such a path therefore waits for a stuck mount; others still do not touch it. To ask the servers would have spared that, but `baton losses` must work without them.
+The new case is `path_that_climbs_from_a_link_names_another_directory`.

@@ -27,6 +27,9 @@ pub struct MountOptions {
     /// Let device nodes be opened.
     pub dev: bool,
     pub no_exec: bool,
+    pub no_symfollow: bool,
+    /// Every write is as if its file had been opened with `O_SYNC`.
+    pub sync: bool,
     /// Let files be mapped for writing even where their stores are not safe.
     pub loose_mappings: bool,
     /// Take it, without a trial, that io_uring loses its position in every handle that is `direct`.
@@ -121,6 +124,8 @@ pub(crate) fn mount(
     flags.set(MountFlags::NOSUID, !options.suid);
     flags.set(MountFlags::NODEV, !options.dev);
     flags.set(MountFlags::NOEXEC, options.no_exec);
+    flags.set(MountFlags::NOSYMFOLLOW, options.no_symfollow);
+    flags.set(MountFlags::SYNCHRONOUS, options.sync);
     let data = format!(
         "fd={},rootmode=40000,user_id={},group_id={},allow_other,default_permissions,blksize=4096",
         device.as_raw_fd(),

@@ -20,7 +20,7 @@ use crate::log_queue::{self, Writer};
 const LINES_MAX: u64 = 1000;
 const PERIOD: Duration = Duration::from_secs(60);
 
-#[derive(Clone, Copy, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum Format {
     Text,
     Json,

@@ -25,7 +25,7 @@ use tokio::net::TcpListener;
 /// How long a mount's cluster may take to answer before the mount is called unwell.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Debug)]
 pub struct Watching {
     // Lets Prometheus and health checks watch the node; nothing was measured. It is off because it
     // tells anybody who can reach it. Turn it on in production, at an address that only the

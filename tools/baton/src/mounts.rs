@@ -1,6 +1,7 @@
 //! This machine's batonfs mounts, so that a command can be given a path inside one.
 //!
-//! Finding one never touches it: an operator asks about a file because its mount is stuck.
+//! Finding one does not touch it, unless the path has a `..` after a name: an operator asks about a
+//! file because its mount is stuck.
 
 use std::ffi::OsString;
 use std::fs::{DirBuilder, File};
@@ -24,6 +25,8 @@ pub struct Mount {
     /// What is mounted, which for a bind mount is not the root.
     root: PathBuf,
     point: PathBuf,
+    /// As Linux shows them, for the mount and then for its file system.
+    options: String,
 }
 
 #[derive(Debug, PartialEq)]
@@ -46,6 +49,10 @@ impl Mount {
 
     pub fn point(&self) -> &Path {
         &self.point
+    }
+
+    pub fn has_option(&self, option: &str) -> bool {
+        self.options.split(',').any(|it| it == option)
     }
 
     /// Where a path from the root of the file system appears in this mount, if it does.
@@ -104,10 +111,10 @@ pub fn find(path: &Path) -> Option<Inside> {
     find_among(&parse(&std::fs::read("/proc/self/mountinfo").ok()?), path)
 }
 
-/// Follows symlinks only outside the mounts. In one it goes by names alone, and leaves the links,
-/// and each `..` that stays in that mount, to the servers.
+/// Follows symlinks only outside the mounts. In one it goes by names alone, and leaves the links to
+/// the servers.
 fn find_among(mounts: &[Mount], path: &Path) -> Option<Inside> {
-    let mut path = std::path::absolute(path).ok()?;
+    let mut path = std::path::absolute(without_climbs(path)).ok()?;
     'again: for _ in 0..SYMLINKS_MAX {
         let (mut reached, mut rest) = (PathBuf::new(), path.components());
         let mut inside: Option<Inside> = None;
@@ -137,6 +144,15 @@ fn find_among(mounts: &[Mount], path: &Path) -> Option<Inside> {
     None
 }
 
+/// Only Linux can tell where `name/..` leads, since the name may be a link. If it cannot either, the
+/// path stays as it is, and the servers say what is wrong with it.
+fn without_climbs(path: &Path) -> PathBuf {
+    let mut climbs = path.ancestors().filter(|it| it.ends_with(".."));
+    let has_a_name = |it: &&Path| it.components().any(|it| matches!(it, Component::Normal(_)));
+    let resolve = |it: &Path| Some(it.canonicalize().ok()?.join(path.strip_prefix(it).ok()?));
+    climbs.next().filter(has_a_name).and_then(resolve).unwrap_or_else(|| path.into())
+}
+
 /// A later mount lies in an earlier one, or covers it. One that has been moved keeps its place in
 /// the list, but names its new parent.
 fn innermost<'a>(mounts: &'a [Mount], path: &Path) -> Option<&'a Mount> {
@@ -149,7 +165,7 @@ fn parse(mountinfo: &[u8]) -> Vec<Mount> {
     let mounts = mountinfo.split(|byte| *byte == b'\n').filter_map(|line| {
         let fields: Vec<_> = line.split(|byte| *byte == b' ').collect();
         let kind = fields.iter().skip_while(|field| **field != b"-").nth(1)?;
-        let [id, parent, device, root, point, ..] = fields[..] else { return None };
+        let [id, parent, device, root, point, flags, ..] = fields[..] else { return None };
         let device = String::from_utf8_lossy(device).into();
         let options = String::from_utf8_lossy(fields.last()?);
         let owner = options.split(',').find_map(|it| it.strip_prefix("user_id=")?.parse().ok());
@@ -160,6 +176,7 @@ fn parse(mountinfo: &[u8]) -> Vec<Mount> {
             owner: owner.unwrap_or(0),
             root: without_hidden_directory(&unescape(root)),
             point: unescape(point),
+            options: format!("{},{options}", String::from_utf8_lossy(flags)),
         })
     });
     mounts.collect()

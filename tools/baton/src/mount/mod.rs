@@ -2,6 +2,7 @@
 
 mod background;
 mod options;
+mod remount;
 
 use std::ffi::OsString;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -12,12 +13,13 @@ use anyhow::{Context, bail};
 use baton_client::{BlockCache, Client, RealHost};
 use baton_mount::Mount;
 use baton_net::Dialer;
+use baton_net::security::Credential;
 use baton_protocol::message::Rights;
 use bytesize::ByteSize;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::metrics::{Endpoint, Watching};
-use crate::mounts;
+use crate::{input, mounts};
 
 /// How long files that are still open go on working once we have been told to stop.
 const OPEN_FILES_GRACE: Duration = Duration::from_secs(1);
@@ -49,11 +51,11 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     cache_dir: Option<PathBuf>,
     /// The most that the cache directory holds
-    #[arg(long, value_name = "SIZE", default_value = "20GiB", requires = "cache_dir")]
+    #[arg(long, value_name = "SIZE", value_parser = input::size, default_value = "20GiB", requires = "cache_dir")]
     cache_size: ByteSize,
     /// The most file data that is kept in memory, besides the kernel's page cache. Copies of
     /// pages that may be mapped for writing can take as much again, or an eighth of the machine's memory
-    #[arg(long, value_name = "SIZE", default_value = "256MiB")]
+    #[arg(long, value_name = "SIZE", value_parser = input::size, default_value = "256MiB")]
     memory_cache: ByteSize,
     // Keeps file handles good across a remount; nothing was measured. It is off because it needs a
     // file on a local disk, and few programs keep handles that long. Turn it on for a mount that
@@ -112,13 +114,13 @@ pub struct Args {
     // Lets setuid programs work from the mount. It is off because root on any machine that may
     // write could then make itself root here. Turn it on only if all of those are trusted. Nothing
     // was measured. journal/bugs/S3-former-owner.md shows the risk.
-    /// Honour setuid and setgid programs
+    /// Honour setuid and setgid programs [in fstab: allow_suid]
     #[arg(long)]
     suid: bool,
     // Lets device nodes work, as in a root file system. It is off because a node that was made on
     // another machine could open this one's disks. Turn it on only if every machine that may write
     // is trusted. It is mount(8)'s usual option: nothing was measured, and it has no journal entry.
-    /// Let device nodes be opened
+    /// Let device nodes be opened [in fstab: allow_dev]
     #[arg(long)]
     dev: bool,
     // Keeps what others have written from being run here. It is off because farms load their
@@ -127,6 +129,18 @@ pub struct Args {
     /// Run no programs from the mount
     #[arg(long)]
     noexec: bool,
+    // Keeps a link that another machine has made from leading a program here astray. It is off because
+    // shows are full of links. Turn it on for a privileged service that walks users' directories. It is
+    // mount(8)'s usual option: nothing was measured, and it has no journal entry.
+    /// Follow no symbolic links in the mount
+    #[arg(long)]
+    nosymfollow: bool,
+    // Nothing that has returned is then lost with the mount. It is off because every write waits for the
+    // store. Turn it on for programs that never sync, and must lose nothing. It is mount(8)'s usual
+    // option: nothing was measured, and it has no journal entry.
+    /// Make every write wait until it is durable, as O_SYNC does. It implies --dirsync
+    #[arg(long)]
+    sync: bool,
     // Lets programs that map files for writing, such as SQLite in WAL mode, run before Linux 6.6. It is
     // off because such a mapping can show old bytes during a `write`, and before 6.2 the kernel can lose
     // a store. Turn it on only for those programs. See journal/bugs/K11-writes-through-the-page-cache.md.
@@ -147,6 +161,12 @@ pub struct Args {
     /// Where a mount in the background logs [default: /var/log/baton/MOUNTPOINT.log]
     #[arg(long, value_name = "FILE")]
     log: Option<PathBuf>,
+    /// What `mount --fake` passes on: check the options, and mount nothing
+    #[arg(short = 'f', hide = true)]
+    fake: bool,
+    /// All the options of `mount -o remount`
+    #[arg(long, hide = true)]
+    remount: Option<String>,
     #[command(flatten)]
     pub watching: Watching,
     /// Any of the above as in fstab, such as `-o ro,sync_close,cache_size=100GiB`
@@ -162,11 +182,11 @@ pub fn arguments() -> Vec<OsString> {
 /// Waits for as long as some server says that it is waiting for the store.
 async fn connect(
     addresses: &[String],
-    credential: Option<&Path>,
+    credential: Option<Credential>,
 ) -> Result<Dialer, baton_net::Error> {
     let mut was_waiting = false;
     loop {
-        let failure = match crate::target::connect(addresses, credential).await {
+        let failure = match Dialer::connect_with(addresses, credential.clone()).await {
             Err(failure @ baton_net::Error::Unreachable(_)) => failure,
             connected => return connected,
         };
@@ -180,16 +200,21 @@ async fn connect(
     }
 }
 
-pub async fn run(args: Args) -> anyhow::Result<()> {
-    let addresses: Vec<String> = args.addresses.split(',').map(String::from).collect();
-    if let Some(bare) = addresses.iter().find(|address| !address.contains(':')) {
-        bail!("`{bare}` has no port; write HOST:PORT, such as {bare}:7420");
+pub async fn run(mut args: Args) -> anyhow::Result<()> {
+    if let Some(options) = &args.remount {
+        return if args.fake { Ok(()) } else { remount::run(&args.mountpoint, options) };
     }
-    let terms = args.terms();
+    let addresses = input::addresses(&args.addresses)?;
+    if args.fake {
+        return Ok(());
+    }
+    for path in [&mut args.cache_dir, &mut args.file_handles, &mut args.log].into_iter().flatten() {
+        *path = std::path::absolute(&path)?;
+    }
     if let Some(mount) = mounts::working_at(&args.mountpoint) {
         // `mount -a` looks for its servers among the devices, where it finds only a loop device.
         if args.background && mount.servers().is_some_and(|servers| servers == addresses) {
-            if mount.terms().is_some_and(|it| it != terms) {
+            if mount.terms() != Some(args.terms(&args.read_credential()?)) {
                 bail!(
                     "{} is mounted with other options or another credential; `umount` it first",
                     args.mountpoint.display()
@@ -212,9 +237,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     };
 
     let mountpoint = std::path::absolute(&args.mountpoint)?;
+    let pem = args.read_credential()?;
+    let terms = args.terms(&pem);
+    let credential = pem.map(|pem| Credential::from_pem(&pem)).transpose();
+    let credential = credential.map_err(|why| args.unusable_credential(why))?;
     let endpoint = Endpoint::bind(&args.watching).await?;
     let dialer = tokio::select! {
-        dialer = connect(&addresses, args.credential.as_deref()) => dialer?,
+        dialer = connect(&addresses, credential) => dialer?,
         () = told_to_stop() => bail!("stopped while waiting for the servers"),
     };
     let mut options = args.options(&mountpoint, dialer.rights())?;
@@ -233,6 +262,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     } else {
         RealHost::keyless(dialer.clone())
     };
+    // Wherever we were started can then be unmounted.
+    let mountpoint = baton_fuse::resolve_mountpoint(&mountpoint)?;
+    std::env::set_current_dir("/")?;
     let mut mount = Mount::start(host.clone(), &mountpoint, options)?;
     let mountpoint = mount.mountpoint().to_owned();
     let file_system = dialer.cluster().identity.id;
@@ -279,12 +311,22 @@ async fn fail_once_refused(dialer: Dialer, client: Client) {
 }
 
 impl Args {
+    /// Call it once, since it may be a pipe.
+    fn read_credential(&self) -> Result<Option<String>, baton_net::Error> {
+        let pem = self.credential.as_ref().map(std::fs::read_to_string).transpose();
+        pem.map_err(|why| self.unusable_credential(why))
+    }
+
+    fn unusable_credential(&self, why: impl ToString) -> baton_net::Error {
+        let file = self.credential.clone().unwrap_or_default();
+        baton_net::Error::Credential(file.display().to_string(), why.to_string())
+    }
+
     /// A digest of what decides how the mount behaves. It has the credential itself, and not its path.
-    fn terms(&self) -> String {
+    fn terms(&self, credential: &Option<String>) -> String {
         let mut digest = DefaultHasher::new();
-        // A pipe can be read only once.
-        let file = self.credential.as_ref().filter(|it| it.is_file());
-        file.map(|it| std::fs::read(it).ok()).hash(&mut digest);
+        (credential, self.sync, self.nosymfollow, &self.log, format!("{:?}", self.watching))
+            .hash(&mut digest);
         [self.read_only, self.suid, self.dev, self.noexec, self.direct, self.keyless]
             .hash(&mut digest);
         [self.sync_close, self.buffer_names, self.dirsync].hash(&mut digest);
@@ -316,6 +358,8 @@ impl Args {
                 suid: self.suid,
                 dev: self.dev,
                 no_exec: self.noexec,
+                no_symfollow: self.nosymfollow,
+                sync: self.sync,
                 loose_mappings: self.loose_mappings,
                 ring_pages: self.ring_pages,
                 ..Default::default()
@@ -324,7 +368,7 @@ impl Args {
                 name,
                 blocks: Some(blocks),
                 buffer_names: self.buffer_names,
-                dirsync: self.dirsync,
+                dirsync: self.dirsync || self.sync,
                 ..Default::default()
             },
             mapped_bytes: self.memory_cache.as_u64().max(usable_memory() / 8),

@@ -4,21 +4,37 @@
 use std::ffi::OsString;
 use std::path::Path;
 
-/// Options that are meant for `mount` or systemd, or that state our defaults.
-const IGNORED: &str = "defaults rw nosuid nodev exec async auto noauto nofail _netdev user users \
-                       nouser noatime nodiratime relatime";
+/// What mount(8) runs: the first for a type in fstab, and the second for the type that Linux shows.
+const HELPERS: [&str; 2] = ["mount.baton", "mount.fuseblk.baton"];
+/// Options that are meant for `mount` or systemd, that say what we do anyway, or that only tune how a
+/// disk stores its times.
+const IGNORED: &str = "defaults auto noauto nofail _netdev user users nouser owner noowner group \
+                       nogroup comment silent loud allow_other default_permissions nomand \
+                       iversion noiversion atime noatime diratime nodiratime relatime norelatime \
+                       strictatime nostrictatime lazytime nolazytime";
+/// Each option that states a default, and the flag that it takes back. The later of the two wins.
+const DEFAULTS: [(&str, &str); 6] = [
+    ("rw", "--read-only"),
+    ("nosuid", "--suid"),
+    ("nodev", "--dev"),
+    ("exec", "--noexec"),
+    ("async", "--sync"),
+    ("symfollow", "--nosymfollow"),
+];
 /// `mount` passes these on to its helper: sloppy, no mtab, verbose.
 const IGNORED_SWITCHES: [&str; 3] = ["-s", "-n", "-v"];
 
 pub fn spell_out(given: Vec<OsString>) -> Vec<OsString> {
     let is_helper =
-        given.first().is_some_and(|program| Path::new(program).ends_with("mount.baton"));
+        given.first().is_some_and(|it| HELPERS.iter().any(|name| Path::new(it).ends_with(name)));
     if !is_helper && given.get(1).is_none_or(|command| command != "mount") {
         return given;
     }
     let mut spelled: Vec<OsString> = vec!["baton".into(), "mount".into()];
     spelled.extend(is_helper.then(|| "--background".into()));
     let mut given = given.into_iter().skip(if is_helper { 1 } else { 2 }).peekable();
+    let mut options: Vec<String> = Vec::new();
+    let mut operands = Vec::new();
     while let Some(argument) = given.next() {
         let list = match argument.to_str().and_then(|text| text.strip_prefix("-o")) {
             Some("") if given.peek().is_some() => given.next(),
@@ -26,21 +42,49 @@ pub fn spell_out(given: Vec<OsString>) -> Vec<OsString> {
             Some(list) => Some(list.into()),
         };
         match list {
-            Some(list) => spelled.extend(list.to_string_lossy().split(',').filter_map(flag)),
+            Some(list) => list.to_string_lossy().split(',').for_each(|option| {
+                options.push(option.into());
+                add(&mut spelled, option);
+            }),
             None if IGNORED_SWITCHES.iter().any(|switch| argument == *switch) => {}
-            None => spelled.push(argument),
+            // The type, which `mount` names if it has a dot.
+            None if is_helper && argument == "-t" => _ = given.next(),
+            None => {
+                operands.push(argument.clone());
+                spelled.push(argument);
+            }
         }
+    }
+    if options.iter().any(|option| option == "remount") {
+        spelled.truncate(2);
+        spelled.extend(
+            operands.into_iter().chain([format!("--remount={}", options.join(",")).into()]),
+        );
     }
     spelled
 }
 
-fn flag(option: &str) -> Option<OsString> {
-    let (name, value) = option.split_at(option.find('=').unwrap_or(option.len()));
-    if name.is_empty() || name.starts_with("x-") || IGNORED.split(' ').any(|known| known == name) {
-        return None;
+fn add(flags: &mut Vec<OsString>, option: &str) {
+    if let Some((_, undone)) = DEFAULTS.iter().find(|(default, _)| *default == option) {
+        return flags.retain(|flag| flag != undone);
     }
-    let name = if name == "ro" { "read-only".into() } else { name.replace('_', "-") };
-    Some(format!("--{name}{value}").into())
+    if is_ignored(option) {
+        return;
+    }
+    let (name, value) = option.split_at(option.find('=').unwrap_or(option.len()));
+    let name = match name {
+        "ro" => "read-only".into(),
+        // mount(8) takes `suid` and `dev` for defaults, and does not pass them on.
+        "allow_suid" | "allow_dev" => name.replace("allow_", ""),
+        _ => name.replace('_', "-"),
+    };
+    flags.push(format!("--{name}{value}").into());
+}
+
+pub fn is_ignored(option: &str) -> bool {
+    let name = option.split_once('=').map_or(option, |(name, _)| name);
+    let is_for_others = name.starts_with("x-") || name.starts_with("X-");
+    option.is_empty() || is_for_others || IGNORED.split(' ').any(|known| known == name)
 }
 
 #[cfg(test)]
