@@ -1,0 +1,251 @@
+//! The flags of `baton mount`, and the options of a mount that they stand for.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use baton_client::BlockCache;
+use baton_protocol::message::Rights;
+use bytesize::ByteSize;
+
+use crate::input;
+use crate::metrics::Watching;
+
+/// Mount the file system, and serve it until it is unmounted
+#[derive(clap::Args)]
+#[command(
+    args_override_self = true,
+    after_help = "Examples:
+  baton mount meta1:7420,meta2:7420 /film --cache-dir /var/cache/baton
+  mount -t baton meta1:7420,meta2:7420 /film -o sync_close,cache_dir=/var/cache/baton
+  umount /film"
+)]
+pub struct Args {
+    /// One or more of the cluster's servers
+    #[arg(value_name = "HOST:PORT[,...]")]
+    pub(super) addresses: String,
+    pub(super) mountpoint: PathBuf,
+    /// What `baton clients` calls this mount [default: HOSTNAME:MOUNTPOINT]
+    #[arg(long)]
+    name: Option<String>,
+    /// A file from `baton credential issue`. Servers off loopback want one
+    #[arg(long, env = baton_net::security::VARIABLE, value_name = "FILE")]
+    pub(super) credential: Option<PathBuf>,
+    // Saves fetching blocks again once they have left memory, or after a remount. That gain was not
+    // measured. It is off because only the operator knows of a local disk with room. Turn it on for
+    // a render node that has one. See journal/client.md.
+    /// Keep file data in this directory too, where it survives a remount
+    #[arg(long, value_name = "DIR")]
+    cache_dir: Option<PathBuf>,
+    /// The most that the cache directory holds
+    #[arg(long, value_name = "SIZE", value_parser = input::size, default_value = "20GiB", requires = "cache_dir")]
+    cache_size: ByteSize,
+    /// The most file data that is kept in memory, besides the kernel's page cache. Copies of
+    /// pages that may be mapped for writing can take as much again, or an eighth of the machine's memory
+    #[arg(long, value_name = "SIZE", value_parser = input::size, default_value = "256MiB")]
+    memory_cache: ByteSize,
+    // Keeps file handles good across a remount; nothing was measured. It is off because it needs a
+    // file on a local disk, and few programs keep handles that long. Turn it on for a mount that
+    // NFS exports. See journal/old-sizes.md.
+    /// Keep a table in this file, on a local disk, so that file handles outlive a remount: for
+    /// an NFS server that exports the mount
+    #[arg(long, value_name = "FILE")]
+    file_handles: Option<PathBuf>,
+    // Saves the hop through a gateway. On a directory store a task waited 9 to 10 ms for textures,
+    // against 19 to 21; a warm night on RADOS showed no gain. It is off because whoever has the
+    // store's keys can destroy its data. Turn it on only for a trusted machine. See
+    // journal/gateways.md.
+    /// Read and write file data in the store itself, with this machine's keys to it. That is the
+    /// default only while the cluster has no gateway and its servers are not --keyless
+    #[arg(long)]
+    pub(super) direct: bool,
+    // Lets this machine do without keys to the store, even if the cluster has no gateway. It gains
+    // safety, and what it costs when servers carry the blocks was not measured. It is off so that a
+    // mount does what its cluster says. Turn it on for a machine that must hold no keys, in a
+    // cluster whose other mounts open the store. See journal/gateways.md.
+    /// Never open the store: gateways or servers carry all file data
+    #[arg(long, conflicts_with = "direct")]
+    pub(super) keyless: bool,
+    // A file that has been closed then outlives its mount, and `close` reports a failed write. It
+    // is off because each `close` after a write would wait for the store, which was not measured.
+    // Turn it on for programs that rely on `close`, as on NFS, and never sync. No journal entry
+    // weighs it; journal/independent-check.md tells how it is checked.
+    /// Make close wait until the file is durable, as fsync does
+    #[arg(long)]
+    sync_close: bool,
+    // Unpacking 1,405 files on RADOS took 2.3 and 2.4 s with it, and 48 and 72 s without, on a busy
+    // machine. It is off because a mount's death then loses its last second of creates, and
+    // programs that publish by `rename` without a sync rely on durable names. Turn it on for
+    // unpacking, copying and checking out trees that can be made again. See
+    // journal/buffered-names.md.
+    /// Buffer creates and attributes in directories that nobody else uses: for tar, cp -r and git.
+    /// Like writes, they are then seen at once, and durable only after a sync or about a second
+    #[arg(long)]
+    buffer_names: bool,
+    // With witnesses, this mount's changes then survive the loss of three servers at once. It is
+    // off because it gives up what witnesses gain, and without them it changes nothing; it was not
+    // measured by itself. Turn it on in a cluster with witnesses, for programs that never sync
+    // their directories. See journal/witnesses.md.
+    /// Make every change of names or attributes wait until it is durable, even with witnesses
+    #[arg(long)]
+    dirsync: bool,
+    /// Changes nothing: names are always long where the kernel allows it
+    #[arg(long, hide = true)]
+    long_names: bool,
+    // Guards against changes by mistake. It is off because jobs write. Turn it on for a machine
+    // that only reads. It is mount(8)'s usual option: nothing was measured, and it has no journal
+    // entry.
+    /// Refuse all changes [-o ro]
+    #[arg(long)]
+    read_only: bool,
+    // Lets setuid programs work from the mount. It is off because root on any machine that may
+    // write could then make itself root here. Turn it on only if all of those are trusted. Nothing
+    // was measured. journal/bugs/S3-former-owner.md shows the risk.
+    /// Honour setuid and setgid programs [in fstab: allow_suid]
+    #[arg(long)]
+    suid: bool,
+    // Lets device nodes work, as in a root file system. It is off because a node that was made on
+    // another machine could open this one's disks. Turn it on only if every machine that may write
+    // is trusted. It is mount(8)'s usual option: nothing was measured, and it has no journal entry.
+    /// Let device nodes be opened [in fstab: allow_dev]
+    #[arg(long)]
+    dev: bool,
+    // Keeps what others have written from being run here. It is off because farms load their
+    // software from the mount. Turn it on for a machine that only handles data. It is mount(8)'s
+    // usual option: nothing was measured, and it has no journal entry.
+    /// Run no programs from the mount
+    #[arg(long)]
+    noexec: bool,
+    // Keeps a link that another machine has made from leading a program here astray. It is off because
+    // shows are full of links. Turn it on for a privileged service that walks users' directories. It is
+    // mount(8)'s usual option: nothing was measured, and it has no journal entry.
+    /// Follow no symbolic links in the mount
+    #[arg(long)]
+    nosymfollow: bool,
+    // Nothing that has returned is then lost with the mount. It is off because every write waits for the
+    // store. Turn it on for programs that never sync, and must lose nothing. It is mount(8)'s usual
+    // option: nothing was measured, and it has no journal entry.
+    /// Make every write wait until it is durable, as O_SYNC does. It implies --dirsync
+    #[arg(long)]
+    sync: bool,
+    // Lets programs that map files for writing, such as SQLite in WAL mode, run before Linux 6.6. It is
+    // off because such a mapping can show old bytes during a `write`, and before 6.2 the kernel can lose
+    // a store. Turn it on only for those programs. See journal/bugs/K11-writes-through-the-page-cache.md.
+    /// Before Linux 6.6, still let files be mapped for writing. A mapping can then show old bytes
+    /// during a write, and before 6.2 Linux itself can lose a store
+    #[arg(long)]
+    loose_mappings: bool,
+    // Lets io_uring work where it would get EOPNOTSUPP, because the mount could not try it. It is off
+    // because it slows large and shared writes, and a mount that can try chooses by itself. Turn it on
+    // if the mount's log says so, and its programs use io_uring. See journal/ring-positions.md.
+    /// Send all writes but appends through the page cache, as io_uring needs on some kernels since 6.13.
+    /// Only a mount that may not use io_uring itself has to be told
+    #[arg(long)]
+    ring_pages: bool,
+    /// Return once the mount works, and serve it in the background
+    #[arg(long)]
+    pub(super) background: bool,
+    /// Where a mount in the background logs [default: /var/log/baton/MOUNTPOINT.log]
+    #[arg(long, value_name = "FILE")]
+    pub(super) log: Option<PathBuf>,
+    /// What `mount --fake` passes on: check the options, and mount nothing
+    #[arg(short = 'f', hide = true)]
+    pub(super) fake: bool,
+    /// All the options of `mount -o remount`
+    #[arg(long, hide = true)]
+    pub(super) remount: Option<String>,
+    #[command(flatten)]
+    pub watching: Watching,
+    /// Any of the above as in fstab, such as `-o ro,sync_close,cache_size=100GiB`
+    #[arg(short = 'o', value_name = "OPTION[,...]")]
+    _spelled_out_before_parsing: Vec<String>,
+}
+
+impl Args {
+    pub(super) fn make_paths_absolute(&mut self) -> std::io::Result<()> {
+        for path in
+            [&mut self.cache_dir, &mut self.file_handles, &mut self.log].into_iter().flatten()
+        {
+            *path = std::path::absolute(&path)?;
+        }
+        Ok(())
+    }
+
+    /// Call it once, since it may be a pipe.
+    pub(super) fn read_credential(&self) -> Result<Option<String>, baton_net::Error> {
+        let pem = self.credential.as_ref().map(std::fs::read_to_string).transpose();
+        pem.map_err(|why| self.unusable_credential(why))
+    }
+
+    pub(super) fn unusable_credential(&self, why: impl ToString) -> baton_net::Error {
+        let file = self.credential.clone().unwrap_or_default();
+        baton_net::Error::Credential(file.display().to_string(), why.to_string())
+    }
+
+    /// A digest of what decides how the mount behaves. It has the credential itself, and not its path.
+    pub(super) fn terms(&self, credential: &Option<String>) -> String {
+        let mut digest = DefaultHasher::new();
+        (credential, self.sync, self.nosymfollow, &self.log, format!("{:?}", self.watching))
+            .hash(&mut digest);
+        [self.read_only, self.suid, self.dev, self.noexec, self.direct, self.keyless]
+            .hash(&mut digest);
+        [self.sync_close, self.buffer_names, self.dirsync].hash(&mut digest);
+        (self.loose_mappings, self.ring_pages, &self.name, &self.file_handles).hash(&mut digest);
+        (&self.cache_dir, self.cache_size.as_u64(), self.memory_cache.as_u64()).hash(&mut digest);
+        format!("{:016x}", digest.finish())
+    }
+
+    pub(super) fn options(
+        &self,
+        mountpoint: &Path,
+        rights: Rights,
+    ) -> anyhow::Result<baton_mount::Options> {
+        let mut blocks = BlockCache::new(self.memory_cache.as_u64() as usize);
+        if let Some(dir) = &self.cache_dir {
+            blocks = blocks.with_disk(dir, self.cache_size.as_u64()).with_context(|| {
+                format!("give another --cache-dir, since {} cannot be used", dir.display())
+            })?;
+        }
+        let name = self.name.clone().unwrap_or_else(|| {
+            let machine = rustix::system::uname();
+            format!("{}:{}", machine.nodename().to_string_lossy(), mountpoint.display())
+        });
+        let handle_table = self.file_handles.as_ref().map(|path| {
+            baton_mount::HandleTable::on_disk(path).map(std::sync::Arc::new).with_context(|| {
+                format!("give another --file-handles, since {} cannot be used", path.display())
+            })
+        });
+        Ok(baton_mount::Options {
+            handle_table: handle_table.transpose()?,
+            kernel: baton_mount::MountOptions {
+                read_only: self.read_only || !rights.write,
+                suid: self.suid,
+                dev: self.dev,
+                no_exec: self.noexec,
+                no_symfollow: self.nosymfollow,
+                sync: self.sync,
+                loose_mappings: self.loose_mappings,
+                ring_pages: self.ring_pages,
+                ..Default::default()
+            },
+            client: baton_client::Options {
+                name,
+                blocks: Some(blocks),
+                buffer_names: self.buffer_names,
+                dirsync: self.dirsync || self.sync,
+                ..Default::default()
+            },
+            mapped_bytes: self.memory_cache.as_u64().max(usable_memory() / 8),
+            sync_close: self.sync_close,
+        })
+    }
+}
+
+/// The machine's memory, or a container's share of it.
+fn usable_memory() -> u64 {
+    let machine = rustix::system::sysinfo();
+    let limits = ["/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"];
+    let limits =
+        limits.iter().filter_map(|it| std::fs::read_to_string(it).ok()?.trim().parse().ok());
+    limits.fold(machine.totalram * u64::from(machine.mem_unit), u64::min)
+}
