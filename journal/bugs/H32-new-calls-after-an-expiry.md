@@ -19,3 +19,6 @@ A table of 16 KiB, into which each request looks.
 
 ## Tests
 The case `new_calls_wait_for_the_look_at_all_threads`. `shell_takes_a_lost_lock_anew` no longer waits for the look, so its copy that might fail is gone. `first_call_of_an_older_process_fails_during_the_look` shows what is left.
+
+## Since then
+Unseen callers are refused, since [a mount now serves only callers that it can see](../seen-callers.md). The error for an older thread stays, for the reason above. One that computes through the expiry is cleared by its stack (`program_that_computes_through_an_expiry_fails_its_next_call`).

@@ -23,3 +23,6 @@ The case `unseen_removal_fails_for_a_handled_signal_and_is_made`. `unseen_change
 
 ## Attack
 Eighty unseen callers handled a signal during a mkdir, rename, link or symlink, while their server stood still for 3.8 to 6 s. None failed and was made all the same, where 20 did before, and no change of 16 killed callers appeared after their end.
+
+## Since then
+It is refused: [a mount now serves only callers that it can see](../seen-callers.md). A caller from outside can only sync or close, and a signal ends that wait after a write lease. Cases above that had `unseen` in their names now run with callers that are seen, or are gone.

@@ -15,3 +15,6 @@ Nothing is changed by the call, and the next try succeeds.
 
 ## Test
 The case `unseen_read_gets_eintr_with_no_signal` is expected to fail. `baton-check` condemns the error.
+
+## Since then
+It is refused: [a mount now serves only callers that it can see](../seen-callers.md). A caller from outside can only sync or close, and a signal ends that wait after a write lease. Cases above that had `unseen` in their names now run with callers that are seen, or are gone.

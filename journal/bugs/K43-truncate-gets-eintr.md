@@ -28,3 +28,6 @@ Impossible for a caller that the mount cannot see. We have read these in Linux's
 - `fuse_do_setattr` adds the handle, the lock's owner and `FATTR_KILL_SUIDGID` to both alike, and both have the inode's lock.
 
 Nor can the call be made again unseen: `fuse_dev_do_write` refuses every error from `ERESTARTSYS` on.
+
+## Since then
+The rest is refused: [a mount now serves only callers that it can see](../seen-callers.md). Cases above that had `unseen` in their names now run with callers that are seen, or are gone.

@@ -13,3 +13,6 @@ To let every unseen `close` go after a write lease would give living programs an
 
 ## Test
 The case `unseen_process_that_exits_with_a_lock_waits_for_all_of_an_outage` is expected to fail.
+
+## Since then
+It is refused: [a mount now serves only callers that it can see](../seen-callers.md), so no other can take a lock. See `process_that_exits_with_a_lock_waits_for_all_of_an_outage`. Cases above that had `unseen` in their names now run with callers that are seen, or are gone.

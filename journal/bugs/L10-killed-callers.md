@@ -38,3 +38,6 @@ Such a mount does not know that one was killed (`killed_truncate_that_its_mount_
 - A thread takes its request back only while that is unread, and looks at that once. Queueing it again with `FUSE_NOTIFY_RESEND` comes too late for a thread that has been killed.
 
 The thread is held until its change is made or no longer can be, as on a local disk. So whoever waits for the process or for its locks is safe there too.
+
+## Since then
+The rest is refused: [a mount now serves only callers that it can see](../seen-callers.md). See `unseen_caller_with_a_descriptor_writes_or_cannot_let_go`. The case of the truncate is now `killed_truncate_that_waits_for_another_mount_is_made`.

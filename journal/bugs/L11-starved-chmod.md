@@ -22,3 +22,6 @@ The cases `starved_chmod_loses_stores_before_msync` and `size_goes_ahead_of_a_ch
 ## Attack
 The wait without a limit was read for a cycle, and none was found: the late thread needs nothing more from the mount, and a caller that has the inode's lock proves that it has run.
 `stat` beside constant `chmod` and another mount's appends never took over half a second.
+
+## Since then
+The rest is refused: [a mount now serves only callers that it can see](../seen-callers.md), and does not start without `CAP_DAC_READ_SEARCH`. See `root_without_a_capability_mounts`.

@@ -19,3 +19,6 @@ The cases `syncfs_without_a_loop_device` and `syncfs_with_no_loop`.
 
 ## Attack
 With `-o loose_mappings`, three mounts' stores kept their order under faults. The refusal was only read: the kernel makes it for any mapping that could later be made writable, so `mprotect` is no way round it.
+
+## Since then
+The setting is gone: [a mount now serves only callers that it can see](../seen-callers.md), and does not start without a loop device. See `mount_starts_without_a_loop_device`.

@@ -31,3 +31,6 @@ The cases `starved_fsync_loses_the_stores_that_it_holds_back` and `starved_fsync
 The change was read, and its case passed twice under Linux 6.1 on busy cores, while that of the unseen caller failed as expected. A starved `close` or `truncate` was not tried.
 
 On Linux 6.1 and 6.12, two mounts that cannot see their callers wrote from mappings of each other's files, truncated and punched, while a write-back was pending elsewhere on the machine. Neither expired and no last store was lost, but the longest write went from 2.7 s to 10.7 s, and the longest call beside punches from 16 s to 23 s.
+
+## Since then
+The count in `/proc/vmstat` and the 5 ms are gone, since [a mount now serves only callers that it can see](../seen-callers.md). A take-back waits for as long as a stack shows a holder. A process outside a container can still hold write-backs back there, by syncing a descriptor that it was sent or by a truncate that is about to be refused. If it is starved just then, before Linux 6.16, the stores are refused and the next sync fails. Nothing shows such a thread: it has no entry in `/proc`, and no request in hand. Cases above that had `unseen` in their names now run with callers that are seen, or are gone.

@@ -37,3 +37,6 @@ The case `starved_calls_outlive_an_expiry`. The judge's `a_truncate_by_path_is_o
 
 ## Attack
 `calls_by_path_that_waited_through_an_expiry_fail_on_a_mount_that_cannot_see_them` held its lock itself, so its calls were refused for the lost lock whether or not they counted as old. Another user now holds it.
+
+## Since then
+What was left ended once [a mount served only callers that it can see](../seen-callers.md), and `expiry/queues.rs` went with it. The 10 ms went too: `call_that_runs_for_long_outlives_an_expiry` showed that they prove nothing. `unseen_caller_is_served` is the test of the refusal. Cases above that had `unseen` in their names now run with callers that are seen, or are gone.

@@ -23,3 +23,6 @@ That must not let a later rename to that name have two winners.
 
 ## Tests
 The case `unseen_unlink_of_a_file_whose_other_name_is_being_replaced` is expected to fail. It rests on a race. The judge of `baton-check` condemns the symptom.
+
+## Since then
+It is refused: [a mount now serves only callers that it can see](../seen-callers.md). The case passes with callers that it sees. Cases above that had `unseen` in their names now run with callers that are seen, or are gone.

@@ -29,3 +29,6 @@ The notice takes no lock there, so the attributes were ignored for too short a t
 On such a kernel the mount now passes the lock by a call of its own, which made the removal of 1,200 links take 1.3 s in place of 0.9 s. The case is `link_behind_a_starved_removal_where_notices_take_no_lock`.
 
 **Still open:** a mount that cannot reach the directory has no way to its lock. `link_behind_a_starved_removal_on_a_detached_mount` is expected to fail.
+
+## Since then
+The rest is fixed by [the side door](../seen-callers.md#the-side-door). `link_behind_a_starved_removal_on_a_detached_mount` passes.

@@ -25,3 +25,6 @@ The cases `ordinary_users_mount_sends_zeros_of_a_renamed_file`, `ordinary_users_
 
 ## Attack
 Calls that came as such a mount was listed found [W38](W38-made-up-mode-of-the-root.md). An unseen writer on it outlasted other mounts' truncates, and the case of a renamed file passes on Linux 6.1 too.
+
+## Since then
+An ordinary user's mount is refused, since [a mount now serves only callers that it can see](../seen-callers.md) (`ordinary_user_mounts`). The side door now opens a read-only mount too (`read_only_detached_mount_fails_at_the_last_page`). Cases above that had `unseen` in their names now run with callers that are seen, or are gone.

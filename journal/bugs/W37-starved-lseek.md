@@ -20,3 +20,6 @@ The case `starved_lseek_gives_an_invented_size`. `starved_lseek_of_an_unseen_cal
 
 ## Attack
 Random calls of `lseek` beside appends, truncates and `chmod` on three mounts, through short cuts, pauses and outages, gave no wrong end and no error.
+
+## Since then
+The rest is refused: [a mount now serves only callers that it can see](../seen-callers.md). Sizes are no longer invented either. Cases above that had `unseen` in their names now run with callers that are seen, or are gone.

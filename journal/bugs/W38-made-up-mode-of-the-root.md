@@ -33,3 +33,6 @@ The second showed that the cases' imitation of those kernels had stopped working
 Five first calls at once, two of which changed the root, met each of 36 new mounts: root's and an ordinary user's, with and without file handles, in a pid namespace or not. For half of them another mount kept changing the root. None failed, or took over 0.4 s.
 
 Three first calls and one that was killed met each of 24 new mounts, root's and an ordinary user's, while another mount kept changing the root's mode, and half of them with the server paused: none failed. A user also got in after the mount had been moved, bound elsewhere or covered, but waited for as long as a frozen mount covered the mountpoint.
+
+## Since then
+The rest is fixed by [the side door](../seen-callers.md#the-side-door). `first_call_on_a_detached_mount_is_kept_out` passes.

@@ -48,3 +48,6 @@ Two mounts renamed files and directories at random, two levels deep, beside read
 Five processes on three mounts that see their callers raced for 285 renames of a directory, and two mounts made 3,600 exchanges, with no double winner and none lost. On a mount that cannot see its callers, the second `ESTALE` made a plain `open` fail in one of ten calls while another mount kept publishing that file from a directory that was busy there. That fix has been undone.
 
 With the second ESTALE undone, the readers of a published file got none in the load that had shown it.
+
+## Since then
+The rest is refused: [a mount now serves only callers that it can see](../seen-callers.md). io_uring's workers show no system call, and so counted as unseen. Their stacks now tell a rename (`one_rename_by_io_uring_has_two_winners`). Cases above that had `unseen` in their names now run with callers that are seen, or are gone.

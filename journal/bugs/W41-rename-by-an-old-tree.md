@@ -24,3 +24,6 @@ The cases `rename_goes_by_an_old_tree` and `unseen_rename_goes_by_an_old_tree`. 
 
 ## Attack
 About 9,000 random renames, exchanges, links and walks through old descriptors, made in turn on a mount that cannot see its callers and on another, gave no wrong `EINVAL`, `ENOTEMPTY` or `..` against a local file system. Nor did 300 with pauses of up to 2.5 s.
+
+## Since then
+The half second is gone, since [a mount now serves only callers that it can see](../seen-callers.md). A rename waits for its ancestors (`rename_goes_by_an_old_tree_whose_shard_is_slow`). The side door ends the failures to follow on a detached mount. Cases above that had `unseen` in their names now run with callers that are seen, or are gone.

@@ -27,3 +27,6 @@ The cases `unseen_calls_on_two_new_names` and `unseen_calls_on_new_names_of_whic
 
 ## Attack
 Of about 17,000 random calls in turn on two mounts, one of which cannot see its callers, one gave `ESTALE` for `EEXIST`, and the build before gave two in 15,000. While the old directory is locked, a `mkdir` onto a cached name that has been replaced, and an `open` through a replaced link to a replaced file, gave `ESTALE`. That came with the second fix of W40, which has been undone.
+
+## Since then
+No lookup gets `ESTALE` for this any more, since [a mount now serves only callers that it can see](../seen-callers.md). Cases above that had `unseen` in their names now run with callers that are seen, or are gone.

@@ -28,3 +28,6 @@ The cases `unseen_caller_with_a_capability_is_refused_after_its_own_chmod`, `…
 Two users kept making names in a directory whose times their mount kept setting, while another mount closed and opened it 320 times. No name appeared after a `chmod` had returned, whether their mount could see them or not.
 
 The root of a user namespace made 13 kinds of change after another mount's `chmod 555`, also without file handles and where notices take no lock, and only `bind` failed, with `ESTALE`. Beside 20 changes of mode a second, 8 of about 1,800 calls gave `ESTALE`. No name appeared after an ACL had shut its user out, in 112 rounds.
+
+## Since then
+The rest is refused, and the second judgement is gone, since [a mount now serves only callers that it can see](../seen-callers.md). The root of a user namespace on a host's mount is seen. Cases above that had `unseen` in their names now run with callers that are seen, or are gone.
