@@ -14,7 +14,7 @@ pid namespace of its own made do with guesses. 24 of the known issues cited such
 | Mount a `/proc` of our own where that at hand is another namespace's | It takes a mount namespace for the whole process, while the mount must be made in the caller's. `--mount-proc` is one word |
 | **Refuse to start, and refuse each caller from outside** | An ordinary user can no longer try the file system out. Kubernetes needs a node service with `hostPID` |
 
-The change took out 1,555 lines of the mount's three crates and added 622, with those of two other fixes of that day.
+The change took out 1,555 lines of the mount's three crates and added 622.
 
 ## What a mount demands
 The machine's root, and five capabilities: `SYS_ADMIN` to mount and to read stacks, `SYS_PTRACE` to see every caller (which also gets past `hidepid`), `DAC_READ_SEARCH` for file handles,
@@ -67,6 +67,9 @@ The path is still tried first, since ending a mount waits for the kernel's RCU.
 We thought that no call runs for 10 ms before its first request. A path through 30 links in a directory with a long ACL does, and its `unlink` removed the successor's file.
 Without that timer, a render that computes through an expiry would stay suspect, and fail its next change hours later. Linux shows no stack of a thread that has a processor, and its user time is
 scaled from ticks, so it can grow in the kernel too. So the mount takes that processor for a moment and reads the stack from there. If a cpuset forbids that, the thread's next change fails once.
+
+A thread that slept had left its call, we thought. But one that waits for another FUSE file system sleeps as an idle one does, and a link there can lead on to the mount that has expired. Its `unlink` got through too.
+So would that of a thread whose answer we had decided and not yet sent. The look now reads where each sleeper sleeps, which is one more file for each thread of the machine.
 
 We also took out the second for which a step waits to hear whether a lapsed lease is over, since the look at all threads covers the call that follows. No change got through, but an old `mkdir` then gave `EEXIST`
 where it had been told of the expiry, and a test demands that. The wait is back. It guards no change.

@@ -47,11 +47,6 @@ impl Queue {
         self.hear_echo(u64::MAX);
     }
 
-    /// Whether the kernel's queue is empty. If so, this blocks until all that has left it has been handed on.
-    pub fn is_all_handed_on(&self) -> bool {
-        !self.kernel.has_unread_requests() && self.handing.write().is_ok()
-    }
-
     /// Blocks, and others must be serving requests. If the kernel no longer has this regular file,
     /// all requests about it have been read.
     pub fn wait_for(&self, file: NodeId) {

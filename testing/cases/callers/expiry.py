@@ -174,6 +174,22 @@ def call_that_runs_for_long_outlives_an_expiry(c):
         return "an unlink that began before its mount expired, and then ran for long, removed its successor's file"
 
 
+@case("--servers", "1", "--write-lease", "6s", "--mounts", "3", bug="L8")
+def call_that_waits_for_another_mount_outlives_an_expiry(c):
+    """Its path leads there by a link. It sleeps as an idle thread does, and has sent nothing to the mount that expires."""
+    put(c.a + "/frame", b"A"), os.symlink(c.a, c.b + "/link")
+    until_expired = claim(c)
+    c.signal("mount-2", signal.SIGSTOP)
+    assert wait_until(lambda: is_stopped(c.pid("mount-2")))
+    caller = child(os.unlink, c.dir + "/mnt/2/link/frame")
+    assert wait_until(lambda: b"request_wait_answer" in get(f"/proc/{caller}/wchan"))
+    c.signal("mount-0", signal.SIGSTOP), until_expired(), put(c.b + "/frame", b"B"), c.signal("mount-0", signal.SIGCONT)
+    assert wait_until(lambda: not error_of(put, c.a + "/carries-on", b""))
+    c.signal("mount-2", signal.SIGCONT), os.waitpid(caller, 0)
+    if not os.path.exists(c.b + "/frame"):
+        return "an unlink that began before its mount expired, and then waited for another, removed its successor's file"
+
+
 @case("--servers", "1", "--write-lease", "6s", bug="H32")
 def program_that_computes_through_an_expiry_fails_its_next_call(c):
     """It makes no call and never sleeps, so only its stack shows that it is in none."""

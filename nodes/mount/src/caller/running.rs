@@ -31,6 +31,13 @@ pub fn is_between_calls(thread: u32) -> bool {
     stack(thread).is_some_and(|it| shows_no_call(&it))
 }
 
+/// For a thread that has just been seen asleep. It has woken if it shows no place. This waits for no `execve`.
+pub fn may_wait_for_fuse(thread: u32) -> bool {
+    let is_of_a_caller = |place: &str| place.contains("fuse_") && !place.contains("fuse_dev_");
+    read_about(thread, "wchan")
+        .is_some_and(|it| it == "0" || it.contains("request_wait_answer") || is_of_a_caller(&it))
+}
+
 fn shows_no_call(stack: &str) -> bool {
     // Nothing lies beyond an interrupt of a program. The last is that of arm64.
     let outermost = stack.lines().next_back().unwrap_or_default();

@@ -38,7 +38,7 @@ impl Arrivals {
             kernel: session.kernel(),
             caches,
             inode_probe: session.inode_probe(),
-            held_back: HeldBack::new(session.queue()),
+            held_back: HeldBack::new(),
             generation: AtomicU64::new(0),
             marker: AtomicU32::new(NO_THREAD),
             caught_up: Generation(0).into(),
@@ -70,6 +70,11 @@ impl Arrivals {
     /// The thread's call fails, so its next is a new one, however like this it is.
     pub fn failed(&self, thread: u32) {
         self.held_back.end(thread);
+    }
+
+    /// The thread's call is old, and is answered all the same.
+    pub fn goes_on(&self, thread: u32) {
+        self.held_back.note_call(thread);
     }
 
     /// A request of this thread has been read.

@@ -1,7 +1,8 @@
 //! The calls that Linux holds back through an expiry: behind the lock of a directory or a file, behind the
-//! one that all renames between directories share, or for want of a processor.
+//! one that all renames between directories share, for want of a processor, or on their way through another
+//! FUSE file system.
 //!
-//! Such a call has no request with us, but its thread shows in `/proc`. So before any old request is
+//! Such a call has no request with us, or has had its answer decided already. But its thread shows in `/proc`. So before any old request is
 //! failed, which would let the next call go, we note each thread that is held up or wants a processor.
 //! Its requests are old until it is seen to have left that call. No time that it has run proves that.
 //!
@@ -14,12 +15,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use baton_client::Generation;
-use baton_fuse::{Caller, Operation, Queue};
+use baton_fuse::{Caller, Operation};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::caller::processes::{self, Activity, Moment, call_of};
-use crate::caller::running::is_between_calls;
+use crate::caller::running::{is_between_calls, may_wait_for_fuse};
 use crate::threads::Pool;
 
 /// How often we look whether those threads have gone on.
@@ -39,8 +40,6 @@ pub enum Began {
 
 #[derive(Clone, PartialEq)]
 enum Note {
-    /// It was asleep, perhaps with an old request in the kernel's queue.
-    Asleep,
     /// It may be in an old call, which is this one if we have seen which.
     HeldUp(Option<String>),
     /// Its next call is new.
@@ -56,16 +55,15 @@ struct Look {
 }
 
 pub struct HeldBack {
-    queue: Arc<Queue>,
     /// Threads that have sent requests, each in the place that its number gives.
     callers: Box<[AtomicU32]>,
     look: Mutex<Option<Arc<Look>>>,
 }
 
 impl HeldBack {
-    pub fn new(queue: Arc<Queue>) -> HeldBack {
+    pub fn new() -> HeldBack {
         let callers = (0..CALLERS_REMEMBERED).map(|_| AtomicU32::new(0)).collect();
-        HeldBack { queue, callers, look: Mutex::default() }
+        HeldBack { callers, look: Mutex::default() }
     }
 
     pub fn remember(&self, caller: u32) {
@@ -81,24 +79,27 @@ impl HeldBack {
         *self.look.lock() = Some(look.clone());
         let callers = self.callers.iter().map(|it| it.load(Relaxed));
         let callers = Vec::from_iter(callers.filter(|it| *it != 0));
-        let (this, queue) = (look.clone(), self.queue.clone());
+        let this = look.clone();
         let runtime = tokio::runtime::Handle::current();
         let note = move || {
             let _context = runtime.enter();
-            callers.iter().for_each(|thread| this.note(*thread, Some(Note::Asleep)));
+            callers.iter().for_each(|thread| this.note(*thread, Some(Note::Past)));
             for (count, thread) in processes::other_threads().enumerate() {
                 if count % REVIEW_EVERY == 0 {
-                    this.review(&queue, |_| false);
+                    this.review(|_| false);
                 }
                 this.note(thread, None);
             }
         };
         let _ = Pool::Looks.run(|| processes::in_haste(note)).await;
-        tokio::spawn(look.watch(self.queue.clone()));
+        tokio::spawn(look.watch());
     }
 
     /// The request would otherwise count as one of the generation `stamp`.
     pub async fn began(&self, caller: Caller, operation: &Operation, stamp: Generation) -> Began {
+        if is_a_call_by_itself(operation) {
+            self.end(caller.thread);
+        }
         let look = is_by_path(operation).then(|| self.look.lock().clone()).flatten();
         let (Some(look), thread) = (look, caller.thread) else { return Began::Unknown };
         let note = look.notes.lock().get(&thread).cloned();
@@ -124,6 +125,12 @@ impl HeldBack {
         Began::By(look.before)
     }
 
+    /// The thread is about to have an answer. If that ends its call, its next must not be taken for this one.
+    pub fn note_call(&self, thread: u32) {
+        let Some(look) = self.look.lock().clone() else { return };
+        call_of(thread).into_iter().for_each(|call| look.note_call(thread, call));
+    }
+
     /// The thread's call is over, or is about to fail.
     pub fn end(&self, thread: u32) {
         let Some(look) = self.look.lock().clone() else { return };
@@ -137,7 +144,7 @@ impl Look {
         if self.notes.lock().contains_key(&thread) {
             return;
         }
-        let Some(activity) = processes::activity(thread) else { return };
+        let Some(activity) = activity(thread) else { return };
         let note = if activity == Activity::Asleep { if_asleep } else { Some(Note::HeldUp(None)) };
         self.notes.lock().extend(note.map(|note| (thread, note)));
         if activity == Activity::HeldUp {
@@ -155,7 +162,7 @@ impl Look {
     }
 
     /// Goes on while any thread may be held up, and no later look has taken this one's place.
-    async fn watch(self: Arc<Self>, queue: Arc<Queue>) {
+    async fn watch(self: Arc<Self>) {
         let (look, began) = (Arc::downgrade(&self), tokio::time::Instant::now());
         let is_held_up = |note: &Note| matches!(note, Note::HeldUp(_));
         drop(self);
@@ -163,32 +170,40 @@ impl Look {
             // A thread can be held up for good.
             tokio::time::sleep((began.elapsed() / 100).clamp(LOOK_EVERY, 5 * LOOK_EVERY)).await;
             let look = look.upgrade().filter(|it| it.notes.lock().values().any(is_held_up));
-            let (Some(look), queue) = (look, queue.clone()) else { return };
-            let review = move || processes::in_haste(|| look.review(&queue, is_between_calls));
+            let Some(look) = look else { return };
+            let review = move || processes::in_haste(|| look.review(is_between_calls));
             let _ = Pool::Callers.run(review).await;
         }
     }
 
-    /// Finds the threads that have left their calls, or whose requests have been dated. `has_left`
-    /// says that of one that wants a processor.
-    fn review(&self, queue: &Queue, has_left: fn(u32) -> bool) {
-        let (notes, mut past, mut asleep) = (self.notes.lock().clone(), Vec::new(), Vec::new());
-        for (thread, note) in notes {
-            match note {
-                Note::Past => {}
-                Note::Asleep => asleep.push(thread),
-                Note::HeldUp(_) => match processes::activity(thread) {
-                    Some(Activity::Runnable) if has_left(thread) => past.push(thread),
-                    Some(Activity::Asleep) | None => asleep.push(thread),
-                    Some(Activity::HeldUp | Activity::Runnable) => {}
-                },
-            }
-        }
-        if !asleep.is_empty() && queue.is_all_handed_on() {
-            past.append(&mut asleep);
-        }
-        self.notes.lock().extend(past.into_iter().map(|thread| (thread, Note::Past)));
+    /// Finds the threads that have left their calls. `has_left` says that of one that wants a processor.
+    fn review(&self, has_left: fn(u32) -> bool) {
+        let mut notes = self.notes.lock().clone();
+        notes.retain(|&thread, note| {
+            *note != Note::Past
+                && match activity(thread) {
+                    Some(Activity::Runnable) => has_left(thread),
+                    Some(Activity::HeldUp) => false,
+                    Some(Activity::Asleep) | None => true,
+                }
+        });
+        self.notes.lock().extend(notes.into_keys().map(|thread| (thread, Note::Past)));
     }
+}
+
+/// A thread that waits for an answer sleeps as an idle one does.
+fn activity(thread: u32) -> Option<Activity> {
+    let activity = processes::activity(thread)?;
+    let is_waiting = activity == Activity::Asleep && may_wait_for_fuse(thread);
+    Some(if is_waiting { Activity::HeldUp } else { activity })
+}
+
+/// No call by path sends these. It can fetch the page in which its path lies.
+fn is_a_call_by_itself(operation: &Operation) -> bool {
+    use Operation::*;
+    matches!(operation, Flush { .. } | Fsync { .. } | ReadDir { .. } | SetLock { .. })
+        || matches!(operation, Read { fills_pages: false, .. } | GetAttr { handle: Some(_) })
+        || matches!(operation, Write { .. } | Fallocate { .. } | CopyRange { .. })
 }
 
 /// Any other request has a descriptor, which has a generation of its own.

@@ -121,6 +121,7 @@ impl Expiry {
             _ if !self.has_outlived_its_generation(&request).await => None,
             Stake::Lookup | Stake::Step if caller::only_looks(request.thread).await => {
                 self.catch_up().await;
+                self.arrivals.goes_on(request.thread);
                 None
             }
             Stake::Lookup => Some(Errno::NOMEM),
