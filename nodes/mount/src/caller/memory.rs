@@ -3,10 +3,10 @@
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
-use baton_fuse::{Errno, NodeId, page_size};
+use baton_fuse::{Errno, page_size};
 use bytes::Bytes;
 
 use super::buffers::{Buffer, ReadCall};
@@ -56,17 +56,6 @@ pub(super) fn can_read(thread: u32, buffers: &[[u64; 2]]) -> bool {
         buffers.iter().any(|&[at, len]| at.max(pages.start) < at.saturating_add(len).min(pages.end))
     };
     read_about(thread, "maps").is_some_and(|it| !it.lines().filter_map(protected).any(has_a_buffer))
-}
-
-/// Whether the thread is seen to have a shared mapping of this node of that device, through a descriptor
-/// that can write. This waits while its process is making or removing a mapping.
-pub fn may_store_into(thread: u32, device: (u32, u32), node: NodeId) -> bool {
-    let mappings = shared_mappings(thread).unwrap_or_default();
-    mappings.iter().filter(|it| it.ino == node.ino().0).any(|Mapping { addresses, .. }| {
-        let link = format!("/proc/{thread}/map_files/{:x}-{:x}", addresses.start, addresses.end);
-        fs::symlink_metadata(&link).is_ok_and(|it| it.mode() & libc::S_IWUSR != 0)
-            && baton_fuse::node_at(link.as_ref(), device) == Ok(Some(node))
-    })
 }
 
 /// Whether the thread is known to be in a call that has written back all pages of this file.

@@ -235,7 +235,6 @@ impl Mappings {
         node: NodeId,
         file: &File,
         (offset, pages): (u64, &Bytes),
-        is_allowed: bool,
     ) -> Result<()> {
         let mut stores = self.originals.lock().written_back(node, offset, pages);
         if !stores.runs.is_empty() || !stores.unknown.is_empty() {
@@ -245,10 +244,7 @@ impl Mappings {
         let locks = self.locks(node);
         let _held = (locks.backlog.read().await, locks.turn.read().await);
         self.originals.lock().revise(node, &mut stores);
-        let mut outcome = match is_allowed || stores.runs.is_empty() {
-            true => file.write_back_runs(offset, pages, &stores.runs).await,
-            false => Err(Error::Lost),
-        };
+        let mut outcome = file.write_back_runs(offset, pages, &stores.runs).await;
         if outcome.is_ok() && !stores.unknown.is_empty() {
             tracing::error!(?file, pages = ?stores.unknown, "the stores in a write-back cannot be told from old bytes");
             (outcome, stores.runs) = (Err(Error::Lost), Vec::new());

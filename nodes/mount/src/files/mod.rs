@@ -47,7 +47,7 @@ use futures::future::join_all;
 use self::deadlines::Deadlines;
 use self::erasures::Erasures;
 use self::mappings::Mappings;
-pub use self::open_file::{OpenFile, Suspect, access};
+pub use self::open_file::{OpenFile, access};
 use self::revocations::Revocations;
 pub use self::writes::Piece;
 use crate::attrs::Attrs;
@@ -137,10 +137,6 @@ impl Files {
             keep_pages: true,
             flush_on_close,
         })
-    }
-
-    pub fn all_of(&self, node: NodeId) -> Vec<Arc<OpenFile>> {
-        self.handles.all_of(node)
     }
 
     /// Whether `test` holds for any of the node's open files.

@@ -1,10 +1,7 @@
 //! One file that the kernel has open.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-
 use baton_client::{Access, File};
-use baton_fuse::{Caller, Errno, NodeId};
+use baton_fuse::{Errno, NodeId};
 use baton_protocol::Tick;
 use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
@@ -29,14 +26,6 @@ pub struct OpenFile {
     pub(super) long_appends: LongAppends,
     /// The start of a stretch of cover with which the kernel had caught up before the next write began.
     pub(super) cover_start: Mutex<Tick>,
-    /// Who opened it to read and write, if that process had lost a lock on the file.
-    pub opened_after_loss: Option<Arc<Suspect>>,
-}
-
-pub struct Suspect {
-    pub opener: Caller,
-    /// It is known to have mapped the file for writing since.
-    pub has_mapped: AtomicBool,
 }
 
 /// The kernel takes over the size in the answer to `CREATE` whenever this thread next runs. Until
@@ -90,7 +79,6 @@ impl OpenFile {
             last_piece: Mutex::default(),
             long_appends: LongAppends::default(),
             cover_start: Mutex::new(Tick(0)),
-            opened_after_loss: None,
         }
     }
 

@@ -140,19 +140,12 @@ impl Files {
         }
     }
 
-    /// Unless it `is_allowed`, the stores in these pages are lost.
-    pub async fn write_back(
-        &self,
-        open: &OpenFile,
-        (offset, pages): (u64, &Bytes),
-        is_allowed: bool,
-    ) -> Result<()> {
+    pub async fn write_back(&self, open: &OpenFile, (offset, pages): (u64, &Bytes)) -> Result<()> {
         let _transfer = Transfer::start(&self.caches, open.node);
         let bytes = offset..offset + pages.len() as u64;
         let _held = self.revocations.hold(open.node, Transit::WriteBack, bytes);
         // No writers of different generations share a node, so the handle is as old as the mapping.
-        let outcome =
-            self.mappings.write_back(open.node, &open.file, (offset, pages), is_allowed).await;
+        let outcome = self.mappings.write_back(open.node, &open.file, (offset, pages)).await;
         if open.file.check_room_for_stores().is_err() {
             // The next store must fault, so that it can be refused.
             self.caches.try_to_drop_pages(open.node, Duration::ZERO).await;

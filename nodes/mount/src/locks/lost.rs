@@ -10,26 +10,21 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use baton_client::{Access, Error, Generation};
-use baton_fuse::{Caller, Errno, HandleId, NodeId, Operation, WriteSource};
+use baton_fuse::{Caller, HandleId, NodeId, Operation, WriteSource};
 use baton_protocol::{Id, Lock, LockKind};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::time::timeout;
 
 use super::Locks;
 use super::register::{Entry, Left, Register, Slot};
-use crate::caller;
 use crate::caller::processes::{self, Descriptors, Moment, Process};
 use crate::convert::Result;
-use crate::files::{OpenFile, Suspect, access};
+use crate::files::access;
 use crate::threads::Pool;
 
-/// How long a fetch waits to see what another process has mapped.
-const LOOK_PATIENCE: Duration = Duration::from_secs(2);
 /// How often we look whether anybody still has a file open that was locked on an earlier mount.
 const LEFT_LOOK_EVERY: Duration = Duration::from_secs(2);
 
@@ -341,52 +336,6 @@ impl Locks {
     pub fn may_reopen(&self, id: Id, operation: &Operation) -> bool {
         matches!(operation, Operation::SetAttr(it) if it.size == Some(0) && it.handle.is_none())
             && self.holders.has_lost(Of::Only(id))
-    }
-
-    /// Notes whether the caller could store into a new mapping on the strength of a lost lock.
-    pub async fn note_opener(&self, open: &mut OpenFile, caller: Caller) {
-        if open.may_be_stored_into() {
-            let suspect = |_| Arc::new(Suspect { opener: caller, has_mapped: false.into() });
-            let lost = self.relied_on(caller, Of::Only(open.file.id())).await;
-            open.opened_after_loss = lost.map(suspect);
-        }
-    }
-
-    /// Those who have opened the node anew, and still count on a lost lock of its file.
-    async fn suspects(&self, open: &OpenFile) -> Vec<Arc<Suspect>> {
-        let (lost, mut suspects) = (Of::Only(open.file.id()), Vec::new());
-        if !self.holders.has_lost(lost) {
-            return suspects;
-        }
-        let opens = self.files.all_of(open.node).into_iter();
-        for suspect in Vec::from_iter(opens.filter_map(|it| it.opened_after_loss.clone())) {
-            if self.relied_on(suspect.opener, lost).await.is_some() {
-                suspects.push(suspect);
-            }
-        }
-        suspects
-    }
-
-    /// For before a fetch, whose pages every mapping of the node can then store into unasked.
-    pub async fn look_for_mappings(&self, open: &OpenFile) -> Result<()> {
-        let (Some(device), node) = (self.holders.device, open.node) else { return Ok(()) };
-        for suspect in self.suspects(open).await {
-            let thread = suspect.opener.thread;
-            if !suspect.has_mapped.load(SeqCst) {
-                let look = Pool::Callers.run(move || caller::may_store_into(thread, device, node));
-                // Its `mmap` may be waiting for these pages. The kernel asks again after a readahead.
-                let has_mapped = timeout(LOOK_PATIENCE, look).await.map_err(|_| Errno::AGAIN)?;
-                suspect.has_mapped.fetch_or(has_mapped.unwrap_or(true), SeqCst);
-            }
-        }
-        Ok(())
-    }
-
-    /// Nothing says whose the stores in a page are, so none stand while some may rest on a lost lock.
-    /// A write-back comes through the descriptor that was last mapped for writing.
-    pub async fn allows_stores(&self, open: &OpenFile) -> bool {
-        open.opened_after_loss.iter().for_each(|it| it.has_mapped.store(true, SeqCst));
-        !self.suspects(open).await.iter().any(|it| it.has_mapped.load(SeqCst))
     }
 
     async fn relied_on(&self, caller: Caller, of: Of) -> Option<NodeId> {

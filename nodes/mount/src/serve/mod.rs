@@ -449,23 +449,17 @@ impl FileSystem {
 
             Open { flags } => {
                 files.until_created(node, caller.thread).await;
-                let mut open = files.open(node, id, flags).await?;
-                locks.note_opener(&mut open, caller).await;
-                Ok(Answer::File(open))
+                files.open(node, id, flags).await.map(Answer::File)
             }
             Read { handle, offset, size, fills_pages, flags } => {
                 let open = files.get(handle)?;
                 Ok(Answer::Pieces(match fills_pages {
-                    true => {
-                        locks.look_for_mappings(&open).await?;
-                        files.fetch(&open, offset, size as usize, caller).await?
-                    }
+                    true => files.fetch(&open, offset, size as usize, caller).await?,
                     false => files.read(&open, (offset, size as usize), (caller, flags)).await?,
                 }))
             }
             Write { handle, offset, data, source: WriteSource::Mapping, .. } => {
-                let open = files.get(handle)?;
-                files.write_back(&open, (offset, &data), locks.allows_stores(&open).await).await?;
+                files.write_back(&*files.get(handle)?, (offset, &data)).await?;
                 Ok(Answer::Count(data.len()))
             }
             Write { handle, offset, data, flags, source, drop_setid } => {
