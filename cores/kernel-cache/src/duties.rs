@@ -157,7 +157,8 @@ pub async fn make_way(driver: &impl Driver, parent: NodeId, found: &Found) {
     if found.entry.value.kind != Kind::Directory {
         return;
     }
-    let (dir, to) = (NodeId(found.entry.value.ino.0), (parent, found.name.clone()));
+    let dir = driver.with_ledger(|ledger| ledger.node_for(found.entry.value.ino));
+    let to = (parent, found.name.clone());
     let starts = driver.with_ledger(|ledger| {
         let can_move = ledger.places().has_moved(dir, parent) && ledger.may_move(dir, &to);
         can_move.then(|| ledger.places().start_move(dir))
@@ -242,14 +243,6 @@ pub async fn do_chore(driver: &impl Driver, chore: Chore) {
         Chore::Unlink { dir, file } => {
             driver.pass_lock(dir).await;
             driver.with_ledger(|ledger| ledger.end_unlink(file));
-        }
-        Chore::Leave(dir) => {
-            let mut left = driver.with_ledger(|ledger| ledger.names_left_in(dir));
-            while left > 0 {
-                driver.expire_names(dir, Vec::new()).await;
-                left = driver.with_ledger(|ledger| ledger.have_left(dir, left));
-                driver.wake();
-            }
         }
         Chore::Move { dir, to, until, mover } => {
             move_directory(driver, dir, to, until, mover).await

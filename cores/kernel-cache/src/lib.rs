@@ -38,7 +38,9 @@ mod unrest;
 
 pub use errands::{Errand, Errands};
 pub use in_hand::{InHand, Transit, Turn};
-pub use ledger::{Change, Found, Ledger, Naming, Occasion, RequestContext, Terms};
+pub use ledger::{
+    Change, Found, Held, Ledger, MustStartAgain, Naming, Occasion, RequestContext, Terms,
+};
 pub use node_id::NodeId;
 pub use originals::{Originals, Serial, Stores};
 pub use pages::{Dropping, Pages};

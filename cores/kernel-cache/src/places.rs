@@ -28,8 +28,8 @@ pub type Place = (NodeId, Name);
 #[derive(Default)]
 struct Occupants {
     dirs: Vec<NodeId>,
-    /// Something else may have the name.
-    are_rivalled: bool,
+    /// The kernel has since been told that the name leads elsewhere, or nowhere.
+    are_displaced: bool,
 }
 
 /// In each list, the last is the one of which the kernel heard last.
@@ -44,27 +44,34 @@ pub struct Places {
 impl Places {
     /// The kernel is being told of the directory there.
     pub fn add(&mut self, dir: NodeId, place: Place) {
-        if self.of(dir).last() == Some(&place) && self.occupant(&place) == Some(dir) {
+        if self.is_named(dir, &place) {
             return;
         }
         let is_full = self.of(dir).len() >= PLACES_MAX;
         let oldest = self.of(dir).first().filter(|_| is_full).cloned();
         self.strike(dir, |it| *it == place || Some(it) == oldest.as_ref());
         let occupants = self.occupants.entry(place.clone()).or_default();
-        occupants.are_rivalled |= !occupants.dirs.is_empty();
+        occupants.are_displaced = false;
         occupants.dirs.push(dir);
         self.places.entry(dir).or_default().push(place);
     }
 
-    /// The kernel is being told of something there that is no directory.
-    pub fn add_rival(&mut self, place: &Place) {
-        self.occupants.get_mut(place).into_iter().for_each(|it| it.are_rivalled = true);
+    /// The kernel is being told that no directory is there. One that is in use keeps its parent, but `getcwd`
+    /// fails in it until it is found again.
+    pub fn displace(&mut self, place: &Place) {
+        self.occupants.get_mut(place).into_iter().for_each(|it| it.are_displaced = true);
+    }
+
+    pub fn is_named(&self, dir: NodeId, place: &Place) -> bool {
+        let is_there = |it: &Occupants| it.dirs.last() == Some(&dir) && !it.are_displaced;
+        self.of(dir).last() == Some(place) && self.occupants.get(place).is_some_and(is_there)
     }
 
     fn strike(&mut self, dir: NodeId, is_struck: impl Fn(&Place) -> bool) {
         let Some(places) = self.places.get_mut(&dir) else { return };
         for place in places.extract_if(.., |place| is_struck(place)) {
             let occupants = self.occupants.get_mut(&place).expect("the two maps agree");
+            occupants.are_displaced |= occupants.dirs.last() == Some(&dir);
             occupants.dirs.retain(|it| *it != dir);
             if occupants.dirs.is_empty() {
                 self.occupants.remove(&place);
@@ -77,24 +84,6 @@ impl Places {
 
     pub fn remove(&mut self, dir: NodeId) {
         self.strike(dir, |_| true);
-    }
-
-    pub fn renamed(&mut self, from: Place, to: Place, exchange: bool) {
-        let moves = [(&from, &to), (&to, &from)].map(|(from, to)| {
-            let occupants = self.occupants.get(from);
-            let is_sure =
-                occupants.is_some_and(|it| !it.are_rivalled && self.of(it.dirs[0]).len() == 1);
-            (occupants.map(|it| it.dirs.clone()).unwrap_or_default(), is_sure, to.clone())
-        });
-        let moves = &moves[..1 + usize::from(exchange)];
-        moves.iter().filter(|(_, is_sure, _)| *is_sure).for_each(|(dirs, ..)| self.remove(dirs[0]));
-        for (dirs, is_sure, to) in moves {
-            self.add_rival(to);
-            dirs.iter().for_each(|dir| self.add(*dir, to.clone()));
-            if !is_sure {
-                self.add_rival(to);
-            }
-        }
     }
 
     pub fn of(&self, dir: NodeId) -> &[Place] {
@@ -143,9 +132,7 @@ impl Places {
 
     pub(crate) fn check_invariants(&self) {
         for (place, occupants) in &self.occupants {
-            assert!(
-                occupants.dirs.len() == 1 || occupants.dirs.len() > 1 && occupants.are_rivalled
-            );
+            assert!(!occupants.dirs.is_empty());
             assert!(occupants.dirs.iter().all(|dir| self.of(*dir).contains(place)), "{place:?}");
         }
         assert!(self.places.values().all(|places| (1..=PLACES_MAX).contains(&places.len())));
@@ -163,18 +150,15 @@ mod tests {
     }
 
     #[test]
-    fn a_rename_moves_a_directory_for_sure_only_if_nothing_else_can_have_had_its_name() {
+    fn a_directory_that_has_lost_its_name_to_another_does_not_get_it_back_when_that_goes() {
         let (old, new, mut places) = (NodeId(2), NodeId(3), Places::default());
         places.add(old, out(ARCHIVE));
-        places.renamed(out(ARCHIVE), out(NodeId::ROOT), false);
-        assert!(!places.has_moved(old, NodeId::ROOT) && places.has_moved(old, ARCHIVE));
-
-        places.add(new, out(NodeId::ROOT));
-        assert_eq!(places.occupant(&out(NodeId::ROOT)), Some(new));
-        places.renamed(out(NodeId::ROOT), out(ARCHIVE), false);
-        for dir in [old, new] {
-            assert!(places.has_moved(dir, NodeId::ROOT) && places.has_moved(dir, ARCHIVE));
-        }
+        assert!(places.is_named(old, &out(ARCHIVE)));
+        places.add(new, out(ARCHIVE));
+        places.remove(new);
+        assert!(!places.is_named(old, &out(ARCHIVE)) && !places.has_moved(old, ARCHIVE));
+        places.add(old, out(ARCHIVE));
+        assert!(places.is_named(old, &out(ARCHIVE)));
         places.check_invariants();
     }
 

@@ -30,8 +30,6 @@ pub enum Chore {
     RenewAttrs(NodeId, usize),
     /// Wait for the lock of the directory in which this file is losing a name.
     Unlink { dir: NodeId, file: Id },
-    /// Wait for the lock of this directory, whose names' inodes have been found by others.
-    Leave(NodeId),
     /// Bring the kernel's copy of `dir` to this place, trying until then.
     Move { dir: NodeId, to: Place, until: Tick, mover: Mover },
 }

@@ -68,7 +68,7 @@ impl InodeProbe {
 impl Visited {
     /// Fails unless the path leads to this directory of that device.
     pub fn directory(dir: NodeId, device: (u32, u32), path: &Path) -> Result<Visited, Errno> {
-        Visited::at(path, OFlags::DIRECTORY, (device, dir.0))
+        Visited::at(path, OFlags::DIRECTORY, (device, dir.ino().0))
     }
 
     fn at(path: &Path, flags: OFlags, wanted: ((u32, u32), u64)) -> Result<Visited, Errno> {

@@ -62,7 +62,7 @@ pub use client::{Client, Options};
 pub use file::File;
 pub use host::{Host, Link, Space, Upload, Uploaded, Uploading, UpperCache};
 pub use losses::Unstored;
-pub use names::{Created, RenameMode};
+pub use names::{Condition, Created, RenameMode};
 pub use paths::Paths;
 pub use permission::User;
 pub use real::{ConnectError, RealHost};

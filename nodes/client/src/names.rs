@@ -36,6 +36,9 @@ pub enum RenameMode {
     Exchange,
 }
 
+/// Is shown what the names of a removal or a rename lead to before each attempt, and can refuse it.
+pub type Condition<'a> = &'a (dyn Fn(&[Option<Entry>]) -> Result<()> + Sync);
+
 /// The shard keeps a name for a rename that has lost a race for it. If that rename ends in any other
 /// way than by winning, those behind it must not be left to wait.
 struct Turn<'a> {
@@ -44,6 +47,7 @@ struct Turn<'a> {
     name: &'a Name,
     /// An exchange replaces its first name too, and may lose the race for either.
     exchanged: Option<(Id, &'a Name)>,
+    condition: Condition<'a>,
     is_kept: AtomicBool,
     /// The last directory that an attempt has prepared to publish, from each of the two names.
     prepared: Mutex<[Option<Id>; 2]>,
@@ -66,6 +70,7 @@ impl Turn<'_> {
     }
 
     async fn ask(&self, rename: Rename) -> Result<()> {
+        (self.condition)(&[Some(rename.entry), rename.replaced])?;
         let outcome = self.client.change_names(Op::Rename(Box::new(rename))).await.map(drop);
         match outcome {
             Ok(()) => self.is_kept.store(false, Relaxed),
@@ -185,19 +190,29 @@ impl Client {
     }
 
     pub async fn unlink(&self, dir: Id, name: &Name) -> Result<()> {
-        self.unraced(|| self.try_remove(dir, name, false)).await
+        self.remove_if((dir, name), false, &|_| Ok(())).await.map(drop)
     }
 
     pub async fn rmdir(&self, dir: Id, name: &Name) -> Result<()> {
-        self.unraced(|| self.try_remove(dir, name, true)).await
+        self.remove_if((dir, name), true, &|_| Ok(())).await.map(drop)
     }
 
-    async fn try_remove(&self, dir: Id, name: &Name, directory: bool) -> Result<()> {
-        let entry = self.lookup(dir, name).await?.value.ok_or(Refusal::NotFound)?;
-        check_kind(entry, directory)?;
-        self.change_names(Op::Unlink { dir, name: name.clone(), entry, grounds: None }).await?;
-        drop(self.check_unless_removed(entry.id).await);
-        Ok(())
+    /// Either of those. Returns what the name led to.
+    pub async fn remove_if(
+        &self,
+        (dir, name): (Id, &Name),
+        directory: bool,
+        condition: Condition<'_>,
+    ) -> Result<Entry> {
+        let attempt = || async {
+            let entry = self.lookup(dir, name).await?.value.ok_or(Refusal::NotFound)?;
+            check_kind(entry, directory)?;
+            condition(&[Some(entry)])?;
+            self.change_names(Op::Unlink { dir, name: name.clone(), entry, grounds: None }).await?;
+            drop(self.check_unless_removed(entry.id).await);
+            Ok(entry)
+        };
+        self.unraced(attempt).await
     }
 
     /// Atomic to every observer. What this client has written to the file, or below the
@@ -210,17 +225,18 @@ impl Client {
         to: &Name,
         mode: RenameMode,
     ) -> Result<()> {
-        self.rename_entry((from_dir, from), (to_dir, to), mode).await.map(drop)
+        self.rename_if((from_dir, from), (to_dir, to), mode, &|_| Ok(())).await.map(drop)
     }
 
     /// The same. Returns what the two names led to before.
-    pub async fn rename_entry(
+    pub async fn rename_if(
         &self,
         from: (Id, &Name),
         to: (Id, &Name),
         mode: RenameMode,
+        condition: Condition<'_>,
     ) -> Result<(Entry, Option<Entry>)> {
-        self.as_one_call(self.rename_in_turn(from, to, mode)).await
+        self.as_one_call(self.rename_in_turn(from, to, mode, condition)).await
     }
 
     async fn rename_in_turn(
@@ -228,14 +244,17 @@ impl Client {
         (from_dir, from): (Id, &Name),
         (to_dir, to): (Id, &Name),
         mode: RenameMode,
+        condition: Condition<'_>,
     ) -> Result<(Entry, Option<Entry>)> {
         let (is_kept, prepared) = Default::default();
         let exchanged = (mode == RenameMode::Exchange).then_some((from_dir, from));
-        let turn = Turn { client: self, dir: to_dir, name: to, exchanged, is_kept, prepared };
+        let turn =
+            Turn { client: self, dir: to_dir, name: to, exchanged, condition, is_kept, prepared };
         if mode != RenameMode::Exchange
             && from_dir == to_dir
             && self.cached_name(to_dir, to).is_none()
             && let Some(entry) = self.cached_name(from_dir, from).and_then(|name| name.value)
+            && condition(&[Some(entry), None]).is_ok()
         {
             // In a directory that many are filling, nobody may cache that a name is absent. It
             // nearly always is, so it is quicker to be refused now and then than to ask each time.
@@ -297,7 +316,8 @@ impl Client {
             let unchanged = self.lookup(from_dir, from).await?.value == Some(entry)
                 && self.lookup(to_dir, to).await?.value == replaced
                 && climb().await? == ancestry;
-            return Ok(if unchanged { verdict } else { Err(Refusal::Raced) }?);
+            let entries = if unchanged { verdict } else { Err(Refusal::Raced) }?;
+            return (turn.condition)(&[Some(entry), replaced]).map(|()| entries);
         }
         if let Some(other) = replaced.filter(|_| exchange) {
             turn.prepare(1, other.id, to_dir).await?;

@@ -29,7 +29,7 @@ def rename_waits_for_its_own_lock(c):
             return f"with no fault, the rename of a directory took {took:.1f} s, and gave {error or 0}"
 
 
-@case(bug="W9", fails="always")
+@case(bug="W9")
 def getcwd_of_an_idle_thread_lags(c):
     """It has a working directory of its own, which that of its process in /proc does not show."""
     def work():

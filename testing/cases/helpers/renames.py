@@ -1,6 +1,21 @@
 """Races of renames."""
-import itertools, os, random, signal, time
+import ctypes, errno, itertools, os, random, signal, time
 from harness import child, error_of, libc
+
+BUFFERED = ("--witnesses", "on", "--mount-options", "buffer_names")
+RENAME_EXCHANGE = 2
+
+
+def outcome(function, *arguments, **named):
+    try:
+        return function(*arguments, **named)
+    except OSError as error:
+        return errno.errorcode[error.errno]
+
+
+def exchange(first, second):
+    if libc.renameat2(-100, first.encode(), -100, second.encode(), RENAME_EXCHANGE):
+        raise OSError(ctypes.get_errno(), "renameat2")
 
 
 def paths_after_moves(c, rest):

@@ -69,7 +69,7 @@ def getcwd_on_a_frozen_mount_lags(c):
         return f"once another mount's rename had returned, getcwd on a frozen mount gave {error or 'the old path'}"
 
 
-@case("--servers", "1", bug="W9", fails="sometimes")
+@case("--servers", "1", bug="W9")
 def getcwd_lags_behind_its_own_renames(c, rest=0):
     """Its mount has missed another's rename of the same directory."""
     os.makedirs(c.a + "/0/take"), os.chdir(c.a + "/0/take")
@@ -107,7 +107,7 @@ def renames_wait_for_each_others_mounts(c):
         return f"20 renames took {took:.0f} s, as if each had waited in vain for the other mount"
 
 
-@case(bug="W112", fails="sometimes")
+@case(bug="W112")
 def getcwd_lags_behind_a_second_own_move(c):
     """Both mounts keep the two parents busy, and both move the directory."""
 

@@ -6,6 +6,7 @@
 use baton_client_core::Stale;
 use baton_protocol::{Entry, Id, Kind, Name, Tick};
 
+use super::held::Held;
 use super::{Ledger, Node};
 use crate::gate::{Doubt, Gate};
 use crate::node_id::NodeId;
@@ -18,16 +19,24 @@ use crate::renewal::Renewal;
 #[derive(Debug, Default)]
 #[must_use = "a change must be ended"]
 pub struct Change {
-    places: Vec<Place>,
-    /// For each, what the kernel may have taken it to lead to without asking.
+    pub(super) places: Vec<Place>,
+    pub held: Vec<Held>,
+    /// The call has had `ESTALE` already.
+    pub(super) is_repeated: bool,
+    /// For each name, what the kernel may have taken it to lead to without asking.
     believed: Vec<Vec<Option<NodeId>>>,
     /// Those of their directories of which the kernel named only a stand-in.
     unlocked: Vec<NodeId>,
-    /// The inodes of which the kernel found a double by one of the names.
-    doubled: Vec<NodeId>,
+    /// The inodes that the change may touch without the kernel's knowing, or the other way round.
+    pub(super) misled: Vec<NodeId>,
 }
 
 impl Change {
+    /// Whether the kernel may leave some directory in the wrong place.
+    pub fn misleads(&self) -> bool {
+        !self.misled.is_empty()
+    }
+
     /// Whether a rename would carry a timeout along from its first name, or from its second.
     pub fn carries_a_timeout(&self, from: usize) -> bool {
         self.believed.get(from).is_some_and(|nodes| !nodes.is_empty())
@@ -113,7 +122,7 @@ impl Ledger {
     /// Whether the kernel would have to be told of a stand-in there: this is a directory that it may
     /// have under another parent, or under another name that has a timeout.
     pub fn has_moved(&self, entry: Entry, here: &Place) -> bool {
-        let dir = NodeId(entry.ino.0);
+        let dir = self.node_for(entry.ino);
         let is_doubtful = |place: &Place| {
             place != here
                 && self.gate(place.0).is_some_and(|it| it.doubtful_nodes(&place.1).count() > 0)
@@ -125,7 +134,7 @@ impl Ledger {
     }
 
     /// What the kernel may take the name to lead to, without asking.
-    fn believed_nodes(&self, (dir, name): &Place) -> Vec<Option<NodeId>> {
+    pub(super) fn believed_nodes(&self, (dir, name): &Place) -> Vec<Option<NodeId>> {
         let gate = self.gate(*dir).into_iter();
         gate.flat_map(|it| it.trusted_node(name).into_iter().chain(it.doubtful_nodes(name)))
             .collect()
@@ -134,8 +143,9 @@ impl Ledger {
     /// The kernel has locked the directories of these names, and asks us to change them. Others may see
     /// the change before the kernel does, so the recall must be carried out first. Walks there then
     /// wait until the kernel has let go of the lock.
-    pub fn begin_change(&mut self, places: Vec<Place>) -> (Change, Recall) {
+    pub fn begin_change(&mut self, places: Vec<Place>, thread: u32) -> (Change, Recall) {
         let (mut change, mut recall) = (Change::default(), Recall::default());
+        (change.held, change.is_repeated) = self.take_held(thread, &places);
         // A rename carries each name's timeout to the other.
         let has_a_timeout =
             |(dir, name): &Place| self.gate(*dir).is_some_and(|it| it.has_a_timeout(name));
@@ -159,12 +169,6 @@ impl Ledger {
                 self.each(&[real], |_, real| real.changes_elsewhere += 1);
                 change.unlocked.push(real);
             }
-            // Nor that a double's inode is changed.
-            if let Some((_, real)) = self.doubles.remove(&place) {
-                recall.attrs.extend(self.attrs_changing(real).attrs);
-                self.each(&[real], |_, it| it.doubles_due = 0);
-                change.doubled.push(real);
-            }
             change.places.push(place);
         }
         (change, recall)
@@ -183,18 +187,13 @@ impl Ledger {
             self.each(&[dir], |_, dir| dir.unrest.changed_by_us(now));
             self.id(dir).into_iter().for_each(|id| self.overtake(Stale::Name(id, name.clone())));
         }
-        change.doubled.into_iter().for_each(|real| self.attrs_changed(real));
+        change.misled.into_iter().for_each(|node| self.attrs_changed(node));
         for real in change.unlocked {
             self.each(&[real], |_, it| {
                 it.changes_elsewhere = it.changes_elsewhere.saturating_sub(1)
             });
             self.attrs_changed(real);
         }
-    }
-
-    /// The kernel is about to hear that it may make this rename.
-    pub fn renamed(&mut self, from: Place, to: Place, exchange: bool) {
-        self.places.renamed(from, to, exchange);
     }
 
     /// The name by which the kernel last found the inode. Another mount may have renamed it since.

@@ -4,8 +4,8 @@
 //! **promise** recorded here, ending before the lease does, so that a revocation knows what to take
 //! back and can skip the kernel altogether where nothing was promised.
 
-mod doubles;
 mod gates;
+mod held;
 mod links;
 mod live;
 mod moves;
@@ -23,8 +23,9 @@ use baton_protocol::{Entry, Id, Ino, Inode, Kind, Tick, acl};
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use self::doubles::LeftName;
 pub use self::gates::Change;
+use self::held::Call;
+pub use self::held::{Held, MustStartAgain};
 use self::live::{Live, Standing};
 pub use self::names::{Found, Naming, Occasion, Terms};
 use self::twins::Users;
@@ -63,14 +64,18 @@ struct Node {
     found_in: Option<NodeId>,
     /// The last of its names that was revoked while it had a timeout.
     revoked_name: Option<Box<Place>>,
-    /// So many more lookups of this directory may be those of a rename whose source is inside it.
-    doubles_due: u8,
+    /// The kernel takes this directory for removed, whatever we tell it.
+    is_dead: bool,
+    /// A directory's latest attributes, which outlast it.
+    remains: Option<Attr>,
     /// When this directory, or one below it, was last used, as far as we know.
     used_at: Option<Tick>,
     /// Entries sent, less those forgotten.
     lookups: u64,
-    /// The stand-ins for this directory, which keep it in the ledger.
+    /// The stand-ins for this node, which keep it in the ledger.
     stand_ins: u32,
+    /// The node that this stand-in keeps there.
+    keeps: Option<NodeId>,
     attrs_until: Tick,
     /// The same, of those that came with a name. A late thread may have yet to make the inode.
     introduced_until: Tick,
@@ -105,10 +110,12 @@ impl Node {
             found_by: None,
             found_in: None,
             revoked_name: None,
-            doubles_due: 0,
+            is_dead: false,
+            remains: None,
             used_at: None,
             lookups: 0,
             stand_ins: 0,
+            keeps: None,
             attrs_until: Tick(0),
             introduced_until: Tick(0),
             revoked_attrs_until: Tick(0),
@@ -149,10 +156,8 @@ pub struct Ledger {
     places: Places,
     /// The renames that the kernel has asked for, and that we have yet to answer.
     renames: Vec<[Place; 2]>,
-    /// The doubles that no change has used yet, each with its real node.
-    doubles: FxHashMap<Place, (NodeId, NodeId)>,
-    /// We are waiting for the locks of their directories.
-    left_names: Vec<LeftName>,
+    /// By thread. The mount strikes those that have ended.
+    calls: FxHashMap<u32, Call>,
     /// The files that the kernel has, and has been told to have several names.
     linked: FxHashSet<Id>,
     /// One of those for each removal of a name that the kernel may have yet to take in.
@@ -186,8 +191,7 @@ impl Ledger {
         let mut ledger = Ledger {
             places: Places::default(),
             renames: Vec::new(),
-            doubles: FxHashMap::default(),
-            left_names: Vec::new(),
+            calls: FxHashMap::default(),
             linked: FxHashSet::default(),
             unlinks: Vec::new(),
             errands: Errands::default(),
@@ -280,9 +284,12 @@ impl Ledger {
 
     /// As `remember`, under a new node of which nothing is ever promised.
     fn stand_in(&mut self, entry: Entry, inode: &Inode) -> NodeId {
-        self.book(self.node_for(entry.ino), entry, inode).stand_ins += 1;
+        let real = self.node_for(entry.ino);
+        self.list_twin(real, true);
+        self.book(real, entry, inode).stand_ins += 1;
         self.last_stand_in.0 += 1;
-        self.nodes.insert(self.last_stand_in, Node { lookups: 1, ..Node::new(entry, inode) });
+        let node = Node { lookups: 1, keeps: Some(real), ..Node::new(entry, inode) };
+        self.nodes.insert(self.last_stand_in, node);
         self.last_stand_in
     }
 
@@ -341,14 +348,8 @@ impl Ledger {
             return;
         }
         let id = known.id;
-        self.strike_double(node);
-        if Ledger::is_stand_in(node) && !id.is_directory() {
-            // Nothing else on the books knows of a file's double.
-        } else if let Some(real) = self.stands_in_for(node) {
-            self.each(&[real], |_, real| {
-                real.stand_ins -= 1;
-                real.doubles_due *= u8::from(real.stand_ins > 0);
-            });
+        if let Some(real) = known.keeps {
+            self.each(&[real], |_, real| real.stand_ins -= 1);
             self.forget(real, 0);
         } else if let Some(twin) = self.strike_twin(node) {
             self.by_id.insert(id, twin);
@@ -427,6 +428,7 @@ impl Ledger {
         let is_misplaced = self.is_misplaced(node, inode);
         if id.is_directory() {
             self.note_use(node, now);
+            self.keep_remains(id, inode);
         }
         let known = self.nodes.get_mut(&node).expect("it has an id");
         let acl = acl::xattr(inode, acl::ACCESS);
@@ -612,7 +614,6 @@ impl Ledger {
         assert!(self.live.iter().chain(self.by_id.values()).all(|it| self.nodes.contains_key(it)));
         assert!(self.by_age.len() <= 2 * self.nodes.len());
         assert!(self.recent.len() <= REVOCATIONS_KEPT);
-        assert!(self.doubles.values().all(|it| self.nodes.contains_key(&it.0)));
         assert!(self.linked.iter().all(|id| self.by_id.contains_key(id)));
         self.check_twins();
         self.places.check_invariants();

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use baton_client_core::Stale;
-use baton_protocol::{Inode, Name, Tick};
+use baton_client_core::{Attr, Stale};
+use baton_protocol::{Id, Inode, Name, Tick};
 use rustc_hash::FxHashSet;
 
 use super::Ledger;
@@ -37,7 +37,7 @@ impl Ledger {
     /// Whether `..` may lead elsewhere than these attributes say. If so they get no timeout, so that each
     /// walk asks first.
     pub fn is_misplaced(&self, dir: NodeId, inode: &Inode) -> bool {
-        inode.parent.is_some_and(|parent| {
+        inode.parent.filter(|_| inode.nlink > 0).is_some_and(|parent| {
             let is_other = |place: &Place| self.id(place.0).is_some_and(|id| id != parent);
             self.places.is_moving(dir) || self.places.of(dir).iter().any(is_other)
         })
@@ -46,6 +46,31 @@ impl Ledger {
     /// Where the kernel may have the directory. The last is the likeliest.
     pub fn places_of(&self, dir: NodeId) -> Vec<Place> {
         self.places.of(dir).to_vec()
+    }
+
+    /// Whether the kernel was last told of the directory there, and of nothing else since.
+    pub fn is_named(&self, dir: NodeId, place: &Place) -> bool {
+        self.places.is_named(dir, place)
+    }
+
+    /// The kernel is being told that it cannot have the name, and drops what it has there.
+    pub fn refuse_name(&mut self, place: &Place) {
+        self.places.displace(place);
+    }
+
+    /// Notes the directory's attributes, unless they are older than those that we have.
+    pub fn keep_remains(&mut self, dir: Id, inode: &Inode) {
+        self.each(self.node(dir).as_slice(), |_, known| {
+            if known.remains.as_ref().is_none_or(|it| it.ctime <= inode.ctime && **it != *inode) {
+                known.remains = Some(inode.clone().into());
+            }
+        });
+    }
+
+    /// What is left of a directory that the shards have forgotten. Nothing tells them who still works in it.
+    pub fn remains(&self, dir: Id) -> Option<Attr> {
+        let last = self.nodes.get(&self.node(dir)?)?.remains.as_deref()?;
+        Some(Inode { nlink: 0, ..last.clone() }.into())
     }
 
     /// Whether the mount may move the directory into `parent`. If it is trusted anywhere but `here`, our

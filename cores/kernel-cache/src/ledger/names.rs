@@ -78,6 +78,9 @@ impl Ledger {
         name: &Leased<Name>,
         now: Tick,
     ) -> Duration {
+        let place = (context.node, name.value.clone());
+        self.places.displace(&place);
+        self.note_answer(context.thread, place, None);
         let until = self.name_lease(context, Occasion::Lookup, &name.value, name.valid_for, now);
         // Each create is preceded by the lookup of an absent name.
         match until.filter(|_| !self.is_unsettled(context.node, now)) {
@@ -98,24 +101,31 @@ impl Ledger {
         let (is_directory, zero) = (entry.value.kind == Kind::Directory, Duration::ZERO);
         let place = (dir, name.clone());
         if self.has_moved(entry.value, &place) {
-            let node = self.stand_in(entry.value, &attr.value);
-            self.places.add(node, place);
-            self.expect_a_target(entry.value, dir);
+            let node = self.tell_stand_in((context.thread, place), entry.value, &attr.value);
             return Terms { node, name_timeout: zero, attr_timeout: zero, chore: None };
         }
         let node = self.remember(entry.value, &attr.value);
         let known = self.nodes.get_mut(&node).expect("it has just been remembered");
         let is_new = known.lookups == 1;
-        let is_found_as_before =
-            known.found_by.replace(place.clone()).is_some_and(|it| it == place);
+        let before = known.found_by.replace(place.clone());
+        let is_found_as_before = before.as_ref() == Some(&place);
         known.found_in = Some(dir);
         if is_directory && occasion == Occasion::Change {
             known.unrest.changed_by_us(now);
         }
         if is_directory {
-            self.places.add(node, place);
+            self.places.add(node, place.clone());
         } else {
-            self.places.add_rival(&place);
+            self.places.displace(&place);
+        }
+        if matches!(occasion, Occasion::Lookup | Occasion::Change) {
+            self.note_answer(context.thread, place, Some(node));
+        }
+        let is_doubtful = |(dir, name): &Place| {
+            self.gate(*dir).is_some_and(|it| it.doubtful_nodes(name).any(|it| it == Some(node)))
+        };
+        if let Some(before) = before.filter(|it| !is_found_as_before && is_doubtful(it)) {
+            self.each(&[node], |_, it| it.revoked_name = Some(Box::new(before.clone())));
         }
 
         // The kernel ignores attributes that a notice has overtaken, but not in the answer to a change,
@@ -143,14 +153,6 @@ impl Ledger {
     pub fn found_in(&self, node: NodeId) -> Option<Id> {
         let known = self.nodes.get(&node).filter(|_| node != NodeId::ROOT)?;
         Some(known.found_in.and_then(|dir| self.id(dir)).unwrap_or(known.id.home()))
-    }
-
-    /// A rename of ours has moved the inode.
-    pub fn moved(&mut self, entry: Entry, from: &Place, to: &Place) {
-        self.each(&[self.node_for(entry.ino)], |_, known| {
-            known.found_in = Some(to.0);
-            known.found_by.iter_mut().filter(|it| *it == from).for_each(|it| *it = to.clone());
-        });
     }
 
     /// For attributes that answer a change of them, or a file handle. They get no timeout, since the

@@ -126,7 +126,7 @@ fn an_answer_overtaken_by_its_revocation_is_not_cached() {
 #[test]
 fn a_directory_that_we_are_changing_caches_only_its_subdirectories() {
     let mut ledger = ledger(Naming::Long);
-    let (change, _) = ledger.begin_change(vec![(ROOT, name("another frame.exr"))]);
+    let (change, _) = ledger.begin_change(vec![(ROOT, name("another frame.exr"))], 7);
     ledger.end_change(change, NOW);
     assert!(look_up(&mut ledger, "frame.exr", file(2)).name_timeout.is_zero());
     assert!(!look_up(&mut ledger, "logs", directory(3)).name_timeout.is_zero());
@@ -136,13 +136,13 @@ fn a_directory_that_we_are_changing_caches_only_its_subdirectories() {
 fn our_own_change_first_takes_back_the_names_that_it_changes() {
     let (mut ledger, place) = (ledger(Naming::Long), || vec![(ROOT, name("absent"))]);
     absent(&mut ledger, "absent");
-    let (change, recall) = ledger.begin_change(place());
+    let (change, recall) = ledger.begin_change(place(), 7);
     assert!(recall.gates.contains(&ROOT) && absent(&mut ledger, "absent").is_zero());
 
     ledger.end_change(change, NOW);
     assert_eq!(drop_names(&mut ledger), [name("absent")]);
     assert!(absent(&mut ledger, "absent").is_zero());
-    assert_eq!(ledger.begin_change(place()).1, Recall::default());
+    assert_eq!(ledger.begin_change(place(), 7).1, Recall::default());
 }
 
 #[test]

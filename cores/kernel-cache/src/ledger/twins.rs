@@ -5,6 +5,8 @@
 //! before an expiry, and nothing is changed through it. The file's names then lead to a new node,
 //! its **twin**, which has the same `st_ino` and pages of its own.
 //!
+//! A directory gets a twin if its removal is lost while the kernel still has it, since Linux never takes that back.
+//!
 //! The kernel takes twins for different files, so a change through one tells it nothing about the
 //! others. They are therefore promised no attributes, and the mount drops their pages.
 
@@ -43,11 +45,14 @@ impl Ledger {
     pub fn node_for(&self, ino: Ino) -> NodeId {
         let named = self.twins.get(&ino).and_then(|all| all.last()).copied();
         let named = named.unwrap_or(NodeId(ino.0));
-        if !self.is_old(named) {
+        let is_usable = |node: &NodeId| {
+            !self.is_old(*node) && !self.nodes.get(node).is_some_and(|it| it.is_dead)
+        };
+        if is_usable(&named) {
             return named;
         }
         // If every id is taken, the file can be read but not changed until one is free.
-        NodeId::all_for(ino).find(|node| !self.is_old(*node)).unwrap_or(named)
+        NodeId::all_for(ino).find(is_usable).unwrap_or(named)
     }
 
     /// The other nodes of the same file. Nearly always there are none.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use baton_client_core::{Leased, Stale};
 use baton_kernel_cache::duties::{self, Driver, Position};
 use baton_kernel_cache::{
-    Chore, Errand, Found, Ledger, MARGIN, Naming, NodeId, Occasion, Place, RequestContext,
+    Chore, Errand, Found, Held, Ledger, MARGIN, Naming, NodeId, Occasion, Place, RequestContext,
 };
 use baton_protocol::{Inode, Name, Tick};
 
@@ -240,14 +240,23 @@ pub fn list(world: &Shared, thread: u32, dir: NodeId) -> Vec<(Name, Entry)> {
     names.into_iter().filter_map(entry).collect()
 }
 
-/// Returns whether the rename was made.
-pub async fn rename(world: &Shared, [from, to]: [Place; 2]) -> bool {
+/// Returns whether the rename was made. The kernel has found `held` by its two names.
+pub async fn rename(world: &Shared, thread: u32, [from, to]: [Place; 2], held: [Held; 2]) -> bool {
     let (ledger, tasks, began) = (&world.ledger, &world.tasks, world.tasks.now());
     let places =
         if world.has(OwnChangesKeepNames) { vec![] } else { vec![from.clone(), to.clone()] };
-    let (change, recall) = ledger.borrow_mut().begin_change(places);
+    let (change, recall) = ledger.borrow_mut().begin_change(places, thread);
+    let is_wrong =
+        change.held.iter().zip(held).any(|(it, held)| ![held, Held::Unknown].contains(it));
+    // The ledger takes the lookups of that sabotage for listings.
+    if is_wrong && !world.has(RevalidationsCountAsLocked) {
+        world.fail(format!("the kernel holds {held:?}, and not {:?}", change.held));
+    }
     duties::recall(&Mount(world.clone()), &recall).await;
-    let is_made = cluster::rename(world, from.clone(), to.clone()).await;
+    // The cluster never removes that directory, so the kernel must not believe that it has.
+    let is_refused =
+        change.held.contains(&Held::Unknown) || held[1] == Held::Node(cluster::MOVABLE);
+    let is_made = !is_refused && cluster::rename(world, from.clone(), to.clone()).await;
     for (dir, since, _) in world.mount.borrow().at_gates.values() {
         let held = tasks.now() - began.max(*since);
         if [from.0, to.0].contains(dir)
@@ -263,8 +272,8 @@ pub async fn rename(world: &Shared, [from, to]: [Place; 2]) -> bool {
         duties::before_carrying(&Mount(world.clone()), &change, 0, Leased { value, valid_for })
             .await;
     }
-    if is_made {
-        ledger.borrow_mut().renamed(from, to, false);
+    if is_made && !change.held.is_empty() {
+        ledger.borrow_mut().renamed(&change, false);
     }
     ledger.borrow_mut().end_change(change, tasks.now());
     is_made

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use baton_kernel_cache::{LONG_NAME_TIMEOUT, NodeId, Place};
+use baton_kernel_cache::{Held, LONG_NAME_TIMEOUT, NodeId, Place};
 use baton_protocol::Tick;
 
 use crate::cluster::{ABSENT, Key, MOVABLE};
@@ -242,12 +242,16 @@ impl Thread {
         }
         let moved = self.look_up_with_lock(&from).await?;
         if moved.inode.is_some() {
-            let _replaced = self.look_up_with_lock(&to).await?;
+            let replaced = self.look_up_with_lock(&to).await?;
             for dir in &dirs {
                 self.attributes(*dir, false).await?;
             }
             let places = [from, to.clone()];
-            let is_made = self.ask(async |it, _| mount::rename(it, places).await).await;
+            let held = [&moved, &replaced]
+                .map(|it| it.inode.as_ref().map_or(Held::Nothing, |it| Held::Node(it.node)));
+            let rename =
+                async move |it: &Shared, thread| mount::rename(it, thread, places, held).await;
+            let is_made = self.ask(rename).await;
             self.be_late([]).await;
             if is_made {
                 world.kernel.move_to(&moved, &to);

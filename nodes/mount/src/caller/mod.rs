@@ -25,7 +25,6 @@ pub use self::memory::{Reader, syncs_all_of};
 pub use self::powers::{Power, Powers, links_are_protected};
 pub use self::signals::{Listener, Signals, is_dying};
 pub use self::writers::{Appending, WholeWrite, Writer};
-use crate::threads::Pool;
 
 /// A thread that has a processor is asleep before we have looked so often.
 const QUICK_TRIES: u32 = 8;
@@ -140,33 +139,6 @@ pub async fn renames(thread: u32) -> bool {
         Some(libc::SYS_io_uring_enter) | None => stacks::renames(thread).await,
         Some(_) => false,
     }
-}
-
-/// Whether the thread is known to be in a `rename` whose new path does not end in this name. Its memory may be
-/// a mapping of one of our files, so we wait for that only so long.
-pub async fn renames_to_another_name(thread: u32, name: &[u8], patience: Duration) -> bool {
-    let Some(call) = system_call(thread).await else { return false };
-    let address = match call.number {
-        libc::SYS_renameat | libc::SYS_renameat2 => call.arguments[3],
-        #[cfg(target_arch = "x86_64")]
-        libc::SYS_rename => call.arguments[1],
-        _ => return false,
-    };
-    let read = Pool::Callers.run(move || path_at(thread, address));
-    let Ok(Ok(Some(path))) = tokio::time::timeout(patience, read).await else { return false };
-    path.split(|byte| *byte == b'/').rfind(|it| !it.is_empty()).is_some_and(|last| last != name)
-}
-
-/// It reads no page beyond the one in which the path ends.
-fn path_at(thread: u32, address: u64) -> Option<Vec<u8>> {
-    const STEP: u64 = 4096;
-    let (memory, mut path) = (File::open(format!("/proc/{thread}/mem")).ok()?, Vec::new());
-    while !path.contains(&0) && path.len() < libc::PATH_MAX as usize {
-        let at = address.checked_add(path.len() as u64)?;
-        path.extend(bytes_at(&memory, at, STEP - at % STEP)?);
-    }
-    path.truncate(path.iter().position(|byte| *byte == 0)?);
-    Some(path)
 }
 
 /// Whether the thread is in one of the `chown` calls, if we can see it.

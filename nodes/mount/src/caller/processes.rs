@@ -113,10 +113,25 @@ pub(super) fn numbers(dir: impl AsRef<Path>) -> impl Iterator<Item = u32> {
     entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok())
 }
 
-/// The processes' working directories on this device. Only those are followed whose last names
+pub fn has_ended(thread: u32) -> bool {
+    matches!(fs::exists(format!("/proc/{thread}")), Ok(false))
+}
+
+/// The threads whose working directory is not that of their process.
+pub fn threads_that_work_apart() -> Vec<u32> {
+    let path = |thread: u32| fs::read_link(format!("/proc/{thread}/cwd")).ok();
+    let apart = |process: u32| {
+        let (shared, threads) = (path(process), numbers(format!("/proc/{process}/task")));
+        threads.filter(move |it| *it != process && path(*it) != shared)
+    };
+    all().flat_map(apart).collect()
+}
+
+/// The working directories on this device of all processes, and of these threads. Only those are followed whose last names
 /// `may_be_ours` picks, since the others could lead to a file system that hangs.
 pub fn working_directories(
     device: (u32, u32),
+    threads: Vec<u32>,
     may_be_ours: impl FnOnce(&FxHashSet<Name>) -> FxHashSet<Name>,
 ) -> Vec<NodeId> {
     let named = |process| {
@@ -125,7 +140,7 @@ pub fn working_directories(
         let name = path.file_name()?.as_bytes();
         Some((link, Name::new(name.strip_suffix(b" (deleted)").unwrap_or(name)).ok()?))
     };
-    let links = Vec::from_iter(numbers("/proc").filter_map(named));
+    let links = Vec::from_iter(all().chain(threads).filter_map(named));
     let names = may_be_ours(&links.iter().map(|(_, name)| name.clone()).collect());
     let links = links.iter().filter(|(_, name)| names.contains(name));
     links.filter_map(|(link, _)| baton_fuse::node_at(link, device).ok()?).collect()

@@ -54,6 +54,12 @@ pub(super) async fn renames(thread: u32) -> bool {
     stack_of_waiter(thread).await.is_some_and(|it| it.contains("rename"))
 }
 
+/// Whether the thread's lookup is of the last name of a path, in one of these calls. `None` if we cannot tell.
+pub async fn finds_what_it_changes(thread: u32, calls: &[&str]) -> Option<bool> {
+    let stack = stack_of_waiter(thread).await?;
+    Some(position_in(&stack) != Position::Walking && calls.iter().any(|it| stack.contains(it)))
+}
+
 /// Whether the thread's read or write is a ring's. Its system call does not show that, since it also
 /// makes those on its way back from any other.
 pub async fn works_for_a_ring(thread: u32) -> bool {

@@ -1,25 +1,60 @@
 //! Our own changes of names, which the kernel must stop trusting before anybody can see them.
 
-use baton_client::{Leased, RenameMode};
+use std::sync::Arc;
+
+use baton_client::{Error, Leased, RenameMode};
 use baton_fuse::{Caller, Errno, NodeId, Operation};
-use baton_kernel_cache::duties::{self, Driver, Position};
-use baton_kernel_cache::{Change, Chore, Found, Place};
+use baton_kernel_cache::duties::{self, Driver};
+use baton_kernel_cache::{Change, Chore, Found, MustStartAgain, Place};
 use baton_net::clock::tick as now;
-use baton_protocol::{Id, Name};
-use futures::future::{OptionFuture, join_all};
+use baton_protocol::{Entry, Error as Refusal, Id, Name};
+use futures::future::join_all;
+use parking_lot::Mutex;
 
 use super::{Names, in_directory};
-use crate::caller;
+use crate::caller::stacks;
 use crate::convert::Result;
-use crate::kernel::{Caches, Changing, LOCK_PATIENCE};
 
 /// While this lasts, the kernel is promised no names in the directories that a request changes.
-pub struct ChangingNames<'a>(&'a Caches, Change, Option<Chore>);
+pub struct ChangingNames<'a> {
+    names: &'a Names,
+    thread: u32,
+    change: Change,
+    chore: Option<Chore>,
+}
 
 impl Drop for ChangingNames<'_> {
     fn drop(&mut self) {
-        self.0.ledger().end_change(std::mem::take(&mut self.1), now());
-        self.2.take().into_iter().for_each(|chore| self.0.start(chore));
+        let (caches, change) = (&self.names.caches, std::mem::take(&mut self.change));
+        if change.misleads() {
+            self.names.watch.look_at_once();
+        }
+        caches.ledger().end_change(change, now());
+        self.chore.take().into_iter().for_each(|chore| caches.start(chore));
+    }
+}
+
+/// Holds each attempt of a removal or a rename to the inodes that the kernel has looked up.
+struct Attempts<'a, 'b> {
+    changing: Mutex<&'a mut ChangingNames<'b>>,
+    removes: bool,
+    refusal: Mutex<Option<MustStartAgain>>,
+}
+
+impl<'a, 'b> Attempts<'a, 'b> {
+    fn new(changing: &'a mut ChangingNames<'b>, removes: bool) -> Attempts<'a, 'b> {
+        Attempts { changing: Mutex::new(changing), removes, refusal: Mutex::default() }
+    }
+
+    fn admit(&self, entries: &[Option<Entry>]) -> baton_client::Result<()> {
+        let ChangingNames { names, change, .. } = &mut **self.changing.lock();
+        let verdict = names.caches.ledger().attempt(change, entries, self.removes);
+        verdict
+            .iter()
+            .flat_map(|it| it.attrs.keys())
+            .for_each(|it| _ = names.caches.forget_attrs(*it));
+        *self.refusal.lock() = verdict.err();
+        self.refusal.lock().as_ref().map_or(Ok(()), |_| Err(Refusal::Stale.into()))
     }
 }
 
@@ -27,72 +62,51 @@ impl Names {
     /// Prepares for the request, if it changes names.
     pub async fn begin_change(
         &self,
-        dir: NodeId,
+        (dir, thread): (NodeId, u32),
         operation: &Operation,
     ) -> Option<ChangingNames<'_>> {
         let places = changed_by(dir, operation)?;
         let unlinked = places.last().filter(|_| may_unlink(operation)).cloned();
-        let (change, recall) = self.caches.ledger().begin_change(places);
-        let mut changing = ChangingNames(&self.caches, change, None);
+        let (change, recall) = self.caches.ledger().begin_change(places, thread);
+        let mut changing = ChangingNames { names: self, thread, change, chore: None };
         self.caches.recall(recall).await;
         if let Some(place) = unlinked.filter(|_| self.caches.ledger().has_linked_files()) {
-            changing.2 = self.begin_unlink(place).await;
+            changing.chore = self.begin_unlink(place).await;
         }
         Some(changing)
     }
 
-    /// This lookup may be the second of a rename whose first has found the same inode, by a name that it
-    /// has lost since. Returns whether it must therefore be shown a double.
+    /// Whether the kernel must be kept from acting on the inode that this lookup has found: it may be what the
+    /// second try of a call removes, or the target of a rename whose source it was until a moment ago.
     pub(super) async fn needs_a_double(
         &self,
         dir: NodeId,
         caller: Caller,
         found: &Found,
     ) -> Result<bool> {
-        let (entry, here) = (found.entry.value, (dir, found.name.clone()));
-        let (node, mut others, was_inside_itself) = {
-            let ledger = self.caches.ledger();
-            let others = ledger.other_names(entry, &here, caller.thread);
-            (ledger.node_for(entry.ino), others, ledger.was_inside_itself(entry))
+        let (entry, here, thread) = (found.entry.value, (dir, found.name.clone()), caller.thread);
+        let is_in = |calls: &'static [&'static str]| async move {
+            Ok(stacks::finds_what_it_changes(thread, calls).await.ok_or(Errno::ACCESS)?)
         };
+        if caller.is_the_mount() || thread == 0 {
+            return Ok(false);
+        } else if self.caches.ledger().may_remove_again(thread, &found.name) {
+            return is_in(&["rename", "unlink", "rmdir"]).await;
+        }
+        let mut others = self.caches.ledger().other_names(entry, &here, thread);
         let cached =
             |(dir, name): &Place| self.client.cached_name(self.caches.id(*dir).ok()?, name);
         others.retain(|it| cached(it).is_none_or(|it| it.value != Some(entry)));
-        if others.is_empty() && !was_inside_itself {
+        if others.is_empty() || !is_in(&["rename"]).await? {
             return Ok(false);
+        } else if entry.id.is_directory() || found.attr.value.nlink == 1 {
+            return Ok(true);
         }
-        let has_one_name = entry.id.is_directory() || found.attr.value.nlink == 1;
-        let is_a_source = async || {
-            let name = found.name.as_bytes();
-            entry.id.is_directory()
-                && !was_inside_itself
-                && others.iter().all(|old| old.0 == dir)
-                && caller::renames_to_another_name(caller.thread, name, LOCK_PATIENCE).await
-        };
-        match caller::renames(caller.thread).await {
-            _ if caller.is_the_mount() => {}
-            _ if caller.thread == 0 => return Err(Errno::ACCESS.into()),
-            true if self.caches.position(caller.thread) == Position::Walking => {}
-            // To move a double would leave the working directories below it behind.
-            true if is_a_source().await => {}
-            true if has_one_name => return Ok(true),
-            true => {
-                for (dir, name) in &others {
-                    let Ok(dir) = self.caches.id(*dir) else { continue };
-                    if !self.client.lookup(dir, name).await.is_ok_and(|it| it.value == Some(entry))
-                    {
-                        return Ok(true);
-                    }
-                }
+        for (dir, name) in &others {
+            let Ok(dir) = self.caches.id(*dir) else { continue };
+            if !self.client.lookup(dir, name).await.is_ok_and(|it| it.value == Some(entry)) {
+                return Ok(true);
             }
-            false => {}
-        }
-        // After this answer, nothing else would show that a rename may be holding an old name.
-        // Only a revalidation can come between a rename's lookups, so a directory must have displaced another.
-        let may_intrude = !entry.id.is_directory() || self.caches.ledger().is_anothers(&here, node);
-        for old in others.into_iter().filter(|_| has_one_name && may_intrude) {
-            let chore = self.caches.ledger().leave(node, old, caller.thread);
-            chore.into_iter().for_each(|chore| self.caches.start(chore));
         }
         Ok(false)
     }
@@ -103,9 +117,25 @@ impl Names {
         self.caches.ledger().begin_unlink(file).then_some(Chore::Unlink { dir, file })
     }
 
+    /// `unlink` and `rmdir`.
+    pub async fn remove(
+        self: &Arc<Self>,
+        changing: &mut ChangingNames<'_>,
+        place: Place,
+        is_directory: bool,
+    ) -> Result<()> {
+        let (name, attempts) =
+            ((self.caches.id(place.0)?, &place.1), Attempts::new(changing, true));
+        let removed = self.client.remove_if(name, is_directory, &|it| attempts.admit(it)).await;
+        let entry = self.unless_refused(attempts, std::slice::from_ref(&place), removed).await?;
+        self.show_new_places([entry]).await;
+        self.caches.ledger().removed(&changing.change);
+        Ok(())
+    }
+
     pub async fn rename(
-        &self,
-        changing: &ChangingNames<'_>,
+        self: &Arc<Self>,
+        changing: &mut ChangingNames<'_>,
         places: [Place; 2],
         flags: u32,
     ) -> Result<()> {
@@ -119,44 +149,47 @@ impl Names {
         let names = [(self.caches.id(from.0)?, &from.1), (self.caches.id(to.0)?, &to.1)];
         let moved = 0..1 + usize::from(mode == RenameMode::Exchange);
         self.collect_stores(&names[moved.clone()]).await?;
-        let [(from_dir, _), (to_dir, _)] = names;
-        let mut reparented = Vec::new();
-        for &(dir, name) in names[moved.clone()].iter().filter(|_| from_dir != to_dir) {
-            reparented.extend(self.begin_reparenting(dir, name).await);
-        }
-        let renamed = self.client.rename_entry(names[0], names[1], mode).await;
-        let (entry, replaced) = renamed.map_err(in_directory)?;
-        let entries = Vec::from_iter(moved.clone().zip([entry].into_iter().chain(replaced)));
-        for &(source, entry) in &entries {
-            self.caches.ledger().moved(entry, &places[source], &places[1 - source]);
-        }
-        let directories = entries.iter().map(|(_, entry)| entry.id).filter(Id::is_directory);
-        join_all(Vec::from_iter(directories.map(|dir| self.client.show_new_place(dir)))).await;
-        for source in moved.filter(|source| changing.1.carries_a_timeout(*source)) {
+        let attempts = Attempts::new(changing, mode != RenameMode::Exchange);
+        let renamed =
+            self.client.rename_if(names[0], names[1], mode, &|it| attempts.admit(it)).await;
+        let (entry, replaced) = self.unless_refused(attempts, &places, renamed).await?;
+        self.show_new_places([entry].into_iter().chain(replaced)).await;
+        let change = &changing.change;
+        for source in moved.clone().filter(|source| change.carries_a_timeout(*source)) {
             let (dir, name) = names[1 - source];
             let Leased { value, valid_for } =
                 self.client.lookup(dir, name).await.unwrap_or(Leased::uncached(None));
             let value = value.map(|entry| self.caches.ledger().node_for(entry.ino));
-            duties::before_carrying(
-                &*self.caches,
-                &changing.1,
-                source,
-                Leased { value, valid_for },
-            )
-            .await;
+            let found = Leased { value, valid_for };
+            duties::before_carrying(&*self.caches, change, source, found).await;
         }
-        let [from, to] = places;
-        self.caches.ledger().renamed(from, to, mode == RenameMode::Exchange);
+        self.caches.ledger().renamed(change, mode == RenameMode::Exchange);
         Ok(())
     }
 
-    /// The kernel may be about to move a stand-in, and leave its real copy of the directory behind. So a walk
-    /// from there must ask before it follows `..`.
-    async fn begin_reparenting(&self, dir: Id, name: &Name) -> Option<Changing<'_>> {
-        let id = self.client.lookup(dir, name).await.ok()?.value?.id;
-        let node = self.caches.ledger().node(id)?;
-        let has_place = !self.caches.ledger().places_of(node).is_empty();
-        OptionFuture::from(has_place.then(|| self.caches.changing(node))).await
+    /// Has the kernel make the call again if an attempt has been refused.
+    async fn unless_refused<T>(
+        self: &Arc<Self>,
+        Attempts { changing, removes, refusal }: Attempts<'_, '_>,
+        places: &[Place],
+        outcome: baton_client::Result<T>,
+    ) -> Result<T> {
+        match (outcome, refusal.into_inner()) {
+            (Err(Error::Refused(Refusal::Stale)), Some(MustStartAgain { moved })) => {
+                let thread = changing.into_inner().thread;
+                let names = places.iter().map(|it| it.1.clone()).collect();
+                self.caches.ledger().starts_again(thread, names, removes);
+                self.follow_before_second_try((places[0].0, thread), moved).await;
+                Err(Errno::STALE.into())
+            }
+            (outcome, _) => outcome.map_err(in_directory),
+        }
+    }
+
+    /// Other mounts' kernels answer `getcwd` without asking.
+    async fn show_new_places(&self, changed: impl IntoIterator<Item = Entry>) {
+        let directories = changed.into_iter().map(|it| it.id).filter(Id::is_directory);
+        join_all(Vec::from_iter(directories.map(|dir| self.client.show_new_place(dir)))).await;
     }
 
     /// Has the kernel write back the mappings that a rename of these names publishes. Directories

@@ -76,12 +76,12 @@ impl Names {
             return Ok(Listed { listing, names, occasion: Occasion::Renewal });
         }
         if cookie < AFTER_DOT {
-            listing.push(b".", real.0, libc::S_IFDIR, AFTER_DOT, None);
+            listing.push(b".", real.ino().0, libc::S_IFDIR, AFTER_DOT, None);
         }
         if cookie < AFTER_DOT_DOT {
             let parent = self.client.getattr(dir).await.map_err(in_directory)?.value.parent;
             let parent = parent.and_then(|parent| self.caches.ledger().node(parent));
-            listing.push(b"..", parent.unwrap_or(real).0, libc::S_IFDIR, AFTER_DOT_DOT, None);
+            listing.push(b"..", parent.unwrap_or(real).ino().0, libc::S_IFDIR, AFTER_DOT_DOT, None);
         }
 
         let after = NameHash(if cookie <= AFTER_DOT_DOT { 0 } else { cookie });

@@ -69,6 +69,7 @@ impl Names {
         } else if caches.ledger().errands().passes(context.thread) {
             return Ok(self.to_be_ignored(context.node).ok_or(Errno::STALE)?);
         }
+        self.until_followed(caller.thread).await;
         let is_rooted = !id.is_directory() || self.check_ancestors(context, caller).await?;
         let attr = loop {
             let attr = match is_reading {
@@ -135,10 +136,12 @@ impl Names {
         };
         let (ino, kind) = (attr.value.ino, attr.value.kind);
         let is_gone = attr.value.nlink == 0 && !self.files.any_of(node, |_| true);
-        if is_gone || !parent && ino != node.ino() {
+        let named = self.caches.ledger().node_for(ino);
+        // Only one node of a directory can have names in it.
+        if is_gone || !parent && (ino != node.ino() || id.is_directory() && node != named) {
             return Err(Errno::STALE.into());
         }
-        let found = if parent { NodeId(ino.0) } else { node };
+        let found = if parent { named } else { node };
         self.caches.before_telling((found, thread), &attr.value).await;
         Ok((Entry { id, ino, kind }, attr))
     }
@@ -155,10 +158,12 @@ impl Names {
         } else if let Some(node) = duties::find_for_errand(&*self.caches, dir, &name) {
             return Ok(LookedUp::Again(node.ok_or(Errno::NOENT)?));
         }
-        let found = match self.find(dir.id, &name, Some(caller)).await? {
-            LookedUp::Found(found) => found,
-            answer => return Ok(answer),
-        };
+        let found = self.find(dir.id, &name, Some(caller)).await;
+        let found =
+            match found.inspect_err(|_| self.caches.ledger().refuse_name(&(dir.node, name)))? {
+                LookedUp::Found(found) => found,
+                answer => return Ok(answer),
+            };
         if self.needs_a_double(dir.node, caller, &found).await? {
             return Ok(LookedUp::Double(found));
         }

@@ -11,12 +11,13 @@ use std::time::Duration;
 use baton_client::{Error, Stale};
 use baton_fuse::{Caller, Errno, NodeId};
 use baton_kernel_cache::duties::{self, Driver, Position, UNKNOWN_THREAD_PATIENCE};
-use baton_kernel_cache::{Place, RequestContext};
+use baton_kernel_cache::{Ledger, Place, RequestContext};
 use baton_net::clock::tick as now;
 use baton_protocol::{Error as Refusal, Id, Inode, Name, NameHash, Tick};
-use futures::{StreamExt, stream};
+use futures::future::{BoxFuture, OptionFuture, Shared, join_all};
+use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
@@ -30,6 +31,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(5);
 const FAILURES_MAX: u32 = 16;
 /// Another mount waits no longer for a move that has been seen so often to be behind a change of ours.
 const BLOCKED_LOOKS_MAX: usize = 10;
+/// A rename that waits longer for its directories is made on second copies, and they are moved afterwards.
+const SECOND_TRY_PATIENCE: Duration = Duration::from_secs(1);
 const FOLLOWED_AT_ONCE: usize = 16;
 /// We look for working directories for no more than one part in so many of the time.
 const SEARCH_SHARE: u32 = 100;
@@ -47,6 +50,15 @@ pub(super) struct Watch {
     doubted: Mutex<FxHashSet<NodeId>>,
     /// Those that have been found in place since then, with all above them. It saves a deep tree many looks.
     rooted: Mutex<Option<(Tick, FxHashSet<NodeId>)>>,
+    /// The moves for which each thread's second try of a rename waits.
+    awaited: Mutex<FxHashMap<u32, Shared<BoxFuture<'static, ()>>>>,
+}
+
+impl Watch {
+    pub fn look_at_once(&self) {
+        *self.rooted.lock() = None;
+        self.may_have_moved.notify_one();
+    }
 }
 
 /// A directory on the true way from the root.
@@ -61,6 +73,8 @@ struct Step {
 #[derive(PartialEq)]
 enum Attempt {
     InPlace,
+    /// Each directory on the way has the right parent, but one may lack its name.
+    Unnamed,
     /// Something else was moving a directory on the way.
     Raced,
     Failed,
@@ -84,7 +98,7 @@ impl Names {
         while attempt.is_some() || self.caches.ledger().is_misplaced(dir, inode) {
             if let Ok(outcome) = timeout(LOOK_EVERY, attempt.get_or_insert_with(start)).await {
                 match outcome.map_err(|_| Errno::IO)?? {
-                    Attempt::InPlace => break,
+                    Attempt::InPlace | Attempt::Unnamed => break,
                     Attempt::Raced => {}
                     Attempt::Failed => failures += 1,
                 }
@@ -177,14 +191,8 @@ impl Names {
             self.caches.ledger().was_used_within(*dir, read_lease * IN_USE_FOR, now())
         };
         let (Some(dir), this) = (node.filter(is_used), self.clone()) else { return };
-        let mut following = tokio::spawn(async move {
-            let follow = async {
-                while this.follow_if_moved(dir).await.is_ok_and(|it| it == Attempt::Raced) {
-                    sleep(LOOK_EVERY).await;
-                }
-            };
-            timeout(read_lease, follow).await
-        });
+        let mut following =
+            tokio::spawn(async move { timeout(read_lease, this.keep_following(dir)).await });
         let mut blocked_looks = 0;
         while timeout(LOOK_EVERY, &mut following).await.is_err()
             && blocked_looks < BLOCKED_LOOKS_MAX
@@ -193,23 +201,65 @@ impl Names {
         }
     }
 
+    async fn keep_following(&self, dir: NodeId) {
+        while let Ok(Attempt::Raced | Attempt::Unnamed) = self.follow_if_moved(dir).await {
+            sleep(LOOK_EVERY).await;
+        }
+        // Another thread may have been told of the new name, and have yet to move the kernel's copy.
+        let parent = self.caches.ledger().places_of(dir).pop().map(|place| place.0);
+        OptionFuture::from(parent.map(|it| self.caches.pass_lock(it))).await;
+    }
+
+    /// The thread is about to let go of its locks and make a rename again, which should find the kernel's own
+    /// copies of these directories. It asks for the attributes of `parent` on its way, and is held there.
+    pub(super) async fn follow_before_second_try(
+        self: &Arc<Self>,
+        (parent, thread): (NodeId, u32),
+        dirs: Vec<NodeId>,
+    ) {
+        if dirs.is_empty() {
+            return;
+        }
+        let (this, recall) = (self.clone(), self.caches.ledger().attrs_changing(parent));
+        let follow = async move {
+            let all = join_all(dirs.into_iter().map(|dir| this.keep_following(dir)));
+            _ = timeout(SECOND_TRY_PATIENCE, all).await;
+            this.watch.awaited.lock().remove(&thread);
+            this.caches.ledger().attrs_changed(parent);
+        };
+        let follow = follow.boxed().shared();
+        self.watch.awaited.lock().insert(thread, follow.clone());
+        tokio::spawn(follow);
+        self.caches.recall(recall).await;
+    }
+
+    pub(super) async fn until_followed(&self, thread: u32) {
+        let awaited = self.watch.awaited.lock().get(&thread).cloned();
+        OptionFuture::from(awaited).await;
+    }
+
     /// Has the watch look at once, if a directory may have lost its name.
     pub fn hear_of_revocations(&self, stale: &[Stale]) {
         let ledger = self.caches.ledger();
         if stale.iter().any(|it| ledger.names_a_directory(it)) {
-            *self.watch.rooted.lock() = None;
-            self.watch.may_have_moved.notify_one();
+            self.watch.look_at_once();
         }
     }
 
     /// Keeps the paths of working directories and open ones right. Never returns.
     pub async fn watch_places(&self, read_lease: Duration) {
         let (mut working, mut search_at, every) = (Vec::new(), now(), read_lease / 2);
+        let (mut threads, mut list_at) = (Vec::new(), now());
         loop {
             let _ = timeout(every, self.watch.may_have_moved.notified()).await;
+            if now() >= list_at {
+                let began = now();
+                threads = self.look_at_threads().await;
+                list_at = began + every.max((now() - began) * SEARCH_SHARE);
+            }
             if now() >= search_at {
                 let began = now();
-                working = self.working_directories().await;
+                working = self.working_directories(threads.clone()).await;
                 search_at = began + every.min((now() - began) * SEARCH_SHARE);
             }
             let open = self.directories.all().into_iter().map(|(node, _)| node);
@@ -223,14 +273,27 @@ impl Names {
         }
     }
 
-    async fn working_directories(&self) -> Vec<NodeId> {
+    /// Strikes the threads that have ended from the ledger. Returns those with working directories of their own.
+    async fn look_at_threads(&self) -> Vec<u32> {
+        let caches = self.caches.clone();
+        let look = move || {
+            let mut ended = caches.ledger().callers();
+            ended.retain(|it| processes::has_ended(*it));
+            ended.into_iter().for_each(|it| caches.ledger().forget_caller(it));
+            let has_directories = caches.ledger().has_directories();
+            if has_directories { processes::threads_that_work_apart() } else { Vec::new() }
+        };
+        Pool::Requests.run(look).await.unwrap_or_default()
+    }
+
+    async fn working_directories(&self, threads: Vec<u32>) -> Vec<NodeId> {
         let Some(device) = self.caches.device().filter(|_| self.caches.ledger().has_directories())
         else {
             return Vec::new();
         };
         let caches = self.caches.clone();
         let are_ours = move |names: &FxHashSet<Name>| caches.ledger().directories_called(names);
-        let search = move || processes::working_directories(device, are_ours);
+        let search = move || processes::working_directories(device, threads, are_ours);
         Pool::Requests.run(search).await.unwrap_or_default()
     }
 
@@ -241,7 +304,9 @@ impl Names {
         let found = self.client.lookup(self.caches.id(parent)?, &name).await;
         if found.is_ok_and(|it| it.value.is_some_and(|entry| entry.id == id)) {
             let inode = self.client.getattr(id).await?.value;
-            if !self.caches.ledger().is_misplaced(dir, &inode) {
+            let ledger = self.caches.ledger();
+            let is_named = !Ledger::is_stand_in(parent) && ledger.is_named(dir, &(parent, name));
+            if is_named && !ledger.is_misplaced(dir, &inode) {
                 return Ok(Attempt::InPlace);
             }
         }
@@ -254,8 +319,8 @@ impl Names {
         while id != Id::ROOT {
             let places = node.map(|it| self.caches.ledger().places_of(it)).unwrap_or_default();
             let parent = match self.client.parent(id).await? {
-                // It has been removed, and stays where it was.
-                None if steps.is_empty() => return Ok(Attempt::InPlace),
+                // It has been removed, and keeps its parent.
+                None if steps.is_empty() => return Ok(self.take_name_from(dir).await),
                 Some(parent) if steps.iter().all(|step| step.id != parent) => parent,
                 _ => return Ok(Attempt::Raced),
             };
@@ -263,11 +328,14 @@ impl Names {
             (id, node) = (parent, self.caches.ledger().node(parent));
         }
 
-        let mut parent = NodeId::ROOT;
+        let (mut parent, mut is_raced) = (NodeId::ROOT, false);
         while let Some(Step { id, name, places }) = steps.pop() {
             let real = self.caches.ledger().node(id);
             let node = if steps.is_empty() { Some(dir) } else { real };
             // A stand-in goes without a name, which it would take from the real directory.
+            if node != real && places.last() != name.clone().map(|it| (parent, it)).as_ref() {
+                self.take_name_from(dir).await;
+            }
             let name = name.filter(|_| node == real);
             if let Some(node) = node {
                 match duties::follow(&*self.caches, node, &places, parent, name.is_some()).await {
@@ -277,13 +345,18 @@ impl Names {
                 }
             }
             let mut is_barred = false;
+            let is_named =
+                |place: &Place| node.is_some_and(|it| self.caches.ledger().is_named(it, place));
             if let Some(place) = name.map(|name| (parent, name))
-                && (places.last() != Some(&place) || places.iter().any(|it| it.0 != parent))
+                && (!is_named(&place) || places.iter().any(|it| it.0 != parent))
             {
-                is_barred = self.caches.look_up(place).await.is_err_and(|it| it != Errno::NOENT);
+                let found = self.caches.look_up(place.clone()).await;
+                is_barred = found.is_err_and(|it| it != Errno::NOENT);
                 if let Some(node) = node {
                     duties::drop_made_up_name(&*self.caches, node, parent).await;
                 }
+                // The kernel has been given a stand-in, or the directory has moved on.
+                is_raced |= !is_barred && node.is_some() && !is_named(&place);
             }
             let ledger = self.caches.ledger();
             match ledger.node(id).filter(|it| !ledger.places_of(*it).is_empty()) {
@@ -292,7 +365,16 @@ impl Names {
                 None => return Ok(if is_barred { Attempt::Failed } else { Attempt::Raced }),
             }
         }
-        Ok(Attempt::InPlace)
+        Ok(if is_raced { Attempt::Unnamed } else { Attempt::InPlace })
+    }
+
+    /// The directory's name leads elsewhere or nowhere. Once the kernel has found that, `getcwd` fails there.
+    async fn take_name_from(&self, dir: NodeId) -> Attempt {
+        let place = self.caches.ledger().places_of(dir).pop();
+        if let Some(place) = place.filter(|it| self.caches.ledger().is_named(dir, it)) {
+            _ = self.caches.look_up(place).await;
+        }
+        Attempt::InPlace
     }
 
     /// A directory does not know its name. Most keep the one that they had.

@@ -10,7 +10,7 @@ use baton_fuse::{self as fuse, Caller, Errno, NodeId, Opened, Reply};
 use baton_kernel_cache::duties::Driver;
 use baton_kernel_cache::{Found, Occasion, RequestContext};
 use baton_net::clock::tick as now;
-use baton_protocol::{Entry, Inode, Kind, Name};
+use baton_protocol::{Entry, Inode, Name};
 use bytes::Bytes;
 
 use super::FileSystem;
@@ -154,14 +154,14 @@ impl FileSystem {
             }
             Answer::Found(found) => self.send_entry(context, (Occasion::Lookup, &found), reply),
             Answer::Double(Found { name, entry, attr }) => {
-                let place = (context.node, name);
-                let node = caches.ledger().tell_double(place, entry.value, &attr.value);
+                let asked = (context.thread, (context.node, name));
+                let node = caches.ledger().tell_stand_in(asked, entry.value, &attr.value);
                 reply.entry(&uncached(node, &attr.value));
             }
             Answer::Nameless(entry, attr) => {
-                let is_directory = entry.kind == Kind::Directory;
-                let node = if is_directory { NodeId(entry.ino.0) } else { context.node };
                 let mut ledger = caches.ledger();
+                let node =
+                    if entry.id == context.id { context.node } else { ledger.node_for(entry.ino) };
                 ledger.remember_by_handle(node, entry, &attr.value);
                 ledger.tell_attrs_once(context, node, &attr, now());
                 drop(ledger);

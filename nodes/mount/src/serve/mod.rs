@@ -372,7 +372,7 @@ impl FileSystem {
         let FileSystem { client, attrs, files, locks, names, .. } = self;
         let namer = |other_dir| Namer::of(caller, &self.caches, [node, other_dir]);
         let _locked = files.hear(node, caller, &operation);
-        let changing = names.begin_change(node, &operation).await;
+        let mut changing = names.begin_change((node, caller.thread), &operation).await;
         match operation {
             Lookup { name: it } if it == "." || it == ".." => {
                 let (entry, attr) = names.look_up_by_handle(&context, it == "..").await?;
@@ -401,13 +401,16 @@ impl FileSystem {
                 let link = names.link((id, caller), name(it)?, target);
                 for_user(namer(node), link).await.map(Answer::Made)
             }
-            Unlink { name: it } => done(for_user(namer(node), client.unlink(id, &name(it)?)).await),
-            RemoveDir { name: it } => {
-                done(for_user(namer(node), client.rmdir(id, &name(it)?)).await)
+            Unlink { name: ref it } | RemoveDir { name: ref it } => {
+                let (place, is_directory) =
+                    ((node, name(it.clone())?), matches!(operation, RemoveDir { .. }));
+                let remove =
+                    names.remove(changing.as_mut().ok_or(Errno::INVAL)?, place, is_directory);
+                done(for_user(namer(node), remove).await)
             }
             Rename { name: it, to_dir, to_name, flags } => {
                 let places = [(node, name(it)?), (to_dir, name(to_name)?)];
-                let rename = names.rename(changing.as_ref().ok_or(Errno::INVAL)?, places, flags);
+                let rename = names.rename(changing.as_mut().ok_or(Errno::INVAL)?, places, flags);
                 done(for_user(namer(to_dir), rename).await)
             }
             OpenDir => {
