@@ -203,6 +203,11 @@ impl Client {
             let (answer, kept_when) =
                 match driver.ask_about(&flushed, Op::GetAttr { id, whole }).await {
                     Err(Error::Refused(Refusal::Truncated)) => continue,
+                    Err(gone @ Error::Refused(Refusal::Stale)) => {
+                        let remains =
+                            driver.options.upper_cache.as_ref().and_then(|it| it.remains(id));
+                        return Ok((Leased::uncached(remains.ok_or(gone)?), Outcome::Done));
+                    }
                     answer => answer?,
                 };
             let committed = answer.attr(id).ok_or(Error::BadAnswer)?;

@@ -159,6 +159,11 @@ pub trait UpperCache: Send + Sync + 'static {
         true
     }
 
+    /// The attributes of a directory that has been removed, if somebody may still be working in it.
+    fn remains(&self, _dir: Id) -> Option<crate::Attr> {
+        None
+    }
+
     /// The names by which the file was last reached, to tell a person when the servers cannot.
     fn last_path(&self, _file: Id) -> Option<Vec<baton_protocol::Name>> {
         None

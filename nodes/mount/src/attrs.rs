@@ -131,8 +131,23 @@ impl Attrs {
     async fn try_change(&self, id: Id, change: AttrChange) -> Result<Option<Option<Leased<Attr>>>> {
         let node = self.caches.ledger().node(id).ok_or(Errno::STALE)?;
         let _changing = self.caches.changing(node).await;
-        match self.client.setattr(id, change).await {
+        match self.client.setattr(id, change.clone()).await {
             Err(Error::Refused(Refusal::Raced)) => Ok(None),
+            // No name leads to it, and no other mount hears of this.
+            Err(Error::Refused(Refusal::Stale)) if id.is_directory() => {
+                let mut ledger = self.caches.ledger();
+                let mut inode = Inode::clone(&*ledger.remains(id).ok_or(Errno::STALE)?);
+                change.apply_to(&mut inode);
+                if let Some((name, value, mode)) = change.xattr {
+                    match (inode.xattrs.extract_if(.., |it| it.0 == name).count(), mode) {
+                        (1.., XattrMode::MustBeNew) => return Err(Errno::EXIST.into()),
+                        (0, XattrMode::MustExist) => return Err(Errno::NODATA.into()),
+                        _ => inode.xattrs.extend(value.map(|value| (name, value))),
+                    }
+                }
+                ledger.keep_remains(id, &inode);
+                Ok(Some(Some(Leased::uncached(inode.into()))))
+            }
             changed => Ok(Some(changed?)),
         }
     }

@@ -144,9 +144,9 @@ impl Clients {
         }
     }
 
-    /// The same, if these steps rename the directory.
+    /// The same, if these steps rename or remove the directory.
     pub fn watch_a_move(&mut self, cx: &Context, id: Id, steps: &[Step], by: (u64, SessionId)) {
-        if steps.iter().any(|step| matches!(step, Step::Reparent(_))) {
+        if steps.iter().any(|step| matches!(step, Step::Reparent(_) | Step::Retire)) {
             self.keep_watchers(cx, id, by);
         }
     }

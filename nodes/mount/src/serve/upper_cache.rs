@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock, Weak};
 
-use baton_client::{Error, Generation, Stale, UpperCache};
+use baton_client::{Attr, Error, Generation, Stale, UpperCache};
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Name};
 use futures::future::{BoxFuture, OptionFuture};
@@ -56,6 +56,10 @@ impl UpperCache for KernelCache {
     fn last_path(&self, id: Id) -> Option<Vec<Name>> {
         let ledger = self.caches.ledger();
         ledger.last_path(ledger.node(id)?)
+    }
+
+    fn remains(&self, dir: Id) -> Option<Attr> {
+        self.caches.ledger().remains(dir)
     }
 
     fn expired(&self, generation: Generation) {
