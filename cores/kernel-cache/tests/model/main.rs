@@ -147,14 +147,14 @@ fn each_duty_of_the_mount_is_missed_when_it_is_left_out() {
         (AttributesAreNotDropped, 1, "stale"),
         (WalksAreNotHeld, 0, "stale"),
         (LockHoldersAreHeld, 0, "deadlock"),
-        (RevalidationsCountAsLocked, 28, "stale"),
+        (RevalidationsCountAsLocked, 107, "stale"),
         (NewInodesAreNotWaitedFor, 17, "stale"),
-        (OldParentsAreNotLocked, 56, "stale"),
-        (SlowChangesAreWaitedOut, 3, "slow change"),
+        (OldParentsAreNotLocked, 966, "stale"),
+        (SlowChangesAreWaitedOut, 23, "slow change"),
         (LedgerHearsLate, 378, "stale"),
         (LeaseIsNotChecked, 378, "stale"),
         (OwnChangesKeepNames, 3, "stale"),
-        (ReplacedNamesAreCarried, 7, "stale"),
+        (ReplacedNamesAreCarried, 32, "stale"),
     ] {
         let fault =
             (first_seed..20_000).find_map(|seed| run(seed, Naming::Long, Some(sabotage)).err());
