@@ -22,6 +22,7 @@
 
 pub mod duties;
 mod errands;
+mod fills;
 mod gate;
 mod in_hand;
 mod ledger;

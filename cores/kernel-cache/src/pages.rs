@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use baton_protocol::{Inode, Tick};
 
+use crate::fills::{Fill, Fills};
 use crate::size::Size;
 
 pub struct Pages {
@@ -21,9 +22,9 @@ pub struct Pages {
     notices: u32,
     /// No cached page is older than this. `None` if some may hold bytes of no version at all.
     version: Option<u64>,
-    /// Counts the transfers that filled pages, and how many of them the last drop undid.
-    fills: u64,
-    dropped_fills: u64,
+    fills: Fills,
+    /// Some handle has been opened whose writes go through the page cache.
+    takes_writes: bool,
     /// Counts our writes that the pages have not followed.
     missed_writes: u64,
     /// Some page may hold a write of ours, which an expired lease would take back.
@@ -54,7 +55,7 @@ pub struct Pages {
 /// How things stood when a drop was begun.
 #[derive(Default)]
 pub struct Dropping {
-    fills: u64,
+    fills: Fill,
     missed_writes: u64,
 }
 
@@ -71,8 +72,8 @@ impl Pages {
             truncates: 0,
             notices: 0,
             version: Some(inode.data_version),
-            fills: 0,
-            dropped_fills: 0,
+            fills: Fills::default(),
+            takes_writes: false,
             missed_writes: 0,
             written: false,
             expects_stores: false,
@@ -107,10 +108,25 @@ impl Pages {
         self.handles += 1;
     }
 
-    /// A read or write has arrived for which the kernel has locked pages that it will then keep.
-    pub fn start_transfer(&mut self) {
-        self.filled();
+    /// A request has arrived after which the kernel will keep these pages. Those of a write are the ones that
+    /// it covers whole. Any other was filled before, or else stays without bytes, and is locked until we answer.
+    pub fn start_transfer(&mut self, bytes: Range<u64>) {
+        self.fills.add(bytes);
         self.transfers += 1;
+    }
+
+    pub fn expect_writes(&mut self) {
+        self.takes_writes = true;
+    }
+
+    pub fn takes_writes(&self) -> bool {
+        self.takes_writes
+    }
+
+    /// The parts of these bytes that a drop must cover. It would wait at a page that a write has locked,
+    /// and that write may be waiting for the mount that waits for the drop.
+    pub fn worth_dropping(&self, bytes: Range<u64>) -> Vec<Range<u64>> {
+        if self.takes_writes { self.fills.within(&bytes) } else { vec![bytes] }
     }
 
     /// A truncate has arrived. Until it is answered the kernel writes no page back, and so drops no dirty one.
@@ -150,16 +166,15 @@ impl Pages {
     }
 
     pub(crate) fn check_invariants(&self) {
-        assert!(self.dropped_fills <= self.fills, "more pages were dropped than were filled");
         self.size.check_invariants();
     }
 
     pub fn is_empty(&self) -> bool {
-        self.fills == self.dropped_fills
+        self.fills.is_empty()
     }
 
     pub fn was_ever_filled(&self) -> bool {
-        self.fills > 0
+        self.fills.were_any()
     }
 
     pub fn is_stale(&self, inode: &Inode) -> bool {
@@ -211,10 +226,6 @@ impl Pages {
         if let Some((answer, _)) = self.size.marked().filter(|_| self.handles == 0) {
             self.size.looked_for(answer, false);
         }
-    }
-
-    fn filled(&mut self) {
-        self.fills += 1;
     }
 
     /// Whether these attributes would let a reader see the zeros that fill up the last page.
@@ -361,13 +372,13 @@ impl Pages {
     }
 
     pub fn start_drop(&self) -> Dropping {
-        Dropping { fills: self.fills, missed_writes: self.missed_writes }
+        Dropping { fills: self.fills.last(), missed_writes: self.missed_writes }
     }
 
     /// `version` was current before the drop began, so whatever was read since is no older. But a
     /// write that is still buffered changes no version, and may have spoilt a page behind the drop.
     pub fn end_drop(&mut self, dropping: Dropping, version: Option<u64>) {
-        self.dropped_fills = self.dropped_fills.max(dropping.fills);
+        self.fills.dropped(dropping.fills);
         self.written &= !self.is_empty();
         let is_unspoilt = dropping.missed_writes == self.missed_writes;
         self.version = version.filter(|_| is_unspoilt).or(self.version);
@@ -385,7 +396,7 @@ mod tests {
     #[test]
     fn pages_survive_a_revocation_that_left_the_bytes_alone() {
         let mut pages = Pages::new(&version(1));
-        pages.filled();
+        pages.fills.add(0..4096);
         assert!(!pages.revoked());
         assert!(!pages.is_stale(&version(1)) && pages.is_stale(&version(2)));
     }
@@ -393,7 +404,7 @@ mod tests {
     #[test]
     fn a_write_that_was_lost_with_its_lease_does_not_linger_in_the_pages() {
         let mut pages = Pages::new(&version(1));
-        pages.filled();
+        pages.fills.add(0..4096);
         pages.wrote(true);
         pages.revoked();
         assert!(pages.is_stale(&version(1)));
@@ -403,7 +414,7 @@ mod tests {
     fn a_drop_does_not_vouch_for_a_page_that_a_write_has_spoilt_behind_it() {
         let mut pages = Pages::new(&version(1));
         let dropping = pages.start_drop();
-        pages.filled();
+        pages.fills.add(0..4096);
         pages.wrote(false);
         pages.end_drop(dropping, Some(1));
         assert!(pages.is_stale(&version(1)));
@@ -425,7 +436,7 @@ mod tests {
     fn attributes_need_only_one_drop_around_a_fetch_that_waits_for_them() {
         let (mut pages, longer) = (Pages::new(&version(1)), Inode { size: 100, ..version(2) });
         pages.opened();
-        pages.filled();
+        pages.fills.add(0..4096);
         assert!(pages.would_show_padding(&longer));
         pages.unpadded(pages.start_drop(), &longer);
         assert!(!pages.would_show_padding(&longer) && pages.is_stale(&longer));
@@ -450,9 +461,9 @@ mod tests {
     #[test]
     fn a_page_read_during_a_drop_still_counts() {
         let mut pages = Pages::new(&version(1));
-        pages.filled();
+        pages.fills.add(0..4096);
         let dropping = pages.start_drop();
-        pages.filled();
+        pages.fills.add(0..4096);
         pages.end_drop(dropping, Some(2));
         assert!(!pages.is_stale(&version(2)) && pages.is_stale(&version(3)));
     }

@@ -240,7 +240,7 @@ mod tests {
         for node in [old, new] {
             assert!(timeout(&mut ledger, node).is_zero());
             ledger.opened(node);
-            ledger.pages(node).unwrap().start_transfer();
+            ledger.pages(node).unwrap().start_transfer(0..4096);
         }
         let recall = ledger.revoke(vec![Stale::Inode(file().id)], NOW);
         assert!(recall.pages.contains(&old) && recall.pages.contains(&new));

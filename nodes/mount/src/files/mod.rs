@@ -127,6 +127,9 @@ impl Files {
         if file.uses_pages() {
             ledger.opened(file.node);
         }
+        if file.is_writable() && !file.is_direct {
+            ledger.pages(file.node).into_iter().for_each(Pages::expect_writes);
+        }
         // Any `close` ends its process's locks, and our own threads take none.
         let (direct, flush_on_close) =
             (file.is_direct, !Caller { uid: 0, gid: 0, thread }.is_the_mount());

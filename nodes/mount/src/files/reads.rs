@@ -74,7 +74,7 @@ impl Files {
             // Only readahead asks for several pages. The kernel unlocks them, and asks for the one it needs.
             return Err(Errno::AGAIN.into());
         }
-        let _transfer = Transfer::start(&self.caches, node);
+        let _transfer = Transfer::start(&self.caches, node, asked.clone());
         let mut fetching = Fetching::start(&self.caches, node, asked.clone());
         let held = self.revocations.hold(node, Transit::Fetch, asked.clone());
         let fetch = self.mappings.begin_fetch(node, asked.clone(), caller.thread).await;

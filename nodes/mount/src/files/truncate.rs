@@ -14,6 +14,8 @@ use crate::convert::Result;
 use crate::kernel::{LOCK_PATIENCE, Transfer};
 
 pub(super) const CORRECTION_PATIENCE: Duration = Duration::from_millis(250);
+/// How long a truncate waits for other mounts while it may be keeping this one from serving them.
+const MUTUAL_PATIENCE: Duration = Duration::from_millis(250);
 const RAISING_ATTEMPTS: usize = 64;
 
 impl Files {
@@ -36,7 +38,7 @@ impl Files {
             self.caches.before_telling((node, caller.thread), &attr.value).await;
             return Ok(attr);
         };
-        let transfer = Transfer::truncate(&self.caches, node);
+        let _transfer = Transfer::truncate(&self.caches, node);
         let truncate = async {
             if asked.handle.is_some()
                 && self.caches.size(node, |believed| believed.may_be_believed(size))
@@ -46,12 +48,25 @@ impl Files {
             }
             let attr = change().await?;
             self.drop_page_to_be_cut(node, size).await;
-            transfer.wait_for_others(self.client.let_others_catch_up(id)).await?;
+            self.let_others_catch_up(node, id).await?;
             // A cut may be waiting for a write-back that this call holds back.
             _ = timeout(LOCK_PATIENCE, self.caches.until_cut(node, size)).await;
             Ok(attr)
         };
         self.mappings.truncating(node, truncate).await
+    }
+
+    /// For that they drop their pages. One of them may have a truncate in hand too, and be waiting
+    /// for us to drop ours. So we give up if a notice of our own is waiting.
+    async fn let_others_catch_up(&self, node: NodeId, id: Id) -> Result<()> {
+        let mut others = std::pin::pin!(self.client.let_others_catch_up(id));
+        loop {
+            match timeout(MUTUAL_PATIENCE, &mut others).await {
+                Ok(outcome) => return Ok(outcome?),
+                Err(_) if self.caches.pages(node, |pages| pages.has_notices()) => return Ok(()),
+                Err(_) => {}
+            }
+        }
     }
 
     /// The kernel would fill the rest of the new last page with zeros, under a reader that has found

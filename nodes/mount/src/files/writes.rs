@@ -49,7 +49,8 @@ impl Piece {
 impl Files {
     pub async fn write(self: &Arc<Self>, open: &OpenFile, piece: Piece) -> Result<()> {
         let (node, thread) = (open.node, piece.caller.thread);
-        let transfer = piece.is_cached.then(|| Transfer::start(&self.caches, node));
+        let _transfer =
+            piece.is_cached.then(|| Transfer::start(&self.caches, node, piece.whole_pages()));
         let _held =
             piece.is_cached.then(|| self.revocations.hold(node, Transit::Write, piece.last_page()));
         let plan = self.plan_piece(open, &piece).await;
@@ -89,11 +90,10 @@ impl Files {
         self.note_cover(open);
         let finish = async {
             // The kernel follows up with an `fsync` only if the handle uses its pages.
-            match (piece.flags & libc::O_DSYNC != 0, transfer) {
-                (true, _) if open.is_direct => self.sync_with_stores(open).await,
-                (true, _) => Ok(()),
-                (false, Some(it)) => it.wait_for_others(open.file.show_to_watchers()).await,
-                (false, None) => Ok(open.file.show_to_watchers().await?),
+            match piece.flags & libc::O_DSYNC != 0 {
+                true if open.is_direct => self.sync_with_stores(open).await,
+                true => Ok(()),
+                false => Ok(open.file.show_to_watchers().await?),
             }
         };
         let finished = open.long_appends.giving_way(&open.file, finish).await;
@@ -113,7 +113,8 @@ impl Files {
     /// must neither pass for stores, nor take those of others with them.
     pub async fn unwrite(&self, open: &OpenFile, caller: Caller, bytes: (u64, &[u8])) {
         let (node, to) = (open.node, (&open.file, &*self.revocations));
-        let _transfer = Transfer::start(&self.caches, node);
+        let _transfer =
+            Transfer::start(&self.caches, node, bytes.0..bytes.0 + bytes.1.len() as u64);
         let refusal = async { Result::<()>::Err(Errno::IO.into()) };
         _ = self.mappings.write_through((node, caller.thread), to, bytes, refusal).await;
     }
@@ -141,8 +142,8 @@ impl Files {
     }
 
     pub async fn write_back(&self, open: &OpenFile, (offset, pages): (u64, &Bytes)) -> Result<()> {
-        let _transfer = Transfer::start(&self.caches, open.node);
         let bytes = offset..offset + pages.len() as u64;
+        let _transfer = Transfer::start(&self.caches, open.node, bytes.clone());
         let _held = self.revocations.hold(open.node, Transit::WriteBack, bytes);
         // No writers of different generations share a node, so the handle is as old as the mapping.
         let outcome = self.mappings.write_back(open.node, &open.file, (offset, pages)).await;

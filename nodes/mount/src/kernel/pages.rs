@@ -20,9 +20,6 @@ use crate::caller::stacks::StarvedHolders;
 use crate::convert::Result;
 use crate::threads::{Pool, on_a_new_thread};
 
-/// How long a request waits for other mounts while it may be keeping this one from serving them.
-const MUTUAL_PATIENCE: Duration = Duration::from_millis(250);
-
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Try {
     Drop,
@@ -33,8 +30,8 @@ pub(super) enum Try {
 pub struct Transfer<'a>(&'a Caches, NodeId, fn(&mut Pages));
 
 impl<'a> Transfer<'a> {
-    pub fn start(caches: &'a Caches, node: NodeId) -> Transfer<'a> {
-        caches.pages(node, Pages::start_transfer);
+    pub fn start(caches: &'a Caches, node: NodeId, bytes: Range<u64>) -> Transfer<'a> {
+        caches.pages(node, |pages| pages.start_transfer(bytes));
         Transfer(caches, node, Pages::end_transfer)
     }
 
@@ -53,23 +50,6 @@ impl<'a> Transfer<'a> {
         caches.hear_of_size(node, Size::start_locked);
         Transfer(caches, node, |pages| pages.size().end_locked())
     }
-
-    /// Waits for other mounts to catch up, for which they drop their pages. One of them may have a
-    /// request like this in hand, and be waiting for us to drop ours. So we give up if a notice of
-    /// our own is waiting too.
-    pub async fn wait_for_others(
-        &self,
-        others: impl Future<Output = baton_client::Result<()>>,
-    ) -> Result<()> {
-        let mut others = pin!(others);
-        loop {
-            match timeout(MUTUAL_PATIENCE, &mut others).await {
-                Ok(outcome) => return Ok(outcome?),
-                Err(_) if self.0.pages(self.1, |pages| pages.has_notices()) => return Ok(()),
-                Err(_) => {}
-            }
-        }
-    }
 }
 
 impl Drop for Transfer<'_> {
@@ -87,6 +67,23 @@ impl Caches {
     /// A node that the kernel has forgotten has no pages to act on.
     pub fn pages<T: Default>(&self, node: NodeId, act: impl FnOnce(&mut Pages) -> T) -> T {
         self.ledger().pages(node).map(act).unwrap_or_default()
+    }
+
+    /// Drops these pages, and the attributes. `prelude` runs on the thread that may then wait for a page.
+    fn send_drop(
+        &self,
+        node: NodeId,
+        bytes: Range<u64>,
+        prelude: impl Fn() + Clone + Send + 'static,
+    ) {
+        let parts = self.ledger().pages(node).map(|it| it.worth_dropping(bytes.clone()));
+        let parts = parts.unwrap_or(vec![bytes]);
+        if parts.is_empty() {
+            self.kernel.notify(Notice::Attributes(node));
+        }
+        for part in parts {
+            self.kernel.notify_after(Notice::Pages(node, part), prelude.clone());
+        }
     }
 
     /// Sends notices that may wait for one of the node's pages. They go on if the future is dropped.
@@ -119,7 +116,7 @@ impl Caches {
     pub async fn drop_pages(self: &Arc<Self>, node: NodeId, version: Option<u64>) {
         let drop = move |caches: &Caches| {
             let dropping = caches.pages(node, |pages| pages.start_drop());
-            caches.kernel.notify(Notice::Pages(node, ALL_PAGES));
+            caches.send_drop(node, ALL_PAGES, || {});
             caches.pages(node, |pages| pages.end_drop(dropping, version));
         };
         self.notify_of_pages(node, drop).await;
@@ -196,7 +193,7 @@ impl Caches {
     pub async fn drop_from(self: &Arc<Self>, pool: Pool, node: NodeId, ranges: Vec<Range<u64>>) {
         let drop = move |caches: &Caches| {
             for range in ranges {
-                caches.kernel.notify(Notice::Pages(node, range));
+                caches.send_drop(node, range, || {});
             }
         };
         self.notify_from(pool, node, drop).await;
@@ -212,11 +209,10 @@ impl Caches {
         let (caches, (says, mut is_done)) = (self.clone(), oneshot::channel());
         let sender = Arc::new(OnceLock::new());
         let its_sender = sender.clone();
-        // The pool's threads may all be waiting for that answer. No other mount waits for this notice,
-        // so it is not counted among those for which the request would stop waiting for them.
+        // The pool's threads may all be waiting for that answer.
         on_a_new_thread(move || {
             let introduce = move || _ = its_sender.set(NamedThread::this());
-            caches.kernel.notify_after(Notice::Pages(node, at..at + 1), introduce);
+            caches.send_drop(node, at..at + 1, introduce);
             _ = says.send(());
         });
         while timeout(LOCK_PATIENCE, &mut is_done).await.is_err() {
@@ -239,9 +235,7 @@ impl Caches {
             caches.pages(node, Pages::start_notice);
             let dropping =
                 (ranges == [ALL_PAGES]).then(|| caches.pages(node, |it| it.start_drop()));
-            ranges
-                .into_iter()
-                .for_each(|range| _ = caches.kernel.notify(Notice::Pages(node, range)));
+            ranges.into_iter().for_each(|range| caches.send_drop(node, range, || {}));
             dropping
                 .into_iter()
                 .for_each(|it| caches.pages(node, |pages| pages.end_drop(it, None)));

@@ -246,17 +246,20 @@ impl Caches {
         if self.pages(node, |pages| pages.is_stale(inode)) {
             self.drop_pages(node, Some(inode.data_version)).await;
         }
-        if self.size(node, |size| size.may_seem_shorter_than(inode.size)) {
+        // A write may have the last page locked.
+        let is_done = self.pages(node, |it| it.takes_writes())
+            && self.lengthen_past_fetches(node, inode).await;
+        if !is_done && self.size(node, |size| size.may_seem_shorter_than(inode.size)) {
             let wanted = (inode.data_version, inode.size);
             self.notify_of_pages(node, move |caches| caches.lengthen(node, wanted)).await;
         }
     }
 
     /// Whether the kernel's size is no greater than this inode's, and no answer of ours can still change it.
-    pub fn needs_no_cut(&self, node: NodeId, inode: &Inode) -> bool {
-        self.size(node, |size| {
-            size.late_against(inode.size).is_none() && !size.may_seem_longer_than(inode.size)
-        })
+    pub async fn needs_no_cut(self: &Arc<Self>, node: NodeId, inode: &Inode) -> bool {
+        self.size(node, |size| size.late_against(inode.size).is_none())
+            && (!self.size(node, |size| size.may_seem_longer_than(inode.size))
+                || self.believed_size(node).await.is_some_and(|it| it <= inode.size))
     }
 
     /// Has the kernel believe all of this inode's size. The notice sets that and then waits for the last

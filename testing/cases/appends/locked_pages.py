@@ -1,0 +1,21 @@
+"""Writes through the page cache, whose last page the kernel keeps locked until they are answered."""
+import os
+from harness import background, case, get, put
+from helpers.rings import RING_PAGES
+
+
+@case("--read-lease", "60s", "--write-lease", "600s", *RING_PAGES, bug="L201")
+def writes_of_two_mounts_wait_for_each_others_pages(c):
+    """Each waits until the other mount has caught up. If that waited for its page, both would wait for a lease."""
+    def write(fd, size, first):
+        for n in range(first, 60, 2):
+            assert os.pwrite(fd, bytes([n + 1]) * size, n * size) == size
+
+    for mode in (os.O_WRONLY, os.O_RDWR):
+        for size in (100, 10_000):
+            put(c.a + (name := f"/{mode}-{size}"), b"")
+            writers = [background(write, os.open(mount + name, mode), size, first) for first, mount in enumerate((c.a, c.b))]
+            if any(it.join(50) or it.is_alive() for it in writers):
+                return f"60 writes of {size} bytes had not ended after 50 s"
+            if get(c.a + name) != b"".join(bytes([n + 1]) * size for n in range(60)):
+                return f"writes of {size} bytes are missing"
