@@ -59,7 +59,16 @@ fn read_some(
     match means {
         Means::Plain => file.read_at(bytes, offset),
         Means::IoUring | Means::Libaio => {
-            submit(file, means, false, offset, bytes.as_mut_ptr(), bytes.len())
+            match submit(file, means, false, offset, bytes.as_mut_ptr(), bytes.len()) {
+                // This process has a writable mapping (D19), so we read instead, as libuv does.
+                Err(error)
+                    if matches!(means, Means::IoUring)
+                        && error.raw_os_error() == Some(libc::EOPNOTSUPP) =>
+                {
+                    file.read_at(bytes, offset)
+                }
+                read => read,
+            }
         }
         Means::CopyFileRange => {
             let copy = scratch.open()?;
