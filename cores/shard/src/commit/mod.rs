@@ -114,12 +114,7 @@ impl Clients {
         }
         for cap in ends {
             match cap {
-                Cap::Inode(id) => {
-                    if id.is_directory() {
-                        self.sessions.directory_changed(cx, id);
-                    }
-                    cx.waiting.wake(Wait::File(id));
-                }
+                Cap::Inode(id) => cx.waiting.wake(Wait::File(id)),
                 Cap::Name(dir, hash) if self.renames.taken((dir, hash), session, cx.now()) => {
                     cx.waiting.wake(Wait::File(dir));
                 }

@@ -39,15 +39,21 @@ impl Handler<'_> {
         {
             return Err(Wait::Claim.into());
         }
-        Ok(Response { after: response.after.min(self.cx.last_shown()), ..response })
+        // It has been checked key by key that such a client is shown nothing early.
+        let shown =
+            if self.refuses_early(admitted) { self.cx.log.durable } else { self.cx.last_shown() };
+        Ok(Response { after: response.after.min(shown), ..response })
+    }
+
+    fn refuses_early(&self, admitted: &Admitted) -> bool {
+        self.clients.sessions.get(admitted.client).expect("it is linked").refuses_early_replies()
     }
 
     /// The stored state has the changes that were answered early. A client that wants no early replies
     /// may have no way to sync them, and must not be shown an older state than others have seen.
     fn read_stored(&mut self, admitted: &Admitted) -> Result<Response, Halt> {
-        let client = self.clients.sessions.get(admitted.client).expect("it is linked");
         let op = &admitted.request.op;
-        if client.refuses_early_replies() && self.needs_early_change(op)
+        if self.refuses_early(admitted) && self.needs_early_change(op)
             || admitted.request.has_locks && self.needs_change_under_lock(op)
         {
             return Err(Wait::Log.into());
@@ -69,13 +75,12 @@ impl Handler<'_> {
         })
     }
 
-    /// A directory's times do not count, or one new name would close every path through it.
+    /// A new name has changed its directory's times, and so closes every path through that.
     fn needs_early_change(&self, op: &Op) -> bool {
         let (cx, id) = (&*self.cx, op.target());
         let keys = match op {
             Op::Lookup { name, .. } => Key::Name(name.hashed())..Key::Name(name.hashed()).next(),
             Op::ReadDir { after, .. } => Key::Name(*after).next()..Key::FIRST_FILE,
-            _ if id.is_directory() => return self.clients.sessions.was_changed_early(cx, id),
             _ => Key::inode(id)..Key::inode(id).next(),
         };
         cx.state.own.dirty.has_changed_since(id.home(), keys, cx.log.durable)

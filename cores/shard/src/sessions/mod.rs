@@ -44,8 +44,6 @@ pub struct Sessions {
     inquiring: BTreeSet<ClientId>,
     /// The files whose contents have been changed by edits that the store does not have yet.
     unstored_contents: BTreeMap<Id, Lsn>,
-    /// The edits that the store does not have yet, and that change more of a directory than its times.
-    unstored_directories: BTreeSet<(Id, Lsn)>,
     room: ReplyRoom,
 }
 

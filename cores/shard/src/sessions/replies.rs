@@ -82,8 +82,7 @@ impl Sessions {
         let Some(client) = self.all.get_mut(&id) else { return };
         client.window.reply_made(reply.bulk_bytes());
         self.room.made(client.rights.credential, &reply);
-        // A read of the stored state has been checked key by key.
-        let declines = client.early.is_refused && cx.stored_state_since().is_none();
+        let declines = client.early.is_refused;
         let keeper = if declines || shows_contents { keeper.without_witnesses() } else { keeper };
         if may_reveal(cx, (keeper, after)) {
             return send(cx, (client, &mut self.room), reply, (keeper, after));
@@ -108,19 +107,6 @@ impl Sessions {
         }
     }
 
-    /// The latest edits have changed a directory's mode, owner, parent or the like.
-    pub fn directory_changed(&mut self, cx: &Context, dir: Id) {
-        if cx.log.witnesses.is_named() {
-            self.unstored_directories.insert((dir, cx.log.latest));
-        }
-    }
-
-    /// Whether such a change has been answered early, and is not stored.
-    pub fn was_changed_early(&self, cx: &Context, dir: Id) -> bool {
-        let mut edits = self.unstored_directories.range((dir, Lsn(0))..=(dir, cx.last_shown()));
-        edits.any(|(_, lsn)| *lsn > cx.log.durable)
-    }
-
     fn shows_unstored_contents(&self, fact: &Fact) -> bool {
         match fact {
             Fact::Name { .. } => false,
@@ -135,7 +121,6 @@ impl Sessions {
     /// Sends the parked replies that may leave now, and answers the questions about early ones.
     pub fn release_replies(&mut self, cx: &mut Context) {
         self.unstored_contents.retain(|_, lsn| *lsn > cx.log.durable);
-        self.unstored_directories.retain(|(_, lsn)| *lsn > cx.log.durable);
         for id in std::mem::take(&mut self.inquiring) {
             self.answer_inquiry(cx, id);
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use baton_client::Error;
-use baton_protocol::{Error as Refusal, Id, Name};
+use baton_protocol::{Error as Refusal, Id, LockMode, Name};
 
 use super::{Verdict, violation};
 use crate::history::{Ask, Call, History, Told, Victim};
@@ -78,16 +78,15 @@ fn needs_nothing_unstored(history: &History, read: &Call) -> bool {
         Ask::List { .. } => is_in(dir),
         _ => true,
     };
-    let may_have_lock = |call: &Call| {
-        let mut earlier = history.calls.iter().filter(|it| it.start < call.end);
-        earlier.any(|it| it.client == call.client && matches!(it.ask, Ask::Lock { .. }))
-    };
     let concerns = |change: &Call| match &change.ask {
         Ask::Create { dir, name, .. } => {
             let made = |file| matches!(change.told, Told::Entry(Some(it)) if it.id == file);
             let is_read = read.ask.file().map_or_else(|| hides((dir, name)), made);
-            let is_under_locks = || may_have_lock(change) && may_have_lock(read);
-            is_read && (history.wait_for_store.contains(&read.client) || is_under_locks())
+            let is_under_locks =
+                || may_hold_a_lock(history, change) && may_hold_a_lock(history, read);
+            let wants_no_early_answer = history.wait_for_store.contains(&read.client);
+            is_read && (wants_no_early_answer || is_under_locks())
+                || wants_no_early_answer && read.ask.file() == Some(*dir)
                 || history.buffers_names && (is_in(dir) || read.ask.file() == Some(*dir))
         }
         Ask::Link { dir, name, .. } | Ask::Remove { dir, name, .. } => hides((dir, name)),
@@ -99,6 +98,26 @@ fn needs_nothing_unstored(history: &History, read: &Call) -> bool {
     let is_recent =
         |it: &&Call| it.start < read.end && onset.saturating_sub(history.leases.write) < it.end;
     !history.calls.iter().filter(is_recent).any(concerns)
+}
+
+/// Whether the call's client has asked for a lock that it had not been refused, and had not given up,
+/// by the time that the call began.
+fn may_hold_a_lock(history: &History, call: &Call) -> bool {
+    let own = history.calls.iter().filter(|it| it.client == call.client && it.start < call.end);
+    let locks = own.filter_map(|it| match it.ask {
+        Ask::Lock { file, lock, .. } => Some((it, (file, lock.kind, lock.owner), lock)),
+        _ => None,
+    });
+    locks.clone().any(|(taking, holder, taken)| {
+        let is_refused = matches!(taking.told, Told::Failed(Error::Refused(Refusal::Locked)));
+        let is_given_up = locks.clone().any(|(freeing, by, freed)| {
+            (by, freed.mode) == (holder, LockMode::Unlock)
+                && (freed.first <= taken.first && taken.last <= freed.last)
+                && (taking.end < freeing.start && freeing.end < call.start)
+                && freeing.succeeded()
+        });
+        taken.mode != LockMode::Unlock && !is_refused && !is_given_up
+    })
 }
 
 /// A file that is removed while its writes are kept is freed unless another client holds it, and a

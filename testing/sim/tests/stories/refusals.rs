@@ -348,7 +348,8 @@ fn a_client_that_wants_no_early_answers_is_shown_nothing_that_is_not_stored() {
         failure_of(reader.list(shot)).await;
         failure_of(reader.stat(take)).await;
         failure_of(reader.stat(note)).await;
-        reader.stat(shot).await.and(reader.lookup(shot, &name("file")).await).unwrap();
+        failure_of(reader.stat(shot)).await;
+        reader.lookup(shot, &name("file")).await.unwrap();
         reader.open(stage.file, Access::Read).read(0..4).await.unwrap();
         assert!(stage.operator.lookup(shot, &name("new")).await.unwrap().is_some());
         full.heal();
@@ -356,7 +357,7 @@ fn a_client_that_wants_no_early_answers_is_shown_nothing_that_is_not_stored() {
 }
 
 #[test]
-fn such_a_client_reports_the_loss_of_a_directorys_times_only_if_it_was_shown_them() {
+fn such_a_client_is_not_shown_a_directorys_early_times_and_so_has_no_loss_to_report() {
     for looks in [false, true] {
         tell_with(Settings { witnesses: true, ..Settings::default() }, async move |stage| {
             let (maker, shot) = (stage.bystander().await, stage.shot);
@@ -368,20 +369,16 @@ fn such_a_client_reports_the_loss_of_a_directorys_times_only_if_it_was_shown_the
             sleep(READ_LEASE).await;
             file.read(0..4).await.unwrap();
             if looks {
-                reader.stat(shot).await.unwrap();
+                failure_of(reader.stat(shot)).await;
+                reader.client.let_others_catch_up(stage.file).await.unwrap();
             }
             let servers = 0..stage.cluster.servers().count();
             let deaths = Fault::all(servers.map(|server| stage.cluster.kill_server(server)));
+            // An append that is on its way must not find room.
+            sleep(ms(100)).await;
             Fault::all([full, deaths]).heal();
             sleep(4 * READ_LEASE).await;
             assert_eq!(reader.lookup(shot, &name("new")).await, Ok(None));
-            let synced = file.sync().await;
-            assert_eq!(synced, if looks { Err(Error::Lost) } else { Ok(()) });
-            if looks {
-                baton_known_bugs::expect_failure("W71", "it was shown an early change", || {
-                    assert!(synced.is_ok(), "it was shown an early change");
-                });
-            }
             assert_eq!(file.sync().await, Ok(()));
         });
     }
