@@ -47,8 +47,6 @@ impl Unproven {
 #[derive(Default)]
 struct Concerns {
     opened: HashMap<(u8, File), Time>,
-    /// When each descriptor was opened, or last had the chance to report a loss that it reports once.
-    reported: HashMap<(u8, File), Time>,
     /// By file, or for all of them.
     unsynced: HashMap<Option<File>, Unproven>,
     locked: HashMap<u8, Time>,
@@ -71,22 +69,6 @@ impl Concerns {
             unproven.prove(op);
         }
         since
-    }
-
-    /// If the call syncs or closes a descriptor: since when that may have had a lost answer to report.
-    fn unreported_since(&mut self, op: &Op, durable: bool) -> Option<Time> {
-        use Call::{Close, Open, Plant, Put, Sync, SyncDir, Try};
-        let Some(file) = op.call.writes() else {
-            let has_one = matches!(op.call, Put(Key::Published(_) | Key::Saved(_)))
-                || matches!(op.call, Plant(_) | SyncDir(_) | Try(_));
-            return has_one.then_some(op.begin);
-        };
-        let reported = self.reported.entry((op.actor, file)).or_insert(op.begin);
-        let since = *reported;
-        if matches!(op.call, Open(_) | Sync(_)) || durable && op.reply == Some(Reply::Failed(EIO)) {
-            *reported = op.begin;
-        }
-        (durable || matches!(op.call, Sync(_) | Close(_))).then_some(since)
     }
 
     /// `durable`: the call promises what a sync does, and so may report what one would.
@@ -143,8 +125,7 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
         let client = op.client();
         let (concerns, durable) =
             (concerns.entry(client).or_default(), history.durable.contains_key(&op.stamp));
-        let (since, unreported) =
-            (concerns.since(op, durable), concerns.unreported_since(op, durable));
+        let since = concerns.since(op, durable);
         let makers = own_name(op).map(|name| makers.entry(name).or_default()).map(|makers| {
             makers.push(op);
             &makers[..makers.len() - 1]
@@ -163,10 +144,7 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
         if op.stamp.serial() == Stamp::UNMOUNT {
             // Its own end, which is noted as a kill, is no cause for a loss.
             let alive_until = op.end.min(trouble.killed_at(client) - 1);
-            if !trouble.may_have_expired(client, since, alive_until)
-                && !case.may_learn_of_lost_times(client, 0, alive_until)
-                && refusal.is_none()
-            {
+            if !trouble.may_have_expired(client, since, alive_until) && refusal.is_none() {
                 verdict.broken(
                     Promise::NoFailure,
                     "an unmount reported a loss with no cause",
@@ -191,11 +169,7 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
                     expired_since(since) || trouble.relic_was_lost(since, op.end)
                 }
                 EIO => {
-                    expired_since(since)
-                        || locked_since(op, &tenures).is_some_and(expired_since)
-                        || unreported.is_some_and(|since| {
-                            case.may_learn_of_lost_times(client, since, op.end)
-                        })
+                    expired_since(since) || locked_since(op, &tenures).is_some_and(expired_since)
                 }
                 // A lookup that waited through an expiry must fail so, or Linux would make it again.
                 ENOMEM => {
@@ -319,16 +293,18 @@ fn may_be_refused(case: &Case, op: &Op, refusal: &Fault, unstored: &Unstored) ->
         let mut clients = case.history.clients.keys();
         is_stuck() || clients.any(|&c| case.buffering.touches(c, &footprint, since, op.end))
     };
-    // The locks of a real program are not in the history, nor is the end of one whose unlock failed.
     let is_hidden_from_locks = |path: String| {
-        let mut earlier = case.history.ops.iter().take_while(|it| it.begin <= op.end);
-        let may_lock =
-            |call: &Call| matches!(call, Lock(_) | AwaitLock(_) | Share(_)) || call.is_program();
         log_is_refused
             && case.condemns != Some(OpenBug::L69)
-            && unstored.has(&path, op)
-            && earlier.any(|it| it.client() == op.client() && may_lock(&it.call))
+            && unstored.is_hidden_from_locks(&path, op)
     };
+    // It is shown no early answer, and one may have given new times to a directory on its way.
+    if log_is_refused
+        && case.history.clients[&op.client()].dirsync
+        && unstored.has_touched_a_directory_of(op, case.history)
+    {
+        return true;
+    }
     // No shard can start without its log.
     let mut meanwhile = case.trouble.during(refusal.begin, refusal.end.min(op.end));
     let is_condemned = case.condemns == Some(OpenBug::H67) && op.call.only_reads();

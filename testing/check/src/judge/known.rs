@@ -15,7 +15,6 @@ pub enum OpenBug {
     L69,
     W4,
     W22,
-    W71,
 }
 
 impl OpenBug {
@@ -31,7 +30,6 @@ impl OpenBug {
             }
             OpenBug::W4 => "sendfile or its like missed an unsynced write, for a moment",
             OpenBug::W22 => "Linux gave an old answer for a frozen mount (B3, D7)",
-            OpenBug::W71 => "a mount that takes no early answers reported the loss of one (D14)",
         }
     }
 }
@@ -41,7 +39,7 @@ pub fn check<'h>(case: &mut Case<'h>, verdict: &mut Verdict<'h>) {
     use OpenBug::*;
     let witnesses = verdict.violations.iter().flat_map(|found| &found.witness);
     let condemned: HashSet<_> = witnesses.map(|op| op.stamp).collect();
-    for bug in [H25, H67, L69, W4, W22, W71] {
+    for bug in [H25, H67, L69, W4, W22] {
         case.condemns = Some(bug);
         let mut strict = Verdict::default();
         let checks = match bug {

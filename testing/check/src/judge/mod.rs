@@ -178,11 +178,6 @@ impl<'h> Case<'h> {
         (self.condemns != Some(OpenBug::H25) && fetches.any(could_be_stored_into)).then_some(file)
     }
 
-    fn may_learn_of_lost_times(&self, client: u32, from: Time, to: Time) -> bool {
-        self.condemns != Some(OpenBug::W71)
-            && self.trouble.may_learn_of_lost_times(client, from, to)
-    }
-
     /// The calls for which `key` gives something, grouped by it, in the order in which they began.
     fn group<K: Ord>(&self, key: impl Fn(&Call) -> Option<K>) -> BTreeMap<K, Vec<&'h Op>> {
         let mut groups = BTreeMap::<K, Vec<&Op>>::new();

@@ -94,7 +94,6 @@ fn check_complaints<'h>(
         // A counter runs between its commits too.
         let running = if counts { started } else { op.begin };
         if !trouble.may_have_expired(client, since, op.end)
-            && !case.may_learn_of_lost_times(client, running, op.end)
             && trouble.refusals(running, op.end).next().is_none()
         {
             verdict.broken(Promise::Programs, format!("a program failed: {words}"), &[op]);

@@ -121,19 +121,6 @@ impl<'h> Trouble<'h> {
         loss.begin <= to && from <= over().saturating_add(self.allowance)
     }
 
-    /// While the store refuses the log, even a mount that gets no early answers is shown the times
-    /// that an early change has given a directory. If three servers die then, it reports their loss.
-    pub fn may_learn_of_lost_times(&self, client: u32, from: Time, to: Time) -> bool {
-        let client = &self.history.clients[&client];
-        let mut losses = self.history.faults.iter().filter(|f| f.effect == Effect::WitnessesLost);
-        client.dirsync
-            && losses.any(|loss| {
-                client.started < loss.end
-                    && self.refusals(loss.begin, loss.end).any(|f| f.effect != Effect::ReserveOnly)
-                    && self.may_be_learnt(loss, from, to)
-            })
-    }
-
     pub fn may_have_lost_answers(&self, client: u32, from: Time, to: Time) -> bool {
         self.lost_answers(client, from, to).next().is_some()
     }

@@ -3,7 +3,6 @@
 use baton_check::history::Call::*;
 use baton_check::history::Reply::{Absent, Done, Failed, Value};
 use baton_check::history::*;
-use baton_check::judge::OpenBug;
 use baton_check::promise::Promise;
 use libc::{EIO, ENOENT};
 
@@ -156,15 +155,13 @@ fn three_servers_take_no_synced_bytes_and_no_inode_number_and_fail_no_later_call
 }
 
 #[test]
-fn a_mount_without_early_answers_reports_a_loss_once_and_only_if_the_log_was_refused() {
+fn a_mount_without_early_answers_reports_no_loss_even_if_the_log_was_refused() {
     let opened = Story::new().and(BOB, 0, Open(CELLS), Done);
     let refused = |effect| lose_three(&opened.under(effect, 9000, 12_000));
     let fails = |story: &Story, when, call| story.and(BOB, when, call, Failed(EIO));
     let story = refused(Effect::StoreRefuses);
-    let reported = fails(&story, 58_000, Sync(CELLS));
-    reported.shows_only(OpenBug::W71);
-    fails(&story, 58_000, Close(CELLS)).shows_only(OpenBug::W71);
-    fails(&reported, 59_000, Sync(CELLS)).breaks(Promise::FullStore);
+    fails(&story, 58_000, Sync(CELLS)).breaks(Promise::FullStore);
+    fails(&story, 58_000, Close(CELLS)).breaks(Promise::FullStore);
     fails(&story, 21_000, Stock(FRAME)).breaks(Promise::NoFailure);
     let reopened = story.and(BOB, 30_000, Open(LOG), Done);
     fails(&reopened, 31_000, Sync(LOG)).breaks(Promise::NoFailure);

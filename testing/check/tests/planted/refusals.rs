@@ -136,6 +136,30 @@ fn a_client_with_locks_may_fail_to_read_only_a_file_whose_change_is_stuck() {
 }
 
 #[test]
+fn a_lock_that_was_given_up_long_ago_excuses_no_read() {
+    let story = Story::new().and(BOB, 1000, Lock(0), Done).and(BOB, 1100, Unlock(0), Done);
+    let story = story.under(Effect::StoreFull, 25_000, 29_000);
+    let story = story.and(ANN, 25_100, Advance(FRAME, 5), Failed(ENOSPC));
+    story.and(BOB, 26_000, Reread(FrameName(FRAME, 2)), Failed(ENOSPC)).breaks(Promise::FullStore);
+}
+
+#[test]
+fn only_a_mount_without_early_answers_fails_beside_another_name_that_is_stuck() {
+    let story = |effect, reader, frame: Stamp| {
+        let story = Story::new().under(effect, 5000, 9000);
+        let story = story.and(CAT, 5100, Open(File::Frame(frame)), Done);
+        story.and(reader, 6000, Probe(FrameName(FRAME, 0)), Failed(ENOSPC))
+    };
+    let shots = (FRAME.0 + 1..).map(Stamp);
+    let is_beside = |it: &Stamp| FrameName(*it, 0).shot() == FrameName(FRAME, 0).shot();
+    let (beside, apart) = (shots.clone().find(is_beside), shots.clone().find(|it| !is_beside(it)));
+    story(Effect::StoreFull, BOB, beside.unwrap()).is_lawful();
+    story(Effect::StoreFull, ANN, beside.unwrap()).breaks(Promise::FullStore);
+    story(Effect::StoreFull, BOB, apart.unwrap()).breaks(Promise::FullStore);
+    story(Effect::ReserveOnly, BOB, beside.unwrap()).breaks(Promise::FullStore);
+}
+
+#[test]
 fn an_open_file_whose_removal_is_stuck_can_be_read_though_its_stat_may_fail() {
     let mut story = Story::new().under(Effect::StoreFull, 5000, 9000);
     let reread = story.long(BOB, 6000, 6010, Reread(FrameName(FRAME, 2)), Failed(ENOSPC));
