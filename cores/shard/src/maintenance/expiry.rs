@@ -13,6 +13,7 @@ use crate::routing::Routing;
 use crate::state::Edit;
 use crate::storage::{Cache, WriteBack};
 use crate::waiting::{Halt, Wait};
+use crate::writers::Callbacks;
 
 /// Large files are freed no further while this many blocks are waiting to be deleted.
 const GARBAGE_MAX: usize = 16 << 10;
@@ -63,6 +64,18 @@ pub fn may_reap(cx: &Context, id: Id) -> bool {
     let own = &cx.state.own;
     own.orphans.get(&id).is_some_and(|at| cx.served().since(*at) >= cx.timing().orphan_life())
         && own.holds.on(id, &cx.budget).next().is_none()
+}
+
+/// A client that has been refused a hold goes on saying that it has the file open, and that renews the
+/// orphan's life. It costs a thief nothing, so it counts only while there is plenty of room for orphans.
+pub fn spare_if_open(cx: &mut Context, callbacks: &Callbacks, id: Id) {
+    let (orphans, served) = (&cx.state.own.orphans, cx.served());
+    if served.since(orphans[&id]) >= cx.timing().orphan_life() / 2
+        && orphans.len() < cx.config.limits.orphans() / 2
+        && callbacks.is_said_to_be_open(id)
+    {
+        cx.clocks_mut().orphans.insert(id, served);
+    }
 }
 
 /// Reaping must not outrun the store's deletions so far that its blocks would be left to the sweep.

@@ -15,8 +15,8 @@ use rustc_hash::FxHashSet;
 
 pub use self::absence::explain_absence;
 pub use self::compaction::Compaction;
-use self::expiry::may_reap;
 pub use self::expiry::{expire_hold, fold_backlog, reap_orphan};
+use self::expiry::{may_reap, spare_if_open};
 use crate::commit::Clients;
 use crate::context::Context;
 use crate::migration::Exporter;
@@ -115,6 +115,7 @@ impl Maintenance {
             }
         }
         let orphans = next_keys(&cx.state.own.orphans, &mut self.next_orphan, most);
+        orphans.iter().for_each(|id| spare_if_open(cx, &clients.callbacks, *id));
         let orphans = orphans.into_iter().filter(|id| may_reap(cx, *id));
         let unwanted: Vec<_> = orphans.take(4 * ROUND).map(MaintenanceJob::Reap).collect();
         cx.waiting.start_jobs(unwanted.into_iter());

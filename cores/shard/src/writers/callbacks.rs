@@ -233,6 +233,11 @@ impl Callbacks {
         of_the_file.chain(self.watching_all.keys().copied())
     }
 
+    /// Whether some session has lately named this very file as one that it has open without a hold.
+    pub fn is_said_to_be_open(&self, id: Id) -> bool {
+        self.expected_holds.range(sessions_of(id)).next().is_some()
+    }
+
     /// Whether the file may be open in any session but this.
     pub fn is_watched(&self, cx: &Context, id: Id, but: SessionId) -> bool {
         let holders = cx.state.own.holds.on(id, &cx.budget).map(|(holder, _)| holder);

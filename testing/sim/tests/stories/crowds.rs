@@ -210,23 +210,21 @@ fn a_file_that_is_opened_when_no_holds_are_left_outlives_its_name() {
     // One session may have two of them.
     let settings =
         Settings { limits: Limits { holds: 4, ..Limits::default() }, ..Settings::default() };
-    baton_known_bugs::expect_failure("K21", "an open file vanished", || {
-        tell_once(0, settings, async |stage| {
-            let (reader, names) = (stage.cluster.client(), ["a", "b", "c"].map(name));
-            let mut files = Vec::new();
-            for name in &names {
-                let id = stage.operator.create(stage.shot, name, Kind::File).await.unwrap().id;
-                files.push(reader.open(id, Access::Read));
-                reader.stat(id).await.unwrap();
-            }
-            for name in &names {
-                stage.operator.unlink(stage.shot, name).await.unwrap();
-            }
-            sleep(3 * WRITE_LEASE).await;
-            // The checker of errors judges these.
-            for file in &files {
-                drop(file.read(0..1).await);
-            }
-        });
+    tell_once(0, settings, async |stage| {
+        let (reader, names) = (stage.cluster.client(), ["a", "b", "c"].map(name));
+        let mut files = Vec::new();
+        for name in &names {
+            let id = stage.operator.create(stage.shot, name, Kind::File).await.unwrap().id;
+            files.push(reader.open(id, Access::Read));
+            reader.stat(id).await.unwrap();
+        }
+        for name in &names {
+            stage.operator.unlink(stage.shot, name).await.unwrap();
+        }
+        sleep(3 * WRITE_LEASE).await;
+        // The checker of errors judges these.
+        for file in &files {
+            drop(file.read(0..1).await);
+        }
     });
 }
