@@ -25,6 +25,8 @@ pub struct Pages {
     fills: Fills,
     /// Some handle has been opened whose writes go through the page cache.
     takes_writes: bool,
+    /// When the last write-back arrived.
+    written_back_at: Option<Tick>,
     /// Counts our writes that the pages have not followed.
     missed_writes: u64,
     /// Some page may hold a write of ours, which an expired lease would take back.
@@ -74,6 +76,7 @@ impl Pages {
             version: Some(inode.data_version),
             fills: Fills::default(),
             takes_writes: false,
+            written_back_at: None,
             missed_writes: 0,
             written: false,
             expects_stores: false,
@@ -113,6 +116,14 @@ impl Pages {
     pub fn start_transfer(&mut self, bytes: Range<u64>) {
         self.fills.add(bytes);
         self.transfers += 1;
+    }
+
+    pub fn written_back(&mut self, now: Tick) {
+        self.written_back_at = Some(now);
+    }
+
+    pub fn was_written_back_since(&self, since: Tick) -> bool {
+        self.written_back_at >= Some(since)
     }
 
     pub fn expect_writes(&mut self) {

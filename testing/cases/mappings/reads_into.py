@@ -3,6 +3,7 @@ import ctypes, mmap, os, signal, struct, time
 from harness import Cluster, case, child, error_of, get, libc, put, uring
 from helpers.constants import PAGE
 from helpers.files import address_of, mapped
+from helpers.rings import ring_read
 
 MAP_32BIT = 0x40
 
@@ -171,6 +172,20 @@ def read_by_io_uring_into_a_mapping(c):
         count = uring(False, source, address_of(pages), size, 0)
         if count > 0 and not error_of(pages.flush) and (left := get(c.b + "/array")[:count].count(letter)) != count:
             return f"io_uring put {count} bytes into a shared mapping, msync returned 0, and the file has {left} of them"
+
+
+@case(bug="L14")
+def read_by_io_uring_beside_a_mapping_fails(c):
+    """Its buffer is private, and the mapping has just been stored into."""
+    put(c.a + "/source", b"source"), put(c.a + "/array", bytes(PAGE))
+    source, pages = os.open(c.a + "/source", os.O_RDWR), mapped(c.a + "/array", PAGE)
+    for n in range(1, 20):
+        pages[n] = n
+        if (got := ring_read(source, 100, 0)) != b"source":
+            return f"a read by io_uring gave {got}"
+    pages.flush()
+    if get(c.b + "/array")[:20] != bytes(range(20)):
+        return "the stores beside those reads are not in the file"
 
 
 @case("--mounts", "3", "--read-lease", "4s", "--write-lease", "120s", bug="L14")

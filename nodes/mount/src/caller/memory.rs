@@ -11,7 +11,7 @@ use bytes::Bytes;
 
 use super::buffers::{Buffer, ReadCall};
 use super::processes::{numbers, read_about};
-use super::{SystemCall, is_dying, stacks, system_call};
+use super::{SystemCall, is_dying, system_call};
 use crate::threads::Pool;
 
 /// Each fails only if the page is dropped, or somebody else stores into those bytes, at that very time.
@@ -85,6 +85,13 @@ pub struct Reader {
 }
 
 impl Reader {
+    /// The inode numbers of the files that the thread can store into.
+    pub async fn mapped_for_writing(thread: u32) -> Result<Vec<u64>, Errno> {
+        let mappings = Pool::Callers.run(move || shared_mappings(thread).ok()).await;
+        let mappings = mappings.ok().flatten().ok_or(Errno::IO)?;
+        Ok(mappings.iter().filter(|it| it.is_writable).map(|it| it.ino).collect())
+    }
+
     /// For before the read waits. The thread may be killed meanwhile, and its number go to another.
     pub fn of(thread: u32) -> Reader {
         let memory = File::options().read(true).write(true).open(format!("/proc/{thread}/mem"));
@@ -99,22 +106,16 @@ impl Reader {
         (ino, offset): (u64, u64),
         pieces: &[Bytes],
         mapped: Vec<u64>,
-    ) -> Result<(), Errno> {
+    ) -> io::Result<()> {
         let thread = self.thread;
-        let is_of_a_ring = stacks::works_for_a_ring(thread).await;
-        let call = system_call(thread).await.and_then(ReadCall::of).filter(|_| !is_of_a_ring);
-        if call.is_none() && !is_of_a_ring {
-            // It reads into the kernel's memory, as `splice` does.
-            return Ok(());
-        }
+        let Some(call) = system_call(thread).await.and_then(ReadCall::of) else { return Ok(()) };
         let pieces = pieces.to_vec();
-        let store = move || -> io::Result<()> {
+        let store = move || {
             let mut mappings = shared_mappings(thread)?;
             mappings.retain(|it| it.is_writable && mapped.contains(&it.ino));
             if mappings.is_empty() {
                 return Ok(());
             }
-            let call = call.ok_or(io::ErrorKind::Unsupported)?;
             let reads = call.reads_at((thread, self.memory()?), device, (ino, offset))?;
             // Nothing says which of them this is, and another thread may be using one that has ended.
             let is_in_doubt =
@@ -139,10 +140,7 @@ impl Reader {
             }
             Ok(())
         };
-        match Pool::Callers.run(store).await.map_err(|_| Errno::IO)? {
-            Err(why) if why.kind() == io::ErrorKind::Unsupported => Err(Errno::OPNOTSUPP),
-            stored => stored.map_err(|_| Errno::IO),
-        }
+        Pool::Callers.run(store).await?
     }
 
     fn memory(&self) -> io::Result<&File> {

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `reads` | the kernel's fetches of pages, and the size at which its reads end |
 //! | `writes`, `truncate` | the calls that change a file's bytes or its size |
+//! | `ring_reads` | the reads by io_uring whose buffers could be in a mapping |
 //! | `placing` | whether a write lands at its offset or at the end, and that an append stays whole |
 //! | `bypass` | which handles bypass the page cache |
 //! | `read_gate` | the reads that wait because their file is in doubt |
@@ -29,6 +30,7 @@ mod publish;
 mod read_gate;
 mod reads;
 mod revocations;
+mod ring_reads;
 mod truncate;
 mod twins;
 mod writes;
@@ -49,6 +51,7 @@ use self::erasures::Erasures;
 use self::mappings::Mappings;
 pub use self::open_file::{OpenFile, access};
 use self::revocations::Revocations;
+use self::ring_reads::RingReaders;
 pub use self::writes::Piece;
 use crate::attrs::Attrs;
 use crate::convert::Result;
@@ -63,6 +66,7 @@ pub struct Files {
     mappings: Arc<Mappings>,
     revocations: Arc<Revocations>,
     erasures: Arc<Erasures>,
+    ring_readers: RingReaders,
     deadlines: Deadlines,
     read_lease: Duration,
     /// `close` waits as `fsync` does.
@@ -89,6 +93,7 @@ impl Files {
             caches,
             attrs,
             handles: Handles::new(),
+            ring_readers: RingReaders::default(),
             read_lease,
             sync_close,
             abilities: session.abilities(),

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use tokio::time::timeout;
 
 use super::{Files, OpenFile};
-use crate::caller::{self, Reader};
+use crate::caller::{self, Reader, stacks};
 use crate::convert::Result;
 use crate::kernel::{Fetching, LOCK_PATIENCE, Transfer};
 use crate::threads::Pool;
@@ -169,7 +169,6 @@ impl Files {
     ///
     /// The kernel has pinned the caller's buffer. If that is a mapping of one of our files, its pages
     /// may be dropped before they are filled. So we store the bytes there too, as the caller could.
-    /// Nothing says where the buffer of io_uring is, so its read fails if there is any such mapping.
     pub async fn read(
         &self,
         open: &OpenFile,
@@ -177,7 +176,11 @@ impl Files {
         (caller, flags): (Caller, i32),
     ) -> Result<Vec<Bytes>> {
         self.refuse_if_position_is_lost(open, caller.thread, flags).await?;
-        let mapped = Vec::from_iter(self.mappings.ever_mapped().iter().map(|it| it.ino().0));
+        let mut mapped = self.mappings.ever_mapped();
+        if !mapped.is_empty() && stacks::works_for_a_ring(caller.thread).await {
+            self.rule_out_buffer_in(std::mem::take(&mut mapped), caller.thread).await?;
+        }
+        let mapped = Vec::from_iter(mapped.iter().map(|it| it.ino().0));
         let reader = (!mapped.is_empty()).then(|| Reader::of(caller.thread));
         if open.is_direct && !self.abilities.maps_direct_files {
             self.follow_stores(open.node).await;
@@ -186,7 +189,7 @@ impl Files {
         if let Some(reader) = reader {
             let place = (open.node.ino().0, offset);
             let stored = reader.store_what_is_read(self.caches.device(), place, &pieces, mapped);
-            stored.await?;
+            stored.await.map_err(|_| Errno::IO)?;
         }
         Ok(pieces)
     }

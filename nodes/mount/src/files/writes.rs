@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use baton_fuse::{ALL_PAGES, Caller, Errno, NodeId, page_size};
 use baton_kernel_cache::{Size, Transit};
+use baton_net::clock::tick as now;
 use baton_protocol::FILE_SIZE_MAX;
 use bytes::Bytes;
 use tokio::time::timeout;
@@ -144,6 +145,7 @@ impl Files {
     pub async fn write_back(&self, open: &OpenFile, (offset, pages): (u64, &Bytes)) -> Result<()> {
         let bytes = offset..offset + pages.len() as u64;
         let _transfer = Transfer::start(&self.caches, open.node, bytes.clone());
+        self.caches.pages(open.node, |pages| pages.written_back(now()));
         let _held = self.revocations.hold(open.node, Transit::WriteBack, bytes);
         // No writers of different generations share a node, so the handle is as old as the mapping.
         let outcome = self.mappings.write_back(open.node, &open.file, (offset, pages)).await;
