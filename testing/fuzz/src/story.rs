@@ -40,9 +40,15 @@ struct Teller {
 impl Teller {
     /// Also returns the token of any hold that the request took.
     fn ask(&mut self, op: Op) -> (Outcome, Token) {
-        let request = self.rig.request(0, op);
+        let request = self.rig.request(0, op.clone());
         let reply =
             self.rig.answer(0, &request).unwrap_or_else(|| panic!("no answer: {request:?}"));
+        // We answer no revocation, so a transaction gives way to us before it waits.
+        if reply.outcome == Err(baton_protocol::Error::Delegated) {
+            let dirs = self.entries.iter().map(|it| it.id).filter(Id::is_directory);
+            Vec::from_iter(dirs).into_iter().for_each(|dir| _ = self.ask(Op::AwaitRecall { dir }));
+            return self.ask(op);
+        }
         let outcome = reply.outcome.unwrap_or_else(|error| panic!("{error}: {request:?}"));
         self.requests.push(request);
         (outcome, Token(reply.seq.0))
