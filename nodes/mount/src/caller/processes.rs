@@ -4,7 +4,6 @@
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use baton_fuse::{Errno, NodeId};
 use baton_protocol::Name;
@@ -189,20 +188,8 @@ pub fn activity(thread: u32) -> Option<Activity> {
     })
 }
 
-/// All that the thread has had. This waits for no `execve` either.
-pub fn processor_time(thread: u32) -> Option<Duration> {
-    Some(Duration::from_nanos(read_about(thread, "schedstat")?.split(' ').next()?.parse().ok()?))
-}
-
 pub fn start_of(thread: u32) -> Option<Moment> {
     Some(Moment(field(&read_about(thread, "stat")?, STARTED)?.parse().ok()?))
-}
-
-/// All the processor time that the thread has had, if it wants more, or is held up where `is_inside` says.
-pub fn time_unless_past(thread: u32, is_inside: impl FnOnce() -> bool) -> Option<Duration> {
-    let activity = activity(thread)?;
-    (activity == Activity::Runnable || activity == Activity::HeldUp && is_inside()).then_some(())?;
-    processor_time(thread)
 }
 
 /// A thread of ours that may not share our descriptors.

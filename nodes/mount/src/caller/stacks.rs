@@ -1,15 +1,11 @@
-//! Where in the kernel a thread is that has no processor. This is the mount's one reader of kernel stacks.
+//! Where in the kernel a thread is that has no processor.
 //!
 //! It knows functions by name, so the mount first tries it on a thread of its own.
-
-use std::time::Duration;
 
 use baton_kernel_cache::duties::Position;
 
 use super::processes::{self, Activity, read_about};
-
-/// A call that holds write-backs back lets go of them in far less processor time.
-const TIME_TO_LET_GO: Duration = Duration::from_millis(5);
+use super::running;
 
 /// The thread's kernel stack, innermost function first. That of a running thread may be cut short.
 fn stack_of_sleeper(thread: u32) -> Result<String, Position> {
@@ -107,30 +103,27 @@ fn is_before_lookup(stack: &str) -> bool {
     (stack.contains("lookup_slow") || stack.contains("walk_component")) && !stack.contains("fuse_")
 }
 
-/// The threads that wanted a processor in a place where they hold some file's write-backs back, and
-/// the processor time that each had had. Nothing shows of which file.
-pub struct StarvedHolders(Vec<(u32, Duration)>);
+/// The threads that wanted a processor in a place where they hold some file's write-backs back.
+/// Nothing shows of which file.
+pub struct StarvedHolders(Vec<u32>);
 
 impl StarvedHolders {
     pub fn find() -> StarvedHolders {
-        let is_starved_holder = |thread: &u32| {
-            processes::activity(*thread) == Some(Activity::Runnable)
-                && read_about(*thread, "stack").is_some_and(|it| holds_write_backs_back(&it))
-        };
-        let holders = processes::other_threads().filter(is_starved_holder);
-        StarvedHolders(
-            holders.filter_map(|it| Some((it, processes::processor_time(it)?))).collect(),
-        )
+        let is_holder = |it| running::stack(it).is_some_and(|it| holds_write_backs_back(&it));
+        let runnable = processes::other_threads().filter(|it| wants_a_processor(*it));
+        StarvedHolders(runnable.filter(|it| is_holder(*it)).collect())
     }
 
-    /// Whether one of them may not have let go yet, and is waiting for nothing but a processor.
+    /// Whether one of them is not seen to have let go, and is waiting for nothing but a processor.
     pub fn are_left(&mut self) -> bool {
-        self.0.retain(|(thread, had)| {
-            processes::time_unless_past(*thread, || false)
-                .is_some_and(|it| it < *had + TIME_TO_LET_GO)
-        });
+        let may_hold = |it| running::stack(it).is_none_or(|it| holds_write_backs_back(&it));
+        self.0.retain(|it| wants_a_processor(*it) && may_hold(*it));
         !self.0.is_empty()
     }
+}
+
+fn wants_a_processor(thread: u32) -> bool {
+    processes::activity(thread) == Some(Activity::Runnable)
 }
 
 /// A truncate does so until it has taken its answer in. The others have let go before their request.
