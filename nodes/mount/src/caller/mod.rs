@@ -130,7 +130,7 @@ pub async fn changes_directory(thread: u32) -> bool {
     call.is_some_and(|it| matches!(it.number, libc::SYS_chdir | libc::SYS_fchdir))
 }
 
-/// Whether the thread is in one of the `rename` calls, or makes the like for io_uring or the NFS server.
+/// Whether the thread may be in one of the `rename` calls, or making the like for io_uring or the NFS server.
 pub async fn renames(thread: u32) -> bool {
     match system_call(thread).await.map(|it| it.number) {
         Some(libc::SYS_renameat | libc::SYS_renameat2) => true,

@@ -45,9 +45,9 @@ async fn stack_of_waiter(thread: u32) -> Option<String> {
     }
 }
 
-/// For a thread that shows no system call.
+/// For a thread that shows no system call. One whose stack is hidden may be in a rename.
 pub(super) async fn renames(thread: u32) -> bool {
-    stack_of_waiter(thread).await.is_some_and(|it| it.contains("rename"))
+    stack_of_waiter(thread).await.is_none_or(|it| it.contains("rename"))
 }
 
 /// Whether the thread's lookup is of the last name of a path, in one of these calls. `None` if we cannot tell.
