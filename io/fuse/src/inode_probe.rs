@@ -56,12 +56,14 @@ impl InodeProbe {
 
     /// Any directory of the file system will do. The side door is the slower way to one.
     pub(crate) fn open_root(&self) -> Result<OwnedFd, Errno> {
-        // What is there may be another file system, which an `open` would have to wait for.
-        let is_ours = |it: &OwnedFd| device_of(it, "") == Ok(self.device);
-        let there =
-            rustix::fs::open(&self.mountpoint, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
-        let root = there.ok().filter(is_ours).map_or_else(|| self.side_door.open(), Ok)?;
-        Visited(root).open_directory()
+        // What is there may be another file system, which only an `O_PATH` open does not wait for.
+        let open = |flags| {
+            let there = rustix::fs::open(&self.mountpoint, flags | OFlags::CLOEXEC, Mode::empty());
+            there.ok().filter(|it| device_of(it, "") == Ok(self.device))
+        };
+        // To open `.` in our root would be a walk, and wait for the names there that are in doubt.
+        let by_path = open(OFlags::PATH).and_then(|_| open(OFlags::DIRECTORY));
+        by_path.map_or_else(|| Visited(self.side_door.open()?).open_directory(), Ok)
     }
 }
 
