@@ -13,7 +13,7 @@ use rustix::time::{ClockId, clock_gettime};
 /// No chain of processes is followed further.
 const ANCESTORS_MAX: usize = 64;
 /// The [`field`] that says whether a thread runs or sleeps.
-const STATE: usize = 3;
+pub(super) const STATE: usize = 3;
 const STARTED: usize = 22;
 
 /// In the ticks since the machine's start by which `/proc` dates a process.
@@ -36,7 +36,7 @@ pub struct Process {
 }
 
 /// A field of a thread's `stat`, by its number in proc(5).
-fn field(stat: &str, number: usize) -> Option<&str> {
+pub(super) fn field(stat: &str, number: usize) -> Option<&str> {
     // The third follows the command's name, which may itself hold anything.
     stat.rsplit_once(") ")?.1.split(' ').nth(number - 3)
 }

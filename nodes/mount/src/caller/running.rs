@@ -4,12 +4,13 @@
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-use super::processes::read_about;
+use super::processes::{field, read_about};
 
 /// Innermost function first. `None` if the thread has run while we looked, or we may not look.
 ///
 /// It blocks, and can wait for an `execve` of that thread.
 pub(super) fn stack(thread: u32) -> Option<String> {
+    const PROCESSOR: usize = 39;
     let look = || {
         let first = read_about(thread, "stack").filter(|it| !it.is_empty())?;
         read_about(thread, "stack").filter(|second| *second == first)
@@ -17,7 +18,7 @@ pub(super) fn stack(thread: u32) -> Option<String> {
     look().or_else(|| {
         let (ours, mut theirs) = (sched_getaffinity(None).ok()?, CpuSet::new());
         let stat = read_about(thread, "stat")?;
-        let processor = stat.rsplit_once(") ")?.1.split(' ').nth(36)?.parse().ok();
+        let processor = field(&stat, PROCESSOR)?.parse().ok();
         theirs.set(processor.filter(|it| *it < CpuSet::MAX_CPU)?);
         sched_setaffinity(None, &theirs).ok()?;
         let stack = look();

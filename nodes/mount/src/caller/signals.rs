@@ -56,9 +56,7 @@ pub fn is_dying(thread: u32) -> Option<bool> {
     const PF_EXITING: u64 = 4;
     const PENDING_SIGNALS: usize = 31;
     let stat = super::processes::read_about(thread, "stat")?;
-    // The third field follows the command's name, which may itself hold anything.
-    let fields = stat.rsplit_once(") ")?.1;
-    let field = |number: usize| fields.split(' ').nth(number - 3)?.parse::<u64>().ok();
+    let field = |number| super::processes::field(&stat, number)?.parse::<u64>().ok();
     // The kernel turns most fatal signals into a pending `SIGKILL`.
     let is_killed = field(PENDING_SIGNALS)? & (1 << (libc::SIGKILL - 1)) != 0;
     let is_doomed = || has_fatal_signal(&super::processes::read_about(thread, "status")?);

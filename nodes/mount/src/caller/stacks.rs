@@ -11,8 +11,7 @@ use super::running;
 fn stack_of_sleeper(thread: u32) -> Result<String, Position> {
     let read = |file| read_about(thread, file).ok_or(Position::Unknown);
     let (first, stat, second) = (read("stack")?, read("stat")?, read("stack")?);
-    // The state follows the command's name, which may itself hold anything.
-    let is_running = stat.rsplit_once(") ").is_none_or(|(_, rest)| rest.starts_with('R'));
+    let is_running = processes::field(&stat, processes::STATE).is_none_or(|it| it == "R");
     if is_running || first != second { Err(Position::Running) } else { Ok(first) }
 }
 
