@@ -4,10 +4,12 @@
 //! client has cached is answered there and then; only what must wait goes to the runtime.
 
 mod answer;
+mod dispatch;
 mod outsiders;
 mod patience;
 mod upper_cache;
 
+use std::ops::Range;
 use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
@@ -21,8 +23,6 @@ use baton_fuse::{
 use baton_kernel_cache::{Ledger, RequestContext};
 use baton_net::clock::tick as now;
 use baton_net::latency::Recorder;
-use baton_protocol::permission::Need;
-use baton_protocol::{Kind, NewInode};
 use futures::future::{Either, OptionFuture, maybe_done, select};
 use tracing::Instrument;
 
@@ -31,15 +31,14 @@ use self::patience::{Patience, Wait};
 use self::upper_cache::KernelCache;
 use crate::attrs::Attrs;
 use crate::caller::{Listener, Signals};
-use crate::convert::{self, Failure, Result, name};
+use crate::convert::{Failure, Result};
 use crate::expiry::{Arrivals, Expiry};
 use crate::file_handles::HandleTable;
-use crate::files::{Files, Piece};
-use crate::kernel::{Caches, LOCK_PATIENCE};
+use crate::files::Files;
+use crate::kernel::Caches;
 use crate::locks::{Holders, Locks};
 use crate::names::Names;
 use crate::options::Options;
-use crate::owners::{Namer, for_user};
 use crate::squash::Squash;
 
 /// A long name lasts only while the client caches it. A listed file that is in use counts four times.
@@ -181,13 +180,7 @@ impl FileSystem {
             }
             _ => node,
         };
-        let known = self.caches.ledger().begin(node, caller.thread, now());
-        let by_handle = || {
-            let is_dot = matches!(&operation, Operation::Lookup { name } if name == ".");
-            let id = self.handle_table.as_ref().filter(|_| is_dot)?.find(node)?;
-            Some(self.caches.ledger().begin_with_id((node, id), caller.thread, now()))
-        };
-        let Some(context) = known.or_else(by_handle) else {
+        let Some(context) = self.context_of(node, caller, &operation) else {
             return reply.error(Errno::STALE);
         };
         let wait = Wait::of(&operation);
@@ -229,33 +222,60 @@ impl FileSystem {
                 drop(answer);
                 return reply.error(wait.errno());
             }
-            let mut answer = pin!(maybe_done(answer));
-            if let Some(waiter) = waiter {
-                this.client.withdraw_call(&waiter);
-                // Whoever sees the process end must not meet its change afterwards.
-                select(&mut answer, pin!(this.client.outwait_withdrawn_calls())).await;
-                let is_made = matches!(answer.as_mut().output_mut(), Some((_, Ok(_))));
-                if wait == Wait::Change && is_made {
-                    let answer = answer.take_output().expect("it is done");
-                    return this.finish(&context, answer, reply);
-                }
-            }
-            if let Some(bytes) = cached_write {
-                // A write-back may be waiting for the write, so that goes on meanwhile.
-                let mut dropped = pin!(this.files.prepare_to_fail(node, bytes));
-                if let Either::Right(_) = select(&mut dropped, &mut answer).await {
-                    dropped.await;
-                }
-            }
-            reply.error(wait.errno());
-            answer.await;
-            if wait.may_take_effect() {
-                // The kernel believes that nothing has changed.
-                let recall = this.caches.ledger().revoke_all();
-                this.caches.recall(recall).await;
-            }
+            this.let_go(&context, (wait, waiter, cached_write), answer, reply).await
         };
         tokio::spawn(waiting.instrument(span.exit()));
+    }
+
+    /// `None` if the kernel should not know the node, and no file handle names it.
+    fn context_of(
+        &self,
+        node: NodeId,
+        caller: Caller,
+        operation: &Operation,
+    ) -> Option<RequestContext> {
+        let known = self.caches.ledger().begin(node, caller.thread, now());
+        known.or_else(|| {
+            let is_dot = matches!(operation, Operation::Lookup { name } if name == ".");
+            let id = self.handle_table.as_ref().filter(|_| is_dot)?.find(node)?;
+            Some(self.caches.ledger().begin_with_id((node, id), caller.thread, now()))
+        })
+    }
+
+    /// Ends the wait of a caller that will not stay for its answer. `cached_write` has the bytes that its
+    /// request has put into the page cache.
+    async fn let_go(
+        &self,
+        context: &RequestContext,
+        (wait, waiter, cached_write): (Wait, Option<baton_client::Caller>, Option<Range<u64>>),
+        answer: impl Future<Output = (Generation, Result<Answer>)>,
+        reply: Reply,
+    ) {
+        let mut answer = pin!(maybe_done(answer));
+        if let Some(waiter) = waiter {
+            self.client.withdraw_call(&waiter);
+            // Whoever sees the process end must not meet its change afterwards.
+            select(&mut answer, pin!(self.client.outwait_withdrawn_calls())).await;
+            let is_made = matches!(answer.as_mut().output_mut(), Some((_, Ok(_))));
+            if wait == Wait::Change && is_made {
+                let answer = answer.take_output().expect("it is done");
+                return self.finish(context, answer, reply);
+            }
+        }
+        if let Some(bytes) = cached_write {
+            // A write-back may be waiting for the write, so that goes on meanwhile.
+            let mut dropped = pin!(self.files.prepare_to_fail(context.node, bytes));
+            if let Either::Right(_) = select(&mut dropped, &mut answer).await {
+                dropped.await;
+            }
+        }
+        reply.error(wait.errno());
+        answer.await;
+        if wait.may_take_effect() {
+            // The kernel believes that nothing has changed.
+            let recall = self.caches.ledger().revoke_all();
+            self.caches.recall(recall).await;
+        }
     }
 
     /// Answers the request, unless its caller may not make it or an expiry has come in between.
@@ -332,184 +352,4 @@ impl FileSystem {
             Err(Failure(errno)) => reply.error(errno),
         }
     }
-
-    /// This answer raises the kernel's size, so it follows any cut that is not waiting for its pages.
-    async fn wrote(
-        &self,
-        (node, is_cached): (NodeId, bool),
-        end: u64,
-        count: Option<usize>,
-    ) -> Answer {
-        let cut = self.caches.until_cut(node, end);
-        match is_cached {
-            true => _ = tokio::time::timeout(LOCK_PATIENCE, cut).await,
-            false => cut.await,
-        }
-        Answer::Wrote { node, end, count }
-    }
-
-    async fn answer(
-        &self,
-        context: RequestContext,
-        caller: Caller,
-        operation: Operation,
-        listener: Option<&Listener>,
-    ) -> Result<Answer> {
-        use Operation::*;
-        let RequestContext { node, id, .. } = context;
-        let (caller, operation) = match self.squash {
-            Some(_) => Squash::demote(caller, operation),
-            None => (caller, operation),
-        };
-        let new = |mode, rdev| NewInode {
-            kind: convert::kind(mode),
-            mode: convert::permissions(mode),
-            uid: caller.uid,
-            gid: caller.gid,
-            rdev,
-            ..NewInode::default()
-        };
-        let FileSystem { client, attrs, files, locks, names, .. } = self;
-        let namer = |other_dir| Namer::of(caller, &self.caches, [node, other_dir]);
-        let _locked = files.hear(node, caller, &operation);
-        let mut changing = names.begin_change((node, caller.thread), &operation).await;
-        match operation {
-            Lookup { name: it } if it == "." || it == ".." => {
-                let (entry, attr) = names.look_up_by_handle(&context, it == "..").await?;
-                Ok(Answer::Nameless(entry, attr))
-            }
-            Lookup { name: it } if caller.thread == 0 => {
-                outsiders::show(names.lookup(&context, caller, name(it)?).await?)
-            }
-            Lookup { name: it } => {
-                names.lookup(&context, caller, name(it)?).await.map(Answer::from)
-            }
-            Make { name: it, mode, umask, rdev } => names
-                .make((&context, caller), name(it)?, new(mode, rdev), umask)
-                .await
-                .map(Answer::Made),
-            Symlink { name: it, target } => {
-                let link = NewInode { kind: Kind::Symlink, target, ..new(0o777, 0) };
-                names.make((&context, caller), name(it)?, link, 0).await.map(Answer::Made)
-            }
-            Create { name: it, mode, umask, flags } => {
-                let (found, open) =
-                    names.create((&context, caller), name(it)?, new(mode, 0), umask, flags).await?;
-                Ok(Answer::Created(found, open))
-            }
-            Link { name: it, target } => {
-                let link = names.link((id, caller), name(it)?, target);
-                for_user(namer(node), link).await.map(Answer::Made)
-            }
-            Unlink { name: ref it } | RemoveDir { name: ref it } => {
-                let (place, is_directory) =
-                    ((node, name(it.clone())?), matches!(operation, RemoveDir { .. }));
-                let remove =
-                    names.remove(changing.as_mut().ok_or(Errno::INVAL)?, place, is_directory);
-                done(for_user(namer(node), remove).await)
-            }
-            Rename { name: it, to_dir, to_name, flags } => {
-                let places = [(node, name(it)?), (to_dir, name(to_name)?)];
-                let rename = names.rename(changing.as_mut().ok_or(Errno::INVAL)?, places, flags);
-                done(for_user(namer(to_dir), rename).await)
-            }
-            OpenDir => {
-                client.check_access(id, Need::Read).await?;
-                Ok(Answer::Directory(caller))
-            }
-            ReadDir { handle, cookie, size, with_entries } => names
-                .read_dir(&context, handle, cookie, size, with_entries)
-                .await
-                .map(Answer::Listing),
-            ReleaseDir { handle } => done(names.release_dir(handle)),
-            FsyncDir => done(client.sync_file(id).await),
-
-            GetAttr { handle } => {
-                let mut attr = names.attributes(&context, caller, handle.is_some()).await?;
-                match handle {
-                    Some(handle) => files.prepare_to_read(handle, caller, &attr.value).await?,
-                    None => files.prepare_to_stat(node, caller, &mut attr.value).await,
-                }
-                let is_for_the_size = handle.is_some() || caller.is_the_mount();
-                Ok(if is_for_the_size { Answer::Size(attr) } else { Answer::Attr(attr) })
-            }
-            SetAttr(change) => files.setattr((node, id), caller, change).await.map(Answer::Changed),
-            ReadLink => Ok(Answer::Data(client.getattr(id).await?.value.target.clone())),
-            GetXattr { name, size } => {
-                client.check_access(id, Need::Read).await?;
-                Answer::fitted(attrs.get_xattr(id, &name).await?, size)
-            }
-            ListXattr { size } => Answer::fitted(attrs.list_xattrs(id, caller).await?, size),
-            SetXattr { name, value, flags, drop_setgid } => {
-                done(attrs.set_xattr((node, id), caller, (name, value), flags, drop_setgid).await)
-            }
-            RemoveXattr { name } => done(attrs.remove_xattr((node, id), caller, name).await),
-            StatFs => attrs.statfs().await.map(Answer::Space),
-            SyncFs => {
-                files.collect_stores_for_sync().await?;
-                done(client.sync_all().await)
-            }
-
-            Open { flags } => {
-                files.until_created(node, caller.thread).await;
-                files.open(node, id, flags).await.map(Answer::File)
-            }
-            Read { handle, offset, size, fills_pages, flags } => {
-                let open = files.get(handle)?;
-                Ok(Answer::Pieces(match fills_pages {
-                    true => files.fetch(&open, offset, size as usize, caller).await?,
-                    false => files.read(&open, (offset, size as usize), (caller, flags)).await?,
-                }))
-            }
-            Write { handle, offset, data, source: WriteSource::Mapping, .. } => {
-                files.write_back(&*files.get(handle)?, (offset, &data)).await?;
-                Ok(Answer::Count(data.len()))
-            }
-            Write { handle, offset, data, flags, source, drop_setid } => {
-                let (open, count) = (files.get(handle)?, data.len());
-                let is_cached = source == WriteSource::Pages;
-                files
-                    .write(&open, Piece { caller, offset, data, flags, is_cached, drop_setid })
-                    .await?;
-                Ok(self.wrote((node, is_cached), offset + count as u64, Some(count)).await)
-            }
-            Fallocate { handle, offset, length, mode } => {
-                files.fallocate(&*files.get(handle)?, caller, offset, length, mode).await?;
-                Ok(match mode & libc::FALLOC_FL_KEEP_SIZE {
-                    0 => self.wrote((node, false), offset + length, None).await,
-                    _ => Answer::Done,
-                })
-            }
-            Seek { handle, offset, whence } => {
-                files.seek(&*files.get(handle)?, offset, whence).await.map(Answer::Offset)
-            }
-            CopyRange { from, from_offset, to, to_offset, length } => {
-                let (from, to) = (files.get(from)?, files.get(to)?);
-                let copy = files.copy_range((&from, from_offset), (&to, to_offset), length, caller);
-                Ok(match copy.await? {
-                    0 => Answer::Count(0),
-                    it => self.wrote((to.node, false), to_offset + it as u64, Some(it)).await,
-                })
-            }
-            Fsync { handle } => done(files.fsync(&*files.get(handle)?, caller).await),
-            Flush { handle, lock_owner } => {
-                let open = files.get(handle)?;
-                let written = files.close(&open).await;
-                locks.closed_by(&open, lock_owner).await;
-                done(written)
-            }
-            Release { handle } => {
-                locks.released(&*files.release(handle)?, handle).await;
-                Ok(Answer::Done)
-            }
-
-            TestLock(lock) => locks.test_lock(lock).await.map(Answer::Lock),
-            SetLock { request, .. } => done(locks.set_lock(caller, request, listener).await),
-            Forget(_) | Interrupt(_) => unreachable!("these take no answer"),
-        }
-    }
-}
-
-fn done<T, E: Into<Failure>>(result: std::result::Result<T, E>) -> Result<Answer> {
-    result.map(|_| Answer::Done).map_err(Into::into)
 }

@@ -1,0 +1,197 @@
+//! Which component answers each of the kernel's operations.
+
+use baton_fuse::{Caller, Errno, NodeId, Operation, WriteSource};
+use baton_kernel_cache::RequestContext;
+use baton_protocol::permission::Need;
+use baton_protocol::{Kind, NewInode};
+
+use super::answer::Answer;
+use super::{FileSystem, outsiders};
+use crate::caller::Listener;
+use crate::convert::{self, Failure, Result, name};
+use crate::files::Piece;
+use crate::kernel::LOCK_PATIENCE;
+use crate::owners::{Namer, for_user};
+use crate::squash::Squash;
+
+impl FileSystem {
+    /// This answer raises the kernel's size, so it follows any cut that is not waiting for its pages.
+    async fn wrote(
+        &self,
+        (node, is_cached): (NodeId, bool),
+        end: u64,
+        count: Option<usize>,
+    ) -> Answer {
+        let cut = self.caches.until_cut(node, end);
+        match is_cached {
+            true => _ = tokio::time::timeout(LOCK_PATIENCE, cut).await,
+            false => cut.await,
+        }
+        Answer::Wrote { node, end, count }
+    }
+
+    pub(super) async fn answer(
+        &self,
+        context: RequestContext,
+        caller: Caller,
+        operation: Operation,
+        listener: Option<&Listener>,
+    ) -> Result<Answer> {
+        use Operation::*;
+        let RequestContext { node, id, .. } = context;
+        let (caller, operation) = match self.squash {
+            Some(_) => Squash::demote(caller, operation),
+            None => (caller, operation),
+        };
+        let new = |mode, rdev| NewInode {
+            kind: convert::kind(mode),
+            mode: convert::permissions(mode),
+            uid: caller.uid,
+            gid: caller.gid,
+            rdev,
+            ..NewInode::default()
+        };
+        let FileSystem { client, attrs, files, locks, names, .. } = self;
+        let namer = |other_dir| Namer::of(caller, &self.caches, [node, other_dir]);
+        let _locked = files.hear(node, caller, &operation);
+        let mut changing = names.begin_change((node, caller.thread), &operation).await;
+        match operation {
+            Lookup { name: it } if it == "." || it == ".." => {
+                let (entry, attr) = names.look_up_by_handle(&context, it == "..").await?;
+                Ok(Answer::Nameless(entry, attr))
+            }
+            Lookup { name: it } if caller.thread == 0 => {
+                outsiders::show(names.lookup(&context, caller, name(it)?).await?)
+            }
+            Lookup { name: it } => {
+                names.lookup(&context, caller, name(it)?).await.map(Answer::from)
+            }
+            Make { name: it, mode, umask, rdev } => names
+                .make((&context, caller), name(it)?, new(mode, rdev), umask)
+                .await
+                .map(Answer::Made),
+            Symlink { name: it, target } => {
+                let link = NewInode { kind: Kind::Symlink, target, ..new(0o777, 0) };
+                names.make((&context, caller), name(it)?, link, 0).await.map(Answer::Made)
+            }
+            Create { name: it, mode, umask, flags } => {
+                let (found, open) =
+                    names.create((&context, caller), name(it)?, new(mode, 0), umask, flags).await?;
+                Ok(Answer::Created(found, open))
+            }
+            Link { name: it, target } => {
+                let link = names.link((id, caller), name(it)?, target);
+                for_user(namer(node), link).await.map(Answer::Made)
+            }
+            Unlink { name: ref it } | RemoveDir { name: ref it } => {
+                let (place, is_directory) =
+                    ((node, name(it.clone())?), matches!(operation, RemoveDir { .. }));
+                let remove =
+                    names.remove(changing.as_mut().ok_or(Errno::INVAL)?, place, is_directory);
+                done(for_user(namer(node), remove).await)
+            }
+            Rename { name: it, to_dir, to_name, flags } => {
+                let places = [(node, name(it)?), (to_dir, name(to_name)?)];
+                let rename = names.rename(changing.as_mut().ok_or(Errno::INVAL)?, places, flags);
+                done(for_user(namer(to_dir), rename).await)
+            }
+            OpenDir => {
+                client.check_access(id, Need::Read).await?;
+                Ok(Answer::Directory(caller))
+            }
+            ReadDir { handle, cookie, size, with_entries } => names
+                .read_dir(&context, handle, cookie, size, with_entries)
+                .await
+                .map(Answer::Listing),
+            ReleaseDir { handle } => done(names.release_dir(handle)),
+            FsyncDir => done(client.sync_file(id).await),
+
+            GetAttr { handle } => {
+                let mut attr = names.attributes(&context, caller, handle.is_some()).await?;
+                match handle {
+                    Some(handle) => files.prepare_to_read(handle, caller, &attr.value).await?,
+                    None => files.prepare_to_stat(node, caller, &mut attr.value).await,
+                }
+                let is_for_the_size = handle.is_some() || caller.is_the_mount();
+                Ok(if is_for_the_size { Answer::Size(attr) } else { Answer::Attr(attr) })
+            }
+            SetAttr(change) => files.setattr((node, id), caller, change).await.map(Answer::Changed),
+            ReadLink => Ok(Answer::Data(client.getattr(id).await?.value.target.clone())),
+            GetXattr { name, size } => {
+                client.check_access(id, Need::Read).await?;
+                Answer::fitted(attrs.get_xattr(id, &name).await?, size)
+            }
+            ListXattr { size } => Answer::fitted(attrs.list_xattrs(id, caller).await?, size),
+            SetXattr { name, value, flags, drop_setgid } => {
+                done(attrs.set_xattr((node, id), caller, (name, value), flags, drop_setgid).await)
+            }
+            RemoveXattr { name } => done(attrs.remove_xattr((node, id), caller, name).await),
+            StatFs => attrs.statfs().await.map(Answer::Space),
+            SyncFs => {
+                files.collect_stores_for_sync().await?;
+                done(client.sync_all().await)
+            }
+
+            Open { flags } => {
+                files.until_created(node, caller.thread).await;
+                files.open(node, id, flags).await.map(Answer::File)
+            }
+            Read { handle, offset, size, fills_pages, flags } => {
+                let open = files.get(handle)?;
+                Ok(Answer::Pieces(match fills_pages {
+                    true => files.fetch(&open, offset, size as usize, caller).await?,
+                    false => files.read(&open, (offset, size as usize), (caller, flags)).await?,
+                }))
+            }
+            Write { handle, offset, data, source: WriteSource::Mapping, .. } => {
+                files.write_back(&*files.get(handle)?, (offset, &data)).await?;
+                Ok(Answer::Count(data.len()))
+            }
+            Write { handle, offset, data, flags, source, drop_setid } => {
+                let (open, count) = (files.get(handle)?, data.len());
+                let is_cached = source == WriteSource::Pages;
+                files
+                    .write(&open, Piece { caller, offset, data, flags, is_cached, drop_setid })
+                    .await?;
+                Ok(self.wrote((node, is_cached), offset + count as u64, Some(count)).await)
+            }
+            Fallocate { handle, offset, length, mode } => {
+                files.fallocate(&*files.get(handle)?, caller, offset, length, mode).await?;
+                Ok(match mode & libc::FALLOC_FL_KEEP_SIZE {
+                    0 => self.wrote((node, false), offset + length, None).await,
+                    _ => Answer::Done,
+                })
+            }
+            Seek { handle, offset, whence } => {
+                files.seek(&*files.get(handle)?, offset, whence).await.map(Answer::Offset)
+            }
+            CopyRange { from, from_offset, to, to_offset, length } => {
+                let (from, to) = (files.get(from)?, files.get(to)?);
+                let copy = files.copy_range((&from, from_offset), (&to, to_offset), length, caller);
+                Ok(match copy.await? {
+                    0 => Answer::Count(0),
+                    it => self.wrote((to.node, false), to_offset + it as u64, Some(it)).await,
+                })
+            }
+            Fsync { handle } => done(files.fsync(&*files.get(handle)?, caller).await),
+            Flush { handle, lock_owner } => {
+                let open = files.get(handle)?;
+                let written = files.close(&open).await;
+                locks.closed_by(&open, lock_owner).await;
+                done(written)
+            }
+            Release { handle } => {
+                locks.released(&*files.release(handle)?, handle).await;
+                Ok(Answer::Done)
+            }
+
+            TestLock(lock) => locks.test_lock(lock).await.map(Answer::Lock),
+            SetLock { request, .. } => done(locks.set_lock(caller, request, listener).await),
+            Forget(_) | Interrupt(_) => unreachable!("these take no answer"),
+        }
+    }
+}
+
+fn done<T, E: Into<Failure>>(result: std::result::Result<T, E>) -> Result<Answer> {
+    result.map(|_| Answer::Done).map_err(Into::into)
+}
