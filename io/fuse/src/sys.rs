@@ -273,9 +273,11 @@ pub fn clone_connection(device: &OwnedFd) -> io::Result<OwnedFd> {
 pub fn fanotify_group() -> io::Result<OwnedFd> {
     let kind = libc::FAN_CLASS_PRE_CONTENT | libc::FAN_REPORT_TID | libc::FAN_NONBLOCK;
     let flags = kind | libc::FAN_CLOEXEC | libc::FAN_UNLIMITED_QUEUE | libc::FAN_UNLIMITED_MARKS;
+    // Opening a read's file must not wait for a lease on it, whose holder may be that reader.
+    let opening = libc::O_RDONLY | libc::O_CLOEXEC | libc::O_NONBLOCK;
     // SAFETY: it takes no pointer, and returns a descriptor of our own.
     unsafe {
-        match libc::fanotify_init(flags, (libc::O_RDONLY | libc::O_CLOEXEC) as u32) {
+        match libc::fanotify_init(flags, opening as u32) {
             -1 => Err(io::Error::last_os_error()),
             group => Ok(OwnedFd::from_raw_fd(group)),
         }

@@ -1,5 +1,5 @@
 """The gate at which reads wait while their file may lack what another mount has synced."""
-import contextlib, ctypes, errno, glob, mmap, os, signal, struct, subprocess, time
+import contextlib, ctypes, errno, fcntl, glob, mmap, os, signal, struct, subprocess, time
 from harness import BATON, background, case, child, error_of, get, libc, put, run
 from helpers.constants import PAGE
 from helpers.files import address_of, append, by_io_uring, by_sendfile
@@ -203,6 +203,7 @@ def killed_reader_keeps_a_cut_off_mount_busy(c):
 def reads_at_one_mounts_gate_hold_up_another(c):
     """Taking a mark away waits for the calls that are looking at marks, on any file system."""
     put(c.b + "/log", OLD), put(c.dir + "/local", OLD)
+    other = another_mount(c)
     begin, got = begin_reads(c.a + "/log")
     c.signal("mount-0", signal.SIGSTOP), append(c.b + "/log", NEW)
     threads = begin()
@@ -211,12 +212,26 @@ def reads_at_one_mounts_gate_hold_up_another(c):
     def use_others():
         assert libc.inotify_add_watch(watcher := libc.inotify_init(), (c.dir + "/local").encode(), 1) >= 0
         get(c.dir + "/local"), os.close(watcher)
-        assert get(another_mount(c) + "/log") == OLD + NEW
+        assert get(other + "/log") == OLD + NEW
+        assert wait_until(lambda: libc.umount2(other.encode(), 0) == 0) and wait_until(lambda: not c.is_running("other"))
 
     (user := background(use_others)).join(60)
     is_held_up = user.is_alive()
     c.signal("mount-0", signal.SIGCONT)
     return "other file systems waited for a frozen mount's readers" if is_held_up else wrong_ones(threads, got, lambda it: it == NEW)
+
+
+@case("--servers", "1", bug="W3")
+def lease_on_one_file_holds_up_the_gate(c):
+    """Linux opens the file of each read at the gate, which breaks a lease. Its holder's read may fail for that."""
+    put(c.a + "/leased", OLD), put(c.a + "/other", OLD)
+    leased, other = (os.open(c.a + name, os.O_RDONLY) for name in ("/leased", "/other"))
+    signal.signal(signal.SIGIO, signal.SIG_IGN)
+    assert wait_until(lambda: not error_of(fcntl.fcntl, leased, fcntl.F_SETLEASE, fcntl.F_WRLCK))
+    background(error_of, os.read, leased, 1), time.sleep(1)
+    (reader := background(os.read, other, 1)).join(20)
+    if reader.is_alive():
+        return "a read waited 20 s for the lease on another file"
 
 
 @case("--servers", "1", bug="W3")
