@@ -25,3 +25,7 @@ The cases `starved_mount_runs_out_of_threads_during_an_outage` and `reads_never_
 
 ## Verdict
 The wait without end is fixed. A starved mount is still slow, since each file takes about six looks, each with a thread and two or three requests. Left to try: cheaper looks.
+
+## Since the gate on reads
+There is no size to take back. A read that has waited at [the gate](../read-gate.md) costs the kernel's `OPEN` and `RELEASE`, one question to the shard, and its fetch.
+The old case gave a mount a sixty-fifth of one core and 4 s, which is 60 ms for 200 reads, and it still failed: 152 were left. That asserts a speed, so `outage_costs_each_waiting_read_many_requests` counts requests instead.

@@ -48,3 +48,16 @@ The deputy stays, since old bytes are worse. This way to H23 has no case of its 
 ## Verdict
 Fixed for a mount whose own process is frozen, but for the files above. Impossible if the deputy is frozen too. Left to try: to have the mount mark in the table which files have a request in hand, so that the deputy could pass the calls that came after the freeze.
 That mark would have to be set before every answer to a `read`, an `lseek` or a change, and cleared only by a pass of the inode's lock, since a wrong one gives zeros in place of a missed append. We have not built it.
+
+## Since the gate on reads
+The deputy now shuts [the gate](../read-gate.md), and invents nothing. So `sendfile` and its like wait on a frozen mount whatever the file's flags, dirty pages and calls in hand, and however many files there are.
+The verdict above was wrong about dirty pages, and about a deputy that is stopped by a signal: it keeps a timer of the kernel set, whose `SIGCONT` wakes it. A killed deputy is replaced within 0.1 s, unless its mount is frozen already.
+Drops that have stopped no longer count against its 256 tasks, so up to 8,192 files with fetches do not keep it from the others (`frozen_mount_keeps_old_pages_behind_many_fetches`).
+
+**What stays, and why.** The deputy may not run either: its control group is frozen, its machine is paused, or it is starved for over an eighth of a read lease.
+
+1. A load from a mapped page runs no code of the kernel, and a page is unmapped only by a running task. After a pause of the machine, the reader may be the first to run. The sync elsewhere can therefore either return, and be missed, or wait without end, which promise 4 forbids. So for mappings no fix exists.
+2. For `sendfile` and its like, the kernel consults the size, the page and the fanotify marks. None of them has a timeout, so each stays as the last running task has left it. The only state that is safe after a pause at any moment is a gate that is always shut. That is a mount without a cache for any read, since the event does not tell `read` from `sendfile`: see [the cost](../read-gate.md#cost).
+3. Moving the deputy out of the mount's control group would mend only a paused unit. A container cannot see beyond its own group, and a machine's pause stays.
+
+On a frozen mount whose deputy runs, a *mapping* can still show an old page that lies behind a dirty or locked one of the same file, once about 500 drops have stopped. Each further page to go around takes a sleeping process, so some such bound must remain.

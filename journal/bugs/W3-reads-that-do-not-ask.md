@@ -40,3 +40,7 @@ This fix made [W30](W30-zeros-over-an-append.md) likely.
 
 With 8,000 files open, a mount invented no size while it was idle, beside four busy loops for each processor, or when all servers stood still for 0.3 s. At 0.6 s it invented about half, where it had invented none at 1.2 s without that margin.
 `lseek`, `fstat`, `read` and `sendfile` stayed right, and took 0.12 s at most.
+
+## Since the gate on reads
+Fixed. No size is invented any more: those calls wait at [the gate](../read-gate.md), which takes one call to shut however many files are open, and touches no size that `O_APPEND` or `lseek` would use.
+A catch-up that waits for a starved `chmod` is not over, so the gate is shut before the shard stops waiting for it. `cut_off_appender_misses_a_synced_append`, `cut_off_mount_with_many_open_files_misses_a_synced_append` and `synced_append_is_missed_when_a_starved_chmod_runs_at_last` now pass.

@@ -33,3 +33,6 @@ Our first way to invent a size behind a fetch of earlier pages made H76.
 ## Verdict
 The zeros are fixed, also on [an ordinary user's mount](W36-ordinary-users-sizes.md). The missed append is mended behind a fetch of earlier pages, on a mount that may read kernel stacks. It is open behind a fetch of the last page, and behind a `truncate`. A size that is invented under a pending cut must fail the fetch that holds the cut up, and our try at that failed too many.
 Behind a `truncate`, the size [could not be taken back](H71-invented-size-behind-a-truncate.md). We know of nothing more to try.
+
+## Since the gate on reads
+Fixed. Shutting [the gate](../read-gate.md) waits for no fetch and no truncate. `mount_that_is_cut_off_again_behind_a_fetch_of_the_last_page_misses_a_synced_append` now passes. The rules about cuts stay, since true sizes cut too.

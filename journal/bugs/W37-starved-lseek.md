@@ -23,3 +23,6 @@ Random calls of `lseek` beside appends, truncates and `chmod` on three mounts, t
 
 ## Since then
 The rest is refused: [a mount now serves only callers that it can see](../seen-callers.md). Sizes are no longer invented either. Cases above that had `unseen` in their names now run with callers that are seen, or are gone.
+
+## Since the gate on reads
+Fixed, since [the gate](../read-gate.md) leaves the size alone. The list of answered threads is gone, and so is the guess that 2 ms of processor time end an `lseek`.

@@ -27,3 +27,7 @@ A write that fails where it used to be kept breaks no promise: only writes that 
 ## Verdict
 Impossible, unless [W3](W3-reads-that-do-not-ask.md) comes back. In Linux's source, `fuse_update_get_attr` sends no request for `AT_STATX_DONT_SYNC`, and `do_vfs_ioctl` answers `FIONREAD` on a regular file from `i_size`, without calling the file system.
 `fuse_direct_IO` returns 0 for a read at that same `i_size` before any request, and fanotify did not mend `copy_file_range`. A mount that is cut off does not know whether the file has grown, so no one number is right for both.
+
+## Since the gate on reads
+Fixed, and the verdict above was wrong: the size need not serve both uses. The kernel gets neither an invented size nor that of kept writes. A file with kept writes is in doubt, so its reads come to [the gate](../read-gate.md), and fail there.
+`read` is let through, to get its own error. Before Linux 6.14 the others can only be given `EPERM`. `invented_size_is_shown` now passes.

@@ -38,3 +38,12 @@ The cases `killed_mount_shows_replaced_bytes` and `killed_mount_misses_an_append
 About 150 mounts were killed or stopped under mapped stores and mixed calls, as root and as a user, frozen, detached, and mounted again at once; outside a pid namespace and with few files, no old page was left. The watchdog gave up too early on busy cores with 300 files, and missed an append behind the drop of 500 MB; and on Linux 6.1 and 6.12, killing a mount whose pid namespace ends with it left the watchdog's tasks and all callers stuck, which the earlier build did not. The changes above followed.
 
 After the mends, about 150 more kills hung no caller, among them 12 on Linux 6.12, also where the pid namespace ended with the mount. With 300 dirty files on busy cores, all 256 tasks slept for the 2 s and a later file stayed stale in 6 of 31 kills, and with 200 files in none of 10.
+
+## Since the gate on reads
+The watchdog shuts [the gate](../read-gate.md) for good, and leaves `fuse-gate` to fail every read. So no call misses an append or sends old bytes on a dead mount, under `O_APPEND` or after `umount -f` either.
+Its patience of 2 s is gone. It aborts once each task has ended or sleeps in its notice, which the abort no longer stops, and up to 8,192 may sleep. A killed watchdog is replaced while its mount lives.
+
+**What stays, and why.**
+
+- **The watchdog is killed with the mount,** as in a container that ends, or `fuse-gate` is killed later. An abort changes neither size nor pages, and closing the group's last descriptor lets every read pass. What the kernel does as our processes exit is to close descriptors, and no descriptor's closing drops pages or adds a mark. A group that outlived us would stay open, since its ignore marks belong to it too. So it takes a survivor.
+- **Mappings after `umount -f` of a living mount,** on kernels that refuse notices after an abort, as 7.3 does. Nothing precedes that abort, and afterwards no file can be opened. The one call left that drops mapped pages is `mmap` of a direct handle that is open already. The mount would have to keep such a handle for every file that has pages, opened before the first is given, which is two more requests for each file that is read. We have not built that: a fix exists at that price. `mount_that_is_unmounted_by_force_shows_replaced_bytes` is expected to fail, for its mappings only.

@@ -12,6 +12,7 @@ mod abilities;
 mod attach;
 mod couriers;
 mod deputy;
+mod drops;
 mod handshake;
 mod hidden_root;
 mod inode_probe;

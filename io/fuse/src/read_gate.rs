@@ -20,7 +20,6 @@ use libc::{FAN_MARK_ADD, FAN_MARK_FILESYSTEM, FAN_MARK_FLUSH, FAN_MARK_MOUNT};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{CWD, Mode, OFlags};
 use rustix::io::Errno;
-use rustix::mount::{MountPropagationFlags, UnmountFlags};
 use rustix::path::Arg;
 
 use crate::request::Header;
@@ -208,7 +207,7 @@ pub(crate) fn fail_all_reads(group: BorrowedFd, most_waiting: &AtomicU64) {
             text[..len].windows(5).any(|it| it == b"sdev:")
         };
         if is_mounted() {
-            _ = let_go_of_all_mounts();
+            _ = side_process::let_go_of_all_mounts();
         }
         while is_mounted() {
             shut(group);
@@ -224,11 +223,4 @@ pub(crate) fn fail_all_reads(group: BorrowedFd, most_waiting: &AtomicU64) {
             }
         }
     });
-}
-
-/// Otherwise this process would keep its mount namespace alive, and the file system with it.
-fn let_go_of_all_mounts() -> Result<(), Errno> {
-    sys::unshare_mounts()?;
-    rustix::mount::mount_change(c"/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)?;
-    rustix::mount::unmount(c"/", UnmountFlags::DETACH)
 }

@@ -9,6 +9,8 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
 
+use rustix::fs::{Mode, OFlags};
+use rustix::mount::{MountPropagationFlags, UnmountFlags};
 use rustix::process::{Pid, Signal, WaitOptions, WaitStatus, getpid, getppid};
 
 use crate::sys;
@@ -72,6 +74,20 @@ pub fn keep_running<const N: usize>(
             std::thread::sleep(RESTART_AFTER);
         }
     })
+}
+
+/// For a process that waits for the file system to go, which its mount namespace would keep alive. It leaves no path to anything.
+pub fn let_go_of_all_mounts() -> rustix::io::Result<()> {
+    sys::unshare_mounts()?;
+    rustix::mount::mount_change(c"/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)?;
+    rustix::mount::unmount(c"/", UnmountFlags::DETACH)
+}
+
+/// Reads the start of a file in `/proc`.
+pub fn peek<'a>(path: &CStr, text: &'a mut [u8]) -> &'a [u8] {
+    let file = rustix::fs::open(path, OFlags::RDONLY, Mode::empty());
+    let len = file.and_then(|file| rustix::io::read(file, &mut *text)).unwrap_or(0);
+    &text[..len]
 }
 
 /// Waits a second at most for `SIGCONT`, and returns whether `sender` has sent one.

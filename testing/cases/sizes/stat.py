@@ -70,21 +70,21 @@ def directory_mtime_is_old_after_fsync(c):
 
 @case(*SHORT_LEASE, *SMALL_DATA_STORE, small="64M", bug="W7")
 def size_of_refused_writes_is_shown(c):
-    """One file is open for reading on mount B, one only for writing, and one not at all."""
+    """One file is open for reading on mount B, one only for writing, and one not at all. They end with a page, where the page cache may cut a write short."""
     for name in "rwn":
-        put(f"{c.a}/{name}", b"o" * 100)
+        put(f"{c.a}/{name}", b"o" * PAGE)
     reader, writers = os.open(c.b + "/r", os.O_RDONLY), [os.open(f"{c.a}/{name}", os.O_WRONLY) for name in "rwn"]
     for fd in writers:
         os.pwrite(fd, b"o", 0), os.fsync(fd)
     c.fill()
-    errors = [error_of(os.pwrite, fd, b"n" * 500_000, 100) for fd in writers]
+    errors = [error_of(os.pwrite, fd, b"n" * 500_000, PAGE) for fd in writers]
     assert all(error or error_of(os.fsync, fd) for error, fd in zip(errors, writers))
     time.sleep(2)
     others = [reader, os.open(c.b + "/w", os.O_WRONLY), os.open(c.b + "/n", os.O_PATH)]
-    if not errors[0] and not error_of(by_sendfile, reader, 100, PAGE):
+    if not errors[0] and not error_of(by_sendfile, reader, PAGE, PAGE):
         return "sendfile ended short of a write that had returned"
-    if (shown := max(size_without_sync(fd) or 0 for fd in others)) > 100:
-        return f"statx with AT_STATX_DONT_SYNC showed {shown} bytes, of which the store has 100"
+    if (shown := max(size_without_sync(fd) or 0 for fd in others)) > PAGE:
+        return f"statx with AT_STATX_DONT_SYNC showed {shown} bytes, of which the store has {PAGE}"
 
 
 @case(bug="W7")

@@ -4,6 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 from harness import background, case, child, error_of, get, libc, put, run
 from helpers.constants import MNT_FORCE, PAGE, SHORT_LEASE
 from helpers.containers import Container
+from helpers.processes import is_stopped, wait_until
 
 
 def read_on_a_frozen_mount(c, prepare, with_its_children=False):
@@ -207,6 +208,12 @@ def reads_that_waited_for_a_frozen_mount_are_wrong(c):
         time.sleep(2)
 
 
+def cached_pages(pages):
+    flags = ctypes.create_string_buffer(len(pages) // PAGE)
+    assert libc.mincore(ctypes.byref(ctypes.c_char.from_buffer(pages)), ctypes.c_size_t(len(pages)), flags) == 0
+    return sum(flag & 1 for flag in flags.raw)
+
+
 @case("--read-lease", "8s", "--write-lease", "120s", bug="W22")
 def frozen_mount_loses_its_old_pages_and_none_of_its_stores(c):
     """One page of the first file is being fetched, which stops a drop. The last was cached before it was opened."""
@@ -223,18 +230,34 @@ def frozen_mount_loses_its_old_pages_and_none_of_its_stores(c):
     c.signal("mount-0", signal.SIGSTOP), os.write(go, b"!")
     for name in names:
         os.write(writer := os.open(c.b + name, os.O_WRONLY), b"n" * size), os.fsync(writer)
-
-    def cached(pages):
-        flags = ctypes.create_string_buffer(size // PAGE)
-        assert libc.mincore(ctypes.byref(ctypes.c_char.from_buffer(pages)), ctypes.c_size_t(size), flags) == 0
-        return sum(flag & 1 for flag in flags.raw)
-
-    left = [cached(pages) for pages in mappings]
+    left = [cached_pages(pages) for pages in mappings]
     c.signal("mount-0", signal.SIGCONT)
     if any(left):
         return f"after another mount's fsync had returned, a frozen mount still had so many pages of each file: {left}"
     if any(pages[:] != b"n" * size for pages in mappings) or error_of(stored.flush) or get(c.b + "/stored")[:2] != b"So":
         return "a mount that had been frozen showed old bytes, or had lost a store"
+
+
+@case("--servers", "1", "--read-lease", "8s", "--write-lease", "120s", bug="W22")
+def frozen_mount_keeps_old_pages_behind_many_fetches(c):
+    """Each of those stops a drop."""
+    names = [f"/{n}" for n in range(600)]
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(lambda name: put(c.b + name, b"o" * 2 * PAGE), names))
+    files = [os.open(c.a + name, os.O_RDONLY) for name in names]
+    for fd in files:
+        os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_RANDOM), os.pread(fd, 1, 0)
+    mappings = [mmap.mmap(fd, PAGE, access=mmap.ACCESS_COPY) for fd in files[::40]]
+    c.signal("mount-0", signal.SIGSTOP)
+    assert wait_until(lambda: is_stopped(c.pid("mount-0")))
+    for fd in files:
+        os.posix_fadvise(fd, PAGE, PAGE, os.POSIX_FADV_WILLNEED)
+    for name in names[::40]:
+        os.write(writer := os.open(c.b + name, os.O_WRONLY), b"n"), os.fsync(writer)
+    left = sum(map(cached_pages, mappings))
+    c.signal("mount-0", signal.SIGCONT)
+    if left:
+        return f"after another mount's fsync had returned, a frozen mount still had the old page of {left} of {len(mappings)} files"
 
 
 @case("--servers", "1", "--mounts", "1", bug="W90", kernel="6.1")

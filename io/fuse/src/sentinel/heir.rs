@@ -27,6 +27,15 @@ pub(super) fn start(device: &File, backing: OwnedFd) -> io::Result<()> {
     rustix::io::ioctl_fionbio(&backing, true)?;
     let descriptors = [device.as_fd(), backing.as_fd()];
     let heir = side_process::fork(c"fuse-heir", descriptors, |[device, backing]| {
+        let Ok(own) = rustix::fs::open(c"/proc/self/fd", OFlags::PATH, Mode::empty()) else {
+            return;
+        };
+        // A mount has its device for itself alone.
+        let flags = OFlags::RDONLY | OFlags::EXCL;
+        let is_mounted =
+            || matches!(rustix::fs::openat(&own, c"0", flags, Mode::empty()), Err(Errno::BUSY));
+        // Later this could end the mount, which would wait for us.
+        _ = side_process::let_go_of_all_mounts();
         while is_mounted() && getppid() == Some(parent) {
             let _ = poll(&mut [], Some(&LOOK_EVERY));
         }
@@ -37,12 +46,6 @@ pub(super) fn start(device: &File, backing: OwnedFd) -> io::Result<()> {
         while is_mounted() && fail_next_request(device, backing, &mut buffer).is_ok() {}
     })?;
     std::thread::Builder::new().spawn(move || side_process::wait_for(heir)).map(drop)
-}
-
-/// A mount has its device for itself alone.
-fn is_mounted() -> bool {
-    let flags = OFlags::RDONLY | OFlags::EXCL;
-    matches!(rustix::fs::open(c"/proc/self/fd/0", flags, Mode::empty()), Err(Errno::BUSY))
 }
 
 fn arm(device: BorrowedFd, after: Option<u64>) {
