@@ -235,6 +235,19 @@ def lease_on_one_file_holds_up_the_gate(c):
 
 
 @case("--servers", "1", bug="W3")
+def running_program_can_be_overwritten(c):
+    """A recent Linux does not see to that where fanotify is asked about reads."""
+    put(program := c.a + "/sleep", get("/bin/sleep")), os.chmod(program, 0o755)
+    changes = lambda: [error_of(lambda: os.close(os.open(program, os.O_WRONLY))), error_of(os.truncate, program, os.path.getsize(program))]
+    for _ in range(50):
+        process = subprocess.Popen([program, "60"])
+        during = changes()
+        process.kill(), process.wait()
+        if (errors := during + changes()) != ["ETXTBSY", "ETXTBSY", None, None]:
+            return f"open and truncate gave {errors}, while it ran and afterwards"
+
+
+@case("--servers", "1", bug="W3")
 def gate_stays_shut_after_a_pause(c):
     put(c.b + "/f", OLD)
     reader, requests = os.open(c.a + "/f", os.O_RDONLY), lambda: int(os.getxattr(c.a, "fuse.requests"))

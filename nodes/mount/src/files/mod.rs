@@ -12,6 +12,7 @@
 //! | `deadlines` | the times at which the gate is shut and pages are dropped |
 //! | `twins` | the other nodes of a file that was open through an expiry |
 //! | `publish` | the stores that must be in a file before it is synced or gets another name |
+//! | `programs` | `ETXTBSY` |
 //! | `open_file` | one handle |
 //! | `long_appends` | the right to buffer, between the pieces of an append |
 //! | `erasures` | the punches and copies after which the kernel has yet to erase cached bytes |
@@ -26,6 +27,7 @@ mod long_appends;
 mod mappings;
 mod open_file;
 mod placing;
+mod programs;
 mod publish;
 mod read_gate;
 mod reads;
@@ -38,7 +40,7 @@ mod writes;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_client::{Client, File, Generation};
+use baton_client::{Access, Client, File, Generation};
 use baton_fuse::{Abilities, Caller, HandleId, NodeId, Opened, Operation, Session, WriteSource};
 use baton_kernel_cache::duties::Driver;
 use baton_kernel_cache::{Ledger, Pages, Recall};
@@ -162,6 +164,9 @@ impl Files {
     }
 
     pub async fn open(&self, node: NodeId, id: Id, flags: i32) -> Result<OpenFile> {
+        if access(flags) == Access::Write {
+            self.refuse_if_running(node).await?;
+        }
         let open = self.opened(self.client.open(id, access(flags)), node, flags);
         if open.uses_pages() {
             self.client.check_access(id, Need::Read).await?;

@@ -38,6 +38,9 @@ impl Files {
             self.caches.before_telling((node, caller.thread), &attr.value).await;
             return Ok(attr);
         };
+        if asked.handle.is_none() {
+            self.refuse_if_running(node).await?;
+        }
         let _transfer = Transfer::truncate(&self.caches, node);
         let truncate = async {
             if asked.handle.is_some()

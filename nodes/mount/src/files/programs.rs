@@ -1,0 +1,29 @@
+//! Keeps the file of a running program from being changed.
+//!
+//! Linux does that itself, but a recent one not on a file system that has a [read gate](super::read_gate).
+
+use std::path::Path;
+
+use baton_fuse::{Errno, NodeId, node_at};
+
+use super::Files;
+use crate::caller::processes;
+use crate::convert::Result;
+use crate::threads::Pool;
+
+/// `__FMODE_EXEC`, which `execve` adds to the flags of its `open`.
+const FOR_EXECUTION: i32 = 0x20;
+
+impl Files {
+    pub(super) async fn refuse_if_running(&self, node: NodeId) -> Result<()> {
+        if !self.any_of(node, |open| open.flags & FOR_EXECUTION != 0) {
+            return Ok(());
+        }
+        // The handle may be that of an interpreter, and its release comes some time after its process has ended.
+        let device = self.caches.device().ok_or(Errno::NODEV)?;
+        let runs_it =
+            move |it| node_at(Path::new(&format!("/proc/{it}/exe")), device) == Ok(Some(node));
+        let is_running = Pool::Callers.run(move || processes::all().any(runs_it)).await;
+        if is_running.unwrap_or(true) { Err(Errno::TXTBSY.into()) } else { Ok(()) }
+    }
+}
