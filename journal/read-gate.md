@@ -42,7 +42,7 @@ So a timer only ever shuts the gate. The deputy does that at the earliest deadli
 Our first rule took the least size of the whole doubt, which failed a copy after its own mount's earlier write. `FAN_DENY_ERRNO` would allow `ETXTBSY`, but needs 6.14, and Rust and Go fall back only after `EPERM`.
 
 ## Cost
-COST
+See below.
 
 While any one file is in doubt, every read of the mount goes through one thread. That lasts as long as a shard's outage, or while a file stays open that has been freed or has kept writes.
 A second group with marks on single files would spare the others then. We have not built it.
