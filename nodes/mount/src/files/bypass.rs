@@ -12,23 +12,15 @@ use super::{Files, OpenFile};
 use crate::caller::stacks;
 use crate::convert::Result;
 
-/// Whether the thread's process has a ring now.
-fn has_a_ring(thread: u32) -> bool {
-    let is_ring = |it: std::fs::DirEntry| {
-        std::fs::read_link(it.path()).is_ok_and(|to| to.as_os_str() == "anon_inode:[io_uring]")
-    };
-    std::fs::read_dir(format!("/proc/{thread}/fd")).is_ok_and(|all| all.flatten().any(is_ring))
-}
-
 impl Files {
-    pub(super) fn bypasses_pages(&self, open: &OpenFile, thread: u32) -> bool {
+    pub(super) fn bypasses_pages(&self, open: &OpenFile) -> bool {
         let abilities = &self.abilities;
         let must_refuse_stores = abilities.refuses_stores && open.may_be_stored_into();
         let is_kept_for_rings = match abilities.lost_positions {
             LostPositions::Never => false,
             // Its reads and writes pass the page cache by all the same.
             _ if open.flags & libc::O_DIRECT != 0 => true,
-            LostPositions::Always => !must_refuse_stores && has_a_ring(thread),
+            LostPositions::Always => !must_refuse_stores,
             LostPositions::WithODirect | LostPositions::Unknown => false,
         };
         if open.appends() {

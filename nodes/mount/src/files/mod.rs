@@ -154,20 +154,20 @@ impl Files {
         self.handles.any_of(node, test)
     }
 
-    pub fn opened(&self, file: File, node: NodeId, flags: i32, thread: u32) -> OpenFile {
+    pub fn opened(&self, file: File, node: NodeId, flags: i32) -> OpenFile {
         let mut open = OpenFile::new(file, node, flags);
-        open.is_direct = self.bypasses_pages(&open, thread);
+        open.is_direct = self.bypasses_pages(&open);
         let refuses_stores = open.is_direct && !self.abilities.maps_direct_files;
         let may_be_stored_into = open.may_be_stored_into() && !refuses_stores;
         open.mappable = may_be_stored_into.then(|| self.mappings.open(node));
         open
     }
 
-    pub async fn open(&self, node: NodeId, id: Id, flags: i32, thread: u32) -> Result<OpenFile> {
+    pub async fn open(&self, node: NodeId, id: Id, flags: i32) -> Result<OpenFile> {
         if access(flags) == Access::Write {
             self.refuse_if_running(node).await?;
         }
-        let open = self.opened(self.client.open(id, access(flags)), node, flags, thread);
+        let open = self.opened(self.client.open(id, access(flags)), node, flags);
         if open.uses_pages() {
             self.client.check_access(id, Need::Read).await?;
         }

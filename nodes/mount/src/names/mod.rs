@@ -293,12 +293,8 @@ impl Names {
                 outcome => {
                     let (created, file) = outcome.map_err(in_directory)?;
                     let found = found(name, created);
-                    let open = self.files.opened(
-                        file,
-                        self.caches.node_for(&found.attr.value),
-                        flags,
-                        caller.thread,
-                    );
+                    let open =
+                        self.files.opened(file, self.caches.node_for(&found.attr.value), flags);
                     return Ok((found, open));
                 }
             }
@@ -330,7 +326,7 @@ impl Names {
         if inode.kind != Kind::File || !is_allowed || has_setid || is_open {
             return Err(Errno::STALE.into());
         }
-        let open = self.files.open(node, id, flags, caller.thread).await?;
+        let open = self.files.open(node, id, flags).await?;
         if flags & libc::O_TRUNC != 0 {
             let change = AttrChange { size: Some(0), ..AttrChange::default() };
             found.attr = self.client.setattr(id, change).await?.unwrap_or(found.attr);

@@ -134,7 +134,7 @@ impl FileSystem {
 
             Open { flags } => {
                 files.until_created(node, caller.thread).await;
-                files.open(node, id, flags, caller.thread).await.map(Answer::File)
+                files.open(node, id, flags).await.map(Answer::File)
             }
             Read { handle, offset, size, fills_pages, flags } => {
                 let open = files.get(handle)?;
