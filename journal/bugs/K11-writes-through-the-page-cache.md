@@ -28,3 +28,9 @@ We also stored into that page before the write went on, but `fsync` reported no 
 
 ## Attack
 On Linux 6.1, six processes wrote, appended and stored through three mounts, one of them in a pid namespace, and no byte was wrong. A write whose caller was killed did lose stores: that is [L32](L32-killed-write-and-stores.md).
+
+## Refusing the mapping
+Before Linux 6.6 a descriptor that can write now bypasses the page cache, and Linux refuses to map it shared. That ends K10 and K11 there, unless the mount has `-o loose_mappings`.
+SQLite still works with a journal, or in WAL mode with `locking_mode=EXCLUSIVE` (`only_mappings_that_could_be_stored_into_are_refused`).
+
+The kernels that [lose io_uring's position](../ring-positions.md) write through the page cache, and so have K11. Its case now runs with `-o ring_pages`, and needs no tracer.

@@ -63,3 +63,14 @@ Beyond a new end the write is still made where the kernel cannot be given a smal
 the page cache (`fuse_perform_write` sets `FUSE_I_SIZE_UNSTABLE`). That leaves a gap, and loses nothing. Left to try: to believe no ring, which would give `EINTR` to every racing write by io_uring.
 
 The other rests have cases that are expected to fail: `append_by_io_uring_whose_entry_is_used_again_is_taken_for_another`, `unseen_append_lands_in_a_hole_on_a_mount_without_file_handles` and `unseen_writes_that_take_turns_fail_beside_a_chmod`.
+
+## Believing no ring
+A ring's entry was evidence only as long as the program left it alone, so the mount no longer reads it. A write by io_uring that may be an append, and is not at the file's end, gets `EINTR` and changes nothing
+(`racing_write_by_io_uring_fails_once_and_changes_nothing`). So does one through the page cache beyond a new end, which used to leave a gap. The kernel is given the smaller size once that call has ended.
+A thread stays in `io_submit`, so libaio's flags are still read. They count only if all of the call's writes agree, which needs no comparing of bytes.
+
+Looking at `RWF_NOAPPEND` again, we found it ignored in two more cases: by io_uring at any offset, and by any call at exactly the old end. Both are heeded now (`write_that_overrides_o_append_is_appended`).
+With `O_DIRECT` a ring's write is made by the program's own thread on its way back from some other call, whose flags the mount would have read. The stack now rules that out.
+
+One case is left: `RWF_NOAPPEND` by io_uring, through an `O_APPEND` descriptor, at exactly the old end, while another mount appends. Its request is that of a plain racing append, so the only other answer is to fail all of those, and with them every log that Node.js shares.
+We looked for a restart, since a second try of an append would take the new size and this one would not. io_uring makes one after a short count or `EAGAIN`, but not in a worker (`io_wq_submit_work`), and workers make these writes.

@@ -1,6 +1,6 @@
 # L14. A `read` into a shared mapping lost bytes
 
-This is fixed for the calls whose buffers the mount can find, and open for the others.
+This is fixed or refused, but for `O_DIRECT` from another file system or mount.
 
 ## How it showed
 A `read` through a descriptor that can write filled a shared mapping, while another process mapped the same file. `msync` succeeded, and the file lacked some of the bytes.
@@ -42,3 +42,14 @@ The cases `read_into_a_mapping_is_lost_after_msync`, `every_call_that_reads_into
 - A 32-bit program's calls were not recognised. They now are.
 - The reads of one `io_submit` were matched by their files' numbers alone, which two clusters give out alike. A read of the other cluster's file then ended with the bytes of ours.
   The device is now compared too. The case is `libaio_beside_a_file_with_the_same_number_elsewhere`.
+
+## Refusing io_uring
+We first refused every uncached read by io_uring in a process with a writable mapping of ours. Both checks of the promises then failed, one on 19 reads in 40 s, since their programs map one file and read another.
+
+We had been wrong that a read into the mapping cannot be told from one beside it. To pin a page for a read makes it dirty, and a dirty page is written back before it is clean or gone. So the mount drops the mapped files' pages, and serves the read
+if no write-back has come since a time before the pin. Any earlier answer to the same thread gives such a time. Otherwise it answers `EOPNOTSUPP`, after which io_uring pins the buffer again and retries by itself, up to 128 times.
+A program that has stored and then reads is served at the second try (`read_by_io_uring_beside_a_mapping_fails`). A read into the mapping dirties it each time, and fails. The same seed of that check then had no such error.
+
+Each such read costs its process the cached pages of its writable mappings. Ten reads into a mapping took 85 s to fail while every try dropped them, so only four tries in 32 do, and they take 34 s on the same busy machine.
+
+`O_DIRECT` from another file system stays impossible. That read sends us nothing, and its dirty page looks like any store. So there is no call to fail, and no time at which we know that it has ended.

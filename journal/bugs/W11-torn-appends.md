@@ -27,3 +27,12 @@ A sole writer's long `RWF_APPEND` was taken for a plain write, and torn if anoth
 
 A reader's mount was frozen during an append of 72 MiB. The append gave way, another mount's byte landed inside it, and it returned its whole length. Now a piece that follows such a wait is made only if the file still ends where the last one did.
 Otherwise the call ends with a short count (`long_append_is_torn_while_a_reader_stands_still`). Nothing marks a call's first piece, so within those four read leases a new call can get `EINTR` instead.
+
+## Small buffers (W211)
+A sole writer's `RWF_APPEND` of 400 small buffers was torn, since only a piece of 256 KiB was asked about. The rule is now one: any piece that Linux may have cut, and that may be an append, is asked about. If its call cannot be read, as for io_uring,
+it keeps the right to buffer until the inode's lock shows that the call has ended. The cases are in `appends/vectors`, and `long_pwritev2_of_a_sole_writer_is_short` passes too.
+
+That costs a sole writer one look in `/proc` for each write of 256 bytes or more at its file's end: 76 to 100 µs for 4 KiB, against 62 to 106 before, on a busy machine. A cheaper way is left to try: to ask nothing, and to pass the inode's lock before the right to buffer is given up.
+Appends by io_uring now meet the wait beside a mapping that is described above.
+
+From Linux 6.19 to 7.0 the notice by which the mount waited for that lock takes none. It now makes a call there instead. We have not run such a kernel.
