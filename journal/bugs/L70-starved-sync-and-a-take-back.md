@@ -34,3 +34,9 @@ On Linux 6.1 and 6.12, two mounts that cannot see their callers wrote from mappi
 
 ## Since then
 The count in `/proc/vmstat` and the 5 ms are gone, since [a mount now serves only callers that it can see](../seen-callers.md). A take-back waits for as long as a stack shows a holder. A process outside a container can still hold write-backs back there, by syncing a descriptor that it was sent or by a truncate that is about to be refused. If it is starved just then, before Linux 6.16, the stores are refused and the next sync fails. Nothing shows such a thread: it has no entry in `/proc`, and no request in hand. Cases above that had `unseen` in their names now run with callers that are seen, or are gone.
+
+**A review proposed to wait for the inode's lock instead,** since write-backs are held back only under it, whoever holds them. The take-back does pass that lock (`wait_for_release`), and looks at stacks only when it does not come.
+It cannot wait without end, because "no request of that inode is in hand" does not mean that the holder is free to run. A rename has locked inodes that its request does not name, and a `write` has the lock while it faults on another mount's mapping, before any request.
+Either can be waiting for this very take-back, and the wait would end only with the mount's expiry, which loses all of its unsynced writes. So the question is whether the holder is starved or blocked, and the lock does not say.
+
+The doubt could be turned round: give up only if a rename is in hand or a stack shows a blocked writer, and otherwise wait. That would leave a starved outsider only where such a call coincides with it, or is itself the outsider's. We have not built it, so this rest is open, and not proven impossible.
