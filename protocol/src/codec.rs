@@ -9,8 +9,10 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{BlockId, Level};
 
-/// Raise with any change to a message. Both ends of a connection must agree on it.
-pub const WIRE_VERSION: u16 = 14;
+/// Raise with the first change to a message after a release. A connection uses the lower of its ends'.
+pub const WIRE_VERSION: u16 = 15;
+/// The oldest that this release still speaks.
+pub const OLDEST_WIRE_VERSION: u16 = 15;
 
 const SEAL: usize = 10;
 

@@ -67,3 +67,10 @@ pub enum Error {
     #[error("another client has truncated the file under this one's writes; reconcile and retry")]
     Truncated,
 }
+
+/// Why the servers will not talk to a client at all, until a person has changed something.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Denial {
+    #[error("the servers run a release that cannot serve this one; mount again with theirs")]
+    Release,
+}

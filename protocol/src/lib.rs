@@ -28,7 +28,7 @@ mod watermark;
 pub mod witness;
 
 pub use block::BlockHash;
-pub use error::Error;
+pub use error::{Denial, Error};
 pub use holdings::Holdings;
 pub use id::{Id, Ino, MoveId, Seq, SessionId, ShardId, Token};
 pub use identity::{Identity, Sites};

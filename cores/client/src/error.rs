@@ -1,5 +1,5 @@
-use baton_protocol::Error as Refusal;
 use baton_protocol::codec::Damaged;
+use baton_protocol::{Denial, Error as Refusal};
 
 /// Why a call failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -18,6 +18,8 @@ pub enum Error {
     OutcomeUnknown { is_full: bool },
     #[error("{key} is damaged ({why}); restore it from a replica or a backup")]
     Damaged { key: String, why: Damaged },
+    #[error(transparent)]
+    Denied(Denial),
     #[error("the server's answer does not fit the question")]
     BadAnswer,
     #[error("the file is not open for that")]
@@ -35,9 +37,15 @@ impl Error {
         matches!(self, Error::Refused(Refusal::NotFound))
     }
 
-    /// Whether the store is full or refuses, so that the same call may succeed later.
+    /// Whether the store is full or refuses, or the servers do, so that the same call may succeed later.
     pub fn is_refusal_by_the_store(&self) -> bool {
-        matches!(self, Error::StoreFull | Error::Store(_) | Error::Refused(Refusal::NoSpace))
+        matches!(
+            self,
+            Error::StoreFull
+                | Error::Store(_)
+                | Error::Denied(_)
+                | Error::Refused(Refusal::NoSpace)
+        )
     }
 
     /// Whether a write that has met this error may yet be stored, once somebody has made room, given
@@ -59,7 +67,7 @@ impl Error {
     /// suggest that nothing has changed.
     pub fn after_a_change(self) -> Error {
         match self {
-            Error::Store(_) => Error::OutcomeUnknown { is_full: false },
+            Error::Store(_) | Error::Denied(_) => Error::OutcomeUnknown { is_full: false },
             Error::StoreFull => Error::OutcomeUnknown { is_full: true },
             error => error,
         }
@@ -98,6 +106,7 @@ impl Error {
             Error::Lost | Error::Store(_) | Error::Damaged { .. } | Error::BadAnswer => libc::EIO,
             Error::StoreFull | Error::OutcomeUnknown { is_full: true } => libc::ENOSPC,
             Error::OutcomeUnknown { is_full: false } => libc::EIO,
+            Error::Denied(Denial::Release) => libc::EPROTONOSUPPORT,
             Error::BadHandle => libc::EBADF,
             Error::TooManyLinks => libc::ELOOP,
             Error::NoData => libc::ENXIO,
@@ -106,22 +115,26 @@ impl Error {
     }
 }
 
-/// How a shard's store says no.
+/// Why a shard can take no request: its store says no, or its server will not talk to us.
 #[derive(Clone, Copy)]
-pub(crate) struct StoreRefusal {
-    pub is_full: bool,
+pub(crate) enum StoreRefusal {
+    Store { is_full: bool },
+    Denied(Denial),
 }
 
 impl StoreRefusal {
     /// For a call that has changed nothing.
     pub fn error(self) -> Error {
-        match self.is_full {
-            true => Error::StoreFull,
-            false => Error::Store("it refuses the server; `baton status` says why".into()),
+        match self {
+            StoreRefusal::Store { is_full: true } => Error::StoreFull,
+            StoreRefusal::Store { .. } => {
+                Error::Store("it refuses the server; `baton status` says why".into())
+            }
+            StoreRefusal::Denied(why) => Error::Denied(why),
         }
     }
 
     pub fn unknown_outcome(self) -> Error {
-        Error::OutcomeUnknown { is_full: self.is_full }
+        self.error().after_a_change()
     }
 }

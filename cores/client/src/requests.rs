@@ -370,6 +370,18 @@ impl Requests {
         self.pending.get_mut(&seq)
     }
 
+    /// The dial has been refused. Returns the requests that were waiting for it, which count as sent by it.
+    pub fn turned_away(&mut self, now: Tick, link: LinkId) -> Vec<Seq> {
+        let waiting = self.pending.iter_mut().filter(|(_, it)| it.lane == Some(link.shard));
+        let send = |(seq, pending): (&Seq, &mut Pending)| {
+            if pending.first_sent.is_none() {
+                (pending.first_sent, pending.only_link) = (Some(now), Some(link));
+            }
+            *seq
+        };
+        waiting.map(send).collect()
+    }
+
     /// A call is about to wait for the file. If it would wait for a request that [rests](Self::rest),
     /// that is sent now, so that a refusal which is known already costs one round trip.
     pub fn hurry(&mut self, turn: &mut Turn, links: &mut Links, id: Id) {

@@ -266,6 +266,8 @@ pub struct ClientReport {
     pub name: String,
     /// Its credential's serial, or zero if it has none.
     pub credential: u64,
+    pub release: String,
+    pub wire: u16,
     pub server: String,
     pub lease_left_ms: f64,
     pub requests: u64,

@@ -18,6 +18,7 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::dialer::Silence;
+use crate::greeting::Peer;
 use crate::transport::Transport;
 use crate::{Error, clock};
 
@@ -46,6 +47,7 @@ pub struct Connection {
     /// The receiver's.
     waker: Waker,
     pub(crate) silence: Option<Arc<Silence>>,
+    pub peer: Peer,
 }
 
 #[derive(Default)]
@@ -82,6 +84,7 @@ impl Connection {
             stalled_since: None,
             waker: Waker::noop().clone(),
             silence: None,
+            peer: Peer::default(),
         }
     }
 

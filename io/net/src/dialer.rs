@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use baton_protocol::message::{MESSAGE_MAX, Rights, ToClient, ToShard};
-use baton_protocol::{Identity, SessionId, ShardId, Tick};
+use baton_protocol::{Denial, Identity, SessionId, ShardId, Tick};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -17,7 +17,7 @@ use tokio::sync::{SetOnce, watch};
 use tokio::time::{sleep, timeout};
 
 use self::ways::Ways;
-use crate::greeting::{self, Hello, Purpose, Welcome};
+use crate::greeting::{self, About, Hello, Purpose, Welcome};
 use crate::names::Packets;
 use crate::security::{Credential, SessionSecret};
 use crate::{Cluster, Connection, Error, Receiver, Sender, Server, clock, names};
@@ -55,6 +55,8 @@ struct Shared {
     seeds: Vec<String>,
     credential: Option<Credential>,
     revoked: SetOnce<()>,
+    /// Why the last dial that was answered has failed.
+    denial: Mutex<Option<Denial>>,
     /// The file system that has taken the data store of ours.
     successor: SetOnce<Identity>,
     /// The other file system that was last met where one of our servers or gateways should be.
@@ -145,6 +147,7 @@ impl Dialer {
             seeds: seeds.to_vec(),
             credential,
             revoked: SetOnce::new(),
+            denial: Mutex::default(),
             successor: SetOnce::new(),
             stranger: AtomicU64::new(0),
             cluster: Mutex::new(Arc::new(cluster)),
@@ -175,6 +178,34 @@ impl Dialer {
     /// Returns once a dial has been told that the credential is revoked. None will succeed again.
     pub async fn revoked(&self) {
         self.0.revoked.wait().await;
+    }
+
+    /// Why the cluster has just turned this process away, if that will last until a person acts.
+    pub fn denial(&self) -> Option<Denial> {
+        *self.0.denial.lock()
+    }
+
+    fn note_denial<T>(&self, answer: Result<T, Error>) -> Result<T, Error> {
+        let denial = answer.as_ref().err().and_then(Error::denial);
+        if answer.is_ok() || denial.is_some() {
+            *self.0.denial.lock() = denial;
+        }
+        answer
+    }
+
+    /// Fails if one of these servers runs a release that cannot work with this one. Two such would each
+    /// take the other for dead, and its shards.
+    pub async fn check_releases(&self, servers: &[Server]) -> Result<(), Error> {
+        let ask = async |server: &Server| match timeout(CONNECT, self.call(server, Purpose::Survey))
+            .await
+        {
+            Ok(Err(error @ Error::Version(_))) => {
+                let Server { name, address, .. } = server;
+                Err(Error::Refused(format!("{name} is running at {address}, but {error}")))
+            }
+            _ => Ok(()),
+        };
+        futures::future::try_join_all(servers.iter().map(ask)).await.map(drop)
     }
 
     /// Returns once a dial has met the file system that replaces ours, as after a restore. None will
@@ -234,7 +265,7 @@ impl Dialer {
         purpose: Purpose,
     ) -> Result<(Sender<Out>, Receiver<In>), Error> {
         let (mut connection, term, path) =
-            timeout(DIAL, Box::pin(self.find(shard, &purpose))).await??;
+            self.note_denial(timeout(DIAL, Box::pin(self.find(shard, &purpose))).await?)?;
         let mut links = self.0.links.lock();
         let links = links.entry(path).or_default();
         // The shard owes us its greeting, so it is suspect even if we say nothing.
@@ -263,7 +294,7 @@ impl Dialer {
         if let Err(Error::Revoked) = greeted {
             let _ = self.0.revoked.set(());
         }
-        match greeted? {
+        match self.note_denial(greeted)? {
             (connection, Welcome::Accepted { .. }) => Ok(connection.limit(MESSAGE_MAX)),
             (_, Welcome::Cluster(news)) if news.id != self.cluster().id => {
                 Err(self.meet_stranger(news))
@@ -334,7 +365,7 @@ impl Dialer {
 
     fn hello(&self, purpose: Purpose) -> Hello {
         let secret = purpose.session().and_then(|session| self.secret_of(session));
-        Hello { cluster: Some(self.cluster().id), purpose, secret }
+        Hello { cluster: Some(self.cluster().id), purpose, secret, about: About::us() }
     }
 
     async fn find(
@@ -410,7 +441,8 @@ async fn survey(
     let mut failure = Error::Unreachable(addresses.join(", "));
     fastrand::shuffle(&mut addresses);
     let ask = async |address: String| {
-        let hello = Hello { cluster, purpose: Purpose::Survey, secret: None };
+        let hello =
+            Hello { cluster, purpose: Purpose::Survey, secret: None, about: About::default() };
         let packets = Packets::to(&address, &narrowed);
         let stream = timeout(SURVEY, names::connect_with(&address, packets)).await??;
         match greeting::call(stream, None, credential, &hello).await? {

@@ -1,27 +1,31 @@
 //! How every connection begins.
 //!
-//! 1. The caller sends eight bytes: a magic word that says whether TLS follows, its version, and
-//!    whom to relay to, if anyone. A relay passes them on, and from then on copies bytes both ways
-//!    without looking, so TLS runs from end to end.
-//! 2. The server answers with its own eight. They never change, so any two releases can tell each
-//!    other apart.
+//! 1. The caller sends eight bytes: a magic word that says whether TLS follows, the newest version of the
+//!    wire that it speaks, and whom to relay to, if anyone. A relay passes them on, and from then on
+//!    copies bytes both ways without looking, so TLS runs from end to end.
+//! 2. The server answers with eight of its own, which have the version of its range that is nearest to the
+//!    caller's. That is the connection's, unless it is outside the caller's range. These sixteen bytes
+//!    never change, so any two releases either agree, or can say why they do not.
 //! 3. A caller with a credential makes a TLS handshake.
 //! 4. The caller sends a [`Hello`], and the server a [`Welcome`].
 
-use baton_protocol::codec::WIRE_VERSION;
+use std::ops::RangeInclusive;
+
+use baton_protocol::codec::{OLDEST_WIRE_VERSION, WIRE_VERSION};
 use baton_protocol::message::Rights;
 use baton_protocol::{SessionId, ShardId};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, split};
 use tokio::net::TcpStream;
 
 use crate::security::{Credential, SessionSecret, explain};
 use crate::transport::Socket;
-use crate::{Cluster, Connection, Error, names};
+use crate::{Build, Cluster, Connection, Error, names};
 
 const PLAIN: [u8; 4] = *b"BATN";
 const SECURE: [u8; 4] = *b"BATS";
 const DIRECT: u16 = u16::MAX;
+pub(crate) const SPOKEN: RangeInclusive<u16> = OLDEST_WIRE_VERSION..=WIRE_VERSION;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
@@ -30,6 +34,34 @@ pub struct Hello {
     pub purpose: Purpose,
     /// Shows that the session that the purpose names is the caller's.
     pub secret: Option<SessionSecret>,
+    #[serde(deserialize_with = "if_present")]
+    pub about: About,
+}
+
+/// What a caller says of itself. It need not say anything.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct About {
+    /// As [`Build::name`] has it.
+    pub release: String,
+}
+
+impl About {
+    pub(crate) fn us() -> About {
+        About { release: Build::ours().name() }
+    }
+}
+
+fn if_present<'de, D: Deserializer<'de>>(deserializer: D) -> Result<About, D::Error> {
+    Ok(About::deserialize(deserializer).unwrap_or_default())
+}
+
+/// What a greeting has shown of the other end.
+#[derive(Clone, Debug, Default)]
+pub struct Peer {
+    /// The version that the two ends have settled on.
+    pub wire: u16,
+    /// By a caller's own word.
+    pub release: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,19 +129,20 @@ pub enum Arrival {
 pub struct Relay {
     /// That server, known by its own shard.
     pub server: ShardId,
-    secure: bool,
+    /// To be passed on.
+    preamble: Preamble,
     caller: Socket,
 }
 
 impl Relay {
-    pub(crate) fn new(server: ShardId, secure: bool, caller: Socket) -> Relay {
-        Relay { server, secure, caller }
+    pub(crate) fn new(server: ShardId, preamble: Preamble, caller: Socket) -> Relay {
+        Relay { server, preamble: Preamble { beyond: None, ..preamble }, caller }
     }
 
     /// Returns when the far server hangs up. We do not know the caller, and must not wait for it.
     pub async fn run(self, address: &str) -> Result<(), Error> {
         let mut server = Socket::dialled(names::connect(address).await?)?;
-        Preamble { secure: self.secure, beyond: None }.send(&mut server).await?;
+        self.preamble.send(&mut server).await?;
         let (mut from_caller, mut to_caller) = split(self.caller);
         let (mut from_server, mut to_server) = split(server);
         let forward = async {
@@ -133,12 +166,16 @@ pub(crate) async fn call(
     hello: &Hello,
 ) -> Result<(Connection, Welcome), Error> {
     let mut socket = Socket::dialled(stream)?;
-    Preamble { secure: credential.is_some(), beyond }.send(&mut socket).await?;
-    Preamble::read(&mut socket).await?;
+    Preamble { secure: credential.is_some(), wire: WIRE_VERSION, beyond }.send(&mut socket).await?;
+    let Preamble { wire, .. } = Preamble::read(&mut socket).await?;
+    if !SPOKEN.contains(&wire) {
+        return Err(Error::Version(wire));
+    }
     let mut connection = Connection::new(match credential {
         Some(credential) => credential.connect(socket).await.map_err(explain)?,
         None => Box::new(socket),
     });
+    connection.peer.wire = wire;
     connection.send(hello).await?;
     // Our half of the handshake ends before the server has judged us, so this is where we hear.
     match connection.recv().await.map_err(explain)? {
@@ -148,8 +185,10 @@ pub(crate) async fn call(
     }
 }
 
+#[derive(Clone, Copy)]
 pub(crate) struct Preamble {
     pub secure: bool,
+    pub wire: u16,
     pub beyond: Option<ShardId>,
 }
 
@@ -157,29 +196,50 @@ impl Preamble {
     pub async fn send(&self, socket: &mut Socket) -> Result<(), Error> {
         let magic = if self.secure { SECURE } else { PLAIN };
         let route = self.beyond.map_or(DIRECT, |server| server.0);
-        let bytes = [&magic[..], &WIRE_VERSION.to_le_bytes(), &route.to_le_bytes()].concat();
+        let bytes = [&magic[..], &self.wire.to_le_bytes(), &route.to_le_bytes()].concat();
         Ok(socket.write_all(&bytes).await?)
     }
 
-    /// For a server: a caller of another release is told ours.
-    pub async fn receive(socket: &mut Socket) -> Result<Preamble, Error> {
-        let preamble = Preamble::read(socket).await;
-        if let Err(Error::Version(_)) = preamble {
-            Preamble { secure: false, beyond: None }.send(socket).await?;
-        }
-        preamble
+    /// For a server that speaks these versions. Returns the connection's, unless the caller is too old.
+    /// One that is too new hangs up.
+    pub async fn answer(
+        self,
+        socket: &mut Socket,
+        spoken: RangeInclusive<u16>,
+    ) -> Result<u16, Error> {
+        let wire = self.wire.clamp(*spoken.start(), *spoken.end());
+        Preamble { wire, beyond: None, ..self }.send(socket).await?;
+        if wire <= self.wire { Ok(wire) } else { Err(Error::Version(self.wire)) }
     }
 
-    async fn read(socket: &mut Socket) -> Result<Preamble, Error> {
+    pub async fn read(socket: &mut Socket) -> Result<Preamble, Error> {
         let mut bytes = [0; 8];
         socket.read_exact(&mut bytes).await?;
         let number = |at: usize| u16::from_le_bytes([bytes[at], bytes[at + 1]]);
-        let secure = bytes[..4] == SECURE;
-        match (number(4), number(6)) {
-            _ if !secure && bytes[..4] != PLAIN => Err(Error::Junk),
-            (WIRE_VERSION, DIRECT) => Ok(Preamble { secure, beyond: None }),
-            (WIRE_VERSION, server) => Ok(Preamble { secure, beyond: Some(ShardId(server)) }),
-            (other, _) => Err(Error::Version(other)),
+        let (secure, beyond) = (bytes[..4] == SECURE, Some(number(6)).filter(|it| *it != DIRECT));
+        let preamble = Preamble { secure, wire: number(4), beyond: beyond.map(ShardId) };
+        if secure || bytes[..4] == PLAIN { Ok(preamble) } else { Err(Error::Junk) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_server_answers_with_the_nearest_version_that_it_speaks() {
+        let listener = crate::listen("127.0.0.1:0").await.unwrap();
+        for (newest, answer, is_served) in
+            [(19, 20, false), (20, 20, true), (21, 21, true), (22, 21, true)]
+        {
+            let mut caller = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            caller.write_all(&[b'B', b'A', b'T', b'N', newest, 0, 255, 255]).await.unwrap();
+            let mut socket = Socket::accepted(listener.accept().await.unwrap().0).unwrap();
+            let preamble = Preamble::read(&mut socket).await.unwrap();
+            let wire = preamble.answer(&mut socket, 20..=21).await;
+            assert_eq!(wire.ok(), is_served.then_some(answer.into()));
+            let heard = caller.read_u64().await.unwrap().to_be_bytes();
+            assert_eq!(heard, [b'B', b'A', b'T', b'N', answer, 0, 255, 255]);
         }
     }
 }

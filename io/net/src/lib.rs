@@ -32,8 +32,8 @@ pub mod waiting;
 
 pub use admin_client::{AdminClient, AdminError};
 pub use baton_failover::Host;
-use baton_protocol::Identity;
 use baton_protocol::codec::WIRE_VERSION;
+use baton_protocol::{Denial, Identity};
 pub use build::Build;
 pub use cluster::{Cluster, Gateway, Server};
 pub use connection::{Connection, Receiver, Sender};
@@ -58,7 +58,7 @@ pub enum Error {
     TooLong(usize),
     #[error(
         "the other end speaks protocol {0} and this program speaks {WIRE_VERSION}; \
-         run the same release on both"
+         run the same release on both, or two that are neighbours"
     )]
     Version(u16),
     #[error("refused: {0}")]
@@ -75,6 +75,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// What a client's calls fail with, if they are not to wait for this to pass.
+    fn denial(&self) -> Option<Denial> {
+        matches!(self, Error::Version(_)).then_some(Denial::Release)
+    }
+
     /// Trying again will not help until a person has changed something.
     pub fn is_final(&self) -> bool {
         match self {

@@ -454,7 +454,10 @@ impl Driver {
                 }
             }
             Err(why) => {
-                tracing::warn!("cannot reach shard {}, and will keep trying: {why}", id.shard)
+                tracing::warn!("cannot reach shard {}, and will keep trying: {why}", id.shard);
+                if let Some(denial) = self.host.denial() {
+                    self.with(|core| core.turned_away(id, denial));
+                }
             }
         }
         self.with(|core| core.unlinked(id));

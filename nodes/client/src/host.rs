@@ -53,6 +53,11 @@ pub trait Host: Send + Sync + 'static {
         name: &str,
     ) -> BoxFuture<'static, Result<Link, String>>;
 
+    /// Why dials fail, if calls should not wait for that to pass.
+    fn denial(&self) -> Option<baton_protocol::Denial> {
+        None
+    }
+
     /// One attempt to read or to discard a file's block.
     fn store(&self, op: StoreOp) -> BoxFuture<'static, StoreResult>;
 

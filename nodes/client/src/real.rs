@@ -149,6 +149,10 @@ impl Host for RealHost {
         })
     }
 
+    fn denial(&self) -> Option<baton_protocol::Denial> {
+        self.dialer.denial()
+    }
+
     fn store(&self, op: StoreOp) -> BoxFuture<'static, StoreResult> {
         self.routes.clone().execute(op, false).boxed()
     }

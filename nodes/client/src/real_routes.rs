@@ -108,11 +108,13 @@ impl RealRoutes {
         attempt: impl Fn(RouteId) -> F,
     ) -> Result<T, StoreError> {
         self.follow_roster();
-        // Gateways hang up on a revoked credential, which would look like an outage without end.
+        // Gateways hang up on a client that they will not serve, which would look like an outage without end.
         route(self, key, weight, attempt).await.map_err(|error| {
             match self.dialer.revoked().now_or_never() {
                 Some(()) => StoreError::Refused(baton_net::Error::Revoked.to_string()),
-                None => error,
+                None => {
+                    self.dialer.denial().map_or(error, |it| StoreError::Refused(it.to_string()))
+                }
             }
         })
     }

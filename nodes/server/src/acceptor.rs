@@ -266,7 +266,9 @@ async fn evict(hosted: Hosted, session: SessionId, step: Eviction) -> Option<(Sh
 async fn clients_of(node: &Node, hosted: &Hosted) -> impl Iterator<Item = ClientReport> {
     let (reply, clients) = oneshot::channel();
     hosted.tell(Command::Clients(reply)).await;
-    clients.await.unwrap_or_default().into_iter().map(|client| ClientReport {
+    clients.await.unwrap_or_default().into_iter().map(|(peer, client)| ClientReport {
+        release: peer.release,
+        wire: peer.wire,
         session: client.session,
         name: client.name,
         credential: client.credential,

@@ -74,6 +74,9 @@ impl GatewayProcess {
         let vouched =
             Vouched::new(guarded.clone(), &url, move |number| asking.clone().sees_probe(number));
         let counted = Counted::new(reporting(Arc::new(vouched.clone())));
+        if let Ok(roster) = Roster::read(&*store).await {
+            dialer.check_releases(&roster.servers).await?;
+        }
         let gateway = Gateway::start(counted.clone(), dialer.clone(), memory.blocks);
         let (started, seats) = (clock::tick(), memory.seats());
         let process = Arc::new(GatewayProcess {

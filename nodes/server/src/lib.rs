@@ -196,6 +196,7 @@ impl Server {
         refuse_a_namesake(&dialer, &earlier, &name, &address).await?;
         let mut others = earlier.servers;
         others.retain(|it| it.name != name && it.address != address && !it.address.is_empty());
+        dialer.check_releases(&others).await?;
         let admit = || Compared::admitted(store.clone(), &url, dialer.clone(), others.clone());
         let compared = Arc::new(wait_for_store(admit, say).await?);
         let store: Arc<dyn Store> = compared.clone();

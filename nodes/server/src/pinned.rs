@@ -1,4 +1,4 @@
-//! All that a server stores beside its shards, as `testing/formats` has pinned it.
+//! All that a server stores beside its shards, and all that is sent, as `testing/formats` has pinned it.
 
 use baton_failover::StoreHeartbeat;
 use baton_formats::Format;
@@ -20,4 +20,27 @@ fn what_a_server_stores_is_frozen() {
         .root::<Strikes>(&quarantine::key(ShardId(23)))
         .root::<(StoreHeartbeat, Vec<u8>)>(&StoreHeartbeat::key(ShardId(23)))
         .assert_pinned("server");
+}
+
+/// Messages may change freely until their version is released. `docs/format.md` says how to pin it then.
+#[test]
+fn a_released_wire_is_frozen() {
+    use baton_net::{admin, blocks, greeting, problems};
+    use baton_protocol::{codec, message, witness};
+    Format::default()
+        .root::<greeting::Hello>("hello")
+        .root::<greeting::Welcome>("welcome")
+        .root::<message::ToShard>("to a shard")
+        .root::<message::ToClient>("to a client")
+        .root::<message::Listing>("listing")
+        .root::<baton_shard::PeerMessage>("between shards")
+        .root::<crate::gossip::Gossip>("between servers")
+        .root::<witness::ToWitness>("to a witness")
+        .root::<witness::FromWitness>("from a witness")
+        .root::<blocks::Call>("to a gateway")
+        .root::<blocks::Answer>("from a gateway")
+        .root::<admin::Request>("from an operator")
+        .root::<admin::Reply>("to an operator")
+        .root::<problems::Report>("report")
+        .assert_pinned_once_begun(&format!("wire-{}", codec::WIRE_VERSION));
 }

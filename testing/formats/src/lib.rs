@@ -9,7 +9,7 @@ mod tracer;
 use std::collections::{BTreeSet, VecDeque};
 use std::fmt::Display;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -70,7 +70,7 @@ impl Format {
     /// Compares it with `pinned/NAME.txt`.
     #[track_caller]
     pub fn assert_pinned(self, name: &str) {
-        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("pinned/{name}.txt"));
+        let path = path_of(name);
         let text = fs::read_to_string(&path).unwrap_or_default();
         let (lost, new) = self.differences(&text);
         assert!(
@@ -89,6 +89,14 @@ impl Format {
         }
     }
 
+    /// The same, if there is such a file. An empty one will do for a start.
+    #[track_caller]
+    pub fn assert_pinned_once_begun(self, name: &str) {
+        if path_of(name).exists() {
+            self.assert_pinned(name);
+        }
+    }
+
     fn text(&self) -> String {
         self.lines.iter().flat_map(|line| [line, "\n"]).collect()
     }
@@ -99,6 +107,10 @@ impl Format {
         let only = |one: &BTreeSet<String>, other| Vec::from_iter(one.difference(other).cloned());
         (only(&pinned, &self.lines).join("\n"), only(&self.lines, &pinned).join("\n"))
     }
+}
+
+fn path_of(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("pinned/{name}.txt"))
 }
 
 pub fn hex(bytes: &[u8]) -> String {

@@ -65,7 +65,7 @@ pub fn wire(bytes: &[u8]) {
 fn messages() -> Vec<Vec<u8>> {
     let purpose = Purpose::Link { shard: ShardId(1), session: SESSIONS[0], name: "render".into() };
     let mut messages = vec![
-        encode(&Hello { cluster: Some(7), purpose, secret: None }),
+        encode(&Hello { cluster: Some(7), purpose, secret: None, about: Default::default() }),
         encode(&Welcome::Cluster(Cluster::default())),
         encode(&admin::Request::Order(admin::Order::Unpin(Id::ROOT))),
         encode(&admin::Reply::Status(Box::default())),

@@ -42,6 +42,10 @@ pub struct Client {
     pub session: String,
     /// The serial by which `baton credential` knows its credential. A client chooses its name, but not this.
     pub credential: Option<u64>,
+    /// By its own word.
+    pub release: String,
+    /// The oldest version that it speaks with any server.
+    pub wire: Option<u16>,
     pub servers: Vec<String>,
     /// The longest of its read leases.
     pub lease_left_ms: f64,
@@ -57,6 +61,8 @@ pub async fn list(dialer: &Dialer) -> Result<Vec<Client>> {
         let client = by_session.entry(report.session).or_default();
         (client.name, client.session) = (report.name, report.session.to_string());
         client.credential = Some(report.credential).filter(|serial| *serial > 0);
+        client.release = report.release;
+        client.wire = client.wire.into_iter().chain([report.wire]).min();
         if !client.servers.contains(&report.server) {
             client.servers.push(report.server);
         }
@@ -83,10 +89,19 @@ pub async fn run(Args { target, output }: Args) -> Result<()> {
             millis(lease),
             requests,
             slow,
+            client.release,
         ]
     });
-    let heading =
-        ["CLIENT", "SESSION", "CREDENTIAL", "SERVERS", "READ LEASE", "REQUESTS", "WAITED FOR"];
+    let heading = [
+        "CLIENT",
+        "SESSION",
+        "CREDENTIAL",
+        "SERVERS",
+        "READ LEASE",
+        "REQUESTS",
+        "WAITED FOR",
+        "RELEASE",
+    ];
     output.print(&json!({ "clients": clients }), || table(heading, rows));
     Ok(())
 }

@@ -60,7 +60,7 @@ impl Core {
             // The shard repeats this for as long as it is true.
             ToClient::CannotSettle { .. } if turn.is_waking() => {}
             ToClient::CannotSettle { is_full } => {
-                unsettled.fail_syncs(turn, link.shard, &StoreRefusal { is_full }.error());
+                unsettled.fail_syncs(turn, link.shard, &StoreRefusal::Store { is_full }.error());
             }
             ToClient::Clock(clock) => links.saw_clock(turn.now, link.shard, clock),
             ToClient::Redirect { seq, subtree, shard } => {
@@ -100,7 +100,7 @@ impl Core {
             ToClient::Unlocked { id, owner } => turn.effects.push(Effect::Unlocked { id, owner }),
             ToClient::Parked { seq, kept } => requests.parked(turn, links, link.shard, seq, kept),
             ToClient::StoreRefuses { seq, is_full, fate } => {
-                self.stranded((link, seq), StoreRefusal { is_full }, fate);
+                self.stranded((link, seq), StoreRefusal::Store { is_full }, fate);
             }
             ToClient::AckRequest { bytes } => turn.send(link, ToShard::Ack { bytes }),
             ToClient::Moved { .. } if is_off(Defence::MovedCapsTheLease) => {}

@@ -8,7 +8,7 @@
 //! - Writes that have returned stay buffered, and their flush is sent again until it succeeds.
 
 use baton_protocol::message::{Fate, Reply};
-use baton_protocol::{Error as Refusal, Seq};
+use baton_protocol::{Denial, Error as Refusal, Seq};
 
 use super::Core;
 use crate::LinkId;
@@ -18,6 +18,20 @@ use crate::requests::Purpose;
 use crate::session::Session;
 
 impl Core {
+    /// An [`Effect::Dial`](crate::Effect::Dial) has been refused, and so will the next be. To the calls that
+    /// wait for the shard, that is as if its store said no. Call [`Core::unlinked`] too.
+    pub fn turned_away(&mut self, link: LinkId, denial: Denial) {
+        let (why, session) = (StoreRefusal::Denied(denial), &mut self.session);
+        if session.links.current(link.shard).is_some() || session.turn.is_waking() {
+            return;
+        }
+        session.unsettled.fail_syncs(&mut session.turn, link.shard, &why.error());
+        for seq in session.requests.turned_away(session.turn.now, link) {
+            // That holds only of those that have gone by no other link.
+            self.stranded((link, seq), why, Fate::Void);
+        }
+    }
+
     /// The shard has dropped a request.
     pub(super) fn stranded(&mut self, (link, seq): (LinkId, Seq), why: StoreRefusal, fate: Fate) {
         let session = &mut self.session;

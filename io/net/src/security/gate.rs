@@ -16,7 +16,7 @@ use super::credential::EXPIRED;
 use super::role::Holder;
 use super::{Credential, Role};
 use crate::connection::GREETING_MAX;
-use crate::greeting::{Arrival, Hello, Preamble, Purpose, Relay, Welcome};
+use crate::greeting::{Arrival, Hello, Peer, Preamble, Purpose, Relay, SPOKEN, Welcome};
 use crate::transport::{Socket, Transport};
 use crate::{Connection, Error, clock};
 
@@ -25,6 +25,7 @@ const MISSING: &str = "this cluster wants a credential; get one from `baton cred
 
 /// The most that a caller may send before it has been judged.
 const HELLO_MAX: usize = 16 << 10;
+const RELEASE_MAX: usize = 40;
 
 pub struct Gate {
     acceptor: TlsAcceptor,
@@ -75,12 +76,12 @@ impl Gate {
     /// Tells a caller that it refuses why. The caller can make this wait, so give it a deadline.
     pub async fn accept(&self, stream: TcpStream) -> Result<Arrival, Error> {
         let mut socket = Socket::accepted(stream)?;
-        let Preamble { secure, beyond } = Preamble::receive(&mut socket).await?;
+        let preamble @ Preamble { secure, beyond, .. } = Preamble::read(&mut socket).await?;
         let admitted = secure || !self.credential_required;
         if let Some(server) = beyond.filter(|_| admitted) {
-            return Ok(Arrival::Relay(Relay::new(server, secure, socket)));
+            return Ok(Arrival::Relay(Relay::new(server, preamble, socket)));
         }
-        Preamble { secure, beyond: None }.send(&mut socket).await?;
+        let wire = preamble.answer(&mut socket, SPOKEN).await?;
 
         let (transport, holder) = match secure {
             true => self.shake_hands(socket).await?,
@@ -88,8 +89,10 @@ impl Gate {
             false => (Box::new(socket) as _, Err(Error::Refused(MISSING.into()))),
         };
         let mut connection = Connection::new(transport).limit(HELLO_MAX);
-        let hello = connection.recv().await?;
+        let hello: Hello = connection.recv().await?;
         let mut connection = connection.limit(GREETING_MAX);
+        let release = hello.about.release.chars().filter(char::is_ascii_graphic).take(RELEASE_MAX);
+        connection.peer = Peer { wire, release: release.collect() };
         let credential = holder.iter().flatten().next().map_or(0, |holder| holder.serial);
         match holder.and_then(|it| it.map_or(Ok(Rights::ALL), |it| permit(&it, &hello))) {
             Ok(rights) => {

@@ -235,7 +235,11 @@ impl Driver {
         match command {
             Command::Link { mut connection, seat, session, name, rights } => {
                 if connection.adopt().is_ok() {
-                    let link = self.links.add((connection, seat), name.clone(), rights.credential);
+                    let link = self.links.add(
+                        (connection, seat),
+                        (session, name.clone()),
+                        rights.credential,
+                    );
                     self.step(Input::Linked { link, session, name, rights });
                 }
             }
@@ -249,7 +253,12 @@ impl Driver {
                 self.evictions.insert(number, reply);
                 self.step(Input::Evict { session, step, number });
             }
-            Command::Clients(reply) => drop(reply.send(self.shard.clients(clock::now()))),
+            Command::Clients(reply) => {
+                let (clients, mut peers) = (self.shard.clients(clock::now()), self.links.peers());
+                let clients =
+                    clients.into_iter().filter_map(|it| Some((peers.remove(&it.session)?, it)));
+                drop(reply.send(clients.collect()));
+            }
         }
     }
 

@@ -8,10 +8,11 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker, ready};
 use std::time::Duration;
 
+use baton_net::greeting::Peer;
 use baton_net::{Connection, Error, Receiver, Sender};
 use baton_protocol::flow::{IN_FLIGHT_MAX, REPLY_WINDOW_BYTES, SMALL_BYTES};
 use baton_protocol::message::{MESSAGE_MAX, Reply, ToClient, ToShard};
-use baton_protocol::{Seq, Tick};
+use baton_protocol::{Seq, SessionId, Tick};
 use baton_shard::LinkId;
 use tokio::sync::mpsc;
 
@@ -30,6 +31,8 @@ const IDLE_ROOM: usize = 4;
 pub struct Link {
     pub name: String,
     pub credential: u64,
+    pub session: SessionId,
+    pub peer: Peer,
     sender: Sender<ToClient>,
     receiver: Receiver<ToShard>,
     /// Asks the driver for a visit.
@@ -83,14 +86,17 @@ impl Wake for Bell {
 impl Link {
     /// It sends its id to `rung` whenever it wants a visit, but only once it has had its first.
     pub fn new(
-        (id, name, credential): (LinkId, String, u64),
+        (id, (session, name), credential): (LinkId, (SessionId, String), u64),
         (connection, seat): (Connection, Seat),
         rung: mpsc::UnboundedSender<LinkId>,
     ) -> Link {
+        let peer = connection.peer.clone();
         let (sender, receiver) = connection.limit(MESSAGE_MAX).pace(PACE_BYTES).split();
         Link {
             name,
             credential,
+            session,
+            peer,
             sender,
             receiver,
             bell: Arc::new(Bell(id, rung)).into(),

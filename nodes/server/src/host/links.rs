@@ -8,9 +8,10 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use baton_net::greeting::Peer;
 use baton_net::{Connection, Error, clock};
 use baton_protocol::message::{ToClient, ToShard};
-use baton_protocol::{Holdings, Now, Tick};
+use baton_protocol::{Holdings, Now, SessionId, Tick};
 use baton_shard::{Effect, Input, LinkId, Shard};
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
@@ -102,16 +103,25 @@ impl Links {
         }
     }
 
-    pub fn add(&mut self, connection: (Connection, Seat), name: String, credential: u64) -> LinkId {
+    pub fn add(
+        &mut self,
+        connection: (Connection, Seat),
+        client: (SessionId, String),
+        credential: u64,
+    ) -> LinkId {
         self.made += 1;
         let id = LinkId(self.made);
-        let link = Link::new((id, name, credential), connection, self.ring.clone());
+        let link = Link::new((id, client, credential), connection, self.ring.clone());
         let (waits_for, weight, last_empty) = Default::default();
         let mut entry = Entry { link, waits_for, weight, last_empty };
         self.shares.link(credential);
         entry.enqueue(id, Chore::Visit, &mut self.shares);
         self.all.insert(id, entry);
         id
+    }
+
+    pub fn peers(&self) -> FxHashMap<SessionId, Peer> {
+        self.all.values().map(|it| (it.link.session, it.link.peer.clone())).collect()
     }
 
     pub fn close(&mut self, id: LinkId) {

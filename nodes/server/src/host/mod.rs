@@ -18,6 +18,7 @@ use std::time::Duration;
 use baton_balancer::Move;
 use baton_net::Connection;
 use baton_net::admin::Evicted;
+use baton_net::greeting::Peer;
 use baton_protocol::message::Rights;
 use baton_protocol::{Eviction, SessionId, ShardId, Sighting};
 use baton_shard::{ClientStatus, Config, CurrentTask, Input, Shard, Task};
@@ -52,7 +53,7 @@ pub enum Command {
     Move(Move),
     /// Answered as by [`baton_shard::Event::Evicted`].
     Evict(SessionId, Eviction, oneshot::Sender<Option<Evicted>>),
-    Clients(oneshot::Sender<Vec<ClientStatus>>),
+    Clients(oneshot::Sender<Vec<(Peer, ClientStatus)>>),
 }
 
 #[derive(Clone)]
