@@ -73,4 +73,6 @@ pub enum Error {
 pub enum Denial {
     #[error("the servers run a release that cannot serve this one; mount again with theirs")]
     Release,
+    #[error("the credential has expired; put a new one from `baton credential issue` in its file")]
+    Expired,
 }

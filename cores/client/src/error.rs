@@ -107,6 +107,7 @@ impl Error {
             Error::StoreFull | Error::OutcomeUnknown { is_full: true } => libc::ENOSPC,
             Error::OutcomeUnknown { is_full: false } => libc::EIO,
             Error::Denied(Denial::Release) => libc::EPROTONOSUPPORT,
+            Error::Denied(Denial::Expired) => libc::EKEYEXPIRED,
             Error::BadHandle => libc::EBADF,
             Error::TooManyLinks => libc::ELOOP,
             Error::NoData => libc::ENXIO,

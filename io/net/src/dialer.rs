@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use baton_protocol::message::{MESSAGE_MAX, Rights, ToClient, ToShard};
-use baton_protocol::{Denial, Identity, SessionId, ShardId, Tick};
+use baton_protocol::{Denial, Identity, SessionId, ShardId, Tick, Timestamp};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -143,6 +143,7 @@ impl Dialer {
     /// For a server, which learns of the cluster from the store.
     pub fn knowing(cluster: Cluster, seeds: &[String], credential: Option<Credential>) -> Dialer {
         prepare_names(&cluster);
+        credential.iter().for_each(Credential::follow_its_file);
         let shared = Arc::new(Shared {
             seeds: seeds.to_vec(),
             credential,
@@ -182,7 +183,13 @@ impl Dialer {
 
     /// Why the cluster has just turned this process away, if that will last until a person acts.
     pub fn denial(&self) -> Option<Denial> {
-        *self.0.denial.lock()
+        // One clock may be wrong, and the credential may have been renewed since.
+        let has_expired = || self.credential_expires().is_some_and(|at| at <= clock::wall());
+        self.0.denial.lock().filter(|denial| *denial != Denial::Expired || has_expired())
+    }
+
+    pub fn credential_expires(&self) -> Option<Timestamp> {
+        self.credential().map(Credential::expires)
     }
 
     fn note_denial<T>(&self, answer: Result<T, Error>) -> Result<T, Error> {
@@ -365,7 +372,7 @@ impl Dialer {
 
     fn hello(&self, purpose: Purpose) -> Hello {
         let secret = purpose.session().and_then(|session| self.secret_of(session));
-        Hello { cluster: Some(self.cluster().id), purpose, secret, about: About::us() }
+        Hello { cluster: Some(self.cluster().id), purpose, secret, about: About::default() }
     }
 
     async fn find(

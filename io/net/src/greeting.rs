@@ -43,12 +43,8 @@ pub struct Hello {
 pub struct About {
     /// As [`Build::name`] has it.
     pub release: String,
-}
-
-impl About {
-    pub(crate) fn us() -> About {
-        About { release: Build::ours().name() }
-    }
+    /// The serial of the credential that its own has renewed, and under which it has its holds.
+    pub first_credential: Option<u64>,
 }
 
 fn if_present<'de, D: Deserializer<'de>>(deserializer: D) -> Result<About, D::Error> {
@@ -62,6 +58,8 @@ pub struct Peer {
     pub wire: u16,
     /// By a caller's own word.
     pub release: String,
+    /// The serial of the credential that a caller has shown, or zero.
+    pub credential: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,6 +114,7 @@ pub enum Welcome {
     /// The one refusal that will never be taken back.
     Revoked,
     Echo(Vec<u8>),
+    Expired,
 }
 
 /// What a server finds on a new connection.
@@ -171,16 +170,24 @@ pub(crate) async fn call(
     if !SPOKEN.contains(&wire) {
         return Err(Error::Version(wire));
     }
-    let mut connection = Connection::new(match credential {
-        Some(credential) => credential.connect(socket).await.map_err(explain)?,
+    let keys = credential.map(Credential::keys);
+    let mut connection = Connection::new(match &keys {
+        Some(keys) => keys.connect(socket).await.map_err(explain)?,
         None => Box::new(socket),
     });
     connection.peer.wire = wire;
-    connection.send(hello).await?;
+    let first_credential = hello.purpose.session().and(keys.as_ref()).and_then(|it| it.first);
+    let about = About { release: Build::ours().name(), first_credential };
+    connection.send(&Hello { about, ..hello.clone() }).await?;
     // Our half of the handshake ends before the server has judged us, so this is where we hear.
     match connection.recv().await.map_err(explain)? {
         Welcome::Refused(why) => Err(Error::Refused(why)),
-        Welcome::Revoked => Err(Error::Revoked),
+        Welcome::Expired => Err(Error::Expired),
+        Welcome::Revoked => match credential.zip(keys) {
+            // An operator may revoke the old one as soon as the new one is in its file.
+            Some((credential, keys)) if credential.has_replaced(&keys).await => Err(Error::Closed),
+            _ => Err(Error::Revoked),
+        },
         welcome => Ok((connection, welcome)),
     }
 }

@@ -65,6 +65,8 @@ pub enum Error {
     Refused(String),
     #[error("refused: the credential has been revoked; ask the cluster's operators for another")]
     Revoked,
+    #[error("refused: {}", Denial::Expired)]
+    Expired,
     /// Ours, and theirs.
     #[error("this process works for {}, but has been answered by {}", .0[0], .0[1])]
     Stranger(Box<[Identity; 2]>),
@@ -77,14 +79,21 @@ pub enum Error {
 impl Error {
     /// What a client's calls fail with, if they are not to wait for this to pass.
     fn denial(&self) -> Option<Denial> {
-        matches!(self, Error::Version(_)).then_some(Denial::Release)
+        match self {
+            Error::Version(_) => Some(Denial::Release),
+            Error::Expired => Some(Denial::Expired),
+            _ => None,
+        }
     }
 
     /// Trying again will not help until a person has changed something.
     pub fn is_final(&self) -> bool {
         match self {
             Error::Stranger(both) => both[1].has_replaced(&both[0]),
-            _ => matches!(self, Error::Version(_) | Error::Refused(_) | Error::Revoked),
+            _ => matches!(
+                self,
+                Error::Version(_) | Error::Refused(_) | Error::Revoked | Error::Expired
+            ),
         }
     }
 }

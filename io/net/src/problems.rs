@@ -47,6 +47,8 @@ pub enum Kind {
     LogUntrimmed,
     /// The subject is the key of an object that a later release has written.
     Newer,
+    /// The subject is a credential that expires within a month, or has just done so.
+    CredentialExpires,
     /// The subject is a mount whose kernel cannot be trusted with names.
     UncachedNames,
 }
@@ -61,7 +63,7 @@ pub enum Severity {
 }
 
 impl Kind {
-    pub const ALL: [Kind; 10] = [
+    pub const ALL: [Kind; 11] = [
         Kind::Damaged,
         Kind::StoreFull,
         Kind::StoreRefuses,
@@ -71,6 +73,7 @@ impl Kind {
         Kind::Quarantined,
         Kind::LogUntrimmed,
         Kind::Newer,
+        Kind::CredentialExpires,
         Kind::UncachedNames,
     ];
 
@@ -86,6 +89,7 @@ impl Kind {
             Kind::Quarantined => "quarantined",
             Kind::LogUntrimmed => "log_untrimmed",
             Kind::Newer => "newer",
+            Kind::CredentialExpires => "credential_expires",
             Kind::UncachedNames => "uncached_names",
         }
     }
@@ -96,6 +100,7 @@ impl Kind {
                 Severity::Warning
             }
             Kind::UncachedNames => Severity::Warning,
+            Kind::CredentialExpires => Severity::Warning,
             _ => Severity::Error,
         }
     }
@@ -109,6 +114,9 @@ impl Kind {
             Kind::StoreRefuses => {
                 "Check the keys and their rights, and that the pool, bucket or directory exists \
                  and is writable"
+            }
+            Kind::CredentialExpires => {
+                "Issue another with the same name and role, and put it in the old one's file. If nobody needs it, revoke it"
             }
             Kind::StoreUnavailable => "Mend the store or the network, and leave batonfs running",
             Kind::Quarantined => {

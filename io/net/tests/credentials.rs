@@ -139,7 +139,7 @@ async fn a_missing_expired_foreign_or_revoked_credential_is_told_so() {
         (holding(&studio.issue("stolen", Role::Admin, 1)), "has been revoked"),
     ];
     studio.authority.revoke("stolen").unwrap();
-    studio.gate.review(studio.authority.revoked(), clock::wall());
+    studio.gate.review(&studio.authority, clock::wall());
     for (dialer, why) in callers {
         let refusal = studio.refusal(&dialer, Purpose::Survey).await;
         assert!(refusal.contains(why), "{refusal}");
@@ -192,7 +192,7 @@ async fn revocation_and_expiry_end_the_connections_that_are_open_and_no_others()
         connections.push(studio.call(&dialer, Purpose::Survey).await.unwrap().1);
     }
     studio.authority.revoke("stolen").unwrap();
-    studio.gate.review(studio.authority.revoked(), Timestamp(clock::wall().0 + 2 * HOUR));
+    studio.gate.review(&studio.authority, Timestamp(clock::wall().0 + 2 * HOUR));
     for (connection, lives) in connections.iter_mut().zip([false, false, true]) {
         assert_eq!(echo(connection).await.is_ok(), lives);
     }

@@ -271,7 +271,7 @@ async fn clients_of(node: &Node, hosted: &Hosted) -> impl Iterator<Item = Client
         wire: peer.wire,
         session: client.session,
         name: client.name,
-        credential: client.credential,
+        credential: peer.credential,
         server: node.me.name.clone(),
         lease_left_ms: client.lease_left.as_secs_f64() * 1e3,
         requests: client.requests,

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use baton_net::clock;
+use baton_net::problems::{Kind, Problems};
 use baton_net::security::{Authority, AuthorityError, Credential, Gate, Role};
 use baton_store::{Condition, Store, StoreError, Version};
 
@@ -14,6 +15,7 @@ use crate::objects;
 pub(crate) const KEY: &str = "authority";
 /// How long a revocation can take to reach a server.
 const REVIEW: Duration = Duration::from_secs(2);
+const HOUR_NS: i64 = 3_600_000_000_000;
 const ATTEMPTS: usize = 100;
 
 /// How a server treats callers, and who it says it is.
@@ -30,7 +32,7 @@ impl Security {
     /// Returns the gate, and the credential to show other servers if they will want one.
     pub(crate) async fn establish(
         self,
-        store: &Arc<dyn Store>,
+        (store, problems): (&Arc<dyn Store>, &Arc<Problems>),
         name: &str,
         listening: SocketAddr,
     ) -> anyhow::Result<(Arc<Gate>, Option<Credential>)> {
@@ -45,8 +47,9 @@ impl Security {
             tracing::warn!(%listening, "TLS is off: whoever reaches this port can do anything");
         }
         let gate = Arc::new(Gate::new(&answering, tls));
-        gate.review(authority.revoked(), clock::wall());
+        gate.review(&authority, clock::wall());
         tokio::spawn(follow_revocations(store.clone(), gate.clone(), authority));
+        tokio::spawn(warn_of_expiries(gate.clone(), problems.clone()));
         Ok((gate, tls.then_some(own)))
     }
 }
@@ -61,12 +64,27 @@ async fn follow_revocations(store: Arc<dyn Store>, gate: Arc<Gate>, mut known: A
             mended = authority.catch_up_with(&known).then_some(version);
             known = authority;
         }
-        gate.review(known.revoked(), clock::wall());
+        gate.review(&known, clock::wall());
         if let Some(version) = mended
             && objects::put(&*store, KEY, &known, Condition::Matches(version)).await.is_ok()
         {
             tracing::warn!("the store's {KEY} was an older one, and has been brought up to date");
         }
+    }
+}
+
+async fn warn_of_expiries(gate: Arc<Gate>, problems: Arc<Problems>) {
+    loop {
+        let now = clock::wall();
+        for (credential, at) in gate.expiring(now) {
+            let detail = match (at.0 - now.0) / HOUR_NS {
+                _ if at < now => "it has expired".into(),
+                hours @ ..48 => format!("it expires within {} hours", hours + 1),
+                hours => format!("it expires in {} days", hours / 24),
+            };
+            problems.raise_for(2 * REVIEW, Kind::CredentialExpires, &credential, detail);
+        }
+        tokio::time::sleep(REVIEW / 2).await;
     }
 }
 

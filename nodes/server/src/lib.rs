@@ -187,7 +187,7 @@ impl Server {
 
         let data_url = baton_store::data_url(&url)?;
         let bound = listener.local_addr()?;
-        let establish = || security.clone().establish(&store, &name, bound);
+        let establish = || security.clone().establish((&store, &problems), &name, bound);
         let (gate, credential) = wait_for_store(establish, say).await?;
         let permit_key = wait_for_store(|| credentials::read(&*store), say).await?.permit_key();
         let cluster = Cluster { has_witnesses, data_url, keyless, ..Cluster::of(identity, leases) };

@@ -11,7 +11,7 @@ use crate::codec::at_most;
 const RANGES_MAX: usize = 64;
 
 /// Root's id is never a member, because whoever may act as root needs no list.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ids(#[serde(deserialize_with = "at_most::<_, _, RANGES_MAX>")] Vec<(u32, u32)>);
 
 impl Ids {

@@ -21,7 +21,7 @@ const RUNS_AS_GROUP: u16 = SETGID | 0o010;
 const XATTR_NAME_MAX: usize = 255;
 
 /// The users that a client may act as, each with any choice of the groups.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Identities {
     pub users: Ids,
     pub groups: Ids,

@@ -11,9 +11,10 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
+use baton_client::RealHost;
 use baton_net::admin::{BlockTraffic, ServerStatus, ShardReport, Space};
 use baton_net::latency::{Latencies, Recorder};
-use baton_net::problems::{DATA_STORE, Kind, METADATA_STORE, Problem, Problems, Severity};
+use baton_net::problems::{DATA_STORE, Kind, METADATA_STORE, Problem, Severity};
 use baton_protocol::Id;
 use futures::future::BoxFuture;
 use prometheus_client::collector::Collector;
@@ -319,8 +320,12 @@ fn measure_shards(status: &ServerStatus, metrics: &mut Metrics) {
 }
 
 /// A mount's client, the waits of the kernel's requests, and its problems.
-impl Watched for (baton_client::Client, Arc<Recorder>, Arc<Problems>) {
+impl Watched for (baton_client::Client, Arc<Recorder>, Arc<RealHost>) {
     fn measure(&self, metrics: &mut Metrics) {
+        if let Some(at) = self.2.dialer().credential_expires() {
+            let left = (at.0 - baton_net::clock::wall().0) as f64 / 1e9;
+            metrics.gauge("mount_credential_left_seconds", "Until its credential expires", left);
+        }
         let stats = self.0.stats();
         let counters = [
             ("requests", "Requests to servers", stats.requests),
@@ -346,7 +351,7 @@ impl Watched for (baton_client::Client, Arc<Recorder>, Arc<Problems>) {
     }
 
     fn problems(&self) -> Vec<Problem> {
-        self.2.list()
+        self.2.problems().list()
     }
 
     fn health(&self) -> BoxFuture<'_, Result<(), String>> {

@@ -1,10 +1,9 @@
 //! The key that signs a cluster's credentials, and the list of what it has signed.
 
-use std::collections::BTreeSet;
 use std::time::{Duration, UNIX_EPOCH};
 
 use baton_protocol::Timestamp;
-use baton_protocol::permission::{Identities, PermitKey};
+use baton_protocol::permission::{Identities, Ids, PermitKey};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose,
@@ -16,6 +15,7 @@ use super::{Credential, Role};
 
 /// The serial of the credentials that servers make for themselves. They are never written down.
 const UNLISTED: u64 = 0;
+const RENEWED_RANGES_MAX: usize = 64;
 
 /// Kept with the metadata. Whoever can read that is trusted with everything already.
 #[derive(Clone, Serialize, Deserialize)]
@@ -35,6 +35,13 @@ pub struct Issued {
     pub identities: Identities,
     pub expires: Timestamp,
     pub revoked: bool,
+}
+
+impl Issued {
+    /// A later credential with the same terms is a renewal.
+    pub(super) fn terms(&self) -> (&str, Role, &Identities) {
+        (&self.name, self.role, &self.identities)
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -69,23 +76,31 @@ impl Authority {
         expires: Timestamp,
     ) -> Result<String, AuthorityError> {
         let serial = self.issued.len() as u64 + 1;
-        let pem =
-            self.sign(name, Holder { role, serial, expires, identities: identities.clone() })?;
-        self.issued.push(Issued {
-            name: name.into(),
-            serial,
-            role,
-            identities,
-            expires,
-            revoked: false,
-        });
+        let new = Issued { name: name.into(), serial, role, identities, expires, revoked: false };
+        let (identities, renews) = (new.identities.clone(), self.renewed_by(&new));
+        let pem = self.sign(name, Holder { role, serial, expires, identities, renews })?;
+        self.issued.push(new);
         Ok(pem)
+    }
+
+    fn renewed_by(&self, new: &Issued) -> Ids {
+        let renewed = self.issued.iter().filter(|old| !old.revoked && old.terms() == new.terms());
+        let serials = Vec::from_iter(renewed.map(|old| old.serial));
+        let runs = serials.chunk_by(|one, next| one + 1 == *next).rev().take(RENEWED_RANGES_MAX);
+        let ranges = Vec::from_iter(runs.map(|run| format!("{}-{}", run[0], run[run.len() - 1])));
+        ranges.join(",").parse().unwrap_or_default()
     }
 
     /// A credential for a server that has read this authority, to last as long as its process.
     pub fn for_own_use(&self, server: &str) -> Result<Credential, AuthorityError> {
         let (expires, identities) = (Timestamp(i64::MAX), Identities::all_but_root());
-        let holder = Holder { role: Role::Server, serial: UNLISTED, expires, identities };
+        let holder = Holder {
+            role: Role::Server,
+            serial: UNLISTED,
+            expires,
+            identities,
+            renews: Ids::default(),
+        };
         Ok(Credential::from_pem(&self.sign(server, holder)?).expect("we have just made it"))
     }
 
@@ -118,10 +133,6 @@ impl Authority {
 
     pub fn issued(&self) -> &[Issued] {
         &self.issued
-    }
-
-    pub fn revoked(&self) -> BTreeSet<u64> {
-        self.issued.iter().filter(|issued| issued.revoked).map(|issued| issued.serial).collect()
     }
 
     fn sign(&self, name: &str, holder: Holder) -> Result<String, rcgen::Error> {

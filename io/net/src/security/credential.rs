@@ -1,40 +1,34 @@
-//! One PEM file: the holder's certificate, the authority's certificate, and the holder's key.
+//! A process's credential, which follows its file.
 
-use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use baton_protocol::Timestamp;
 use baton_protocol::message::Rights;
-use rustls::client::Resumption;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::WebPkiClientVerifier;
-use rustls::time_provider::TimeProvider;
-use rustls::version::TLS13;
-use rustls::{AlertDescription, CertificateError, ClientConfig, RootCertStore, ServerConfig};
-use tokio_rustls::{TlsAcceptor, TlsConnector, client::TlsStream};
+use parking_lot::Mutex;
+use tokio::time::sleep;
 
 use super::Role;
-use super::role::{ANY_SERVER, Holder};
-use crate::transport::{Socket, Transport};
-use crate::{Error, clock};
+use super::keys::Keys;
+use crate::Error;
 
 /// Names the file that [`Credential::from_environment`] reads.
 pub const VARIABLE: &str = "BATON_CREDENTIAL";
 
-pub(super) const EXPIRED: &str =
-    "the credential has expired; get a new one from `baton credential issue`";
-const FOREIGN: &str = "the credential was not issued by this cluster; check the address, or get \
-                       one from `baton credential issue`";
+const LOOK_GAP: Duration = Duration::from_secs(1);
+/// The old connections last until every server has heard of the new credential.
+const OVERLAP: Duration = Duration::from_secs(5);
 
 /// Cheap to clone.
 #[derive(Clone)]
-pub struct Credential {
-    holder: Holder,
-    connector: TlsConnector,
-    /// No caller will accept it unless a server has made it for its own use.
-    pub(super) acceptor: TlsAcceptor,
+pub struct Credential(Arc<Shared>);
+
+struct Shared {
+    keys: Mutex<Arc<Keys>>,
+    /// With what it last held.
+    file: Option<(PathBuf, tokio::sync::Mutex<String>)>,
 }
 
 impl Credential {
@@ -44,81 +38,106 @@ impl Credential {
     }
 
     pub fn read(file: &Path) -> Result<Credential, Error> {
-        let unusable = |why: String| Error::Credential(file.display().to_string(), why);
-        let pem = std::fs::read_to_string(file).map_err(|error| unusable(error.to_string()))?;
-        Credential::from_pem(&pem).map_err(|error| unusable(error.to_string()))
+        Credential::of_file(file, std::fs::read_to_string(file).map_err(|why| unusable(file, why))?)
+    }
+
+    /// For a file that has been read already.
+    pub fn of_file(file: &Path, pem: String) -> Result<Credential, Error> {
+        let keys = Keys::from_pem(&pem).map_err(|why| unusable(file, why))?;
+        // A pipe can be read only once.
+        let path = std::path::absolute(file).ok().filter(|it| it.is_file());
+        Ok(Credential::new(keys, path.map(|path| (path, pem.into()))))
     }
 
     pub fn from_pem(pem: &str) -> Result<Credential, Box<dyn std::error::Error + Send + Sync>> {
-        let certificates = CertificateDer::pem_slice_iter(pem.as_bytes());
-        let [own, authority]: [_; 2] = (certificates.collect::<Result<Vec<_>, _>>()?.try_into())
-            .map_err(|_| "it does not hold two certificates")?;
-        let key = PrivateKeyDer::from_pem_slice(pem.as_bytes())?;
-        let holder = Holder::of(&own).ok_or("its certificate names no role")?;
-        let mut roots = RootCertStore::empty();
-        roots.add(authority)?;
-        let roots = Arc::new(roots);
-        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        Ok(Credential::new(Keys::from_pem(pem)?, None))
+    }
 
-        // No resumption: links are long, and after a takeover they go to a server without tickets.
-        let mut client = ClientConfig::builder_with_details(provider.clone(), Arc::new(Clock))
-            .with_protocol_versions(&[&TLS13])?
-            .with_root_certificates(roots.clone())
-            .with_client_auth_cert(vec![own.clone()], key.clone_key())?;
-        client.resumption = Resumption::disabled();
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
-        let mut server = ServerConfig::builder_with_details(provider, Arc::new(Clock))
-            .with_protocol_versions(&[&TLS13])?
-            .with_client_cert_verifier(verifier.build()?)
-            .with_single_cert(vec![own], key)?;
-        server.send_tls13_tickets = 0;
-        let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
-        Ok(Credential { holder, connector, acceptor })
+    fn new(keys: Keys, file: Option<(PathBuf, tokio::sync::Mutex<String>)>) -> Credential {
+        Credential(Arc::new(Shared { keys: Mutex::new(Arc::new(keys)), file }))
     }
 
     pub fn role(&self) -> Role {
-        self.holder.role
+        self.keys().holder.role
     }
 
     pub fn rights(&self) -> Rights {
-        self.holder.rights()
+        self.keys().holder.rights()
     }
 
-    pub(crate) async fn connect(&self, socket: Socket) -> Result<Box<dyn Transport>, Error> {
-        let name = ServerName::try_from(ANY_SERVER).expect("it is a valid name");
-        Ok(Box::new(self.connector.connect(name, socket).await?))
+    pub fn expires(&self) -> Timestamp {
+        self.keys().holder.expires
+    }
+
+    pub(crate) fn keys(&self) -> Arc<Keys> {
+        self.0.keys.lock().clone()
+    }
+
+    /// Takes up each renewal, for as long as the credential is in use.
+    pub(crate) fn follow_its_file(&self) {
+        let shared = Arc::downgrade(&self.0);
+        let follow = async move {
+            while let Some(credential) = shared.upgrade().map(Credential) {
+                credential.look().await;
+                drop(credential);
+                sleep(LOOK_GAP).await;
+            }
+        };
+        if self.0.file.is_some() {
+            tokio::spawn(follow);
+        }
+    }
+
+    pub(crate) async fn has_replaced(&self, old: &Arc<Keys>) -> bool {
+        self.look().await;
+        !Arc::ptr_eq(old, &self.keys())
+    }
+
+    async fn look(&self) {
+        let Some((path, seen)) = &self.0.file else { return };
+        let mut seen = seen.lock().await;
+        // A file that is being replaced may be missing or empty.
+        let pem = tokio::fs::read_to_string(path).await.unwrap_or_default();
+        if pem.is_empty() || pem == *seen {
+            return;
+        }
+        let (old, file) = (self.keys(), path.display());
+        match renewal_of(&old, &pem) {
+            Ok(None) => {}
+            Ok(Some(new)) => {
+                tracing::info!(%file, serial = new.holder.serial, "took up a renewed credential");
+                *self.0.keys.lock() = Arc::new(new);
+                tokio::spawn(async move {
+                    sleep(OVERLAP).await;
+                    old.is_retired.store(true, Relaxed);
+                });
+            }
+            Err(why) => tracing::error!(%file, "cannot take up the new credential: {why}"),
+        }
+        *seen = pem;
     }
 }
 
-/// Certificates are judged by the same time as all else.
-#[derive(Debug)]
-struct Clock;
-
-impl TimeProvider for Clock {
-    fn current_time(&self) -> Option<UnixTime> {
-        Some(UnixTime::since_unix_epoch(Duration::from_nanos(clock::wall().0.max(0) as u64)))
-    }
+fn unusable(file: &Path, why: impl ToString) -> Error {
+    Error::Credential(file.display().to_string(), why.to_string())
 }
 
-impl Transport for TlsStream<Socket> {
-    fn socket(&mut self) -> &mut Socket {
-        self.get_mut().0
+/// A client's holds and its changes in flight belong to its first credential. Shards keep them for
+/// as long as that has a renewal which is not revoked.
+fn renewal_of(old: &Keys, pem: &str) -> Result<Option<Keys>, String> {
+    let mut new = Keys::from_pem(pem).map_err(|error| error.to_string())?;
+    let serial = old.holder.serial;
+    if new.authority != old.authority {
+        return Err("it is another file system's".into());
+    } else if new.holder.serial == serial {
+        return Ok(None);
+    } else if u32::try_from(serial).is_ok_and(|it| new.holder.renews.contains(it)) {
+        new.first = old.first.or(Some(serial));
+    } else if (old.holder.role, new.holder.role) != (Role::Server, Role::Server) {
+        return Err(format!(
+            "it does not renew @{serial}. Issue one with the same name, role, users and groups, before \
+             revoking that; or mount again"
+        ));
     }
-}
-
-/// Puts a caller's failed handshake into words, if a person has to do something about it.
-pub(crate) fn explain(error: Error) -> Error {
-    use rustls::Error::{AlertReceived, InvalidCertificate};
-    let cause = match &error {
-        Error::Io(error) => io::Error::get_ref(error).and_then(|cause| cause.downcast_ref()),
-        _ => None,
-    };
-    match cause {
-        Some(AlertReceived(AlertDescription::CertificateExpired)) => Error::Refused(EXPIRED.into()),
-        Some(
-            AlertReceived(AlertDescription::UnknownCA | AlertDescription::BadCertificate)
-            | InvalidCertificate(CertificateError::UnknownIssuer | CertificateError::BadSignature),
-        ) => Error::Refused(FOREIGN.into()),
-        _ => error,
-    }
+    Ok(Some(new))
 }

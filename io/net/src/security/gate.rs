@@ -12,9 +12,9 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
-use super::credential::EXPIRED;
+use super::register::Register;
 use super::role::Holder;
-use super::{Credential, Role};
+use super::{Authority, Credential, Role};
 use crate::connection::GREETING_MAX;
 use crate::greeting::{Arrival, Hello, Peer, Preamble, Purpose, Relay, SPOKEN, Welcome};
 use crate::transport::{Socket, Transport};
@@ -36,7 +36,7 @@ pub struct Gate {
 
 #[derive(Default)]
 struct Known {
-    revoked: BTreeSet<u64>,
+    register: Register,
     /// By serial, for as long as a connection uses them.
     passes: BTreeMap<u64, Pass>,
 }
@@ -49,16 +49,16 @@ struct Pass {
 
 impl Gate {
     pub fn new(own: &Credential, credential_required: bool) -> Gate {
-        Gate { acceptor: own.acceptor.clone(), credential_required, known: Mutex::default() }
+        Gate { acceptor: own.keys().acceptor.clone(), credential_required, known: Mutex::default() }
     }
 
     /// Call it every few seconds. From then on, connections whose credential has been revoked or
     /// has expired carry nothing in either direction. A revocation is never forgotten.
-    pub fn review(&self, revoked: BTreeSet<u64>, now: Timestamp) {
+    pub fn review(&self, authority: &Authority, now: Timestamp) {
         let known = &mut *self.known.lock();
-        known.revoked.extend(revoked);
+        known.register.update(authority.issued());
         known.passes.retain(|serial, pass| {
-            let ended = known.revoked.contains(serial) || pass.expires < now;
+            let ended = known.register.revoked.contains(serial) || pass.expires < now;
             pass.withdrawn.store(ended, Relaxed);
             !ended && Arc::strong_count(&pass.withdrawn) > 1
         });
@@ -68,9 +68,16 @@ impl Gate {
         self.credential_required
     }
 
-    /// The credentials whose connections carry nothing, and never will again.
+    /// The credentials whose connections carry nothing, and never will again, and whose clients no
+    /// renewal carries on.
     pub fn revoked(&self) -> BTreeSet<u64> {
-        self.known.lock().revoked.clone()
+        self.known.lock().register.ended.clone()
+    }
+
+    /// The credentials that end within a month or have just done so, and that somebody may still need.
+    pub fn expiring(&self, now: Timestamp) -> Vec<(String, Timestamp)> {
+        let known = self.known.lock();
+        known.register.expiring(now, |serial| known.passes.contains_key(&serial))
     }
 
     /// Tells a caller that it refuses why. The caller can make this wait, so give it a deadline.
@@ -92,20 +99,38 @@ impl Gate {
         let hello: Hello = connection.recv().await?;
         let mut connection = connection.limit(GREETING_MAX);
         let release = hello.about.release.chars().filter(char::is_ascii_graphic).take(RELEASE_MAX);
-        connection.peer = Peer { wire, release: release.collect() };
-        let credential = holder.iter().flatten().next().map_or(0, |holder| holder.serial);
-        match holder.and_then(|it| it.map_or(Ok(Rights::ALL), |it| permit(&it, &hello))) {
-            Ok(rights) => {
-                Ok(Arrival::Caller { connection, hello, rights: Rights { credential, ..rights } })
+        let shown = holder.iter().flatten().next().map_or(0, |holder| holder.serial);
+        connection.peer = Peer { wire, release: release.collect(), credential: shown };
+        let rights = holder.and_then(|holder| match holder {
+            Some(holder) => {
+                let credential = self.first_credential(&holder, &hello)?;
+                Ok(Rights { credential, ..permit(&holder, &hello)? })
             }
+            None => Ok(Rights::ALL),
+        });
+        match rights {
+            Ok(rights) => Ok(Arrival::Caller { connection, hello, rights }),
             Err(refusal) => {
                 let welcome = match &refusal {
                     Error::Refused(why) => Welcome::Refused(why.clone()),
-                    _ => Welcome::Revoked,
+                    Error::Revoked => Welcome::Revoked,
+                    Error::Expired => Welcome::Expired,
+                    _ => return Err(refusal),
                 };
                 connection.send(&welcome).await?;
                 Err(refusal)
             }
+        }
+    }
+
+    /// Shards know a client by the credential with which it began, through all renewals.
+    fn first_credential(&self, holder: &Holder, hello: &Hello) -> Result<u64, Error> {
+        let Some(first) = hello.about.first_credential else { return Ok(holder.serial) };
+        match self.known.lock().register.renews(holder.serial, first) {
+            Some(true) => Ok(first),
+            Some(false) => Err(Error::Refused(format!("the credential does not renew @{first}"))),
+            // The caller tries again, and the next review will tell.
+            None => Err(Error::Closed),
         }
     }
 
@@ -132,11 +157,11 @@ impl Gate {
 
     fn pass_for(&self, holder: &Holder) -> Result<Arc<AtomicBool>, Error> {
         let mut known = self.known.lock();
-        if known.revoked.contains(&holder.serial) {
+        if known.register.revoked.contains(&holder.serial) {
             return Err(Error::Revoked);
         }
         if holder.expires < clock::wall() {
-            return Err(Error::Refused(EXPIRED.into()));
+            return Err(Error::Expired);
         }
         let new = || Pass { expires: holder.expires, withdrawn: Arc::default() };
         Ok(known.passes.entry(holder.serial).or_insert_with(new).withdrawn.clone())

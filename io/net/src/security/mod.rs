@@ -6,6 +6,8 @@
 mod authority;
 mod credential;
 mod gate;
+mod keys;
+mod register;
 mod role;
 mod session;
 
@@ -15,4 +17,4 @@ pub use gate::Gate;
 pub use role::Role;
 pub use session::SessionSecret;
 
-pub(crate) use credential::explain;
+pub(crate) use keys::explain;

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 /// to gain by telling them apart, and a certificate need not know its server's address.
 pub const ANY_SERVER: &str = "server.batonfs";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Role {
     Server,
     Admin,
@@ -48,14 +48,17 @@ impl FromStr for Role {
 
 /// Signed as a DNS name such as `read-only.7.1830297600.batonfs`, which is the one part of a
 /// certificate that the library that verifies it will also read out. So we need no second parser.
-/// Each range of its users and groups has a name too, such as `users.1000-1999.batonfs`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Each range of its users and groups has a name too, such as `users.1000-1999.batonfs`, and so has
+/// each range of what it renews.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Holder {
     pub role: Role,
     pub serial: u64,
     pub expires: Timestamp,
     /// These bind only a root-squashed credential.
     pub identities: Identities,
+    /// The serials that had its name, role and identities, and were not revoked, when it was issued.
+    pub renews: Ids,
 }
 
 pub const SECOND: i64 = 1_000_000_000;
@@ -71,11 +74,13 @@ impl Holder {
     }
 
     pub fn dns_names(&self) -> Vec<String> {
-        let Holder { role, serial, expires, identities: Identities { users, groups } } = self;
+        let Holder { role, serial, expires, identities: Identities { users, groups }, renews } =
+            self;
         let mut names = vec![format!("{role}.{serial}.{}.batonfs", expires.0 / SECOND)];
-        for (kind, ids) in [("users", users), ("groups", groups)] {
+        for (kind, ids) in [("users", users), ("groups", groups), ("renews", renews)] {
             let ranges = ids.to_string();
-            names.extend(ranges.split(',').map(|range| format!("{kind}.{range}.batonfs")));
+            let ranges = ranges.split(',').filter(|range| kind != "renews" || !range.is_empty());
+            names.extend(ranges.map(|range| format!("{kind}.{range}.batonfs")));
         }
         names
     }
@@ -98,6 +103,7 @@ impl Holder {
             serial,
             expires: Timestamp(seconds.saturating_mul(SECOND)),
             identities,
+            renews: ids("renews.").unwrap_or_default(),
         })
     }
 }

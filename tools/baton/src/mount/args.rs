@@ -177,7 +177,7 @@ impl Args {
         pem.map_err(|why| self.unusable_credential(why))
     }
 
-    pub(super) fn unusable_credential(&self, why: impl ToString) -> baton_net::Error {
+    fn unusable_credential(&self, why: impl ToString) -> baton_net::Error {
         let file = self.credential.clone().unwrap_or_default();
         baton_net::Error::Credential(file.display().to_string(), why.to_string())
     }

@@ -85,8 +85,8 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
     let mountpoint = std::path::absolute(&args.mountpoint)?;
     let pem = args.read_credential()?;
     let terms = args.terms(&pem);
-    let credential = pem.map(|pem| Credential::from_pem(&pem)).transpose();
-    let credential = credential.map_err(|why| args.unusable_credential(why))?;
+    let credential = args.credential.as_deref().zip(pem);
+    let credential = credential.map(|(file, pem)| Credential::of_file(file, pem)).transpose()?;
     let endpoint = Endpoint::bind(&args.watching).await?;
     let dialer = tokio::select! {
         dialer = connect(&addresses, credential) => dialer?,
@@ -118,7 +118,7 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
     tracing::info!(mountpoint = %mountpoint.display(), session = %mount.client().session(), "mounted");
     mounts::leave_note(&mountpoint, file_system, &addresses, &terms);
     crate::losses::answer_for(&mountpoint, mount.client().clone());
-    endpoint.serve((mount.client().clone(), mount.waits(), host.problems()));
+    endpoint.serve((mount.client().clone(), mount.waits(), host.clone()));
     background::announce_ready();
 
     let ended = tokio::select! {
