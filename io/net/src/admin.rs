@@ -48,6 +48,8 @@ pub enum Request {
     Delayed,
     /// Any server does it for all.
     Upgrade(Level),
+    /// The same.
+    Witnesses(bool),
 }
 
 /// A shard's answer to one step of an eviction.
@@ -156,6 +158,10 @@ pub struct ServerStatus {
     pub build: Build,
     /// The cluster's, as far as it has heard.
     pub level: Level,
+    /// Whether its shards take witnesses if they can find them.
+    pub uses_witnesses: bool,
+    /// One of them has witnesses, or has answered what the store does not have yet.
+    pub answers_early: bool,
     pub pid: u32,
     pub uptime_s: f64,
     pub cpu_s: f64,
@@ -307,7 +313,7 @@ impl Dialer {
 
     pub async fn ask_at(&self, address: &str, request: &Request) -> Result<Reply, Error> {
         let patience = match request {
-            Request::Order(_) | Request::Upgrade(_) => ORDER,
+            Request::Order(_) | Request::Upgrade(_) | Request::Witnesses(_) => ORDER,
             Request::Settle(_) => SETTLEMENT,
             _ => REPORT,
         };

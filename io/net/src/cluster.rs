@@ -12,7 +12,8 @@ pub struct Cluster {
     pub id: u64,
     pub identity: Identity,
     pub leases: Leases,
-    /// Whether its shards answer early, once two other servers hold their edits.
+    /// Whether its shards may answer early, once two other servers hold their edits. A process that has
+    /// heard so never forgets it, which at worst costs its syncs a question.
     pub has_witnesses: bool,
     /// The store that holds file blocks.
     pub data_url: String,
@@ -80,6 +81,7 @@ impl Cluster {
             (self.revision, self.servers) = (other.revision, other.servers);
             self.gateways = other.gateways;
         }
+        self.has_witnesses |= other.has_witnesses;
         // These have no order, and a wrong one only costs time until the next news.
         self.claimants = other.claimants;
         for (shard, host) in other.hosts {

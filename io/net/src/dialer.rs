@@ -372,7 +372,9 @@ impl Dialer {
 
     fn hello(&self, purpose: Purpose) -> Hello {
         let secret = purpose.session().and_then(|session| self.secret_of(session));
-        Hello { cluster: Some(self.cluster().id), purpose, secret, about: About::default() }
+        let cluster = self.cluster();
+        let about = About { expects_no_witnesses: !cluster.has_witnesses, ..About::default() };
+        Hello { cluster: Some(cluster.id), purpose, secret, about }
     }
 
     async fn find(
@@ -380,9 +382,9 @@ impl Dialer {
         shard: ShardId,
         purpose: &Purpose,
     ) -> Result<(Connection, u64, Path), Error> {
-        let (hello, mut patience) = (self.hello(purpose.clone()), WELCOME);
+        let mut patience = WELCOME;
         loop {
-            let cluster = self.cluster();
+            let (cluster, hello) = (self.cluster(), self.hello(purpose.clone()));
             let overtaken = async {
                 sleep(SUSPICIOUS).await;
                 while self.cluster().host_of(shard) == cluster.host_of(shard) {

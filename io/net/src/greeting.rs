@@ -45,6 +45,8 @@ pub struct About {
     pub release: String,
     /// The serial of the credential that its own has renewed, and under which it has its holds.
     pub first_credential: Option<u64>,
+    /// Its syncs take every answer for stored, so no shard that may answer early must talk to it.
+    pub expects_no_witnesses: bool,
 }
 
 fn if_present<'de, D: Deserializer<'de>>(deserializer: D) -> Result<About, D::Error> {
@@ -60,6 +62,8 @@ pub struct Peer {
     pub release: String,
     /// The serial of the credential that a caller has shown, or zero.
     pub credential: u64,
+    /// As in [`About`].
+    pub expects_no_witnesses: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -177,7 +181,7 @@ pub(crate) async fn call(
     });
     connection.peer.wire = wire;
     let first_credential = hello.purpose.session().and(keys.as_ref()).and_then(|it| it.first);
-    let about = About { release: Build::ours().name(), first_credential };
+    let about = About { release: Build::ours().name(), first_credential, ..hello.about };
     connection.send(&Hello { about, ..hello.clone() }).await?;
     // Our half of the handshake ends before the server has judged us, so this is where we hear.
     match connection.recv().await.map_err(explain)? {

@@ -448,6 +448,9 @@ impl Driver {
                 if let Some(end) = self.state.lock().links.get_mut(&id) {
                     end.send = Some(link.send);
                 }
+                // The dial may have brought the news that the cluster now has witnesses.
+                let waits = self.options.dirsync && self.host.has_witnesses();
+                self.with(|core| core.wait_for_store(waits));
                 self.with(|core| core.connected(id));
                 while let Some(message) = link.receive.next().await {
                     self.with(|core| core.receive(id, message));

@@ -26,7 +26,7 @@ pub trait Host: Send + Sync + 'static {
 
     fn leases(&self) -> Leases;
 
-    /// Whether the file system was formatted to answer early, ahead of the store. Syncs rely on it.
+    /// Whether shards may answer early, ahead of the store. Syncs rely on it.
     fn has_witnesses(&self) -> bool;
 
     /// What the credential allows.

@@ -20,7 +20,7 @@ use crate::failover::News;
 use crate::greetings::{Greetings, source_of};
 use crate::host::{Command, Hosted};
 use crate::memory::{STRANGERS, Seats};
-use crate::{Node, Roster, ownership, settlement, upgrade};
+use crate::{Node, Roster, Superblock, ownership, settlement, upgrade};
 
 pub const GREETING: Duration = Duration::from_secs(5);
 /// Less than an operator waits for a server, so that one stalled shard does not hide the others.
@@ -128,6 +128,9 @@ async fn serve(
         }
         Purpose::Link { session, name, .. } if session.0 == 0 || name.len() > CLIENT_NAME_MAX => {
             refuse(connection, "a client needs a session, and a name of at most 255 bytes").await
+        }
+        Purpose::Link { .. } if node.must_tell_of_witnesses(&connection.peer) => {
+            direct(node, connection).await
         }
         Purpose::Link { shard, session, name } => {
             let (seat, name) = (node.seats.take(rights.credential)?, shown_name(&name, &rights));
@@ -240,10 +243,10 @@ async fn answer(node: &Node, request: Request) -> Reply {
             Reply::Settled(settlement::settle(&node.dialer, &*node.store, uploads).await)
         }
         Request::Delayed => Reply::Delayed(node.gateway.delayed()),
-        Request::Upgrade(level) => match upgrade::run(&*node.store, &node.dialer, level).await {
-            Ok(()) => Reply::Done,
-            Err(why) => Reply::Failed(why.to_string()),
-        },
+        Request::Upgrade(level) => done(upgrade::run(&*node.store, &node.dialer, level).await),
+        Request::Witnesses(on) => {
+            done(Superblock::update(&*node.store, |it| it.has_witnesses = on).await)
+        }
         Request::Order(order) => {
             match Roster::update(&*node.store, |roster| roster.obey(&order)).await {
                 Ok(roster) => {
@@ -255,6 +258,10 @@ async fn answer(node: &Node, request: Request) -> Reply {
             }
         }
     }
+}
+
+fn done(result: anyhow::Result<()>) -> Reply {
+    result.map_or_else(|why| Reply::Failed(why.to_string()), |()| Reply::Done)
 }
 
 async fn evict(hosted: Hosted, session: SessionId, step: Eviction) -> Option<(ShardId, Evicted)> {

@@ -40,6 +40,7 @@ mod witness;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 pub use adoption::adopt;
@@ -140,6 +141,8 @@ struct Node {
     monitor: mpsc::Sender<failover::News>,
     balancer: mpsc::Sender<balance::News>,
     witness: Mutex<Witness>,
+    /// See [`witness::follow_setting`].
+    uses_witnesses: AtomicBool,
     /// Connections from shards that want this server as their witness.
     witness_callers: mpsc::Sender<baton_net::Connection>,
     /// To each other server.
@@ -214,6 +217,7 @@ impl Server {
             me,
             incarnation,
             witness: Mutex::new(witness),
+            uses_witnesses: has_witnesses.into(),
             witness_callers,
             memory,
             seats: memory.seats(),
@@ -251,10 +255,9 @@ impl Server {
         tracing::info!(name, address, shard = %node.me.shard, "joined the cluster");
         let (shared, main) = (node.clone(), tokio::runtime::Handle::current());
         on_own_thread("failover".into(), move || failover::run(shared, main, news))?;
-        if has_witnesses {
-            let shared = node.clone();
-            on_own_thread("witness".into(), move || witness::run(shared, callers))?;
-        }
+        let shared = node.clone();
+        on_own_thread("witness".into(), move || witness::run(shared, callers))?;
+        tokio::spawn(witness::follow_setting(node.clone()));
         tokio::spawn(balance::run(node.clone(), loads));
         tokio::spawn(patrol::run(node.clone()));
         tokio::spawn(sweep::run(node.clone()));
@@ -322,6 +325,14 @@ impl Node {
         });
     }
 
+    fn uses_witnesses(&self) -> bool {
+        self.uses_witnesses.load(SeqCst)
+    }
+
+    fn must_tell_of_witnesses(&self, client: &baton_net::greeting::Peer) -> bool {
+        client.expects_no_witnesses && self.dialer.cluster().has_witnesses
+    }
+
     fn level(&self) -> Level {
         self.first_level.max(self.guarded.level())
     }
@@ -360,6 +371,10 @@ impl Node {
             up: true,
             build: Build::ours(),
             level: self.level(),
+            uses_witnesses: self.uses_witnesses(),
+            answers_early: readings
+                .iter()
+                .any(|it| it.status.is_ahead_of_the_store || !it.report().witnesses.is_empty()),
             pid: std::process::id(),
             uptime_s: (clock::tick() - self.started).as_secs_f64(),
             cpu_s: clock::cpu_seconds(),

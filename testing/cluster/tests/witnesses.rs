@@ -129,3 +129,49 @@ fn losing_every_server_loses_nothing_synced_and_the_mount_reports_the_rest() {
     syncfs(&mount).and(syncfs(&other)).unwrap();
     cluster.baton(&["fsck"]);
 }
+
+#[test]
+fn mounts_that_began_without_witnesses_lose_nothing_synced_once_they_are_switched_on() {
+    let cluster = Cluster::builder().mounts(2).option("--witnesses", "off").start();
+    let (mount, other) = (cluster.mount(0), cluster.mount(1));
+    fs::write(mount.join("before"), "pixels").unwrap();
+    let root = fs::File::open(&other).unwrap();
+    cluster.baton(&["witnesses", "on"]);
+    eventually("it has witnesses", || !first_shard(&cluster).witnesses.is_empty());
+
+    let mkdir = |path: &str| fs::create_dir(mount.join(path)).unwrap();
+    let (path, stalled) = mkdir_ahead_of_the_store(&cluster, mkdir);
+    std::thread::scope(|scope| {
+        let sync = scope.spawn(|| root.sync_all());
+        std::thread::sleep(Duration::from_millis(300));
+        let has_succeeded = sync.is_finished() && sync.join().unwrap().is_ok();
+        drop(stalled);
+        assert!(!has_succeeded, "a sync has not waited for the store");
+    });
+    assert!(other.join(path).is_dir());
+}
+
+#[test]
+fn switching_witnesses_off_waits_until_the_store_has_what_was_answered() {
+    let cluster = cluster(0);
+    let clients = Clients::of(&cluster);
+    let client = clients.client();
+    let mkdir = |path: &str| _ = clients.run(client.paths().mkdir(format!("/{path}")));
+    let no_deposits = Stalled::of(&cluster, "tail");
+    let (path, stalled) = mkdir_ahead_of_the_store(&cluster, mkdir);
+    let mut off = cluster.command(&["witnesses", "off"]).spawn().unwrap();
+    eventually("all have heard", || cluster.status().servers.iter().all(|it| !it.uses_witnesses));
+    std::thread::sleep(Duration::from_millis(500));
+    assert!(off.try_wait().unwrap().is_none());
+    drop(stalled);
+    assert!(off.wait().unwrap().success());
+
+    mkdir("later");
+    SERVERS.iter().for_each(|server| cluster.kill(server));
+    drop(no_deposits);
+    cluster.up();
+    for path in [&path, "later"] {
+        assert!(clients.run(clients.client().paths().exists(format!("/{path}"))));
+    }
+    assert_eq!(first_shard(&cluster).gauges["blind_fences"], 0);
+}

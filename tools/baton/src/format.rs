@@ -21,7 +21,7 @@ pub struct WitnessArgs {
     // an overloaded machine, which flatters them. On an idle one they were measured only together
     // with `buffer_names` and `long_names`: a task waited 40 ms, against 73, before the fixes of
     // journal/cost-of-the-fixes.md. They are off because losing three servers at once can then lose
-    // changes that were answered, and the choice cannot be undone. Turn them on if creates and
+    // changes that were answered. Turn them on if creates and
     // renames limit the jobs, and the servers share no power supply. See journal/witnesses.md and
     // journal/second-round-figures.md.
     /// Answer changes of names and attributes once two other servers hold them, ahead of the store.

@@ -41,6 +41,7 @@ mod upgrade;
 mod walk;
 mod warm;
 mod web;
+mod witnesses;
 
 use clap::Parser;
 
@@ -67,6 +68,7 @@ enum Command {
     Drain(drain::Args),
     Balancer(balancer::Args),
     Upgrade(upgrade::Args),
+    Witnesses(witnesses::Args),
     Gc(gc::Args),
     Bench(Box<bench::Args>),
     Caps(caps::Args),
@@ -100,6 +102,7 @@ impl Command {
             Command::Drain(args) => drain::run(args).await,
             Command::Balancer(args) => balancer::run(args).await,
             Command::Upgrade(args) => upgrade::run(args).await,
+            Command::Witnesses(args) => witnesses::run(args).await,
             Command::Gc(args) => gc::run(args).await,
             Command::Bench(args) => bench::run(*args).await,
             Command::Caps(args) => caps::run(args).await,

@@ -46,7 +46,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             problems(&status),
             space(&status),
             level(&status),
-            witnesses(&cluster, &status),
+            witnesses(&status),
             orders(&cluster, &status)
         )
     });
@@ -149,8 +149,8 @@ fn level(status: &Status) -> String {
     }
 }
 
-fn witnesses(cluster: &Cluster, status: &Status) -> String {
-    if !cluster.has_witnesses {
+fn witnesses(status: &Status) -> String {
+    if !status.servers.iter().any(|server| server.uses_witnesses) {
         return String::new();
     }
     let shards: Vec<_> = status.servers.iter().flat_map(|server| &server.shards).collect();

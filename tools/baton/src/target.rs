@@ -1,8 +1,10 @@
 //! The cluster that a command works on, and the servers and paths that it names.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
+use baton_net::admin::{Request, ServerStatus};
 use baton_net::security::{self, Credential};
 use baton_net::{AdminClient, AdminError, Dialer, Server};
 use baton_protocol::{Entry, Error};
@@ -79,6 +81,24 @@ pub async fn connect(
     credential: Option<&Path>,
 ) -> Result<Dialer, baton_net::Error> {
     Dialer::connect_with(seeds, credential.map(Credential::read).transpose()?).await
+}
+
+/// Has one server store a setting, and waits until each that is up has followed. `None` if that takes longer.
+pub async fn have_all_follow(
+    dialer: &Dialer,
+    request: Request,
+    has_followed: impl Fn(&ServerStatus) -> bool,
+    patience: Duration,
+) -> anyhow::Result<Option<()>> {
+    let server = dialer.status().await?.servers.into_iter().find(|it| it.up);
+    dialer.ask_at(&server.context("no server is up")?.address, &request).await?;
+    let all_follow = async {
+        while dialer.status().await?.servers.iter().any(|it| it.up && !has_followed(it)) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        Ok(())
+    };
+    tokio::time::timeout(patience, all_follow).await.ok().transpose()
 }
 
 pub fn server_named(dialer: &Dialer, name: &str) -> anyhow::Result<Server> {

@@ -175,7 +175,7 @@ async fn prepare_store(local: &mut Local, args: &Args, is_new: bool) -> anyhow::
     let Superblock { leases: had, has_witnesses, .. } = superblock;
     ensure!(
         witnesses.or(has_witnesses) == has_witnesses,
-        "{url} was formatted with --witnesses {}; to change that, use a new store",
+        "{url} has --witnesses {}; to change that, run `baton witnesses` once it is up",
         if has_witnesses { "on" } else { "off" }
     );
     local.settings.has_witnesses = has_witnesses;

@@ -1,11 +1,10 @@
 use std::time::Duration;
 
-use anyhow::Context;
 use baton_net::admin::Request;
 use baton_protocol::Level;
 
 use crate::output::Output;
-use crate::target::Target;
+use crate::target::{self, Target};
 
 /// Each server reads the superblock once a second.
 const SPREADING: Duration = Duration::from_secs(5);
@@ -25,18 +24,10 @@ pub struct Args {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let (dialer, level) = (args.target.connect().await?, Level::NEWEST);
-    let status = dialer.status().await?;
-    let server = status.servers.iter().find(|it| it.up).context("no server is up")?;
-    dialer.ask_at(&server.address, &Request::Upgrade(level)).await?;
-    let spread = async {
-        let lags = |server: &baton_net::admin::ServerStatus| server.up && server.level < level;
-        while dialer.status().await.is_ok_and(|it| it.servers.iter().any(lags)) {
-            tokio::time::sleep(Duration::from_millis(50)).await;
-        }
-    };
-    // The level is in the store, so a server that lags only uses it later.
-    let _ = tokio::time::timeout(SPREADING, spread).await;
-    let was = status.level;
+    let was = dialer.status().await?.level;
+    // Once the level is in the store, a server that lags only uses it later.
+    target::have_all_follow(&dialer, Request::Upgrade(level), |it| it.level >= level, SPREADING)
+        .await?;
     args.output.print(&serde_json::json!({ "level": level, "was": was }), || match was < level {
         true => format!("The cluster has gone from level {was} to level {level}."),
         false => format!("The cluster is at level {was} already."),

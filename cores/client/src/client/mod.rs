@@ -208,6 +208,11 @@ impl Core {
         self.session.links.connected(&mut self.session.turn, link);
     }
 
+    /// Sets [`Config::waits_for_store`] for the links that are yet to be greeted.
+    pub fn wait_for_store(&mut self, waits: bool) {
+        self.session.config.waits_for_store = waits;
+    }
+
     /// The link has ended, or could not be made.
     pub fn unlinked(&mut self, link: LinkId) {
         if self.session.links.broke(&mut self.session.turn, link)

@@ -16,7 +16,7 @@ use super::register::Register;
 use super::role::Holder;
 use super::{Authority, Credential, Role};
 use crate::connection::GREETING_MAX;
-use crate::greeting::{Arrival, Hello, Peer, Preamble, Purpose, Relay, SPOKEN, Welcome};
+use crate::greeting::{About, Arrival, Hello, Peer, Preamble, Purpose, Relay, SPOKEN, Welcome};
 use crate::transport::{Socket, Transport};
 use crate::{Connection, Error, clock};
 
@@ -100,7 +100,9 @@ impl Gate {
         let mut connection = connection.limit(GREETING_MAX);
         let release = hello.about.release.chars().filter(char::is_ascii_graphic).take(RELEASE_MAX);
         let shown = holder.iter().flatten().next().map_or(0, |holder| holder.serial);
-        connection.peer = Peer { wire, release: release.collect(), credential: shown };
+        let About { expects_no_witnesses, .. } = hello.about;
+        connection.peer =
+            Peer { wire, release: release.collect(), credential: shown, expects_no_witnesses };
         let rights = holder.and_then(|holder| match holder {
             Some(holder) => {
                 let credential = self.first_credential(&holder, &hello)?;

@@ -65,7 +65,8 @@ pub struct Driver {
     next_review: Tick,
     peers: FxHashMap<ShardId, peer::Outbox>,
     witnesses: FxHashMap<ShardId, mpsc::Sender<ToWitness>>,
-    shards_known: usize,
+    /// The number of servers, and whether to use them as witnesses, as the shard has it.
+    told: (usize, bool),
     /// The core bounds these.
     stores: FuturesUnordered<BoxFuture<'static, Input>>,
     patience: Arc<Patience>,
@@ -103,7 +104,7 @@ impl Driver {
             next_review: Tick(0),
             peers: FxHashMap::default(),
             witnesses: FxHashMap::default(),
-            shards_known: 0,
+            told: (0, false),
             stores: FuturesUnordered::new(),
             patience: Arc::default(),
             awaits_canary: false,
@@ -234,7 +235,8 @@ impl Driver {
     fn obey(&mut self, command: Command) {
         match command {
             Command::Link { mut connection, seat, session, name, rights } => {
-                if connection.adopt().is_ok() {
+                if !self.node.must_tell_of_witnesses(&connection.peer) && connection.adopt().is_ok()
+                {
                     let link = self.links.add(
                         (connection, seat),
                         (session, name.clone()),
@@ -385,11 +387,15 @@ impl Driver {
 
         self.shard.raise_level(self.node.level());
         let cluster = self.node.dialer.cluster();
-        if std::mem::replace(&mut self.shards_known, cluster.servers.len()) < self.shards_known {
+        let told = (cluster.servers.len(), self.node.uses_witnesses());
+        if std::mem::replace(&mut self.told, told) != told {
             let shards = cluster.servers.iter().map(|server| server.shard);
-            if cluster.has_witnesses {
-                self.shard.use_witnesses(shards.clone().collect(), self.node.me.shard);
+            for link in self.links.with(|client| self.node.must_tell_of_witnesses(client)) {
+                self.links.close(link);
+                self.step(Input::Unlinked(link));
             }
+            self.shard
+                .use_witnesses(shards.clone().filter(|_| told.1).collect(), self.node.me.shard);
             self.shard.set_peers(shards.filter(|&other| other != shard).collect());
         }
     }

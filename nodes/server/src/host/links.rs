@@ -124,6 +124,10 @@ impl Links {
         self.all.values().map(|it| (it.link.session, it.link.peer.clone())).collect()
     }
 
+    pub fn with(&self, is_wanted: impl Fn(&Peer) -> bool) -> Vec<LinkId> {
+        self.all.iter().filter(|(_, it)| is_wanted(&it.link.peer)).map(|(id, _)| *id).collect()
+    }
+
     pub fn close(&mut self, id: LinkId) {
         let Some(entry) = self.all.remove(&id) else { return };
         self.arriving.give_back(entry.link.credential, entry.weight.requests);
