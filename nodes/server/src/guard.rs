@@ -79,10 +79,7 @@ impl Guarded {
     }
 
     fn unless_newer(&self, key: &str, reply: StoreReply) -> StoreResult {
-        objects::unless_newer(key, reply).map_err(|why| {
-            let _ = self.farewell.set(why.to_string());
-            StoreError::Unavailable(why.to_string())
-        })
+        objects::unless_newer(key, reply).inspect_err(|why| _ = self.farewell.set(why.to_string()))
     }
 
     fn explain(&self, successor: u64) -> String {

@@ -121,6 +121,11 @@ async fn review(node: Arc<Node>, shard: ShardId, publish: watch::Sender<Verdicts
                 publish
                     .send_replace(Verdicts { fatal, suspects: live.map(|it| it.task).collect() });
             }
+            // They may be a later release's, and then the guarded store ends the server.
+            Err(error @ baton_store::StoreError::Refused(_)) => {
+                let _ = Strikes::read(&*node.store, shard).await;
+                tracing::debug!(%shard, %error, "cannot read the quarantine");
+            }
             Err(error) => tracing::debug!(%shard, %error, "cannot read the quarantine"),
         }
         sleep(REVIEW).await;
