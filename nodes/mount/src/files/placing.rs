@@ -192,8 +192,9 @@ impl Files {
         {
             return Ok(());
         }
+        let has_grown = piece.offset < inode.size;
         // While a write through its pages lengthens the file, the kernel takes in no size.
-        let must_end_first = piece.is_cached && piece.offset > inode.size;
+        let must_end_first = piece.is_cached && !has_grown;
         let correcting = tokio::spawn(async move {
             if must_end_first {
                 Driver::pass_lock(&*caches, node).await;
@@ -204,7 +205,8 @@ impl Files {
             _ = timeout(CORRECTION_PATIENCE, correcting).await;
         }
         let may_succeed = self.caches.size(node, |believed| believed.refuse_truncate(piece.offset));
-        Err(if may_succeed { Errno::INTR } else { Errno::AGAIN }.into())
+        // Only a smaller size can be kept from the kernel for good.
+        Err(if may_succeed || has_grown { Errno::INTR } else { Errno::AGAIN }.into())
     }
 
     /// Whether these bytes are also right for an append, as one that came just before the changes that
