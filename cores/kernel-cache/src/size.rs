@@ -443,15 +443,17 @@ impl Size {
         call.into_iter().for_each(|(_, cut)| *cut = may_change.then_some(size));
     }
 
-    /// Our own threads that may be about to cut the pages, and a mark for [`Size::has_cut`].
+    /// The threads that may be about to cut the pages, ours or a late caller's, and a mark for [`Size::has_cut`].
     pub fn own_cutters(&self) -> (Vec<u32>, Mark) {
         let cutters = self.own_calls.iter().filter_map(|(thread, cut)| cut.map(|_| *thread));
-        (cutters.collect(), Mark(self.ends_told))
+        let late = self.late_cut.map(|cut| cut.thread);
+        (cutters.chain(late).collect(), Mark(self.ends_told + self.late_answers))
     }
 
     /// The thread has been seen past its cut. That says nothing of an answer that it has had since the mark.
     pub fn has_cut(&mut self, thread: u32, began: Mark) {
-        if began == Mark(self.ends_told) {
+        if began == Mark(self.ends_told + self.late_answers) {
+            self.late_cut.take_if(|cut| cut.thread == thread);
             let call = self.own_calls.iter_mut().find(|(it, _)| *it == thread);
             call.into_iter().for_each(|(_, cut)| *cut = None);
         }
