@@ -118,9 +118,7 @@ impl Places {
         self.moving.remove(&dir);
         let Some(to) = to.filter(|_| !self.of(dir).is_empty()) else { return };
         self.strike(dir, |place| place.0 != to.0);
-        if self.of(dir).is_empty() {
-            self.add(dir, to);
-        }
+        self.add(dir, to);
     }
 
     /// The directory's likeliest place, then its parent's, and so on.

@@ -11,7 +11,7 @@
 //! A rename's target is shown a double too if the source may be the same inode, which another mount has moved
 //! between the two lookups. The kernel would report success, or `ENOTEMPTY`, without asking us.
 
-use baton_protocol::{Entry, Inode, Name};
+use baton_protocol::{Entry, Inode};
 
 use super::{Change, Ledger};
 use crate::node_id::NodeId;
@@ -24,7 +24,11 @@ pub(super) struct Call {
     /// What it was told of the last two names that it asked for, the later one first.
     told: [Option<(Place, Option<NodeId>)>; 2],
     /// The names of its call that has got `ESTALE`, and whether that removes what the last leads to.
-    repeats: Option<(Vec<Name>, bool)>,
+    repeats: Option<(Vec<Place>, bool)>,
+    /// The last double that it was shown.
+    double: Option<NodeId>,
+    /// Where its `chdir` has met a stand-in, and has got `ESTALE`.
+    reenters: Option<Place>,
 }
 
 /// What one of a change's names leads to in the kernel.
@@ -46,9 +50,12 @@ impl Ledger {
     /// The thread is being told what the name leads to.
     pub(super) fn note_answer(&mut self, thread: u32, place: Place, node: Option<NodeId>) {
         let call = self.calls.entry(thread).or_default();
-        // Without its first name the call ends, and we would not hear of that.
-        call.repeats.take_if(|(names, _)| node.is_none() && names[0] == place.1);
-        if call.told[0].as_ref().is_some_and(|it| it.0 != place) {
+        // Without its first name the call ends, and we would not hear of that. The directories may be others by now.
+        call.repeats.take_if(|(places, _)| {
+            node.is_none() && places.iter().rposition(|it| it.1 == place.1) == Some(0)
+        });
+        if let Some((last, found)) = call.told[0].as_ref().filter(|it| it.0 != place) {
+            call.reenters.take_if(|it| it == last && !found.is_some_and(Ledger::is_stand_in));
             call.told.swap(0, 1);
         }
         call.told[0] = Some((place, node));
@@ -66,8 +73,9 @@ impl Ledger {
     /// The thread has the names' directories locked. It has either asked for each name under that lock, or
     /// used a timeout, which no invalidation can end meanwhile. Also returns whether this is its second try.
     pub(super) fn take_held(&mut self, thread: u32, places: &[Place]) -> (Vec<Held>, bool) {
-        let Call { told, repeats } = self.calls.remove(&thread).unwrap_or_default();
-        let is_repeated = repeats.is_some_and(|it| it.0.iter().eq(places.iter().map(|it| &it.1)));
+        let Call { told, repeats, double, .. } = self.calls.remove(&thread).unwrap_or_default();
+        let names = |places: &[Place]| Vec::from_iter(places.iter().map(|it| it.1.clone()));
+        let removes = repeats.filter(|it| names(&it.0) == names(places)).map(|it| it.1);
         let held = |(at, place): (usize, &Place)| {
             // A source is present.
             let may_be = |node: &Option<NodeId>| node.map_or(at > 0, |it| !self.is_forgotten(it));
@@ -76,15 +84,21 @@ impl Ledger {
             let gate = self.gate(place.0);
             let trusted = gate.and_then(|it| it.trusted_node(&place.1)).filter(may_be);
             let is_doubtful = gate.is_some_and(|it| it.doubtful_nodes(&place.1).count() > 0);
+            // The last one may have ended in the kernel, so what is removed must bear that out.
+            let is_second_try = |told: Option<NodeId>| {
+                removes.is_some_and(|it| {
+                    !it || at + 1 < places.len() || told.is_none() || told == double
+                })
+            };
             let held = match (told, trusted) {
                 // A second try uses no timeout. Otherwise what it was told may be of an earlier call.
-                (Some(told), _) if is_repeated => Some(told),
+                (Some(told), _) if is_second_try(told) => Some(told),
                 (Some(told), Some(trusted)) if told != trusted => None,
                 _ => told.or(trusted).filter(|_| !is_doubtful),
             };
             held.map_or(Held::Unknown, |it| it.map_or(Held::Nothing, Held::Node))
         };
-        (places.iter().enumerate().map(held).collect(), is_repeated)
+        (places.iter().enumerate().map(held).collect(), removes.is_some())
     }
 
     /// An attempt is about to be made on these entries, and `removes` the last. If it may be, returns the
@@ -104,6 +118,8 @@ impl Ledger {
             let (node, is_harmless) = match held {
                 Held::Nothing => (None, true),
                 Held::Node(it) if Ledger::is_stand_in(it) => (None, true),
+                // The kernel has two nodes for one inode, and does not know that this rename does nothing.
+                Held::Node(it) if is_removed && at > 0 && entries[0] == *entry => (Some(it), false),
                 Held::Node(it) if self.id(it) == entry.map(|it| it.id) => continue,
                 Held::Node(it) => (Some(it), false),
                 Held::Unknown => (None, false),
@@ -128,8 +144,17 @@ impl Ledger {
     }
 
     /// The thread's call on these names is about to get `ESTALE`, and `removes` the last.
-    pub fn starts_again(&mut self, thread: u32, names: Vec<Name>, removes: bool) {
-        self.calls.entry(thread).or_default().repeats = Some((names, removes));
+    pub fn starts_again(&mut self, thread: u32, places: Vec<Place>, removes: bool) {
+        self.calls.entry(thread).or_default().repeats = Some((places, removes));
+    }
+
+    /// The thread is about to make this stand-in its working directory, where `getcwd` would fail for good.
+    /// Returns its parent if the call is to start again, which it has not done yet.
+    pub fn must_reenter(&mut self, thread: u32, stand_in: NodeId) -> Option<NodeId> {
+        let place = self.places.of(stand_in).last()?.clone();
+        let (reenters, parent) = (&mut self.calls.entry(thread).or_default().reenters, place.0);
+        *reenters = reenters.is_none().then_some(place);
+        reenters.is_some().then_some(parent)
     }
 
     /// The kernel is about to hear that it may remove what the change's last name leads to.
@@ -170,10 +195,16 @@ impl Ledger {
         }
     }
 
-    /// Whether the thread may be on its second try to remove what has this name.
-    pub fn may_remove_again(&self, thread: u32, name: &Name) -> bool {
-        let repeats = self.calls.get(&thread).and_then(|it| it.repeats.as_ref());
-        repeats.is_some_and(|(names, removes)| *removes && names.last() == Some(name))
+    /// Whether the thread may be on its second try to remove what has this name. A rename has just asked for its source.
+    pub fn may_remove_again(&self, thread: u32, here: &Place) -> bool {
+        let Some(Call { told, repeats: Some((places, true)), .. }) = self.calls.get(&thread) else {
+            return false;
+        };
+        let before = told.iter().flatten().find(|it| it.0 != *here);
+        match &places[..] {
+            [source, target] => target.1 == here.1 && before.is_some_and(|it| it.0.1 == source.1),
+            places => places[0].1 == here.1,
+        }
     }
 
     /// The other names by which the thread may have found the inode, if it is in a rename.
@@ -188,8 +219,13 @@ impl Ledger {
         told.filter(|it| *it != here).chain(timed).cloned().collect()
     }
 
-    /// Counts a stand-in or a double that is about to be sent, and returns its node.
-    pub fn tell_stand_in(
+    /// Counts a double that is about to be sent, and returns its node.
+    pub fn tell_double(&mut self, asked: (u32, Place), entry: Entry, inode: &Inode) -> NodeId {
+        let (thread, node) = (asked.0, self.tell_stand_in(asked, entry, inode));
+        *self.calls.entry(thread).or_default().double.insert(node)
+    }
+
+    pub(super) fn tell_stand_in(
         &mut self,
         (thread, place): (u32, Place),
         entry: Entry,

@@ -127,22 +127,28 @@ pub fn threads_that_work_apart() -> Vec<u32> {
 }
 
 /// The working directories on this device of all processes, and of these threads. Only those are followed whose last names
-/// `may_be_ours` picks, since the others could lead to a file system that hangs.
+/// `may_be_ours` picks, since the others could lead to a file system that hangs. Each comes with whether it
+/// has lost its name in the kernel.
 pub fn working_directories(
     device: (u32, u32),
     threads: Vec<u32>,
     may_be_ours: impl FnOnce(&FxHashSet<Name>) -> FxHashSet<Name>,
-) -> Vec<NodeId> {
+) -> Vec<(NodeId, bool)> {
     let named = |process| {
         let link = PathBuf::from(format!("/proc/{process}/cwd"));
         let path = fs::read_link(&link).ok()?;
         let name = path.file_name()?.as_bytes();
-        Some((link, Name::new(name.strip_suffix(b" (deleted)").unwrap_or(name)).ok()?))
+        let lost = name.strip_suffix(b" (deleted)");
+        Some(((link, lost.is_some()), Name::new(lost.unwrap_or(name)).ok()?))
     };
     let links = Vec::from_iter(all().chain(threads).filter_map(named));
     let names = may_be_ours(&links.iter().map(|(_, name)| name.clone()).collect());
     let links = links.iter().filter(|(_, name)| names.contains(name));
-    links.filter_map(|(link, _)| baton_fuse::node_at(link, device).ok()?).collect()
+    links
+        .filter_map(|((link, is_lost), _)| {
+            Some((baton_fuse::node_at(link, device).ok()??, *is_lost))
+        })
+        .collect()
 }
 
 /// The threads of all processes but ours.

@@ -70,6 +70,7 @@ impl Driver for Caches {
     }
 
     async fn drop_name(&self, dir: NodeId, name: Name) {
+        self.ledger().refuse_name(&(dir, name.clone()));
         let kernel = self.kernel.clone();
         let _ =
             Pool::Locks.run(move || kernel.notify(Notice::NameGone(dir, name.as_bytes()))).await;

@@ -90,7 +90,7 @@ impl Names {
         };
         if caller.is_the_mount() || thread == 0 {
             return Ok(false);
-        } else if self.caches.ledger().may_remove_again(thread, &found.name) {
+        } else if self.caches.ledger().may_remove_again(thread, &here) {
             return is_in(&["rename", "unlink", "rmdir"]).await;
         }
         let mut others = self.caches.ledger().other_names(entry, &here, thread);
@@ -177,8 +177,7 @@ impl Names {
         match (outcome, refusal.into_inner()) {
             (Err(Error::Refused(Refusal::Stale)), Some(MustStartAgain { moved })) => {
                 let thread = changing.into_inner().thread;
-                let names = places.iter().map(|it| it.1.clone()).collect();
-                self.caches.ledger().starts_again(thread, names, removes);
+                self.caches.ledger().starts_again(thread, places.to_vec(), removes);
                 self.follow_before_second_try((places[0].0, thread), moved).await;
                 Err(Errno::STALE.into())
             }

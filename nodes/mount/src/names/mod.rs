@@ -70,6 +70,7 @@ impl Names {
             return Ok(self.to_be_ignored(context.node).ok_or(Errno::STALE)?);
         }
         self.until_followed(caller.thread).await;
+        self.keep_out_of_stand_ins(context).await?;
         let is_rooted = !id.is_directory() || self.check_ancestors(context, caller).await?;
         let attr = loop {
             let attr = match is_reading {

@@ -50,7 +50,7 @@ pub(super) struct Watch {
     doubted: Mutex<FxHashSet<NodeId>>,
     /// Those that have been found in place since then, with all above them. It saves a deep tree many looks.
     rooted: Mutex<Option<(Tick, FxHashSet<NodeId>)>>,
-    /// The moves for which each thread's second try of a rename waits.
+    /// The moves for which each thread's second try waits.
     awaited: Mutex<FxHashMap<u32, Shared<BoxFuture<'static, ()>>>>,
 }
 
@@ -210,7 +210,23 @@ impl Names {
         OptionFuture::from(parent.map(|it| self.caches.pass_lock(it))).await;
     }
 
-    /// The thread is about to let go of its locks and make a rename again, which should find the kernel's own
+    /// Has a `chdir` start again if it has found a stand-in.
+    pub(super) async fn keep_out_of_stand_ins(
+        self: &Arc<Self>,
+        dir: &RequestContext,
+    ) -> Result<()> {
+        let RequestContext { node, thread, .. } = *dir;
+        let Some(real) = self.caches.ledger().stands_in_for(node) else { return Ok(()) };
+        // Unlike this call, `fchdir` does not start again.
+        if caller::stacks::finds_what_it_changes(thread, &["sys_chdir"]).await != Some(true) {
+            return Ok(());
+        }
+        let Some(parent) = self.caches.ledger().must_reenter(thread, node) else { return Ok(()) };
+        self.follow_before_second_try((parent, thread), vec![real]).await;
+        Err(Errno::STALE.into())
+    }
+
+    /// The thread is about to let go of its locks and make a call again, which should find the kernel's own
     /// copies of these directories. It asks for the attributes of `parent` on its way, and is held there.
     pub(super) async fn follow_before_second_try(
         self: &Arc<Self>,
@@ -294,7 +310,14 @@ impl Names {
         let caches = self.caches.clone();
         let are_ours = move |names: &FxHashSet<Name>| caches.ledger().directories_called(names);
         let search = move || processes::working_directories(device, threads, are_ours);
-        Pool::Requests.run(search).await.unwrap_or_default()
+        let found = Pool::Requests.run(search).await.unwrap_or_default();
+        // A revalidation of an old name can drop a directory that has got its new one since.
+        for (dir, _) in found.iter().filter(|(_, has_lost_its_name)| *has_lost_its_name) {
+            let mut ledger = self.caches.ledger();
+            let place = ledger.places_of(*dir).pop().filter(|it| ledger.is_named(*dir, it));
+            place.inspect(|it| ledger.refuse_name(it));
+        }
+        found.into_iter().map(|(dir, _)| dir).collect()
     }
 
     /// It also keeps the directory's attributes cached, so that its rename has us catch up.

@@ -155,7 +155,7 @@ impl FileSystem {
             Answer::Found(found) => self.send_entry(context, (Occasion::Lookup, &found), reply),
             Answer::Double(Found { name, entry, attr }) => {
                 let asked = (context.thread, (context.node, name));
-                let node = caches.ledger().tell_stand_in(asked, entry.value, &attr.value);
+                let node = caches.ledger().tell_double(asked, entry.value, &attr.value);
                 reply.entry(&uncached(node, &attr.value));
             }
             Answer::Nameless(entry, attr) => {
