@@ -1,7 +1,5 @@
 # W112. `getcwd` lags behind a process's second move of a directory
 
-This is open.
-
 ## How it showed
 The check under faults found it on 342ea1ca, once each in the rounds `black-box-rivals` and `black-box-rivals-options`, with seeds 16388 and 16389.
 A process gave the directory above its working directory another parent, and `getcwd` was right. Under 0.1 s later it moved that directory again, and `getcwd` gave the path from before.
@@ -15,7 +13,8 @@ With one process and nothing else going on, it was right after all of 91 moves.
 It is not proven. By our reading, the timeout of the directory's former name is still in doubt, so `Ledger::has_moved` gives the second rename a stand-in for its source.
 Linux moves that, and the copy that holds the working directory stays behind until the mount has followed. W9's file supposes the same of its last rest.
 
-No fix has been tried.
+## Fix
+That reading was half of it. The ledger also kept the old places of whatever might have been renamed, and so began needless moves. Both ended with [the rule of W202](W202-kernel-acts-on-what-it-found.md).
 
-## Tests
-The case `getcwd_lags_behind_a_second_own_move` is expected to fail. It rests on a race. `getcwd_lags_behind_its_own_renames` shows the same symptom after a rename that the mount has missed. The judge of the black box condemns this one.
+## Test
+The case `getcwd_lags_behind_a_second_own_move`.

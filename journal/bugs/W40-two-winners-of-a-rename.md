@@ -51,3 +51,6 @@ With the second ESTALE undone, the readers of a published file got none in the l
 
 ## Since then
 The rest is refused: [a mount now serves only callers that it can see](../seen-callers.md). io_uring's workers show no system call, and so counted as unseen. Their stacks now tell a rename (`one_rename_by_io_uring_has_two_winners`). Cases above that had `unseen` in their names now run with callers that are seen, or are gone.
+
+## Later
+Callers that the mount cannot see are refused, so the open part has gone. The names that a rename may be holding now come from what its own thread was told: see [W202](W202-kernel-acts-on-what-it-found.md).

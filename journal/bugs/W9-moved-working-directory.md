@@ -59,3 +59,20 @@ Only a rename's target needs a double. So the mount now reads the call's new pat
 A second copy is still moved if the directory has another parent by now, if it keeps its name, or if the mount cannot read that memory. Then `getcwd` lags until the mount has followed.
 The case still failed once in seven runs, and is expected to fail. By our reading that is when the old name's timeout is still in doubt, so that the rename gets a stand-in.
 `getcwd_lags_behind_its_own_renames_once_no_name_has_a_timeout` fails without the fix, and passed 30 times of 30 with it.
+
+## What has been fixed since
+- A process's own rename starts again until the kernel's real copy is in place ([W202](W202-kernel-acts-on-what-it-found.md)). So does a `chdir` that meets a second copy.
+- The watch finds threads that have a working directory of their own. It lists all threads within a hundredth of its time, and in between reads only those that differed from their process.
+- A directory that has lost its name in the kernel, and has it again in truth, is looked up again. One that another mount has removed loses its name before that `rmdir` returns.
+- Callers that the mount cannot see are refused.
+
+## Why the rest cannot be fixed
+`getcwd` walks the kernel's dentries, sends no request, and cannot be made to wait or to fail by a timeout. A dentry moves or goes only through a lookup, a rename or a notice, each of which needs a running process of ours and the parent's lock.
+
+- **Frozen or cut off.** Let mount A stop while a process works in D, and let B rename D. Either B's call returns while A's kernel is unchanged, and `getcwd` is wrong, or B waits for A for ever, against the promise that a silent mount holds nobody up beyond its lease.
+  A helper process on A could drop the name of every directory in use when the lease ends. But `getcwd` looks only at whether the last dentry is hashed, a notice that drops it needs the lock that a call waiting for the frozen mount may hold, and it would detach every mount below at each outage of two seconds.
+- **During the call.** B's change is made at one instant at its shard, and others can see it then. A's dentry would have to be unreadable from before that instant until it has moved, and nothing makes `getcwd` wait.
+  To drop the name first would turn an old path into `ENOENT`, which says that the directory is gone and is as wrong.
+- **Behind a lock.** If A's own rename or change has the lock that the move needs, and waits for B's, then one of them must go on without the other.
+
+NFS and CephFS leave `getcwd` wrong until somebody walks to the new name. Paths, `..` and descriptors are right throughout.

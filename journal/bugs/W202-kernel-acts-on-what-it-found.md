@@ -1,0 +1,42 @@
+# W202, W203, W205 and W112. The kernel acts on the inode that it has looked up
+
+## How it showed
+One mount renamed `staged` to `current` just as another moved `current` aside. Both succeeded, and the first then listed the old directory as empty, for as long as anything kept it in use (W202).
+So it did after an `rmdir` that was lost with three servers (W203). A `stat` in a renamed directory could give `ESTALE` (W205), and `getcwd` lagged behind a process's own `rename` (W112).
+The same race left a file with a link count of zero, so that `link` gave `ENOENT`.
+
+## Cause
+A request to remove or rename has only names. When we report success, Linux marks the directory that it found as dead, takes a link from the file that it found, and moves the dentry that it found.
+The client looked the names up again, and acted on whatever had them by then. Nor did the mount know what the kernel had found, so after a rename it took every directory that might have had the old name to be at the new one. That was W205 and W112.
+
+## Options
+| Option | Verdict |
+|---|---|
+| Give a directory a new node once the kernel may have marked it | It mends paths, but whoever works in the live directory still finds it empty. Kept for lost removals alone |
+| Refuse with `ESTALE` if the names lead elsewhere | Linux starts again once. Beside nine exchanges in a row the second try loses too, and the program gets the error |
+| Have the shard keep the name between the two tries | A starved caller would hold up every other mount, or lose its turn |
+| Make the change, answer `ESTALE`, and pretend in the second try | That try can fail in its walk, and then a change that was made is reported as failed |
+| Always show a stand-in of what is removed | A cached name is not asked for, and a failed `rmdir` would detach what is mounted below |
+| `ESTALE` once, and a stand-in in the second try | Chosen. The first try costs nothing, and the second cannot be wrong |
+
+Only the last was built. It is in `ledger/held.rs`. The ledger keeps what each thread was told of its last two names. Under the directory's lock the kernel has either that, or a name with a timeout.
+If the two disagree, or the name is in doubt, the call starts again. A rename that would move a second copy of a directory starts again too, and its walk is held until the real copy is in place.
+If the source changes in the second try as well, the rename is made, both inodes lose their cached attributes, and the watch moves them.
+
+The same record says whether a rename's target may be its own source ([W40](W40-two-winners-of-a-rename.md)). So the list of left names went, with its chore, the count of doubles that were due, and the reading of a caller's path from its memory.
+
+## What went wrong on the way
+- We first believed a doubtful name's last node. The model of the kernel, which now checks the ledger's belief at every rename, refuted that at seed 1223: a batch of doubtful names keeps one node for each name. It has passed 6,000 seeds since.
+- The second try was forgotten when a lookup found its first name absent. With `a/x` renamed to `b/x`, that was the absent target, and the program got `ESTALE`. The shuffles found it within 23 rounds on each of four seeds.
+- A mount could confirm another's rename between our answer to its own lookup and the kernel's taking that in. It now passes the parent's lock first.
+- No record can say whether a dentry is still hashed. A revalidation that finds the old name absent drops the dentry whenever its thread runs, even if that has been moved to its new name by then.
+  `getcwd` then failed for good, on six of eight seeds. The watch now believes `/proc`, which shows it, and looks the name up again.
+
+## What is left
+Linux never clears its mark. After a lost removal, descriptors and working directories on the mount that made it stay in a removed directory, as that mount had told them. Paths lead to the new node.
+
+A caller that does not start again, such as the kernel's NFS server, gets the `ESTALE` of a race.
+
+## Tests
+The cases in `names/removals.py` failed in their first six rounds before the fix. `names/shuffles.py` has six processes on three mounts rename, exchange, remove, make and enter eight paths at random.
+Then each must list, create, find its parent and give its path as a fourth mount does.
