@@ -10,7 +10,7 @@
 That includes `--advertise`, with which a server could give all clients an address without a port.
 
 A read lease is five minutes at most, and a write lease four hours; our own tests use 48 s and 10,000 s. `M` is refused as a unit of time, and so is `m` for a credential, where months are as likely.
-A size is 0 or from 1 MiB to 1 PiB, so that `cache_size=50` is no longer fifty bytes. We first meant to refuse `8G` as ambiguous, but mount(8), systemd and cgroups all mean 8 GiB by it, and so do we now.
+A size is 1 PiB at most, and needs a unit below 1 MiB, so that `cache_size=50` is no longer fifty bytes. We first refused all such small sizes, but a test has a use for `512KiB`. We first meant to refuse `8G` as ambiguous, but mount(8), systemd and cgroups all mean 8 GiB by it, and so do we now.
 
 An option that states a default takes back the earlier flag. `sync` and `nosymfollow` are obeyed, and not just accepted: the first is Linux's `MS_SYNCHRONOUS`, which marks every write with `O_DSYNC`, together with `dirsync`.
 `direct` with `keyless` is still refused, since neither is a default.

@@ -11,7 +11,8 @@ const READ_LEASE_MAX: Duration = Duration::from_secs(5 * 60);
 /// And everybody this long for a writer that has died.
 const WRITE_LEASE_MAX: Duration = Duration::from_secs(4 * 3600);
 const VALIDITY_MAX: Duration = Duration::from_secs(100 * 366 * 86_400);
-const SIZE_MIN: ByteSize = ByteSize::mib(1);
+/// A smaller number with no unit was not meant as bytes.
+const BARE_BYTES_MIN: u64 = 1 << 20;
 const SIZE_MAX: ByteSize = ByteSize::pib(1);
 
 /// Each must be well formed, although one that answers is enough.
@@ -86,10 +87,9 @@ pub fn size(text: &str) -> anyhow::Result<ByteSize> {
     let is_one_letter = text.ends_with(|it| "KMGTPkmgtp".contains(it));
     let in_full = if is_one_letter { format!("{text}iB") } else { text.into() };
     let size: ByteSize = in_full.parse().ok().context("write a size such as 512MiB or 20GiB")?;
-    ensure!(
-        size.as_u64() == 0 || (SIZE_MIN..=SIZE_MAX).contains(&size),
-        "that is {size}; write 0, or a size from {SIZE_MIN} to {SIZE_MAX}, such as 20GiB"
-    );
+    let lacks_its_unit = text.parse().is_ok_and(|bytes| (1..BARE_BYTES_MIN).contains(&bytes));
+    ensure!(!lacks_its_unit, "give it a unit, such as {text}GiB");
+    ensure!(size <= SIZE_MAX, "it can be {SIZE_MAX} at most");
     Ok(size)
 }
 
@@ -124,6 +124,7 @@ mod tests {
     #[test]
     fn sizes_are_bounded_and_one_letter_is_a_power_of_two() {
         let sizes = ["8G", "8g", "8GiB", "8GB", "8589934592", "0"].map(|it| size(it).unwrap().0);
+        assert_eq!(size("512KiB").unwrap().0, 512 << 10);
         assert_eq!(sizes, [8 << 30, 8 << 30, 8 << 30, 8_000_000_000, 8 << 30, 0]);
         assert!(
             ["50", "8EiB", "99999999999GiB", "-1G", "8X", ""].iter().all(|it| size(it).is_err())
