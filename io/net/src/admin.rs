@@ -160,7 +160,7 @@ pub struct ServerStatus {
     pub level: Level,
     /// Whether its shards take witnesses if they can find them.
     pub uses_witnesses: bool,
-    /// One of them has witnesses, or has answered what the store does not have yet.
+    /// One of them has witnesses, or the server holds an answered change that the store may lack.
     pub answers_early: bool,
     pub pid: u32,
     pub uptime_s: f64,

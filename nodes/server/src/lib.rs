@@ -364,6 +364,9 @@ impl Node {
     fn status(&self) -> ServerStatus {
         let Roster { revision, orders, .. } = self.roster.borrow().clone();
         let readings: Vec<_> = self.hosted().iter().map(Hosted::reading).collect();
+        let answers_early = |it: &host::Reading| {
+            it.status.is_ahead_of_the_store || !it.report().witnesses.is_empty()
+        };
         let history = self.history.lock();
         ServerStatus {
             name: self.me.name.clone(),
@@ -372,9 +375,8 @@ impl Node {
             build: Build::ours(),
             level: self.level(),
             uses_witnesses: self.uses_witnesses(),
-            answers_early: readings
-                .iter()
-                .any(|it| it.status.is_ahead_of_the_store || !it.report().witnesses.is_empty()),
+            answers_early: readings.iter().any(answers_early)
+                || !self.witness.lock().unsaved().is_empty(),
             pid: std::process::id(),
             uptime_s: (clock::tick() - self.started).as_secs_f64(),
             cpu_s: clock::cpu_seconds(),

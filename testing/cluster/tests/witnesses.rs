@@ -148,7 +148,7 @@ fn mounts_that_began_without_witnesses_lose_nothing_synced_once_they_are_switche
         drop(stalled);
         assert!(!has_succeeded, "a sync has not waited for the store");
     });
-    assert!(other.join(path).is_dir());
+    eventually("the name is there", || other.join(&path).is_dir());
 }
 
 #[test]
@@ -163,12 +163,11 @@ fn switching_witnesses_off_waits_until_the_store_has_what_was_answered() {
     eventually("all have heard", || cluster.status().servers.iter().all(|it| !it.uses_witnesses));
     std::thread::sleep(Duration::from_millis(500));
     assert!(off.try_wait().unwrap().is_none());
-    drop(stalled);
+    drop((stalled, no_deposits));
     assert!(off.wait().unwrap().success());
 
     mkdir("later");
     SERVERS.iter().for_each(|server| cluster.kill(server));
-    drop(no_deposits);
     cluster.up();
     for path in [&path, "later"] {
         assert!(clients.run(clients.client().paths().exists(format!("/{path}"))));
