@@ -12,11 +12,13 @@ use baton_fuse::{ALL_PAGES, NodeId};
 use baton_kernel_cache::Pages;
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Inode, Kind, Tick};
+use futures::future::select;
 use tokio::time::{sleep, timeout};
 
 use super::truncate::CORRECTION_PATIENCE;
 use super::{Files, OpenFile};
 use crate::convert::Result;
+use crate::kernel::LOCK_PATIENCE;
 
 /// How often a catch-up looks whether a fetch is holding it up.
 const FETCH_LOOK_EVERY: Duration = Duration::from_millis(10);
@@ -42,10 +44,37 @@ impl Files {
         nodes.iter().for_each(|it| self.caches.pages(*it, |pages| pages.owe_catch_up(until)));
         let owed = Owed(self.clone(), nodes, until);
         async move {
-            let owed = owed;
-            for node in owed.0.nodes_of(id) {
-                owed.0.catch_up(node, id).await;
-            }
+            let this = owed.0.clone();
+            let catch_up = async move {
+                let owed = owed;
+                for node in owed.0.nodes_of(id) {
+                    owed.0.catch_up(node, id).await;
+                }
+            };
+            select(tokio::spawn(catch_up), pin!(this.shut_out_behind_a_truncate(id))).await;
+        }
+    }
+
+    /// A catch-up may be waiting for a truncate of ours, and that for the mount which waits for the catch-up.
+    /// Returns only if there is such a truncate, and the kernel has to ask us before it shows anything.
+    async fn shut_out_behind_a_truncate(&self, id: Id) {
+        // One that has had its answer still waits for the pages of fetches.
+        let is_truncating = |node| {
+            self.caches.pages(node, |it| {
+                it.is_being_truncated()
+                    || it.has_fetches() && it.size().unfinished_change().is_some()
+            })
+        };
+        sleep(LOCK_PATIENCE).await;
+        while !self.nodes_of(id).into_iter().any(is_truncating) {
+            sleep(LOCK_PATIENCE).await;
+        }
+        for node in self.nodes_of(id) {
+            self.caches.pages(node, Pages::start_lag);
+            self.fall_behind(node);
+            self.caches.pages(node, |pages| pages.end_lag(now()));
+            self.revocations.overtake_fetches(node, &ALL_PAGES);
+            self.revocations.drop_around_fetches(node, ALL_PAGES).await;
         }
     }
 

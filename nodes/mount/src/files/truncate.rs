@@ -14,8 +14,6 @@ use crate::convert::Result;
 use crate::kernel::{LOCK_PATIENCE, Transfer};
 
 pub(super) const CORRECTION_PATIENCE: Duration = Duration::from_millis(250);
-/// How long a truncate waits for other mounts while it may be keeping this one from serving them.
-const MUTUAL_PATIENCE: Duration = Duration::from_millis(250);
 const RAISING_ATTEMPTS: usize = 64;
 
 impl Files {
@@ -51,25 +49,12 @@ impl Files {
             }
             let attr = change().await?;
             self.drop_page_to_be_cut(node, size).await;
-            self.let_others_catch_up(node, id).await?;
+            self.client.let_others_catch_up(id).await?;
             // A cut may be waiting for a write-back that this call holds back.
             _ = timeout(LOCK_PATIENCE, self.caches.until_cut(node, size)).await;
             Ok(attr)
         };
         self.mappings.truncating(node, truncate).await
-    }
-
-    /// For that they drop their pages. One of them may have a truncate in hand too, and be waiting
-    /// for us to drop ours. So we give up if a notice of our own is waiting.
-    async fn let_others_catch_up(&self, node: NodeId, id: Id) -> Result<()> {
-        let mut others = std::pin::pin!(self.client.let_others_catch_up(id));
-        loop {
-            match timeout(MUTUAL_PATIENCE, &mut others).await {
-                Ok(outcome) => return Ok(outcome?),
-                Err(_) if self.caches.pages(node, |pages| pages.has_notices()) => return Ok(()),
-                Err(_) => {}
-            }
-        }
     }
 
     /// The kernel would fill the rest of the new last page with zeros, under a reader that has found

@@ -292,7 +292,7 @@ impl Caches {
     /// Makes the kernel believe that the file is at least this long, for the sake of its mappings. No
     /// page below `end` may be padded with zeros, but the last may be locked until the caller answers.
     ///
-    /// Returns false if a smaller size is known that is newer than `data_version`.
+    /// Returns false if a smaller size is known that is newer than `data_version`, or it may not have happened yet.
     pub async fn let_mappings_reach(
         self: &Arc<Self>,
         pool: Pool,
@@ -316,8 +316,7 @@ impl Caches {
                 sleep(MARK_LOOK_EVERY).await;
             }
         };
-        let _ = timeout(MARK_PATIENCE, select(pin!(notice), pin!(is_seen))).await;
-        !is_overtaken()
+        timeout(MARK_PATIENCE, select(pin!(notice), pin!(is_seen))).await.is_ok() && !is_overtaken()
     }
 
     async fn believes_at_least(self: &Arc<Self>, node: NodeId, size: u64) -> bool {
