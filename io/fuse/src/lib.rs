@@ -25,6 +25,7 @@ mod read_gate;
 mod reply;
 mod request;
 mod requirements;
+mod restart;
 mod ring_positions;
 mod sentinel;
 mod session;

@@ -23,7 +23,7 @@ use rustix::io::Errno;
 use rustix::path::Arg;
 
 use crate::request::Header;
-use crate::{HandleId, NodeId, Opened, Operation, Reply, side_process, sys};
+use crate::{HandleId, NodeId, Opened, Operation, Reply, restart, side_process, sys};
 
 /// Of the files that the kernel opens for the keeper.
 const HANDLE: HandleId = HandleId(u64::MAX - 1);
@@ -106,6 +106,11 @@ impl ReadGate {
     pub fn answer(&self, read: HeldRead, outcome: Result<(), Errno>) {
         answer(self.group.descriptor.as_fd(), read.name, outcome);
         self.answered.get().inspect(|it| _ = it.send(read.name));
+    }
+
+    /// Has the call begin again, or else fail with `EPERM`. It must have done nothing yet. This waits until its thread has run.
+    pub fn send_back(&self, read: HeldRead) {
+        restart::fail_and_restart(read.thread, || self.answer(read, Err(Errno::PERM)));
     }
 
     /// Answers the request if it is about a file that was opened for the keeper, which never uses it.

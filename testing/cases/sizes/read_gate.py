@@ -1,5 +1,5 @@
 """The gate at which reads wait while their file may lack what another mount has synced."""
-import contextlib, ctypes, errno, fcntl, glob, mmap, os, signal, struct, subprocess, time
+import ast, contextlib, ctypes, errno, fcntl, glob, mmap, os, signal, struct, subprocess, time
 from harness import BATON, background, case, child, error_of, get, libc, put, run
 from helpers.constants import PAGE
 from helpers.files import address_of, append, by_io_uring, by_sendfile
@@ -96,26 +96,45 @@ def mount_misses_an_append_behind_a_waiting_syncfs(c):
     return wrong_ones(threads, got, lambda it: it == NEW)
 
 
+def copies_that_wait(c, name, meanwhile):
+    """A process makes two calls to copy a file, of which the first waits. Returns what the calls and the handler gave."""
+    def copy():
+        source, target = os.open(c.a + name, os.O_RDONLY), os.open(f"{c.a}{name}.copy", os.O_WRONLY | os.O_CREAT)
+        signal.signal(signal.SIGUSR1, lambda *_: results.append("signal"))
+        os.write(say, b"x"), os.read(wait, 1)
+        for _ in range(2):
+            count = libc.copy_file_range(source, None, target, None, 9 * PAGE, 0)
+            results.append(count if count >= 0 else -ctypes.get_errno())
+        os.write(say, repr(sorted(results, key=str)).encode())
+
+    put(c.b + "/grows", OLD), put(c.b + "/stays", OLD)
+    (hear, say), (wait, go), results = os.pipe(), os.pipe(), []
+    copier = child(copy)
+    os.read(hear, 1)
+    c.signal("mount-0", signal.SIGSTOP), append(c.b + "/grows", NEW), os.write(go, b"x")
+    assert wait_until(lambda: is_at_the_gate(copier))
+    meanwhile(copier), c.signal("mount-0", signal.SIGCONT)
+    return ast.literal_eval(os.read(hear, 100).decode())
+
+
 @case("--servers", "1", bug="W3")
-def copy_ends_short_or_fails_for_nothing(c):
-    """Only the copy of a file that has grown may fail and only if it has waited."""
-    names, copied = ("/grows", "/stays"), {}
-    for name in names:
-        put(c.b + name, OLD)
-    files = {name: (os.open(c.a + name, os.O_RDONLY), os.open(f"{c.a}{name}.copy", os.O_WRONLY | os.O_CREAT)) for name in names}
+def copy_ends_short_or_fails(c):
+    if (results := copies_that_wait(c, "/grows", lambda pid: None)) != [0, 2 * PAGE]:
+        return f"copies of a file that had grown to two pages gave {results}"
+    if (results := copies_that_wait(c, "/grows", lambda pid: os.kill(pid, signal.SIGUSR1))) != [0, 2 * PAGE, "signal"]:
+        return f"beside a signal, copies of a file that had grown to two pages gave {results}"
 
-    def copy(name):
-        copied[name] = error_of(lambda: copied.update({name: os.copy_file_range(*files[name], 9 * PAGE, 0, 0)})) or copied[name]
 
-    c.signal("mount-0", signal.SIGSTOP), append(c.b + "/grows", NEW)
-    threads = [background(copy, name) for name in names]
-    time.sleep(1), c.signal("mount-0", signal.SIGCONT)
-    for thread in threads:
-        thread.join()
-    if copied["/stays"] != PAGE or copied["/grows"] not in ("EPERM", 2 * PAGE):
-        return f"copies that had waited gave {copied}"
-    if copy("/grows") or copied["/grows"] != 2 * PAGE:
-        return f"a copy that had not waited gave {copied['/grows']}"
+@case("--servers", "1", bug="W3")
+def traced_copy_ends_short_or_fails_for_nothing(c):
+    """The mount cannot have it begin again, so it may fail, but only if its file has grown."""
+    def seize(pid):
+        assert libc.ptrace(0x4206, pid, None, None) == 0
+
+    if (results := copies_that_wait(c, "/grows", seize)) != [-errno.EPERM, 2 * PAGE]:
+        return f"copies of a file that had grown to two pages gave {results}"
+    if (results := copies_that_wait(c, "/stays", seize)) != [0, PAGE]:
+        return f"copies of a file that had not grown gave {results}"
 
 
 @case("--servers", "1", bug="W3")

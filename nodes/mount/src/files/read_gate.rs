@@ -22,6 +22,12 @@ use crate::threads::Pool;
 const LOOK_FOR_DEATH_EVERY: Duration = Duration::from_millis(250);
 const LOOK_FOR_SLEEP_EVERY: Duration = Duration::from_millis(1);
 
+enum Admission {
+    Pass,
+    /// It is a copy that Linux has cut to an older size.
+    Again,
+}
+
 impl Files {
     /// Must be called within a Tokio runtime, before any request is served.
     pub fn put_up_read_gate(self: &Arc<Self>, session: &Session) -> io::Result<()> {
@@ -61,10 +67,18 @@ impl Files {
             () = has_died => Err(Errno::IO),
         };
         let gate = self.deadlines.gate.clone();
-        Pool::Requests.run(move || gate.answer(read, outcome));
+        Pool::Requests.run(move || match outcome {
+            Ok(Admission::Again) => gate.send_back(read),
+            outcome => gate.answer(read, outcome.map(drop)),
+        });
     }
 
-    async fn admit(&self, read: HeldRead, least: u64, is_in_doubt: bool) -> Result<(), Errno> {
+    async fn admit(
+        &self,
+        read: HeldRead,
+        least: u64,
+        is_in_doubt: bool,
+    ) -> Result<Admission, Errno> {
         let HeldRead { node, thread, .. } = read;
         if is_in_doubt
             && let Ok(id) = self.caches.id(node)
@@ -72,11 +86,17 @@ impl Files {
         {
             // These ask for attributes themselves, and so get the true error on any kernel.
             let call = caller::system_call(thread).await;
-            return call.filter(|it| READS.contains(&it.number)).map(drop).ok_or(error);
+            return call
+                .filter(|it| READS.contains(&it.number))
+                .map(|_| Admission::Pass)
+                .ok_or(error);
         }
-        // A copy would end short. `cp` and its like read instead after this error.
         let has_grown = self.caches.size(node, |size| size.may_seem_longer_than(least));
-        if has_grown && may_be_copying(thread).await { Err(Errno::PERM) } else { Ok(()) }
+        Ok(if has_grown && may_be_copying(thread).await {
+            Admission::Again
+        } else {
+            Admission::Pass
+        })
     }
 }
 

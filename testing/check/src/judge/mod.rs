@@ -146,21 +146,15 @@ impl<'h> Case<'h> {
     }
 
     /// A deputy drops the pages of its frozen mount, unless they are dirty or lie near one that is dirty or
-    /// being fetched. It raises sizes, unless a fetch or a writer of the file is in the way.
+    /// being fetched. That concerns only mappings, since it has all other reads wait.
     fn escapes_the_deputy(&self, read: &Op, freeze: &Fault) -> bool {
-        let (Call::Read(file, _) | Call::Peek(file, _) | Call::Tail(file, _)) = read.call else {
-            return false;
-        };
+        let Call::Peek(file, _) = read.call else { return false };
         // A readahead outlasts the call that began it.
         let span = (freeze.begin - SECOND / 10, read.end);
         let mut uses = self.pages.uses(file, read.client(), span);
         let is_fetching =
             uses.any(|it| it.stamp != read.stamp && !(freeze.begin..freeze.end).contains(&it.end));
         let has_writer = self.descriptors.has_one(file, read.client(), span);
-        let may_have_ended_early = matches!(read.reply, Some(Reply::Absent | Reply::Records(_)));
-        if may_have_ended_early && self.history.is_unasked(read) {
-            return is_fetching || has_writer;
-        }
         let may_be_dirty = has_writer && matches!(file, File::Mapped(..) | File::Job(..));
         pages::used_by(read, self.history).is_some() && (is_fetching || may_be_dirty)
     }

@@ -775,7 +775,7 @@ fn a_kernel_that_nobody_can_reach_may_give_an_old_value_but_no_invented_one() {
 }
 
 #[test]
-fn beside_its_deputy_a_frozen_mount_shows_old_bytes_only_near_a_fetch() {
+fn beside_its_deputy_a_frozen_mount_splices_no_old_bytes() {
     let (story, old, _) = overwritten();
     let story = story.and(ANN, 110, Sync(CELLS), Done);
     let splices = |when, effect| {
@@ -791,12 +791,12 @@ fn beside_its_deputy_a_frozen_mount_shows_old_bytes_only_near_a_fetch() {
     };
     splices(120, Effect::Stopped(BOB)).breaks(Promise::Fresh);
     splices(120, Effect::Lossy).breaks(Promise::Fresh);
-    beside_a_fetch(120).shows_only(OpenBug::W22);
+    beside_a_fetch(120).breaks(Promise::Fresh);
     beside_a_fetch(2500).breaks(Promise::Fresh);
 }
 
 #[test]
-fn beside_its_deputy_a_frozen_mount_misses_an_append_only_to_a_file_that_it_writes() {
+fn beside_its_deputy_a_frozen_mount_misses_no_append() {
     let story = Story::new().and(ANN, 100, Append(LOG), Done).and(ANN, 110, Sync(LOG), Done);
     let appended = Stamp::new(ANN.into(), 3);
     let story = story.and(CAT, 115, Tail(LOG, 0), Reply::Records(vec![appended]));
@@ -807,7 +807,7 @@ fn beside_its_deputy_a_frozen_mount_misses_an_append_only_to_a_file_that_it_writ
         story
     };
     splices(120).breaks(Promise::Fresh);
-    splices(120).and(BOB, 0, Open(LOG), Done).shows_only(OpenBug::W22);
+    splices(120).and(BOB, 0, Open(LOG), Done).breaks(Promise::Fresh);
     splices(2500).and(BOB, 0, Open(LOG), Done).breaks(Promise::Fresh);
 }
 

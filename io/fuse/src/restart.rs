@@ -1,0 +1,43 @@
+//! Has a thread make its system call again, instead of seeing it fail.
+//!
+//! fanotify can only fail a call. But a tracer may change that error, before the thread leaves the kernel, into
+//! the one with which Linux repeats a call after a signal.
+#![allow(unsafe_code)]
+
+use libc::{
+    PTRACE_DETACH, PTRACE_INTERRUPT, PTRACE_PEEKUSER, PTRACE_POKEUSER, PTRACE_SEIZE, c_long,
+};
+
+/// `ERESTARTNOINTR` of the kernel's own `<linux/errno.h>`.
+const AGAIN: c_long = -513;
+/// The place of `rax` in `struct user_regs_struct`.
+const RESULT: usize = 10 * 8;
+
+/// The thread must be asleep in a call that has done nothing yet, and that `fail` ends with `EPERM`. That error
+/// stands if the thread has another tracer or is the kernel's own, and on other processors than x86-64.
+pub fn fail_and_restart(thread: u32, fail: impl FnOnce()) {
+    // SAFETY: these requests take numbers, and no address in this process.
+    let trace =
+        |request, at: usize, value: c_long| unsafe { libc::ptrace(request, thread, at, value) };
+    if !cfg!(target_arch = "x86_64") || trace(PTRACE_SEIZE, 0, 0) != 0 {
+        return fail();
+    }
+    // Only a fatal signal ends its sleep, so it stops after the call.
+    trace(PTRACE_INTERRUPT, 0, 0);
+    fail();
+    let mut status = 0;
+    // SAFETY: the kernel writes one number.
+    while unsafe { libc::waitpid(thread as i32, &mut status, libc::__WALL) } < 0 {
+        if std::io::Error::last_os_error().kind() != std::io::ErrorKind::Interrupted {
+            return;
+        }
+    }
+    if !libc::WIFSTOPPED(status) {
+        return;
+    } else if trace(PTRACE_PEEKUSER, RESULT, 0) as i32 == -libc::EPERM {
+        trace(PTRACE_POKEUSER, RESULT, AGAIN);
+    }
+    // If it has stopped for a signal and not for us, it must still get that.
+    let signal = if status >> 16 == 0 { libc::WSTOPSIG(status) } else { 0 };
+    trace(PTRACE_DETACH, 0, signal.into());
+}
