@@ -2,7 +2,7 @@
 import ctypes, mmap, os, signal, time
 from harness import background, case, get, libc, put
 from helpers.constants import PAGE
-from helpers.files import mapped
+from helpers.files import address_of, mapped
 from helpers.mounts import with_late_notices
 
 FALLOC_FL_ZERO_RANGE = 0x10
@@ -71,6 +71,11 @@ def truncate_of_a_dirty_page_leaves_a_slow_mount_behind(c, meanwhile=lambda: Non
         return "a truncate had returned, and a mapping on another mount showed what it had cut off"
 
 
-@case("--read-lease", "20s", "--write-lease", "120s", "--mounts", "3", bug="K37", fails="sometimes")
+@case("--read-lease", "20s", "--write-lease", "120s", "--mounts", "3", bug="K37")
 def truncate_that_a_third_mount_waits_for_leaves_a_slow_mount_behind(c):
-    return truncate_of_a_dirty_page_leaves_a_slow_mount_behind(c, lambda: mapped(c.dir + "/mnt/2/f", 100)[0])
+    def load():
+        """By a call that lets this process's other threads run while it waits."""
+        pages = mapped(c.dir + "/mnt/2/f", 100)
+        ctypes.memmove(ctypes.create_string_buffer(1), address_of(pages), 1)
+
+    return truncate_of_a_dirty_page_leaves_a_slow_mount_behind(c, load)
