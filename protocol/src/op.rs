@@ -135,6 +135,18 @@ pub enum Op {
     Sync {
         id: Id,
     },
+    /// `Outcome::Losses`, of the region that the shard owns from `id` down.
+    Losses {
+        id: Id,
+        after: Option<(Id, SessionId)>,
+    },
+    /// Records that the file lacks writes of this session, which must be the asker. Or else ends the record,
+    /// because nothing is missing any more or a person accepts that.
+    SetLoss {
+        id: Id,
+        session: SessionId,
+        is_lost: bool,
+    },
     /// `Outcome::Owner`.
     Locate {
         id: Id,
@@ -424,6 +436,35 @@ pub enum Outcome {
     Removed,
     /// One for each hold, in order.
     Renewed(Vec<Renewal>),
+    Losses {
+        /// In order of file and session.
+        losses: Vec<LossReport>,
+        more: bool,
+        /// The subtrees below that other shards own.
+        elsewhere: Vec<Id>,
+        /// Otherwise the cluster's level is too low, and only silent writers are known.
+        are_recorded: bool,
+    },
+}
+
+/// A file that lacks changes which a client had told its programs were made, or may.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LossReport {
+    /// If the session is zero, this is a subtree with more losses than could be recorded.
+    pub id: Id,
+    pub session: SessionId,
+    /// What that client calls itself.
+    pub client: String,
+    pub certainty: Certainty,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Certainty {
+    /// The client may buffer changes, and does not answer. It may yet flush them.
+    Silent,
+    /// It has lost the right to flush whatever it had buffered, and has not said what that was.
+    Possible,
+    Certain,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -479,6 +520,8 @@ impl Op {
             | Op::Locate { id }
             | Op::Sync { id }
             | Op::Holders { id }
+            | Op::Losses { id, .. }
+            | Op::SetLoss { id, .. }
             | Op::SetAttr { id, .. }
             | Op::Acquire { id, .. }
             | Op::Release { id, .. }
@@ -500,6 +543,7 @@ impl Op {
     pub fn is_guarded(&self) -> bool {
         match self {
             Op::Acquire { .. } | Op::Release { .. } | Op::Reconcile { .. } => false,
+            Op::SetLoss { .. } => false,
             Op::Lock { lock, .. } => lock.mode != LockMode::Unlock,
             op => op.is_change(),
         }

@@ -35,6 +35,7 @@ impl Op {
         use Op::{AwaitBuffered, CatchUp, GetAttr, Layout, Lookup, OpenForWriting, ReadDir};
         matches!(self, Lookup { .. } | GetAttr { .. } | ReadDir { .. } | Layout { .. })
             || matches!(self, OpenForWriting { .. } | CatchUp { .. } | AwaitBuffered { .. })
+            || matches!(self, Op::Losses { .. })
     }
 
     /// Whether its reply may leave once the [witnesses](crate::witness) hold what it depends on.
@@ -101,6 +102,7 @@ impl Op {
             | Op::AwaitTurn { .. }
             | Op::Forgo { .. }
             | Op::Sync { .. }
+            | Op::Losses { .. }
             | Op::RenewHolds { .. }
             | Op::Locate { .. } => read(Needs::Nothing, None),
             Op::OpenForWriting { .. } => Properties { is_judged: true, ..read(Needs::Write, None) },
@@ -126,6 +128,7 @@ impl Op {
                 change(Needs::Nothing, *token, false, false)
             }
             Op::Release { token, .. } => change(Needs::Nothing, Some(*token), false, false),
+            Op::SetLoss { .. } => change(Needs::Write, None, false, false),
             Op::Reconcile { token, .. } => change(Needs::Write, Some(*token), false, false),
             Op::Flush(flush) => {
                 let is_judged = flush.attrs.is_some();

@@ -69,6 +69,8 @@ pub(crate) struct Losses {
     unreported: Option<Error>,
     /// A loss for which there was no room. It may concern any file.
     overflow: Option<Error>,
+    /// The files of which their shards may believe otherwise than this table says.
+    unrecorded: BTreeSet<Id>,
 }
 
 impl Losses {
@@ -78,6 +80,7 @@ impl Losses {
             self.overflow = Some(why.clone());
             return;
         }
+        self.doubt_record(id);
         let loss = self.files.entry(id).or_insert_with(|| Loss::new(why));
         loss.is_of_a_locker = false;
         let others = self.pieces - loss.pieces();
@@ -113,7 +116,21 @@ impl Losses {
     fn forget_if_complete(&mut self, id: Id) {
         if self.files.get(&id).is_some_and(Loss::is_empty) {
             self.files.remove(&id);
+            self.doubt_record(id);
         }
+    }
+
+    /// The file's shard may have to be told whether it is incomplete.
+    pub fn doubt_record(&mut self, id: Id) {
+        if self.unrecorded.len() < FILES_MAX {
+            self.unrecorded.insert(id);
+        }
+    }
+
+    /// Takes so many of those files, each with whether it is incomplete.
+    pub fn take_unrecorded(&mut self, most: usize) -> Vec<(Id, bool)> {
+        let ids = Vec::from_iter(std::iter::from_fn(|| self.unrecorded.pop_first()).take(most));
+        ids.into_iter().map(|id| (id, self.check(id).is_err())).collect()
     }
 
     /// The file is gone.
@@ -123,7 +140,10 @@ impl Losses {
 
     /// A person knows of these losses. If no others are left, nothing need be reported any more.
     pub fn acknowledge(&mut self, files: &[Id]) {
-        files.iter().for_each(|id| self.forget(*id));
+        for &id in files {
+            self.forget(id);
+            self.doubt_record(id);
+        }
         if self.files.is_empty() {
             (self.unreported, self.overflow) = (None, None);
         }

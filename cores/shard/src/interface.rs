@@ -326,6 +326,12 @@ pub enum Event {
         session: SessionId,
         file: Id,
     },
+    /// The file lacks changes that the client of this name had buffered, or may. It is repeated for as long
+    /// as that is recorded.
+    Loss {
+        client: String,
+        file: Id,
+    },
     /// The step of an eviction is durable, and no hold of that session had been on its way from here to another
     /// shard for this long before it. `None` if the shard could not take it.
     Evicted {

@@ -131,7 +131,10 @@ impl Kind {
             Kind::Newer => {
                 "Leave the object as it is, and give every server the release that wrote it"
             }
-            Kind::LostWrites => "Its programs were given errors. Run their tasks again",
+            Kind::LostWrites => {
+                "`baton losses` lists the files. Programs that had closed them were told nothing. \
+                 Run their tasks again"
+            }
         }
     }
 }

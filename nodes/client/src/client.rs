@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use baton_protocol::{
     AttrChange, Entry, Error as Refusal, Id, Name, NameHash, Op, Outcome, Presumed, SessionId,
 };
+use futures::future::{join, join_all};
 
 use crate::driver::Driver;
 use crate::generation;
@@ -283,12 +284,18 @@ impl Client {
     /// this then logs each file that lacks a write, by its path, and fails.
     pub async fn shutdown(&self) -> Result<()> {
         let synced = self.store_all().await;
+        let mut kept = Vec::new();
         if synced.is_err() {
             for file in self.unstored().await {
                 let fate = if file.is_kept { "not stored, and are now lost" } else { "lost" };
                 tracing::error!("writes to {} were {fate} ({})", file.place(), file.why);
+                let (id, session) = (file.id, self.session());
+                let record = self.driver().ask(Op::SetLoss { id, session, is_lost: true });
+                kept.extend(file.is_kept.then_some(record));
             }
         }
+        let records = join(join_all(kept), self.record_losses());
+        self.within(self.driver().host.leases().read, records).await;
         self.driver().end(true).await;
         synced.and(self.driver().with(|core| core.report_any_loss()))
     }

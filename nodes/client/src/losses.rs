@@ -130,8 +130,19 @@ impl Client {
         self.driver().with(|core| core.acknowledge_losses(files));
     }
 
-    /// Logs each file that becomes incomplete by its path, for as long as it is polled.
+    /// Logs each file that becomes incomplete by its path, and has the shards record it, for as long as
+    /// it is polled.
     pub async fn log_losses(&self) {
+        let record = async {
+            loop {
+                self.driver().host.sleep(self.driver().host.leases().read / 4).await;
+                self.record_losses().await;
+            }
+        };
+        join(record, self.log_new_losses()).await;
+    }
+
+    async fn log_new_losses(&self) {
         let mut logged = BTreeSet::new();
         loop {
             self.driver().lost.notified().await;

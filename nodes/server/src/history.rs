@@ -14,7 +14,7 @@ use tracing::{debug, error, info, warn};
 use crate::Node;
 
 const MOVES_KEPT: usize = 256;
-/// How long an expired write lease is shown as a problem.
+/// How long a loss is shown as a problem after its shard has last told of it.
 const LOSS_SHOWN: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
@@ -66,7 +66,9 @@ pub fn record(node: &Node, shard: ShardId, event: Event, reason: Option<String>)
         }
         Event::Expired { session, file } => {
             warn!(%shard, %session, %file, "a write lease expired");
-            let (client, why) = (format!("session {session}"), "its write lease expired");
+        }
+        Event::Loss { client, file } => {
+            let why = format!("it may have lost unsynced writes, as to the file {file}");
             node.problems.raise_for(LOSS_SHOWN, Kind::LostWrites, &client, why);
         }
         Event::Defaulted { session, file } => {

@@ -1,7 +1,7 @@
 //! `baton losses`, and the end of it that runs in each mount.
 //!
-//! Only the mount that made a write knows of its loss. So the command asks that mount's process, by
-//! a socket in the abstract namespace, and never touches the mount itself.
+//! The command asks the mount's process, by a socket in the abstract namespace, and never touches the
+//! mount itself. That knows its own losses, and asks the servers about those of other mounts, dead or alive.
 
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
@@ -11,9 +11,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
-use baton_client::{Client, Unstored};
+use baton_client::{Client, RecordedLosses, Unstored};
 use baton_net::clock;
-use baton_protocol::{Id, Tick};
+use baton_protocol::{Certainty, Id, LossReport, Tick};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
@@ -24,9 +24,11 @@ use crate::output::{self, Output};
 
 const QUESTION_BYTES_MAX: u64 = 64 << 10;
 const QUESTION_PATIENCE: Duration = Duration::from_secs(5);
+/// A silent writer holds a path up for a read lease.
+const SERVERS_PATIENCE: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(100);
 
-/// List the files that lack a write which a mount on this machine has lost, or is keeping for want of room
+/// List the files that lack a write which some mount has lost, or that this one is keeping for want of room
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   baton losses /film
@@ -47,15 +49,20 @@ struct Question {
     /// From the root of the file system, in bytes because a name need not be text.
     below: Vec<u8>,
     acknowledge: bool,
+    /// It is about other mounts, and not about this one.
+    of_others: bool,
 }
 
 #[derive(Serialize, Deserialize)]
-struct File {
+pub struct File {
     path: Option<String>,
     id: String,
     bytes: u64,
     state: State,
     why: String,
+    /// Unless it is the one that was asked.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    mount: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -64,11 +71,19 @@ enum State {
     Lost,
     Acknowledged,
     Kept,
+    /// The mount does not answer, and may have writes that it has not stored.
+    Silent,
+    /// It has died or expired, and may have had some.
+    Doubtful,
+    /// This stands for no file, but for those that could not be listed.
+    Unknown,
 }
 
 pub async fn run(Args { path, acknowledge, output }: Args) -> anyhow::Result<()> {
     let files = if acknowledge { accept(&path).await? } else { ask(&path, false).await? };
-    output.print(&serde_json::json!({ "files": files }), || describe(&files));
+    let others = ask_about(&path, acknowledge, true).await?;
+    let report = serde_json::json!({ "files": files, "others": others });
+    output.print(&report, || describe(&Vec::from_iter(files.into_iter().chain(others))));
     Ok(())
 }
 
@@ -102,6 +117,10 @@ pub async fn kept_and_lost(mountpoint: &Path) -> anyhow::Result<[Vec<String>; 2]
 }
 
 async fn ask(path: &Path, acknowledge: bool) -> anyhow::Result<Vec<File>> {
+    ask_about(path, acknowledge, false).await
+}
+
+async fn ask_about(path: &Path, acknowledge: bool, of_others: bool) -> anyhow::Result<Vec<File>> {
     let Inside { mount, path: below } = mounts::find(path)
         .with_context(|| format!("{} is not in a batonfs mount", path.display()))?;
     let mut stream = connect(&mount)
@@ -110,7 +129,8 @@ async fn ask(path: &Path, acknowledge: bool) -> anyhow::Result<Vec<File>> {
     let below = below.into_os_string().into_encoded_bytes();
     let mut answer = Vec::new();
     let exchange = async {
-        stream.write_all(&serde_json::to_vec(&Question { below, acknowledge })?).await?;
+        let question = Question { below, acknowledge, of_others };
+        stream.write_all(&serde_json::to_vec(&question)?).await?;
         stream.shutdown().await?;
         stream.read_to_end(&mut answer).await
     };
@@ -123,16 +143,67 @@ async fn ask(path: &Path, acknowledge: bool) -> anyhow::Result<Vec<File>> {
     Ok(files)
 }
 
-fn describe(files: &[File]) -> String {
-    let row = |file: &File| {
+pub fn describe(files: &[File]) -> String {
+    let (gaps, files): (Vec<_>, Vec<_>) = files.iter().partition(|it| it.state == State::Unknown);
+    let row = |file: &&File| {
         let place = file.path.clone().unwrap_or_else(|| format!("(no name; {})", file.id));
         let bytes = if file.bytes == 0 { "-".into() } else { output::bytes(file.bytes) };
-        [format!("{:?}", file.state).to_lowercase(), bytes, place]
+        let mount = file.mount.clone().unwrap_or_else(|| "this one".into());
+        [format!("{:?}", file.state).to_lowercase(), bytes, mount, place]
     };
-    match files {
-        [] => "No write is lost or being kept.".into(),
-        _ => output::table(["WRITES", "SIZE", "PATH"], files.iter().map(row)),
+    let mut text = match (&files[..], &gaps[..]) {
+        ([], []) => "No write is lost or being kept.".into(),
+        ([], _) => String::new(),
+        _ => output::table(["WRITES", "SIZE", "MOUNT", "PATH"], files.iter().map(row)),
+    };
+    if files.iter().any(|it| matches!(it.state, State::Silent | State::Doubtful)) {
+        text += "A silent or doubtful file may lack its last writes, though its program was told nothing.\n";
     }
+    for gap in gaps {
+        text += &format!("Other mounts may have lost writes that are not listed: {}.\n", gap.why);
+    }
+    text
+}
+
+/// What all other mounts have lost, or may have.
+pub async fn of_others(client: &Client) -> Vec<File> {
+    list_of_others(client, "/".as_ref(), false).await
+}
+
+async fn list_of_others(client: &Client, below: &Path, acknowledge: bool) -> Vec<File> {
+    let RecordedLosses { files, gap } = client.recorded_losses(SERVERS_PATIENCE).await;
+    let ids = files.iter().map(|(it, _)| it.id).collect();
+    let by_other_names = timeout(SERVERS_PATIENCE, reached_from(client, below, ids)).await;
+    let by_other_names = by_other_names.ok().flatten().unwrap_or_default();
+    let mut listed = Vec::new();
+    for (LossReport { id, session, client: mount, certainty }, path) in files {
+        // What has no known path may be anywhere, and what lies above may stand for files below.
+        let is_inside = by_other_names.contains(&id)
+            || path.as_deref().unwrap_or("/".as_ref()).starts_with(below);
+        let may_concern = path.as_ref().is_none_or(|it| session.0 == 0 && below.starts_with(it));
+        if session == client.session() || !is_inside && !may_concern {
+            continue;
+        }
+        let (mut state, mut why) = match certainty {
+            Certainty::Silent => (State::Silent, "its mount does not answer".into()),
+            Certainty::Possible => (State::Doubtful, "its mount has died or expired".into()),
+            Certainty::Certain => (State::Lost, "its mount has said so".into()),
+        };
+        if acknowledge && is_inside && state != State::Silent {
+            match timeout(SERVERS_PATIENCE, client.acknowledge_recorded_loss(id, session)).await {
+                Ok(Ok(())) => state = State::Acknowledged,
+                Ok(Err(error)) => why = format!("{why}; not acknowledged: {error}"),
+                Err(_) => why = format!("{why}; not acknowledged: its server does not answer"),
+            }
+        }
+        // The name is that mount's own choice, and must not steer a terminal.
+        let (path, mount) =
+            (path.map(|it| it.display().to_string()), mount.escape_debug().collect());
+        listed.push(File { path, id: id.to_string(), bytes: 0, state, why, mount: Some(mount) });
+    }
+    let (path, id, bytes, mount) = Default::default();
+    listed.extend(gap.map(|why| File { path, id, bytes, state: State::Unknown, why, mount }));
+    listed
 }
 
 fn socket_of(mount: &Mount) -> String {
@@ -196,11 +267,19 @@ pub fn answer_for(mountpoint: &Path, client: Client) {
 async fn answer(mut stream: UnixStream, client: &Client) -> io::Result<()> {
     let (mut question, mut limited) = (Vec::new(), (&mut stream).take(QUESTION_BYTES_MAX));
     timeout(QUESTION_PATIENCE, limited.read_to_end(&mut question)).await??;
-    let Question { below, acknowledge } = serde_json::from_slice(&question)?;
+    let Question { below, acknowledge, of_others } = serde_json::from_slice(&question)?;
     let below: &Path = OsStr::from_bytes(&below).as_ref();
+    let files = match of_others {
+        true => list_of_others(client, below, acknowledge).await,
+        false => list_own(client, below, acknowledge).await,
+    };
+    stream.write_all(&serde_json::to_vec(&files)?).await
+}
 
+async fn list_own(client: &Client, below: &Path, acknowledge: bool) -> Vec<File> {
     let mut files = client.unstored().await;
-    let by_other_names = reached_from(client, below, &files).await.unwrap_or_default();
+    let ids = files.iter().map(|file| file.id).collect();
+    let by_other_names = reached_from(client, below, ids).await.unwrap_or_default();
     files.retain(|file| {
         by_other_names.contains(&file.id)
             || file.path.as_deref().unwrap_or("/".as_ref()).starts_with(below)
@@ -217,17 +296,19 @@ async fn answer(mut stream: UnixStream, client: &Client) -> io::Result<()> {
         bytes,
         state: if is_kept { State::Kept } else { lost },
         why: why.to_string(),
+        mount: None,
     };
-    stream.write_all(&serde_json::to_vec(&Vec::from_iter(files.into_iter().map(describe)))?).await
+    files.into_iter().map(describe).collect()
 }
 
 /// A file is listed by one path, and may have others. These are the ones that `path` leads to, or
 /// that would fail a rename of it.
-async fn reached_from(client: &Client, path: &Path, files: &[Unstored]) -> Option<BTreeSet<Id>> {
+async fn reached_from(client: &Client, path: &Path, files: Vec<Id>) -> Option<BTreeSet<Id>> {
+    files.first()?;
     let id = client.paths().resolve(path).await.ok()?.id;
     if !id.is_directory() {
         return Some([id].into());
     }
     let parent = client.paths().resolve(path.parent()?).await.ok()?.id;
-    client.published_with(id, parent, files.iter().map(|file| file.id).collect()).await.ok()
+    client.published_with(id, parent, files).await.ok()
 }

@@ -1,15 +1,18 @@
 use std::time::Duration;
 
+use baton_client::{Client, Options, RealHost};
 use baton_net::admin::{ClusterProblem, MoveReport, ServerStatus, Status};
-use baton_net::problems::Severity;
+use baton_net::problems::{Kind, Severity};
 use baton_net::{AdminClient, Cluster, Dialer, clock};
 use baton_protocol::Timestamp;
 use bytesize::ByteSize;
 
+use crate::losses;
 use crate::output::{Output, table};
 use crate::target::Target;
 
 const MOVES_SHOWN: usize = 5;
+const LOSSES_SHOWN: usize = 20;
 /// The status must come even when the directories' servers are down.
 const NAMING: Duration = Duration::from_millis(500);
 
@@ -23,12 +26,20 @@ pub struct Args {
     output: Output,
 }
 
+#[derive(serde::Serialize)]
+struct Report<'a> {
+    #[serde(flatten)]
+    status: &'a Status,
+    losses: &'a [losses::File],
+}
+
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let dialer = args.target.connect().await?;
     let status = dialer.status().await?;
     let moves = if args.output.json { String::new() } else { moves(&dialer, &status).await };
     let cluster = dialer.cluster();
-    args.output.print(&status, || {
+    let losses = losses(&dialer, &status).await;
+    args.output.print(&Report { status: &status, losses: &losses }, || {
         let heading = [
             "SERVER",
             "ADDRESS",
@@ -41,9 +52,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         ];
         let servers = table(heading, status.servers.iter().map(|s| row(&cluster, &status, s)));
         format!(
-            "{servers}\n{}{}{}{}{}{}{moves}",
+            "{servers}\n{}{}{}{}{}{}{}{moves}",
             gateways(&status),
             problems(&status),
+            describe_losses(&losses),
             space(&status),
             level(&status),
             witnesses(&status),
@@ -127,6 +139,29 @@ fn problems(status: &Status) -> String {
         format!("{severity} for {age}, says {servers}:\n  {problem}\n\n")
     });
     paragraphs.collect()
+}
+
+/// Only a client can find their paths.
+async fn losses(dialer: &Dialer, status: &Status) -> Vec<losses::File> {
+    if !status.problems.iter().any(|it| it.problem.kind == Kind::LostWrites) {
+        return Vec::new();
+    }
+    let options = Options { name: "baton status".into(), ..Options::default() };
+    let client = Client::new(RealHost::keyless(dialer.clone()), options);
+    let files = losses::of_others(&client).await;
+    drop(tokio::time::timeout(NAMING, client.shutdown()).await);
+    files
+}
+
+fn describe_losses(files: &[losses::File]) -> String {
+    match files.len() {
+        0 => String::new(),
+        1..=LOSSES_SHOWN => losses::describe(files) + "\n",
+        all => {
+            losses::describe(&files[..LOSSES_SHOWN])
+                + &format!("`baton losses` lists all {all}.\n\n")
+        }
+    }
 }
 
 fn space(status: &Status) -> String {

@@ -62,6 +62,16 @@ impl Core {
         self.session.losses.lacking_attributes().collect()
     }
 
+    /// Takes so many of the files of which their shards must be told whether they lack a lost write.
+    pub fn take_unrecorded_losses(&mut self, most: usize) -> Vec<(Id, bool)> {
+        self.session.losses.take_unrecorded(most)
+    }
+
+    /// The shard could not be told.
+    pub fn loss_is_unrecorded(&mut self, id: Id) {
+        self.session.losses.doubt_record(id);
+    }
+
     /// The files with a flush from before an expiry. Only its answer will say whether it is lost.
     pub fn in_flight_at_expiry(&self) -> Vec<Id> {
         self.files.in_flight_at_expiry()

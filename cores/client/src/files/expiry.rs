@@ -72,6 +72,9 @@ impl File {
             self.loan.lapse.get_or_insert(Lapse { confirmed, heard: session.turn.now });
         }
         session.has_expired |= self.has_lost_claim;
+        if self.has_buffer() {
+            session.losses.doubt_record(self.id);
+        }
         if self.has_buffered() {
             self.drop_batches(session, 0, Error::Lost);
         }

@@ -384,7 +384,12 @@ impl File {
                 }
             }
             // There was nothing left to lose.
-            Change::Release(Release::Hold) => self.released(session, Release::Hold),
+            Change::Release(Release::Hold) => {
+                if expired && self.has_buffer() {
+                    session.losses.doubt_record(self.id);
+                }
+                self.released(session, Release::Hold);
+            }
             _ if expired => self.hold_ended(session),
             Change::Release(release) => self.released(session, release),
             Change::Reconcile => self.reconciled(session, answer),

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use crate::format::{Checkpoint, Claim, Head, Key, Layer, LeafId, Page, PageId, head_anchor_key};
 use crate::log::{Note, Record, anchor_key, end_key, record_key};
 use crate::namespace::DirAllocator;
-use crate::state::{Completion, Edit, State, Step};
+use crate::state::{Completion, Edit, State, Step, Table};
 
 #[test]
 fn what_a_shard_stores_is_frozen() {
@@ -28,6 +28,7 @@ fn what_a_shard_stores_is_frozen() {
         .root::<Edit>("edit")
         .root::<Record>("log record")
         .root::<State>("checkpoint")
+        .root::<Table>("table in a tail")
         .root::<Claim>("claim")
         .root::<Note>("end or anchor of a log")
         .root::<Deposit>("deposit")

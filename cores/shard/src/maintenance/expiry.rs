@@ -13,7 +13,7 @@ use crate::routing::Routing;
 use crate::state::Edit;
 use crate::storage::{Cache, WriteBack};
 use crate::waiting::{Halt, Wait};
-use crate::writers::Callbacks;
+use crate::writers::{Callbacks, losses};
 
 /// Large files are freed no further while this many blocks are waiting to be deleted.
 const GARBAGE_MAX: usize = 16 << 10;
@@ -31,7 +31,11 @@ pub fn expire_hold(
         let mut draft = Draft::of(cx, cache);
         let hold = &cx.state.own.holds[&(id, session)];
         let (is_evicted, credential) = (hold.is_evicted, hold.credential);
-        if hold.buffers() {
+        let may_have_lost = hold.buffers();
+        if may_have_lost {
+            let record =
+                losses::recording(cx, &clients.sessions, (id, session), (credential, false));
+            draft.change.edits.extend(record);
             // Should the writer wake, losing this capability stops it buffering and makes it ask.
             draft.end(if id.is_directory() { Cap::Home(id) } else { Cap::Inode(id) });
         }
@@ -52,6 +56,9 @@ pub fn expire_hold(
             clients.callbacks.expect_hold(cx, id, (credential, session));
         }
         cx.raise_read_barrier();
+        if may_have_lost {
+            losses::announce(cx, &clients.sessions, (id, session));
+        }
         if !keeps_locks {
             cx.io.report(Event::Expired { session, file: id });
         }

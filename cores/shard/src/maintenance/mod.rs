@@ -24,7 +24,7 @@ use crate::sessions::{ClientSession, Sessions};
 use crate::state::{SESSION_MEMORY, ServiceTime};
 use crate::storage::{WriteBack, pass_count_to_birthplace};
 use crate::waiting::{MaintenanceJob, Work};
-use crate::writers::{Evictions, Liveness};
+use crate::writers::{Evictions, Liveness, losses};
 
 /// Orphans reaped, and dirty directories looked at, in one round of housekeeping.
 const ROUND: usize = 1024;
@@ -35,6 +35,8 @@ const SWEEP_MIN: usize = 256;
 pub struct Maintenance {
     /// When the shard last looked for what is due.
     looked: ServiceTime,
+    /// How many losses were recorded in the last round, and when they were last announced.
+    losses_announced: (usize, ServiceTime),
     /// Where the round of dirty directories goes on.
     next_dirty: Option<Id>,
     /// Where the rounds of holds and of orphans go on.
@@ -145,7 +147,17 @@ impl Maintenance {
             }
             served.since(session.heard) < SESSION_MEMORY
         });
+        own.names.retain(|id, _| own.sessions.contains_key(id));
         clients.records.count(cx, &clients.sessions);
+
+        // A successor's server, or an importer's, has not heard of them.
+        let count = cx.state.own.losses.len();
+        let (announced, at) = self.losses_announced;
+        if count > announced || served.since(at) >= cx.timing().write_lease() {
+            losses::announce_recorded(cx);
+            self.losses_announced.1 = served;
+        }
+        self.losses_announced.0 = count;
     }
 }
 

@@ -17,7 +17,7 @@ use crate::quarantine::{Action, Task};
 use crate::state::{Completion, Edit, Hold, Progress, SESSION_MEMORY, ServiceTime, Step};
 use crate::storage::BULK_EXTENTS;
 use crate::waiting::{Admitted, Halt, Wait};
-use crate::writers::{conflicts, next_delegation};
+use crate::writers::{conflicts, losses, next_delegation};
 
 impl Handler<'_> {
     pub(super) fn change(&mut self, admitted: &Admitted) -> Result<Response, Halt> {
@@ -227,6 +227,20 @@ impl Handler<'_> {
                 if let Some(size) = change.size {
                     overtaken.into_iter().for_each(|writer| draft.overtake(id, writer, size));
                 }
+                if change.size == Some(0) {
+                    draft.change.edits.extend(losses::emptying(self.cx, id));
+                }
+            }
+            Op::SetLoss { id, session: of, is_lost: false } => {
+                draft.change.edits.extend(losses::ending(self.cx, (id, of), &admitted.rights)?);
+            }
+            Op::SetLoss { session: of, .. } if of != session => return Err(Error::Denied.into()),
+            Op::SetLoss { id, .. } => {
+                draft.inode(id)?;
+                let (sessions, credential) = (&self.clients.sessions, admitted.rights.credential);
+                let record =
+                    losses::recording(self.cx, sessions, (id, session), (credential, true));
+                draft.change.edits.extend(record);
             }
             Op::Reconcile { id, token, is_closed } => {
                 // Who watches a file is not logged, so a successor must give them time to say it again.
@@ -314,6 +328,8 @@ impl Handler<'_> {
         if let Some(who) = who.filter(|_| op.changes_bytes()) {
             draft.drop_powers(op.target(), who)?;
         }
+        let name = losses::naming(self.cx, &self.clients.sessions, session, &draft.change.edits);
+        draft.change.edits.extend(name);
         draft.check_writable()?;
         if !draft.change.has_room_for_its_orphans(self.cx) {
             return Err(Wait::Share.into());

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use baton_protocol::message::{Fact, Reply, Request, ToClient};
 use baton_protocol::permission::Need;
-use baton_protocol::{Error, Id, Needs, Outcome};
+use baton_protocol::{Error, Id, Needs, Op, Outcome, SessionId};
 
 pub use self::intake::Intake;
 use crate::caps::Facts;
@@ -24,6 +24,7 @@ use crate::state::{Lsn, Ownership};
 use crate::storage::{Cache, WriteBack};
 use crate::txn::Transactions;
 use crate::waiting::{Admitted, Halt, Wait};
+use crate::writers::losses;
 
 impl Admitted {
     fn is_allowed(&self, cx: &Context) -> Result<(), Error> {
@@ -133,6 +134,7 @@ impl Handler<'_> {
         let answer = match admitted.is_allowed(self.cx) {
             Err(error) => Err(error.into()),
             Ok(()) if op.is_change() => self.change(admitted),
+            Ok(()) if let Op::Losses { id, after } = *op => self.list_losses(id, after),
             Ok(()) if is_refused => self.read_while_refused(admitted),
             Ok(()) => self.read(admitted),
         };
@@ -155,6 +157,16 @@ impl Handler<'_> {
         }
         self.clients.sessions.reply(self.cx, admitted.client, reply, (keeper, after));
         Ok(())
+    }
+
+    /// It is only advice, and is wanted most when something is amiss, so it does not wait for the log.
+    fn list_losses(&self, id: Id, after: Option<(Id, SessionId)>) -> Result<Response, Halt> {
+        if !self.cx.owns(id) {
+            return Err(Wait::Log.into());
+        }
+        let writers = (&self.clients.sessions, &self.clients.liveness);
+        let outcome = Ok(losses::list(self.cx, writers, id, after));
+        Ok(Response { outcome, facts: Vec::new(), after: Lsn::default() })
     }
 
     /// Refuses a request for want of permission on its target. Returns what it needs of other inodes.

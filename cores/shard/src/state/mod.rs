@@ -11,8 +11,10 @@ mod gaps;
 mod hold;
 mod hold_counts;
 mod hold_table;
+mod loss;
 mod ownership;
 mod precopy;
+mod tail;
 mod terms;
 mod txn;
 mod undo;
@@ -38,9 +40,12 @@ pub use self::dirty::Dirty;
 pub use self::hold::Hold;
 pub use self::hold_counts::HoldCounts;
 pub use self::hold_table::{HoldTable, Role};
+pub use self::loss::Loss;
 pub use self::ownership::{Ownership, longest_prefix};
 use self::precopy::PrecopyBuffer;
 pub use self::precopy::PrecopyCursor;
+#[cfg(test)]
+pub use self::tail::Table;
 use self::terms::Terms;
 pub use self::terms::{NUMBERS_AT_RISK, WitnessPair};
 pub use self::txn::{Intent, Step, Transaction, TxnId, only_checks};
@@ -150,6 +155,14 @@ pub enum Edit {
         home: Id,
         writes: u64,
     },
+    /// From level 13 on. What a session that may buffer calls itself.
+    Name(SessionId, String),
+    /// From level 13 on.
+    Loss {
+        id: Id,
+        session: SessionId,
+        loss: Option<Loss>,
+    },
 }
 
 impl Edit {
@@ -166,6 +179,8 @@ impl Edit {
             | Edit::Completed { .. }
             | Edit::Orphan { .. }
             | Edit::Backlog { .. }
+            | Edit::Name(..)
+            | Edit::Loss { .. }
             | Edit::Garbage { .. } => false,
             Edit::Witnesses(_) => !is_off(Defence::NewWitnessesWaitForTheLog),
             _ => true,
@@ -204,7 +219,7 @@ pub struct Silence {
 }
 
 /// The durable state that belongs to ids, and goes where they go.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct SubtreeState {
     pub dirty: Dirty,
     pub holds: HoldTable,
@@ -220,6 +235,9 @@ pub struct SubtreeState {
     /// How often a head had been written when its keys stopped being dirty. Of any other head, its
     /// birthplace says that.
     pub head_counts: BTreeMap<Id, u64>,
+    pub losses: BTreeMap<(Id, SessionId), Loss>,
+    /// For the records of losses, whose clients may be dead by then.
+    pub names: BTreeMap<SessionId, String>,
 }
 
 /// The logged half of a bundle, which is what a move carries from one shard to another.
@@ -267,7 +285,7 @@ impl State {
         let SubtreeState { dirty, holds, orphans, backlogs, transactions, intents, .. } = &self.own;
         let filed = transactions.keys().chain(intents.keys()).map(|(id, _)| id);
         let filed = filed.chain(self.own.head_counts.keys());
-        let held = holds.keys().map(|(id, _)| id);
+        let held = holds.keys().chain(self.own.losses.keys()).map(|(id, _)| id);
         for id in
             dirty.homes.keys().chain(held).chain(orphans.keys()).chain(backlogs.keys()).chain(filed)
         {
@@ -325,7 +343,13 @@ impl State {
                     session.completed.insert((call.seq, part), record);
                 }
             }
-            Edit::Orphan { id, is_orphan } => set(&mut own.orphans, id, is_orphan.then_some(now)),
+            Edit::Orphan { id, is_orphan } => {
+                set(&mut own.orphans, id, is_orphan.then_some(now));
+                let of_the_file = (id, SessionId(0))..=(id, SessionId(u64::MAX));
+                own.losses.extract_if(of_the_file, |_, _| !is_orphan).for_each(drop);
+            }
+            Edit::Name(session, name) => _ = own.names.insert(session, name),
+            Edit::Loss { id, session, loss } => set(&mut own.losses, (id, session), loss),
             Edit::Backlog { file, backlog } => set(&mut own.backlogs, file, backlog),
             Edit::Garbage { file, block } => _ = self.garbage.insert((file, block)),
             Edit::Transaction { id, call, transaction } => {
@@ -446,6 +470,8 @@ impl SubtreeState {
             transactions: self.transactions.clone(),
             intents: self.intents.clone(),
             head_counts: self.head_counts.clone(),
+            losses: self.losses.clone(),
+            names: self.names.clone(),
         }
     }
 
@@ -463,7 +489,7 @@ impl SubtreeState {
         sessions.sum::<usize>()
             + holds.map(|hold| encoded_len(&hold)).sum::<usize>()
             + orphans.map(|orphan| encoded_len(&orphan)).sum::<usize>()
-            + encoded_len(&self.head_counts)
+            + encoded_len(&(&self.head_counts, &self.losses, &self.names))
             + encoded_len(&(&self.backlogs, &self.transactions, &self.intents))
     }
 
@@ -482,11 +508,15 @@ impl SubtreeState {
 
     fn split_off(&mut self, region: &Region) -> SubtreeState {
         let sessions = self.sessions.iter_mut().map(|(id, it)| (*id, it.split_off(region)));
+        let holds = self.holds.split_off(region);
+        let named = |(_, of): &(Id, SessionId)| Some((*of, self.names.get(of)?.clone()));
         SubtreeState {
+            names: holds.keys().filter_map(named).collect(),
+            losses: self.losses.extract_if(.., |(id, _), _| region.contains(id)).collect(),
             sessions: sessions.collect(),
             revoked: self.revoked.clone(),
             dirty: self.dirty.split_off(region),
-            holds: self.holds.split_off(region),
+            holds,
             orphans: self.orphans.extract_if(.., |id, _| region.contains(id)).collect(),
             backlogs: self.backlogs.extract_if(.., |id, _| region.contains(id)).collect(),
             transactions: self.transactions.extract_if(.., |k, _| region.contains(&k.0)).collect(),
@@ -507,6 +537,8 @@ impl SubtreeState {
         self.transactions.extend(subtree.transactions);
         self.intents.extend(subtree.intents);
         self.head_counts.extend(subtree.head_counts);
+        self.losses.extend(subtree.losses);
+        self.names.extend(subtree.names);
     }
 }
 

@@ -8,6 +8,7 @@ mod eviction;
 mod holds;
 mod liveness;
 mod lock_queue;
+pub mod losses;
 
 pub use self::callbacks::Callbacks;
 pub use self::delegations::next_delegation;

@@ -1,0 +1,12 @@
+//! The record of a file that lacks a client's buffered changes, or may.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    /// What the client called itself.
+    pub client: String,
+    pub credential: u64,
+    /// The client has said so. Otherwise only its right to buffer is known to have ended.
+    pub is_certain: bool,
+}

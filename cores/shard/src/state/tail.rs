@@ -1,0 +1,122 @@
+//! How a [`SubtreeState`] is stored. The fields of level 12 come first. If a later table has entries,
+//! `head_counts` has a [`mark`] that no head can have, and a list of tables follows.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use baton_protocol::{Id, Ino, SessionId};
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::ser::SerializeTuple;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::SubtreeState;
+use super::loss::Loss;
+
+const FIELDS: &[&str] = &[
+    "dirty",
+    "holds",
+    "sessions",
+    "revoked",
+    "orphans",
+    "backlogs",
+    "transactions",
+    "intents",
+    "head_counts",
+    "tail",
+];
+
+/// A file that cannot exist, with a count that a release of level 12 refuses.
+fn mark() -> (Id, u64) {
+    (Id::ROOT.file(Ino(0)), u64::MAX)
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Table {
+    Losses(BTreeMap<(Id, SessionId), Loss>),
+    Names(BTreeMap<SessionId, String>),
+}
+
+impl Serialize for SubtreeState {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let SubtreeState {
+            dirty,
+            holds,
+            sessions,
+            revoked,
+            orphans,
+            backlogs,
+            transactions,
+            intents,
+            head_counts,
+            losses,
+            names,
+        } = self;
+        let mut tail = Vec::from_iter((!losses.is_empty()).then(|| Table::Losses(losses.clone())));
+        tail.extend((!names.is_empty()).then(|| Table::Names(names.clone())));
+        let mut head_counts = Cow::Borrowed(head_counts);
+        if !tail.is_empty() {
+            head_counts.to_mut().extend([mark()]);
+        }
+        let mut fields = serializer.serialize_tuple(2)?;
+        fields.serialize_element(&(
+            dirty,
+            holds,
+            sessions,
+            revoked,
+            orphans,
+            backlogs,
+            transactions,
+            intents,
+            head_counts,
+        ))?;
+        if !tail.is_empty() {
+            fields.serialize_element(&tail)?;
+        }
+        fields.end()
+    }
+}
+
+impl<'de> Deserialize<'de> for SubtreeState {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<SubtreeState, D::Error> {
+        struct Fields;
+
+        impl<'de> Visitor<'de> for Fields {
+            type Value = SubtreeState;
+
+            fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+                formatter.write_str("the state of a subtree")
+            }
+
+            fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<SubtreeState, A::Error> {
+                let it = &mut fields;
+                let mut state = SubtreeState {
+                    dirty: next(it)?,
+                    holds: next(it)?,
+                    sessions: next(it)?,
+                    revoked: next(it)?,
+                    orphans: next(it)?,
+                    backlogs: next(it)?,
+                    transactions: next(it)?,
+                    intents: next(it)?,
+                    head_counts: next(it)?,
+                    ..SubtreeState::default()
+                };
+                if state.head_counts.remove(&mark().0).is_some() {
+                    for table in next::<_, Vec<Table>>(it)? {
+                        match table {
+                            Table::Losses(losses) => state.losses = losses,
+                            Table::Names(names) => state.names = names,
+                        }
+                    }
+                }
+                Ok(state)
+            }
+        }
+
+        deserializer.deserialize_struct("SubtreeState", FIELDS, Fields)
+    }
+}
+
+fn next<'de, A: SeqAccess<'de>, T: Deserialize<'de>>(fields: &mut A) -> Result<T, A::Error> {
+    fields.next_element()?.ok_or_else(|| A::Error::custom("it is cut short"))
+}

@@ -1,0 +1,144 @@
+//! The records of files whose writers have lost what they had buffered.
+//!
+//! A client that dies can tell nobody, and neither can its programs, which may have closed the file
+//! long before. So the end of a hold that may buffer is recorded, in the same change. A client that is
+//! still alive then says what it has really lost. A record lasts until its file is emptied or reaped,
+//! its client has written it again, or a person accepts it.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use baton_protocol::message::Rights;
+use baton_protocol::{Certainty, Error, Id, Level, LossReport, Outcome, SessionId};
+
+use super::Liveness;
+use crate::context::Context;
+use crate::interface::Event;
+use crate::sessions::Sessions;
+use crate::state::{Edit, Loss, Role};
+use crate::waiting::{Halt, Wait};
+
+/// Further losses are gathered in one record for each subtree.
+const RECORDS_MAX: usize = 1 << 15;
+const GATHERED: SessionId = SessionId(0);
+const NAME_CHARACTERS_MAX: usize = 128;
+const REPORTS_PER_REPLY: usize = 256;
+const CLIENTS_ANNOUNCED: usize = 32;
+
+fn are_recorded(cx: &Context) -> bool {
+    cx.io.level() >= Level::L13
+}
+
+fn name_of(cx: &Context, sessions: &Sessions, session: SessionId) -> String {
+    let said = sessions.of(session).map(|it| it.name()).filter(|it| !it.is_empty());
+    match cx.state.own.names.get(&session).map(String::as_str).or(said) {
+        Some(name) => name.chars().take(NAME_CHARACTERS_MAX).collect(),
+        None => format!("session {session}"),
+    }
+}
+
+/// The edit that must go with these, if they let the session buffer and a successor would not know it.
+pub fn naming(
+    cx: &Context,
+    sessions: &Sessions,
+    session: SessionId,
+    edits: &[Edit],
+) -> Option<Edit> {
+    let buffers = |it: &Edit| matches!(it, Edit::Hold { hold: Some(it), .. } if it.buffers());
+    let is_due = are_recorded(cx) && edits.iter().any(buffers);
+    (is_due && !cx.state.own.names.contains_key(&session))
+        .then(|| Edit::Name(session, name_of(cx, sessions, session)))
+}
+
+/// The edit that records a loss, unless it is recorded already or cannot be.
+pub fn recording(
+    cx: &Context,
+    sessions: &Sessions,
+    (id, session): (Id, SessionId),
+    (credential, is_certain): (u64, bool),
+) -> Option<Edit> {
+    let losses = &cx.state.own.losses;
+    let (id, session, loss) = if losses.len() < RECORDS_MAX || losses.contains_key(&(id, session)) {
+        (id, session, Loss { client: name_of(cx, sessions, session), credential, is_certain })
+    } else {
+        let client = "more than can be listed".into();
+        let loss = Loss { client, credential: u64::MAX, is_certain: false };
+        (cx.state.ownership.boundary(id), GATHERED, loss)
+    };
+    let is_news = losses.get(&(id, session)).is_none_or(|it| is_certain && !it.is_certain);
+    (are_recorded(cx) && is_news).then_some(Edit::Loss { id, session, loss: Some(loss) })
+}
+
+/// The edit that ends a record. A credential that is confined to some users may end only its own.
+pub fn ending(
+    cx: &Context,
+    key @ (id, session): (Id, SessionId),
+    rights: &Rights,
+) -> Result<Option<Edit>, Halt> {
+    if cx.state.own.holds.get(&key).is_some_and(|it| it.is_evicted && it.buffers()) {
+        // Its record is about to be made.
+        return Err(Wait::File(id).into());
+    }
+    match cx.state.own.losses.get(&key) {
+        Some(loss) if rights.confined_to.is_some() && loss.credential != rights.credential => {
+            Err(Error::Denied.into())
+        }
+        loss => Ok(loss.map(|_| Edit::Loss { id, session, loss: None })),
+    }
+}
+
+/// The edits that end all records of a file that has been emptied.
+pub fn emptying(cx: &Context, id: Id) -> impl Iterator<Item = Edit> {
+    let records = cx.state.own.losses.range((id, SessionId(0))..=(id, SessionId(u64::MAX)));
+    records.map(|(&(id, session), _)| Edit::Loss { id, session, loss: None })
+}
+
+/// See [`Op::Losses`](baton_protocol::Op::Losses). Nobody can miss what a file without a name lacks.
+pub fn list(
+    cx: &Context,
+    (sessions, liveness): (&Sessions, &Liveness),
+    root: Id,
+    after: Option<(Id, SessionId)>,
+) -> Outcome {
+    let (own, region) = (&cx.state.own, cx.state.ownership.region(root));
+    let first = after.unwrap_or((root, SessionId(0)));
+    let is_below = |(id, _): &(Id, SessionId)| {
+        cx.budget.charge_turn(1);
+        id.is_under(&root)
+    };
+    let is_listed = |key @ (id, _): &(Id, SessionId)| {
+        Some(*key) > after && region.contains(id) && !own.orphans.contains_key(id)
+    };
+    let buffers = own.holds.starting_at(Role::Buffers, first.0).map(|(key, _)| key);
+    let silent = buffers.take_while(is_below).filter(is_listed).filter(|&(id, session)| {
+        !sessions.is_linked(session) || liveness.is_silent(cx, sessions, id, session)
+    });
+    let silent = silent.map(|key| (key, (name_of(cx, sessions, key.1), Certainty::Silent)));
+    let recorded = own.losses.range((Bound::Included(first), Bound::Unbounded));
+    let recorded = recorded.take_while(|(key, _)| is_below(key)).filter(|(key, _)| is_listed(key));
+    let recorded = recorded.map(|(key, loss)| {
+        let certainty = if loss.is_certain { Certainty::Certain } else { Certainty::Possible };
+        (*key, (loss.client.clone(), certainty))
+    });
+    let most = REPORTS_PER_REPLY + 1;
+    let found = BTreeMap::from_iter(silent.take(most).chain(recorded.take(most)));
+    let more = found.len() > REPORTS_PER_REPLY;
+    let report =
+        |((id, session), (client, certainty))| LossReport { id, session, client, certainty };
+    let losses = found.into_iter().take(REPORTS_PER_REPLY).map(report).collect();
+    Outcome::Losses { losses, more, elsewhere: region.holes, are_recorded: are_recorded(cx) }
+}
+
+/// Tells the server that the session's right to buffer the file has ended.
+pub fn announce(cx: &mut Context, sessions: &Sessions, (file, session): (Id, SessionId)) {
+    cx.io.report(Event::Loss { client: name_of(cx, sessions, session), file });
+}
+
+/// Reminds the server of some of the clients whose losses are recorded.
+pub fn announce_recorded(cx: &mut Context) {
+    let records = cx.state.own.losses.iter();
+    let by_client = BTreeMap::from_iter(records.map(|((file, _), it)| (&it.client, *file)));
+    let event = |(client, file): (&String, Id)| Event::Loss { client: client.clone(), file };
+    let events = Vec::from_iter(by_client.into_iter().take(CLIENTS_ANNOUNCED).map(event));
+    events.into_iter().for_each(|event| cx.io.report(event));
+}

@@ -1,0 +1,101 @@
+//! What the shards record of lost writes, so that a loss outlives the client that has suffered it.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::pin::pin;
+use std::time::Duration;
+
+use baton_protocol::{Error as Refusal, Id, LossReport, Op, Outcome, SessionId};
+use futures::future::{Either, join_all, select};
+use futures::stream::{FuturesUnordered, StreamExt};
+
+use crate::{Client, Error, Result};
+
+const TOLD_AT_ONCE: usize = 256;
+
+#[derive(Clone, Debug, Default)]
+pub struct RecordedLosses {
+    /// Each with its path from the root, if one was found in time.
+    pub files: Vec<(LossReport, Option<PathBuf>)>,
+    /// Why there may be others.
+    pub gap: Option<String>,
+}
+
+impl Client {
+    /// Asks every shard what all clients have lost, or may have. It waits so long for the shards, and
+    /// as long again for the paths.
+    pub async fn recorded_losses(&self, patience: Duration) -> RecordedLosses {
+        let mut reports = Vec::new();
+        let gap = match self.within(patience, self.gather_losses(&mut reports)).await {
+            Some(gap) => gap,
+            None => Some("some server has not answered".into()),
+        };
+        let ids = reports.iter().map(|it| it.id).collect();
+        let paths = self.within(patience, self.paths_of(ids)).await.unwrap_or_default();
+        let with_path = |it: LossReport| (it.clone(), paths.get(&it.id).cloned());
+        RecordedLosses { files: reports.into_iter().map(with_path).collect(), gap }
+    }
+
+    /// Each shard names the subtrees below its own, so a move meanwhile hides none.
+    async fn gather_losses(&self, reports: &mut Vec<LossReport>) -> Option<String> {
+        let ask = async |id, after| (id, self.driver().ask(Op::Losses { id, after }).await);
+        let mut asked = FuturesUnordered::from_iter([ask(Id::ROOT, None)]);
+        let (mut roots, mut gap) = (BTreeSet::new(), None);
+        while let Some((root, answer)) = asked.next().await {
+            match answer.map(|it| it.outcome) {
+                Ok(Outcome::Losses { losses, more, elsewhere, are_recorded }) => {
+                    let last = losses.last().filter(|_| more).map(|it| (it.id, it.session));
+                    asked.extend(last.map(|last| ask(root, Some(last))));
+                    let unseen = elsewhere.into_iter().filter(|it| roots.insert(*it));
+                    asked.extend(unseen.map(|it| ask(it, None)));
+                    reports.extend(losses);
+                    if !are_recorded {
+                        gap = Some("losses are recorded only after `baton upgrade`".into());
+                    }
+                }
+                outcome => gap = Some(outcome.err().unwrap_or(Error::BadAnswer).to_string()),
+            }
+        }
+        gap
+    }
+
+    /// A person accepts the file as that session has left it.
+    pub async fn acknowledge_recorded_loss(&self, id: Id, session: SessionId) -> Result<()> {
+        self.driver().ask(Op::SetLoss { id, session, is_lost: false }).await.map(drop)
+    }
+
+    /// Tells the shards what this client has lost or mended since the last time. What one refuses is left
+    /// for the next time.
+    pub async fn record_losses(&self) {
+        let session = self.session();
+        let tell = async |(id, is_lost)| {
+            let told = self.driver().ask(Op::SetLoss { id, session, is_lost });
+            let is_settled = matches!(
+                told.await,
+                Ok(_) | Err(Error::Refused(Refusal::Stale | Refusal::ReadOnly))
+            );
+            (!is_settled).then_some(id)
+        };
+        loop {
+            let news = self.driver().with(|core| core.take_unrecorded_losses(TOLD_AT_ONCE));
+            let is_last = news.len() < TOLD_AT_ONCE;
+            let untold =
+                Vec::from_iter(join_all(news.into_iter().map(tell)).await.into_iter().flatten());
+            self.driver().with(|core| untold.iter().for_each(|id| core.loss_is_unrecorded(*id)));
+            if is_last || !untold.is_empty() {
+                return;
+            }
+        }
+    }
+
+    pub(crate) async fn within<T>(
+        &self,
+        time: Duration,
+        work: impl Future<Output = T>,
+    ) -> Option<T> {
+        match select(pin!(work), self.driver().host.sleep(time)).await {
+            Either::Left((done, _)) => Some(done),
+            Either::Right(_) => None,
+        }
+    }
+}
