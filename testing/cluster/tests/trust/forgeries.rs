@@ -167,12 +167,14 @@ fn a_thief_that_gives_two_renames_one_number_cannot_free_roots_file() {
     deaf.ask(Op::GetAttr { id: moved.id, whole: false });
     let ancestry = dirs[1..].iter().map(|it| (it.id, scratch)).chain([(film, Id::ROOT)]).collect();
     let first = Rename::plain((first_source, name("moved")), moved, (target, name("moved")));
+    // As after a refusal, so that it does not give way.
+    link.ask(Op::AwaitRecall { dir: moved.id });
     link.send(Op::Rename(Box::new(Rename { ancestry, ..first })));
     sleep(READ_LEASE / 4);
 
     // The second has the same number, and says that a name in `target` leads to the victim.
     let mut again = Link::of_session(&thief, 0, link.session);
-    assert_eq!(again.seq.0 + 1, link.seq.0);
+    again.seq.0 = link.seq.0 - 1;
     let second = Rename::plain((second_source, name("bait")), bait, (target, name("absent")));
     again.try_to(Op::Rename(Box::new(Rename { replaced: Some(victim), ..second })));
 
@@ -406,6 +408,8 @@ fn a_thief_that_keeps_a_writers_flushes_waiting_cannot_have_that_writer_evicted(
             let target = (to, name(&turn.to_string()));
             for (text, entry) in delays.by_ref().take(DELAYS_A_TURN) {
                 let rename = Rename::plain((from, name(text)), *entry, target.clone());
+                // As after a refusal, so that it does not give way.
+                delayer.send(Op::AwaitRecall { dir: entry.id });
                 delayer.send(Op::Rename(Box::new(Rename { ancestry: ancestry.clone(), ..rename })));
             }
             pass(5);
