@@ -19,8 +19,8 @@ def read_gets_eintr_with_no_signal(c):
     c.signal("server-0", signal.SIGSTOP)
     time.sleep(3)  # The read lease ends.
     reader = background(read)
-    while not rings or b"request_wait_answer" not in get(f"/proc/self/task/{reader.native_id}/wchan"):
-        time.sleep(0.05)
+    waits = (b"request_wait_answer", b"fanotify_handle_event")  # For an answer, or at the gate.
+    assert wait_until(lambda: rings and any(it in get(f"/proc/self/task/{reader.native_id}/wchan") for it in waits), 60)
     os.close(rings[0])
     reader.join(15)
     c.signal("server-0", signal.SIGCONT)
