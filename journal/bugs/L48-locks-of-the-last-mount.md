@@ -41,6 +41,9 @@ so that nobody on the machine knows of the loss. And the same program reaches a 
 - The kernel keeps no list of FUSE locks: `fuse_setlk` passes them on and notes nothing.
 - The servers' record ends with the lease, and the dead descriptor does not.
 - The loop device lives exactly as long as the dead descriptors, but where Linux sends no request for a sync, its bytes are served by the mount that has died.
-- `/proc/1/root/run` would be the machine's, but a mount would then write outside the container that it was given.
+- `/proc/1/root/run` would be the machine's, but a mount would then write outside the container that it was given, and some machines refuse that even to root.
+- Root's keyring is one for the machine, and would do: a key for each note. It has not been tried. It has no lock that ends with its process, so the end of the last mount would have to be polled for,
+  and where a container's filter forbids `keyctl`, every lock would be refused.
+- The file system itself could keep the notes, by boot and path. It has not been tried either. Each lock would cost a second logged change, and a mount with a read-only credential could note none.
 
 So the machine's `/run/baton` must be given to a mount's container, as its pid namespace must. Nothing inside tells a fresh `/run` from the machine's after a boot, so this cannot be refused. It is a rule of deployment, and not a proof.

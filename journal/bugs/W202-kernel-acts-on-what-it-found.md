@@ -13,7 +13,7 @@ The client looked the names up again, and acted on whatever had them by then. No
 | Option | Verdict |
 |---|---|
 | Give a directory a new node once the kernel may have marked it | It mends paths, but whoever works in the live directory still finds it empty. Kept for lost removals alone |
-| Refuse with `ESTALE` if the names lead elsewhere | Linux starts again once. Beside nine exchanges in a row the second try loses too, and the program gets the error |
+| Refuse with `ESTALE` if the names lead elsewhere | Linux starts again once. Beside a mount that keeps exchanging the name, the second try can lose too, and the program gets the error |
 | Have the shard keep the name between the two tries | A starved caller would hold up every other mount, or lose its turn |
 | Make the change, answer `ESTALE`, and pretend in the second try | That try can fail in its walk, and then a change that was made is reported as failed |
 | Always show a stand-in of what is removed | A cached name is not asked for, and a failed `rmdir` would detach what is mounted below |
@@ -30,7 +30,19 @@ The same record says whether a rename's target may be its own source ([W40](W40-
 - The second try was forgotten when a lookup found its first name absent. With `a/x` renamed to `b/x`, that was the absent target, and the program got `ESTALE`. The shuffles found it within 23 rounds on each of four seeds.
 - A mount could confirm another's rename between our answer to its own lookup and the kernel's taking that in. It now passes the parent's lock first.
 - No record can say whether a dentry is still hashed. A revalidation that finds the old name absent drops the dentry whenever its thread runs, even if that has been moved to its new name by then.
-  `getcwd` then failed for good, on six of eight seeds. The watch now believes `/proc`, which shows it, and looks the name up again.
+  `getcwd` then failed for good, on five of eight seeds. The watch now believes `/proc`, which shows it, and looks the name up again.
+- A rename onto itself, by one path through a stand-in and one through the real parent, does nothing at the shard, but the kernel marked its target as dead. That was our reading of two more failed seeds, and none has failed since it counts as a mismatch.
+- A `chdir` could end in a stand-in, where `getcwd` fails for good. It starts again once too.
+
+## Cost
+One run each, with witnesses, on a machine that was running the whole test suite, against e4e4725c. So other changes are in these figures too.
+
+| | Before | After |
+|---|---:|---:|
+| `rmdir`, which now ends with a `CatchUp` | 975 µs | 1,421 µs |
+| Renames in 6 s, by six processes on three mounts onto one name | 2,770 | 1,348 |
+
+No call failed in either. Nearly every one of those renames loses a race, and so is made twice. The first try could go ahead when the inode that the kernel holds has no name left; that has not been tried.
 
 ## What is left
 Linux never clears its mark. After a lost removal, descriptors and working directories on the mount that made it stay in a removed directory, as that mount had told them. Paths lead to the new node.
@@ -40,3 +52,4 @@ A caller that does not start again, such as the kernel's NFS server, gets the `E
 ## Tests
 The cases in `names/removals.py` failed in their first six rounds before the fix. `names/shuffles.py` has six processes on three mounts rename, exchange, remove, make and enter eight paths at random.
 Then each must list, create, find its parent and give its path as a fourth mount does.
+After the last fix, 36 seeds passed 920 rounds of 150 calls, half with witnesses and buffered names. The test that is kept runs three rounds.
