@@ -13,7 +13,7 @@
 //! | `errands` | the system calls that the mount is making on itself |
 //! | `gate` | the names that are cached in one directory, and those that are being taken back |
 //! | `unrest`, `renewal` | which names are not worth caching, and which are worth a listing |
-//! | `pages`, `size` | the pages that are cached of one file, and the size that the kernel believes |
+//! | `pages`, `fills`, `size` | the pages that are cached of one file, and the size that the kernel believes |
 //! | `read_gate` | when the reads that ask nothing must wait |
 //! | `originals` | what each page that may be stored into held before, by which a write-back's stores are found |
 //! | `in_hand` | the fetches and write-backs that a drop of such pages must go around, or wait for |

@@ -55,6 +55,11 @@ pub async fn finds_what_it_changes(thread: u32, calls: &[&str]) -> Option<bool> 
     Some(position_in(&stack) != Position::Walking && calls.iter().any(|it| stack.contains(it)))
 }
 
+/// Whether the thread asks for a file's size in an `lseek`, and so has its lock. No read does.
+pub async fn seeks(thread: u32) -> bool {
+    stack_of_waiter(thread).await.is_some_and(|stack| stack.contains("llseek"))
+}
+
 /// Whether the thread's read or write is a ring's. Its system call does not show that, since it also
 /// makes those on its way back from any other.
 pub async fn works_for_a_ring(thread: u32) -> bool {

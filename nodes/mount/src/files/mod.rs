@@ -112,7 +112,7 @@ impl Files {
     pub async fn until_created(&self, node: NodeId, thread: u32) {
         let Some(first) = self.handles.oldest_of(node) else { return };
         let creation = *first.creation.lock();
-        if let Some(creation) = creation.filter(|it| it.thread != thread || thread == 0) {
+        if let Some(creation) = creation.filter(|it| it.thread != thread) {
             // This waits for the directory's lock.
             self.caches.expire_names(creation.dir, Vec::new()).await;
             *first.creation.lock() = None;

@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use baton_client::{Attr, Error};
 use baton_fuse::{Caller, Errno, HandleId, NodeId, page_size};
@@ -17,8 +16,6 @@ use crate::convert::Result;
 use crate::kernel::{Fetching, LOCK_PATIENCE, Transfer};
 use crate::threads::Pool;
 
-/// How long a caller that we cannot see waits for the inode's lock, which it may itself be holding.
-const UNSEEN_PATIENCE: Duration = Duration::from_secs(1);
 /// These take no lock.
 pub(super) const READS: [i64; 5] =
     [libc::SYS_read, libc::SYS_pread64, libc::SYS_readv, libc::SYS_preadv, libc::SYS_preadv2];
@@ -35,27 +32,19 @@ impl Files {
         self.caches.size(open.node, |size| size.rely_on(inode));
         self.caches.look_for_mark(open.node).await;
         // Nobody else could pass the lock that an `lseek` has, and until then the size stays as it is.
-        if self.caches.size(open.node, |size| size.has_late_cut())
-            && caller::system_call(caller.thread)
-                .await
-                .is_some_and(|it| it.number == libc::SYS_lseek)
-        {
+        let seeks = || stacks::seeks(caller.thread);
+        if self.caches.size(open.node, |size| size.has_late_cut()) && seeks().await {
             self.caches.hear_of_size(open.node, |size| size.heard_with_the_lock(None));
         }
         // No late answer may change the size under a reader. `lseek` has the inode's lock, so for
         // it there is none, and to wait for the lock would be to wait for ever.
         let mut settled = std::pin::pin!(self.caches.until_settled(open.node, inode));
-        if !open.is_direct && timeout(LOCK_PATIENCE, &mut settled).await.is_err() {
-            match caller::system_call(caller.thread).await {
-                Some(call) if call.number == libc::SYS_lseek => {}
-                Some(call) if READS.contains(&call.number) => settled.await,
-                _ => timeout(UNSEEN_PATIENCE, settled).await.map_err(|_| Errno::AGAIN)?,
-            }
+        if !open.is_direct && timeout(LOCK_PATIENCE, &mut settled).await.is_err() && !seeks().await
+        {
+            settled.await;
         }
         // A read finds the end by itself.
-        if !self.caches.prepare_to_read(open.node, inode).await
-            && caller::system_call(caller.thread).await.is_none_or(|it| !READS.contains(&it.number))
-        {
+        if !self.caches.prepare_to_read(open.node, inode).await && seeks().await {
             self.caches.insist_on_size(open.node, inode).await?;
         }
         Ok(())
