@@ -1,6 +1,6 @@
 # K37. A cached read gave zeros beside a truncate
 
-The way to it that we could reproduce is fixed. The races that are left are open.
+This is fixed, but for one race that cannot be, and that we have never seen.
 
 ## How it showed
 We found it by reading, and our documents had it as a limit. A `read` had found its page, and waited for its own buffer. Meanwhile the file was cut to 100 bytes on the same mount. The read returned 4,096 bytes, of which 3,996 were zeros that the file had never had.
@@ -25,8 +25,7 @@ That drop also passed for a sign that another mount was waiting for us, so the t
   Another mount's fetch may be waiting for that right, with a page locked that it must drop or cut to catch up.
 
 The first has no fix. For the second, the truncate would have to know that the mount which it waits for is not the one that waits for it. We tried to wait without that timer.
-Two mounts that stored into one file and truncated it then stood still for 4 s at a time, where no call had taken 1.3 s, and the case of the third mount did not end within 40 s. So the timer stays.
-Left to try: to have the shard say which mounts have yet to catch up and which wait for the right, and give up only if the same one does both. That changes the protocol.
+Two mounts that stored into one file and truncated it then stood still for 4 s at a time, where no call had taken 1.3 s, and the case of the third mount did not end within 40 s. So the timer stayed at first.
 
 ## Cost
 A truncate into a cached page starts a thread and sends one more notice, and takes 50 ms longer if that page is dirty.
@@ -34,8 +33,13 @@ A truncate into a cached page starts a thread and sends one more notice, and tak
 ## Tests
 The cases `read_beside_a_truncate_gives_zeros`, `read_beside_the_truncate_of_a_dirty_page_gives_zeros` and `read_beside_a_truncate_whose_drop_is_late_gives_zeros`, which holds the mount's threads for a second.
 `a_fetch_that_its_own_mount_has_overtaken_reads_again` covers the fetch, and `truncate_of_a_dirty_page_leaves_a_slow_mount_behind` the wait for others.
-`truncate_that_a_third_mount_waits_for_leaves_a_slow_mount_behind` is expected to fail.
+`truncate_that_a_third_mount_waits_for_leaves_a_slow_mount_behind` covers the timer.
 
 ## Attack
 A mapping was filled, cut and lengthened 165 times beside `sendfile` and another mount's reads, while its mount was stopped for up to 0.12 s at a time, so that the first fix's 50 ms could run out.
 No store before a cut was lost, none beyond it came back, and no truncate took over half a second.
+
+## Without the timer
+The timer is gone, since the other mount need not wait for its fetch. Linux takes a smaller size in before it waits for a locked page, so a catch-up now looks at the size, and drops the other pages around the fetch.
+One round in about forty still took a read lease. That mount's own truncate had been answered, and its thread was waiting at the fetch's page, while the catch-up waited for its cut before it would raise the size.
+Its stack shows that it is past the cut, as for the mount's own calls. Then none of 139 rounds took over 1.5 s. A cut inside the very page that is being fetched can still cost a read lease.
