@@ -33,10 +33,15 @@ The change was read, and its case passed twice under Linux 6.1 on busy cores, wh
 On Linux 6.1 and 6.12, two mounts that cannot see their callers wrote from mappings of each other's files, truncated and punched, while a write-back was pending elsewhere on the machine. Neither expired and no last store was lost, but the longest write went from 2.7 s to 10.7 s, and the longest call beside punches from 16 s to 23 s.
 
 ## Since then
-The count in `/proc/vmstat` and the 5 ms are gone, since [a mount now serves only callers that it can see](../seen-callers.md). A take-back waits for as long as a stack shows a holder. A process outside a container can still hold write-backs back there, by syncing a descriptor that it was sent or by a truncate that is about to be refused. If it is starved just then, before Linux 6.16, the stores are refused and the next sync fails. Nothing shows such a thread: it has no entry in `/proc`, and no request in hand. Cases above that had `unseen` in their names now run with callers that are seen, or are gone.
+The half lease and the 5 ms are gone, since [a mount now serves only callers that it can see](../seen-callers.md). A take-back waits for as long as a stack shows a holder. A process outside a container can still hold write-backs back there, by syncing a descriptor that it was sent or by a truncate that is about to be refused. If it was starved just then, before Linux 6.16, the stores were refused and the next sync failed. Nothing shows such a thread: it has no entry in `/proc`, and no request in hand. Cases above that had `unseen` in their names now run with callers that are seen, or are gone.
 
 **A review proposed to wait for the inode's lock instead,** since write-backs are held back only under it, whoever holds them. The take-back does pass that lock (`wait_for_release`), and looks at stacks only when it does not come.
 It cannot wait without end, because "no request of that inode is in hand" does not mean that the holder is free to run. A rename has locked inodes that its request does not name, and a `write` has the lock while it faults on another mount's mapping, before any request.
 Either can be waiting for this very take-back, and the wait would end only with the mount's expiry, which loses all of its unsynced writes. So the question is whether the holder is starved or blocked, and the lock does not say.
 
-The doubt could be turned round: give up only if a rename is in hand or a stack shows a blocked writer, and otherwise wait. That would leave a starved outsider only where such a call coincides with it, or is itself the outsider's. We have not built it, so this rest is open, and not proven impossible.
+**So the doubt is turned round** where threads can be hidden (`caller/hidden_holders.rs`). A take-back in a container waits, with no limit of its own, until the lock comes, or `/proc/vmstat` counts no copy of a page, or one thread is seen twice in a row
+to wait with an inode locked: in a rename, in a write's fault, or in a truncate's drop. `starved_fsync_from_outside_a_container_loses_stores` failed under Linux 6.12 before, and passes.
+
+What is left is a starved outsider while such a call, on any file of any FUSE mount, lasts through two looks. If that call has our file's lock, waiting ends in an expiry. If the outsider has it, giving up loses its stores. The two look alike: the lock does not come, some copy is counted,
+and the stack is the same, since a stack names no file and Linux names no holder of an inode's lock. We choose the smaller loss, which the next sync reports. The call's arguments could often tell its file, though not for io_uring, so that argument covers stacks and counts, and not every source.
+The count can also be a second old, so a write-back that was held back only in the last second can be missed.

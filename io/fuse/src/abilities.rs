@@ -19,6 +19,13 @@ pub struct Abilities {
     pub prunes: bool,
 }
 
+impl Abilities {
+    /// Whether no thread of the machine is outside our pid namespace.
+    pub fn numbers_every_caller() -> bool {
+        is_in_the_first_pid_namespace()
+    }
+}
+
 pub(crate) fn is_in_the_first_pid_namespace() -> bool {
     /// `PID_NS_INIT_INO` of `<linux/nsfs.h>`.
     const FIRST: u64 = 0xEFFF_FFFC;

@@ -2,6 +2,7 @@
 import ctypes, mmap, os, random, signal, subprocess, time
 from harness import background, case, child, demote, error_of, get, libc, put, timed
 from helpers.constants import LOOSE_MAPPINGS, MS_SYNC, PAGE, SHORT_LEASE
+from helpers.containers import Container
 from helpers.files import by_sendfile, mapped, size_without_sync
 from helpers.processes import pauser, soon
 from helpers.starving import crowded_core, feed, starved_in
@@ -36,7 +37,7 @@ def starved_chmod_loses_stores_before_msync(c):
 
 
 @case(*LOOSE_MAPPINGS, bug="L70", kernel="6.1", busy=True)
-def starved_fsync_loses_the_stores_that_it_holds_back(c, seconds=4):
+def starved_fsync_loses_the_stores_that_it_holds_back(c, seconds=4, open_ours=None):
     """Before Linux 6.16 it holds write-backs back while it waits for earlier ones, and their pages count as clean."""
     def sync():
         """Linux lets a thread that wakes go first, unless it has had more than its share."""
@@ -47,7 +48,7 @@ def starved_fsync_loses_the_stores_that_it_holds_back(c, seconds=4):
 
     put(c.a + "/f", b"o" * 3 * PAGE)
     deputy = int(subprocess.check_output(["pgrep", "-P", str(c.pid("mount-0")), "fuse-deputy"]).split()[0])
-    core, ours, theirs = crowded_core(), os.open(c.a + "/f", os.O_RDWR), os.open(c.b + "/f", os.O_WRONLY)
+    core, ours, theirs = crowded_core(), open_ours("/f") if open_ours else os.open(c.a + "/f", os.O_RDWR), os.open(c.b + "/f", os.O_WRONLY)
     pages, freeze, syncer = mmap.mmap(ours, 3 * PAGE), pauser(c, 2, "mount-0"), child(sync)
     is_holding = lambda: b"nowrite" in get(f"/proc/{syncer}/stack")
     # It would drop the second page while that is dirty, and so wait for its write-back.
@@ -69,6 +70,14 @@ def starved_fsync_loses_the_stores_that_it_holds_back(c, seconds=4):
 @case(*SHORT_LEASE, *LOOSE_MAPPINGS, bug="L70", kernel="6.1", busy=True)
 def fsync_that_is_starved_for_half_a_write_lease_loses_stores(c):
     return starved_fsync_loses_the_stores_that_it_holds_back(c, 5)
+
+
+@case(bug="L70", kernel="6.12", busy=True)
+def starved_fsync_from_outside_a_container_loses_stores(c):
+    container = Container(c)
+    put(c.dir + "/run/mount-0.pid", b"%d" % container.pid)
+    c.a = c.b
+    return starved_fsync_loses_the_stores_that_it_holds_back(c, 8, container.sent_descriptor)
 
 
 def store_behind_a_late_erasure(c, call, is_made, flags):

@@ -15,6 +15,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::{Caches, LOCK_PATIENCE, UNKNOWN_HOLDER_PATIENCE};
+use crate::caller::hidden_holders::HiddenHolders;
 use crate::caller::processes::NamedThread;
 use crate::caller::stacks::StarvedHolders;
 use crate::convert::Result;
@@ -262,9 +263,11 @@ impl Caches {
         let (caches, (says, is_done)) = (self.clone(), oneshot::channel());
         on_a_new_thread(move || {
             caches.pages(node, Pages::start_notice);
-            let mut holders = None;
+            let (mut holders, mut hidden) = (None, HiddenHolders::default());
             let released = write_backs.wait_for_release(node, patience, || {
-                is_last && holders.get_or_insert_with(StarvedHolders::find).are_left()
+                is_last
+                    && (holders.get_or_insert_with(StarvedHolders::find).are_left()
+                        || hidden.may_be_left())
             });
             let written_back = write_backs.wait_for(&[node].into());
             caches.pages(node, Pages::end_notice);
