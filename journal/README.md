@@ -28,6 +28,10 @@ An entry tells what was so when it was written, and older entries use older name
 | [Bounded work](bounded-work.md) | A budget for every turn, a limit for every record, and truncating ten million extents at once |
 | [Flow control](flow-control.md) | Windows in bytes, and requests that wait outside them |
 | [Waiting without holding](waiting.md) | The queue for locks, recalls inside transactions, and very deep trees |
+| [Crowds](crowds.md) | Why a writer waited seconds for 4,300 healthy readers |
+| [Records of losses](records-of-losses.md) | Naming the files that a dead mount may have lost |
+| [Promises that had drifted](promises-that-had-drifted.md) | Four that the manual had narrowed, and which could be kept |
+| [Levels](levels.md) | Freezing the stored format, raising a cluster's level, and negotiating the wire |
 | [The balancer](balancer.md) | Three policies, why the reluctant one stayed, and placing shots before they are hot |
 | [The shard's components](shard-components.md) | Taking one large struct apart, and showing that nothing changed |
 
@@ -48,6 +52,9 @@ An entry tells what was so when it was written, and older entries use older name
 | [Stores in order](stores-in-order.md) | Committing a mapping's stores before another mount's write, without a deadlock on the page's lock |
 | [Late sizes](late-sizes.md) | Proving that the kernel has taken an answer in, and telling a rollback from a truncate, without watching threads |
 | [Old sizes](old-sizes.md) | The calls that Linux answers without asking us, and the requests that hide what they mean |
+| [Seen callers](seen-callers.md) | Why a mount demands root and refuses callers from outside, long names only, and the side door |
+| [A gate on reads](read-gate.md) | Holding the calls that ask nothing, in place of invented sizes |
+| [io_uring's position](ring-positions.md) | Which handles use the page cache, and the stall that made that look hopeless |
 | [Security](security.md) | Mutual TLS with no extra step |
 | [Permissions](permissions.md) | Checking modes without knowing who asks, and a signed permit in place of a logged open |
 | [Gateways](gateways.md) | Blocks that cannot be forged, mounts without keys, and telling a failed gateway from a slow store |
@@ -82,3 +89,5 @@ An entry tells what was so when it was written, and older entries use older name
 | [The simulator](simulator.md) | The real cores under seeded faults |
 | [The independent check](independent-check.md) | Judging what real clients saw, without a search |
 | [Reading](reading.md) | Bugs that the tests had not met, and why not |
+| [The runs of the checks](runs-of-the-checks.md) | What each found |
+| [The test runner](test-runner.md) | One scheduler for every test, and what each group costs |
