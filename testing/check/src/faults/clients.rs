@@ -125,6 +125,7 @@ impl Cluster<'_> {
             command.args((usize::from(seat) + 1 == self.seats.len()).then_some("--cheat"));
         }
         command.args(self.has_fast_names(seat).then_some("--buffer-names"));
+        command.args((!self.options.no_witnesses).then_some("--witnesses"));
         command.arg("--history").arg(self.history()).args([
             format!("--client={number}"),
             format!("--flavour={}", self.flavour(seat)),

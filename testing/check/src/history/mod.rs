@@ -103,6 +103,9 @@ pub struct Client {
     /// It is a mount that takes no early answers.
     #[serde(default)]
     pub dirsync: bool,
+    /// Its file system can give early answers.
+    #[serde(default)]
+    pub has_witnesses: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

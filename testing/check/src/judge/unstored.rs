@@ -77,7 +77,8 @@ impl Unstored {
             let sent_by = op.end.saturating_add(trouble.allowance);
             let is_hidden =
                 op.call.changes_names() || locks.overlap(op.client(), op.begin, sent_by);
-            let is_early = op.call.changes_names() && !history.clients[&op.client()].dirsync;
+            let client = &history.clients[&op.client()];
+            let is_early = op.call.changes_names() && client.has_witnesses && !client.dirsync;
             let kinds =
                 [(&mut all, true), (&mut hidden_from_locks, is_hidden), (&mut early, is_early)];
             for (changes, _) in kinds.into_iter().filter(|(_, is_so)| *is_so) {

@@ -190,6 +190,9 @@ pub struct Options {
     /// The mount was given this option, or the library is to take it
     #[arg(long)]
     buffer_names: bool,
+    /// The file system has witnesses
+    #[arg(long)]
+    witnesses: bool,
     /// Also replay old messages and write past grants
     #[arg(long, requires = "servers")]
     cheat: bool,
@@ -246,6 +249,7 @@ pub fn record(options: &Options) -> Result<()> {
         started: now(),
         buffers_names: options.buffer_names,
         dirsync: through == Through::Mount && options.flavour == Flavour::Dirsync,
+        has_witnesses: options.witnesses,
     }));
     false_starts.into_iter().for_each(|start| writer.write_through(&Line::FalseStart(start)));
     let recorder = &Recorder {

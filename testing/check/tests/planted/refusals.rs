@@ -154,6 +154,7 @@ fn only_a_mount_without_early_answers_fails_beside_another_name_that_is_stuck() 
     let is_beside = |it: &Stamp| FrameName(*it, 0).shot() == FrameName(FRAME, 0).shot();
     let (beside, apart) = (shots.clone().find(is_beside), shots.clone().find(|it| !is_beside(it)));
     story(Effect::StoreFull, BOB, beside.unwrap()).is_lawful();
+    story(Effect::StoreFull, BOB, beside.unwrap()).without_witnesses().breaks(Promise::FullStore);
     story(Effect::StoreFull, ANN, beside.unwrap()).breaks(Promise::FullStore);
     story(Effect::StoreFull, BOB, apart.unwrap()).breaks(Promise::FullStore);
     story(Effect::ReserveOnly, BOB, beside.unwrap()).breaks(Promise::FullStore);

@@ -40,9 +40,19 @@ impl Story {
                 started: 0,
                 buffers_names: seat == BOB,
                 dirsync: seat == BOB,
+                has_witnesses: true,
             })
         };
         Story { lines: [ANN, BOB, CAT].map(client).into(), clock_error: 0 }
+    }
+
+    pub fn without_witnesses(mut self) -> Story {
+        for line in &mut self.lines {
+            if let Line::Client(client) = line {
+                client.has_witnesses = false;
+            }
+        }
+        self
     }
 
     pub fn begin(&mut self, who: u8, begin: u64, call: Call) -> Stamp {
