@@ -10,6 +10,7 @@ mod handoff;
 mod hostile;
 mod leases;
 mod levels;
+mod losses;
 mod mappings;
 mod removals;
 mod rights;

@@ -251,6 +251,10 @@ impl Stage {
         self.starts[at].1.forget_revoked(&[credential].into());
     }
 
+    pub fn raise_level(&mut self, at: usize, level: Level) {
+        self.starts[at].1.raise_level(level);
+    }
+
     pub fn set_room(&mut self, at: usize, room: u64) {
         self.starts[at].1.set_room(room);
     }
