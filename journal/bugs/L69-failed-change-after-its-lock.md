@@ -42,3 +42,6 @@ It does not wait for the drop, so they can be shown for a moment longer. The cas
 `baton-check` would have condemned the new errors for reads of open files. It now counts them as a known failure.
 
 After the mend, a link, unlink, rmdir, rename, replacing rename and move of a directory between shards were each tried with either server paused and either log refused. In all 24 runs the next holder of the lock got EIO or the final state, other files stayed readable, and in six further runs unsynced writes and stores outlived a failed chmod, link or rename. On a mount with any lock, a process that read a mapping of the changed file died of SIGBUS, which the old release did not do.
+
+## The judges' excuses
+Both excused any client that had ever asked for a lock, and `baton-check` did so for any change. Now the reader must hold a lock during the read, and the change must have been made under one, or be one of names.

@@ -8,14 +8,15 @@ The fix of W5 was made in the mount. The library still laid buffered writes over
 
 ## Fix
 `Paths::stat`, `Paths::lstat` and `File::attr` commit the writes that they show, as a mount does (`Client::committed`).
-`Client::stat` and `Client::getattr` are what a mount builds on, and still show buffered writes as they are.
+At first `Client::stat` and `Client::getattr` were left as they were, since a mount builds on them. Now the commit is in those, for every client that has no upper cache.
+The library's own checks use `peek`, which commits nothing, and `cached_attr` is hidden from the documentation. What `setattr` returns is the client's own view, or no attribute could be buffered.
 
 ## Cost
 Such a call waits for a flush if its client has buffered writes to the file.
 
 ## Tests
 `a_stat_commits_the_writes_that_it_shows` in `testing/cluster/tests/library.rs`.
-`a_size_that_the_low_level_stat_has_shown_does_not_go_back` in the simulator's `expiry.rs` is expected to fail.
+`a_size_that_the_low_level_stat_has_shown_does_not_go_back` in the simulator's `expiry.rs`.
 
 ## Attack
 The change was only read, and no program was run against it.

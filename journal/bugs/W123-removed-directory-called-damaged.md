@@ -1,16 +1,16 @@
 # W123. A removed directory was reported as damaged
 
-This bug is open.
-
 ## How it showed
 The simulator found it, in seed 10035748. A directory that had never been written to the store was removed and reaped, and its subtree moved several times. After a takeover, while the store was full and refused the log, a client looked for a name in it.
 The shard found no head, and reported the directory as damaged. Nothing had been lost.
 
 ## Cause
-It is not known. A shard believes that a head is rightly absent by the evidence of its dirty keys and of the directory's parent (`cores/shard/src/storage/absence.rs`). We suspect that this is taken from the stored state in one place and from the latest in another.
+When a dead directory's head has been deleted, the shard drops its dirty keys without an edit, and logs the removal of its birthplace's `Child` key. If the store refuses that edit, the stored state takes it back,
+but cannot bring the dropped keys back. It then has neither kind of evidence, and the missing head counts as lost.
 
-## What is left to try
-Trace that, and fix it. We have not tried.
+## Fix
+The stored state keeps that one edit, since it tells of what the store has done already (`state/undo.rs`). A trial had the job that explains an absence look at the latest state instead.
+That misses a birthplace which has since been exported, and adds a second place that knows of two states.
 
 ## Tests
-`a_removed_directory_is_not_taken_for_a_damaged_one` in `testing/sim/tests/stories/seeds.rs` is expected to fail.
+`a_head_that_is_deleted_just_as_the_log_is_refused_is_not_taken_for_lost`, in the shard's `removals.rs`. It passed without the fix until the cache was given no room, since the deletion leaves a blank head there.

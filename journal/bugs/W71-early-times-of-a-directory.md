@@ -8,7 +8,7 @@ D14 says that such a mount, like one with `dirsync`, gets no early answer. But a
 So the mount is shown them. When that change is lost, it reports the loss, as does every mount that has seen one.
 
 ## Fix
-None. It takes witnesses, which are off by default. While the store refuses, a shard has three answers to choose from, and each breaks a promise:
+At first there was none. While the store refuses, a shard has three answers to choose from, and each breaks a promise:
 
 - The early times break D14, if three servers die.
 - The stored times lag for as long as the store refuses, behind a change that has returned (D43).
@@ -21,5 +21,8 @@ and `a_client_that_wants_no_early_answers_is_shown_nothing_that_is_not_stored` f
 The stored times would be worse: a program that goes by them would take a directory for unchanged, with no error, after a single fault. No fourth answer exists, and the early one was given before the refusal was known.
 A reviewer of this argument found no other way but to give no early answer at all, since every change of names moves its directory's times, and such a mount can come at any moment. That is `--witnesses off`.
 
+Witnesses are to become the default, so D14 has since been restated, and we took the error after all. It needs a `dirsync` mount, a store that refuses the logs, and a change in the first moments of that.
+The table of directories that had changed more than their times is gone with it. We also found that a `CatchUp` or a permit was answered to such a mount with an early mark, though it showed nothing. No reply has one now.
+
 ## Tests
-`such_a_client_reports_the_loss_of_a_directorys_times_only_if_it_was_shown_them` in the simulator's `refusals.rs` has the expected failure. `baton-check` counts the errors as a known failure.
+`such_a_client_is_not_shown_a_directorys_early_times_and_so_has_no_loss_to_report`, in the simulator's `refusals.rs`. `baton-check` excuses no report of a loss any more. With witnesses it lets such a mount fail a path through a directory in which a change of a name is stuck.
