@@ -27,6 +27,7 @@ Tried on 7.3 with a script on a tmpfs, and on 6.1, 6.12, 6.18 and 7.3 by the cas
 - Taking an event from the queue opens its file, which is an `OPEN` and a `RELEASE` for us. If that fails, Linux refuses the read with `EPERM`. That is what a dead mount's reads get, where `read` used to get `ENOTCONN`.
 - That open breaks a lease of `F_SETLEASE`. At first it waited 45 s for a holder that was itself at the gate, and every other read with it. Now that holder's read fails.
 - When the group's last descriptor closes, every read passes. So a dead mount leaves the process `fuse-gate`, until its file system has gone. That first leaves its mount namespace, or it would keep the file system alive itself.
+- On 7.3, and by our memory of the source from 6.17 on, `execve` no longer denies writes to a file under such a mark. pjdfstest found that after the gate had gone in, and a tmpfs shows the same. The mount now gives `ETXTBSY` itself (`files/programs.rs`). A file that is open for writing can be run.
 - Even root has only `fs.fanotify.max_user_groups` groups, 128 by default, and each mount takes one.
 
 ## The rule
@@ -38,11 +39,20 @@ Tried on 7.3 with a script on a tmpfs, and on 6.1, 6.12, 6.18 and 7.3 by the cas
 
 So a timer only ever shuts the gate. The deputy does that at the earliest deadline, whether or not the mount gives signs of life. A read of a file in doubt passes after a catch-up that began after it came, and so needs no cover. Other files' reads pass at once.
 
-`copy_file_range` has been cut to the kernel's size by the time it waits, and nothing restarts it. It fails with `EPERM` if the size has grown since, and `cp` then reads instead. Since events are queued, each has a number, and a file remembers the least size for those below the number at the time of its growth.
-Our first rule took the least size of the whole doubt, which failed a copy after its own mount's earlier write. `FAN_DENY_ERRNO` would allow `ETXTBSY`, but needs 6.14, and Rust and Go fall back only after `EPERM`.
+`copy_file_range` has been cut to the kernel's size by the time it waits, so it must not pass if that size has grown. At first it then failed with `EPERM`, after which `cp` reads instead, but the check under faults met that with seed 7002, and not every program falls back.
+Now the mount attaches to the thread as a tracer for a moment, and changes the error into the one with which Linux repeats a call (`io/fuse/src/restart.rs`). `EPERM` stands if the thread has a tracer already, and on other processors than x86-64.
+Since events are queued, each has a number, and a file remembers the least size for those below the number at the time of its growth.
+Our first rule took the least size of the whole doubt, which failed a copy after its own mount's earlier write. For the error, `FAN_DENY_ERRNO` would allow `ETXTBSY`, but needs 6.14, and Rust and Go fall back only after `EPERM`.
 
 ## Cost
-See below.
+The best of 40 rounds, in three runs, on Linux 7.3 and a busy machine:
+
+| | Before | Gate open | Gate shut for another file |
+|---|---:|---:|---:|
+| A cached `pread` of 4 KiB | 0.41 to 0.45 µs | 0.57 to 0.72 µs | 62 µs (one run) |
+
+`open` and `close` took no longer. Copying `/usr/include` into a mount and reading it five times on two never shut the gate.
+The mount's three crates lost only about 80 lines: inventing took about 600, and the gate, its rule, the restart and their unit tests took most of that again.
 
 While any one file is in doubt, every read of the mount goes through one thread. That lasts as long as a shard's outage, or while a file stays open that has been freed or has kept writes.
 A second group with marks on single files would spare the others then. We have not built it.
@@ -50,6 +60,10 @@ A second group with marks on single files would spare the others then. We have n
 ## What is left
 - **Nothing of ours runs.** If the deputy is frozen by a control group or with its machine, nobody shuts the gate; and if the watchdog is killed with the mount, the gate goes with them. [W22](bugs/W22-frozen-mount.md) and [W90](bugs/W90-pages-of-a-dead-mount.md) have the reasons.
 - **A copy that is preempted between Linux's look at the size and its coming to the gate,** a few hundred instructions apart, ends short if a whole catch-up fits in between. Nothing tells us of a call before it comes, and the only sure rule would fail every copy of a file that was ever in doubt. We have not seen it.
+
+## Truncates that wait for each other
+Two mounts' truncates could each wait for the other's catch-up, and gave up after 250 ms. A catch-up that a truncate of its own mount holds up now shuts the gate, drops the pages around those of fetches, and is answered on the strength of that. It goes on in the background.
+Our first try covered only a truncate in hand, and a round still took a whole lease: that truncate had had its answer, and was waiting for a fetch's page. Until the catch-up ends, a mapping there can get `SIGBUS` beyond the size that its kernel has.
 
 ## Side processes
 We meant to make one process of the deputy, the watchdog and the heir. They stayed apart, and share their code instead (`side_process.rs`, `drops.rs`): a stopped or killed deputy then takes no watchdog with it, and the heir's descriptors must be closed in an order that the others' would upset.

@@ -106,6 +106,12 @@ pub fn all() -> impl Iterator<Item = u32> {
     numbers("/proc")
 }
 
+/// Whether this file is the program of some process.
+pub fn any_runs(device: (u32, u32), node: NodeId) -> bool {
+    let program = |process| baton_fuse::node_at(format!("/proc/{process}/exe").as_ref(), device);
+    all().any(|it| program(it) == Ok(Some(node)))
+}
+
 /// The processes or the threads that this directory lists.
 pub(super) fn numbers(dir: impl AsRef<Path>) -> impl Iterator<Item = u32> {
     let entries = fs::read_dir(dir).into_iter().flatten().flatten();

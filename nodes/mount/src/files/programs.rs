@@ -2,9 +2,7 @@
 //!
 //! Linux does that itself, but a recent one not on a file system that has a [read gate](super::read_gate).
 
-use std::path::Path;
-
-use baton_fuse::{Errno, NodeId, node_at};
+use baton_fuse::{Errno, NodeId};
 
 use super::Files;
 use crate::caller::processes;
@@ -21,9 +19,7 @@ impl Files {
         }
         // The handle may be that of an interpreter, and its release comes some time after its process has ended.
         let device = self.caches.device().ok_or(Errno::NODEV)?;
-        let runs_it =
-            move |it| node_at(Path::new(&format!("/proc/{it}/exe")), device) == Ok(Some(node));
-        let is_running = Pool::Callers.run(move || processes::all().any(runs_it)).await;
+        let is_running = Pool::Callers.run(move || processes::any_runs(device, node)).await;
         if is_running.unwrap_or(true) { Err(Errno::TXTBSY.into()) } else { Ok(()) }
     }
 }
