@@ -264,7 +264,6 @@ impl Shard {
                 Stage::Recovering(recovery) => {
                     recovery.poll(now.tick, &self.cx.config, &mut self.cx.io);
                     self.forget_old_links();
-                    self.do_without_anchor();
                 }
                 Stage::StandingIn => self.forget_old_links(),
                 Stage::New => unreachable!("recovery has begun"),
@@ -516,15 +515,6 @@ impl Shard {
         self.stage = Stage::Running;
         self.clients.liveness.recovered(&self.cx, &self.clients.sessions);
         self.exporter.recovered(&self.cx);
-    }
-
-    fn do_without_anchor(&mut self) {
-        if let Stage::Recovering(recovery) = &mut self.stage
-            && let Some(claim) =
-                recovery.do_without_anchor(self.cx.now(), &self.cx.config, &self.cx.io)
-        {
-            self.logged(LogIo::ReadClaim, claim);
-        }
     }
 
     /// A replay lasts as long as the store is away, and clients go on dialling all that time.

@@ -124,11 +124,6 @@ impl Timing {
         self.writer_silence() + self.0.read / 8
     }
 
-    /// How much longer than for its claim a takeover asks for an anchor that is refused.
-    pub fn anchor_patience(self) -> Duration {
-        self.0.read / 4
-    }
-
     /// How long a shard goes on appending while it cannot note the log's end.
     pub fn end_patience(self, append: Duration) -> Duration {
         self.0.write / 4 + append

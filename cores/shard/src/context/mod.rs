@@ -159,11 +159,6 @@ impl Context {
         let is_recovering = self.log.term == 0;
         self.io.refusal_of(|purpose| match purpose {
             Purpose::Log(what) if what.holds_up_changes() => true,
-            Purpose::Log(LogIo::ReadAnchor)
-                if self.config.sighting.is_some_and(|it| it.position > 0) =>
-            {
-                false
-            }
             Purpose::Log(_) => is_recovering,
             _ => false,
         })

@@ -6,8 +6,7 @@
 //!
 //! Only positions that are durable are written, so a late write can make it too low, but never too high.
 //!
-//! A successor that has heard its predecessor knows nearly as much from its heartbeats, and so can begin
-//! while the data store refuses. It leaves the anchor and all blocks alone until it has compared.
+//! No start of a shard claims it before it has read the anchor, however long the data store takes.
 //!
 //! The anchor lags, and nothing waits for it. So the same note is also kept beside the log, as its
 //! **end**, and no change is confirmed before that covers it. The end is swapped, so that no late
@@ -22,7 +21,6 @@ use baton_protocol::store::{Condition, Version};
 use baton_protocol::{ShardId, Tick};
 use serde::{Deserialize, Serialize};
 
-use super::record_key;
 use crate::interface::{Config, Stop};
 use crate::io::{Answer, Io, LogIo, Purpose};
 use crate::state::Lsn;
@@ -65,87 +63,44 @@ impl Note {
         note.filter(|note| note.term >= config.least_term()).unwrap_or_default()
     }
 
-    /// Whether its writer had come further than where one of these later terms began.
+    /// Whether its writer had come further than where one of these later terms began, so that the
+    /// log has grown over lost records.
     pub fn is_past(&self, fences: &VecDeque<Reach>) -> bool {
-        self.position == u64::MAX
-            || fences.iter().any(|it| self.term < it.term && self.position > it.position)
+        fences.iter().any(|it| self.term < it.term && self.position > it.position)
     }
 }
 
 /// Keeps the anchor close behind the log. Nothing waits for its writes.
 #[derive(Default)]
 pub struct Anchor {
-    /// The term of this start of the shard, and where its replay ended.
-    start: Reach,
-    /// The same for earlier starts too, which may have ended before they could read the anchor.
-    fences: VecDeque<Reach>,
-    verdict: Verdict,
     is_writing: bool,
     /// When the last write began, and the last edit that it covered.
     last: Option<(Tick, Lsn)>,
 }
 
-#[derive(Clone, Copy, Default, PartialEq)]
-enum Verdict {
-    Unread,
-    #[default]
-    Reached,
-    /// The log has grown over the lost records, so it could soon pass for whole.
-    Missed,
-    /// The anchor is being set to where no log ever gets.
-    Condemning,
-}
-
 impl Anchor {
-    pub fn after_replay(fences: VecDeque<Reach>, note: Option<Note>) -> Anchor {
-        let start = *fences.back().expect("every start puts a fence");
-        let mut anchor = Anchor { start, fences, verdict: Verdict::Unread, ..Anchor::default() };
-        note.into_iter().for_each(|note| anchor.read(note));
-        anchor
-    }
-
-    pub fn read(&mut self, note: Note) {
-        self.verdict = if note.is_past(&self.fences) { Verdict::Missed } else { Verdict::Reached };
-    }
-
-    /// Until then, a block that looks like garbage may be one that the lost records need.
-    pub fn is_reached(&self) -> bool {
-        self.verdict == Verdict::Reached
-    }
-
     /// All records before `position` are in the store, and they hold the edits up to `durable`.
     pub fn poll(
         &mut self,
         now: Tick,
-        (position, durable): (u64, Lsn),
+        (term, position, durable): (u64, u64, Lsn),
         config: &Config,
         io: &mut Io,
     ) {
         let is_due = self.last.is_none_or(|(at, covered)| {
             now - at >= config.timing().anchor_interval(covered < durable)
         });
-        let position = match self.verdict {
-            Verdict::Reached if is_due && !self.is_writing => position,
-            Verdict::Missed => {
-                self.verdict = Verdict::Condemning;
-                u64::MAX
-            }
-            _ => return,
-        };
+        if !is_due || self.is_writing {
+            return;
+        }
         (self.is_writing, self.last) = (true, Some((now, durable)));
         let key = anchor_key(config.id);
-        let body = seal(&key, &Note { position, term: self.start.term, time: now.0 });
+        let body = seal(&key, &Note { position, term, time: now.0 });
         io.put(Purpose::Log(LogIo::WriteAnchor), key, body, Condition::Always);
     }
 
-    pub fn written(&mut self, config: &Config, io: &mut Io) {
+    pub fn written(&mut self) {
         self.is_writing = false;
-        if self.verdict == Verdict::Condemning {
-            io.stop(Stop::Damaged {
-                key: record_key(config.id, self.start.position),
-                why: BEHIND.into(),
-            });
-        }
     }
 }
 
@@ -177,7 +132,7 @@ impl End {
         }
     }
 
-    /// As [`Anchor::poll`], in this `term`.
+    /// As [`Anchor::poll`].
     pub fn poll(
         &mut self,
         now: Tick,

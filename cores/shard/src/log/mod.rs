@@ -195,7 +195,7 @@ pub struct Log {
     /// How many records the store has room for, if that is known.
     pub room_for_records: Option<u64>,
     checkpoints: Checkpoints,
-    pub anchor: Anchor,
+    anchor: Anchor,
     pub end: End,
     /// The end cannot be noted, so nothing is appended either. The shard then stops serving, and no
     /// time counts against the writers that wait for their answers.
@@ -422,7 +422,7 @@ impl Log {
             let awaits_claim = std::mem::take(&mut self.wants_claim)
                 || self.in_flight.front().is_some_and(|first| first.won.is_some());
             self.checkpoints.poll(now, (self.stalled_for(now), awaits_claim), config, io);
-            self.anchor.poll(now, (self.position, self.durable), config, io);
+            self.anchor.poll(now, (self.term, self.position, self.durable), config, io);
             self.end.poll(now, (self.term, self.position, self.durable), config, io);
         }
         let patience = config.timing().end_patience(self.latency);
@@ -533,8 +533,7 @@ impl Log {
             (LogIo::Append(_), _) => return io.stop(Stop::Deposed),
             (LogIo::WriteEnd, answer) => self.end.written(answer, config, io),
             (LogIo::ReadEnd, answer) => self.end.read_again(self.term, answer, config, io),
-            (LogIo::WriteAnchor, _) => self.anchor.written(config, io),
-            (LogIo::ReadAnchor, answer) => self.anchor.read(Note::of(config, anchor_key, answer)),
+            (LogIo::WriteAnchor, _) => self.anchor.written(),
             (LogIo::ReadClaim, answer) => {
                 if let Some(asked) = self.checkpoints.claim_read(answer, config, io) {
                     self.claim_confirmed = asked;

@@ -19,7 +19,7 @@ use baton_protocol::witness::{FromWitness, LogMark};
 use baton_protocol::{Id, SessionId, Tick, stretch_for_drift};
 use bytes::Bytes;
 
-use super::anchor::{Anchor, BEHIND, End, Note, anchor_key, end_key};
+use super::anchor::{BEHIND, End, Note, anchor_key, end_key};
 use super::checkpoint::{Checkpoints, PARTS_IN_FLIGHT};
 use super::extension::EXTENSION_MAX;
 use super::sealing::{Preamble, Sealing};
@@ -112,7 +112,7 @@ pub struct Recovery {
     state: State,
     position: u64,
     anchor: Option<Note>,
-    /// The position that replay must reach, once the anchor has been read or is done without.
+    /// The position that replay must reach, once the anchor has been read.
     least_end: Option<u64>,
     /// The same by the note of the log's end, once that has been read.
     noted_end: Option<u64>,
@@ -204,19 +204,6 @@ impl Recovery {
         {
             self.fence(now, preamble, config, io);
         }
-    }
-
-    /// Goes on without the anchor if the data store refuses to give it, and returns the answer that
-    /// has waited for it. Only a successor that has seen its predecessor run may do so. After any other
-    /// start the metadata could be an older copy, and nothing but the anchor would show that.
-    /// A store that is away is waited for, since an outage is just when a log may lose its end.
-    pub fn do_without_anchor(&mut self, now: Tick, config: &Config, io: &Io) -> Option<Answer> {
-        let is_overdue = self.stalled_for(now) >= config.timing().anchor_patience();
-        let is_refused = io.has_just_refused(|it| it == Purpose::Log(LogIo::ReadAnchor));
-        let sighting = config.sighting.filter(|it| is_overdue && is_refused && it.position > 0)?;
-        let claim = self.early_claim.take_if(|_| self.noted_end.is_some())?;
-        self.least_end = Some(sighting.position);
-        Some(claim)
     }
 
     pub fn answered(
@@ -548,7 +535,6 @@ impl Recovery {
             promised_until: started + config.leases.read,
             checkpoints: Checkpoints::new(self.claim.clone(), self.claim_version.clone(), fences),
             witnesses: Witnesses::new(state.inos_drawn),
-            anchor: Anchor::after_replay(state.terms.fences.clone(), self.anchor),
             end: std::mem::take(&mut self.end),
             ..Log::default()
         };

@@ -282,7 +282,6 @@ impl Handler<'_> {
             let hold = view.hold(id, block.session, block.token);
             (ignore_holds || !hold.is_ok_and(|hold| block.number >= hold.next_block))
                 && !self.compaction.is_writing(block)
-                && self.cx.log.anchor.is_reached()
         };
         let mut unused = blocks.iter().filter(is_past_committing).copied().collect();
         let resume_at = view.strike_used(id, &mut unused, offset)?;

@@ -25,7 +25,6 @@ impl Collector {
             self.batch.extend(cx.state.garbage.iter().take(BATCH));
         }
         while self.as_of <= cx.log.durable
-            && cx.log.anchor.is_reached()
             && self.deleting < DELETES_IN_FLIGHT
             && let Some((file, block)) = self.batch.pop()
         {

@@ -568,9 +568,10 @@ fn a_takeover_without_the_data_store_refuses_a_log_that_has_lost_its_end() {
         put_the_log_back(&mut stage, &older);
 
         stage.denied = Some("data/");
-        assert_eq!(refused_by_a_successor(&mut stage).is_some(), has_heard_the_end);
-        // Its heartbeats take the log past the anchor.
+        assert_eq!(refused_by_a_successor(&mut stage), None);
+        let untouched = stage.store.clone();
         stage.pass(20 * SECOND);
+        assert!(stage.store == untouched, "it has begun without its anchor");
         stage.denied = None;
         stage.pass(SECOND);
         assert!(matches!(stage.stops[..], [(_, Stop::Damaged { .. })]));
@@ -622,16 +623,16 @@ fn put_the_log_back(stage: &mut Stage, older: &BTreeMap<String, (Bytes, store::V
 
 #[test]
 fn a_log_that_loses_a_change_just_after_it_was_confirmed_is_refused() {
-    for (is_data_denied, is_store_slow) in [(false, false), (false, true), (true, false)] {
+    for (has_heard_of_less, is_store_slow) in [(false, false), (false, true), (true, false)] {
         let mut stage = Stage::new();
         stage.pass(SECOND);
         let (older, position) = (stage.store.clone(), stage.status(A).log_position);
         (stage.unwritable, stage.is_store_slow) = (Some("data/"), is_store_slow);
         stage.make(A, Id::ROOT, "frame", Kind::File);
         stage.store.retain(|key, _| !key.starts_with("log/0/") || older.contains_key(key));
-        if is_data_denied {
-            let sighting = Sighting { term: 1, theirs: Tick(0).into(), ours: Tick(0), position };
-            (stage.sighting, stage.denied) = (Some(sighting), Some("data/"));
+        if has_heard_of_less {
+            stage.sighting =
+                Some(Sighting { term: 1, theirs: Tick(0).into(), ours: Tick(0), position });
         }
         assert!(refused_by_a_successor(&mut stage).is_some());
     }
@@ -670,7 +671,7 @@ fn while_the_end_cannot_be_noted_no_change_is_confirmed_and_no_writer_expires() 
 
 /// Shard 0 is put back, and loses `/frame`. A successor has heard nothing of that end,
 /// and cannot read the data store, which `is_away` or else refuses.
-fn taken_over_without_the_end(log_records: u64, is_away: bool) -> (Stage, usize) {
+fn taken_over_without_the_end(is_away: bool) -> (Stage, usize) {
     let mut stage = Stage::new();
     stage.pass(SECOND);
     let (older, position) = (stage.store.clone(), stage.status(A).log_position);
@@ -679,46 +680,52 @@ fn taken_over_without_the_end(log_records: u64, is_away: bool) -> (Stage, usize)
     stage.sighting = Some(Sighting { term: 1, theirs: Tick(0).into(), ours: Tick(0), position });
     put_the_log_back(&mut stage, &older);
     *(if is_away { &mut stage.away } else { &mut stage.denied }) = Some("data/");
-    (stage.paused, stage.limits.log_records) = (vec![A], log_records);
+    stage.paused = vec![A];
     let successor = stage.start(ShardId(0));
     stage.pass(20 * SECOND);
     (stage, successor)
 }
 
-#[test]
-fn a_lost_end_that_only_the_anchor_knows_of_is_not_served_while_the_data_store_is_away() {
-    let (mut stage, successor) = taken_over_without_the_end(1000, true);
+fn serves_nothing_and_stops_once_it_has_the_anchor(is_away: bool) {
+    let (mut stage, successor) = taken_over_without_the_end(is_away);
     assert_eq!((stage.status(successor).log_position, &stage.stops[..]), (0, &[][..]));
-    stage.away = None;
+    (stage.away, stage.denied) = (None, None);
     stage.pass(SECOND);
     assert!(matches!(stage.stops[..], [(at, Stop::Damaged { .. })] if at == successor));
 }
 
 #[test]
-fn a_lost_end_that_only_the_anchor_knows_of_is_not_served_while_the_data_store_refuses() {
-    let (mut stage, successor) = taken_over_without_the_end(1000, false);
-    expect_failure("L18", "a synced file is gone", || {
-        let is_refused = !stage.stops.is_empty() || stage.status(successor).log_position == 0;
-        assert!(
-            is_refused || stage.names(successor, Id::ROOT) == ["frame"],
-            "a synced file is gone"
-        );
-    });
+fn a_lost_end_that_only_the_anchor_knows_of_is_not_served_while_the_data_store_is_away() {
+    serves_nothing_and_stops_once_it_has_the_anchor(true);
 }
 
 #[test]
+fn a_lost_end_that_only_the_anchor_knows_of_is_not_served_while_the_data_store_refuses() {
+    serves_nothing_and_stops_once_it_has_the_anchor(false);
+}
+
+/// That takes an anchor that was missing for a while, or a release that could do without it.
+#[test]
 fn a_lost_end_is_noticed_although_the_successor_that_grew_over_it_has_died() {
-    for (log_records, is_denied) in [(1000, false), (10, false), (10, true)] {
-        let (mut stage, first) = taken_over_without_the_end(log_records, false);
-        let position = stage.status(first).log_position;
-        stage.sighting = stage.sighting.map(|it| Sighting { term: 2, position, ..it });
-        (stage.paused, stage.denied) = (vec![A, first], stage.denied.filter(|_| is_denied));
+    for log_records in [1000, 10] {
+        let mut stage = Stage::new();
+        stage.pass(SECOND);
+        let older = stage.store.clone();
+        stage.make(A, Id::ROOT, "frame", Kind::File);
+        stage.pass(SECOND);
+        put_the_log_back(&mut stage, &older);
+        let anchor = stage.store.remove_entry("data/anchor.0").unwrap();
+        (stage.paused, stage.limits.log_records) = (vec![A], log_records);
+        let first = stage.start(ShardId(0));
+        stage.pass(20 * SECOND);
+        assert!(stage.stops.is_empty());
+
+        stage.paused.push(first);
+        stage.store.extend([anchor]);
         let second = stage.start(ShardId(0));
         stage.pass(3 * SECOND);
-        stage.denied = None;
-        stage.pass(SECOND);
         assert!(matches!(stage.stops[..], [(at, Stop::Damaged { .. })] if at == second));
-        assert_eq!(stage.status(second).log_position > 0, is_denied);
+        assert_eq!(stage.status(second).log_position, 0);
     }
 }
 

@@ -130,13 +130,16 @@ fn a_greeting_that_never_comes_holds_a_client_up_for_less_than_a_read_lease() {
 }
 
 #[test]
-fn a_data_store_that_refuses_does_not_block_a_takeover() {
+fn a_data_store_that_refuses_fails_calls_on_a_shard_that_has_yet_to_be_taken_over() {
     tell(async |stage| {
         let refusing = stage.cluster.make_store_refuse(Refusing::Blocks);
         let killed = stage.cluster.kill_server(stage.server_of(A));
         let changed = within(secs(4), stage.operator.chgrp(stage.file)).await;
-        assert_eq!(changed.map(|it| it.is_ok()), Some(true));
+        assert_eq!(changed.map(|it| it.is_ok()), Some(false));
         refusing.heal();
+        sleep(secs(2)).await;
+        let changed = within(secs(2), stage.operator.chgrp(stage.file)).await;
+        assert_eq!(changed.map(|it| it.is_ok()), Some(true));
         killed.heal();
     });
 }
