@@ -30,6 +30,8 @@ pub enum LogIo {
     Read(u64),
     Append(u64),
     Trim,
+    /// Of a record that trimming has kept, and no longer needs.
+    ReadLandmark(u64),
     /// A write that only shows that the store takes writes.
     Probe,
     ReadDeposit,

@@ -311,16 +311,17 @@ def snapshot_of_a_running_server_on_top(c):
     return two_names(c)
 
 
-@case("--servers", "1", "--mounts", "1", bug="L68", fails="sometimes")
+@case("--servers", "1", "--mounts", "1", bug="L68")
 def backup_on_top_of_a_log_that_was_just_trimmed_to_its_end(c):
     """The server is killed before its next record, which comes within a quarter of a second."""
     store = c.dir + "/store"
     os.mkdir(c.a + "/d"), put(c.a + "/old", frame("o")), back_up(c, "store")
     os.rename(c.a + "/old", c.a + "/d/moved")
+    renaming = records(store)[-1]
     for n in range(8):
         put(f"{c.a}/filler-{n}", frame("f", 15_000))
     deadline = time.time() + WRITE_BACK + 5
-    while len(records(store)) > 2 and time.time() < deadline:  # The two fences stay.
+    while os.path.exists(renaming) and time.time() < deadline:
         time.sleep(0.002)
     stop(c, "server-0", "mount-0", how=signal.SIGKILL)
     copy(store + "-copy", store)

@@ -10,8 +10,8 @@ use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::store::{Condition, Version};
 use baton_protocol::{Id, ShardId, Tick};
 
-use super::record_key;
-use crate::format::{Checkpoint, Claim, Trimmed};
+use super::{Record, landmarks, record_key};
+use crate::format::{Checkpoint, Claim, Trimmed, open};
 use crate::interface::{Config, Event};
 use crate::io::{Answer, Io, LogIo, Purpose};
 use crate::quarantine::{Action, Quarantine, Task};
@@ -27,10 +27,12 @@ const PART_BYTES: usize = 1 << 20;
 pub const PARTS_IN_FLIGHT: u16 = 8;
 
 /// Those of a shard's checkpoints that its claim does not name, and whose writers can no longer
-/// swap the claim.
+/// swap the claim. One that lies beyond the claim's stays, since it shows `baton adopt` that the claim
+/// may be from a backup.
 pub fn spent_checkpoints(shard: ShardId, claim: &Claim, mut keys: Vec<String>) -> Vec<String> {
     let named = BTreeSet::from_iter(claim.checkpoint.into_iter().flat_map(|it| it.keys(shard)));
     let term = |key: &str| key.rsplit_once('.')?.1.parse::<u64>().ok();
+    keys.retain(|key| Checkpoint::place(key).is_none_or(|(_, at)| at <= claim.replay_from()));
     keys.retain(|key| !named.contains(key) && term(key).is_some_and(|it| it < claim.term));
     keys
 }
@@ -91,6 +93,8 @@ pub struct Checkpoints {
     /// The part of the checkpoint that was waiting to be written into pages.
     checkpoint_dirty_bytes: usize,
     trimming: Trimmed,
+    /// Whether the landmarks that this trimming makes useless have been asked for.
+    has_read_landmarks: bool,
     deleting: usize,
     /// When the checkpoint that is under way was begun, and when the wave of deletions was.
     checkpoint_began: Option<Tick>,
@@ -210,7 +214,7 @@ impl Checkpoints {
         self.awaited.remove(&home);
     }
 
-    pub fn answered(&mut self, what: LogIo, answer: Answer, io: &mut Io) {
+    pub fn answered(&mut self, (what, answer): (LogIo, Answer), config: &Config, io: &mut Io) {
         match (what, answer, &mut self.phase) {
             (LogIo::WriteCheckpoint, _, Phase::Writing(writing)) => {
                 writing.stored += 1;
@@ -224,10 +228,19 @@ impl Checkpoints {
                 self.trimming = self.claim.trimmed.clone();
                 self.trimming.records.start = self.trimming.records.start.max(reached);
                 (self.phase, self.checkpoint_began) = (Phase::Idle, None);
+                self.has_read_landmarks = false;
                 let (position, bytes) = (self.claim.replay_from(), self.checkpoint_bytes as u64);
                 io.report(Event::Checkpointed { position, bytes });
             }
             (LogIo::WriteClaim, ..) => self.is_deposed = true,
+            // The claim no longer lists the fences that far back, so only the record can say.
+            (LogIo::ReadLandmark(position), Answer::Found(body, _), _) => {
+                let key = record_key(config.id, position);
+                if open::<Record>(&key, &body).is_ok_and(|record| !record.is_fence()) {
+                    self.deleting += 1;
+                    io.delete(Purpose::Log(LogIo::Trim), key);
+                }
+            }
             (LogIo::Trim, ..) => {
                 self.deleting -= 1;
                 self.wave_began.take_if(|_| self.deleting == 0);
@@ -269,6 +282,15 @@ impl Checkpoints {
             );
             self.phase = Phase::Claiming(claim);
         }
+        if !std::mem::replace(&mut self.has_read_landmarks, true) {
+            io.cancel(|it| matches!(it, Purpose::Log(LogIo::ReadLandmark(_))));
+            let records = &self.trimming.records;
+            for &spent in
+                &(&landmarks::kept_below(records.start) - &landmarks::kept_below(records.end))
+            {
+                io.get(Purpose::Log(LogIo::ReadLandmark(spent)), record_key(config.id, spent));
+            }
+        }
         while self.deleting == 0 && !self.trimming.is_done() {
             for key in self.trimming.next_wave(config.id) {
                 self.deleting += 1;
@@ -285,8 +307,11 @@ impl Trimmed {
 
     fn next_wave(&mut self, shard: ShardId) -> Vec<String> {
         let checkpoint = self.checkpoint.take().into_iter().flat_map(|it| it.keys(shard));
-        let is_kept =
-            |position: &u64| self.fences.contains(position) && !is_off(Defence::FencesAreKept);
+        let landmarks = landmarks::kept_below(self.records.end);
+        let is_kept = |position: &u64| match self.fences.contains(position) {
+            true => !is_off(Defence::FencesAreKept),
+            false => landmarks.contains(position),
+        };
         let len = WAVE - self.records.start % WAVE;
         let spent = self.records.by_ref().take(len as usize).filter(|position| !is_kept(position));
         checkpoint.chain(spent.map(|position| record_key(shard, position))).collect()

@@ -25,6 +25,7 @@
 mod anchor;
 mod checkpoint;
 mod extension;
+mod landmarks;
 mod recovery;
 mod sealing;
 mod witnesses;
@@ -40,8 +41,10 @@ use baton_protocol::{ForeignTick, Id, ShardId, Tick};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+#[cfg(test)]
+pub use self::anchor::Note;
 use self::anchor::{Anchor, End};
-pub use self::anchor::{Note, anchor_key, end_key, position_in_anchor, term_in_anchor};
+pub use self::anchor::{anchor_key, end_key, position_in_anchor, term_in_anchor};
 use self::checkpoint::Checkpoints;
 pub use self::checkpoint::spent_checkpoints;
 use self::extension::{Delays, EXTENSION_MAX};
@@ -117,8 +120,11 @@ impl Stored for Record {
 impl Record {
     /// How many positions it takes, and below which position its writer knew all to be there.
     pub fn reach(self) -> (u64, u64) {
-        let is_fence = self.edits.iter().any(|edit| matches!(edit, Edit::Fence));
-        (if is_fence { PIPELINE } else { 1 }, self.durable_below)
+        (if self.is_fence() { PIPELINE } else { 1 }, self.durable_below)
+    }
+
+    fn is_fence(&self) -> bool {
+        self.edits.iter().any(|edit| matches!(edit, Edit::Fence))
     }
 }
 
@@ -541,7 +547,7 @@ impl Log {
                     self.unclaimed_until = asked + config.timing().claim_lease();
                 }
             }
-            (what, answer) => self.checkpoints.answered(what, answer, io),
+            (what, answer) => self.checkpoints.answered((what, answer), config, io),
         }
         self.count_appends(now, config);
         if !self.is_deposed() {

@@ -8,7 +8,7 @@
 //! writer's clock, so most of the wait for them is over by the time that the failure has been noticed.
 //! If the last record has extended them, that is waited out between the fence and the confirmation.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_protocol::codec::{Damaged, decode_stored, unseal_bytes};
@@ -22,6 +22,7 @@ use bytes::Bytes;
 use super::anchor::{BEHIND, End, Note, anchor_key, end_key};
 use super::checkpoint::{Checkpoints, PARTS_IN_FLIGHT};
 use super::extension::EXTENSION_MAX;
+use super::landmarks::{self, READ_AHEAD};
 use super::sealing::{Preamble, Sealing};
 use super::witnesses::Witnesses;
 use super::{Log, PIPELINE, Record, record_key};
@@ -30,7 +31,6 @@ use crate::interface::{Config, Event, Stop};
 use crate::io::{Answer, Io, LogIo, Purpose};
 use crate::state::{Edit, HoldCounts, Lsn, ServiceTime, Silence, State};
 
-const READ_AHEAD: u64 = 64;
 const MISSING: &str = "it is missing";
 const STRANDED: &str = "it is missing, and later records are there. If a backup has been copied over \
     this store, empty the store and put the backup in again";
@@ -47,6 +47,9 @@ enum Phase {
     Loading(Loading),
     Replaying {
         read: BTreeMap<u64, Option<Bytes>>,
+        /// How many positions were asked for: all before `until`, and some landmarks.
+        asked: usize,
+        until: u64,
     },
     /// The log has been read to its end, and names witnesses that have yet to answer.
     Sealing,
@@ -120,6 +123,10 @@ pub struct Recovery {
     /// The first read of the claim, if it was answered before those.
     early_claim: Option<Answer>,
     fences: Vec<u64>,
+    /// The positions further ahead that have been read. Each is read only once.
+    landmarks: BTreeSet<u64>,
+    /// Some record's writer knew that all positions before this were there.
+    durable_below: u64,
     /// A position that was missing although a later one was there.
     gap: Option<u64>,
     /// Whether the last owner to put a fence before ours has resigned.
@@ -164,6 +171,8 @@ impl Recovery {
             end: End::default(),
             early_claim: None,
             fences: Vec::new(),
+            landmarks: BTreeSet::new(),
+            durable_below: 0,
             gap: None,
             resigned: false,
             silences: Vec::new(),
@@ -300,12 +309,16 @@ impl Recovery {
                 io.cancel(|purpose| matches!(purpose, Purpose::Log(LogIo::ReadCheckpoint(_))));
                 self.read_claim(Phase::Missing { key, why: MISSING }, config, io);
             }
-            (Phase::Replaying { read }, LogIo::Read(position), answer) => {
+            (
+                &mut Phase::Replaying { ref mut read, asked, until },
+                LogIo::Read(position),
+                answer,
+            ) => {
                 let body = if let Answer::Found(body, _) = answer { Some(body) } else { None };
                 read.insert(position, body);
-                if read.len() as u64 == READ_AHEAD {
+                if read.len() == asked {
                     let read = std::mem::take(read);
-                    self.replay(now, read, config, io)?;
+                    self.replay(now, (read, until), config, io)?;
                 }
             }
             (&mut Phase::Fencing { started, ref mut fence }, _, Answer::Won(_)) => {
@@ -370,8 +383,12 @@ impl Recovery {
     }
 
     fn read_ahead(&mut self, config: &Config, io: &mut Io) {
-        self.phase = Phase::Replaying { read: BTreeMap::new() };
-        for position in self.position..self.position + READ_AHEAD {
+        let until = self.position + READ_AHEAD;
+        let mut positions = landmarks::ahead_of(until).split_off(&until);
+        positions.retain(|position| self.landmarks.insert(*position));
+        positions.extend(self.position..until);
+        self.phase = Phase::Replaying { read: BTreeMap::new(), asked: positions.len(), until };
+        for position in positions {
             io.get(Purpose::Log(LogIo::Read(position)), record_key(config.id, position));
         }
     }
@@ -379,7 +396,7 @@ impl Recovery {
     fn replay(
         &mut self,
         now: Tick,
-        batch: BTreeMap<u64, Option<Bytes>>,
+        (batch, until): (BTreeMap<u64, Option<Bytes>>, u64),
         config: &Config,
         io: &mut Io,
     ) -> Result<(), Stop> {
@@ -402,31 +419,30 @@ impl Recovery {
                 .map_err(|why| Stop::unreadable(record_key(config.id, self.position), why))?;
             self.apply(record);
         }
-        if !batch.contains_key(&(self.position + PIPELINE)) {
+        for later in batch.range(self.position..).map(|(position, _)| *position) {
+            let durable_below = record_at(later)?.map_or(0, |it| it.durable_below);
+            self.durable_below = self.durable_below.max(durable_below);
+        }
+        if self.position + PIPELINE >= until {
             self.read_ahead(config, io);
             return Ok(());
         }
-        let mut should_be_there = false;
-        for later in batch.range(self.position..).map(|(position, _)| *position) {
-            should_be_there |= record_at(later)?.is_some_and(|it| it.durable_below > self.position);
-        }
+        let should_be_there = self.position < self.durable_below;
         let key = record_key(config.id, self.position);
         let is_behind = Some(self.position) < self.least_end.max(self.noted_end)
             || self.anchor.is_some_and(|note| note.is_past(&self.state.terms.fences));
-        // No append starts before all but the last few are in the store.
-        let has_stranded_records = config.last_listed >= self.position + PIPELINE;
         if config.is_copy {
             return Err(Stop::Damaged { key, why: COPY.into() });
-        } else if !should_be_there && !is_behind && !has_stranded_records {
+        } else if !should_be_there && !is_behind {
             self.seal_or_fence(now, config, io);
         } else if self.gap.replace(self.position) != Some(self.position) {
             // The reads may have raced with an owner that is still appending.
             self.read_ahead(config, io);
         } else {
             let why = match (should_be_there, is_behind) {
-                (true, _) => MISSING,
-                (false, true) => BEHIND,
-                (false, false) => STRANDED,
+                (true, true) => MISSING,
+                (false, _) => BEHIND,
+                (true, false) => STRANDED,
             };
             self.read_claim(Phase::Missing { key, why }, config, io);
         }

@@ -569,9 +569,9 @@ fn a_takeover_without_the_data_store_refuses_a_log_that_has_lost_its_end() {
 
         stage.denied = Some("data/");
         assert_eq!(refused_by_a_successor(&mut stage), None);
-        let untouched = stage.store.clone();
+        let claim = stage.store["shard/0"].clone();
         stage.pass(20 * SECOND);
-        assert!(stage.store == untouched, "it has begun without its anchor");
+        assert!(stage.store["shard/0"] == claim, "it has begun without its anchor");
         stage.denied = None;
         stage.pass(SECOND);
         assert!(matches!(stage.stops[..], [(_, Stop::Damaged { .. })]));
@@ -612,6 +612,26 @@ fn a_client_that_has_seen_more_than_the_store_has_is_turned_away() {
         stage.send(Client(4), successor, ToShard::Seen(early));
         let reply = stage.call(Client(4), successor, Op::GetAttr { id: Id::ROOT, whole: false });
         assert_eq!(inode_in(&reply).0.mode, if is_put_back { 0o700 } else { 0o777 });
+    }
+}
+
+#[test]
+fn a_client_that_has_seen_more_is_turned_away_however_often_the_shard_has_started_since() {
+    let mut stage = Stage::new();
+    let early = stage.call_once(A, chmod(Id::ROOT, 0o700)).reach;
+    let older = stage.store.clone();
+    let seen = stage.call_once(A, create(Id::ROOT, "newer", Kind::File, false)).reach;
+    (stage.paused, stage.store) = (vec![A, B], older);
+    let mut at = A;
+    for _ in 0..100 {
+        stage.paused.push(at);
+        at = stage.start(ShardId(0));
+        stage.pass(SECOND / 10);
+    }
+    for (client, seen, is_turned_away) in [(Client(3), seen, true), (Client(4), early, false)] {
+        stage.send(client, at, ToShard::Seen(seen));
+        let told = stage.take(client, at, |it| (*it == ToClient::Forgotten).then_some(()));
+        assert_eq!(told.is_some(), is_turned_away);
     }
 }
 
@@ -789,50 +809,70 @@ fn a_shard_whose_objects_are_lost_or_older_never_starts_as_if_they_were_whole() 
     }
 }
 
-/// A backup of all objects is copied over the store, whose log has been trimmed since. Returns the
-/// position of the last record.
-fn with_a_backup_on_top() -> (Stage, u64) {
+#[test]
+fn a_backup_on_top_of_its_store_is_refused_at_every_start_and_by_an_inventory() {
     let mut stage = Stage::with(Limits { log_records: 100, ..Limits::default() });
     let backup = stage.store.clone();
     (0..250).for_each(|frame| _ = stage.make(A, Id::ROOT, &frame.to_string(), Kind::File));
     stage.pass(SECOND);
     stage.store.extend(backup);
-    let last = stage.store.keys().rfind(|key| key.starts_with("log/0/")).unwrap();
-    let (_, last) = baton_shard::place_of_record(last).unwrap();
-    (stage, last)
-}
-
-fn refuses_with_a_listing(stage: &mut Stage, last_listed: u64) -> bool {
-    stage.paused = vec![A, B];
-    let at = stage.start_with(ShardId(0), |config| Shard::new(Config { last_listed, ..config }));
-    stage.pass(SECOND);
-    stage.stops.iter().any(|stop| matches!(stop, (of, Stop::Damaged { .. }) if *of == at))
-}
-
-#[test]
-fn a_backup_on_top_of_its_store_is_refused_at_every_start_and_by_an_inventory() {
-    let (mut stage, last) = with_a_backup_on_top();
-    assert!((0..3).all(|_| refuses_with_a_listing(&mut stage, last)));
+    assert!((0..3).all(|_| refused_by_a_successor(&mut stage).is_some()));
     let mut inventory = baton_shard::Inventory::default();
     stage.store.iter().for_each(|(key, (object, _))| inventory.add(key, object));
     assert!(inventory.checkpoint_beyond_a_gap().is_some());
 }
 
+/// Each takeover puts a fence, which skips positions. Some of those are round ones.
 #[test]
-fn a_backup_on_top_of_a_store_that_is_too_large_to_list_is_refused() {
-    let (mut stage, _) = with_a_backup_on_top();
-    let is_refused = refuses_with_a_listing(&mut stage, 0);
-    expect_failure("L68", "it is served", || assert!(is_refused, "it is served"));
+fn a_backup_of_any_age_on_top_of_its_store_is_refused_unless_the_log_is_still_whole() {
+    for (log_records, takeover_gap) in [(10, 1000), (40, 19), (7, 2)] {
+        let mut stage = Stage::with(Limits { log_records, ..Limits::default() });
+        let (mut at, mut moments) = (A, Vec::new());
+        for frame in 0..300 {
+            if frame % takeover_gap == 1 && frame < 150 {
+                stage.paused.push(at);
+                at = stage.start(ShardId(0));
+                stage.pass(SECOND);
+            }
+            stage.make(at, Id::ROOT, &frame.to_string(), Kind::File);
+            moments.push(stage.store.clone());
+        }
+        for (then, now) in (0..300).step_by(7).flat_map(|it| [(it, 299), (it, (it + 30).min(299))])
+        {
+            let mut mixed = Stage::new();
+            mixed.store = moments[now].clone();
+            mixed.store.extend(moments[then].clone());
+            mixed.paused = vec![A, B];
+            let successor = mixed.start(ShardId(0));
+            mixed.pass(3 * SECOND);
+            if mixed.stops.is_empty() {
+                assert_eq!(mixed.names(successor, Id::ROOT).len(), now + 1, "{then} over {now}");
+            }
+            assert!(then < now || mixed.stops.is_empty(), "a sound log is refused");
+        }
+    }
 }
 
 #[test]
-fn appends_that_overtook_a_lost_one_are_not_taken_for_stranded_records() {
-    for (ahead, is_refused) in [(3, false), (4, true)] {
-        let mut stage = Stage::new();
-        let last = stage.store.keys().rfind(|key| key.starts_with("log/0/")).unwrap();
-        let (_, last) = baton_shard::place_of_record(last).unwrap();
-        assert_eq!(refuses_with_a_listing(&mut stage, last + 1 + ahead), is_refused);
+fn trimming_keeps_every_fence_and_few_other_records() {
+    let mut stage = Stage::with(Limits { log_records: 10, ..Limits::default() });
+    let (mut at, mut fences) = (A, Vec::new());
+    for frame in 0..1500 {
+        let position = stage.status(at).log_position;
+        if [64, 192, 320, 448].contains(&position) {
+            stage.paused.push(at);
+            at = stage.start(ShardId(0));
+            stage.pass(SECOND);
+            fences.push(format!("log/0/{position:016x}"));
+        }
+        stage.make(at, Id::ROOT, &frame.to_string(), Kind::File);
     }
+    assert!(fences.len() > 1 && fences.iter().all(|key| stage.store.contains_key(key)));
+    let checkpoint = stage.store.keys().find(|key| key.starts_with("snap/0/")).unwrap();
+    let trimmed = "log/0/".to_owned()..checkpoint.replace("snap", "log")[..22].to_owned();
+    let kept = Vec::from_iter(stage.store.range(trimmed).map(|(key, _)| key));
+    // The first fence, a round position for each of nine bits, and the last four.
+    assert!(kept.len() <= fences.len() + 14, "{kept:?}");
 }
 
 #[test]
