@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 /// fence skips this many of both.
 pub const NUMBERS_AT_RISK: u64 = 1 << 18;
 const CUTS_KEPT: usize = 64;
-const FENCES_KEPT: usize = 64;
+/// A client that has not heard from a shard for more starts than this must be mounted again.
+const FENCES_KEPT: usize = 4096;
 
 pub type WitnessPair = [WitnessId; 2];
 
@@ -41,12 +42,11 @@ impl Terms {
         (self.current, self.lsn, self.witnesses) = (fence.term, 0, None);
     }
 
-    /// Whether the log lacks something that a client has seen, in this term or an earlier one.
+    /// Whether the log lacks something that a client has seen, in this term or an earlier one, or may
+    /// lack it, because that term is too long ago to tell.
     pub fn has_forgotten(&self, seen: Reach) -> bool {
-        let is_too_old = self.fences.len() == FENCES_KEPT && seen.term < self.fences[0].term;
         let is_ours = self.fences.iter().any(|it| (it.term, it.began) == (seen.term, seen.began));
-        !is_too_old && !is_ours
-            || self.fences.iter().any(|it| seen.term < it.term && seen.position > it.position)
+        !is_ours || self.fences.iter().any(|it| seen.term < it.term && seen.position > it.position)
     }
 
     /// The current term is being ended without word from its witnesses.
