@@ -26,3 +26,11 @@ The story fails without the heartbeat's position, and without the late compariso
 The state now keeps the last 64 fences, and an anchor is compared with every one of a later term (`a_lost_end_is_noticed_although_the_successor_that_grew_over_it_has_died`).
 What is left is shown by `a_lost_end_that_only_the_anchor_knows_of_is_not_served_while_the_data_store_refuses`, which is expected to fail.
 The wait for the data store let one server that had lost it [hold a shard up](H60-successor-without-the-data-store.md), which is mended.
+
+## No start without the anchor
+"No fix is left" above held only because of two promises, and a wait is better than a log without its end. So D15 and D29 now allow a successor to wait for its anchor, and all that did without it is deleted:
+the quarter of a read lease, the late comparison, the anchor that was set beyond any log, and the hold on garbage. An anchor that an earlier release has set so is still obeyed, and so is the comparison with earlier fences.
+
+If a server fails while the data store refuses, calls on its shard now fail with `EIO` after half a read lease, as they do when the metadata is refused, and work again once the anchor can be read. If the data store is away they wait, as before.
+
+`a_lost_end_that_only_the_anchor_knows_of_is_not_served_while_the_data_store_refuses` now passes. The story that demanded a takeover became `a_data_store_that_refuses_fails_calls_on_a_shard_that_has_yet_to_be_taken_over`.

@@ -52,3 +52,14 @@ Waiting for the end made [honest writers pass for late](L6-evicted-writers.md) o
 Forty seeds of the simulator also passed with room for only one count. With `--damage` it then shows the cost above: a sound head gives `EIO` while its birthplace is damaged.
 
 The tests in which processes race, freeze and lose power in a swap now also swap an `end/N`, whose claims lie elsewhere.
+
+## A second look at what cannot be fixed
+We asked again who outlives the servers, and knows more than the store.
+
+- *A mount* that has seen the lost change is turned away, fails all calls, and reports that to `status`. There was a hole: after 64 starts of the shard its past was too old to compare, and it was then believed to fit.
+  The state now keeps 4,096 fences, and a client from before those is turned away too (`a_client_that_has_seen_more_is_turned_away_however_often_the_shard_has_started_since`). That costs about 16 bytes of a checkpoint for each start.
+- *A witness* is a server, and has heard the same heartbeats as its successor.
+- *Signed replies* would let a shard stop on a mount's word. But it must serve when no mount comes, so the past would still be served whenever the mounts that knew have died or are late. And nothing is won back: the store has lost the records either way. Not built.
+
+So the rest stands. Take a history in which every server and every mount that saw a change dies, and the store then drops that change together with `end/N`, before the anchor covers it. Take another in which they die just before the change.
+The store has the same bytes in both, as the story asserts, and every process that is left has the same memory. In the second the shard must serve (D54), so it does in the first. Only a store that breaks its own promise of durability brings the first about.

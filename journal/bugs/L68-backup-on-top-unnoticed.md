@@ -38,3 +38,26 @@ No honest start was refused in 31 rounds of killing, freezing and restarting loa
 
 A tester of the operator's tools found a rest. A quiet shard makes its checkpoint at the log's very end, and trims all but the fences. If it is killed before its next record, a quarter of a second later,
 no later record is left by which a server or `adopt` could tell. The case `backup_on_top_of_a_log_that_was_just_trimmed_to_its_end` is expected to fail. A shard could keep its last record; we have not tried that.
+
+## Landmarks
+The listing and its two timers are gone. Trimming keeps a few records at positions that an older claim can work out (`cores/shard/src/log/landmarks.rs`): the last four, the last multiple of each power of two, and the powers themselves from 1,024 up.
+With each stretch of 64 records, replay also reads the next multiple of each power of two. Take the highest bit in which the end of the stretch differs from the last trimmed position. That position with its lower bits cleared is both kept and read.
+Every record says how far its writer knew the log to be whole, so a landmark is judged as any record after a gap always was.
+
+Four things were not in the first plan:
+- *A fence skips three positions,* and a round one may be among them. The fence is kept, so replay reads the three positions before each round one too.
+- *The last record alone is too little.* With four appends in flight it need not know of the three before it, so a backup that ends there would pass.
+- *A landmark that is no longer needed may be a fence,* which must never go, and the claim lists only recent fences. So it is read before it is deleted.
+- *Without the powers themselves,* replay would have to try every bit up to 40, which is some 140 reads for a young log, and not 20 to 40. At first they stayed from 64 up, and three cases that wait for the start of a log to go never began.
+
+We expected to need a new format. But these are ordinary records behind the checkpoint, which no release replays, so both levels keep them. A log that was trimmed without them replays as before.
+The other design was a small marker object for each position. It would keep no old edits in the store, but would add writes that a full store can refuse ahead of the trimming that makes room, and would protect nobody before `baton upgrade`. It was not built.
+
+A sweep now leaves a checkpoint alone while it lies beyond the claim's, so `adopt` can still tell by it.
+
+**Cost.** A shard keeps up to two records for each bit of its position, of at most 4 MiB each and mostly a few hundred bytes. Bytes of small files that have been removed can stay in those. A checkpoint costs about six more reads, and a start 20 to 60, which go along with its first stretch.
+
+**What the listing saw, and landmarks do not.** A backup from before this release, if an earlier release has trimmed the log since then. `adopt`, which a restore needs anyway, still lists.
+
+**Tests.** `a_backup_of_any_age_on_top_of_its_store_is_refused_unless_the_log_is_still_whole`, `trimming_keeps_every_fence_and_few_other_records`, and the two in `landmarks.rs`. `backup_on_top_of_a_log_that_was_just_trimmed_to_its_end` now passes.
+Fencing is as it was: a landmark only makes a late append lose, where it would have won a trimmed position. So `testing/model` is unchanged.

@@ -21,3 +21,6 @@ An older authority that was put back under running servers let a revoked credent
 No fix is possible if the whole store is put back while every server is stopped. Take one history in which the servers stop, and start again on the same store. Take another in which the store is copied after that stop, a credential is revoked, and the copy is put back.
 Servers keep nothing outside the store, so in both a server starts from the same bytes, and the holder of the credential sends the same bytes. In the first it must be let in. A mount cannot help, since none need be running, and a server cannot take its word for a revocation.
 `whole_store_put_back_without_adopt` is expected to fail, and `adopt --in-place` is the remedy.
+
+We looked again for somebody who could know. A gateway that has kept running writes the newer authority back, as a server does. A mount is never told of others' revocations, and if it were, none need be running.
+A note on a server's own disk is ruled out by D54, and would be missing on a new machine. Short-lived credentials bound the harm, and do not end it.

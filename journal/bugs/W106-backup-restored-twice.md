@@ -22,3 +22,7 @@ The case `file_handle_from_a_past_that_was_given_up`.
 
 ## Attack
 Handles of the root, directories, files, hard links, symbolic links and FIFOs stayed the same and good across two restarts of the cluster and its mount, also after a listing had brought the inodes in, and on Linux 6.1 and 6.12 too.
+
+## Why that is no wrong answer
+An inode number is unique within one file system, and each `adopt` makes a new one, with a new id. No mount, descriptor or file handle of the first restore works with the second, so no program is shown both files. `mkfs` draws the same numbers again too.
+Nor can it be ruled out. Both restores read the same bytes, so only chance or the clock could part them. Chance among 8,192 generations repeats, and a clock that is wrong once would repeat a range, or use up all that are left.
