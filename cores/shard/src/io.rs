@@ -139,6 +139,10 @@ pub struct Io {
     backing_off: Vec<(Tick, Pending)>,
     /// The operations that were found to be refused for good at the last tick.
     refused: Vec<(Purpose, StoreRefusal)>,
+    /// If the next tick comes later than this, the shard has been paused.
+    tick_due: Tick,
+    /// The answers to the tickets up to this one may have waited through such a pause.
+    paused_through: u64,
 }
 
 impl Io {
@@ -244,8 +248,11 @@ impl Io {
                     StoreError::Refused(_) => Some(StoreRefusal::Denied),
                     StoreError::Lost | StoreError::Unavailable(_) => None,
                 };
-                let first = pending.refusal.map_or(now, |it| it.first);
-                pending.refusal = cause.map(|cause| Refusal { first, last: now, cause });
+                // An answer of unknown age says nothing of the store as it is now.
+                if now <= self.tick_due && ticket.0 > self.paused_through {
+                    let first = pending.refusal.map_or(now, |it| it.first);
+                    pending.refusal = cause.map(|cause| Refusal { first, last: now, cause });
+                }
                 let backoff = LONGEST_BACKOFF / (64 >> pending.failures.min(6));
                 pending.failures += 1;
                 // A second copy could land after the head has been deleted, and where a version is
@@ -262,6 +269,9 @@ impl Io {
     /// Finds the operations that the store has refused for `patience` on end, and still does. A
     /// store that is merely silent has refused nothing.
     pub fn review_refusals(&mut self, now: Tick, patience: Duration) {
+        if now > std::mem::replace(&mut self.tick_due, now + patience) {
+            self.paused_through = self.tickets;
+        }
         // Calls wait for the try that decides, so it is not put off.
         for (due, pending) in &mut self.backing_off {
             if let Some(refusal) = pending.refusal.filter(|it| it.last - it.first < patience) {
@@ -296,6 +306,38 @@ impl Io {
         let due: Vec<_> = self.backing_off.extract_if(.., |(at, _)| *at <= now).collect();
         for (_, pending) in due {
             self.issue(pending);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refusal_that_has_waited_through_a_pause_is_not_taken_for_a_new_one() {
+        let (patience, step) = (Duration::from_millis(500), Duration::from_millis(100));
+        for is_tick_first in [false, true] {
+            let (mut io, mut now) = (Io::default(), Tick(1));
+            io.review_refusals(now, patience);
+            io.delete(Purpose::Discard, "key".into());
+            let refuse = |io: &mut Io, now| {
+                io.stored(now, Ticket(io.tickets), Err(StoreError::Full));
+                io.review_refusals(now, patience);
+                io.retry(now + LONGEST_BACKOFF);
+                io.refusal_of(|_| true)
+            };
+            let refusals = (0..10).map(|_| {
+                now = now + step;
+                refuse(&mut io, now)
+            });
+            assert_eq!(refusals.filter(Option::is_some).count(), 5);
+            now = now + 10 * patience;
+            if is_tick_first {
+                io.review_refusals(now, patience);
+            }
+            assert_eq!(refuse(&mut io, now), None);
+            assert_eq!(refuse(&mut io, now + step), Some(StoreRefusal::Full));
         }
     }
 }
