@@ -266,6 +266,8 @@ impl Recovery {
             (Phase::ProbingLog, _, Answer::Missing)
                 if self.least_end.max(self.noted_end) == Some(0) =>
             {
+                // The first fence stays for ever, so a log without it has never been trimmed.
+                self.landmarks = landmarks::ahead_of(READ_AHEAD);
                 self.stake(Claim::default(), Condition::Absent, config, io)?;
             }
             (Phase::ProbingLog, ..) => {
