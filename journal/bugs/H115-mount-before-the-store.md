@@ -20,4 +20,4 @@ The case `server_and_mount_start_before_the_store`.
 Mounts in the foreground and the background waited 45 s with their server and then worked, and SIGTERM ended a waiting one.
 
 A tester of the operator's tools found that a server did not answer the question while it listed the logs for [L68](L68-backup-on-top-unnoticed.md), so a mount that started then ended at once. It now answers until that is done.
-The case is `mount_that_starts_while_its_server_lists_the_logs`.
+The listing has since gone, and the case is now `mount_that_starts_while_its_server_tries_the_conditions`.

@@ -31,7 +31,6 @@ impl Rig {
         let shard = Shard::new(Config {
             permit_key: baton_protocol::permission::PermitKey::derived_from(b""),
             is_copy: false,
-            last_listed: 0,
             generation: 0,
             id,
             host,

@@ -43,8 +43,6 @@ pub struct Config {
     pub generation: u64,
     /// The metadata is a copy whose original has the same blocks, so the shard must not serve.
     pub is_copy: bool,
-    /// The highest position at which a listing of the store has shown a record of this shard's log.
-    pub last_listed: u64,
 }
 
 /// Beyond it, the numbers of a generation would no longer fit.

@@ -30,7 +30,6 @@ pub fn context() -> Context {
     let config = Config {
         permit_key: baton_protocol::permission::PermitKey::derived_from(b""),
         is_copy: false,
-        last_listed: 0,
         generation: 0,
         id,
         host,

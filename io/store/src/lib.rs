@@ -40,7 +40,7 @@ pub use baton_protocol::store::{Condition, StoreError, StoreOp, StoreReply, Stor
 use futures::stream::BoxStream;
 
 use crate::directory::Directory;
-pub use crate::owner::{Owner, is_a_pool, open_data};
+pub use crate::owner::{Owner, open_data};
 use crate::probe::Checked;
 pub use crate::probe::{answers, metadata_probe_key, probe, probe_key};
 use crate::rados::Rados;

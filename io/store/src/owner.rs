@@ -9,7 +9,6 @@ use baton_protocol::codec::{Damaged, unseal};
 use baton_protocol::{Identity, Sites};
 use serde::{Deserialize, Serialize};
 
-use crate::rados::Rados;
 use crate::{OpenError, Store, StoreError, StoreOp, StoreReply, Vouched};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,8 +70,4 @@ pub async fn open_data<F: Future<Output = Option<bool>> + Send + 'static>(
         "the servers run {cluster}, but here {url} leads to {data}, which {found}; \
          check this machine's CEPH_CONF, AWS_ENDPOINT or disks"
     )))
-}
-
-pub fn is_a_pool(site: &str) -> bool {
-    site.starts_with(Rados::SITE)
 }

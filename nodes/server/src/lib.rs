@@ -114,8 +114,6 @@ struct Node {
     /// The cluster's, when this server started.
     first_level: Level,
     is_copy: bool,
-    /// The last record of each log when this server started.
-    last_listed: BTreeMap<ShardId, u64>,
     guarded: Arc<Guarded>,
     compared: Arc<Compared>,
     started: Tick,
@@ -161,12 +159,11 @@ impl Server {
             let file_system = wait_for_store(|| FileSystem::open(&url), say).await?;
             wait_for_store(|| file_system.check_conditions(), say).await?;
             wait_for_store(|| file_system.settle(), say).await?;
-            let last_listed = file_system.list_logs(say).await;
             let again = || async { Ok(baton_store::open(&url).await?) };
-            anyhow::Ok((file_system, last_listed, wait_for_store(again, say).await?))
+            anyhow::Ok((file_system, wait_for_store(again, say).await?))
         };
         let mut listener = None;
-        let (file_system, last_listed, spare_store) = tokio::select! {
+        let (file_system, spare_store) = tokio::select! {
             opened = open => opened?,
             never = store::tell_of_the_wait(&listen, &mut listener) => match never {},
         };
@@ -226,7 +223,6 @@ impl Server {
             generation,
             first_level: level,
             is_copy,
-            last_listed,
             guarded,
             compared,
             started: clock::tick(),

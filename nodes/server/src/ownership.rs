@@ -6,22 +6,13 @@
 //! is caught by its site, or if it is written over the original, by the shards' anchors. If
 //! those are written over too, the later records of the logs are left to show it.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use baton_protocol::{Identity, ShardId, Sites};
 use baton_store::{Condition, Owner, Store, StoreError, StoreOp, StoreReply};
-use futures::TryStreamExt;
-use parking_lot::Mutex;
 
-use crate::{Superblock, objects, superblock, wait_for_store};
-
-/// One log that cannot be listed must not keep every server from starting.
-const LISTING_MAX: Duration = Duration::from_secs(30);
-/// To list anything in a pool is to read all of its names, which can take hours.
-const LISTING_OF_A_POOL_MAX: Duration = Duration::from_secs(2);
+use crate::{Superblock, objects, superblock};
 
 /// A formatted store, whose two halves belong together.
 pub struct FileSystem {
@@ -59,30 +50,6 @@ impl FileSystem {
                 here.metadata, original.metadata
             )
         })
-    }
-
-    /// The position of each log's last record. Replay looks only a little way beyond a gap, and a
-    /// backup that is copied over its store leaves a gap of any length.
-    pub(crate) async fn list_logs(&self, say: impl Fn(&str)) -> BTreeMap<ShardId, u64> {
-        let last = Mutex::new(BTreeMap::new());
-        let list = || async {
-            let mut records = self.store.list("log/");
-            while let Some(listed) = records.try_next().await? {
-                if let Some((shard, at)) = baton_shard::place_of_record(&listed.key) {
-                    last.lock().entry(shard).and_modify(|it| *it = at.max(*it)).or_insert(at);
-                }
-            }
-            Ok(())
-        };
-        let is_a_pool = baton_store::is_a_pool(&self.identity.sites.metadata);
-        let limit = if is_a_pool { LISTING_OF_A_POOL_MAX } else { LISTING_MAX };
-        if !matches!(tokio::time::timeout(limit, wait_for_store(list, &say)).await, Ok(Ok(()))) {
-            say(
-                "the logs were not listed in full, so only `baton adopt` can tell whether a backup \
-                 has been copied over this store",
-            );
-        }
-        last.into_inner()
     }
 
     /// `format` has probed the store, but a bucket may since have moved to a server that ignores

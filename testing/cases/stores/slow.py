@@ -277,12 +277,12 @@ def server_and_mount_start_before_the_store(c):
 
 
 @case("--servers", "1", "--mounts", "0", bug="H115")
-def mount_that_starts_while_its_server_lists_the_logs(c):
-    url, at, answer, is_listing, may_go_on = bucket(c), address(), Bucket.do_GET, threading.Event(), threading.Event()
+def mount_that_starts_while_its_server_tries_the_conditions(c):
+    url, at, answer, is_trying, may_go_on = bucket(c), address(), Bucket.do_GET, threading.Event(), threading.Event()
     assert run(BATON, "format", url) == 0
-    Bucket.do_GET = lambda it: ("prefix=log" in it.path and (is_listing.set(), may_go_on.wait()), answer(it))
+    Bucket.do_GET = lambda it: ("/b/probe/" in it.path and (is_trying.set(), may_go_on.wait()), answer(it))
     start(c, "s3", "server", url, "--name", "s3", "--listen", at, "--keyless")
-    assert is_listing.wait(20)
+    assert is_trying.wait(20)
     deadline, (host, port) = time.time() + 10, at.split(":")
     while error_of(lambda: socket.create_connection((host, port)).close()) and time.time() < deadline:
         time.sleep(0.1)

@@ -57,7 +57,6 @@ impl Rig {
             let config = Config {
                 permit_key: baton_protocol::permission::PermitKey::derived_from(b""),
                 is_copy: false,
-                last_listed: 0,
                 generation: 0,
                 id: ShardId(id),
                 host,

@@ -132,13 +132,6 @@ pub fn record_key(shard: ShardId, position: u64) -> String {
     format!("log/{shard}/{position:016x}")
 }
 
-/// The inverse of [`record_key`].
-pub fn place_of_record(key: &str) -> Option<(ShardId, u64)> {
-    let (shard, position) = key.strip_prefix("log/")?.split_once('/')?;
-    let place = (ShardId(shard.parse().ok()?), u64::from_str_radix(position, 16).ok()?);
-    (record_key(place.0, place.1) == key).then_some(place)
-}
-
 struct Append {
     started: Tick,
     /// How far the shard's lease reaches once it counts.

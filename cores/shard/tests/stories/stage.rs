@@ -90,7 +90,6 @@ impl Stage {
         let mut shard = new(Config {
             permit_key: baton_protocol::permission::PermitKey::derived_from(b""),
             is_copy: false,
-            last_listed: 0,
             generation: self.generation,
             id,
             host,

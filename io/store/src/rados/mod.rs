@@ -54,8 +54,6 @@ pub struct Rados {
 }
 
 impl Rados {
-    pub const SITE: &str = "pool ";
-
     pub async fn open(url: &PoolUrl) -> Result<Self, OpenError> {
         let owned = url.clone();
         let pool = tokio::task::spawn_blocking(move || Pool::shared(&owned))

@@ -140,7 +140,7 @@ impl Pool {
         let cluster = CStr::from_bytes_until_nul(&cluster).unwrap_or_default().to_string_lossy();
         let namespace = self.namespace.to_string_lossy();
         let slash = if namespace.is_empty() { "" } else { "/" };
-        format!("{}{pool}{slash}{namespace} of Ceph cluster {cluster}", super::Rados::SITE)
+        format!("pool {pool}{slash}{namespace} of Ceph cluster {cluster}")
     }
 
     /// Looks only at our copy of the cluster's map, unless the pool is missing from it.

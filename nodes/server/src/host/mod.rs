@@ -106,7 +106,6 @@ impl Hosted {
             permit_key: node.permit_key,
             generation: node.generation,
             is_copy: node.is_copy,
-            last_listed: node.last_listed.get(&id).copied().unwrap_or(0),
         };
         let (commands, inbox) = mpsc::channel(COMMANDS_MAX);
         let (publish, reading) = watch::channel(Reading { shard: id, ..Reading::default() });

@@ -227,12 +227,9 @@ impl Driver {
 
     fn start(&mut self, shard: ShardId, succeeds: u64, sighting: Option<Sighting>) {
         let settings = &self.cluster.settings;
-        let records = world().store.list(&format!("log/{shard}/"));
-        let last = records.iter().filter_map(|(key, _)| baton_shard::place_of_record(key)).max();
         let config = baton_shard::Config {
             permit_key: baton_protocol::permission::PermitKey::derived_from(b""),
             is_copy: false,
-            last_listed: last.map_or(0, |(_, position)| position),
             generation: 0,
             id: shard,
             host: self.number.to_string(),
