@@ -72,17 +72,26 @@ impl Client {
 
     /// `syncfs`. Fails while any file lacks a lost write, and at least once after each loss.
     pub async fn sync_all(&self) -> Result<()> {
-        self.store_all().await?;
-        let changed = self.driver().with(|core| core.changed_directories());
-        try_join_all(changed.into_iter().map(|dir| self.let_others_catch_up(dir))).await.map(drop)
+        let show_directories = async {
+            self.settle().await?;
+            let changed = self.driver().with(|core| core.changed_directories());
+            try_join_all(changed.into_iter().map(|dir| self.let_others_catch_up(dir))).await
+        };
+        self.store_all_with(show_directories).await.map(drop)
     }
 
     /// The same, but others may go on showing the old times of directories for a read lease.
     pub(crate) async fn store_all(&self) -> Result<()> {
+        self.store_all_with(async { Ok(()) }).await
+    }
+
+    /// `also` runs while others catch up with the files, so that a silent one is waited out only once.
+    async fn store_all_with<T>(&self, also: impl Future<Output = Result<T>>) -> Result<T> {
         if let Some((_, why)) = self.flush(self.dirty_files()).await.pop_first() {
             return Err(why);
         }
-        self.driver().announce_all().await?;
+        let (announced, outcome) = join(self.driver().announce_all(), also).await;
+        announced?;
         let settled = self.settle().await;
         self.driver().with(|core| core.report_any_loss()).and(settled)?;
         let mut last = None;
@@ -90,7 +99,7 @@ impl Client {
             self.check_unless_removed(id).await?;
             last = Some(id);
         }
-        Ok(())
+        outcome
     }
 
     fn dirty_files(&self) -> Vec<Id> {
