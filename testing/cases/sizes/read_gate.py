@@ -236,8 +236,9 @@ def reads_at_one_mounts_gate_hold_up_another(c):
 
     (user := background(use_others)).join(60)
     is_held_up = user.is_alive()
+    stack = is_held_up and get(f"/proc/{user.native_id}/stack").decode().split()[1::2]
     c.signal("mount-0", signal.SIGCONT)
-    return "other file systems waited for a frozen mount's readers" if is_held_up else wrong_ones(threads, got, lambda it: it == NEW)
+    return f"other file systems waited for a frozen mount's readers, in {stack}" if is_held_up else wrong_ones(threads, got, lambda it: it == NEW)
 
 
 @case("--servers", "1", bug="W3")
