@@ -27,4 +27,8 @@ So the processors alone need about four and a half minutes, and the longest test
 
 ## What it found
 - One case failed in that run, and for a real race: the mount started the spare thread of each pool only when a task was first polled, which could be after it had begun to serve ([H52](bugs/H52-no-threads-and-hangups.md)).
+- A second run, at a load of up to 515 with other tests pinned to the reserved cores, was cut off after 24 minutes. The emulated kernels starved there, and waited for entropy, which they now get from QEMU. So the reserved cores are only as quiet as the rest of the machine.
+- The tests have over 128 mounts at once (we saw 274 on the shared machine), and each takes a fanotify group. `scripts/setup` raises that limit.
+- Under 6.1, a test that counts a notice's requests failed once in 25 runs: it also counted a sync that the sentinel had brought meanwhile.
+- `reads_at_one_mounts_gate_hold_up_another` failed once in that second run, and passed 44 times of 44 by itself. We do not know why. It now says where its thread waits.
 - `sync_misses_stores` was in no index, and returned at once outside an emulated kernel. It now runs in one.

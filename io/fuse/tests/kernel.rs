@@ -14,6 +14,7 @@ const LONG: Duration = Duration::from_secs(600);
 #[derive(Default)]
 struct State {
     content: Option<&'static str>,
+    /// All but syncs, which the sentinel also brings at times of the kernel's choosing.
     requests: usize,
     syncs: usize,
     forgets: usize,
@@ -68,7 +69,7 @@ fn answer(state: &mut State, request: Request, reply: Reply) {
     };
     let opened =
         Opened { handle: HandleId(0), direct: false, keep_pages: true, flush_on_close: false };
-    state.requests += 1;
+    state.requests += usize::from(request.operation != Operation::SyncFs);
     match request.operation {
         Operation::Lookup { .. } if state.held.is_some() => {
             state.held.as_mut().unwrap().push(reply)
