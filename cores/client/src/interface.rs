@@ -8,7 +8,7 @@ use baton_protocol::{Entry, Id, Inode, Leases, Name, NextBatch, SessionId, Shard
 use crate::Error;
 
 // The switches here are off by default. What each gains, and when to turn it on, stands beside its
-// flag in tools/baton/src/mount/mod.rs.
+// flag in tools/baton/src/mount/args.rs.
 #[derive(Clone, Debug)]
 pub struct Config {
     pub session: SessionId,

@@ -22,12 +22,8 @@ pub struct Abilities {
 impl Abilities {
     /// Whether no thread of the machine is outside our pid namespace.
     pub fn numbers_every_caller() -> bool {
-        is_in_the_first_pid_namespace()
+        /// `PID_NS_INIT_INO` of `<linux/nsfs.h>`.
+        const FIRST: u64 = 0xEFFF_FFFC;
+        rustix::fs::stat("/proc/self/ns/pid").is_ok_and(|namespace| namespace.st_ino == FIRST)
     }
-}
-
-pub(crate) fn is_in_the_first_pid_namespace() -> bool {
-    /// `PID_NS_INIT_INO` of `<linux/nsfs.h>`.
-    const FIRST: u64 = 0xEFFF_FFFC;
-    rustix::fs::stat("/proc/self/ns/pid").is_ok_and(|namespace| namespace.st_ino == FIRST)
 }

@@ -16,7 +16,7 @@ use rustix::mount::{MountFlags, UnmountFlags};
 const READ_AHEAD_KIB: &str = "4096";
 
 // The switches here are off by default. What each gains, and when to turn it on, stands beside its
-// flag in tools/baton/src/mount/mod.rs.
+// flag in tools/baton/src/mount/args.rs.
 #[derive(Clone, Debug, Default)]
 pub struct MountOptions {
     /// Shown as the type's second half: `fuseblk.NAME`.

@@ -79,9 +79,8 @@ impl Kernel {
         self.couriers.get_or_init(Couriers::default);
     }
 
-    /// Whether the kernel has said that the last user of the file system has gone, which it says only
-    /// to a mount on a loop device. The end of the connection proves less: after an abort, the kernel
-    /// goes on answering from its caches.
+    /// Whether the kernel has said that the last user of the file system has gone. The end of the
+    /// connection proves less: after an abort, the kernel goes on answering from its caches.
     pub fn is_unmounted(&self) -> bool {
         self.is_unmounted.load(SeqCst)
     }

@@ -21,14 +21,13 @@ use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags};
 use rustix::process::{Signal, getppid};
 use rustix::time::Timespec;
 
-use crate::abilities::is_in_the_first_pid_namespace;
 use crate::deputy::Table;
 use crate::drops::Drops;
 use crate::handshake::BUFFER;
 use crate::kernel::has_ended;
 use crate::read_gate::{self, Group};
 use crate::side_process::{self, peek};
-use crate::{Kernel, Notice, sys};
+use crate::{Abilities, Kernel, Notice, sys};
 
 const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
 
@@ -91,7 +90,7 @@ fn refuse_a_request(connection: BorrowedFd, request: &mut [u8]) {
 /// kernel takes notices after the abort too, so nothing is lost there if the watchdog does live on.
 fn must_abort_first(kernel: &Kernel) -> bool {
     let is_old = !kernel.notify(Notice::Prune(&[]));
-    std::process::id() == 1 || is_old && !is_in_the_first_pid_namespace()
+    std::process::id() == 1 || is_old && !Abilities::numbers_every_caller()
 }
 
 fn open_abort_switch(connection: u32) -> Result<OwnedFd, Errno> {

@@ -16,7 +16,7 @@ use crate::{
 };
 
 // The switches here are off by default. What each gains, and when to turn it on, stands beside its
-// flag in tools/baton/src/mount/mod.rs.
+// flag in tools/baton/src/mount/args.rs.
 #[derive(Clone)]
 pub struct Options {
     /// What operators see in `baton clients`.

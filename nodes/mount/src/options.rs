@@ -7,7 +7,7 @@ use baton_fuse::MountOptions;
 use crate::file_handles::HandleTable;
 
 // The switches here are off by default. What each gains, and when to turn it on, stands beside its
-// flag in tools/baton/src/mount/mod.rs.
+// flag in tools/baton/src/mount/args.rs.
 #[derive(Clone, Default)]
 pub struct Options {
     pub kernel: MountOptions,

@@ -61,7 +61,7 @@ impl ReadCall {
     pub fn reads_at(
         self,
         (thread, memory): (u32, &File),
-        device: Option<(u32, u32)>,
+        device: (u32, u32),
         (ino, byte): (u64, u64),
     ) -> io::Result<Vec<Vec<Buffer>>> {
         let Kind::Submit = self.kind else {
@@ -76,8 +76,7 @@ impl ReadCall {
             read.start(thread, ino)?;
             // A file of another file system can have the same number.
             let link = format!("/proc/{thread}/fd/{}", read.descriptor);
-            let node = device.map(|device| baton_fuse::node_at(Path::new(&link), device));
-            (node != Some(Ok(None))).then_some(buffers)
+            (baton_fuse::node_at(Path::new(&link), device) != Ok(None)).then_some(buffers)
         };
         Ok(self
             .words(memory, self.count.min(SUBMITTED_MAX))?

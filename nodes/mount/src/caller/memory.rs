@@ -102,7 +102,7 @@ impl Reader {
     /// them into those parts of its buffers that are shared mappings of the files `mapped`.
     pub async fn store_what_is_read(
         mut self,
-        device: Option<(u32, u32)>,
+        device: (u32, u32),
         (ino, offset): (u64, u64),
         pieces: &[Bytes],
         mapped: Vec<u64>,

@@ -18,7 +18,7 @@ impl Files {
             return Ok(());
         }
         // The handle may be that of an interpreter, and its release comes some time after its process has ended.
-        let device = self.caches.device().ok_or(Errno::NODEV)?;
+        let device = self.caches.device();
         let is_running = Pool::Callers.run(move || processes::any_runs(device, node)).await;
         if is_running.unwrap_or(true) { Err(Errno::TXTBSY.into()) } else { Ok(()) }
     }

@@ -50,7 +50,7 @@ const PRUNED_AT_ONCE: usize = 32 << 10;
 pub struct Caches {
     this: Weak<Caches>,
     mountpoint: PathBuf,
-    device: Option<(u32, u32)>,
+    device: (u32, u32),
     kernel: Kernel,
     inode_probe: InodeProbe,
     write_backs: Option<Arc<WriteBacks>>,
@@ -79,7 +79,7 @@ impl Caches {
         Arc::new_cyclic(|this| Caches {
             this: this.clone(),
             mountpoint,
-            device: Some(session.device()),
+            device: session.device(),
             kernel: session.kernel(),
             inode_probe: session.inode_probe(),
             write_backs: session.write_backs(),
@@ -96,7 +96,7 @@ impl Caches {
         self.ledger.lock()
     }
 
-    pub fn device(&self) -> Option<(u32, u32)> {
+    pub fn device(&self) -> (u32, u32) {
         self.device
     }
 

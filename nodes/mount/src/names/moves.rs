@@ -303,11 +303,10 @@ impl Names {
     }
 
     async fn working_directories(&self, threads: Vec<u32>) -> Vec<NodeId> {
-        let Some(device) = self.caches.device().filter(|_| self.caches.ledger().has_directories())
-        else {
+        if !self.caches.ledger().has_directories() {
             return Vec::new();
-        };
-        let caches = self.caches.clone();
+        }
+        let (caches, device) = (self.caches.clone(), self.caches.device());
         let are_ours = move |names: &FxHashSet<Name>| caches.ledger().directories_called(names);
         let search = move || processes::working_directories(device, threads, are_ours);
         let found = Pool::Requests.run(search).await.unwrap_or_default();
