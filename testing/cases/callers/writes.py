@@ -9,9 +9,8 @@ from helpers.starving import crowded_core, feed, starved_in
 
 @case(bug="L12")
 def append_on_a_new_mount_overwrites_synced_appends(c):
-    """The mount has a pid namespace of its own. To refuse to start there would be honest."""
-    if other := another_mount(c):
-        return appends_that_are_left(c, other, lambda fd, data: os.pwritev(fd, [data], 0, os.RWF_APPEND))
+    assert (other := another_mount(c)), "the mount did not start"
+    return appends_that_are_left(c, other, lambda fd, data: os.pwritev(fd, [data], 0, os.RWF_APPEND))
 
 
 @case(bug="K43")

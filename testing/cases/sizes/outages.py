@@ -236,6 +236,20 @@ def reads_never_end_if_each_look_at_the_size_is_slow(c):
         return "30 s after the outage, sendfile had not given the file"
 
 
+@case("--store", "{small}/store", small="1G", bug="H31", busy=True, fails="sometimes")
+def starved_mount_is_slow_to_serve_the_reads_that_waited(c):
+    servers = lambda how: [c.signal(f"server-{n}", how) for n in range(3)]
+    for n in range(200):
+        put(f"{c.b}/{n}", b"o" * 5000)
+    readers = [os.open(f"{c.a}/{n}", os.O_RDONLY) for n in range(200)]
+    servers(signal.SIGSTOP), time.sleep(3)
+    threads = [background(error_of, by_sendfile, fd, 0, 2 * PAGE) for fd in readers]
+    run("taskset", "-a", "-p", "-c", str(crowded_core(64)), str(c.pid("mount-0"))), servers(signal.SIGCONT)
+    soon(lambda: not any(it.is_alive() for it in threads), 4)
+    if waiting := sum(it.is_alive() for it in threads):
+        return f"4 s after an outage, {waiting} of {len(threads)} calls of sendfile were still waiting"
+
+
 @case("--store", "{small}/store", small="1G", bug="H31")
 def outage_costs_each_waiting_read_many_requests(c):
     """On a starved mount, each takes its time. The gate takes two, and the bytes one."""

@@ -124,8 +124,9 @@ fn run(seed: u64, naming: Naming, sabotage: Option<Sabotage>) -> Result<(), Stri
     world.fault.take().map_or(Ok(()), |fault| Err(format!("seed {seed}: {fault}")))
 }
 
+/// Enough to show each of the sabotages below.
 fn seeds() -> std::ops::Range<u64> {
-    0..std::env::var("BATON_SEEDS").map_or(200, |seeds| seeds.parse().unwrap())
+    0..std::env::var("BATON_SEEDS").map_or(1000, |seeds| seeds.parse().unwrap())
 }
 
 #[test]

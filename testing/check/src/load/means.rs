@@ -7,9 +7,13 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 
 use io_uring::{IoUring, opcode, types};
-use rustix::fs::{copy_file_range, fstatfs, sendfile};
+use rustix::fs::{
+    AtFlags, OFlags, StatxFlags, copy_file_range, fcntl_getfl, fstatfs, sendfile, statx,
+};
 use rustix::pipe::{SpliceFlags, splice};
 
 use crate::history::Means;
@@ -25,6 +29,39 @@ impl Scratch {
     fn open(&self) -> io::Result<File> {
         File::options().read(true).write(true).create(true).truncate(true).open(&self.0)
     }
+}
+
+static MAPPINGS_MADE: AtomicU64 = AtomicU64::new(0);
+static MAPPINGS_GONE: AtomicU64 = AtomicU64::new(0);
+
+/// Must outlive each shared writable mapping of this process.
+pub struct MayStore(());
+
+impl MayStore {
+    pub fn begin() -> MayStore {
+        MAPPINGS_MADE.fetch_add(1, SeqCst);
+        MayStore(())
+    }
+}
+
+impl Drop for MayStore {
+    fn drop(&mut self) {
+        MAPPINGS_GONE.fetch_add(1, SeqCst);
+    }
+}
+
+/// Whether a mount may refuse a ring's read (D19) that began when so many mappings had gone.
+fn may_refuse_a_ring(file: &File, mappings_gone: u64) -> io::Result<bool> {
+    let flags = fcntl_getfl(file)?;
+    let may_be_uncached = flags.intersects(OFlags::RDWR | OFlags::DIRECT);
+    Ok(flags.contains(OFlags::APPEND)
+        || may_be_uncached && MAPPINGS_MADE.load(SeqCst) > mappings_gone)
+}
+
+/// This asks the mount nothing.
+fn kernels_size(file: &File) -> Option<u64> {
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    statx(file, "", flags, StatxFlags::SIZE).ok().map(|it| it.stx_size)
 }
 
 /// Short only at the end of the file.
@@ -59,11 +96,13 @@ fn read_some(
     match means {
         Means::Plain => file.read_at(bytes, offset),
         Means::IoUring | Means::Libaio => {
+            let mappings_gone = MAPPINGS_GONE.load(SeqCst);
             match submit(file, means, false, offset, bytes.as_mut_ptr(), bytes.len()) {
-                // This process has a writable mapping (D19), so we read instead, as libuv does.
+                // We read instead, as libuv does.
                 Err(error)
                     if matches!(means, Means::IoUring)
-                        && error.raw_os_error() == Some(libc::EOPNOTSUPP) =>
+                        && error.raw_os_error() == Some(libc::EOPNOTSUPP)
+                        && may_refuse_a_ring(file, mappings_gone)? =>
                 {
                     file.read_at(bytes, offset)
                 }
@@ -71,11 +110,13 @@ fn read_some(
             }
         }
         Means::CopyFileRange => {
-            let copy = scratch.open()?;
+            let (copy, size) = (scratch.open()?, kernels_size(file));
             let len =
                 match copy_file_range(file, Some(&mut offset), &copy, Some(&mut 0), bytes.len()) {
                     // The file has grown while the call waited (D17), so we read instead, as `cp` does.
-                    Err(rustix::io::Errno::PERM) => return file.read_at(bytes, offset),
+                    Err(rustix::io::Errno::PERM) if kernels_size(file) > size => {
+                        return file.read_at(bytes, offset);
+                    }
                     copied => copied?,
                 };
             // If the copy is short because it was lost, the sync says why.

@@ -226,6 +226,7 @@ impl Handle for Opened {
 
     #[allow(unsafe_code)]
     fn store(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let _may_store = means::MayStore::begin();
         // SAFETY: as in `peek`.
         let mut mapping = unsafe { MmapMut::map_mut(&self.file) }?;
         copy(bytes, &mut mapping[offset as usize..][..bytes.len()])?;
