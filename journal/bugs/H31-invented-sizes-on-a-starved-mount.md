@@ -28,4 +28,4 @@ The wait without end is fixed. A starved mount is still slow, since each file ta
 
 ## Since the gate on reads
 There is no size to take back. A read that has waited at [the gate](../read-gate.md) costs the kernel's `OPEN` and `RELEASE`, one question to the shard, and its fetch.
-The old case gave a mount a sixty-fifth of one core and 4 s, which is 60 ms for 200 reads, and it still failed: 152 were left. That asserts a speed, so `outage_costs_each_waiting_read_many_requests` counts requests instead.
+The old case gave a mount a sixty-fifth of one core and 4 s, which is 60 ms for 200 reads, and it still failed: 152 were left. It stays as an expected failure, `starved_mount_is_slow_to_serve_the_reads_that_waited`, and `outage_costs_each_waiting_read_many_requests` counts requests.
