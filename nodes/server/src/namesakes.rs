@@ -232,7 +232,7 @@ impl Store for Compared {
             let half =
                 &self.halves[if key.starts_with("data/") { self.halves.len() - 1 } else { 0 }];
             if let Some(finding) = self.findings(half).await?.iter().find(|it| !it.is_found) {
-                return Err(StoreError::Unavailable(self.disagreement(half, finding).to_string()));
+                return Err(StoreError::Refused(self.disagreement(half, finding).to_string()));
             }
         }
         self.store.execute(op).await

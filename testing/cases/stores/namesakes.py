@@ -207,7 +207,9 @@ def servers_that_vouch_for_each_others_image(c):
 
 @case("--servers", "1", "--mounts", "0", bug="L5")
 def server_that_finds_a_full_bucket_of_the_same_name(c):
+    """Its copy lists no endpoints, so only the other server can tell."""
     url, _, astray, make_room = copy_that_is_full(c)
+    del Bucket.__subclasses__()[-1].objects["/b/endpoints"]
     process = start(c, "astray", "server", url, "--name", "astray", "--listen", address(), prefix=astray)
     while process.poll() is None and b"waiting for the store" not in get(log := c.dir + "/log/astray.log"):
         time.sleep(0.1)
@@ -216,6 +218,7 @@ def server_that_finds_a_full_bucket_of_the_same_name(c):
         time.sleep(0.1)
     if b"joined" in get(log):
         return "a server that could not write its probe has joined in a copy, once that had room"
+    assert b"a copy of the bucket" in get(log)
 
 
 @case("--servers", "1", "--mounts", "0", bug="L5")
