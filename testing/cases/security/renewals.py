@@ -64,6 +64,8 @@ def locks_and_writes_outlast_two_renewals_and_the_revocation_of_the_old_credenti
         os.fsync(fd), put(node + "/" + letter, b"x"), os.rename(node + "/" + letter, node + "/far/" + letter)
     if get(c.a + "/log") != frame("a") + frame("b") or not error_of(fcntl.flock, os.open(c.a + "/log", os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB):
         return "a write or the lock is lost"
+    if c.baton("mount", servers(c)[0], node, "--credential", c.dir + "/farm.pem", "--name", "node", "--background"):
+        return "to mount it again with the renewed credential is an error"
     if not wait_for(lambda: not warnings(c), 30):
         return f"status still warns of {warnings(c)}"
     assert c.baton("credential", "revoke", c.dir, "farm") == 0

@@ -8,6 +8,7 @@ use std::time::Duration;
 use baton_protocol::Timestamp;
 use baton_protocol::message::Rights;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::Role;
@@ -27,6 +28,8 @@ pub struct Credential(Arc<Shared>);
 
 struct Shared {
     keys: Mutex<Arc<Keys>>,
+    /// The last renewal that was taken up, as PEM.
+    renewal: watch::Sender<Option<String>>,
     /// With what it last held.
     file: Option<(PathBuf, tokio::sync::Mutex<String>)>,
 }
@@ -54,7 +57,11 @@ impl Credential {
     }
 
     fn new(keys: Keys, file: Option<(PathBuf, tokio::sync::Mutex<String>)>) -> Credential {
-        Credential(Arc::new(Shared { keys: Mutex::new(Arc::new(keys)), file }))
+        Credential(Arc::new(Shared {
+            keys: Mutex::new(Arc::new(keys)),
+            renewal: Default::default(),
+            file,
+        }))
     }
 
     pub fn role(&self) -> Role {
@@ -67,6 +74,11 @@ impl Credential {
 
     pub fn expires(&self) -> Timestamp {
         self.keys().holder.expires
+    }
+
+    /// Has each renewal that is taken up, as PEM.
+    pub fn renewals(&self) -> watch::Receiver<Option<String>> {
+        self.0.renewal.subscribe()
     }
 
     pub(crate) fn keys(&self) -> Arc<Keys> {
@@ -107,6 +119,7 @@ impl Credential {
             Ok(Some(new)) => {
                 tracing::info!(%file, serial = new.holder.serial, "took up a renewed credential");
                 *self.0.keys.lock() = Arc::new(new);
+                self.0.renewal.send_replace(Some(pem.clone()));
                 tokio::spawn(async move {
                     sleep(OVERLAP).await;
                     old.is_retired.store(true, Relaxed);

@@ -87,6 +87,7 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
     let terms = args.terms(&pem);
     let credential = args.credential.as_deref().zip(pem);
     let credential = credential.map(|(file, pem)| Credential::of_file(file, pem)).transpose()?;
+    let mut renewals = credential.as_ref().map(Credential::renewals);
     let endpoint = Endpoint::bind(&args.watching).await?;
     let dialer = tokio::select! {
         dialer = connect(&addresses, credential) => dialer?,
@@ -121,7 +122,17 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
     endpoint.serve((mount.client().clone(), mount.waits(), host.clone()));
     background::announce_ready();
 
+    let keep_note_true = async {
+        while let Some(renewals) = &mut renewals
+            && renewals.changed().await.is_ok()
+        {
+            let terms = args.terms(&renewals.borrow_and_update());
+            mounts::leave_note(&mountpoint, file_system, &addresses, &terms);
+        }
+        std::future::pending().await
+    };
     let ended = tokio::select! {
+        never = keep_note_true => never,
         ended = mount.unmounted() => Some(ended.context("cannot read /dev/fuse")),
         () = told_to_stop() => None,
     };
