@@ -43,3 +43,15 @@ Postcard reports an unknown variant as it does a bad id. They are told apart by 
 ## The wire
 A range in the greeting would have changed its eight bytes, and e4e4725c could no longer have said what is wrong. Instead the caller names its newest version, and the server answers
 with the nearest that it speaks. That settles the same thing. [H206](bugs/H206-another-release.md) has what a mount then does.
+
+## Switching witnesses on
+A client that believes there are none skips the question by which a sync covers another mount's early change.
+
+| Option | Outcome |
+|---|---|
+| Always ask | Not built. Without witnesses, each sync of an unchanged file would cost a round trip, and wait out any outage |
+| Close the links that were made without knowing, and wait for a round of surveys | Built first. A mount that was cut off throughout still synced in doubt. It stays for `dirsync`, which is per link |
+| **The belief is a lease of 15 s, which surveys renew** | Chosen. A shard waits that out before it answers early |
+
+A server that starts cannot tell from the superblock how long the setting has been on, and one that finds it off cannot tell whether another still answers early. So the first switch leaves the object
+`switched`, and leases rest on its absence. The price is one read for each server every 2 s while witnesses are off, and 15 s without early answers after each start of a server in a file system that has been switched.

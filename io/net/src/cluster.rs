@@ -1,6 +1,7 @@
 //! What any server will tell of the cluster. Where shards run is only ever a hint.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use baton_failover::Host;
 use baton_protocol::{Identity, Leases, ShardId};
@@ -15,6 +16,9 @@ pub struct Cluster {
     /// Whether its shards may answer early, once two other servers hold their edits. A process that has
     /// heard so never forgets it, which at worst costs its syncs a question.
     pub has_witnesses: bool,
+    /// For how long from the question no shard will answer early, whatever an operator does meanwhile.
+    /// It is only of use in an answer: a [`Dialer`](crate::Dialer) turns it into a time.
+    pub no_witnesses_for: Duration,
     /// The store that holds file blocks.
     pub data_url: String,
     /// The servers have been told that clients hold no keys to that store.

@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use baton_protocol::message::{MESSAGE_MAX, Rights, ToClient, ToShard};
-use baton_protocol::{Denial, Identity, SessionId, ShardId, Tick, Timestamp};
+use baton_protocol::{Denial, Identity, SessionId, ShardId, Tick, Timestamp, shorten_for_drift};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -61,6 +61,8 @@ struct Shared {
     successor: SetOnce<Identity>,
     /// The other file system that was last met where one of our servers or gateways should be.
     stranger: AtomicU64,
+    /// A [`Tick`].
+    no_witnesses_until: AtomicU64,
     cluster: Mutex<Arc<Cluster>>,
     links: Mutex<BTreeMap<Path, Links>>,
     ways: Mutex<Ways>,
@@ -136,8 +138,12 @@ impl Dialer {
         seeds: &[String],
         credential: Option<Credential>,
     ) -> Result<Dialer, Error> {
+        let asked = clock::tick();
         let cluster = survey((seeds.to_vec(), Vec::new()), None, credential.as_ref()).await?;
-        Ok(Dialer::knowing(cluster, seeds, credential))
+        let lease = cluster.no_witnesses_for;
+        let dialer = Dialer::knowing(cluster, seeds, credential);
+        dialer.rule_out_witnesses(asked, lease);
+        Ok(dialer)
     }
 
     /// For a server, which learns of the cluster from the store.
@@ -151,6 +157,7 @@ impl Dialer {
             denial: Mutex::default(),
             successor: SetOnce::new(),
             stranger: AtomicU64::new(0),
+            no_witnesses_until: AtomicU64::new(0),
             cluster: Mutex::new(Arc::new(cluster)),
             links: Mutex::default(),
             ways: Mutex::default(),
@@ -169,6 +176,15 @@ impl Dialer {
     /// The latest that is known.
     pub fn cluster(&self) -> Arc<Cluster> {
         self.0.cluster.lock().clone()
+    }
+
+    /// What is left of the promise that no shard answers early. Each survey renews it.
+    pub fn no_witnesses_for(&self) -> Duration {
+        Tick(self.0.no_witnesses_until.load(Relaxed)) - clock::tick()
+    }
+
+    pub fn rule_out_witnesses(&self, asked: Tick, lease: Duration) {
+        self.0.no_witnesses_until.fetch_max((asked + shorten_for_drift(lease)).0, Relaxed);
     }
 
     /// What the servers will let this dialer's clients do.
@@ -360,7 +376,9 @@ impl Dialer {
         addresses.sort();
         addresses.dedup();
         let addresses = (addresses, self.narrowed_addresses());
+        let asked = clock::tick();
         if let Ok(news) = survey(addresses, Some(cluster.id), self.credential()).await {
+            self.rule_out_witnesses(asked, news.no_witnesses_for);
             self.learn(news);
         }
         self.0.surveys.send_replace(Surveys { is_under_way: false, last_ended: clock::tick() });

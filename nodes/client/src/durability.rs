@@ -19,7 +19,7 @@ impl Client {
     pub(crate) async fn make_durable(&self, id: Id) -> Result<()> {
         let began = self.driver().with(|core| core.moment());
         self.commit(id).await?;
-        if self.driver().host.has_witnesses() {
+        if self.driver().host.may_have_witnesses() {
             try_join(self.have_owner_store(id, began), self.settle()).await?;
         }
         Ok(())

@@ -26,8 +26,13 @@ pub trait Host: Send + Sync + 'static {
 
     fn leases(&self) -> Leases;
 
-    /// Whether shards may answer early, ahead of the store. Syncs rely on it.
+    /// Whether shards are known to answer early, ahead of the store.
     fn has_witnesses(&self) -> bool;
+
+    /// The same, but also true unless a lease rules out that they have been switched on unheard of.
+    fn may_have_witnesses(&self) -> bool {
+        self.has_witnesses()
+    }
 
     /// What the credential allows.
     fn rights(&self) -> Rights {

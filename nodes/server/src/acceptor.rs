@@ -20,7 +20,7 @@ use crate::failover::News;
 use crate::greetings::{Greetings, source_of};
 use crate::host::{Command, Hosted};
 use crate::memory::{STRANGERS, Seats};
-use crate::{Node, Roster, Superblock, ownership, settlement, upgrade};
+use crate::{Node, Roster, ownership, settlement, upgrade, witness};
 
 pub const GREETING: Duration = Duration::from_secs(5);
 /// Less than an operator waits for a server, so that one stalled shard does not hide the others.
@@ -195,7 +195,10 @@ async fn direct(node: &Node, connection: Connection) -> Result<(), Error> {
 }
 
 pub async fn tell_of(dialer: &Dialer, mut connection: Connection) -> Result<(), Error> {
-    let cluster = Cluster::clone(&dialer.cluster());
+    let cluster = Cluster {
+        no_witnesses_for: dialer.no_witnesses_for(),
+        ..Cluster::clone(&dialer.cluster())
+    };
     timeout(GREETING, connection.send(&Welcome::Cluster(cluster))).await?
 }
 
@@ -244,9 +247,7 @@ async fn answer(node: &Node, request: Request) -> Reply {
         }
         Request::Delayed => Reply::Delayed(node.gateway.delayed()),
         Request::Upgrade(level) => done(upgrade::run(&*node.store, &node.dialer, level).await),
-        Request::Witnesses(on) => {
-            done(Superblock::update(&*node.store, |it| it.has_witnesses = on).await)
-        }
+        Request::Witnesses(on) => done(witness::switch(&*node.store, on).await),
         Request::Order(order) => {
             match Roster::update(&*node.store, |roster| roster.obey(&order)).await {
                 Ok(roster) => {

@@ -93,6 +93,7 @@ struct FailoverDriver {
 /// The store is used from `main`, because its pooled connections must not belong to a thread that
 /// naps.
 pub async fn run(node: Arc<Node>, main: Handle, mut news: mpsc::Receiver<News>) {
+    crate::witness::prepare(&node).await;
     let leases = node.dialer.cluster().leases;
     let mut watch = FailoverDriver {
         monitor: FailoverMonitor::new(Config {

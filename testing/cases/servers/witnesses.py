@@ -1,6 +1,7 @@
 """Early answers, when everything stops at once."""
 import os, signal, subprocess, time
 from harness import case, get, put
+from helpers.mounts import mount_that_can_be_cut_off
 from helpers.stores import servers, start, stop, stop_servers, up, within
 
 
@@ -48,3 +49,19 @@ def witnesses_that_stop_just_after_the_host_has_died(c):
     assert up(c)
     if statuses[1:] == [0, 0] and name not in os.listdir(c.b):
         return "both witnesses exited with 0, and a change that was answered is gone"
+
+
+@case("--witnesses", "off", "--write-lease", "5min", bug="L203")
+def sync_on_a_mount_that_was_cut_off_while_witnesses_were_switched_on(c):
+    other, cut, mend = mount_that_can_be_cut_off(c)
+    put(c.a + "/frame", b"pixels")
+    fd = os.open(other + "/frame", os.O_RDONLY)
+    cut()
+    assert c.baton("witnesses", "on", seconds=120) == 0
+    os.chmod(c.a + "/frame", 0o600)
+    outcome = within(3, os.fsync, fd)
+    mend()
+    if outcome is None:
+        return "its fsync succeeds, and it cannot know whether the store has the new mode"
+    if (outcome := within(60, os.fsync, fd)) is not None:
+        return f"once it is back, its fsync gets {outcome}"

@@ -4,12 +4,13 @@
 //! connections live on the shard's thread. The connections from other servers live on a thread of
 //! their own, which never waits for a busy shard.
 
+mod setting;
+
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use baton_net::greeting::Purpose;
-use baton_net::{Cluster, Connection, Error};
+use baton_net::{Connection, Error};
 use baton_protocol::ShardId;
 use baton_protocol::message::MESSAGE_MAX;
 use baton_protocol::witness::{FromWitness, ToWitness, witness_tick};
@@ -17,34 +18,16 @@ use baton_shard::Input;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
+pub use self::setting::{follow_setting, prepare, switch};
 use crate::host::Command;
 use crate::{Node, objects};
 
 pub const CALLERS_MAX: usize = 1024;
 /// What does not fit is dropped, and reaches the store instead.
 const QUEUED_MAX: usize = 64;
-const SETTING_GAP: Duration = Duration::from_millis(200);
-/// Longer than a client goes without asking for news.
-const NOTICE: Duration = Duration::from_secs(6);
 const REDIAL: Duration = Duration::from_millis(20);
 /// A connection that has been asked something and has said nothing for this long is made anew.
 const SILENCE: Duration = Duration::from_secs(1);
-
-/// Follows `baton witnesses`. To stop using them is no different from losing them. But before a shard
-/// answers early, its clients must know that it may: so a link that was made without knowing is closed,
-/// and no such link is made again. The clients that have no link here get the time to hear of it too.
-pub async fn follow_setting(node: Arc<Node>) {
-    loop {
-        sleep(SETTING_GAP).await;
-        let Some(is_on) = node.guarded.has_witnesses() else { continue };
-        if is_on && !node.uses_witnesses() {
-            node.dialer
-                .learn(Cluster { has_witnesses: true, ..Cluster::clone(&node.dialer.cluster()) });
-            sleep(NOTICE).await;
-        }
-        node.uses_witnesses.store(node.guarded.has_witnesses() == Some(true) && is_on, SeqCst);
-    }
-}
 
 /// Answers the shards of other servers.
 pub async fn run(node: Arc<Node>, mut callers: mpsc::Receiver<Connection>) {
