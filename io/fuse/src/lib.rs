@@ -44,6 +44,7 @@ pub use hidden_root::ROOT_NAME;
 pub use inode_probe::{InodeProbe, Visited};
 pub use kernel::{ALL_PAGES, Kernel, Notice};
 pub use last_fetches::{Fetch, Fetches};
+pub use loop_device::Label;
 pub use queue::Queue;
 pub use read_gate::{HeldRead, ReadGate};
 pub use reply::{Attr, Entry, Listing, Opened, Reply, Space};

@@ -13,7 +13,7 @@ use crate::deputy::Table;
 use crate::handshake::{BUFFER, shake_hands};
 use crate::hidden_root::SideDoor;
 use crate::inode_probe::LOCK_XATTR;
-use crate::loop_device::LoopDevice;
+use crate::loop_device::{Label, LoopDevice};
 use crate::request::{Header, OWN_FILE, opcode};
 use crate::ring_positions::{LostPositions, find_lost_positions};
 use crate::sentinel::Sentinel;
@@ -57,7 +57,8 @@ impl Session {
             .and_then(|()| std::path::absolute(mountpoint))
             .map_err(|error| MountError::Mountpoint(mountpoint.into(), error))?;
         let connection = attach::open_device()?;
-        let loop_device = LoopDevice::new().map_err(MountError::NoLoopDevice)?;
+        let loop_device =
+            Label::new(mountpoint).and_then(LoopDevice::new).map_err(MountError::NoLoopDevice)?;
         let lost_positions =
             if options.ring_pages { LostPositions::Always } else { find_lost_positions() };
         let read_gate = Arc::new(ReadGate::new().map_err(MountError::NoReadGate)?);

@@ -18,7 +18,9 @@ use rustix::process::{Pid, WaitOptions};
 struct LoopConfig {
     backing: u32,
     block_size: u32,
-    before_flags: [u32; 13],
+    before_limit: [u64; 4],
+    size_limit: u64,
+    before_flags: [u32; 3],
     flags: u32,
     after_flags: [u32; 60],
 }
@@ -35,7 +37,7 @@ pub fn memory_file() -> io::Result<File> {
 }
 
 /// Makes a loop device, which lasts until its last user closes it.
-pub fn loop_device(backing: &File) -> io::Result<(PathBuf, File)> {
+pub fn loop_device(backing: &File, size_limit: u64) -> io::Result<(PathBuf, File)> {
     const LOOP_CONFIGURE: libc::Ioctl = 0x4C0A;
     const LOOP_CTL_GET_FREE: libc::Ioctl = 0x4C82;
     const AUTOCLEAR: u32 = 4;
@@ -45,7 +47,9 @@ pub fn loop_device(backing: &File) -> io::Result<(PathBuf, File)> {
     let config = LoopConfig {
         backing: backing.as_raw_fd() as u32,
         block_size: 0,
-        before_flags: [0; 13],
+        before_limit: [0; 4],
+        size_limit,
+        before_flags: [0; 3],
         flags: AUTOCLEAR,
         after_flags: [0; 60],
     };

@@ -16,7 +16,7 @@ def changes_outlast_the_lock_of_a_mount_that_is_aborted(c):
     return changes_behind_a_reader(c, fcntl.lockf, lambda _: libc.umount2(c.a.encode(), MNT_FORCE))
 
 
-def lock_of_the_last_mount(c, lock, replace):
+def lock_of_the_last_mount(c, lock, replace, has_notes=True):
     """`replace` ends mount A, and has another take its place, as the package's unit does."""
     put(c.a + "/queue", b""), put(c.a + "/job", b"0")
     loser, reader = Worker(c), Worker(c)
@@ -28,6 +28,10 @@ def lock_of_the_last_mount(c, lock, replace):
     overwrites = f"put({c.a + '/job'!r}, b'A')"
     if loser.tries(overwrites) != "EIO" or get(c.b + "/job") != b"B":
         return "a process had lost its lock with its mount, and through the next mount overwrote what the next holder had synced"
+    if not has_notes:
+        # Nothing then tells its descriptor from that of a holder.
+        assert reader.tries(overwrites) == "EIO"
+        reader.does("error_of(os.close, old)")
     reader.does(overwrites)
     if loser.tries("os.open(path, os.O_RDWR)") != "EIO":
         return "a process had lost its lock with its mount, and the next mount gave it a descriptor that it could map for writing"
@@ -37,6 +41,10 @@ def lock_of_the_last_mount(c, lock, replace):
 
 def mount_again(c):
     assert c.baton("up", c.dir) == 0
+
+
+def fresh_run():
+    assert run("mount", "-t", "tmpfs", "-o", "mode=755", "none", "/run") == 0
 
 
 def kill_and_mount_again(c):
@@ -64,13 +72,36 @@ def holder_of_a_lock_outlives_its_detached_mount(c):
     return lock_of_the_last_mount(c, "flock", replace)
 
 
-@case("--servers", "1", "--write-lease", "6s", bug="L48", fails="always")
+@case("--servers", "1", "--write-lease", "6s", bug="L48")
 def holder_of_a_lock_outlives_the_container_of_its_mount(c):
     def replace(_):
-        assert run("mount", "-t", "tmpfs", "-o", "mode=755", "none", "/run") == 0
-        kill_and_mount_again(c)
+        for _ in range(2):
+            fresh_run(), kill_and_mount_again(c)
 
-    return lock_of_the_last_mount(c, "flock", replace)
+    return lock_of_the_last_mount(c, "flock", replace, has_notes=False)
+
+
+@case("--servers", "1", "--write-lease", "6s", bug="L48")
+def holder_of_a_lock_outlives_its_detached_mount_in_another_container(c):
+    def replace(old):
+        bystander = Worker(c)
+        bystander.does("old = os.open(path + '.other', os.O_RDWR | os.O_CREAT)")
+        assert libc.umount2(c.a.encode(), MNT_DETACH) == 0
+        fresh_run(), os.unlink(c.dir + "/run/mount-0.pid"), mount_again(c)
+        # A mount that lives has lost nothing.
+        bystander.does(f"put({c.a + '/job'!r}, b'0')")
+        os.kill(old, signal.SIGTERM)
+
+    return lock_of_the_last_mount(c, "lockf", replace, has_notes=False)
+
+
+@case("--servers", "1", bug="W43", fails="always")
+def opener_is_taken_for_a_holder_by_a_mount_with_another_run(c):
+    opener = Worker(c)
+    opener.does("old = os.open(path, os.O_RDWR | os.O_CREAT)")
+    fresh_run(), kill_and_mount_again(c)
+    if (error := opener.tries(f"put({c.a + '/job'!r}, b'A')")) != "None":
+        return f"a process that had never had a lock got {error} on the next mount, which had another /run"
 
 
 @case("--servers", "1", "--mounts", "3", "--write-lease", "6s", bug="L48", fails="always")
@@ -134,7 +165,7 @@ def opener_is_taken_for_the_holder_of_a_dead_mounts_lock(c):
 
 @case("--servers", "1", bug="S19")
 def anybody_can_forge_the_notes_of_a_mount_without_a_umask(c):
-    assert run("mount", "-t", "tmpfs", "-o", "mode=755", "none", "/run") == 0
+    fresh_run()
     os.umask(0), another_mount(c, "unshare", "--fork", "--kill-child")
     assert wait_until(lambda: glob.glob("/run/baton/*"))
     forgeable = lambda: [it for it in glob.glob("/run/baton/**", recursive=True) if os.stat(it).st_mode & 0o022]

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use baton_fuse::{Errno, NodeId};
 use baton_protocol::Name;
 use rustc_hash::{FxHashMap, FxHashSet};
+use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
 use rustix::time::{ClockId, clock_gettime};
 
 /// No chain of processes is followed further.
@@ -100,6 +101,30 @@ impl Descriptors {
         }
         Some(false)
     }
+}
+
+/// The links to a process's descriptors.
+fn links_of(process: u32) -> impl Iterator<Item = PathBuf> {
+    // Its first thread may have ended, and then shows none.
+    let tables = numbers(format!("/proc/{process}/task")).map(|it| format!("/proc/{it}/fd"));
+    let mut links = tables.map(|it| Vec::from_iter(numbers(&it).map(|fd| format!("{it}/{fd}"))));
+    links.find(|it| !it.is_empty()).into_iter().flatten().map(PathBuf::from)
+}
+
+/// The regular files on this device that the process has open.
+pub fn files_on(device: (u32, u32), process: u32) -> impl Iterator<Item = NodeId> {
+    links_of(process).filter_map(move |link| {
+        let node = baton_fuse::node_at(&link, device).ok()??;
+        let stat = statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE).ok()?;
+        FileType::from_raw_mode(stat.stx_mode.into()).is_file().then_some(node)
+    })
+}
+
+/// Opens the file that the process has made with `memfd_create` under this name.
+pub fn memory_file_of(process: u32, name: &str) -> Option<fs::File> {
+    let shown = PathBuf::from(format!("/memfd:{name} (deleted)"));
+    let link = links_of(process).find(|it| fs::read_link(it).is_ok_and(|it| it == shown))?;
+    fs::File::open(link).ok()
 }
 
 pub fn all() -> impl Iterator<Item = u32> {

@@ -189,6 +189,10 @@ impl Holders {
         }
     }
 
+    fn ended_mount_to_search(&self) -> Option<Arc<Left>> {
+        self.state.lock().earlier.iter().find(|it| it.needs_a_search() && it.has_ended()).cloned()
+    }
+
     fn has_lost(&self, of: Of) -> bool {
         let state = &mut *self.state.lock();
         state.take_over_from_ended_mounts();
@@ -254,7 +258,7 @@ impl Holders {
 
 impl State {
     fn take_over_from_ended_mounts(&mut self) {
-        for left in self.earlier.extract_if(.., |it| it.has_ended()) {
+        for left in self.earlier.extract_if(.., |it| it.has_ended() && !it.needs_a_search()) {
             for entry in left.entries().to_vec() {
                 let Entry { node, kind, is_private, bytes, process, since } = entry;
                 let (ranges, device, taken_by, slot) = (vec![bytes], Some(left.device), None, None);
@@ -339,6 +343,13 @@ impl Locks {
     }
 
     async fn relied_on(&self, caller: Caller, of: Of) -> Option<NodeId> {
+        while let Some(left) =
+            self.holders.ended_mount_to_search().filter(|_| !caller.is_the_mount())
+        {
+            if Pool::Looks.run(move || _ = left.entries()).await.is_err() {
+                return Some(NodeId::ROOT);
+            }
+        }
         if !self.holders.has_lost(of) || caller.is_the_mount() {
             return None;
         }

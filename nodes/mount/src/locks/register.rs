@@ -3,6 +3,9 @@
 //! The locks of a mount that dies pass on, but their holders live, and their paths lead to the next mount.
 //! Linux keeps no record of such locks. The file is named for the mount's device, so the next mount
 //! to get that number removes it: by then no descriptor of the old one is left.
+//!
+//! A mount in another container may have had another `/run`. Its device's [`Label`] shows that it was here,
+//! and once it has ended, every file of it that is still open counts as locked.
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Read};
@@ -12,10 +15,12 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
-use baton_fuse::NodeId;
+use baton_fuse::{Label, NodeId};
 use baton_protocol::LockKind;
+use rustc_hash::FxHashMap;
+use rustix::fs::{MemfdFlags, memfd_create};
 
-use crate::caller::processes::Moment;
+use crate::caller::processes::{self, Moment};
 
 /// The file begins with the mountpoint, padded with zeros. Slots follow, of which a free one has only zeros.
 const HEAD: usize = 4096;
@@ -67,11 +72,32 @@ pub struct Register {
     file: Option<File>,
     slots: u64,
     free: Vec<Slot>,
+    label: Option<Label>,
+    /// An empty file in memory, locked as `file` is, for mounts that have another `/run`.
+    token: Option<File>,
 }
 
 impl Register {
     pub fn new(device: (u32, u32), mountpoint: &Path) -> Register {
-        Register::in_folder("/run/baton".as_ref(), device, mountpoint)
+        let mut register = Register::in_folder("/run/baton".as_ref(), device, mountpoint);
+        register.label = Label::of(device);
+        // Without these, the next mount can only refuse too much.
+        let _ = register.label.map(|it| register.announce(it));
+        register
+    }
+
+    /// Leaves our label beside the register, which tells the next mount that it has our `/run`.
+    fn announce(&mut self, label: Label) -> io::Result<()> {
+        let token = File::from(memfd_create(token_name(label), MemfdFlags::CLOEXEC)?);
+        self.token.insert(token).lock()?;
+        self.create(&self.path.with_extension("label"))?.write_all_at(&label.0.to_le_bytes(), 0)
+    }
+
+    fn create(&self, path: &Path) -> io::Result<File> {
+        let _ = self.path.parent().map(|it| DirBuilder::new().mode(0o755).create(it));
+        // An earlier mount, or an attempt that found no room, has left its file.
+        let _ = fs::remove_file(path);
+        File::options().write(true).create_new(true).mode(0o600).open(path)
     }
 
     fn in_folder(folder: &Path, (major, minor): (u32, u32), mountpoint: &Path) -> Register {
@@ -81,7 +107,7 @@ impl Register {
         let real = || Some(mountpoint.parent()?.canonicalize().ok()?.join(mountpoint.file_name()?));
         let mut head = real().as_deref().unwrap_or(mountpoint).as_os_str().as_bytes().to_vec();
         head.resize(HEAD, 0);
-        Register { path, head, file: None, slots: 0, free: Vec::new() }
+        Register { path, head, file: None, slots: 0, free: Vec::new(), label: None, token: None }
     }
 
     /// Writes the entry into its slot, or into a free one.
@@ -103,7 +129,7 @@ impl Register {
         if self.slots == self.free.len() as u64 {
             let _ = self.file.as_ref().map(|it| it.set_len(0));
         }
-        let _ = self.file.as_ref().map(File::unlock);
+        self.file.iter().chain(&self.token).for_each(|it| _ = it.unlock());
     }
 
     fn write(&mut self, Slot(slot): Slot, bytes: &[u8]) -> io::Result<()> {
@@ -112,10 +138,7 @@ impl Register {
 
     fn file(&mut self) -> io::Result<&File> {
         if self.file.is_none() {
-            let _ = self.path.parent().map(|it| DirBuilder::new().mode(0o755).create(it));
-            // An attempt that found no room has left its file.
-            let _ = fs::remove_file(&self.path);
-            let file = File::options().write(true).create_new(true).mode(0o600).open(&self.path)?;
+            let file = self.create(&self.path)?;
             file.lock()?;
             file.write_all_at(&self.head, 0)?;
             self.file = Some(file);
@@ -132,43 +155,94 @@ impl Register {
             let mut file = File::options().read(true).write(true).open(entry.path()).ok()?;
             let mut head = [0; HEAD];
             file.read_exact(&mut head).ok()?;
-            (head[..] == self.head).then_some(Left { device, file, entries: OnceLock::new() })
+            (head[..] == self.head).then_some(Left {
+                device,
+                file: Some(file),
+                label: None,
+                entries: OnceLock::new(),
+            })
         };
         let folder = self.path.parent().and_then(|it| fs::read_dir(it).ok());
-        folder.into_iter().flatten().flatten().filter_map(open).collect()
+        let noted = folder.into_iter().flatten().flatten().filter_map(open);
+        // A register with the number of a mount that is out of reach is that of a still earlier one.
+        let by_device = noted.chain(self.out_of_reach()).map(|it| (it.device, it));
+        FxHashMap::from_iter(by_device).into_values().collect()
     }
+
+    /// The mounts at our mountpoint whose registers are not in our folder.
+    fn out_of_reach(&self) -> impl Iterator<Item = Left> {
+        let is_foreign = |((major, minor), label): &((u32, u32), Label)| {
+            let noted = fs::read(self.path.with_file_name(format!("{major}:{minor}.label")));
+            Some(*label) != self.label && !noted.is_ok_and(|it| it == label.0.to_le_bytes())
+        };
+        let all = self.label.into_iter().flat_map(Label::in_same_place);
+        all.filter(is_foreign).map(|(device, label)| Left {
+            device,
+            file: processes::memory_file_of(label.process(), &token_name(label)),
+            label: Some(label),
+            entries: OnceLock::new(),
+        })
+    }
+}
+
+fn token_name(label: Label) -> String {
+    format!("baton-locks-{}", label.0)
 }
 
 /// The register of an earlier mount. That may still be running, if it was only detached.
 pub struct Left {
     pub device: (u32, u32),
-    file: File,
+    /// It is locked until that mount has ended.
+    file: Option<File>,
+    /// Only if the register is out of our reach. `file` is then the mount's token.
+    label: Option<Label>,
     entries: OnceLock<Vec<Entry>>,
 }
 
 impl Left {
     pub fn has_ended(&self) -> bool {
-        self.file.try_lock_shared().is_ok()
+        self.file.as_ref().is_none_or(|it| it.try_lock_shared().is_ok())
+    }
+
+    /// Whether [`Left::entries`] has yet to search `/proc`, which may wait for our own answers.
+    pub fn needs_a_search(&self) -> bool {
+        self.label.is_some() && self.entries.get().is_none()
     }
 
     /// Blocks until it has ended.
     pub fn entries(&self) -> &[Entry] {
-        while self.file.lock_shared().is_err_and(|it| it.kind() == io::ErrorKind::Interrupted) {}
+        let wait = || self.file.as_ref().map_or(Ok(()), File::lock_shared);
+        while wait().is_err_and(|it| it.kind() == io::ErrorKind::Interrupted) {}
         self.entries.get_or_init(|| {
+            if self.label.is_some() {
+                return processes::all().flat_map(|it| self.presumed_of(it)).collect();
+            }
             let mut slots = Vec::new();
-            let _ = (&self.file).read_to_end(&mut slots);
+            let _ = self.file.as_ref().map(|mut it| it.read_to_end(&mut slots));
             slots.as_chunks().0.iter().filter_map(Entry::decode).collect()
         })
     }
 
+    /// The most that the process can have held. No file of a dead mount can be opened anew.
+    fn presumed_of(&self, process: u32) -> impl Iterator<Item = Entry> {
+        let (kind, is_private, since) = (LockKind::Flock, false, Moment(0));
+        let entry =
+            move |node| Entry { node, kind, is_private, bytes: 0..=u64::MAX, process, since };
+        processes::files_on(self.device, process).map(entry)
+    }
+
     /// Another mount has got its device's number.
     pub fn is_replaced(&self) -> bool {
-        self.file.metadata().is_ok_and(|it| it.nlink() == 0)
+        let is_removed = |file: &File| file.metadata().is_ok_and(|it| it.nlink() == 0);
+        self.label.map_or_else(
+            || self.file.iter().any(is_removed),
+            |it| Label::of(self.device) != Some(it),
+        )
     }
 
     /// No later mount need look at it.
     pub fn clear(&self) {
-        let _ = self.file.set_len(0);
+        let _ = self.file.as_ref().map(|it| it.set_len(0));
     }
 }
 
