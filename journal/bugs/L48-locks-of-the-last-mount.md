@@ -12,7 +12,7 @@ A mount writes down who has locked what in `/run/baton/DEVICE.locks`, or for an 
 They stop whoever still has the dead descriptor, by L9's rules, and are forgotten when nobody has. A process that only had other files open is not stopped.
 
 ## What is left
-A mount knows nothing of its predecessor's locks if it has another `/run`, as in a new container, cannot write there, or cannot see its callers. Nor does a lock that was lost on one mount stop changes through a mount at another path,
+A lock that was lost on one mount does not stop changes through a mount at another path,
 since a program that uses two mounts may well be the next holder on the second. `holder_of_a_lost_lock_goes_through_a_mount_at_another_path` is expected to fail.
 The first mount may be frozen, and then nothing on the machine knows of the loss. So the second would have to look at each caller's descriptors before every change, and ask the servers about other mounts' leases, for which the wire has no message.
 
@@ -22,7 +22,7 @@ A mount that finds such locks reads the descriptors of the machine's processes, 
 
 ## Tests
 The cases `holder_of_a_lock_outlives_its_killed_mount` and `holder_of_a_lock_outlives_its_detached_mount`, and the test in `locks/register.rs`.
-`holder_of_a_lock_outlives_the_container_of_its_mount` is expected to fail. To stop whoever has any descriptor of a dead mount at that path would need no notes, and has not been tried: it would stop many that had no lock.
+Those for [another `/run`](#another-run) are below.
 
 ## Attack
 Through a killed mount, a SQLite connection with a log was stopped until it was closed, and an idle one without a log went on. The shell that had locked a file and made the new mount went on after `exec 9>lock; flock 9`.
@@ -37,7 +37,8 @@ Mounts that cannot see their callers, or lack root, are refused altogether, so `
 **A mount at another path** is another client. Its requests for a process that has lost a lock on the first mount are those of a process that has taken that lock anew on the second, or works under another there. The first mount may be frozen,
 so that nobody on the machine knows of the loss. And the same program reaches a third client by `ssh`. A lease fences the client that holds it.
 
-**Another `/run`.** The next mount needs a record that outlives its predecessor, and that it can find. We went through the places.
+## Another /run
+A mount in a restarted container with the machine's pid namespace did not find the notes, and stopped nobody. The next mount needs a record that outlives its predecessor, and that it can find. We went through the places.
 - The kernel keeps no list of FUSE locks: `fuse_setlk` passes them on and notes nothing.
 - The servers' record ends with the lease, and the dead descriptor does not.
 - The loop device lives exactly as long as the dead descriptors, but where Linux sends no request for a sync, its bytes are served by the mount that has died.
@@ -46,4 +47,20 @@ so that nobody on the machine knows of the loss. And the same program reaches a 
   and where a container's filter forbids `keyctl`, every lock would be refused.
 - The file system itself could keep the notes, by boot and path. It has not been tried either. Each lock would cost a second logged change, and a mount with a read-only credential could note none.
 
-So the machine's `/run/baton` must be given to a mount's container, as its pid namespace must. Nothing inside tells a fresh `/run` from the machine's after a boot, so this cannot be refused. It is a rule of deployment, and not a proof.
+We first concluded that nothing inside tells a fresh `/run` from the machine's after a boot, and made it a rule of deployment. That was wrong. The next mount needs no record of the locks to be safe, only to know that one is missing.
+
+**The rule.** A mount's loop device carries a label: 40 bits of a hash of its mountpoint and pid namespace, and its process id. The mount also writes that label beside its notes.
+A device with our hash whose label is not in our `/run` is that of a mount whose notes we cannot read. Once that has ended, we search `/proc` for its regular files that are still open, and take each for a lost `flock`.
+A dead mount opens nothing, so one search is enough. All else is as with notes: such a process goes on once it has closed those files or locked them anew.
+
+- The label is the device's size limit, which has no effect above the file's size and is shown in `/sys`. `lo_file_name` has more room, but `LOOP_GET_STATUS64` stats the backing file, which on older kernels a dead or frozen mount serves.
+- The identity of the folder would not do for the copy of the label: a fresh tmpfs can get the device and inode numbers of the last.
+- A process id does not say whether a mount has ended: ids come again, and a mount that stops gives up its locks before it exits. So each mount keeps a locked file in memory, named for its label, which the next opens through `/proc` and waits for. A living mount stops nobody.
+- The search is made outside the lock on the holders, since `/proc` can wait for an `execve` that waits for us. Changes wait for it.
+
+**Its price** is an error where there was a loss. With another `/run`, a process that had no lock is stopped too, and all of its descendants, for as long as it keeps a file of the dead mount open ([W43](W43-opener-of-a-dead-mounts-locked-file.md)).
+Giving the container the machine's `/run/baton` avoids that. The search asks every descriptor on the machine for its device, with `AT_STATX_DONT_SYNC`, so a hung file system that ignores that flag holds up changes.
+
+**What it misses.** A predecessor of a build without labels, or a mount that has no `/sys`. A file whose only descriptor, during the search, is on its way through a socket or in a thread's table of its own.
+
+The cases are `holder_of_a_lock_outlives_the_container_of_its_mount` and `holder_of_a_lock_outlives_its_detached_mount_in_another_container`. `opener_is_taken_for_a_holder_by_a_mount_with_another_run` is expected to fail.

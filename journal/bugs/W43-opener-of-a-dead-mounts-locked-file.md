@@ -14,6 +14,7 @@ When it grants an owner's first `fcntl` lock on a file, the mount looks at the c
 ## What is left
 A `flock`, the lock of a description, and one whose call the mount could not see still stop whoever has the dead mount's file open, until that closes it. Nothing in `/proc` says which description had the lock.
 Such a descriptor gives only errors anyway.
+A mount with [another `/run`](L48-locks-of-the-last-mount.md#another-run) stops whoever has any file of the dead mount open.
 
 ## Cost
 One read of `/proc` for each process and file, until the process closes that.

@@ -47,3 +47,9 @@ Its patience of 2 s is gone. It aborts once each task has ended or sleeps in its
 
 - **The watchdog is killed with the mount,** as in a container that ends, or `fuse-gate` is killed later. An abort changes neither size nor pages, and closing the group's last descriptor lets every read pass. What the kernel does as our processes exit is to close descriptors, and no descriptor's closing drops pages or adds a mark. A group that outlived us would stay open, since its ignore marks belong to it too. So it takes a survivor.
 - **Mappings after `umount -f` of a living mount,** on kernels that refuse notices after an abort, as 7.3 does. Nothing precedes that abort, and afterwards no file can be opened. The one call left that drops mapped pages is `mmap` of a direct handle that is open already. The mount would have to keep such a handle for every file that has pages, opened before the first is given, which is two more requests for each file that is read. We have not built that: a fix exists at that price. `mount_that_is_unmounted_by_force_shows_replaced_bytes` is expected to fail, for its mappings only.
+
+**Cheaper ways for those mappings.** None has been tried.
+
+- The watchdog could end the mappers. `/proc/PID/maps` names each mapping's device, with no request, so a refused notice could be followed by a `SIGBUS` for every process that maps a file of the mount. That costs nothing until the abort, and a killed mount gives them the same signal at their next use. But it would also hit those that never touch the mapping again, and a process can catch it and read on, so only `SIGKILL` is sure.
+- `pidfd_getfd` could borrow a direct handle from a mapper, for the `mmap` that drops pages. It misses the usual mapper, which has closed its descriptor.
+- `process_madvise` with `MADV_PAGEOUT` needs no descriptor, but skips pages that are locked or that two processes map.
