@@ -55,6 +55,11 @@ A mount reaches its inodes by file handles, for which any directory of the file 
 Linux finds a `fuseblk` file system by its device alone, so that needs no descriptor of the connection. It must be asked for as read-only exactly if it is so, which was all that ailed a read-only mount ([W36](bugs/W36-ordinary-users-sizes.md)).
 The path is still tried first, since ending a mount waits for the kernel's RCU.
 
+**The side door waits for every sync.** To find the file system, Linux takes its `s_umount` exclusively, and `syncfs` and `sync` hold that shared while they wait for us. We missed this, since our own kernel needs no sentinel.
+Under 6.1, the sentinel of a detached mount opened the door to record a failure: it stood in `grab_super`, its caller in `folio_wait_writeback`, and every later `sync` of the machine behind them.
+It looked like a race between two tests, but one `syncfs` is enough. So the sentinel searches `mountinfo` again, and if that finds nothing it fails the device's write, which gives `EIO`.
+A descriptor that is kept would do without the lock, but the mount could then never end. The other calls of a detached mount still take the door, and wait while a sync runs. We have not shown that no sync waits for one of them.
+
 ## Timers and guesses
 | It was | It is |
 |---|---|

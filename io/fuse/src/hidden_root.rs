@@ -117,7 +117,7 @@ impl SideDoor {
 
     /// Returns a new mount of the hidden directory that is attached nowhere, as an `O_PATH` descriptor. It
     /// must not be kept, since it would outlast an unmount. This sends no request, uses no other
-    /// descriptor and does not allocate.
+    /// descriptor and does not allocate. It waits for every sync of the file system that has begun.
     pub fn open(&self) -> Result<OwnedFd, Errno> {
         // Linux finds a file system only if it is asked for as read-only exactly when it is so now.
         let mount = self.mount(false).or_else(|_| self.mount(true))?;

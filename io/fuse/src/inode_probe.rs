@@ -3,7 +3,9 @@
 //! Each sends us requests, so it must not run on a thread that answers them. We reach an inode by
 //! its file handle, and hold nothing open between calls, which would keep the mount busy.
 
+use std::ffi::OsString;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, Mode, OFlags, RawDir, SeekFrom, StatxFlags, statx};
@@ -55,16 +57,47 @@ impl InodeProbe {
     }
 
     /// Any directory of the file system will do. The side door is the slower way to one.
-    pub(crate) fn open_root(&self) -> Result<OwnedFd, Errno> {
+    fn open_root(&self) -> Result<OwnedFd, Errno> {
+        let by_path = self.open_mount(&self.mountpoint);
+        by_path.map_or_else(|| Visited(self.side_door.open()?).open_directory(), Ok)
+    }
+
+    /// For those whom a sync waits for, since the side door waits for every sync. The first mount may have
+    /// been moved, or outlived by a bind mount. `None` if there is none in our mount namespace.
+    pub(crate) fn open_attached_root(&self) -> Option<OwnedFd> {
+        self.open_mount(&self.mountpoint).or_else(|| {
+            let mounts = std::fs::read("/proc/self/mountinfo").ok()?;
+            mountpoints(&mounts, self.device).find_map(|at| self.open_mount(&at))
+        })
+    }
+
+    fn open_mount(&self, at: &Path) -> Option<OwnedFd> {
         // What is there may be another file system, which only an `O_PATH` open does not wait for.
         let open = |flags| {
-            let there = rustix::fs::open(&self.mountpoint, flags | OFlags::CLOEXEC, Mode::empty());
+            let there = rustix::fs::open(at, flags | OFlags::CLOEXEC, Mode::empty());
             there.ok().filter(|it| device_of(it, "") == Ok(self.device))
         };
         // To open `.` in our root would be a walk, and wait for the names there that are in doubt.
-        let by_path = open(OFlags::PATH).and_then(|_| open(OFlags::DIRECTORY));
-        by_path.map_or_else(|| Visited(self.side_door.open()?).open_directory(), Ok)
+        open(OFlags::PATH).and_then(|_| open(OFlags::DIRECTORY))
     }
+}
+
+/// Where a device is mounted, by the lines of `mountinfo`.
+fn mountpoints(mounts: &[u8], (major, minor): (u32, u32)) -> impl Iterator<Item = PathBuf> {
+    let device = format!("{major}:{minor}");
+    mounts.split(|&byte| byte == b'\n').filter_map(move |line| {
+        let mut fields = line.split(|&byte| byte == b' ');
+        fields.nth(2).filter(|it| *it == device.as_bytes())?;
+        // A backslash and three octal digits stand for a byte.
+        let mut pieces = fields.nth(1)?.split(|&byte| byte == b'\\');
+        let mut path = pieces.next()?.to_vec();
+        for piece in pieces {
+            let (digits, rest) = piece.split_at_checked(3)?;
+            path.push(u8::from_str_radix(str::from_utf8(digits).ok()?, 8).ok()?);
+            path.extend(rest);
+        }
+        Some(OsString::from_vec(path).into())
+    })
 }
 
 impl Visited {

@@ -90,7 +90,7 @@ impl Sentinel {
         match self.write_backs.wait_for_all().and_then(|()| self.sync()) {
             Err(error) if !self.kernel.is_unmounted() => {
                 // It stays open until the firing has ended, since closing it may end the mount.
-                let root = self.inode_probe.open_root().ok();
+                let root = self.inode_probe.open_attached_root();
                 let is_recorded =
                     root.as_ref().is_some_and(|root| self.record(error, root).is_ok());
                 firing.end(if is_recorded { Ok(()) } else { Err(error) })
