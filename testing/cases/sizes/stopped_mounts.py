@@ -274,7 +274,7 @@ def killed_first_process_of_a_container_hangs_its_callers(c):
     names, (has_stored, says) = [f"/{n}" for n in range(30)], os.pipe()
     for name in names:
         put(c.a + name, b"o" * 65536)
-    container = Container(c)
+    container = Container(c, options=("-o", "loose_mappings"))
     c.a = f"/proc/self/fd/{os.open(container.path, os.O_PATH)}"
     container.start(store), os.read(has_stored, 1)
     os.kill(container.pid, signal.SIGKILL)
