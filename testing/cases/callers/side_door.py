@@ -165,7 +165,7 @@ def moved_mount_cannot_follow(c):
     return mount_that_is_not_at_its_path(c, lambda: subprocess.check_call(["mount", "--move", c.a, path]))
 
 
-@case("--servers", "1", bug="W38")
+@case(*IN_MEMORY, small="1G", bug="W38")
 def mount_trusts_notices_that_take_no_lock(c):
     os.mkdir(path := c.dir + "/mnt/other")
     mounts = []

@@ -99,7 +99,7 @@ def machine_has_no_thread_to_spare(c):
         return f"no thread could be started for 3 s, and a program's call {wrong}"
 
 
-@case("--store", "{small}/store", small="2G", bug="H3")
+@case("--store", "{small}/store", small="2G", bug="H3", busy=True)
 def many_files_open_for_writing(c):
     if wrong := while_files_pile_up(c, lambda fd: os.write(fd, b"x")):
         return f"with no fault, an fsync of one byte {wrong}"
