@@ -267,6 +267,18 @@ def running_program_can_be_overwritten(c):
             return f"open and truncate gave {errors}, while it ran and afterwards"
 
 
+@case("--servers", "1", bug="W213")
+def program_that_is_open_for_writing_can_be_run(c):
+    put(program := c.a + "/true", get("/bin/true")), os.chmod(program, 0o755)
+    os.open(program, os.O_RDONLY)
+    for flags in (os.O_WRONLY, os.O_RDWR) * 25:
+        fd = os.open(program, flags)
+        during = error_of(subprocess.check_call, [program])
+        os.close(fd)
+        if (errors := [during, error_of(subprocess.check_call, [program])]) != ["ETXTBSY", None]:
+            return f"execve gave {errors}, while its file was open for writing and at once after the close"
+
+
 @case("--servers", "1", bug="W3")
 def gate_stays_shut_after_a_pause(c):
     put(c.b + "/f", OLD)

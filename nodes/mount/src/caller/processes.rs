@@ -90,16 +90,20 @@ impl Descriptors {
 
     /// Whether one is of this node of that device. `None` if we may not look.
     pub fn has(&self, device: (u32, u32), node: NodeId) -> Option<bool> {
-        // No other is followed, since it could lead to a file system that hangs.
-        for number in self.by_ino.get(&node.ino().0).into_iter().flatten() {
-            let link = format!("/proc/{}/fd/{number}", self.thread);
-            match baton_fuse::node_at(link.as_ref(), device) {
+        for link in self.links_to(node) {
+            match baton_fuse::node_at(&link, device) {
                 Ok(found) if found == Some(node) => return Some(true),
                 Ok(_) | Err(Errno::NOENT) => {}
                 Err(_) => return None,
             }
         }
         Some(false)
+    }
+
+    /// Those with the node's inode number. No other may be followed, since it could lead to a file system that hangs.
+    fn links_to(&self, node: NodeId) -> impl Iterator<Item = PathBuf> {
+        let numbers = self.by_ino.get(&node.ino().0).into_iter().flatten();
+        numbers.map(|number| format!("/proc/{}/fd/{number}", self.thread).into())
     }
 }
 
@@ -135,6 +139,17 @@ pub fn all() -> impl Iterator<Item = u32> {
 pub fn any_runs(device: (u32, u32), node: NodeId) -> bool {
     let program = |process| baton_fuse::node_at(format!("/proc/{process}/exe").as_ref(), device);
     all().any(|it| program(it) == Ok(Some(node)))
+}
+
+/// Whether some process has this file open for writing.
+pub fn any_writes(device: (u32, u32), node: NodeId) -> bool {
+    // A link's own mode tells how its descriptor was opened.
+    let can_write =
+        |link: &PathBuf| fs::symlink_metadata(link).is_ok_and(|it| !it.permissions().readonly());
+    all().filter_map(Descriptors::of).any(|descriptors| {
+        let mut links = descriptors.links_to(node).filter(can_write);
+        links.any(|link| baton_fuse::node_at(&link, device) == Ok(Some(node)))
+    })
 }
 
 /// The processes or the threads that this directory lists.

@@ -167,6 +167,7 @@ impl Files {
         if access(flags) == Access::Write {
             self.refuse_if_running(node).await?;
         }
+        self.refuse_to_run_if_written(node, flags).await?;
         let open = self.opened(self.client.open(id, access(flags)), node, flags);
         if open.uses_pages() {
             self.client.check_access(id, Need::Read).await?;

@@ -1,10 +1,10 @@
-//! Keeps the file of a running program from being changed.
+//! Keeps the file of a running program from being changed, and one that is being written from being run.
 //!
 //! Linux does that itself, but a recent one not on a file system that has a [read gate](super::read_gate).
 
 use baton_fuse::{Errno, NodeId};
 
-use super::Files;
+use super::{Files, OpenFile};
 use crate::caller::processes;
 use crate::convert::Result;
 use crate::threads::Pool;
@@ -13,6 +13,16 @@ use crate::threads::Pool;
 const FOR_EXECUTION: i32 = 0x20;
 
 impl Files {
+    pub(super) async fn refuse_to_run_if_written(&self, node: NodeId, flags: i32) -> Result<()> {
+        if flags & FOR_EXECUTION == 0 || !self.any_of(node, OpenFile::is_writable) {
+            return Ok(());
+        }
+        // The release of a handle comes some time after its `close`.
+        let device = self.caches.device();
+        let is_written = Pool::Callers.run(move || processes::any_writes(device, node)).await;
+        if is_written.unwrap_or(true) { Err(Errno::TXTBSY.into()) } else { Ok(()) }
+    }
+
     pub(super) async fn refuse_if_running(&self, node: NodeId) -> Result<()> {
         if !self.any_of(node, |open| open.flags & FOR_EXECUTION != 0) {
             return Ok(());
