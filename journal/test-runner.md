@@ -32,3 +32,10 @@ So the processors alone need about four and a half minutes, and the longest test
 - Under 6.1, a test that counts a notice's requests failed once in 25 runs: it also counted a sync that the sentinel had brought meanwhile.
 - `reads_at_one_mounts_gate_hold_up_another` failed once in that second run, and passed 44 times of 44 by itself. We do not know why. It now says where its thread waits.
 - `sync_misses_stores` was in no index, and returned at once outside an emulated kernel. It now runs in one.
+
+## Four clusters saturate an emulated guest (K61)
+The short tests of mounts under 6.1 ran into their limit of 15 minutes: one failed and one hung. We suspected a deadlock in the read gate or the side door, wrongly. Each passed by itself (49 s and 60 s), and with four at once the hang came back.
+- An idle cluster of three servers and two mounts takes about one of the guest's four processors, and the test program ran four clusters at once. Servers then lose touch with live neighbours and take shards from each other in circles: term 17 within 100 s of a start, and 28 s for one takeover. **That storm on a saturated machine is the product's, and is not fixed.**
+- The hang was the test's own: its wait for a mapping gave up after 60 s, and its script then waited for ever for the next step.
+- The idle cost has not grown: without emulation it is 544 ms of processor time in 8 s at e4e4725c, and 563 ms now. But the guest now runs beside all other tests, where it used to run after them.
+- So the short tests of mounts and of rings run two at a time. No test's limits or work have changed. The twelve POSIX tests under 6.1 then passed in 95 s. The long settings still run four at once.

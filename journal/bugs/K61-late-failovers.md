@@ -21,3 +21,5 @@ The case `takeover_by_servers_that_are_short_of_processors` is expected to fail 
 In seed 10012919 of `--squashed`, a sync of all files took 4.009 s beside one stalled link of another client. It was waiting for other clients to catch up. `a_sync_beside_one_stalled_link_keeps_its_bound` in `testing/sim/tests/stories/seeds.rs` is expected to fail.
 
 Seed 870 of the default runs then showed the same, at 4.001 s, and one cause. A `syncfs` had others catch up with its files, and only then with its directories, so it waited a silent mount out twice. The two rounds now run together.
+
+On a saturated machine servers can also take shards from each other in circles: see [the test runner](../test-runner.md).
