@@ -6,7 +6,7 @@ the paper design that we were given, which had the five promises, shards with a 
 An entry tells what was so when it was written, and older entries use older names: a *licence* is now a delegation, a *birth* a buffered create, a *prod* a flush request,
 *cargo* a subtree's state, and *strays* are unnotified writers. [ARCHITECTURE.md](../ARCHITECTURE.md) and the pages in `docs/` say what is true now.
 
-[bugs/](bugs) has one file for each bug: how it showed, its cause, its fix, what that cost, and its tests. [Together](cost-of-the-fixes.md), the fixes make a render task wait about seven times as long.
+[bugs/](bugs) has one file for each bug: how it showed, its cause, its fix, what that cost, and its tests. Made one by one, [the fixes](cost-of-the-fixes.md) had a render task wait about seven times as long.
 
 ## The core
 | | |
@@ -89,5 +89,8 @@ An entry tells what was so when it was written, and older entries use older name
 | [The simulator](simulator.md) | The real cores under seeded faults |
 | [The independent check](independent-check.md) | Judging what real clients saw, without a search |
 | [Reading](reading.md) | Bugs that the tests had not met, and why not |
+| [The rules, reviewed](review-of-the-rules.md) | Which changed tests were weaker, and which proofs stand |
+| [The rules, checked](check-of-the-rules.md) | Plain use and ordinary faults against the new mount |
+| [The rules, measured](ending-the-bugs-by-rules.md) | What they cost and gained, and what is left |
 | [The runs of the checks](runs-of-the-checks.md) | What each found |
 | [The test runner](test-runner.md) | One scheduler for every test, and what each group costs |
