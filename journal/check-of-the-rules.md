@@ -90,3 +90,30 @@ Four writers in one page, two on each mount, made 734 writes in 8 s with `ring_p
 
 ## What we learned
 The three faults that matter most came from random histories, and none from a script: each needs a mapping and a fault together. Two need the handles of 6.18, which this kernel gets only by an option. So `ring_pages` with a full store belongs in the regular checks.
+
+## The last code
+These ran once each at `7c45244a`, all at the same time, on cores of their own.
+
+| Seed | Options | Operations | Moves | Faults | Result |
+|---|---|---|---|---|---|
+| 9201 | Default | 115,850 | 265 | 20 | Kept. The check conceded one early end of file, in a read that Linux answered for a mount that was cut off |
+| 9202 | Default | 76,482 | 247 | 15 | Kept |
+| 9203 | Witnesses, `buffer_names` | 84,948 | 224 | 16 | Kept |
+| 9204 | Witnesses, `buffer_names` | 116,513 | 239 | 16 | Kept |
+
+All 92 independent cases of old losses and wrong answers passed, those of L3 and L15 under Linux 6.1.
+
+**L204 happens on a real Linux 6.18.15, with the default options.** On a full store, a `write` that failed with `ENOSPC` undid the stores before it 19 times of 19, and `fsync` succeeded once there was room.
+
+The late changes of tests were read by someone who wrote none of them.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `c38a0ca6` | W38's case gets a store in memory, and with it three servers instead of one | As strict: it demands the same single problem |
+| `c38a0ca6` | H3's case gets cores reserved | Its work and limits are the same. Weaker in that it meets less load from other tests |
+| `62d268fb` | W90's case mounts with `loose_mappings` | As strict: without that it never reached its kill under 6.1 |
+| `fac1909a` | Two tests at a time in a guest, instead of four | Each test is as strict, but the run is **weaker**: the load was lowered after a failure, and that load showed a fault of the product, [which is not fixed](test-runner.md#four-clusters-saturate-an-emulated-guest-k61) |
+| `7629a342` | Syncs are not counted among requests | As strict for what the two tests are about. They would miss only a sync that a notice or a cached read caused |
+| `a1c005e1` | K38's case also accepts a reader that waits at the gate | It asserts the same, and its wait now has a bound. It covers less: a reader at the gate has no request that could be interrupted |
+| `9d9b9a3e` | In L48's case with another `/run`, a process that holds no lock must get `EIO` until it closes its old file | **Weaker** in that step, which had to succeed at once. The steps about the loss are the same, and are no longer expected to fail. The old demand lives on as an expected failure of W43, which the manual lists |
+| `6990b3db` | H115's case holds the server in its probe of conditions, since the listing of logs is gone | As strict: the same demands, at a step of the start that remains |
