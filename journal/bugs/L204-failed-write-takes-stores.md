@@ -1,7 +1,7 @@
 # L204. A write that fails discards stores into a mapping
 
 This is open, and has no case yet. It came with [the fix of L201](../ring-positions.md), and needs its handles: Linux 6.13 and later until io_uring was mended, or `-o ring_pages`.
-[The check](../check-of-the-rules.md#l204-a-failed-write-takes-stores-with-it) has the steps, which lost 19 times of 19.
+[The check](../check-of-the-rules.md#l204-a-failed-write-takes-stores-with-it) has the steps, which lost 19 times of 19, also under the real Linux 6.18 with default options.
 
 ## Cause
 By our reading, Linux copies a cached write into its pages before it sends it. If a page is dirty, the stores in those bytes are gone before the mount hears of the write. When the write then fails, the mount puts the file's old bytes back, and nothing knows that there were stores.
