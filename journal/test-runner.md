@@ -39,3 +39,7 @@ The short tests of mounts under 6.1 ran into their limit of 15 minutes: one fail
 - The hang was the test's own: its wait for a mapping gave up after 60 s, and its script then waited for ever for the next step.
 - The idle cost has not grown: without emulation it is 544 ms of processor time in 8 s at e4e4725c, and 563 ms now. But the guest now runs beside all other tests, where it used to run after them.
 - So the short tests of mounts and of rings run two at a time. No test's limits or work have changed. The twelve POSIX tests under 6.1 then passed in 95 s. The long settings still run four at once.
+
+## Two runs of one code on a quiet machine
+`7c45244a` passed all 2,086 tests in a fresh clone, in 15 min 42 s. A second run, with only Markdown changed, took 16 min 32 s and failed one: `a_background_job_that_panics_kills_one_server_until_an_operator_releases_it` counted one live server, where two are due.
+The poisoned job killed the first, and its successor quarantined the job and served. Under four seconds later the third lost touch with that successor, whose log ends with no panic and no word of it. We have not traced whether it died or stood still. The test is unchanged, and was not run again.
