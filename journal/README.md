@@ -80,6 +80,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [Separate machines](scale.md) | What broke with 4,300 clients on a network |
 | [The options together](second-round-figures.md) | Every run of the night and of everyday work against `cb817b4`, and what is still slow |
 | [The price of the fixes](price-of-the-fixes.md) | The night before and after the mount stopped guessing, with gateways and without |
+| Earlier figures | Every run [on one machine](figures-on-one-machine.md), [on many](figures-on-many-machines.md), and [of the three failures of scale](figures-of-the-three-failures.md) |
 
 ## Evidence
 | | |
@@ -94,3 +95,4 @@ An entry tells what was so when it was written, and older entries use older name
 | [The rules, measured](ending-the-bugs-by-rules.md) | What they cost and gained, and what is left |
 | [The runs of the checks](runs-of-the-checks.md) | What each found |
 | [The test runner](test-runner.md) | One scheduler for every test, and what each group costs |
+| [The changes up to format 12](changes-up-to-format-12.md) | What was mended, one bug at a time |

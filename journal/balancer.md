@@ -59,7 +59,7 @@ And a move that an overloaded exporter dropped still rested for 30 s; now it is 
 | Moves for bursts | 0, 0 | 0, 0 |
 
 So the wave was the flapping: it was chased, and then the chase was undone. The first version (`b692a0f`) had 2.4 and 1.4; the table is of `35120a5`. With so few moves the wider window gains nothing, and
-[no real night on one machine](../docs/scale.md#a-night-that-starts-on-one-server) is large enough to show it, so the minute is not shown to be gone. The pretend farm of `cores/balancer/tests/farm.rs`
+[no real night on one machine](figures-on-many-machines.md#a-night-that-starts-on-one-server) is large enough to show it, so the minute is not shown to be gone. The pretend farm of `cores/balancer/tests/farm.rs`
 has the full night, and dropped moves.
 
 It costs subtrees, which every client keeps a map of, so dealing stops at 32 for each server. A rename between two such siblings now spans shards. And the first wave on a

@@ -29,7 +29,7 @@ Unpacking Python's library (1,405 files in 95 directories) on RADOS, on a machin
 |---|---|---|
 | 47.9, 71.7 | 2.32, 2.44 | 9.68, 9.81 |
 
-[docs/benchmarks.md](../docs/benchmarks.md#one-thread-through-a-mount) has the command and the later figures.
+[docs/benchmarks.md](figures-on-one-machine.md#one-thread-through-a-mount) has the command and the later figures.
 
 ## What was left after that
 A trace of unpacking `/usr/include` (7,920 files, 825 directories; `BATON_LOG=baton_mount=trace`) showed 19,982 lookups where 8,772

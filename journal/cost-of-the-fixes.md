@@ -20,7 +20,7 @@ Commit 289a6798 against 61f4243, in turn, three runs each, on a quiet machine wi
 | `ls -l`, warm, s | 0.28 (0.16–0.35) | 2.90 (2.89–2.97) |
 
 **A render task waits about seven times as long, a change of names takes about twice as long, and `ls -l` ten to thirteen times.**
-The figures in [benchmarks.md](../docs/benchmarks.md) and [scale.md](../docs/scale.md) are from before these fixes.
+The figures in [benchmarks.md](figures-on-one-machine.md) and [scale.md](figures-on-many-machines.md) are from before these fixes.
 
 ## The last fixes
 

@@ -217,7 +217,7 @@ Six full runs came before this one, and all failed. None had a wrong read or los
 | 23771c2 | 15,729,905 | up to 179 | A restarted server found its port taken, which cut one round short | 2d26a42, 1252248 |
 
 On 7caf007 a killed RADOS daemon also held an `fsync` for 22 s: [another had not yet recovered](frozen-store-daemon.md#a-killed-daemon-that-cost-22-s) (4753bc2).
-[On separate machines](../docs/scale.md#faults-under-that-load), with older code and real power cuts, the check also found late calls and no wrong answer. That was not repeated.
+[On separate machines](figures-on-many-machines.md#faults-under-that-load), with older code and real power cuts, the check also found late calls and no wrong answer. That was not repeated.
 
 **The bound on changes of names was once widened after this check broke it, and [then put back](fuse.md#the-bound-was-widened-and-put-back).**
 

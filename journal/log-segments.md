@@ -21,7 +21,7 @@ On RADOS a record is now an entry of a **segment**, written if that entry is abs
 core only deletes in aligned waves of 256, which the backend gathers. Four segments share each 256 positions, because RADOS runs one conditional write on an object
 at a time, and that would have undone [overlapping appends](pipelined-log.md).
 
-Medians of three runs in turn, on one quiet machine. [benchmarks.md](../docs/benchmarks.md#the-stores-work) has every run.
+Medians of three runs in turn, on one quiet machine. [benchmarks.md](figures-on-one-machine.md#the-stores-work) has every run.
 
 | | Store writes a task | RADOS's CPU, s | Wait p50, ms | p99 |
 |---|---|---|---|---|

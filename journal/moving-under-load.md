@@ -51,7 +51,7 @@ for that clock (`7afaa07`). A unit test shows the leak and the fix. We have not 
 A shard whose store dies *during its replay* does no housekeeping, and still keeps each old link's reader and requests until the store returns.
 
 ## What is left
-[docs/scale-failures.md](../docs/scale-failures.md) has the figures. The longest pause of a run fell from 211 to 289 ms to 60 to 126, and p99 from over three times that
+[docs/scale-failures.md](figures-of-the-three-failures.md) has the figures. The longest pause of a run fell from 211 to 289 ms to 60 to 126, and p99 from over three times that
 without moves to about twice: on the target, not safely under it. Every writer meets every move, and one shard serves only 20 to 35 syncs per writer in a second, so the calls that meet a move are more than 1%
 and p99 is simply their wait. That is the pause, a thousand page loads at the importer, and one turn of the queue. Sending pages ahead too is the next step; we
 have not built it.

@@ -1,8 +1,8 @@
 # Where a render task's wait goes
 
 Through four mounts on RADOS the night's p99 fell from 99 ms at `baseline` to 76 ms at `f45390b`, and its median from 70 to 48
-(medians of three runs in turn; all are in [benchmarks.md](../docs/benchmarks.md)). In turn with CephFS, at 2,408, and the local disk, at
-5.8, the same binary had a p99 of 138. And on a slower machine `54d06f2` [lost 30%](../docs/benchmarks.md#a-slowdown-since-cb54441)
+(medians of three runs in turn; all are in [benchmarks.md](figures-on-one-machine.md)). In turn with CephFS, at 2,408, and the local disk, at
+5.8, the same binary had a p99 of 138. And on a slower machine `54d06f2` [lost 30%](figures-on-one-machine.md#a-slowdown-since-cb54441)
 to the earlier `cb54441`, for a reason that we have not found. This is what was tried, and why the gain is not larger.
 
 ## The profile

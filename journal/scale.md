@@ -1,6 +1,6 @@
 # What only separate machines showed
 
-The figures are in [docs/scale.md](../docs/scale.md). Each is one run, because a minute on 154 machines is ten core-hours. So where two runs differ by
+The figures are in [docs/scale.md](figures-on-many-machines.md). Each is one run, because a minute on 154 machines is ten core-hours. So where two runs differ by
 less than about half, believe the mechanism and not the number.
 
 ## We guessed that the metadata servers would be the limit
@@ -59,7 +59,7 @@ system call. At 24 servers each goes to a different one. Half of a profile is th
 shard 0 has no more than the others.
 
 We changed nothing. Holding answers back to share a packet needs a second answer for the same client, and there is none. Sending from a second thread might win a quarter,
-the share of `send`, for more CPU. [docs/scale.md](../docs/scale.md#lookups) has the runs, and a control that failed.
+the share of `send`, for more CPU. [docs/scale.md](figures-on-many-machines.md#lookups) has the runs, and a control that failed.
 
 ## Not solved
 - **A busy subtree's pause is 1.5 s here**, against 0.1 s on one machine. It has 2,000 clients to tell and to link again, through a tunnel. We did not get to profile it.

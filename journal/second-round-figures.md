@@ -3,7 +3,7 @@
 ## The question
 We set out to cut the night's wait to a third of `cb817b4`'s, and to make everyday writing 6 to 15 times as fast. Each mechanism had been
 timed alone, on a busy machine. These are the first runs of all of them together, in turn with `cb817b4`.
-[benchmarks.md](../docs/benchmarks.md#the-targets) sets them against the targets.
+[benchmarks.md](figures-on-one-machine.md#the-targets) sets them against the targets.
 
 Each comparison ran on an otherwise idle machine with 32 cores: a virtual one, with AMD EPYC cores, on a host that it shares. The night and
 the rest had different machines, and the night's ran Linux 6.18. The store was RADOS with three replicas, over loopback, started afresh for

@@ -79,7 +79,7 @@ flood fills its own socket. Links are visited in turn for eight messages each, a
 Changes wait once 48 MiB are dirty. We built no rival to this: shedding load would only turn into resends, since a client never gives up.
 
 Lease traffic is first within its link, not among links, so a renewal waits one round of all busy links. That is 0.2 s with 4,300 flooding
-clients, and was up to 1.7 s when the machine was badly crowded as well. The figures are in [docs/scale-failures.md](../docs/scale-failures.md).
+clients, and was up to 1.7 s when the machine was badly crowded as well. The figures are in [docs/scale-failures.md](figures-of-the-three-failures.md).
 
 ## A client that is cut off from one healthy server
 No takeover tells of that, so the client waited 2 s for TCP to give up, and half a second more for a direct dial, before it tried a relay. On an overloaded machine

@@ -1,5 +1,7 @@
 # The three failures of scale, the balancer, and overload
 
+This was a page of the manual. Each figure is of the commit that it names, and [performance.md](../docs/performance.md) has the current ones.
+
     scripts/scale-failures        # every variant below, on both stores
 
 Real servers and sockets, with library clients that loop without rest. Four servers, the clients and RADOS (three daemons) share one
@@ -31,7 +33,7 @@ runs. No run had a wrong answer, an unfinished call or a failed move. CephFS's f
 | Importer killed in a move | 611 | 76, 254 | 2,043 | 611 | 92, 170 | 1,766 |
 
 The one shard served 16,000 to 22,000 syncs a second without moves, and is saturated, so these waits are mostly its queue. Each of these runs has two
-kills at random moments; the simulator kills at every step. [The journal](../journal/moving-under-load.md) says where the pause goes.
+kills at random moments; the simulator kills at every step. [The journal](moving-under-load.md) says where the pause goes.
 
 Before and after the work in that entry, and whatever else changed between the two commits. The plain variant on a directory, three runs of each, in turn, on a quieter host:
 
@@ -95,7 +97,7 @@ the exporter every 8 s, to have replays to time, on 12 cores and tmpfs. Neither 
 - **The map is flat**, and so are the plain run's cached pages and dirty keys (18 to 25 MB).
 - **Replay time is flat.** 75 kills caused 150 replays. By fifths of them, the median was 156, 152, 166, 130, 153 ms. The longest took 338 ms.
 - **Memory is not flat.** It grew for seven minutes, to 2.6 times its start, and then stayed between 2,129 and 2,329 MB. Three minutes are too few to call that a plateau.
-  [It was the allocator](../journal/moving-under-load.md#memory-that-grew-for-seven-minutes), and no leak. The fix (`c350ccf`) has been measured only on a crowded machine, with `--rest-ms 400`:
+  [It was the allocator](moving-under-load.md#memory-that-grew-for-seven-minutes), and no leak. The fix (`c350ccf`) has been measured only on a crowded machine, with `--rest-ms 400`:
 
 | Memory in MB, by minutes of moves | Operations a second | 0 | 2 | 4 | 6 | 8 | 10 | Cached pages at the end |
 |---|---|---|---|---|---|---|---|---|
@@ -114,14 +116,14 @@ The plain run meets the targets for messages (up 4%) and p99, and its longest pa
 
 **We have no clean ten minutes on RADOS**, nor without rest. Two earlier runs, one on RADOS, filled their disk in the last minute and do not count; local RADOS needs 35 GB for this.
 They showed cached pages growing from 78 MB to 329 in eight minutes: compaction was behind with the appends, and took the files in the order of their ids, so the others'
-pages grew without end. It now takes the most worn first, and four times as many. The dead store also showed [a leak](../journal/moving-under-load.md#a-leak-while-the-store-is-dead).
+pages grew without end. It now takes the most worn first, and four times as many. The dead store also showed [a leak](moving-under-load.md#a-leak-while-the-store-is-dead).
 
 ## The balancer
     cargo run --release -p baton-testing --example spread
 
 Twenty-four real servers on one busy machine, two runs. When 24 shots on one of them turned hot, the busiest was within 4% of the mean after 12 s. That took 23 moves, and
 14 more placed cold shots ahead. When a wave came to those, the busiest had 1.4 times the mean from the start, where it had 13 before they were placed. It made no
-move under steady load, nor for the wave or for bursts. When one directory turned hotter than all the rest, it made three. See [the journal](../journal/balancer.md).
+move under steady load, nor for the wave or for bursts. When one directory turned hotter than all the rest, it made three. See [the journal](balancer.md).
 
 `testing/cluster/tests/balancing.rs` shows on real servers that nothing moves while none is busy, that a new server gets a share, that each move is logged with its
 reason, and that pins, drains and the switch outlast a restart. `cores/balancer/tests/farm.rs` has each case at full size.

@@ -1,9 +1,11 @@
 # A studio's scale, on separate machines
 
+This was a page of the manual. Each figure is of the commit that it names, and [performance.md](../docs/performance.md) has the current ones.
+
 **The machines.** 154 virtual machines on shared hosts: 64 for RADOS (one daemon each, three replicas), 24 metadata servers, 64 with
 about 66 library clients each, one with 66 real mounts, and one for the independent check. All have 4 cores and 16 GiB, but for the mounts'
 8 and 32. Their network is a tunnel that runs on their own cores: a round trip takes 1 to 2 ms, a machine sends 250 to 370 MB/s at most, and
-processors differ by up to two times. TLS was off. **Each figure is one run**, of the commit named beside it. The log's form on RADOS and the timing of a takeover have changed since, and have run only on one machine. [The journal](../journal/scale.md) has what broke, and the fixes.
+processors differ by up to two times. TLS was off. **Each figure is one run**, of the commit named beside it. The log's form on RADOS and the timing of a takeover have changed since, and have run only on one machine. [The journal](scale.md) has what broke, and the fixes.
 
 | Target | Measured | |
 |---|---|---|
@@ -36,7 +38,7 @@ The servers saw 56,800 requests and spent 12 CPU seconds per million calls, a th
 the machines' CPU was 47% at the median and 92% on the busiest, a store machine, and memory was 4% and 36%.
 
 **The ceiling is the store.** Between bursts a task waits about 200 ms. A burst writes 1.8 GB/s, three times over, and reads each new shot from a few
-daemons, which then queue. An `fsync` that waits in such a queue passes [its bound](semantics.md#how-long-a-call-can-take) with no fault in force.
+daemons, which then queue. An `fsync` that waits in such a queue passes [its bound](../docs/semantics.md#how-long-a-call-can-take) with no fault in force.
 
 | Clients | Tasks a second | Store daemons, servers | Seconds, after warming up for | Wait p50, ms | p99 | Commit |
 |---|---|---|---|---|---|---|
@@ -48,7 +50,7 @@ These three differ in more than their clients, so they are no curve; [one machin
 and waited for the servers that have the software.
 
 ## Faults under that load
-The same night for 150 s, and beside it [the independent check](testing.md) on four more mounts and two library clients. A server's power is cut, then a store
+The same night for 150 s, and beside it [the independent check](../docs/testing.md) on four more mounts and two library clients. A server's power is cut, then a store
 machine's, and then 11 of the 24 servers are partitioned away for 20 s. A power cut drops what was not synced.
 
 | Commit | Store daemons for metadata alone | Calls checked | Lost, stale or doubled | Syncs beyond the bound | Other calls beyond it | Longest `fsync` in the partition | The night's p99 |
@@ -61,7 +63,7 @@ The bound is 4 s. Each row follows fixes for the one before. In the first two, t
 last, every fault came 25 s later than meant, so that cut missed those moves. One more run was lost when five store machines filled their disks.
 The night itself had no wrong answer in any of the three, and its longest `fsync` was 10 to 11 s in each. `fsck` was not run to its end here.
 
-In another run on separate machines, two reads were stale after a power cut. We have mended [a likely cause in the benchmark's client](../journal/slow-failover.md#a-frozen-client-in-a-shared-dialer), and have not repeated that run.
+In another run on separate machines, two reads were stale after a power cut. We have mended [a likely cause in the benchmark's client](slow-failover.md#a-frozen-client-in-a-shared-dialer), and have not repeated that run.
 
 Earlier, at 5f159c1 on eight machines, the power of every server and every store machine was cut at once. The check found nothing lost or stale in 688,935 calls,
 and `fsck --deep` found nothing.
@@ -81,7 +83,7 @@ At 0550776, each during a night at the full rate. The last column is at dbf848b,
 
 With `night --unspread`, 4,300 cold clients started on one server. The balancer made 145 moves in the first minute, and the median wait fell from 15 s
 to 0.3 s by the 50th second. But the busiest server then still had six times the mean of requests. And each later wave came to new shots, which were cold and so
-still on the first server: its tasks waited about 10 s. The p99 of that whole night was 24 s. The balancer now [places such shots ahead](../journal/balancer.md#a-wave-is-over-before-any-move-can-help), which we could show only on one machine.
+still on the first server: its tasks waited about 10 s. The p99 of that whole night was 24 s. The balancer now [places such shots ahead](balancer.md#a-wave-is-over-before-any-move-can-help), which we could show only on one machine.
 
 ## More servers
 
@@ -123,7 +125,7 @@ The store held **111 bytes and 0.001 objects a file**: 11.12 GB in 100,051 objec
 There is one object for each directory, from 2 million at a thousand files each to 100 million at twenty. 24 servers with `--cache 8GiB` would hold over half of it.
 
 ## Afterwards, on one machine
-These came after the separate machines were gone. They are from [the one quiet machine](benchmarks.md) of 32 cores, with everything on it. Each cell lists every run, and no answer was wrong.
+These came after the separate machines were gone. They are from [the one quiet machine](figures-on-one-machine.md) of 32 cores, with everything on it. Each cell lists every run, and no answer was wrong.
 
 ### Wait against clients
 
@@ -154,14 +156,14 @@ the mean rate, so at 4,300 it wants about 40 of the 32 cores, nine tenths of the
 | The busiest server's share of the requests | 61%, 61%, 59% | 57%, 59%, 58% |
 
 **This shows no gain, and no harm.** The first server averages under 6,000 requests a second, barely enough for the balancer to call it busy, and one machine cannot run
-the clients that would saturate it. The gain is shown only with [a synthetic load](../journal/balancer.md#a-wave-is-over-before-any-move-can-help).
+the clients that would saturate it. The gain is shown only with [a synthetic load](balancer.md#a-wave-is-over-before-any-move-can-help).
 
 ### Cold lookups
 
     RUNS=1 scripts/figures cold      # at 35120a5
 
 Four servers that hold a tenth of 4 million files answered 75,600 requests a second, in one run. That is 18,900 each, where the separate ones managed 6,600 with their
-links full of pages. So the miss there was ours and the network's together: a whole page for each cold file, over 250 to 370 MB/s. [Two ways to read less](../journal/scale.md#not-solved) were not taken.
+links full of pages. So the miss there was ours and the network's together: a whole page for each cold file, over 250 to 370 MB/s. [Two ways to read less](scale.md#not-solved) were not taken.
 
 ### Lookups
 

@@ -1,11 +1,13 @@
-# Benchmarks
+# Figures on one machine, up to the five rules
 
-The main job is a [render night](../journal/benchmark.md): tasks of 570 calls arrive at a fixed rate while artists
+This was a page of the manual. Each figure is of the commit that it names, and [performance.md](../docs/performance.md) has the current ones.
+
+The main job is a [render night](benchmark.md): tasks of 570 calls arrive at a fixed rate while artists
 publish and the busiest directories move, and every answer is checked. Its figure is the time that a task waits for the
 file system. The night first ran cleanly at commit `721f9ec`, which this page calls the baseline. Its task and its command line
-have not changed since. [night-speed.md](../journal/night-speed.md) has each attempt to make it faster.
+have not changed since. [night-speed.md](night-speed.md) has each attempt to make it faster.
 
-## Today's figures
+## After the five rules
 
 With default options, on an idle machine with 32 cores (AMD EPYC), at `7c45244a`, in three to six runs. No run had a wrong answer or an unfinished task. The rest of this page is of the older commits that it names.
 
@@ -21,7 +23,7 @@ With default options, on an idle machine with 32 cores (AMD EPYC), at `7c45244a`
 
 The table is for all three options, with TLS and gateways, on RADOS, as a user who owns nothing, on an otherwise idle machine with 32 cores.
 The night is of `30304df` and the rest of `c440d34`. Figures are medians of three runs, or of two for everyday work, in turn with `cb817b4` unless
-marked. [The journal](../journal/second-round-figures.md) has the commands and every run.
+marked. [The journal](second-round-figures.md) has the commands and every run.
 The targets were set for default options, and those meet none of the targets for the night's waits.
 
 | Figure | Target | Measured | |
@@ -181,7 +183,7 @@ against 114, 142, 118), which does not square with both this table and the last.
 
     BASELINE=path/to/baton/built/at/eefd612 scripts/figures night busy      # at e96ef3c
 
-Before and after [the log's records came to share objects](../journal/log-segments.md), in turn. The first two nights have 100 library clients and last 20 s,
+Before and after [the log's records came to share objects](log-segments.md), in turn. The first two nights have 100 library clients and last 20 s,
 with waves at five times the rate given. Writes include the warm-up, so they are of 1,150 and 2,300 tasks.
 
 | | Before | After |
@@ -233,7 +235,7 @@ so nearly every one is its client's first. Each misses 256 times in its search p
 
 That is 90 requests for a cold task of 570 calls. A miss costs none, nor does a file that is not read. But a small
 file that is read costs one, until the client has read enough of its directory to be
-[sent it all](../journal/lean-listings.md). The first round was slow outside the software step; we did not find out why.
+[sent it all](lean-listings.md). The first round was slow outside the software step; we did not find out why.
 
 ## One server's rate
 
@@ -264,7 +266,7 @@ share a machine.
 
 The core alone, with a million files and 1,000 clients; three runs agreed to the digit. A cached file is 117 B, by the
 cache's own count. By the growth of resident memory, a capability is 68 B with one holder, 34 B each with two, 17 with
-four and 11 with six. A listing is one capability for a whole directory. See [shard-cost.md](../journal/shard-cost.md).
+four and 11 with six. A listing is one capability for a whole directory. See [shard-cost.md](shard-cost.md).
 
 ## A server killed at peak load
 
@@ -305,10 +307,10 @@ The second command gives the column for default options. It ran ten minutes late
 | Unlinks a second | 437, 447, 425 | 375, 412, 395 | 957, 966, 1,031 | 111,209, 115,640, 118,597 | |
 
 **The warm `stat` is that fast only for a small set of names.** The kernel keeps a name for 0.25 s, and a pass over these 2,000 fits in that. Since these runs it no longer renews that time, so every later use of the name is a request.
-From about 2,800 on it does not: a loop over 5,000 fell to 11,000 a second ([the journal](../journal/name-timeouts.md)).
+From about 2,800 on it does not: a loop over 5,000 fell to 11,000 a second ([the journal](name-timeouts.md)).
 
 What is left of the untar is one commit for each directory and eleven FUSE round trips for each file
-([the journal](../journal/buffered-names.md)). **Without `buffer_names`, which is the default, the untar takes three times as long as on
+([the journal](buffered-names.md)). **Without `buffer_names`, which is the default, the untar takes three times as long as on
 ceph-fuse**, because each file waits for five durable changes. Unlinks always wait for one, and have less than half of ceph-fuse's rate.
 
 ## A file of very many extents
@@ -318,12 +320,12 @@ ceph-fuse**, because each file waits for five durable changes. Unlinks always wa
 
 A file is built, searched with `SEEK_DATA` and `SEEK_HOLE`, rewritten, punched, truncated and removed, and checked through a second client
 after each change. Meanwhile a third client syncs a file in the same directory. Its longest `fsync` must stay under 250 ms. On a heavily
-loaded machine it was 214 ms in the first run and 203 ms in the second; [the journal](../journal/bounded-work.md) has each phase.
+loaded machine it was 214 ms in the first run and 203 ms in the second; [the journal](bounded-work.md) has each phase.
 
 ## The three failures of scale
 
-[scale-failures.md](scale-failures.md) has `flush-move`, `fanout` and `storm` with all their variants, the balancer, and overload.
+[scale-failures.md](figures-of-the-three-failures.md) has `flush-move`, `fanout` and `storm` with all their variants, the balancer, and overload.
 
 ## Separate machines
 
-[scale.md](scale.md) has the night with 4,300 clients and 24 servers, faults under that load, scaling, and 100 million files.
+[scale.md](figures-on-many-machines.md) has the night with 4,300 clients and 24 servers, faults under that load, scaling, and 100 million files.
