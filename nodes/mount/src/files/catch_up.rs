@@ -163,6 +163,12 @@ impl Files {
         }
     }
 
+    /// Whether the kernel's size may lack what another mount has synced.
+    pub(super) fn is_in_doubt(&self, open: &OpenFile) -> bool {
+        let until = |cover| self.caches.pages(open.node, |it| it.right_until(&cover, now()));
+        self.client.cover(open.file.id()).is_some_and(|cover| until(cover) <= now())
+    }
+
     /// Since when other mounts' changes have waited for the kernel to catch up, if they do now.
     pub(super) fn cover_start(&self, open: &OpenFile) -> Option<Tick> {
         let cover = self.client.cover(open.file.id())?;

@@ -82,6 +82,10 @@ impl Files {
             }
             let began_at = fetching.begin_reading();
             let pieces = open.file.read_pieces(offset, len).await?;
+            // A fault passes no gate, and its thread's next may lie beyond the size that the kernel has.
+            if !fetching.has_shown_size() && self.is_in_doubt(open) {
+                fetching.show_size(&open.file.attr().await?.value).await;
+            }
             let end = offset + pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
             fetching.check_cuts(end, self.may_be_stored_into(node)).await?;
             if fetching.would_show_padding(end).await? {

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use baton_fuse::{Errno, NodeId, page_size};
 use baton_kernel_cache::{Late, Pages};
+use baton_protocol::Inode;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
@@ -30,6 +31,7 @@ pub struct Fetching<'a> {
     bytes: Range<u64>,
     began: Instant,
     is_settled: bool,
+    has_shown_size: bool,
     corrections: u32,
     /// The last try to shorten the file.
     shortening: Option<JoinHandle<bool>>,
@@ -48,6 +50,7 @@ impl<'a> Fetching<'a> {
             bytes,
             began: Instant::now(),
             is_settled: false,
+            has_shown_size: false,
             corrections: 0,
             shortening: None,
             behind: None,
@@ -105,6 +108,23 @@ impl<'a> Fetching<'a> {
     pub async fn holds_up_a_cut(&self, end: u64) -> bool {
         let is_waiting = || self.caches.size(self.node, |size| size.cut_below(end)).is_some();
         is_waiting() && timeout(CUT_PATIENCE, self.caches.until_cut(self.node, end)).await.is_err()
+    }
+
+    pub fn has_shown_size(&self) -> bool {
+        self.has_shown_size
+    }
+
+    /// Raises the kernel's size to this inode's, unless a cut that is waiting for the fetch keeps it down.
+    pub async fn show_size(&mut self, inode: &Inode) {
+        let Fetching { caches, node, .. } = *self;
+        self.has_shown_size = true;
+        caches.size(node, |size| size.rely_on(inode));
+        let is_short = caches.size(node, |size| size.may_seem_shorter_than(inode.size));
+        if is_short && !self.holds_up_a_cut(inode.size).await {
+            caches.drop_around_fetches_from(Pool::DropsForFetches, node, 0).await;
+            let Inode { data_version, size, .. } = *inode;
+            caches.let_mappings_reach(Pool::SizesForFetches, node, data_version, size).await;
+        }
     }
 
     /// Whether the kernel would show the zeros that it puts after this end.
