@@ -149,6 +149,11 @@ impl InHand {
         free
     }
 
+    /// Whether a fetch or a write-back has a page from this byte on.
+    pub fn has_locked_beyond(&self, node: NodeId, from: u64) -> bool {
+        self.of(node).any(|it| it.transit != Transit::Write && it.bytes.end > from)
+    }
+
     /// Whether a write-back that arrived before this moment is still in hand.
     pub fn has_write_back(&self, node: NodeId, before: Turn) -> bool {
         self.of(node).any(|it| it.transit == Transit::WriteBack && it.name < before)

@@ -17,6 +17,7 @@
 //! | `read_gate` | when the reads that ask nothing must wait |
 //! | `originals` | what each page that may be stored into held before, by which a write-back's stores are found |
 //! | `in_hand` | the fetches and write-backs that a drop of such pages must go around, or wait for |
+//! | `running_writes` | the writes through the page cache that a read must wait for |
 //! | `places` | the parent under which the kernel has each directory |
 //! | `timing` | the timeouts, and their margins |
 
@@ -33,6 +34,7 @@ mod places;
 mod read_gate;
 mod recall;
 mod renewal;
+mod running_writes;
 mod size;
 mod timing;
 mod unrest;
@@ -48,5 +50,6 @@ pub use pages::{Dropping, Pages};
 pub use places::Place;
 pub use read_gate::{ReadGate, Verdict};
 pub use recall::{Chore, Mover, Recall};
+pub use running_writes::{RunningWrites, Step};
 pub use size::{Late, Mark, Size};
 pub use timing::*;
