@@ -13,7 +13,8 @@ impl Level {
     /// The oldest that any release reads.
     pub const FIRST: Level = Level(12);
     pub const L13: Level = Level(13);
-    pub const NEWEST: Level = Level::L13;
+    pub const L14: Level = Level(14);
+    pub const NEWEST: Level = Level::L14;
 }
 
 impl Default for Level {

@@ -40,24 +40,33 @@ fn highest_level(cluster: &Cluster) -> Level {
 
 #[test]
 fn a_store_of_level_12_is_read_whole_before_and_after_its_upgrade() {
+    is_read_whole_before_and_after_its_upgrade(Level::FIRST);
+}
+
+#[test]
+fn a_store_of_level_13_is_read_whole_before_and_after_its_upgrade() {
+    is_read_whole_before_and_after_its_upgrade(Level::L13);
+}
+
+fn is_read_whole_before_and_after_its_upgrade(level: Level) {
     let cluster = Cluster::builder().prepare();
-    output("tar", &["-xzf", "12.tar.gz", "-C", cluster.dir().to_str().unwrap()]);
+    output("tar", &["-xzf", &format!("{level}.tar.gz"), "-C", cluster.dir().to_str().unwrap()]);
     cluster.up();
     let root = cluster.mount(0);
     eventually("the move is delivered", || cluster.server_of("/moving") == "server-1");
     eventually("the rename is given up", || cluster.gauge("transactions_in_flight") == 0);
 
-    let expected = lines(output("zcat", &["12.txt.gz"]));
+    let expected = lines(output("zcat", &[&format!("{level}.txt.gz")]));
     assert_shows(&root, &expected);
     assert_eq!(cluster.json(&["fsck", "--deep"])["sound"], true);
 
     // What this release has made of it must last too.
     fs::File::open(root.join("paged/held")).unwrap().lock().unwrap();
-    assert_eq!((cluster.status().level, highest_level(&cluster)), (Level::FIRST, Level::FIRST));
+    assert_eq!((cluster.status().level, highest_level(&cluster)), (level, level));
     cluster.kill("server-3");
     let why = refusal(cluster.command(&["upgrade"]));
     assert!(why.contains("server-3 does not answer"), "{why}");
-    assert_eq!(highest_level(&cluster), Level::FIRST);
+    assert_eq!(highest_level(&cluster), level);
     cluster.up();
     cluster.baton(&["upgrade"]);
     assert!(cluster.status().servers.iter().all(|server| server.level == Level::NEWEST));
