@@ -74,3 +74,16 @@ With `O_DIRECT` a ring's write is made by the program's own thread on its way ba
 
 One case is left: `RWF_NOAPPEND` by io_uring, through an `O_APPEND` descriptor, at exactly the old end, while another mount appends. Its request is that of a plain racing append, so the only other answer is to fail all of those, and with them every log that Node.js shares.
 We looked for a restart, since a second try of an append would take the new size and this one would not. io_uring makes one after a short count or `EAGAIN`, but not in a worker (`io_wq_submit_work`), and workers make these writes.
+
+## Why the last case stays
+[A review](../review-of-the-rules.md) proposed to fail every racing write of a ring through `O_APPEND`. We checked each step against the source of Linux 6.12.
+
+1. **The two calls look alike.** `fuse_write_flags` sends the descriptor's flags and those of a sync, and both have the old end as their offset. The flag is only in the worker's `kiocb`. A worker shows no arguments, its stack is the same for both, and the ring's entry is the program's again.
+2. **No second try tells them apart.** `io_rw_should_reissue` is false in a worker, and `io_wq_submit_work` ends the request on `EAGAIN`, so any error of ours reaches the program.
+3. **So both succeed or both fail, and failing is not rare.** Two mounts made 300 appends each by io_uring. With no pause 367 of 600 would have failed, and at about 40 a second each 57. Only libuv repeats such a write. Any other program would lose those lines of a shared log, against D34.
+   D19 allows an error for a call that cannot be placed, but such refusals must be rare, and this one would be the usual outcome of a common call.
+4. **The race cannot be prevented by a wait.** From `fuse_dio_lock` to `generic_write_checks` an append asks us nothing, and fanotify has no event before a write to FUSE. So two mounts can fix the same offset before either hears of its call.
+   Only the inode's lock comes earlier. All mounts but one would have to keep that locked for as long as a file is open for appending, and pass the turn round for ever, since nothing announces a waiter.
+   `fsync`, `close`, `unlink` and `rename` take that lock too, in a sleep that no signal ends. Behind a cut-off mount they would wait without bound and could not be killed, against D19.
+
+What the mount does is right for the plain append. The other write keeps its bytes, overwrites nothing, and lands after the other mount's record instead of on it.

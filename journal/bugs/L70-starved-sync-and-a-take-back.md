@@ -1,6 +1,6 @@
 # L70. A starved `fsync`, `close` or `truncate` lost the stores that it held back
 
-We found it by reading. It is fixed for callers that the mount can see, and for others up to half a write lease.
+We found it by reading. It is fixed, as [the last section](#fixed-ask-about-the-write-backs-and-not-about-the-holder) says. The others tell what we tried first.
 
 ## How it showed
 On Linux 6.1, an `fsync` had waited for a write-back and then got no processor. Another thread stored into the file and began to write that back. Another mount wrote a different page, which took 2.4 s.
@@ -45,3 +45,16 @@ to wait with an inode locked: in a rename, in a write's fault, or in a truncate'
 What is left is a starved outsider while such a call, on any file of any FUSE mount, lasts through two looks. If that call has our file's lock, waiting ends in an expiry. If the outsider has it, giving up loses its stores. The two look alike: the lock does not come, some copy is counted,
 and the stack is the same, since a stack names no file and Linux names no holder of an inode's lock. We choose the smaller loss, which the next sync reports. The call's arguments could often tell its file, though not for io_uring, so that argument covers stacks and counts, and not every source.
 The count can also be a second old, so a write-back that was held back only in the last second can be missed.
+
+## Fixed: ask about the write-backs, and not about the holder
+All of the above asks who has the lock. What matters is whether a write-back of this file is held back, and Linux does answer that. `fuse_direct_io` calls `fuse_range_is_writeback` for a read's whole range, which sees the held ones too.
+If there is none, the read takes no lock and comes to us at once. Otherwise it waits for the lock, and then for those write-backs.
+
+So when the lock does not come, the mount opens the file past the page cache and reads wherever it has originals (`io/fuse/src/held_write_backs.rs`). It answers that read with no bytes. The take-back ends when one such read has returned, and never gives up.
+That wait has no circle: only a sync, a close or a truncate holds write-backs back, and none of them waits for another mount while it does. A read that met a passing write-back may wait for the lock in vain, so further reads follow it.
+
+The open must wait for nothing of the file. Its `GETATTR` gets an answer that we have voided by a notice, and its question for an ACL gets `EACCES`, which root overrides and Linux does not remember.
+
+The stacks of starved holders, `/proc/vmstat` and `Originals::give_up` are gone. A review had proposed to refresh that count, and to refuse writable mappings in containers. The first leaves the doubt, and the second breaks D64.
+
+`starved_fsync_from_outside_loses_stores_beside_a_write_that_waits` is the case that was left. `take_back_waits_for_a_lock_whose_holder_holds_nothing_back` shows that a blocked holder is not waited for.

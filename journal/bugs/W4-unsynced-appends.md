@@ -36,3 +36,26 @@ The offset of a racing append is impossible to mend. In Linux's source, `fuse_di
 The running append is open. `fuse_write_update_attr` raises the size only after our answer, so we tried to raise it before the commit. The last page was dropped, the kernel was made to ignore smaller attributes, and a fetch of the end waited for the write.
 We did not keep that. Two mounts that appended and followed one file made a quarter as many appends. Beside a punch they stood still for a read lease, again and again, where no call had taken 0.1 s: the fetch waits for the write, that for the other mount, and that for our drop of the fetch's page.
 The case still failed, at its first append. A third mount would have to do the same before each commit, with the same wait, so we know of nothing more to try.
+
+## The offset is mended for ordinary calls
+[A review](../review-of-the-rules.md) refuted the verdict above, and was right. Before it answers an append that has landed elsewhere, the mount now becomes the thread's tracer. The thread stops once Linux has stored its guess, the mount sets the offset through a copy of the descriptor, and lets go (`files/offsets.rs`).
+That covers `write`, `writev` and `pwritev2`. While one such thread is stopped, later appends through that descriptor are treated alike, so that an old offset is never set over a newer one.
+
+| Two mounts, 300 appends each | Wrong offsets before | Now | ms a call, before | Now |
+|---|---:|---:|---:|---:|
+| With no pause | 374 | 0 | 3.3 | 3.3 |
+| About 40 a second each | 66 | 0 | 4.8 | 4.9 |
+
+`offsets_of_racing_appends` failed before, and `offset_after_an_append_that_began_before_its_mount_had_heard` is no longer expected to fail.
+
+## What is left, and why
+The offset stays Linux's guess after a racing append by io_uring, or by a thread that we may not trace, as one under a debugger. And whoever shares the descriptor can see that guess until the append has returned.
+Where Linux [loses a ring's position](../ring-positions.md#what-is-left), that needs no race, and to refuse it would fail every append by io_uring.
+
+1. **Our answer cannot carry the offset.** It is the size that `generic_write_checks` took, plus our count, and a count above what was sent gives `EIO`.
+2. **It can be set only between Linux's store and the program's look.** Set earlier it is overwritten, and set later it has been read: see above. No request, fault or lock of ours lies between `ksys_write`'s store and the return, or between `kiocb_done`'s and the completion. Only a tracer can stop a thread there unseen. A thread has one tracer at most, and a ring's worker never returns to its program. `SIGSTOP` would stop a job for its shell, and a tracer may swallow it.
+3. **The call cannot be made again.** That too takes a tracer, and a ring's worker repeats nothing (`io_rw_should_reissue`, `io_wq_submit_work`).
+4. **To fail it is no rare refusal.** It would be 61% and 10% of a ring's appends in the two rows above, and as many under `strace`. D34 promises that they land.
+5. **The race cannot be prevented,** as [L12](L12-unseen-appends.md#why-the-last-case-stays) shows.
+
+A `sendfile` that misses an append which has not returned breaks no promise: a read must see the writes that have returned.

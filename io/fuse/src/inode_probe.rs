@@ -7,11 +7,14 @@ use std::ffi::OsString;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use rustix::fs::{AtFlags, Mode, OFlags, RawDir, SeekFrom, StatxFlags, statx};
 use rustix::io::Errno;
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use crate::attach::device_of;
+use crate::held_write_backs::Probers;
 use crate::hidden_root::SideDoor;
 use crate::kernel::{Generation, Kernel};
 use crate::{NodeId, Timespec, hidden_root, sys};
@@ -25,6 +28,7 @@ pub struct InodeProbe {
     device: (u32, u32),
     side_door: SideDoor,
     generation: Generation,
+    pub(crate) probers: Arc<Probers>,
 }
 
 /// An inode that the kernel has.
@@ -36,7 +40,13 @@ impl InodeProbe {
         side_door: SideDoor,
         kernel: &Kernel,
     ) -> InodeProbe {
-        InodeProbe { mountpoint, device, side_door, generation: kernel.generation }
+        InodeProbe {
+            mountpoint,
+            device,
+            side_door,
+            generation: kernel.generation,
+            probers: Arc::default(),
+        }
     }
 
     /// The kernel expires the name of what is visited.
@@ -54,6 +64,26 @@ impl InodeProbe {
     /// The kernel passes on every `statfs`, so this returns once a request has gone through its queue.
     pub fn send_a_request(&self) -> Result<(), Errno> {
         rustix::fs::fstatfs(self.side_door.open()?).map(drop)
+    }
+
+    /// Returns once the file's write-backs in [`PROBED_BYTES`](crate::PROBED_BYTES) from each of `starts` have been answered.
+    pub fn wait_for_write_backs(&self, file: NodeId, starts: &[u64]) -> Result<(), Errno> {
+        let root = self.open_attached_root().map_or_else(|| self.open_root(), Ok)?;
+        self.probers.read(&root, (file, self.generation.of(file)), starts)
+    }
+
+    /// Sets the offset of another process's descriptor, if that still leads to this file.
+    pub fn set_offset(
+        &self,
+        (process, descriptor): (u32, i32),
+        file: NodeId,
+        offset: u64,
+    ) -> Result<(), Errno> {
+        let process =
+            pidfd_open(Pid::from_raw(process as i32).ok_or(Errno::SRCH)?, PidfdFlags::empty())?;
+        let copy = pidfd_getfd(process, descriptor, PidfdGetfdFlags::empty())?;
+        let Visited(copy) = Visited::if_it_is(copy, (self.device, file.ino().0))?;
+        rustix::fs::seek(copy, SeekFrom::Start(offset)).map(drop)
     }
 
     /// Any directory of the file system will do. The side door is the slower way to one.
@@ -109,6 +139,10 @@ impl Visited {
     fn at(path: &Path, flags: OFlags, wanted: ((u32, u32), u64)) -> Result<Visited, Errno> {
         let reached =
             rustix::fs::open(path, flags | OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+        Visited::if_it_is(reached, wanted)
+    }
+
+    fn if_it_is(reached: OwnedFd, wanted: ((u32, u32), u64)) -> Result<Visited, Errno> {
         let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
         let ino = statx(&reached, "", flags, StatxFlags::INO)?.stx_ino;
         let is_right = (device_of(&reached, "")?, ino) == wanted;

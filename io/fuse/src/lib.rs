@@ -14,6 +14,7 @@ mod couriers;
 mod deputy;
 mod drops;
 mod handshake;
+mod held_write_backs;
 mod hidden_root;
 mod inode_probe;
 mod kernel;
@@ -40,6 +41,7 @@ pub use abilities::Abilities;
 pub use attach::{MountError, MountOptions, node_at, resolve_mountpoint, unmount};
 pub use baton_kernel_cache::NodeId;
 pub use deputy::{Deputy, Post};
+pub use held_write_backs::PROBED_BYTES;
 pub use hidden_root::ROOT_NAME;
 pub use inode_probe::{InodeProbe, Visited};
 pub use kernel::{ALL_PAGES, Kernel, Notice};
@@ -52,6 +54,7 @@ pub use request::{
     Caller, Lock, LockKind, LockRequest, Operation, Request, SetAttr, SetTime, WriteSource,
 };
 pub use requirements::check_requirements;
+pub use restart::on_the_way_out;
 pub use ring_positions::LostPositions;
 pub use rustix::io::Errno;
 pub use rustix::param::page_size;

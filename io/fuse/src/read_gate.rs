@@ -156,7 +156,12 @@ impl Keeper {
                     let path = format!("/proc/thread-self/fd/{name}");
                     let node = path.into_with_c_str(sys::node_of).map(NodeId);
                     let open = || _ = open_for(group.as_fd(), &file);
-                    match node.map(|node| judge(HeldRead { node, thread, number, name }, &open)) {
+                    // Our own reads ask for no bytes.
+                    let passes = |node| {
+                        sys::is_our_thread(thread)
+                            || judge(HeldRead { node, thread, number, name }, &open)
+                    };
+                    match node.map(passes) {
                         Ok(false) => {
                             // The number must stay in use, but the file would keep the mount busy.
                             _ = rustix::io::dup2(group, &mut file);

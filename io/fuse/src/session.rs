@@ -228,6 +228,12 @@ impl Session {
                 let Some(left) = self.read_gate.serve(&header, operation, reply) else { continue };
                 reply = left;
             }
+            if let (Ok(operation), Some(_)) = (&operation, &self.write_backs) {
+                let left =
+                    self.inode_probe.probers.serve(&self.kernel, (&header, operation), reply);
+                let Some(left) = left else { continue };
+                reply = left;
+            }
             if header.opcode == opcode::DESTROY {
                 self.kernel.note_unmount();
             } else if header.opcode == opcode::NOTIFY_REPLY {

@@ -149,13 +149,7 @@ impl WriteBacks {
     /// That takes the file's lock, which the caller of the very request that is being served may
     /// hold: a rename does not say which inodes it has locked. So if the holder stays unknown for
     /// `patience` this fails with `ESTALE`, after which the kernel unlocks them, and makes its call again.
-    /// It waits on for as long as `may_be_starved` says that the holder may only lack a processor.
-    pub fn wait_for_release(
-        &self,
-        file: NodeId,
-        patience: Duration,
-        mut may_be_starved: impl FnMut() -> bool,
-    ) -> Result<(), Errno> {
+    pub fn wait_for_release(&self, file: NodeId, patience: Duration) -> Result<(), Errno> {
         if self.state().has(file, Role::OtherHolder) {
             return Ok(());
         }
@@ -173,9 +167,7 @@ impl WriteBacks {
             } else if state.has(file, Role::Truncate) || state.has(file, Role::WriteBack) {
                 explained_at = Instant::now();
             } else if explained_at.elapsed() > patience {
-                drop(state);
-                may_be_starved().then_some(()).ok_or(Errno::STALE)?;
-                explained_at = Instant::now();
+                return Err(Errno::STALE);
             }
         }
         Ok(())

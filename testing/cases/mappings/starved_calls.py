@@ -73,11 +73,43 @@ def fsync_that_is_starved_for_half_a_write_lease_loses_stores(c):
 
 
 @case(bug="L70", kernel="6.12", busy=True)
-def starved_fsync_from_outside_a_container_loses_stores(c):
-    container = Container(c)
+def starved_fsync_from_outside_a_container_loses_stores(c, container=None):
+    container = container or Container(c)
     put(c.dir + "/run/mount-0.pid", b"%d" % container.pid)
     c.a = c.b
     return starved_fsync_loses_the_stores_that_it_holds_back(c, 8, container.sent_descriptor)
+
+
+def write_from_a_frozen_mount(c, start, path):
+    """Leaves a process waiting in the fault on its buffer, with that file locked."""
+    put(c.b + "/source", b"s" * PAGE)
+    buffer, (hear, tell) = mmap.mmap(os.open(c.dir + "/mnt/2/source", os.O_RDONLY), PAGE, prot=mmap.PROT_READ), os.pipe()
+    pauser(c, 60, "mount-2")()
+    start(lambda: (fd := os.open(path, os.O_WRONLY), os.write(tell, b"!"), os.pwrite(fd, buffer, 3 * PAGE)))
+    os.read(hear, 1), time.sleep(0.5)
+
+
+@case("--mounts", "3", bug="L70", kernel="6.12", busy=True)
+def starved_fsync_from_outside_loses_stores_beside_a_write_that_waits(c):
+    container = Container(c)
+    put(c.b + "/other", b"")
+    write_from_a_frozen_mount(c, container.start, container.path + "/other")
+    verdict = starved_fsync_from_outside_a_container_loses_stores(c, container)
+    c.signal("mount-2", signal.SIGCONT)
+    return verdict
+
+
+@case("--mounts", "3", bug="L70", kernel="6.12")
+def take_back_waits_for_a_lock_whose_holder_holds_nothing_back(c):
+    put(c.a + "/f", b"o" * PAGE), os.chown(c.a + "/f", 1000, 1000), os.chmod(c.a + "/f", 0o640)
+    ours, theirs = os.open(c.a + "/f", os.O_RDWR), os.open(c.b + "/f", os.O_WRONLY)
+    pages = mmap.mmap(ours, PAGE)
+    write_from_a_frozen_mount(c, child, c.a + "/f")
+    pages[0] = ord("A")
+    took = timed(os.pwrite, theirs, b"B", 1)
+    c.signal("mount-2", signal.SIGCONT)
+    if (seen := (error_of(os.fsync, ours), get(c.b + "/f")[:2], os.fstat(ours).st_mode & 0o777)) != (None, b"AB", 0o640):
+        return f"another mount's write took {took:.0f} s, and then the sync, the bytes and the mode were {seen}"
 
 
 def store_behind_a_late_erasure(c, call, is_made, flags):

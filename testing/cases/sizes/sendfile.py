@@ -85,12 +85,32 @@ def offset_after_an_append(c):
         return f"two mounts appended by turns, and {wrong} of 20 times the offset was not the end of the record"
 
 
-@case(bug="W4", fails="always")
+@case(bug="W4")
 def offset_after_an_append_that_began_before_its_mount_had_heard(c):
     fd = opened_on_a(c, os.O_WRONLY | os.O_APPEND)
     behind_a_frozen_mount(c, lambda it: os.pwrite(it, b"B" * 100, 100), lambda: os.write(fd, b"A" * 100))
     if (offset := os.lseek(fd, 0, os.SEEK_CUR)) != 300:
         return f"an append that ended at 300 left the offset at {offset}"
+
+
+@case(bug="W4")
+def offsets_of_racing_appends(c):
+    """Each process keeps an index of its records, as by `tell`. Some are cut into several requests."""
+    def append_and_index(mount, letter):
+        appender, plain, ends = os.open(mount + "/log", os.O_WRONLY | os.O_APPEND), os.open(mount + "/log", os.O_WRONLY), []
+        calls = [(appender, os.write), (appender, lambda fd, it: os.writev(fd, [it])), (plain, lambda fd, it: os.pwritev(fd, [it], -1, os.RWF_APPEND))]
+        for n in range(300):
+            (fd, call), tail = calls[n % 3], b"%s%d;" % (letter, n)
+            call(fd, tail.rjust(100 if n % 50 else 3 << 20))
+            ends.append((os.lseek(fd, 0, os.SEEK_CUR), tail))
+        log = get(mount + "/log")
+        put(f"{c.dir}/{letter}", b"%d" % sum(not log.endswith(tail, 0, end) for end, tail in ends))
+
+    put(c.a + "/log", b"")
+    for appender in [child(lambda: append_and_index(c.a, b"A")), child(lambda: append_and_index(c.b, b"B"))]:
+        assert os.waitpid(appender, 0)[1] == 0, "an append failed"
+    if wrong := sum(int(get(f"{c.dir}/{letter}")) for letter in (b"A", b"B")):
+        return f"after {wrong} of 600 racing appends, the offset was not the end of the record"
 
 
 @case(bug="W4")

@@ -11,7 +11,7 @@ mod page;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
@@ -58,8 +58,6 @@ struct File {
     shed: Option<Range<u64>>,
     allowance: u64,
     has_lost_originals: bool,
-    /// The pages that have been [given up](Originals::give_up), and not filled again.
-    given_up: BTreeSet<u64>,
     /// What has been fetched since the last write through the page cache, and by which one thread.
     lately_fetched: Option<(Range<u64>, Option<u32>)>,
     /// When the last write began and ended, and its bytes.
@@ -200,7 +198,7 @@ impl Originals {
         for index in pages.clone() {
             let content = contents.next().unwrap_or_default();
             let is_replaced = |it: &Original| it.fetched() < began || it.is_in_doubt();
-            if file.given_up.remove(&index) || file.originals.get(&index).is_none_or(is_replaced) {
+            if file.originals.get(&index).is_none_or(is_replaced) {
                 file.originals.insert(index, Original::new(began, content));
             }
         }
@@ -232,7 +230,6 @@ impl Originals {
                 let old = file.originals.get(&index).filter(|_| may_have_missed);
                 let original = Original::new(serial, old.map_or(piece, Original::bytes));
                 file.originals.insert(index, original);
-                file.given_up.remove(&index);
             }
             match file.originals.get_mut(&index) {
                 Some(original) if may_have_missed => original.set_unless_missed(within, piece),
@@ -277,11 +274,12 @@ impl Originals {
         file.originals.range_mut(indices(bytes)).for_each(|(_, original)| original.void(0..0));
     }
 
-    /// The file's pages are gone, and other mounts are about to change it, but the kernel may still be
-    /// holding back a write-back. That could undo their changes, so its stores will be [`Stores::unknown`].
-    pub fn give_up(&mut self, node: NodeId) {
-        let Some(file) = self.files.get_mut(&node) else { return };
-        file.given_up = file.originals.keys().copied().collect();
+    /// Cuts the file into stretches of `len` bytes, and returns the starts of those that have originals.
+    pub fn stretches(&self, node: NodeId, len: u64) -> Vec<u64> {
+        let pages = self.files.get(&node).into_iter().flat_map(|file| file.originals.keys());
+        let mut starts = Vec::from_iter(pages.map(|index| index * PAGE / len * len));
+        starts.dedup();
+        starts
     }
 
     /// Finds the stores in a write-back that has just arrived. Its pages are their own originals from now on.
@@ -292,12 +290,11 @@ impl Originals {
         for (index, within, piece) in pieces(offset, pages) {
             let start = index * PAGE + within as u64;
             let whole = start..start + piece.len() as u64;
-            let is_late = file.as_ref().is_some_and(|file| file.given_up.contains(&index));
             match file.as_mut().and_then(|file| file.originals.get_mut(&index)) {
                 Some(original) => original.take_stores(within, piece, |run, difference| {
                     let runs = match difference {
-                        Difference::Stored if !is_late => &mut stores.runs,
-                        Difference::Stored | Difference::Unexplained => &mut stores.unknown,
+                        Difference::Stored => &mut stores.runs,
+                        Difference::Unexplained => &mut stores.unknown,
                     };
                     extend(runs, start + run.start as u64..start + run.end as u64)
                 }),
@@ -389,10 +386,7 @@ impl Originals {
             if let Some(file) = self.files.get_mut(&node) {
                 let gone =
                     file.originals.extract_if(fetch.pages, |_, it| it.fetched() == fetch.serial);
-                for (index, _) in gone {
-                    file.given_up.remove(&index);
-                    file.has_lost_originals = true;
-                }
+                file.has_lost_originals |= gone.count() > 0;
             }
         }
     }

@@ -179,18 +179,13 @@ fn only_a_file_that_comes_back_to_its_pages_gets_more_room_and_only_while_it_is_
 }
 
 #[test]
-fn a_write_back_of_a_page_that_was_given_up_writes_nothing_until_that_is_fetched_again() {
+fn every_page_that_has_an_original_lies_in_one_of_the_stretches() {
     let (mut originals, node) = (Originals::new(1 << 20, 1 << 20), NodeId(2));
     originals.opened(node);
-    let first = originals.begin_fetch(node, 0..PAGE, 1);
-    originals.end_fetch((node, first), 0..PAGE, b"00", 1);
-    let waiting = originals.begin_fetch(node, 0..PAGE, 1);
-    originals.give_up(node);
-    let late = originals.written_back(node, 0, b"A0");
-    assert_eq!((late.runs, late.unknown), (vec![], vec![const { 0..1 }]));
-
-    originals.end_fetch((node, waiting), 0..PAGE, b"BB", 1);
-    let next = originals.written_back(node, 0, b"BC");
-    assert_eq!((next.runs, next.unknown), (vec![const { 1..2 }], vec![]));
+    for bytes in [0..2 * PAGE, 41 * PAGE..42 * PAGE] {
+        let fetch = originals.begin_fetch(node, bytes.clone(), 1);
+        originals.end_fetch((node, fetch), bytes, b"00", 1);
+    }
+    assert_eq!(originals.stretches(node, 4 * PAGE), [0, 40 * PAGE]);
     originals.check_invariants();
 }

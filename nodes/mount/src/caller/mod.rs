@@ -4,7 +4,6 @@
 //! the difference matters. A caller outside our pid namespace has no entry, and is refused before that.
 
 mod buffers;
-pub mod hidden_holders;
 mod memory;
 mod narrow;
 mod powers;

@@ -42,6 +42,11 @@ pub(super) fn field(stat: &str, number: usize) -> Option<&str> {
     stat.rsplit_once(") ")?.1.split(' ').nth(number - 3)
 }
 
+pub fn process_of(thread: u32) -> Option<u32> {
+    let status = read_about(thread, "status")?;
+    status.lines().find_map(|line| line.strip_prefix("Tgid:")?.trim().parse().ok())
+}
+
 /// The thread's process, its parent, and so on. It is empty if we cannot see the thread.
 pub fn lineage(thread: u32) -> Vec<Process> {
     const PARENT: usize = 4;
@@ -50,9 +55,7 @@ pub fn lineage(thread: u32) -> Vec<Process> {
         let started = Moment(field(&stat, STARTED)?.parse().ok()?);
         Some((Process { id, thread, started }, field(&stat, PARENT)?.parse::<u32>().ok()?))
     };
-    let status = read_about(thread, "status").unwrap_or_default();
-    let id = status.lines().find_map(|line| line.strip_prefix("Tgid:")?.trim().parse().ok());
-    let first = id.and_then(|id| read(id, thread));
+    let first = process_of(thread).and_then(|id| read(id, thread));
     let all = std::iter::successors(first, |(_, parent)| read(*parent, *parent));
     all.map(|(process, _)| process).take(ANCESTORS_MAX).collect()
 }

@@ -4,8 +4,7 @@
 
 use baton_kernel_cache::duties::Position;
 
-use super::processes::{self, Activity, read_about};
-use super::running;
+use super::processes::{self, read_about};
 
 /// The thread's kernel stack, innermost function first. That of a running thread may be cut short.
 fn stack_of_sleeper(thread: u32) -> Result<String, Position> {
@@ -105,35 +104,4 @@ pub fn would_have_shown_its_wait(thread: u32) -> Option<bool> {
 
 fn is_before_lookup(stack: &str) -> bool {
     (stack.contains("lookup_slow") || stack.contains("walk_component")) && !stack.contains("fuse_")
-}
-
-/// The threads that wanted a processor in a place where they hold some file's write-backs back.
-/// Nothing shows of which file.
-pub struct StarvedHolders(Vec<u32>);
-
-impl StarvedHolders {
-    pub fn find() -> StarvedHolders {
-        let is_holder = |it| running::stack(it).is_some_and(|it| holds_write_backs_back(&it));
-        let runnable = processes::other_threads().filter(|it| wants_a_processor(*it));
-        StarvedHolders(runnable.filter(|it| is_holder(*it)).collect())
-    }
-
-    /// Whether one of them is not seen to have let go, and is waiting for nothing but a processor.
-    pub fn are_left(&mut self) -> bool {
-        let may_hold = |it| running::stack(it).is_none_or(|it| holds_write_backs_back(&it));
-        self.0.retain(|it| wants_a_processor(*it) && may_hold(*it));
-        !self.0.is_empty()
-    }
-}
-
-fn wants_a_processor(thread: u32) -> bool {
-    processes::activity(thread) == Some(Activity::Runnable)
-}
-
-/// A truncate does so until it has taken its answer in. The others have let go before their request.
-fn holds_write_backs_back(stack: &str) -> bool {
-    let has = |functions: &[&str]| functions.iter().any(|it| stack.contains(it));
-    has(&["fuse_set_nowrite", "fuse_release_nowrite", "fuse_sync_writes"])
-        || has(&["fuse_do_setattr"]) && has(&["do_truncate"])
-        || has(&["fuse_fsync", "fuse_flush"]) && !has(&["request"])
 }

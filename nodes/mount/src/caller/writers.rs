@@ -59,6 +59,14 @@ impl Writer {
         Writer { thread, call }
     }
 
+    /// The descriptor, if the call moves its offset.
+    pub fn moves_offset_of(self) -> Option<i32> {
+        let SystemCall { number, arguments, .. } = self.call?;
+        let moves = matches!(number, libc::SYS_write | libc::SYS_writev)
+            || number == libc::SYS_pwritev2 && arguments[3] == u64::MAX;
+        moves.then_some(arguments[0] as i32)
+    }
+
     pub async fn appends(self) -> Appending {
         match self.call {
             None => Appending::Unknown,

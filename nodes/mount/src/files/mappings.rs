@@ -111,9 +111,10 @@ impl Mappings {
         nodes
     }
 
-    /// See [`Originals::give_up`].
-    pub fn give_up(&self, node: NodeId) {
-        self.originals.lock().give_up(node);
+    /// For a file whose pages have gone, and whose lock does not come.
+    pub async fn until_none_is_held_back(&self, node: NodeId) {
+        let starts = || self.originals.lock().stretches(node, baton_fuse::PROBED_BYTES);
+        self.caches.until_none_is_held_back(node, starts).await
     }
 
     pub async fn begin_fetch(&self, node: NodeId, bytes: Range<u64>, thread: u32) -> Fetch {

@@ -6,6 +6,7 @@
 //! | `writes`, `truncate` | the calls that change a file's bytes or its size |
 //! | `ring_reads` | the reads by io_uring whose buffers could be in a mapping |
 //! | `placing` | whether a write lands at its offset or at the end, and that an append stays whole |
+//! | `offsets` | a descriptor's offset after an append that has landed elsewhere |
 //! | `bypass` | which handles bypass the page cache |
 //! | `read_gate` | the reads that wait because their file is in doubt |
 //! | `catch_up` | setting the kernel's size and pages right after others' changes |
@@ -25,6 +26,7 @@ mod deadlines;
 mod erasures;
 mod long_appends;
 mod mappings;
+mod offsets;
 mod open_file;
 mod placing;
 mod programs;
@@ -233,7 +235,7 @@ impl Files {
         let (taken_back, mappings) = (self.revocations.take_back(node), self.mappings.clone());
         async move {
             if !taken_back.await {
-                mappings.give_up(node);
+                mappings.until_none_is_held_back(node).await;
             }
         }
     }

@@ -1,5 +1,7 @@
 //! One file that the kernel has open.
 
+use std::sync::Arc;
+
 use baton_client::{Access, File};
 use baton_fuse::{Errno, NodeId};
 use baton_protocol::Tick;
@@ -8,6 +10,7 @@ use parking_lot::Mutex;
 
 use super::long_appends::LongAppends;
 use super::mappings::Mappable;
+use super::offsets::TrueOffset;
 use crate::convert::Result;
 
 pub struct OpenFile {
@@ -24,6 +27,7 @@ pub struct OpenFile {
     /// The thread and the end of the last piece, unless it is known to have ended an append.
     last_piece: Mutex<Option<((u32, u64), Made)>>,
     pub(super) long_appends: LongAppends,
+    pub(super) true_offset: Arc<TrueOffset>,
     /// The start of a stretch of cover with which the kernel had caught up before the next write began.
     pub(super) cover_start: Mutex<Tick>,
 }
@@ -78,6 +82,7 @@ impl OpenFile {
             appended: Mutex::default(),
             last_piece: Mutex::default(),
             long_appends: LongAppends::default(),
+            true_offset: Arc::default(),
             cover_start: Mutex::new(Tick(0)),
         }
     }
@@ -130,6 +135,10 @@ impl OpenFile {
 
     pub(super) fn has_appended(&self, thread: u32, offset: u64, piece: &[u8]) -> bool {
         self.appended.lock().as_ref().is_some_and(|it| it.goes_on_with(thread, offset, piece))
+    }
+
+    pub(super) fn expects_more_pieces(&self) -> bool {
+        self.appended.lock().is_some()
     }
 
     /// Where this piece is, if it has been appended already.

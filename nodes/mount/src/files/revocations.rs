@@ -124,22 +124,14 @@ impl Revocations {
                 this.let_fetches_finish(node, began).await;
                 this.drop_around_fetches(node, ALL_PAGES).await;
                 let is_last = is_holder_stuck || now() - since >= PAUSING_MAX;
-                // One that has outlasted a pause is waiting for something else, and has had its time.
-                let patience = match is_last && !is_holder_stuck {
-                    true => UNKNOWN_HOLDER_PATIENCE,
-                    false => LOCK_PATIENCE,
-                };
                 let is_sure =
-                    this.caches.until_released_and_written_back(node, patience, is_last).await;
+                    this.caches.until_released_and_written_back(node, LOCK_PATIENCE).await;
                 if is_sure || is_last {
                     return is_sure;
                 }
                 let pause = this.pause(node);
-                let passed = this.caches.until_released_and_written_back(
-                    node,
-                    UNKNOWN_HOLDER_PATIENCE,
-                    false,
-                );
+                let passed =
+                    this.caches.until_released_and_written_back(node, UNKNOWN_HOLDER_PATIENCE);
                 is_holder_stuck = !passed.await;
                 drop(pause);
                 began = this.in_hand.lock().now();

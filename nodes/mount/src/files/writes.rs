@@ -84,7 +84,8 @@ impl Files {
         if landed.is_err() {
             self.caches.size(node, Size::write_failed);
         }
-        if landed?.start != piece.offset {
+        let landed = landed?;
+        if landed.start != piece.offset {
             self.misplaced(open, piece.is_cached).await;
         }
         drop(changing);
@@ -101,7 +102,10 @@ impl Files {
         if piece.is_cached && finished.is_err() {
             self.prepare_to_fail(node, piece.bytes()).await;
         }
-        finished
+        finished?;
+        let (file, has_more) = ((self.caches.inode_probe(), node), open.expects_more_pieces());
+        open.true_offset.follow(file, (&piece, landed.end), has_more).await;
+        Ok(())
     }
 
     /// For a write through the page cache that is about to be answered with an error, whatever has become

@@ -6,18 +6,16 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use baton_client::{Client, Stale};
-use baton_fuse::{ALL_PAGES, Errno, NodeId, Notice};
+use baton_fuse::{ALL_PAGES, Errno, InodeProbe, NodeId, Notice, apart};
 use baton_kernel_cache::{MARGIN, Pages, Size};
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Inode};
 use futures::FutureExt;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout;
 
 use super::{Caches, LOCK_PATIENCE, UNKNOWN_HOLDER_PATIENCE};
-use crate::caller::hidden_holders::HiddenHolders;
 use crate::caller::processes::NamedThread;
-use crate::caller::stacks::StarvedHolders;
 use crate::convert::Result;
 use crate::threads::{Pool, on_a_new_thread};
 
@@ -149,8 +147,7 @@ impl Caches {
     pub async fn until_collected(&self, node: NodeId) -> Result<()> {
         let mut released = Ok(());
         if let Some(write_backs) = self.write_backs.clone() {
-            let wait =
-                move || write_backs.wait_for_release(node, UNKNOWN_HOLDER_PATIENCE, || false);
+            let wait = move || write_backs.wait_for_release(node, UNKNOWN_HOLDER_PATIENCE);
             released = Pool::Pages.run(wait).await.unwrap_or(Err(Errno::IO));
         }
         self.until_written_back(node).await;
@@ -252,28 +249,45 @@ impl Caches {
     ///
     /// Returns false if some may be left. The file's lock then has a holder that makes no request: as a
     /// rule a write, a rename or a truncate that has had its answer. Those hold nothing back, and may be
-    /// waiting for our caller. One that wants a processor is not, so the last try outwaits it.
+    /// waiting for our caller.
     pub async fn until_released_and_written_back(
         self: &Arc<Self>,
         node: NodeId,
         patience: Duration,
-        is_last: bool,
     ) -> bool {
         let Some(write_backs) = self.write_backs.clone() else { return true };
         let (caches, (says, is_done)) = (self.clone(), oneshot::channel());
         on_a_new_thread(move || {
             caches.pages(node, Pages::start_notice);
-            let (mut holders, mut hidden) = (None, HiddenHolders::default());
-            let released = write_backs.wait_for_release(node, patience, || {
-                is_last
-                    && (holders.get_or_insert_with(StarvedHolders::find).are_left()
-                        || hidden.may_be_left())
-            });
+            let released = write_backs.wait_for_release(node, patience);
             let written_back = write_backs.wait_for(&[node].into());
             caches.pages(node, Pages::end_notice);
             _ = says.send(released.and(written_back).is_ok());
         });
         is_done.await == Ok(true)
+    }
+
+    /// Waits for the write-backs in [`PROBED_BYTES`](baton_fuse::PROBED_BYTES) from each of `starts`, and for the file's lock
+    /// only if there are some. Even one that is not held back makes a probe wait for that lock, so others follow it.
+    pub async fn until_none_is_held_back(&self, node: NodeId, starts: impl Fn() -> Vec<u64>) {
+        let (is_done, mut pause) = (Arc::new(Notify::new()), LOCK_PATIENCE);
+        loop {
+            let (probe, starts, says) = (self.inode_probe.clone(), starts(), is_done.clone());
+            on_a_new_thread(move || {
+                let probe = || probe.wait_for_write_backs(node, &starts);
+                if starts.is_empty() || matches!(apart(probe), Ok(()) | Err(Errno::NOTCONN)) {
+                    says.notify_one();
+                }
+            });
+            if timeout(pause, is_done.notified()).await.is_ok() {
+                return;
+            }
+            pause += pause / 4;
+        }
+    }
+
+    pub fn inode_probe(&self) -> &InodeProbe {
+        &self.inode_probe
     }
 
     /// The kernel pads a file's last page with zeros, and on hearing of a greater size believes the

@@ -1,0 +1,53 @@
+//! A descriptor's offset after an append that has not landed where the kernel meant it to.
+//!
+//! The kernel stores its own guess once we have answered. So the thread is stopped on its way out of the call,
+//! and the offset is set through a copy of its descriptor.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use baton_fuse::{InodeProbe, NodeId, apart, on_the_way_out};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use super::Piece;
+use crate::caller::{Writer, processes};
+use crate::threads::on_a_new_thread;
+
+/// Each thread that is yet to set it has a reference.
+#[derive(Default)]
+pub(super) struct TrueOffset {
+    end: AtomicU64,
+    setting: Mutex<()>,
+}
+
+impl TrueOffset {
+    /// For a piece that has ended at `end`, and is about to succeed.
+    pub async fn follow(
+        self: &Arc<Self>,
+        (probe, node): (&InodeProbe, NodeId),
+        (piece, end): (&Piece, u64),
+        has_more_to_come: bool,
+    ) {
+        // Otherwise an earlier call's offset could be set over this one's.
+        if end == piece.bytes().end && Arc::strong_count(self) == 1 {
+            return;
+        }
+        let thread = piece.caller.thread;
+        let descriptor = Writer::of(thread, piece.flags).await.moves_offset_of();
+        let Some(descriptor) = processes::process_of(thread).zip(descriptor) else { return };
+        self.end.store(end, SeqCst);
+        if has_more_to_come {
+            return;
+        }
+        let (this, probe, (says, is_traced)) = (self.clone(), probe.clone(), oneshot::channel());
+        on_a_new_thread(move || {
+            let set = move || {
+                let _setting = this.setting.lock();
+                _ = apart(|| probe.set_offset(descriptor, node, this.end.load(SeqCst)));
+            };
+            on_the_way_out(thread, || _ = says.send(()), set)
+        });
+        _ = is_traced.await;
+    }
+}
