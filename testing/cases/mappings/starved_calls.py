@@ -83,10 +83,17 @@ def starved_fsync_from_outside_a_container_loses_stores(c, container=None):
 def write_from_a_frozen_mount(c, start, path):
     """Leaves a process waiting in the fault on its buffer, with that file locked."""
     put(c.b + "/source", b"s" * PAGE)
-    buffer, (hear, tell) = mmap.mmap(os.open(c.dir + "/mnt/2/source", os.O_RDONLY), PAGE, prot=mmap.PROT_READ), os.pipe()
-    pauser(c, 60, "mount-2")()
-    start(lambda: (fd := os.open(path, os.O_WRONLY), os.write(tell, b"!"), os.pwrite(fd, buffer, 3 * PAGE)))
-    os.read(hear, 1), time.sleep(0.5)
+    (hear, tell), freeze = os.pipe(), pauser(c, 60, "mount-2")
+
+    def write():
+        """No other process may have the source open, since its exit would wait too."""
+        buffer = mmap.mmap(os.open(c.dir + "/mnt/2/source", os.O_RDONLY), PAGE, prot=mmap.PROT_READ)
+        fd = os.open(path, os.O_WRONLY)
+        os.write(tell, b"!"), time.sleep(0.5), os.pwrite(fd, buffer, 3 * PAGE)
+
+    writer = start(write)
+    os.read(hear, 1), freeze(), time.sleep(1)
+    return writer
 
 
 @case("--mounts", "3", bug="L70", kernel="6.12", busy=True)
@@ -104,10 +111,12 @@ def take_back_waits_for_a_lock_whose_holder_holds_nothing_back(c):
     put(c.a + "/f", b"o" * PAGE), os.chown(c.a + "/f", 1000, 1000), os.chmod(c.a + "/f", 0o640)
     ours, theirs = os.open(c.a + "/f", os.O_RDWR), os.open(c.b + "/f", os.O_WRONLY)
     pages = mmap.mmap(ours, PAGE)
-    write_from_a_frozen_mount(c, child, c.a + "/f")
+    writer = write_from_a_frozen_mount(c, child, c.a + "/f")
     pages[0] = ord("A")
-    took = timed(os.pwrite, theirs, b"B", 1)
+    took, stack = timed(os.pwrite, theirs, b"B", 1), get(f"/proc/{writer}/stack")
     c.signal("mount-2", signal.SIGCONT)
+    if b"fuse_file_write_iter" not in stack:
+        return f"another mount's write took {took:.0f} s, and ended only after the lock's holder"
     if (seen := (error_of(os.fsync, ours), get(c.b + "/f")[:2], os.fstat(ours).st_mode & 0o777)) != (None, b"AB", 0o640):
         return f"another mount's write took {took:.0f} s, and then the sync, the bytes and the mode were {seen}"
 
