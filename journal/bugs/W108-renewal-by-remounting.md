@@ -15,7 +15,6 @@ Once a credential's file or a line of fstab has been changed, `mount -a` fails f
 
 ## Test
 The case `second_mount_with_another_credential_or_other_options`.
-`remount_with_another_credential_changes_nothing` is expected to fail.
 
 ## Attack
 A tester found that the digest emptied a pipe, so that a mount could no longer take its credential from one. Only a regular file now goes into it, so two credentials from pipes count as the same. The case is `credential_from_a_pipe`.
@@ -27,5 +26,20 @@ We first meant to refuse every remount, but `remount,ro` worked and is in use. A
 
 The credential is read once, and its text goes into the digest. That also mends a mount that waited for the store, and read an empty pipe at its second try. A mount whose note is missing no longer counts as the same.
 
-`mount --internal-only`, the system call itself, and a machine without the package still get Linux's silent success: `fuse_parse_param` ignores every option of a remount by the old interface, and no request is sent.
+## Without the package
+`make run` and a bare binary had no helper, and got Linux's silent success. Now a mount that finds none in `/sbin` writes `packaging/remount.baton` into `/sbin/fs.d`, where mount(8) looks next. The package's helper runs the same script.
+It is a copy of a script, and no link to the binary: that may be moved, or lie where a user can replace it. It lets a remount without any change through, since a credential is now renewed in place and programs use that to drop caches.
+The price is two small files that outlast the mount.
+
+## What cannot be fixed
+A remount that runs no helper still succeeds and ignores our options: the system call itself, `mount --internal-only`, and a mount(8) whose `/sbin` the mount could not write or does not share.
+That takes the old interface. By `fsconfig`, `fuse_parse_param` refuses every option itself.
+
+[A review](../review-of-the-rules.md#the-proofs) noted that a remount syncs the file system, so that we could read the caller's options then and change its result. But `sync_filesystem` returns at once if the file system is read-only.
+We tried it on Linux 7.3: with the mount frozen, `mount(MS_REMOUNT | MS_RDONLY, "credential=/x")` of a read-only mount returned 0. No code of ours ran, so none can change that.
+Where a sync reaches us through the loop device, it also has no caller.
+
+Linux has one refusal that we control: it will not remount for writing on a read-only device. With `blockdev --setro` on the loop device, `remount,sync_close` failed.
+But `remount,ro,sync_close` still succeeded, and an honest `remount,rw` failed. So we left that.
+
 The cases are in `mounts/options.py`.

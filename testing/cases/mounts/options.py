@@ -153,6 +153,25 @@ def remount_with_another_credential_changes_nothing(c):
 
 
 @case(*ALONE, small="1G", bug="W108")
+def remount_without_the_package_changes_nothing(c):
+    for folder in ("upper", "work"):
+        os.mkdir(f"{c.small}/{folder}")
+    assert run("mount", "-t", "overlay", "-o", f"lowerdir=/sbin,upperdir={c.small}/upper,workdir={c.small}/work", "none", "/sbin") == 0
+    assert run("sh", "-c", "rm -f /sbin/mount.*baton /sbin/fs.d/mount.*baton") == 0
+    os.mkdir(c.dir + "/mnt")
+    assert (path := mount(c, "node", servers(c)[0]))
+    before = flags_of(path)
+    for fstab in ("", f"{servers(c)[0]} {path} baton defaults 0 0\n"):
+        put(table := c.small + "/fstab", fstab.encode())
+        for options in ("credential=/other.pem", "sync_close", "ro,cache_size=1GiB", "dirsync", "sync"):
+            if run("mount", "--fstab", table, "-o", "remount," + options, path) == 0 or flags_of(path) != before:
+                return f"-o remount,{options} succeeded, though the mount's process never hears of it"
+        for option in ("ro", "rw"):
+            if run("mount", "--fstab", table, "-o", "remount," + option, path) or flags_of(path) != [option, *before[1:]]:
+                return f"after -o remount,{option} a mount with {before} has {flags_of(path)}"
+
+
+@case(*ALONE, small="1G", bug="W108")
 def remount_changes_flags_that_it_was_not_given(c):
     """`mount` takes the other options from Linux, or from fstab if that names the mount."""
     install_the_package(c)

@@ -51,10 +51,6 @@ impl Mount {
         &self.point
     }
 
-    pub fn has_option(&self, option: &str) -> bool {
-        self.options.split(',').any(|it| it == option)
-    }
-
     /// Where a path from the root of the file system appears in this mount, if it does.
     pub fn show(&self, path: &Path) -> Option<PathBuf> {
         Some(

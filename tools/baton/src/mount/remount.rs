@@ -1,46 +1,52 @@
-//! `mount -o remount`. Linux changes its own flags, tells the mount's process nothing, and reports
-//! success. So this lets it do only what it can do alone, and refuses the rest.
+//! `mount -o remount`. Linux would ignore our options and report success, so a helper of mount(8) refuses them.
 
+use std::fs::{self, DirBuilder, Permissions};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, ensure};
 
-use super::options::is_ignored;
+use super::options::{HELPERS, is_ignored};
 use crate::mounts;
 
-const OBEYED_BY_LINUX: [&str; 10] =
-    ["ro", "rw", "suid", "nosuid", "dev", "nodev", "exec", "noexec", "symfollow", "nosymfollow"];
-/// Without a line in fstab, `mount` repeats the options that Linux shows, and so these too.
-const SHOWN_BY_LINUX: [&str; 3] = ["user_id=", "group_id=", "blksize="];
-const ADVICE: &str = "to change the options or the credential, `umount` and mount again";
+const SCRIPT: &str = include_str!("../../../../packaging/remount.baton");
+/// mount(8) looks here for a helper that is not in `/sbin`.
+const SPARE_HELPERS: &str = "/sbin/fs.d";
 
 pub fn run(mountpoint: &Path, list: &str) -> anyhow::Result<()> {
     let find = || {
         let mount = mounts::working_at(mountpoint);
         mount.with_context(|| format!("batonfs is not mounted on {}", mountpoint.display()))
     };
-    let (before, options) = (find()?, list.split(','));
-    let is_shown = |option: &str| SHOWN_BY_LINUX.iter().any(|it| option.starts_with(it));
-    // These are our defaults, and not those of `mount`.
-    let mut flags = vec!["remount"];
-    if !options.clone().any(is_shown) {
-        flags.extend(["nosuid", "nodev"]);
-    }
-    // Linux would make only the writes synchronous.
-    let is_sync = before.has_option("sync");
+    let (before, options) = (find()?, Vec::from_iter(list.split(',').filter(|it| !is_ignored(it))));
+    let mut script = Command::new("/bin/sh");
+    script
+        .args(["-c", SCRIPT, "remount", "baton"])
+        .arg(mountpoint)
+        .args(["-o", &options.join(",")]);
+    let said = script.output().context("cannot run /bin/sh")?;
+    ensure!(said.status.success(), "{}", String::from_utf8_lossy(&said.stderr).trim());
     ensure!(
-        options.clone().any(|it| it == "sync") == is_sync,
-        "a remount cannot change `sync`; {ADVICE}"
+        find()? != before,
+        "the remount has changed nothing; to change the options or the credential, `umount` and mount again"
     );
-    for option in options.filter(|it| !is_ignored(it) && !is_shown(it) && *it != "remount") {
-        let is_obeyed = OBEYED_BY_LINUX.contains(&option) || ["sync", "async"].contains(&option);
-        ensure!(is_obeyed, "a remount cannot apply `{option}`; {ADVICE}");
-        flags.push(option);
+    Ok(())
+}
+
+/// Gives mount(8) its helpers on a machine that lacks the package.
+pub fn provide_helpers() -> io::Result<()> {
+    for name in HELPERS.iter().filter(|it| !Path::new("/sbin").join(it).exists()) {
+        let helper = Path::new(SPARE_HELPERS).join(name);
+        if fs::read(&helper).is_ok_and(|it| it == SCRIPT.as_bytes()) {
+            continue;
+        }
+        DirBuilder::new().recursive(true).mode(0o755).create(SPARE_HELPERS)?;
+        let draft = tempfile::NamedTempFile::new_in(SPARE_HELPERS)?.into_temp_path();
+        fs::write(&draft, SCRIPT)?;
+        fs::set_permissions(&draft, Permissions::from_mode(0o755))?;
+        draft.persist(helper)?;
     }
-    let mut mount = Command::new("mount");
-    mount.args(["--internal-only", "-o", &flags.join(","), "baton"]).arg(mountpoint);
-    ensure!(mount.status().context("cannot run `mount`")?.success(), "Linux refused the remount");
-    ensure!(find()? != before, "the remount has changed nothing; {ADVICE}");
     Ok(())
 }
