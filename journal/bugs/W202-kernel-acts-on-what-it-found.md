@@ -45,7 +45,12 @@ One run each, with witnesses, on a machine that was running the whole test suite
 No call failed in either. Nearly every one of those renames loses a race, and so is made twice. The first try could go ahead when the inode that the kernel holds has no name left; that has not been tried.
 
 ## What is left
-Linux never clears its mark. After a lost removal, descriptors and working directories on the mount that made it stay in a removed directory, as that mount had told them. Paths lead to the new node.
+Linux never clears its mark. After a lost removal, paths lead to the new node, but descriptors and working directories on the mount that made it keep the old one.
+They used to show a live directory that was empty. Now the old node's attributes are refused with `ESTALE` once the directory is back, and `fstat`, `opendir`, `fdopendir` and every name in it need those.
+
+A bare `getdents` on a descriptor from before the removal asks nothing (`iterate_dir`), and gets `ENOENT`. That is an error, though glibc's `readdir` takes it for the end.
+Such a stream was opened on a directory that was then empty or emptied, and a stream need not show later names. So only one that is rewound after the loss is misled.
+To store every removal of a directory before answering would end that too, at one write to the store for each. We did not, since D13 lets this change be lost, the loss is reported, and the mount had told that program that its directory was gone.
 
 A caller that does not start again, such as the kernel's NFS server, gets the `ESTALE` of a race.
 

@@ -99,6 +99,9 @@ def directory_whose_removal_was_lost_is_dead(c):
         put(b + "/frame", b"pixels")
         if (seen := (outcome(os.listdir, a), outcome(get, a + "/frame"))) != (["frame"], b"pixels"):
             return f"after another mount's fsync, a directory whose removal was lost gives {seen}"
+        calls = (os.listdir, os.fstat, lambda it: os.stat("frame", dir_fd=it), lambda it: os.open(".", os.O_RDONLY, dir_fd=it))
+        if (errors := {error_of(call, held) for call in calls}) != {"ESTALE"}:
+            return f"an old descriptor of a directory whose removal was lost gives {errors}"
         if os.stat(a).st_ino != ino or (error := error_of(lambda: (os.mkdir(a + "/sub"), os.rename(a, a + ".kept")))):
             return "a directory whose removal was lost has another number, or takes no changes"
         os.chdir(a + ".kept/sub"), os.rename(b + ".kept", b + ".moved")

@@ -168,6 +168,11 @@ impl Ledger {
         }
     }
 
+    /// Whether the kernel takes this directory for removed.
+    pub fn is_dead(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|it| it.is_dead)
+    }
+
     /// The kernel is about to hear that it may make this rename.
     pub fn renamed(&mut self, change: &Change, is_exchange: bool) {
         change.places.iter().for_each(|place| self.places.displace(place));

@@ -45,9 +45,7 @@ impl Ledger {
     pub fn node_for(&self, ino: Ino) -> NodeId {
         let named = self.twins.get(&ino).and_then(|all| all.last()).copied();
         let named = named.unwrap_or(NodeId(ino.0));
-        let is_usable = |node: &NodeId| {
-            !self.is_old(*node) && !self.nodes.get(node).is_some_and(|it| it.is_dead)
-        };
+        let is_usable = |node: &NodeId| !self.is_old(*node) && !self.is_dead(*node);
         if is_usable(&named) {
             return named;
         }

@@ -72,6 +72,7 @@ impl Names {
         self.until_followed(caller.thread).await;
         self.keep_out_of_stand_ins(context).await?;
         let is_rooted = !id.is_directory() || self.check_ancestors(context, caller).await?;
+        let is_dead = id.is_directory() && caches.ledger().is_dead(context.node);
         let attr = loop {
             let attr = match is_reading {
                 true => self.client.getattr_for_reading(id).await?,
@@ -88,6 +89,10 @@ impl Names {
                 _ => break attr,
             }
         };
+        if is_dead && attr.value.nlink > 0 {
+            // Its removal has been lost. The kernel would go on to find it empty, without asking.
+            return Err(Errno::STALE.into());
+        }
         let is_leased = !attr.valid_for.is_zero();
         if context.node == NodeId::ROOT {
             self.caches.show_root(caller).await?;
