@@ -17,6 +17,23 @@ Take any TTL *t* > 0 in the answer to a lookup of a file that the kernel does no
 
 A TTL of zero would make every `stat` a request, and every step of every path too, since [long names](../long-names.md) rest on their directory's attributes.
 
-## The part that could be narrowed
-For an inode that the kernel has, the deputy could send a notice at the end of each TTL, from a table of all answers. We did not build that. A notice makes the kernel ignore whatever answer is under way for that inode, and then check permissions by the mode from before it.
-On a mount that is in touch, each idle file would get such a notice for nothing. On a frozen one, the starved call itself would be judged by a mode older than the one that it was given. Either trades this wrong answer for another. That is by our reading of `fuse_change_attributes` and `fuse_permission`, and was not tried.
+## Why notices from the deputy are no fix
+[A review](../review-of-the-rules.md#the-proofs) proposed to give a TTL only to an answer that repeats what the kernel has, and to have the deputy send notices when the lease lapses.
+We played a perfect deputy by hand on Linux 7.3: with the mount frozen and the thread starved, a script wrote the notice to the mount's connection.
+
+| The starved thread was in | The notice | A `stat` that began after the other mount's `chmod` |
+|---|---|---|
+| `fstat` of a known inode | none | shows the old mode |
+| `fstat` of a known inode | is taken | waits |
+| The first lookup of the file | fails with `ENOENT` | shows the old mode |
+
+So the proposal works as described, and only if no lookup and no listing gives a TTL. But it does not end the bug.
+
+- **It rests on the same margin.** The answer is wrong unless some task runs within 0.15 s of a timer. Today that is the thread that asked, and then it would be that thread or the deputy.
+  The other mount's change waits for neither, since B7 forbids that. With the mount's container paused, or the deputy as starved as the caller, the first row of the table is what happens.
+- **The mount cannot know that an answer repeats what the kernel has.** The earlier answer, with the new mode and no TTL, may be waiting in a starved thread too. The notice then voids both,
+  and `fuse_permission` judges both calls by the mode from before them. To be sure, the mount would have to ask its own kernel before each answer.
+- **It caches nothing where it matters.** Every first use of a file would take a second request, and `ls -l` one for each name in place of one for each page of names.
+
+So it would make a rare wrong answer rarer, by a timer, and every cold task would pay. We did not build it. The proof above holds against any design: it needs only that no task of ours runs.
+What would end the bug is an absolute deadline in FUSE's answers.

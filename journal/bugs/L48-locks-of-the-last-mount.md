@@ -37,6 +37,17 @@ Mounts that cannot see their callers, or lack root, are refused altogether, so `
 **A mount at another path** is another client. Its requests for a process that has lost a lock on the first mount are those of a process that has taken that lock anew on the second, or works under another there. The first mount may be frozen,
 so that nobody on the machine knows of the loss. And the same program reaches a third client by `ssh`. A lease fences the client that holds it.
 
+[A review](../review-of-the-rules.md#the-proofs) objected that on one machine the process still has the lost lock's descriptor, so the second mount could read the first's notes and refuse it. It could, but only by breaking a promise.
+Take a process that holds a lock on mount A, which expires, and that then writes a file through mount B, which is healthy. In one history it writes that file on the strength of the lock. In the other the lock guards
+something else on A, and B serves unrelated work, as when one scheduler runs jobs on two mounts. The calls, the descriptors, the notes and the servers' state are the same in both, so B must give one answer.
+
+In the second history that answer is promised. An expired client "holds nobody up" (B7), costs "nothing of any other client" (B9), and delays no call of another mount (D16). An error or a wait on B would last for as long as the process keeps
+its descriptor. The same doubt on A itself is settled by an error, but there it was that client that expired, and D24 has been restated for it. Nothing lets one client's expiry fail another's calls.
+In the first history no promise is broken: the locks of A ended with its lease (D37), no write of A took effect (B8), and B's write was a new call of a client that had never been given the lock.
+
+The two histories are the cases `holder_of_a_lost_lock_goes_through_a_mount_at_another_path` and `expiry_of_one_mount_fails_the_calls_of_another`. They differ in a file's name, so at most one can pass.
+A program must change files through the mount on which it locks.
+
 ## Another /run
 A mount in a restarted container with the machine's pid namespace did not find the notes, and stopped nobody. The next mount needs a record that outlives its predecessor, and that it can find. We went through the places.
 - The kernel keeps no list of FUSE locks: `fuse_setlk` passes them on and notes nothing.

@@ -111,6 +111,13 @@ def holder_of_a_lost_lock_goes_through_a_mount_at_another_path(c):
         return "a process had lost its lock on one mount, and through another overwrote what the next holder had synced"
 
 
+@case("--servers", "1", "--mounts", "3", "--write-lease", "6s", bug="L48")
+def expiry_of_one_mount_fails_the_calls_of_another(c):
+    """Mount 2 is asked the very same as in the case above, by a process whose lost lock has nothing to do with that file."""
+    if (error := lose_a_lock(c).tries(f"put({c.dir + '/mnt/2/frame'!r}, b'A')")) != "None":
+        return f"a mount that had never expired gave {error}, because another had"
+
+
 @case("--servers", "1", bug="L48")
 def lock_is_granted_though_the_next_mount_could_not_hear_of_it(c):
     put(c.a + "/queue", b"")
