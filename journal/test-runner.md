@@ -43,3 +43,9 @@ The short tests of mounts under 6.1 ran into their limit of 15 minutes: one fail
 ## Two runs of one code on a quiet machine
 `7c45244a` passed all 2,086 tests in a fresh clone, in 15 min 42 s. A second run, with only Markdown changed, took 16 min 32 s and failed one: `a_background_job_that_panics_kills_one_server_until_an_operator_releases_it` counted one live server, where two are due.
 The poisoned job killed the first, and its successor quarantined the job and served. Under four seconds later the third lost touch with that successor, whose log ends with no panic and no word of it. We have not traced whether it died or stood still. The test is unchanged, and was not run again.
+
+### One test's end killed another's server
+We first looked for a deadlock, and found no cycle among the server's locks. Its shards would also have logged their deposition, and an error or `SIGTERM` leaves a line. So it was killed from outside.
+- A cluster's reaper killed whatever its pid files named, if `baton` was in that command line. A process that ends by itself, or that a script kills, leaves its file behind. This machine has 32,768 pids, threads use them up too, and `kill` of a thread's id ends its whole process.
+- `with_buffer_names_an_unpacked_tree_is_seen_at_once_and_survives_its_mount_once_synced` kills its mount and leaves such a file. It ended eleven tests before the failure was reported, which fits the moment at which the server fell silent. The pids were not recorded, so this is the only cause that we know, and not a proven one.
+- The reaper now spares a process that is younger than its pid file (`tests/reaper.rs`). A failed test also says which of its processes still run.

@@ -305,7 +305,14 @@ impl Drop for Cluster {
             for log in fs::read_dir(self.dir.join("log")).into_iter().flatten().flatten() {
                 let text = fs::read_to_string(log.path()).unwrap_or_default();
                 let skipped = text.lines().count().saturating_sub(LOG_LINES_SHOWN);
-                eprintln!("---- the end of {}", log.file_name().display());
+                let name = log.file_name().display().to_string();
+                let pid = fs::read_to_string(self.pid_file(name.trim_end_matches(".log")));
+                let pid = pid.ok().and_then(|it| it.trim().parse().ok());
+                let runs = pid.is_some_and(|pid| !all_threads_are(pid, "ZX"));
+                eprintln!(
+                    "---- the end of {name}{}",
+                    if runs { ", whose process runs" } else { "" }
+                );
                 text.lines().skip(skipped).for_each(|line| eprintln!("{line}"));
             }
         }

@@ -4,7 +4,9 @@ dir=$1
 
 reap() {
     for file in "$dir"/run/*.pid; do
-        pid=$(cat "$file") && grep -qa baton "/proc/$pid/cmdline" && kill -KILL "$pid"
+        # The number of a process that has ended soon names a younger one, or a thread, of another test.
+        age=$(($(date +%s) - $(date +%s -r "$file" || echo 0)))
+        pid=$(cat "$file") && [ "$(ps -o etimes= -q "$pid")" -ge $((age - 2)) ] && kill -KILL "$pid"
     done
     for mount in $(awk -v under="$dir/" 'index($5, under) == 1 { print $5 }' /proc/self/mountinfo); do
         umount --no-canonicalize --force --lazy "$mount"
