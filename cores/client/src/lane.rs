@@ -12,6 +12,8 @@ const RESERVED: usize = 32;
 /// Releases are urgent only while fewer than this many are in the window. Otherwise whatever followed
 /// the closing of very many files would wait for all of them.
 const URGENT_RELEASES: usize = 32;
+/// The queue of what every open file asks for after an expiry: its attributes, and a hold to watch it by.
+const CATCH_UPS: usize = 6;
 
 /// What a request needs of the window.
 #[derive(Clone, Copy)]
@@ -19,6 +21,7 @@ pub(crate) struct Size {
     is_urgent: bool,
     is_release: bool,
     is_renewal: bool,
+    is_catch_up: bool,
     is_heavy: bool,
     bulk_bytes: usize,
 }
@@ -28,7 +31,9 @@ impl Size {
         let is_release = matches!(op, Op::Release { .. });
         let is_renewal = matches!(op, Op::RenewHold { .. } | Op::RenewHolds { .. });
         let (is_urgent, is_heavy) = (op.is_urgent(), op.is_heavy() && !is_withdrawn);
-        Size { is_urgent, is_release, is_renewal, is_heavy, bulk_bytes: op.bulk_bytes() }
+        let is_catch_up = matches!(op, Op::GetAttr { .. } | Op::Acquire { write_to: None, .. });
+        let bulk_bytes = op.bulk_bytes();
+        Size { is_urgent, is_release, is_renewal, is_catch_up, is_heavy, bulk_bytes }
     }
 
     /// Each class has a queue of its own, so one that has no room holds up no other.
@@ -36,6 +41,7 @@ impl Size {
         match (self.is_release, self.is_renewal) {
             (true, _) => 4,
             (_, true) => 5,
+            _ if self.is_catch_up => CATCH_UPS,
             _ => 2 * usize::from(!self.is_urgent) + usize::from(self.bulk_bytes > 0),
         }
     }
@@ -53,10 +59,12 @@ enum Stage {
 pub(crate) struct Lane {
     requests: BTreeMap<Seq, (Size, Stage)>,
     /// (place, request), by class.
-    queues: [BTreeSet<(Seq, Seq)>; 6],
+    queues: [BTreeSet<(Seq, Seq)>; 7],
     sent: usize,
     sent_bytes: usize,
     sent_releases: usize,
+    /// Whether the next of a crowd of catch-ups is taken from the back of their queue.
+    is_newest_next: bool,
     /// How far the last `ToShard::Answered` on its link went.
     pub told_below: Seq,
 }
@@ -76,6 +84,9 @@ impl Lane {
     }
 
     /// The next request for which the window has room. It counts as sent.
+    ///
+    /// More catch-ups than fit in the window let all else go first. They leave from both ends of their
+    /// queue in turn, since a caller is likely to be waiting for the newest.
     pub fn next_to_send(&mut self) -> Option<Seq> {
         let is_surplus = |size: Size| size.is_release && self.sent_releases >= URGENT_RELEASES;
         let is_urgent = |size: Size| size.is_urgent && !is_surplus(size);
@@ -85,14 +96,20 @@ impl Lane {
             self.sent + if is_urgent(size) { 0 } else { RESERVED } < IN_FLIGHT_MAX
                 && (size.bulk_bytes == 0 || self.sent_bytes < REQUEST_WINDOW_BYTES)
         };
-        let heads = self.queues.iter().filter_map(BTreeSet::first);
+        let are_crowded = self.queues[CATCH_UPS].len() > IN_FLIGHT_MAX;
+        let gives_way = |size: Size| is_surplus(size) || size.is_catch_up && are_crowded;
+        let heads = self.queues.iter().enumerate().filter_map(|(class, queue)| match class {
+            CATCH_UPS if are_crowded && self.is_newest_next => queue.last(),
+            _ => queue.first(),
+        });
         let (seq, size) = heads
             .map(|&(place, seq)| (place, seq, self.requests[&seq].0))
             .filter(|(.., size)| has_room(*size))
             .min_by_key(|(place, seq, size)| {
-                (!goes_first(*size), !is_urgent(*size), is_surplus(*size), *place, *seq)
+                (!goes_first(*size), !is_urgent(*size), gives_way(*size), *place, *seq)
             })
             .map(|(_, seq, size)| (seq, size))?;
+        self.is_newest_next ^= size.is_catch_up;
         self.set(seq, size, Stage::Sent);
         Some(seq)
     }

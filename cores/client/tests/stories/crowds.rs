@@ -121,12 +121,11 @@ fn very_many_requests_that_have_yet_to_leave_are_seldom_looked_at() {
 
 #[test]
 fn a_call_does_not_wait_while_the_upper_cache_catches_up_with_very_many_files() {
-    baton_known_bugs::expect_failure("H49", "waits behind", || {
+    for op in [Op::Sync { id: shot() }, Op::GetAttr { id: shot(), whole: false }] {
         let mut story = Story::new();
         ask_about_many(&mut story, 0, FILES);
-        story.begin(|core, ticket| core.call(ticket, Op::Sync { id: shot() }));
-        let place =
-            serve(&mut story, Renewal::Done).iter().position(|op| matches!(op, Op::Sync { .. }));
-        assert!(place.unwrap() < 500, "a sync waits behind {place:?} requests");
-    });
+        story.begin(|core, ticket| core.call(ticket, op.clone()));
+        let place = serve(&mut story, Renewal::Done).iter().position(|it| *it == op);
+        assert!(place.unwrap() < 500, "{op:?} waits behind {place:?} requests");
+    }
 }
