@@ -20,5 +20,7 @@ The case `revocation_by_root_in_the_store_of_another_user`.
 ## Attack
 Revocations and a direct mount's blocks reached the servers under a umask of 077, in stores that were theirs by owner, by group or by ACL, and so did a revocation by another member of the group. In a store that is root's and open to the servers only through its rights for others, a revocation still has no effect.
 
-A server that is refused `authority` for another reason, and nothing else, still keeps its old list. The case `revocation_that_a_server_may_not_read` is expected to fail.
-We have tried no fix. Such a server would have to turn every client away, or give its shards up, and today a damaged `authority` stops no running server.
+## A server that is refused `authority`
+It kept its old list too. Now such a server or gateway asks for `authority` again before each use of its store, and takes a refusal of that for a refusal of all. So its calls fail with an error, its writers keep their data,
+and it loses its shards to any server that is better off, by paths that were there already. To close its door instead would have needed a new answer for clients, and a way to resign beside it.
+The case is `revocation_that_a_server_may_not_read`. A server to which the store is silent about that object alone, and never says no, still keeps its old list.

@@ -6,7 +6,10 @@
 //! look, which `adopt` waits out.
 //!
 //! A process that meets an object of a later level stops in the same way.
+//!
+//! One that is refused the `authority` would learn of no revocation. Its whole store then counts as refused.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -20,7 +23,7 @@ use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
 use crate::objects::Object;
-use crate::{Superblock, objects, superblock};
+use crate::{Superblock, credentials, objects, superblock};
 
 pub const TRUST: Duration = Duration::from_secs(2);
 const LOOK_GAP: Duration = Duration::from_secs(1);
@@ -36,6 +39,7 @@ pub struct Guarded {
     farewell: SetOnce<String>,
     /// As the last look found it.
     superblock: Mutex<Option<Superblock>>,
+    is_authority_refused: AtomicBool,
 }
 
 #[derive(Clone, Copy)]
@@ -58,7 +62,9 @@ impl Guarded {
         let now = clock::tick();
         let times = Times { awake: now, confirmed: [Tick(0); 2], doubted: [now; 2] };
         let (times, farewell, superblock) = (Mutex::new(times), SetOnce::new(), Mutex::default());
-        let guarded = Arc::new(Guarded { store, id, times, farewell, superblock });
+        let is_authority_refused = false.into();
+        let guarded =
+            Arc::new(Guarded { store, id, times, farewell, superblock, is_authority_refused });
         tokio::spawn(watch(Arc::downgrade(&guarded)));
         guarded
     }
@@ -129,6 +135,16 @@ impl Guarded {
         Ok(())
     }
 
+    async fn read_authority(&self) -> StoreResult {
+        let result = self.store.execute(StoreOp::Get { key: credentials::KEY.into() }).await;
+        match &result {
+            Ok(_) => self.is_authority_refused.store(false, Relaxed),
+            Err(StoreError::Refused(_)) => self.is_authority_refused.store(true, Relaxed),
+            Err(_) => {}
+        }
+        result
+    }
+
     async fn admit(&self, half: Half, deletes_a_block: bool) -> Result<(), StoreError> {
         let mut has_looked = false;
         loop {
@@ -173,6 +189,12 @@ async fn watch(guarded: Weak<Guarded>) {
 #[async_trait]
 impl Store for Guarded {
     async fn execute(&self, op: StoreOp) -> StoreResult {
+        if matches!(&op, StoreOp::Get { key } if key == credentials::KEY) {
+            return self.unless_newer(credentials::KEY, self.read_authority().await?);
+        }
+        if self.is_authority_refused.load(Relaxed) {
+            self.read_authority().await?;
+        }
         let is_data = op.key().starts_with("data/");
         let half = if is_data { Half::Data } else { Half::Metadata };
         match op {

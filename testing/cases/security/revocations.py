@@ -26,7 +26,7 @@ def revocation_by_root_in_the_store_of_another_user(c):
         return f"a mount has left {roots} to root, so the servers cannot read or delete them"
 
 
-@case("--servers", "1", "--mounts", "0", bug="S35", fails="always")
+@case("--servers", "1", "--mounts", "0", bug="S35")
 def revocation_that_a_server_may_not_read(c):
     """The bucket refuses `authority` to the server's key alone."""
     url, apply, pem = bucket(c), Bucket.apply, c.dir + "/farm.pem"
