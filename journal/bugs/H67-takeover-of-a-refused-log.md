@@ -8,7 +8,11 @@ A successor serves only after its fence is in the log, and the store refuses tha
 
 ## What is left
 Without the fence, an append of the old owner may still land, and its witnesses' edits are not in the log. So a successor cannot know that what it would show is the latest, and the error is honest.
-It might be avoided where the old owner is alive, by leaving it the shard when its appends time out after a refusal. That has not been tried.
+That remains where the old owner is dead, or has written nothing at all for 5 s.
 
-## Test
-`reads_go_on_if_a_shard_is_taken_over_while_its_log_is_refused`, in the simulator's `takeovers.rs`, is expected to fail.
+## Fix
+A live host whose log has been refused since it last served keeps its shard while its other writes are merely slow. It loses it at once if other servers show that they can write that log ([H9](H9-server-that-cannot-work.md)).
+A probe of the log before each takeover would also have done, but costs every takeover a write, and is a second mechanism beside that one.
+
+## Tests
+`a_live_host_whose_log_is_refused_keeps_its_shard_and_its_readers_while_its_writes_are_slow`, in the simulator's `refusals.rs`. With a dead owner, `reads_go_on_if_a_shard_is_taken_over_while_its_log_is_refused`, in the simulator's `takeovers.rs`, is expected to fail.

@@ -34,6 +34,8 @@ pub struct Run {
     pub stalled_for: Duration,
     /// The store says no to it.
     pub is_refused: bool,
+    /// Other servers have shown that the store does for them what it does not do for this host.
+    pub is_cut_off: bool,
     /// The store has all of its records before this one. Zero until its replay is over.
     pub position: u64,
 }

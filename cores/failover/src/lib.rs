@@ -79,6 +79,8 @@ struct Ward {
     /// When `host` was learnt.
     since: Tick,
     has_served: bool,
+    /// The store has said no to its log since it last served.
+    was_refused: bool,
     /// The last heartbeat of a host. It tells a successor when that host's leases end.
     sighting: Option<Sighting>,
     /// Why this server should take it, and since when.
@@ -227,6 +229,7 @@ impl FailoverMonitor {
             host: Host { term: 0, server },
             since: self.now,
             has_served: false,
+            was_refused: false,
             sighting: None,
             wanting: None,
             reading_claim: false,
@@ -288,6 +291,9 @@ impl FailoverMonitor {
     fn note(&mut self, shard: ShardId, run: &Run) {
         if let Some(ward) = self.shards.get_mut(&shard) {
             ward.has_served |= run.serving && run.term == ward.host.term;
+            if run.term == ward.host.term {
+                ward.was_refused = run.is_refused || ward.was_refused && !run.serving;
+            }
         }
     }
 
@@ -432,10 +438,13 @@ impl FailoverMonitor {
     }
 
     /// Both the shard and its host's store_heartbeat must be stuck: one slow object is not an outage.
+    ///
+    /// A host whose log is refused still answers reads, which a successor could not without its fence.
     fn lacks_store(&self, ward: &Ward, host: &Heartbeat, run: &Run) -> bool {
         let outage = host.store_outage.max(run.stalled_for);
+        let is_as_good_as_any = ward.was_refused && !run.is_cut_off;
         outage >= if ward.has_served { OUTAGE } else { SUCCESSOR_OUTAGE }
-            && host.store_outage >= OUTAGE / 2
+            && host.store_outage >= if is_as_good_as_any { SUCCESSOR_OUTAGE } else { OUTAGE / 2 }
             && (run.stalled_for >= OUTAGE / 4 || !run.serving)
             && self.store_heartbeats.has_worked_for(self.now, outage)
     }

@@ -96,6 +96,7 @@ impl Farm {
                 serving: stalled_for < Leases::default().read,
                 stalled_for,
                 is_refused: false,
+                is_cut_off: false,
                 position: 0,
             };
             let deposed = server.stalled.is_none() && self.claims[&shard].term > term;

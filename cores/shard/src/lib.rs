@@ -40,7 +40,7 @@ mod waiting;
 mod writers;
 
 pub use audit::{
-    Inventory, Leftovers, PREFIXES, Suspects, anchor_and_head, inodes_in, lack_in_head,
+    Inventory, LOG_PROBE, Leftovers, PREFIXES, Suspects, anchor_and_head, inodes_in, lack_in_head,
 };
 pub use format::{Claim, format};
 pub use interface::*;

@@ -4,6 +4,8 @@
 //! So the server tries a tiny read of that object, and asks the others to do the same. If only theirs
 //! are answered, it counts as cut off from the store until its own is. It then writes no store
 //! heartbeat, so the others take its shards and give it none.
+//!
+//! A log that the store refuses is looked into in the same way, with a write beside its records for the read.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -11,7 +13,8 @@ use std::time::Duration;
 
 use baton_net::clock;
 use baton_protocol::{ShardId, Tick};
-use baton_store::{StoreError, StoreOp, StoreResult};
+use baton_shard::LOG_PROBE;
+use baton_store::{Condition, StoreError, StoreOp, StoreResult};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
@@ -84,11 +87,17 @@ pub async fn watch<F: Future<Output = StoreResult>>(
         return execute(op).await;
     }
     let key = &op.key().to_owned();
+    let is_append = matches!(op, StoreOp::Put { .. }) && key.starts_with("log/");
     let mut op = pin!(execute(op));
     loop {
         match timeout(PROMPT, &mut op).await {
             Ok(result @ Err(StoreError::Unavailable(_))) => {
                 doubt(node, key);
+                return result;
+            }
+            Ok(result @ Err(StoreError::Refused(_))) if is_append => {
+                let (log, _) = key.rsplit_once('/').expect("it begins with a folder");
+                doubt(node, &format!("{log}{LOG_PROBE}"));
                 return result;
             }
             Ok(result) => return result,
@@ -111,9 +120,20 @@ fn doubt(node: &Arc<Node>, key: &str) {
     }
 }
 
+async fn is_within_reach(node: &Node, key: &str) -> bool {
+    if !(key.starts_with("log/") && key.ends_with(LOG_PROBE)) {
+        return objects::is_within_reach(&*node.spare_store, key).await;
+    }
+    let written = objects::put(&*node.store, key, &(), Condition::Always).await;
+    if written.is_ok() {
+        let _ = objects::execute(&*node.store, StoreOp::Delete { key: key.into() }).await;
+    }
+    written.is_ok()
+}
+
 async fn enquire(node: Arc<Node>, key: String) {
     let read = async {
-        while !objects::is_within_reach(&*node.spare_store, &key).await {
+        while !is_within_reach(&node, &key).await {
             sleep(PROMPT).await;
         }
     };
@@ -143,7 +163,7 @@ pub fn try_for(node: &Arc<Node>, server: ShardId, key: String) {
     let (main, node) = (&node.main, node.clone());
     main.spawn(async move {
         let began = clock::tick();
-        if objects::is_within_reach(&*node.spare_store, &key).await
+        if is_within_reach(&node, &key).await
             && clock::tick() - began <= PROMPT
             && let Some(peer) = node.peers.lock().get(&server)
         {

@@ -51,7 +51,7 @@ def server_makes_no_new_connections(c):
         return f"one server of three can make no new connections, and a rename out of its shard {wrong}"
 
 
-@case(*ALONE, bug="H9", fails="always")
+@case(*ALONE, bug="H9")
 def one_server_alone_is_refused_its_log(c):
     lab = Lab(c)
     lab.up(server=lambda name: lab.server(name, apart=name == "server-1"))

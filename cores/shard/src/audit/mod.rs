@@ -20,6 +20,9 @@ use crate::state::State;
 /// Every key that a shard writes begins with one of these.
 pub const PREFIXES: [&str; 5] = ["dir/", "leaf/", "log/", "snap/", "shard/"];
 
+/// Ends the key of an empty object, with which a server tries whether it may write a log.
+pub const LOG_PROBE: &str = "/probe";
+
 /// Decodes an object, and if it is a page, returns the inodes that it holds. Pages lag behind the
 /// log, so any of them may since have been removed.
 pub fn inodes_in(key: &str, object: &[u8]) -> Result<Vec<(Id, Ino)>, Damaged> {
@@ -27,6 +30,7 @@ pub fn inodes_in(key: &str, object: &[u8]) -> Result<Vec<(Id, Ino)>, Damaged> {
     let page = match kind {
         "dir" => open::<Head>(key, object)?.page,
         "leaf" => open::<Page>(key, object)?,
+        "log" if key.ends_with(LOG_PROBE) => Page::default(),
         "log" => open::<Record>(key, object).map(|_| Page::default())?,
         "snap" if Checkpoint::is_part(key) => unseal_bytes(key, object).map(|_| Page::default())?,
         "snap" => open::<State>(key, object).map(|_| Page::default())?,

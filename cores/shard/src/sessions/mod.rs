@@ -45,6 +45,8 @@ pub struct Sessions {
     /// The files whose contents have been changed by edits that the store does not have yet.
     unstored_contents: BTreeMap<Id, Lsn>,
     room: ReplyRoom,
+    /// The store was known to refuse the log at the last tick.
+    was_refused: bool,
 }
 
 impl Sessions {

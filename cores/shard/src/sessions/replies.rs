@@ -180,7 +180,11 @@ impl Sessions {
 
     /// While the store refuses the log, no parked reply can leave. Its client is told so instead,
     /// and gets the same answer if it asks again once the log has gone on.
+    ///
+    /// A read that was answered before the refusal was known is asked for again, since the stored state
+    /// may well answer it.
     pub fn drop_stranded_replies(&mut self, cx: &mut Context) {
+        let is_news = !std::mem::replace(&mut self.was_refused, cx.log_refusal().is_some());
         let Some(cause) = cx.log_refusal() else { return };
         let is_full = cause == StoreRefusal::Full;
         for id in &self.inquiring {
@@ -190,10 +194,15 @@ impl Sessions {
         }
         for (_, id) in std::mem::take(&mut self.parked) {
             let Some(client) = self.all.get_mut(&id) else { continue };
-            for (_, reply) in std::mem::take(&mut client.parked) {
+            for ((keeper, _), reply) in std::mem::take(&mut client.parked) {
                 client.window.reply_dropped(reply.bulk_bytes());
                 self.room.dropped(client.rights.credential, &reply);
-                client.drop_request(reply.seq, cause, Fate::Unknown, &mut cx.io);
+                match keeper {
+                    Keeper::Store | Keeper::Witnesses if is_news => {
+                        client.forget_request(reply.seq, &mut cx.io)
+                    }
+                    _ => client.drop_request(reply.seq, cause, Fate::Unknown, &mut cx.io),
+                }
             }
         }
     }

@@ -368,11 +368,13 @@ impl Driver {
         }
         self.node.history.lock().requests += status.counters.requests - before.counters.requests;
 
+        let cut_off_for = self.node.reach.cut_off_for();
         let run = Run {
             term: status.term,
             serving: status.serving,
-            stalled_for: status.stalled_for.max(self.node.reach.cut_off_for().unwrap_or_default()),
+            stalled_for: status.stalled_for.max(cut_off_for.unwrap_or_default()),
             is_refused: status.is_refused,
+            is_cut_off: cut_off_for.is_some(),
             position: status.log_position,
         };
         let (shard, nonce) = (self.id, self.nonce);

@@ -145,6 +145,7 @@ impl Driver {
                     serving: status.serving,
                     stalled_for: status.stalled_for,
                     is_refused: status.is_refused,
+                    is_cut_off: false,
                     position: status.log_position,
                 };
                 monitor.step(tick, Input::Running { shard, run }, &mut effects);

@@ -503,3 +503,57 @@ fn the_stored_state_is_not_shown_once_a_successor_may_show_more() {
         stage.cluster.break_client_links(&reader, anything);
     });
 }
+
+#[test]
+fn a_read_whose_reply_waits_for_the_log_when_that_is_refused_is_answered_from_the_stored_state() {
+    tell(async |stage| {
+        let (writer, reader) = (stage.bystander().await, stage.cluster.client());
+        reader.stat(stage.file).await.unwrap();
+        let refusing = stage.cluster.make_store_refuse(Refusing::Log(A));
+        let list = async {
+            sleep(ms(50)).await;
+            reader.list(stage.shot).await
+        };
+        // A refusal is forgotten while the store is slow to repeat it, so the read meets it anew.
+        let lapse = async {
+            let (number, hold) = (reader.number, Gate::default());
+            sleep(ms(500)).await;
+            let _requests = Rule::hold(
+                &hold,
+                move |it| matches!(it, Traffic::Up { client, .. } if client == number),
+            );
+            sleep(ms(700)).await;
+            let slow = stage.cluster.hold(
+                "slow appends",
+                Victim::Store,
+                |it| matches!(it, Traffic::Store { op, .. } if op.key().starts_with("log/")),
+            );
+            sleep(ms(1500)).await;
+            hold.open();
+            sleep(ms(300)).await;
+            slow.heal();
+        };
+        let new = name("new");
+        let create = failure_of(writer.create(stage.shot, &new, Kind::File));
+        let (_, names, ()) = futures::join!(create, list, lapse);
+        assert_eq!(names.unwrap().len(), 1);
+        refusing.heal();
+    });
+}
+
+#[test]
+fn a_live_host_whose_log_is_refused_keeps_its_shard_and_its_readers_while_its_writes_are_slow() {
+    tell(async |stage| {
+        let host = stage.server_of(A);
+        let refusing = stage.cluster.make_store_refuse(Refusing::Log(A));
+        sleep(READ_LEASE).await;
+        let slow = stage.cluster.hold("slow writes", Victim::Store, move |traffic| {
+            matches!(traffic, Traffic::Store { by, op: StoreOp::Put { .. } } if by == Machine::Server(host))
+        });
+        sleep(secs(3)).await;
+        slow.heal();
+        sleep(READ_LEASE).await;
+        assert_eq!(stage.cluster.client().stat(stage.file).await.unwrap().size, 4);
+        refusing.heal();
+    });
+}
