@@ -43,3 +43,18 @@ No store before a cut was lost, none beyond it came back, and no truncate took o
 The timer is gone, since the other mount need not wait for its fetch. Linux takes a smaller size in before it waits for a locked page, so a catch-up now looks at the size, and drops the other pages around the fetch.
 One round in about forty still took a read lease. That mount's own truncate had been answered, and its thread was waiting at the fetch's page, while the catch-up waited for its cut before it would raise the size.
 Its stack shows that it is past the cut, as for the mount's own calls. Then none of 139 rounds took over 1.5 s. A cut inside the very page that is being fetched can still cost a read lease.
+
+## Why the mount cannot wait for that reader
+[A review](../review-of-the-rules.md#the-proofs) asked why the mount does not wait until no thread is inside a read before it raises the size.
+We have since read the source. `filemap_read` and `filemap_splice_read` call `filemap_get_pages` and then `i_size_read`, and Linux's own comment there excepts a size that rises in between.
+So the padding must be filled before the size rises, or the size must wait until nobody has the page. Each way fails:
+
+| Way | Why not |
+|---|---|
+| Fill the page first | `FUSE_NOTIFY_STORE` raises the size before it copies. Our own notice of a size rests on just that, since its one byte cannot be read |
+| Look at every thread's stack | Linux unwinds a running thread from where it last slept, and a thread runs while an interrupt or the hypervisor has its processor. A renderer's threads always run. So the mount would either guess, or wait for ever |
+| Stop every running thread as its tracer | That stops every program of the machine each time that an open file grows, and fails their `epoll_wait` with `EINTR`. It misses threads that have a tracer, the kernel's own, and those outside our pid namespace |
+| Evict the page by `POSIX_FADV_DONTNEED`, which fails while a reader has it | It also fails for a page that is mapped. And the page must go within a read lease in any case (D7, D40), after which nothing shows who still has it |
+| Have every read come to the gate | That tells of a read's start and not of its end, and [leaves no cache](../read-gate.md#cost) |
+
+Any such wait would also be unbounded, since the reader may be starved. Meanwhile every other read of the file on that mount would have to wait or miss synced bytes, against D15 or B3.

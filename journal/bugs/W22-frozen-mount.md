@@ -61,3 +61,10 @@ Drops that have stopped no longer count against its 256 tasks, so up to 8,192 fi
 3. Moving the deputy out of the mount's control group would mend only a paused unit. A container cannot see beyond its own group, and a machine's pause stays.
 
 On a frozen mount whose deputy runs, a *mapping* can still show an old page that lies behind a dirty or locked one of the same file, once about 500 drops have stopped. Each further page to go around takes a sleeping process, so some such bound must remain.
+
+## Why a gate that is always shut is no fix
+[A review](../review-of-the-rules.md#the-proofs) counts it as one for `sendfile` and its like. But a permission event does not say which call it is for, and a mark cannot be limited to some.
+So every `read` of every mount would wait for our process, and cost it an `OPEN` and a `RELEASE`: 62 µs in place of 0.6. That is a mount without a cache, and slower than one with direct handles. Mappings would show old bytes all the same.
+
+Nor can the gate shut by itself. An ignore mark ends in three ways: by a call, by a write through its mount, and with its inode, mount or group. Each takes a task, and the end of the group lets every read pass.
+Even a timer inside the kernel would not do. When a paused machine goes on, a reader on one processor can run before the timer on another, and the machine's clocks may not show the pause at all.
