@@ -28,7 +28,7 @@ Tried on 7.3 with a script on a tmpfs, and on 6.1, 6.12, 6.18 and 7.3 by the cas
 - That open breaks a lease of `F_SETLEASE`. At first it waited 45 s for a holder that was itself at the gate, and every other read with it. Now that holder's read fails.
 - When the group's last descriptor closes, every read passes. So a dead mount leaves the process `fuse-gate`, until its file system has gone. That first leaves its mount namespace, or it would keep the file system alive itself.
 - On 7.3, and by our memory of the source from 6.17 on, `execve` no longer denies writes to a file under such a mark. pjdfstest found that after the gate had gone in, and a tmpfs shows the same. The mount now gives `ETXTBSY` itself (`files/programs.rs`). A file that is open for writing can be run.
-- Even root has only `fs.fanotify.max_user_groups` groups, 128 by default, and each mount takes one.
+- Even root has only `fs.fanotify.max_user_groups` groups, 128 by default, and each mount takes two.
 
 ## The rule
 `cores/kernel-cache/src/read_gate.rs` has it. Each file that is open for reading is trusted until a deadline, an eighth of a read lease before the earliest of these:
@@ -41,7 +41,7 @@ So a timer only ever shuts the gate. The deputy does that at the earliest deadli
 
 `copy_file_range` has been cut to the kernel's size by the time it waits, so it must not pass if that size has grown. At first it then failed with `EPERM`, after which `cp` reads instead, but the check under faults met that with seed 7002, and not every program falls back.
 Now the mount attaches to the thread as a tracer for a moment, and changes the error into the one with which Linux repeats a call (`io/fuse/src/restart.rs`). `EPERM` stands if the thread has a tracer already, and on other processors than x86-64.
-Since events are queued, each has a number, and a file remembers the least size for those below the number at the time of its growth.
+At first each event had a number, and a file remembered the least size for those below the number at the time of its growth. [That has changed](#a-copy-that-comes-late).
 Our first rule took the least size of the whole doubt, which failed a copy after its own mount's earlier write. For the error, `FAN_DENY_ERRNO` would allow `ETXTBSY`, but needs 6.14, and Rust and Go fall back only after `EPERM`.
 
 ## Cost
@@ -54,12 +54,29 @@ The best of 40 rounds, in three runs, on Linux 7.3 and a busy machine:
 `open` and `close` took no longer. Copying `/usr/include` into a mount and reading it five times on two never shut the gate.
 The mount's three crates lost only about 80 lines: inventing took about 600, and the gate, its rule, the restart and their unit tests took most of that again.
 
-While any one file is in doubt, every read of the mount goes through one thread. That lasts as long as a shard's outage, or while a file stays open that has been freed or has kept writes.
-A second group with marks on single files would spare the others then. We have not built it.
+## A gate for one file
+While any one file was in doubt, every read of the mount went through one thread (H207). That lasted as long as a shard's outage, or while a file stayed open that had been freed or had kept writes.
+
+| Option | Verdict |
+|---|---|
+| A mark on the file, in the same group | The mount's ignore mark overrides it |
+| An ignore mark on each trusted file while the mount's gate is shut | One group, but every file's first read goes through the keeper for as long as the doubt lasts |
+| *Chosen:* a second group, with a mark on each file in doubt | Other files pay nothing. A machine with the default limit has groups for 64 mounts, and no longer for 128 |
+
+The mount's gate still comes first, since only it can be shut in time. Each read that comes to it has the keeper mark up to 16 files, and it opens again once all are marked.
+Marking checks permissions, which is a request that must not wait for the file's shard. So the keeper is given attributes that the kernel ignores, and is refused the ACL, after which Linux goes by root's powers.
+Linux removes an inode's marks when it lets go of any dentry while it counts no link (`dentry_unlink_inode`), even if the file is open by another. So a file that may have lost its last name relies on the mount's gate, and H207 remains for such a file.
+
+## A copy that comes late
+A copy could lose its processor between Linux's look at the size and the gate, and ended short if a whole catch-up fitted in between (W3). We had called that impossible to mend, since nothing tells us of a call before it comes.
+But a thread that we have answered since the growth cannot be in such a call. So a file that has grown in doubt keeps its own gate until it is closed, and each thread's first call is taken to have seen the old size. If that is a copy, it begins again. The numbering of events went with this.
+Until it is closed, each read of such a file goes through the keeper. And a traced thread's first copy gets `EPERM`, also if it began after the growth.
+
+## True errors
+fanotify can give only a few errors, so `sendfile`, `splice` and `copy_file_range` of a freed file got `EPERM` for `ESTALE` (W215). They now get any error by the means with which a copy begins again. Asynchronous reads get `EIO`.
 
 ## What is left
 - **Nothing of ours runs.** If the deputy is frozen by a control group or with its machine, nobody shuts the gate; and if the watchdog is killed with the mount, the gate goes with them. [W22](bugs/W22-frozen-mount.md) and [W90](bugs/W90-pages-of-a-dead-mount.md) have the reasons.
-- **A copy that is preempted between Linux's look at the size and its coming to the gate,** a few hundred instructions apart, ends short if a whole catch-up fits in between. Nothing tells us of a call before it comes, and the only sure rule would fail every copy of a file that was ever in doubt. We have not seen it.
 
 ## Truncates that wait for each other
 Two mounts' truncates could each wait for the other's catch-up, and gave up after 250 ms. A catch-up that a truncate of its own mount holds up now shuts the gate, drops the pages around those of fetches, and is answered on the strength of that. It goes on in the background.

@@ -53,3 +53,15 @@ Its patience of 2 s is gone. It aborts once each task has ended or sleeps in its
 - The watchdog could end the mappers. `/proc/PID/maps` names each mapping's device, with no request, so a refused notice could be followed by a `SIGBUS` for every process that maps a file of the mount. That costs nothing until the abort, and a killed mount gives them the same signal at their next use. But it would also hit those that never touch the mapping again, and a process can catch it and read on, so only `SIGKILL` is sure.
 - `pidfd_getfd` could borrow a direct handle from a mapper, for the `mmap` that drops pages. It misses the usual mapper, which has closed its descriptor.
 - `process_madvise` with `MADV_PAGEOUT` needs no descriptor, but skips pages that are locked or that two processes map.
+
+## Mappings after `umount -f`
+A living mount whose connection has been aborted now drops what it can reach from outside, before it gives up its capabilities (`caller/mappers.rs`). It touches each page of each mapping and pages it out by `process_madvise`,
+and drops the other pages of open files through a copy of their descriptors. That costs nothing until the abort. The case is `lone_mapping_shows_replaced_bytes_after_a_forced_unmount`.
+
+Linux keeps a page that is dirty, locked or mapped twice, and one that only a later `mremap` reaches. Two ways are left for those, and each does harm of its own.
+
+- **A direct handle that is kept for every open file,** since after the abort nothing can be opened. It would have to be there before the program's `open` returns. Linux then counts two openers, so `F_SETLEASE` refuses a file's only user a write lease, and inotify reports opens that nobody made.
+  Through the mount point it keeps that busy for the users of a bind mount, and through the side door every `open` waits for every `syncfs`, against D16. Those would be wrong answers in plain use, to mend one that takes an operator's force.
+- **`SIGKILL` for every process that has such a page,** which destroys what those have not saved on other file systems.
+
+A mount's process that is killed leaves no such page. So to end a mount that is in use, stop or kill its process, and do not use `umount -f`.

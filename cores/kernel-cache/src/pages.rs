@@ -3,7 +3,7 @@
 //! The kernel drops pages by itself when size or mtime change. That is not enough: both can stay
 //! the same while the bytes change, and mappings never ask. So we go by the data version.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use baton_protocol::{Inode, Tick};
 
@@ -35,6 +35,8 @@ pub struct Pages {
     expects_stores: bool,
     /// The kernel may be trusting attributes by which the file is all one hole.
     seems_a_hole: bool,
+    /// See [`Standing::is_nameless`].
+    is_nameless: bool,
     trusted_until: Tick,
     is_being_checked: bool,
     /// The fetches that may still read again. Their pages are locked, and show nothing yet.
@@ -52,6 +54,16 @@ pub struct Pages {
     /// Tries to set them right for which other mounts may have stopped waiting, and when the last ended.
     lags: u32,
     lagged_until: Tick,
+}
+
+/// What is known of an open file.
+pub struct Standing {
+    /// The kernel has it right until this time, which may have passed.
+    pub until: Tick,
+    /// Those that the kernel may believe.
+    pub sizes: RangeInclusive<u64>,
+    /// The kernel may count no link to it, and may then take its own gate away at any time.
+    pub is_nameless: bool,
 }
 
 /// How things stood when a drop was begun.
@@ -81,6 +93,7 @@ impl Pages {
             written: false,
             expects_stores: false,
             seems_a_hole: is_a_hole(inode),
+            is_nameless: inode.nlink == 0,
             trusted_until: Tick(0),
             is_being_checked: false,
             fetches: Vec::new(),
@@ -201,6 +214,7 @@ impl Pages {
     /// with them read its pages without asking.
     pub fn told(&mut self, inode: &Inode, until: Tick) -> bool {
         self.size.told(inode);
+        self.is_nameless |= inode.nlink == 0;
         let hides_stores = self.would_hide_stores(inode);
         self.seems_a_hole |= is_a_hole(inode) && !hides_stores;
         // Until it has taken in the answer to a truncate, the kernel would keep its old size with them.
@@ -328,6 +342,16 @@ impl Pages {
     pub fn right_until(&self, cover: &Range<Tick>, now: Tick) -> Tick {
         let end = if self.may_be_behind(cover, now) { Tick(0) } else { cover.end };
         self.owed.iter().copied().fold(end, Tick::min)
+    }
+
+    pub fn standing(&self, cover: &Range<Tick>, now: Tick) -> Standing {
+        let sizes = self.size.least()..=self.size.at_most();
+        Standing { until: self.right_until(cover, now), sizes, is_nameless: self.is_nameless }
+    }
+
+    /// The kernel is about to count a link less, which may be its last.
+    pub fn loses_a_name(&mut self) {
+        self.is_nameless = true;
     }
 
     pub fn start_lag(&mut self) {

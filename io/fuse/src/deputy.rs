@@ -14,7 +14,7 @@ use rustix::process::{Signal, getppid};
 use rustix::time::{ClockId, Timespec, clock_gettime};
 
 use crate::drops::Drops;
-use crate::read_gate::{self, Group};
+use crate::read_gate::{self, Groups};
 use crate::side_process::{self, Alarm};
 use crate::{Kernel, NodeId, sys};
 
@@ -80,9 +80,10 @@ impl Deputy {
     }
 
     /// Something else must abort the connection if we die, since the deputy's tasks may be waiting for us.
-    pub(crate) fn start(kernel: &Kernel, gate: Group, table: Table) -> io::Result<()> {
+    pub(crate) fn start(kernel: &Kernel, gates: Groups, table: Table) -> io::Result<()> {
         let mut drops = Drops::new();
-        let descriptors = [sys::clone_connection(&kernel.device)?, gate.descriptor];
+        let [gate, _] = gates.descriptors;
+        let descriptors = [sys::clone_connection(&kernel.device)?, gate];
         side_process::keep_running((c"fuse-deputy", Signal::KILL), descriptors, move |mount, it| {
             if getppid() == Some(mount) {
                 serve(table, &mut drops, it)

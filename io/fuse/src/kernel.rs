@@ -85,6 +85,11 @@ impl Kernel {
         self.is_unmounted.load(SeqCst)
     }
 
+    /// Whether the connection has ended while files may still be open, as by `umount -f`.
+    pub fn is_aborted(&self) -> bool {
+        self.has_ended() && !self.is_unmounted()
+    }
+
     pub(crate) fn note_unmount(&self) {
         self.is_unmounted.store(true, SeqCst);
     }

@@ -48,7 +48,7 @@ pub use kernel::{ALL_PAGES, Kernel, Notice};
 pub use last_fetches::{Fetch, Fetches};
 pub use loop_device::Label;
 pub use queue::Queue;
-pub use read_gate::{HeldRead, ReadGate};
+pub use read_gate::{Gates, HeldRead, ReadGate};
 pub use reply::{Attr, Entry, Listing, Opened, Reply, Space};
 pub use request::{
     Caller, Lock, LockKind, LockRequest, Operation, Request, SetAttr, SetTime, WriteSource,
@@ -62,6 +62,7 @@ pub use session::{REQUEST_COUNT_XATTR, Session};
 pub use sys::apart;
 pub use sys::memory_file;
 pub use sys::own_control_groups;
+pub use sys::page_out;
 pub use unstarted::Unstarted;
 pub use write_backs::WriteBacks;
 

@@ -6,6 +6,9 @@
 //! earns. **Shutting** removes all of those at once. That takes no path, no lock and no request, so the
 //! [deputy](crate::Deputy) and the watchdog can do it too. `journal/read-gate.md` has the alternatives.
 //!
+//! An ignore mark overrides every other mark of its group. So a second group has the **gates of single files**,
+//! which are marks on their inodes, and which let the mount's gate open again while those files are in doubt.
+//!
 //! One thread, the **keeper**, takes the reads from the kernel's queue. The kernel opens each one's file for
 //! it, which is a request, so the keeper has descriptors of its own as [`apart`](crate::apart) explains.
 
@@ -15,6 +18,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use libc::{FAN_MARK_ADD, FAN_MARK_FILESYSTEM, FAN_MARK_FLUSH, FAN_MARK_MOUNT};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -22,8 +26,11 @@ use rustix::fs::{CWD, Mode, OFlags};
 use rustix::io::Errno;
 use rustix::path::Arg;
 
+use crate::kernel::Generation;
 use crate::request::Header;
-use crate::{HandleId, NodeId, Opened, Operation, Reply, restart, side_process, sys};
+use crate::{
+    Attr, HandleId, Kernel, NodeId, Notice, Opened, Operation, Reply, restart, side_process, sys,
+};
 
 /// Of the files that the kernel opens for the keeper.
 const HANDLE: HandleId = HandleId(u64::MAX - 1);
@@ -38,74 +45,80 @@ pub struct HeldRead {
     pub node: NodeId,
     /// Zero if it is outside our pid namespace.
     pub thread: u32,
-    /// See [`ReadGate::arrivals`].
-    pub number: u64,
+    /// It may come to the mount's gate as well, before or afterwards.
+    pub is_at_files_gate: bool,
     /// The number of a descriptor of the keeper, by which the kernel knows the call.
     name: RawFd,
 }
 
-/// The fanotify group, as the side processes share it.
-pub(crate) struct Group {
-    pub descriptor: OwnedFd,
+/// The fanotify groups, as the side processes share them.
+pub(crate) struct Groups {
+    /// That of the mount's gate, and that of the files' own.
+    pub descriptors: [OwnedFd; 2],
     /// The most reads that have ever been kept waiting at once.
     pub most_waiting: &'static AtomicU64,
 }
 
 pub struct ReadGate {
-    group: Group,
-    keeper: Arc<Keeper>,
+    groups: Groups,
+    /// The keeper's thread.
+    keeper: Arc<AtomicU32>,
     answered: OnceLock<Sender<RawFd>>,
 }
 
-#[derive(Default)]
-struct Keeper {
-    thread: AtomicU32,
-    /// Counts a read before it leaves the queue.
-    taken: AtomicU64,
+/// What the keeper can do while it has the file of a read.
+pub struct Gates<'a> {
+    groups: &'a [OwnedFd; 2],
+    file: &'a OwnedFd,
+    generation: Generation,
 }
 
 impl ReadGate {
     pub(crate) fn new() -> io::Result<ReadGate> {
         let most_waiting = &sys::shared_words(1)?[0];
-        let group = Group { descriptor: sys::fanotify_group()?, most_waiting };
-        Ok(ReadGate { group, keeper: Arc::default(), answered: Default::default() })
+        let descriptors = [sys::fanotify_group()?, sys::fanotify_group()?];
+        let groups = Groups { descriptors, most_waiting };
+        Ok(ReadGate { groups, keeper: Arc::default(), answered: Default::default() })
     }
 
-    pub(crate) fn group(&self) -> io::Result<Group> {
-        Ok(Group { descriptor: self.group.descriptor.try_clone()?, ..self.group })
+    pub(crate) fn groups(&self) -> io::Result<Groups> {
+        let [mounts, files] = &self.groups.descriptors;
+        Ok(Groups { descriptors: [mounts.try_clone()?, files.try_clone()?], ..self.groups })
     }
 
     pub(crate) fn put_up(
         &self,
-        hidden_root: OwnedFd,
-        judge: impl FnMut(HeldRead, &dyn Fn()) -> bool + Send + 'static,
+        (hidden_root, generation): (OwnedFd, Generation),
+        judge: impl FnMut(HeldRead, Gates) -> bool + Send + 'static,
     ) -> io::Result<()> {
         let (keeper, (answered, names)) = (self.keeper.clone(), mpsc::channel());
         self.answered.set(answered).expect("a gate is put up once");
-        let Group { descriptor, most_waiting } = self.group()?;
-        sys::with_only(descriptor, move |descriptor| {
-            keeper.keep(&Group { descriptor, most_waiting }, &names, judge)
+        let Groups { descriptors, most_waiting } = self.groups()?;
+        sys::with_only_these(descriptors, move |descriptors| {
+            keeper.store(rustix::thread::gettid().as_raw_pid() as u32, SeqCst);
+            keep(&Groups { descriptors, most_waiting }, generation, &names, judge)
         })?;
         let how = FAN_MARK_ADD | FAN_MARK_FILESYSTEM;
-        Ok(sys::mark_reads(self.group.descriptor.as_fd(), how, hidden_root.as_fd())?)
+        Ok(sys::mark_reads(self.groups.descriptors[0].as_fd(), how, hidden_root.as_fd(), c".")?)
     }
 
     /// Every read that begins from now on is judged.
     pub fn shut(&self) {
-        shut(self.group.descriptor.as_fd());
+        shut(self.groups.descriptors[0].as_fd());
     }
 
-    /// Every read that has come to the gate so far has a lower number than this.
-    pub fn arrivals(&self) -> u64 {
-        let bytes = rustix::io::ioctl_fionread(&self.group.descriptor).expect("a group counts");
-        bytes / size_of::<libc::fanotify_event_metadata>() as u64 + self.keeper.taken.load(SeqCst)
-    }
-
-    /// Lets a waiting read pass, or fails it. Linux gives `EPERM` in place of most errors, and before 6.14 of
-    /// all. If its caller has been killed, this may end the mount, and so wait for our answers.
+    /// Lets a waiting read pass, or fails it. Linux gives `EIO` in place of most errors, and before 6.14 `EPERM`
+    /// in place of all. If its caller has been killed, this may end the mount, and so wait for our answers.
     pub fn answer(&self, read: HeldRead, outcome: Result<(), Errno>) {
-        answer(self.group.descriptor.as_fd(), read.name, outcome);
+        let group = &self.groups.descriptors[usize::from(read.is_at_files_gate)];
+        answer(group.as_fd(), read.name, outcome);
         self.answered.get().inspect(|it| _ = it.send(read.name));
+    }
+
+    /// Fails a call that has done nothing yet with any error, or else with `EPERM`. This waits until its thread has run.
+    pub fn fail_call(&self, read: HeldRead, error: Errno) {
+        let result = (-error.raw_os_error()).into();
+        restart::fail_with(read.thread, result, || self.answer(read, Err(Errno::PERM)));
     }
 
     /// Has the call begin again, or else fail with `EPERM`. It must have done nothing yet. This waits until its thread has run.
@@ -113,100 +126,134 @@ impl ReadGate {
         restart::fail_and_restart(read.thread, || self.answer(read, Err(Errno::PERM)));
     }
 
-    /// Answers the request if it is about a file that was opened for the keeper, which never uses it.
+    /// Answers the request if it is the keeper's, who must never wait for the cluster.
     pub(crate) fn serve(
         &self,
+        kernel: &Kernel,
         header: &Header,
         operation: &Operation,
         reply: Reply,
     ) -> Option<Reply> {
-        let is_keepers = || header.caller.thread == self.keeper.thread.load(SeqCst);
+        let (node, thread) = (header.node, header.caller.thread);
         match *operation {
-            Operation::Open { .. } if header.caller.thread != 0 && is_keepers() => {
-                let (direct, keep_pages) = (true, true);
-                reply.opened(&Opened { handle: HANDLE, direct, keep_pages, flush_on_close: false })
-            }
             Operation::Flush { handle: HANDLE, .. } | Operation::Release { handle: HANDLE } => {
                 reply.done()
             }
-            _ => return Some(reply),
+            _ if thread == 0 || thread != self.keeper.load(SeqCst) || node == NodeId::ROOT => {
+                return Some(reply);
+            }
+            Operation::Open { .. } => {
+                let (direct, keep_pages) = (true, true);
+                reply.opened(&Opened { handle: HANDLE, direct, keep_pages, flush_on_close: false })
+            }
+            // A mark takes a check of permissions. The notice has the kernel ignore these attributes.
+            Operation::GetAttr { .. } if kernel.notify(Notice::Attributes(node)) => {
+                let attr = Attr { ino: node.ino().0, mode: libc::S_IFREG, ..Attr::default() };
+                reply.attr(&attr, Duration::ZERO)
+            }
+            // Refused its ACL, that check goes by root's powers, and the kernel keeps nothing.
+            _ => reply.error(Errno::ACCESS),
         }
         None
     }
 }
 
-impl Keeper {
-    /// Returns once the gate has been dropped.
-    fn keep(
-        &self,
-        Group { descriptor: group, most_waiting }: &Group,
-        answered: &Receiver<RawFd>,
-        mut judge: impl FnMut(HeldRead, &dyn Fn()) -> bool,
-    ) {
-        self.thread.store(rustix::thread::gettid().as_raw_pid() as u32, SeqCst);
-        let mut waiting = HashMap::new();
-        loop {
-            match answered.try_recv() {
-                Ok(name) => _ = waiting.remove(&name),
-                Err(TryRecvError::Disconnected) => return,
-                Err(TryRecvError::Empty) if has_reads(group.as_fd()) => {
-                    let number = self.taken.fetch_add(1, SeqCst);
-                    let Some((mut file, thread)) = sys::take_read(group.as_fd()) else { continue };
-                    let name = file.as_raw_fd();
-                    let path = format!("/proc/thread-self/fd/{name}");
-                    let node = path.into_with_c_str(sys::node_of).map(NodeId);
-                    let open = || _ = open_for(group.as_fd(), &file);
-                    // Our own reads ask for no bytes.
-                    let passes = |node| {
-                        sys::is_our_thread(thread)
-                            || judge(HeldRead { node, thread, number, name }, &open)
-                    };
-                    match node.map(passes) {
-                        Ok(false) => {
-                            // The number must stay in use, but the file would keep the mount busy.
-                            _ = rustix::io::dup2(group, &mut file);
-                            waiting.insert(name, file);
-                            most_waiting.fetch_max(waiting.len() as u64, SeqCst);
-                        }
-                        outcome => answer(group.as_fd(), name, outcome.map(drop)),
-                    }
+/// The keeper's work. Returns once the gate has been dropped.
+fn keep(
+    Groups { descriptors: groups, most_waiting }: &Groups,
+    generation: Generation,
+    answered: &Receiver<RawFd>,
+    mut judge: impl FnMut(HeldRead, Gates) -> bool,
+) {
+    let mut waiting = HashMap::new();
+    loop {
+        let have_reads = match answered.try_recv() {
+            Ok(name) => {
+                waiting.remove(&name);
+                continue;
+            }
+            Err(TryRecvError::Disconnected) => return,
+            Err(TryRecvError::Empty) => with_reads(groups.each_ref().map(AsFd::as_fd)),
+        };
+        for group in have_reads {
+            let Some((mut file, thread)) = sys::take_read(group) else { continue };
+            let (name, is_at_files_gate) =
+                (file.as_raw_fd(), group.as_raw_fd() == groups[1].as_raw_fd());
+            let node = link_to(&file).into_with_c_str(sys::node_of).map(NodeId);
+            let gates = Gates { groups, file: &file, generation };
+            match node.map(|node| judge(HeldRead { node, thread, is_at_files_gate, name }, gates)) {
+                Ok(false) => {
+                    // The number must stay in use, but the file would keep the mount busy.
+                    _ = rustix::io::dup2(group, &mut file);
+                    waiting.insert(name, file);
+                    most_waiting.fetch_max(waiting.len() as u64, SeqCst);
                 }
-                Err(TryRecvError::Empty) => {}
+                outcome => answer(group, name, outcome.map(drop)),
             }
         }
     }
 }
 
-fn has_reads(group: BorrowedFd) -> bool {
-    poll(&mut [PollFd::new(&group, PollFlags::IN)], Some(&LOOK_EVERY)) == Ok(1)
+/// Waits a moment for a read at either gate.
+fn with_reads(groups: [BorrowedFd<'_>; 2]) -> impl Iterator<Item = BorrowedFd<'_>> {
+    let mut polled = groups.map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN));
+    _ = poll(&mut polled, Some(&LOOK_EVERY));
+    groups.into_iter().zip(polled).filter(|(_, it)| !it.revents().is_empty()).map(|(it, _)| it)
 }
 
-/// The kernel checks the permissions of what is marked. The hidden root's never time out, so this sends no request.
-fn open_for(group: BorrowedFd, file: &OwnedFd) -> Result<(), Errno> {
-    let hidden_root = sys::open_node(file, (NodeId::ROOT.0, 0), OFlags::PATH)?;
-    let ignore = libc::FAN_MARK_IGNORED_MASK | libc::FAN_MARK_IGNORED_SURV_MODIFY;
-    sys::mark_reads(group, FAN_MARK_ADD | FAN_MARK_MOUNT | ignore, hidden_root.as_fd())
+fn link_to(file: &OwnedFd) -> String {
+    format!("/proc/thread-self/fd/{}", file.as_raw_fd())
+}
+
+impl Gates<'_> {
+    /// Opens the gate of the read's mount. The hidden root's attributes never time out, so this sends no request.
+    pub fn open_mounts(&self) {
+        let ignore = libc::FAN_MARK_IGNORED_MASK | libc::FAN_MARK_IGNORED_SURV_MODIFY;
+        let (group, how) = (self.groups[0].as_fd(), FAN_MARK_ADD | FAN_MARK_MOUNT | ignore);
+        let hidden_root = sys::open_node(self.file, (NodeId::ROOT.0, 0), OFlags::PATH);
+        _ = hidden_root.and_then(|it| sys::mark_reads(group, how, it.as_fd(), c"."));
+    }
+
+    /// Gives a regular file a gate of its own, and calls `then`. The gate goes when the kernel forgets the
+    /// inode, or lets go of any name of it while it counts no link.
+    pub fn put_up_for(&self, node: NodeId, then: impl FnOnce()) {
+        let handle = (node.0, self.generation.of(node));
+        if let Ok(file) = sys::open_node(self.file, handle, OFlags::PATH)
+            && self.mark(&file, FAN_MARK_ADD | libc::FAN_MARK_EVICTABLE).is_ok()
+        {
+            then()
+        }
+    }
+
+    /// Takes away the gate of the read's file.
+    pub fn take_down_files(&self) {
+        _ = self.mark(self.file, libc::FAN_MARK_REMOVE);
+    }
+
+    fn mark(&self, file: &OwnedFd, how: u32) -> Result<(), Errno> {
+        link_to(file).into_with_c_str(|it| sys::mark_reads(self.groups[1].as_fd(), how, CWD, it))
+    }
 }
 
 pub(crate) fn shut(group: BorrowedFd) {
-    _ = sys::mark_reads(group, FAN_MARK_FLUSH | FAN_MARK_MOUNT, CWD);
+    _ = sys::mark_reads(group, FAN_MARK_FLUSH | FAN_MARK_MOUNT, CWD, c".");
 }
 
 fn answer(group: BorrowedFd, name: RawFd, outcome: Result<(), Errno>) {
     let send = |verdict: u32| {
         rustix::io::write(group, [name as u32, verdict].map(u32::to_ne_bytes).as_flattened())
     };
+    let deny = |error: Errno| send(libc::FAN_DENY | (error.raw_os_error() as u32) << 24);
     _ = match outcome {
         Ok(()) => send(libc::FAN_ALLOW),
-        Err(error) => send(libc::FAN_DENY | (error.raw_os_error() as u32) << 24)
-            .or_else(|_| send(libc::FAN_DENY)),
+        Err(error) => deny(error).or_else(|_| deny(Errno::IO)).or_else(|_| send(libc::FAN_DENY)),
     };
 }
 
 /// The connection has ended, but files may stay open. The gate lasts only as long as its group, so this leaves
 /// a process behind that fails every read until the file system has gone. It neither allocates nor locks.
-pub(crate) fn fail_all_reads(group: BorrowedFd, most_waiting: &AtomicU64) {
-    _ = side_process::fork(c"fuse-gate", [group], |[group]| {
+pub(crate) fn fail_all_reads(groups: [BorrowedFd; 2], most_waiting: &AtomicU64) {
+    _ = side_process::fork(c"fuse-gate", groups, |groups| {
         let Ok(marks) = rustix::fs::open(c"/proc/self/fdinfo/0", OFlags::RDONLY, Mode::empty())
         else {
             return;
@@ -220,16 +267,16 @@ pub(crate) fn fail_all_reads(group: BorrowedFd, most_waiting: &AtomicU64) {
             _ = side_process::let_go_of_all_mounts();
         }
         while is_mounted() {
-            shut(group);
+            shut(groups[0]);
             // Those that the keeper had taken.
             for name in 0..most_waiting.load(SeqCst) + OWN_DESCRIPTORS {
-                answer(group, name as RawFd, Err(Errno::IO));
+                groups.iter().for_each(|group| answer(*group, name as RawFd, Err(Errno::IO)));
             }
             // The kernel fails a read itself if it cannot open the file.
-            if has_reads(group)
-                && let Some((file, _)) = sys::take_read(group)
-            {
-                answer(group, file.as_raw_fd(), Err(Errno::IO));
+            for group in with_reads(groups) {
+                if let Some((file, _)) = sys::take_read(group) {
+                    answer(group, file.as_raw_fd(), Err(Errno::IO));
+                }
             }
         }
     });

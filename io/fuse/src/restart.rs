@@ -16,12 +16,17 @@ const RESULT: usize = 10 * 8;
 /// The thread must be asleep in a call that has done nothing yet, and that `fail` ends with `EPERM`. That error
 /// stands if the thread has another tracer or is the kernel's own, and on other processors than x86-64.
 pub fn fail_and_restart(thread: u32, fail: impl FnOnce()) {
+    fail_with(thread, AGAIN, fail)
+}
+
+/// The same, but the call has this result.
+pub fn fail_with(thread: u32, result: c_long, fail: impl FnOnce()) {
     if !cfg!(target_arch = "x86_64") {
         return fail();
     }
     on_the_way_out(thread, fail, || {
         if trace(thread, PTRACE_PEEKUSER, RESULT, 0) as i32 == -libc::EPERM {
-            trace(thread, PTRACE_POKEUSER, RESULT, AGAIN);
+            trace(thread, PTRACE_POKEUSER, RESULT, result);
         }
     })
 }

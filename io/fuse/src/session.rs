@@ -19,8 +19,8 @@ use crate::ring_positions::{LostPositions, find_lost_positions};
 use crate::sentinel::Sentinel;
 use crate::wire::Fields;
 use crate::{
-    Abilities, Caller, Deputy, HeldRead, InodeProbe, Kernel, NodeId, Notice, Operation, Queue,
-    ReadGate, Reply, Request, WriteBacks, check_requirements, hidden_root, watchdog,
+    Abilities, Caller, Deputy, Gates, HeldRead, InodeProbe, Kernel, NodeId, Notice, Operation,
+    Queue, ReadGate, Reply, Request, WriteBacks, check_requirements, hidden_root, watchdog,
 };
 
 /// There is work for two after this many requests without a pause, or with a read this long.
@@ -67,8 +67,8 @@ impl Session {
             let device = attach::device_of(rustix::fs::CWD, mountpoint)?;
             let side_door = SideDoor::new(kernel.clone(), &loop_device.path)?;
             let table = Table::new()?;
-            watchdog::start(&kernel, device, read_gate.group()?, table)?;
-            Deputy::start(&kernel, read_gate.group()?, table)?;
+            watchdog::start(&kernel, device, read_gate.groups()?, table)?;
+            Deputy::start(&kernel, read_gate.groups()?, table)?;
             Ok((device, side_door, table))
         };
         let (device, side_door, table) = match equip() {
@@ -127,14 +127,14 @@ impl Session {
 
     /// Puts the [`ReadGate`] up, shut. No file may be open yet: a recent kernel decides at `open` whether its reads ask.
     ///
-    /// `judge` is given each read, and a function that opens the gate for that read's mount. It returns
+    /// `judge` is given each read, and the means to open and put up gates. It returns
     /// whether the read may pass. If not, the read waits for [`ReadGate::answer`]. It runs on the keeper's
     /// thread, and so must neither use nor own a descriptor, and wake no task.
     pub fn put_up_read_gate(
         &self,
-        judge: impl FnMut(HeldRead, &dyn Fn()) -> bool + Send + 'static,
+        judge: impl FnMut(HeldRead, Gates) -> bool + Send + 'static,
     ) -> std::io::Result<()> {
-        self.read_gate.put_up(self.side_door.open()?, judge)
+        self.read_gate.put_up((self.side_door.open()?, self.kernel.generation), judge)
     }
 
     pub fn queue(&self) -> Arc<Queue> {
@@ -225,7 +225,10 @@ impl Session {
             header.node = hidden_root::from_kernel(header.node.0);
             let operation = Operation::decode(&header, &mut fields);
             if let Ok(operation) = &operation {
-                let Some(left) = self.read_gate.serve(&header, operation, reply) else { continue };
+                let Some(left) = self.read_gate.serve(&self.kernel, &header, operation, reply)
+                else {
+                    continue;
+                };
                 reply = left;
             }
             if let (Ok(operation), Some(_)) = (&operation, &self.write_backs) {

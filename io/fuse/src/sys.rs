@@ -288,11 +288,24 @@ pub fn fanotify_group() -> io::Result<OwnedFd> {
     }
 }
 
+/// Has Linux reclaim the pages at these addresses of another process.
+pub fn page_out(process: &OwnedFd, addresses: std::ops::Range<u64>) {
+    /// One call takes less than 2 GiB.
+    const STEP: u64 = 1 << 30;
+    for start in addresses.clone().step_by(STEP as usize) {
+        let (vector, process) = ([start, STEP.min(addresses.end - start)], process.as_raw_fd());
+        // SAFETY: the kernel only reads the vector, whose address is not of this process.
+        unsafe {
+            libc::syscall(libc::SYS_process_madvise, process, &vector, 1, libc::MADV_PAGEOUT, 0)
+        };
+    }
+}
+
 /// Changes the group's marks for the permission to read.
-pub fn mark_reads(group: BorrowedFd, how: u32, dir: BorrowedFd) -> Result<(), Errno> {
+pub fn mark_reads(group: BorrowedFd, how: u32, dir: BorrowedFd, path: &CStr) -> Result<(), Errno> {
     let (group, dir) = (group.as_raw_fd(), dir.as_raw_fd());
     // SAFETY: the kernel only reads the path.
-    match unsafe { libc::fanotify_mark(group, how, libc::FAN_ACCESS_PERM, dir, c".".as_ptr()) } {
+    match unsafe { libc::fanotify_mark(group, how, libc::FAN_ACCESS_PERM, dir, path.as_ptr()) } {
         0 => Ok(()),
         _ => Err(last_errno()),
     }

@@ -25,7 +25,7 @@ use crate::deputy::Table;
 use crate::drops::Drops;
 use crate::handshake::BUFFER;
 use crate::kernel::has_ended;
-use crate::read_gate::{self, Group};
+use crate::read_gate::{self, Groups};
 use crate::side_process::{self, peek};
 use crate::{Abilities, Kernel, Notice, sys};
 
@@ -35,7 +35,7 @@ const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
 pub(crate) fn start(
     kernel: &Kernel,
     (major, minor): (u32, u32),
-    Group { descriptor: group, most_waiting }: Group,
+    Groups { descriptors: [group, files_group], most_waiting }: Groups,
     table: Table,
 ) -> io::Result<()> {
     let switch = open_abort_switch(major << 20 | minor)?;
@@ -47,8 +47,9 @@ pub(crate) fn start(
     let status = CString::new(format!("/proc/{}/status", std::process::id()))?;
     // This signal also wakes it if it has been stopped.
     let who = (c"fuse-watchdog", Signal::CONT);
-    side_process::keep_running(who, [switch, connection, group], move |mount, descriptors| {
-        let [switch, connection, group] = descriptors;
+    let descriptors = [switch, connection, group, files_group];
+    side_process::keep_running(who, descriptors, move |mount, descriptors| {
+        let [switch, connection, group, files_group] = descriptors;
         while getppid() == Some(mount)
             && !has_ended(connection)
             && !is_dumping_core(&status)
@@ -64,7 +65,7 @@ pub(crate) fn start(
         };
         while !aborts_first && advance(&mut drops) {}
         _ = rustix::io::write(switch, b"1");
-        read_gate::fail_all_reads(group, most_waiting);
+        read_gate::fail_all_reads([group, files_group], most_waiting);
         while advance(&mut drops) || !drops.have_ended() {}
     })
 }

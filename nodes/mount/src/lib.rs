@@ -144,6 +144,10 @@ impl Mount {
 
     /// Flushes everything and ends the session. Fails if any file lacks a lost write.
     pub async fn shutdown(self) -> baton_client::Result<()> {
+        if self.session.kernel().is_aborted() {
+            let device = self.session.device();
+            _ = Pool::Callers.run(move || caller::mappers::drop_pages(device)).await;
+        }
         self.files.collect_all_stores().await;
         self.chores.iter().for_each(AbortHandle::abort);
         self.holders.end();

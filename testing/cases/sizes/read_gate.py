@@ -1,7 +1,7 @@
 """The gate at which reads wait while their file may lack what another mount has synced."""
-import ast, contextlib, ctypes, errno, fcntl, glob, mmap, os, signal, struct, subprocess, time
+import ast, contextlib, ctypes, errno, fcntl, glob, mmap, os, signal, struct, subprocess, termios, time
 from harness import BATON, background, case, child, error_of, get, libc, put, run
-from helpers.constants import PAGE
+from helpers.constants import PAGE, SHORT_LEASE
 from helpers.files import address_of, append, by_io_uring, by_sendfile
 from helpers.mounts import another_mount, mount_that_can_be_cut_off
 from helpers.processes import ends, pauser, wait_until
@@ -293,3 +293,79 @@ def gate_stays_shut_after_a_pause(c):
     c.signal("mount-0", signal.SIGSTOP), time.sleep(3), c.signal("mount-0", signal.SIGCONT)
     if not wait_until(is_open):
         return "30 s after a pause, each cached read still asked the mount"
+
+
+@case("--servers", "1", bug="W213")
+def program_that_is_mapped_for_writing_can_be_run(c):
+    put(program := c.a + "/true", get("/bin/true")), os.chmod(program, 0o755)
+    libc.mmap.restype = ctypes.c_void_p
+    start = libc.mmap(None, ctypes.c_size_t(PAGE), mmap.PROT_WRITE, mmap.MAP_SHARED, fd := os.open(program, os.O_RDWR), ctypes.c_long(0))
+    os.close(fd)
+    during = error_of(subprocess.check_call, [program])
+    libc.munmap(ctypes.c_void_p(start), ctypes.c_size_t(PAGE))
+    if (errors := [during, error_of(subprocess.check_call, [program])]) != ["ETXTBSY", None]:
+        return f"execve gave {errors}, while its file was mapped for writing and afterwards"
+
+
+def freed_file(c):
+    """A descriptor of a file that was removed and freed while its mount was frozen."""
+    put(c.b + "/freed", OLD)
+    freed = os.open(c.a + "/freed", os.O_RDONLY)
+    c.signal("mount-0", signal.SIGSTOP), os.unlink(c.b + "/freed"), time.sleep(12), c.signal("mount-0", signal.SIGCONT)
+    assert wait_until(lambda: error_of(os.pread, freed, 1, 0))
+    return freed
+
+
+@case("--servers", "1", *SHORT_LEASE, bug="W215")
+def freed_file_gives_the_wrong_error(c):
+    freed, target = freed_file(c), os.open(c.a + "/copy", os.O_WRONLY | os.O_CREAT)
+    errors = [error_of(os.pread, freed, 1, 0), error_of(by_sendfile, freed, 0, 1), error_of(by_splice, freed, 0, 1), error_of(os.copy_file_range, freed, target, 1)]
+    if errors != ["ESTALE"] * 4:
+        return f"read, sendfile, splice and copy_file_range gave {errors}"
+
+
+@case("--servers", "1", *SHORT_LEASE, bug="H207")
+def one_file_in_doubt_has_every_read_ask(c):
+    put(c.b + "/frame", OLD)
+    freed, frame, requests = freed_file(c), os.open(c.a + "/frame", os.O_RDONLY), lambda: int(os.getxattr(c.a, "fuse.requests"))
+
+    def is_open():
+        before = requests()
+        [os.pread(frame, PAGE, 0) for _ in range(100)]
+        return requests() - before < 100
+
+    if not wait_until(is_open, 10):
+        return "beside a freed file, each cached read of another asked the mount"
+    if not error_of(by_sendfile, freed, PAGE, 1) or struct.unpack("i", fcntl.ioctl(freed, termios.FIONREAD, bytes(4))) != (PAGE,):
+        return "the freed file's own reads passed, or its size had changed"
+
+
+@case("--servers", "1", bug="W3")
+def copy_that_comes_late_to_the_gate_is_believed(c):
+    """No test can stop a thread just before the gate. But under a tracer it shows that the first copy is sent back."""
+    put(c.b + "/log", OLD)
+    source, target = os.open(c.a + "/log", os.O_RDONLY), os.open(c.a + "/copy", os.O_WRONLY | os.O_CREAT)
+    c.signal("mount-0", signal.SIGSTOP), append(c.b + "/log", NEW), c.signal("mount-0", signal.SIGCONT)
+    time.sleep(1)
+    assert by_sendfile(source, PAGE, PAGE) == NEW
+    copy = lambda: libc.copy_file_range(source, ctypes.byref(ctypes.c_long(PAGE)), target, None, 9 * PAGE, 0)
+    TRACE_ME = 0
+    if os.waitpid(child(lambda: copy() == PAGE or os._exit(2)), 0)[1]:
+        return "a copy after a pause failed"
+    if os.waitpid(child(lambda: (libc.ptrace(TRACE_ME, 0, None, None), copy(), copy()) == (0, -1, PAGE) or os._exit(2)), 0)[1]:
+        return "a copy that could have seen the old size was let through"
+
+
+@case("--servers", "1", bug="W90")
+def lone_mapping_shows_replaced_bytes_after_a_forced_unmount(c):
+    """One page has been touched, one is only cached, and one is mapped afterwards."""
+    put(c.b + "/f", OLD * 300)
+    assert os.read(reader := os.open(c.a + "/f", os.O_RDONLY), 300 * PAGE) == OLD * 300
+    libc.mmap.restype = ctypes.c_void_p
+    mapped = lambda first, count: libc.mmap(None, ctypes.c_size_t(count * PAGE), mmap.PROT_READ, mmap.MAP_SHARED, reader, ctypes.c_long(first * PAGE))
+    assert ctypes.string_at(start := mapped(0, 200), 1) == b"o"
+    run("umount", "-fi", c.a)
+    os.write(writer := os.open(c.b + "/f", os.O_WRONLY), NEW * 300), os.fsync(writer)
+    shown = [libc.write(os.memfd_create("copy"), ctypes.c_void_p(at), 1) for at in (start, start + 150 * PAGE, mapped(299, 1))]
+    if shown != [-1] * 3:
+        return f"copies from mappings of replaced bytes gave {shown}"

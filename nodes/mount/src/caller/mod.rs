@@ -4,6 +4,7 @@
 //! the difference matters. A caller outside our pid namespace has no entry, and is refused before that.
 
 mod buffers;
+pub mod mappers;
 mod memory;
 mod narrow;
 mod powers;

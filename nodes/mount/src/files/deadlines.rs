@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_fuse::{Deputy, HandleId, NodeId, Post};
-use baton_kernel_cache::ReadGate;
+use baton_kernel_cache::{Pages, ReadGate};
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Tick};
 use parking_lot::Mutex;
@@ -57,6 +57,14 @@ impl Files {
         self.plan(node, None);
     }
 
+    /// For before the kernel may count no link to the file, since its own gate cannot be relied on then.
+    pub fn note_lost_name(&self, id: Id) {
+        for node in self.nodes_of(id) {
+            self.caches.pages(node, Pages::loses_a_name);
+            self.plan(node, None);
+        }
+    }
+
     /// Without `id`, it only renews a plan. Returns the file if it needs a catch-up that nobody has begun.
     pub(super) fn plan(&self, node: NodeId, id: Option<Id>) -> Option<Id> {
         let Deadlines { lead, posts, gate, rule } = &self.deadlines;
@@ -68,14 +76,16 @@ impl Files {
             (has_pages.then(|| pages.size().newest()), pages.is_open())
         });
         let cover = (size.is_some() || is_read).then(|| self.client.cover(id)).flatten();
-        let trust = cover.as_ref().filter(|_| is_read).map(|cover| {
+        let trust = cover.as_ref().filter(|_| is_read).and_then(|cover| {
             self.caches.pages(node, |it| {
-                (it.right_until(cover, now()), it.size().least(), it.needs_catch_up(cover, now()))
+                Some((it.standing(cover, now()), it.needs_catch_up(cover, now())))
             })
         });
+        let needs_catch_up = matches!(trust, Some((_, true)));
         let mut rule = rule.lock();
-        if let Some((until, least, _)) = trust {
-            if rule.trust(node, (until.earlier_by(*lead), least), now(), || gate.arrivals()) {
+        if let Some((mut standing, _)) = trust {
+            standing.until = standing.until.earlier_by(*lead);
+            if rule.trust(node, standing, now()) {
                 tracing::debug!(node = node.0, "the read gate is shut");
                 gate.shut();
             }
@@ -96,7 +106,7 @@ impl Files {
             deputy.plan(post, size.map(|size| (due.0, size)));
         }
         posts.insert(node, (id, post));
-        trust.is_some_and(|(_, _, needs_catch_up)| needs_catch_up).then_some(id)
+        needs_catch_up.then_some(id)
     }
 
     /// Never returns.

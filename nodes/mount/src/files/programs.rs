@@ -5,7 +5,7 @@
 use baton_fuse::{Errno, NodeId};
 
 use super::{Files, OpenFile};
-use crate::caller::processes;
+use crate::caller::{mappers, processes};
 use crate::convert::Result;
 use crate::threads::Pool;
 
@@ -19,7 +19,9 @@ impl Files {
         }
         // The release of a handle comes some time after its `close`.
         let device = self.caches.device();
-        let is_written = Pool::Callers.run(move || processes::any_writes(device, node)).await;
+        let look =
+            move || processes::any_writes(device, node) || mappers::any_may_store(device, node);
+        let is_written = Pool::Callers.run(look).await;
         if is_written.unwrap_or(true) { Err(Errno::TXTBSY.into()) } else { Ok(()) }
     }
 

@@ -21,9 +21,15 @@ use crate::threads::Pool;
 /// Nothing tells us that a waiting caller has been killed, and until we answer it keeps the mount busy.
 const LOOK_FOR_DEATH_EVERY: Duration = Duration::from_millis(250);
 const LOOK_FOR_SLEEP_EVERY: Duration = Duration::from_millis(1);
+/// One read waits while at most so many files get gates of their own.
+const GATES_FOR_EACH_READ: usize = 16;
+/// The calls that end with the error that they meet at a gate, and not an event.
+const TRANSFERS: [i64; 3] = [libc::SYS_sendfile, libc::SYS_splice, libc::SYS_copy_file_range];
 
 enum Admission {
     Pass,
+    /// It is one of the [`TRANSFERS`].
+    Fail(Errno),
     /// It is a copy that Linux has cut to an older size.
     Again,
 }
@@ -41,17 +47,24 @@ impl Files {
             }
         })?;
         let rule = self.deadlines.rule.clone();
-        session.put_up_read_gate(move |read, open| {
-            let mut rule = rule.lock();
-            match rule.judge(read.node, read.number, now()) {
-                Verdict::Open => open(),
-                Verdict::Pass => {}
-                Verdict::Hold { least, is_in_doubt } => {
-                    _ = hold.send((read, least, is_in_doubt));
-                    return false;
-                }
+        session.put_up_read_gate(move |read, gates| {
+            // A gate takes requests to put up, whose threads may be waiting for the rule.
+            let wanting = Vec::from_iter(rule.lock().wanting_gates().take(GATES_FOR_EACH_READ));
+            for node in wanting {
+                gates.put_up_for(node, || rule.lock().has_got_gate(node));
             }
-            true
+            let mut rule = rule.lock();
+            let verdict = rule.judge(read.node, read.thread, now());
+            if read.is_at_files_gate && rule.give_up_gate(read.node) {
+                drop(rule);
+                gates.take_down_files();
+            } else if !read.is_at_files_gate && rule.may_open(now()) {
+                gates.open_mounts();
+            }
+            if let Verdict::Hold { least, is_in_doubt } = verdict {
+                _ = hold.send((read, least, is_in_doubt));
+            }
+            verdict == Verdict::Pass
         })
     }
 
@@ -66,9 +79,11 @@ impl Files {
             outcome = self.admit(read, least, is_in_doubt) => outcome,
             () = has_died => Err(Errno::IO),
         };
+        self.deadlines.rule.lock().answer(read.node, read.thread);
         let gate = self.deadlines.gate.clone();
         Pool::Requests.run(move || match outcome {
             Ok(Admission::Again) => gate.send_back(read),
+            Ok(Admission::Fail(error)) => gate.fail_call(read, error),
             outcome => gate.answer(read, outcome.map(drop)),
         });
     }
@@ -84,12 +99,12 @@ impl Files {
             && let Ok(id) = self.caches.id(node)
             && let Err(Failure(error)) = self.show_latest(node, id, true).await
         {
-            // These ask for attributes themselves, and so get the true error on any kernel.
-            let call = caller::system_call(thread).await;
-            return call
-                .filter(|it| READS.contains(&it.number))
-                .map(|_| Admission::Pass)
-                .ok_or(error);
+            return match caller::system_call(thread).await {
+                // These ask for attributes themselves, and so get the true error on any kernel.
+                Some(call) if READS.contains(&call.number) => Ok(Admission::Pass),
+                Some(call) if TRANSFERS.contains(&call.number) => Ok(Admission::Fail(error)),
+                _ => Err(error),
+            };
         }
         let has_grown = self.caches.size(node, |size| size.may_seem_longer_than(least));
         Ok(if has_grown && may_be_copying(thread).await {

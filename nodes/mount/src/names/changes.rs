@@ -128,6 +128,7 @@ impl Names {
             ((self.caches.id(place.0)?, &place.1), Attempts::new(changing, true));
         let removed = self.client.remove_if(name, is_directory, &|it| attempts.admit(it)).await;
         let entry = self.unless_refused(attempts, std::slice::from_ref(&place), removed).await?;
+        self.files.note_lost_name(entry.id);
         self.show_new_places([entry]).await;
         self.caches.ledger().removed(&changing.change);
         Ok(())
@@ -153,6 +154,7 @@ impl Names {
         let renamed =
             self.client.rename_if(names[0], names[1], mode, &|it| attempts.admit(it)).await;
         let (entry, replaced) = self.unless_refused(attempts, &places, renamed).await?;
+        replaced.iter().for_each(|it| self.files.note_lost_name(it.id));
         self.show_new_places([entry].into_iter().chain(replaced)).await;
         let change = &changing.change;
         for source in moved.clone().filter(|source| change.carries_a_timeout(*source)) {

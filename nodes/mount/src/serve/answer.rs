@@ -100,6 +100,11 @@ impl FileSystem {
             answer.for_each_entry(|entry| table.record(NodeId(entry.ino.0), entry.id));
         }
         match &answer {
+            Answer::Attr(attr) | Answer::Size(attr) | Answer::Changed(attr)
+                if attr.value.nlink == 0 =>
+            {
+                self.files.note_lost_name(context.id)
+            }
             Answer::Attr(attr) | Answer::Nameless(_, attr) => {
                 caches.keep_link_count(context.node, &attr.value)
             }
