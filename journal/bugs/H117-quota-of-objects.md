@@ -22,3 +22,8 @@ We kept the fix, since with the old bug nothing could even be removed. The case 
 
 ## Attack
 On radosgw, 500 files were written with no quota, with one of bytes and with a large one of objects. A quota of objects that has been disabled is still reported by radosgw, and now gives ENOSPC; the old release does that only for a disabled quota of bytes.
+
+## What the operator can state
+No answer of radosgw tells a disabled quota from one in force, and only a write beyond the quota would show which it is. By then the reserve is gone. So the operator says it: `BATON_BUCKET_MAX_BYTES` and `BATON_BUCKET_MAX_OBJECTS`, in the environment
+or the bucket's `conf` file, are a number or `none`, and replace what the bucket tells. A number also keeps a reserve below a user's quota. Other S3 servers do not tell how much is used, so there it changes nothing.
+The cases are `operator_says_that_a_quota_is_switched_off` and `files_use_up_a_quota_of_objects_that_the_operator_has_stated`. Without the settings, both faults remain.

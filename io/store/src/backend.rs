@@ -1,8 +1,12 @@
 //! Small things that several backends need.
 
 use std::io;
+use std::time::Duration;
 
 use crate::StoreError;
+
+/// An operation of which RADOS or S3 has said nothing for this long is given up.
+pub const SILENCE: Duration = Duration::from_secs(30);
 
 /// No retry changes these. RADOS says `ESHUTDOWN` to a client that is on its blocklist, and the last
 /// three of what a pool's kind or limits rule out.

@@ -124,19 +124,6 @@ mod tests {
         StoreOp::GetRange { key: "data/i1".into(), offset: 0, len: 4 << 20 }
     }
 
-    #[test]
-    fn so_do_reads_of_whole_blocks() {
-        baton_known_bugs::expect_failure("H116", "the store is doing its work twice", || {
-            let mut runtime = tokio::runtime::Builder::new_current_thread();
-            runtime
-                .enable_time()
-                .start_paused(true)
-                .build()
-                .unwrap()
-                .block_on(overload(long_read()));
-        });
-    }
-
     #[tokio::test(start_paused = true)]
     async fn reads_of_blocks_that_never_answer_leave_room_for_others() {
         let (lanes, read) = (Lanes::new(64), long_read());

@@ -124,11 +124,22 @@ def clock_of_a_bucket_stays_wrong(c):
 @case("--servers", "1", "--mounts", "0", bug="H117")
 def files_use_up_a_buckets_quota_of_objects(c):
     """The bucket tells of that quota as radosgw does."""
-    url, apply, quota = bucket(c), Bucket.apply, 400
+    return use_up_a_quota_of_objects(c, bucket(c), 400, told=400)
+
+
+@case("--servers", "1", "--mounts", "0", bug="H117")
+def files_use_up_a_quota_of_objects_that_the_operator_has_stated(c):
+    url = bucket(c)
+    put(c.dir + "/s3.env", get(c.dir + "/s3.env") + b"\nBATON_BUCKET_MAX_OBJECTS=400")
+    return use_up_a_quota_of_objects(c, url, 400, told=-1)
+
+
+def use_up_a_quota_of_objects(c, url, quota, told):
+    apply = Bucket.apply
 
     def with_a_quota(_, method, key, *rest):
         if method == "HEAD" and key.split("?")[0].rstrip("/") == "/b":
-            return 200, {"x-rgw-object-count": len(Bucket.objects), "x-rgw-quota-bucket-objects": quota}, b""
+            return 200, {"x-rgw-object-count": len(Bucket.objects), "x-rgw-quota-bucket-objects": told}, b""
         if method == "PUT" and key not in Bucket.objects and len(Bucket.objects) >= quota:
             return 403, {}, b"<Error><Code>QuotaExceeded</Code></Error>"
         return apply(method, key, *rest)
@@ -183,3 +194,43 @@ def quota_that_is_switched_off_refuses_writes(c):
         if error := error_of(put, node + "/frame", frame("x", 20_000)):
             return f"a write that the bucket would take gave {error}"
         time.sleep(0.1)
+
+
+@case("--servers", "1", "--mounts", "0", bug="H117")
+def operator_says_that_a_quota_is_switched_off(c):
+    url, apply = bucket(c), Bucket.apply
+    figures = {"x-rgw-object-count": 9, "x-rgw-quota-bucket-objects": 1, "x-rgw-bytes-used": 9, "x-rgw-quota-bucket-size": 1}
+    is_of_bucket = lambda method, key: method == "HEAD" and key.split("?")[0].rstrip("/") == "/b"
+    Bucket.apply = classmethod(lambda _, method, key, *rest: (200, figures, b"") if is_of_bucket(method, key) else apply(method, key, *rest))
+    put(c.dir + "/s3.env", get(c.dir + "/s3.env") + b"\nBATON_BUCKET_MAX_OBJECTS=none\nBATON_BUCKET_MAX_BYTES=none")
+    if run(BATON, "format", url) != 0:
+        return "the settings were refused"
+    if error := error_of(put, mount(c, "node", serve(c, url, "s3")) + "/frame", frame("x", 20_000)):
+        return f"a write that the bucket would take gave {error}"
+
+
+@case("--servers", "1", "--mounts", "0", bug="H116")
+def read_that_takes_longer_than_the_store_may_be_silent(c):
+    url = bucket(c)
+    assert run(BATON, "format", url) == 0
+    server, texture = serve(c, url, "s3"), frame("t", 20_000)
+    put(mount(c, "writer", server) + "/texture", texture)
+    reader, answer = mount(c, "reader", server), Bucket.do_GET
+
+    def trickle(it):
+        if "/b/data/i" not in it.path:
+            return answer(it)
+        status, headers, body = it.apply("GET", it.path, it.headers, b"")
+        it.send_response_only(status)
+        for header in (headers | {"Content-Length": len(body)}).items():
+            it.send_header(*header)
+        it.end_headers()
+        for piece in range(34):
+            time.sleep(1)
+            it.wfile.write(body[len(body) * piece // 34:len(body) * (piece + 1) // 34])
+
+    Bucket.do_GET, began, found = trickle, time.time(), []
+    within(55, lambda: found.append(get(reader + "/texture")))
+    assert time.time() - began > 30, "the block did not come from the bucket"
+    if found != [texture]:
+        return "a read that the bucket answers in 34 s has not ended after 55"

@@ -1,7 +1,8 @@
 //! Reads and writes as futures. No thread waits for one.
 //!
 //! librados owns an operation's [`Pending`] from submission to callback, so a future can be dropped
-//! at any time without freeing memory that is still being written to.
+//! at any time without freeing memory that is still being written to. That cancels the operation, so
+//! that librados does not send it again. A daemon that has it may still carry it out.
 
 use std::ffi::{CStr, CString, c_int, c_void};
 use std::io;
@@ -53,6 +54,36 @@ struct Pending {
     bytes_read: usize,
     cursor: Cursor,
     reply: oneshot::Sender<io::Result<Outcome>>,
+}
+
+/// An operation that librados has been given.
+struct Submitted {
+    api: &'static Librados,
+    io: Handle,
+    completion: Handle,
+    has_ended: bool,
+}
+
+// SAFETY: librados allows both handles to be used from any thread.
+unsafe impl Send for Submitted {}
+
+impl Submitted {
+    fn ended(mut self) {
+        self.has_ended = true;
+    }
+}
+
+impl Drop for Submitted {
+    fn drop(&mut self) {
+        // SAFETY: a pool is never dropped once it has been used, and librados keeps a reference of
+        // its own to the completion until the callback has returned.
+        unsafe {
+            if !self.has_ended {
+                (self.api.aio_cancel)(self.io, self.completion);
+            }
+            (self.api.aio_release)(self.completion);
+        }
+    }
 }
 
 /// Over an object's entries.
@@ -199,9 +230,9 @@ impl Pool {
     ) -> io::Result<Outcome> {
         let (reply, replied) = oneshot::channel();
         let outcome = Outcome { body, ..Outcome::default() };
-        // SAFETY: the callback frees the completion and `pending`. It runs exactly once if the
-        // operation starts, and otherwise never.
-        unsafe {
+        // SAFETY: the callback frees `pending`. It runs exactly once if the operation starts, and
+        // otherwise never.
+        let submitted = unsafe {
             let io = self.context_for(key)?;
             let cursor = Cursor { api: self.api, handle: null_mut(), code: 0 };
             let pending = Pending { api: self.api, outcome, bytes_read: 0, cursor, reply };
@@ -214,8 +245,11 @@ impl Pool {
                 drop(Box::from_raw(pending));
                 return Err(error);
             }
-        }
-        match replied.await.map_err(io::Error::other)? {
+            Submitted { api: self.api, io, completion, has_ended: false }
+        };
+        let outcome = replied.await;
+        submitted.ended();
+        match outcome.map_err(io::Error::other)? {
             // librados gives the same error for a missing pool, which must not pass for an empty one.
             Err(error) if error.kind() == io::ErrorKind::NotFound && self.is_gone() => {
                 Err(io::Error::new(io::ErrorKind::PermissionDenied, "the pool has been deleted"))
@@ -237,7 +271,6 @@ unsafe extern "C" fn done(completion: Handle, pending: *mut c_void) {
             outcome.version = (api.aio_get_version)(completion);
             Ok(outcome)
         });
-        (api.aio_release)(completion);
         let _ = reply.send(result);
     }
 }

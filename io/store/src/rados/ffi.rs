@@ -70,6 +70,7 @@ functions! {
     fn aio_create_completion2(*mut c_void, Callback, *mut Handle) -> c_int;
     fn aio_get_return_value(Handle) -> c_int;
     fn aio_get_version(Handle) -> u64;
+    fn aio_cancel(Handle, Handle) -> c_int;
     fn aio_release(Handle);
 
     fn create_write_op() -> Handle;

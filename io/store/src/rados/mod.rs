@@ -26,7 +26,7 @@ pub use self::ffi::exit;
 use self::pace::{Pace, TALLY_MAX};
 use self::pool::Pool;
 use self::segments::{Record, Segments};
-use crate::backend::{failure, if_present, on_a_thread, unavailable};
+use crate::backend::{SILENCE, failure, if_present, on_a_thread, unavailable};
 use crate::lanes::Lanes;
 use crate::url::PoolUrl;
 use crate::{
@@ -150,16 +150,8 @@ impl Rados {
             }),
         }
     }
-}
 
-#[async_trait]
-impl Store for Rados {
-    async fn execute(&self, op: StoreOp) -> StoreResult {
-        let record = Record::of(op.key());
-        if let (Some(record), StoreOp::Delete { .. }) = (&record, &op) {
-            return self.segments.delete(record).await;
-        }
-        let _place = self.lanes.enter(&op).await?;
+    async fn carry_out(&self, op: StoreOp, record: Option<Record>) -> StoreResult {
         if let Some(record) = record {
             return match op {
                 StoreOp::Put { body, when, .. } => self.segments.put(&record, &body, when).await,
@@ -179,6 +171,40 @@ impl Store for Rados {
             }
         }
         .map_err(failure)
+    }
+
+    async fn write_canary(&self) -> Result<(), StoreError> {
+        let canary = &self.canary;
+        let written = self.pool.write(canary, Write::Replace(b"?"), ffi::FULL_TRY).await;
+        if_present(self.pool.write(canary, Write::Remove, ffi::EVEN_IF_FULL).await)
+            .map_err(failure)?;
+        written.map(drop).map_err(|error| match error.raw_os_error() {
+            Some(libc::ENOSPC | libc::EDQUOT) => StoreError::Full,
+            _ => failure(error),
+        })
+    }
+}
+
+async fn unless_silent<T>(
+    work: impl Future<Output = Result<T, StoreError>>,
+) -> Result<T, StoreError> {
+    timeout(SILENCE, work).await.map_err(|_| unavailable("Ceph has not answered in time"))?
+}
+
+#[async_trait]
+impl Store for Rados {
+    async fn execute(&self, op: StoreOp) -> StoreResult {
+        let record = Record::of(op.key());
+        if let (Some(record), StoreOp::Delete { .. }) = (&record, &op) {
+            return unless_silent(self.segments.delete(record)).await;
+        }
+        let _place = self.lanes.enter(&op).await?;
+        // librados does not say whether bytes are moving. On a thin link, reads of blocks that were
+        // given up would go on arriving, and take the link from those that repeat them.
+        let reads_a_block = !key::may_use_reserve(op.key())
+            && matches!(op, StoreOp::Get { .. } | StoreOp::GetRange { .. });
+        let work = self.carry_out(op, record);
+        if reads_a_block { work.await } else { unless_silent(work).await }
     }
 
     /// RADOS keeps no order among names, so this reads all of them, whatever the prefix.
@@ -228,14 +254,7 @@ impl Store for Rados {
     /// The reserve is Ceph's own margin, and a write that does not ask for it shows whether the
     /// pool has been marked full. Only a write that adds an object or bytes is refused.
     async fn keep_reserve(&self) -> Result<(), StoreError> {
-        let canary = &self.canary;
-        let written = self.pool.write(canary, Write::Replace(b"?"), ffi::FULL_TRY).await;
-        if_present(self.pool.write(canary, Write::Remove, ffi::EVEN_IF_FULL).await)
-            .map_err(failure)?;
-        written.map(drop).map_err(|error| match error.raw_os_error() {
-            Some(libc::ENOSPC | libc::EDQUOT) => StoreError::Full,
-            _ => failure(error),
-        })
+        unless_silent(self.write_canary()).await
     }
 }
 

@@ -19,7 +19,8 @@ const OPTIONS: [(&CStr, &CStr); 7] = [
     // By default librados waits for ever.
     (c"client_mount_timeout", c"10"),
     (c"rados_mon_op_timeout", c"10"),
-    (c"rados_osd_op_timeout", c"30"),
+    // Only listings and reads of blocks wait so long. We give all else up sooner.
+    (c"rados_osd_op_timeout", c"600"),
     // At its own limits librados blocks the caller, which is a runtime's thread. Lanes do not.
     (c"objecter_inflight_ops", c"0"),
     (c"objecter_inflight_op_bytes", c"0"),

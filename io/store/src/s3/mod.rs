@@ -62,7 +62,7 @@ impl S3 {
     }
 
     fn connect(url: &BucketUrl, endpoint: Option<&str>) -> Result<Self, String> {
-        let Settings { builder, http, endpoint } = Settings::of(url, endpoint)?;
+        let Settings { builder, http, endpoint, quotas } = Settings::of(url, endpoint)?;
         let http = ReqwestConnector::default().connect(&http).map_err(|e| e.to_string())?;
         // We retry ourselves, since only we can keep "full" from hiding an earlier unknown outcome.
         let once = RetryConfig { max_retries: 0, ..RetryConfig::default() };
@@ -71,7 +71,7 @@ impl S3 {
             .with_disable_bulk_delete(true)
             .build()
             .map_err(|error| error.to_string())?;
-        let quota = Quota::new(bucket.clone(), http);
+        let quota = Quota::new(bucket.clone(), http, quotas);
         let bucket = PrefixStore::new(bucket, url.prefix.as_str());
         let site = format!("bucket {}/{}", url.bucket, url.prefix);
         Ok(Self { bucket, lanes: Lanes::new(LANE_WIDTH), quota, site, endpoint })

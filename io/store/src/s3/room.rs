@@ -21,6 +21,7 @@ use tokio::time::{Instant, timeout};
 
 use super::S3;
 use super::errors::{failure, is_lasting};
+use super::settings::StatedQuotas;
 use crate::backend::unavailable;
 use crate::{Condition, Store, StoreError, StoreOp, Usage, key};
 
@@ -37,6 +38,7 @@ const PATIENCE: Duration = Duration::from_secs(5);
 pub struct Quota {
     signer: AmazonS3,
     http: HttpClient,
+    stated: StatedQuotas,
     has_had_figures: AtomicBool,
     /// The bytes and the worth of objects that blocks may still take, and until when that is trusted.
     allowance: Mutex<Option<([u64; 2], Instant)>>,
@@ -49,15 +51,15 @@ pub struct Room {
 }
 
 impl Room {
-    fn of(answer: &HttpResponse) -> Option<Room> {
+    fn of(answer: &HttpResponse, [max_bytes, max_objects]: StatedQuotas) -> Option<Room> {
         // No quota is given as -1.
         let number = |name| answer.headers().get(name)?.to_str().ok()?.parse::<u64>().ok();
         let (used, count) = (number("x-rgw-bytes-used"), number("x-rgw-object-count"));
-        let bytes = match (used, number("x-rgw-quota-bucket-size")) {
+        let bytes = match (used, max_bytes.unwrap_or(number("x-rgw-quota-bucket-size"))) {
             (Some(used), Some(quota)) => Usage::short_of_reserve(quota, quota.saturating_sub(used)),
             _ => Usage::unbounded(used.unwrap_or(0)),
         };
-        let objects = count.zip(number("x-rgw-quota-bucket-objects"));
+        let objects = count.zip(max_objects.unwrap_or(number("x-rgw-quota-bucket-objects")));
         let objects = objects.map(|(used, all)| Usage::of_objects(all, all.saturating_sub(used)));
         (answer.status().is_success() && used.or(count).is_some())
             .then_some(Room { bytes, objects })
@@ -78,8 +80,8 @@ impl Room {
 }
 
 impl Quota {
-    pub fn new(signer: AmazonS3, http: HttpClient) -> Quota {
-        Quota { signer, http, has_had_figures: false.into(), allowance: Mutex::new(None) }
+    pub fn new(signer: AmazonS3, http: HttpClient, stated: StatedQuotas) -> Quota {
+        Quota { signer, http, stated, has_had_figures: false.into(), allowance: Mutex::new(None) }
     }
 
     async fn ask(&self) -> Result<HttpResponse, StoreError> {
@@ -97,7 +99,7 @@ impl S3 {
     /// A bucket counts as unbounded only if it works, and has never told us any figures.
     pub(super) async fn room(&self) -> Result<Room, StoreError> {
         let answer = self.quota.ask().await?;
-        if let Some(room) = Room::of(&answer) {
+        if let Some(room) = Room::of(&answer, self.quota.stated) {
             self.quota.has_had_figures.store(true, Relaxed);
             return Ok(room);
         }

@@ -1,11 +1,17 @@
-//! The `AWS_*` settings of a bucket: those of the environment, and then those of its `conf` file.
+//! The settings of a bucket: those of the environment, and then those of its `conf` file.
 
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key};
 use object_store::{Certificate, ClientConfigKey, ClientOptions};
 
+use crate::backend::SILENCE;
 use crate::url::BucketUrl;
 
 const CA_BUNDLE: &str = "aws_ca_bundle";
+/// For a quota that the server does not tell of, or that it tells of and does not enforce.
+const QUOTAS: [&str; 2] = ["baton_bucket_max_bytes", "baton_bucket_max_objects"];
+
+/// What the operator says of the bucket's quotas of bytes and of objects. `Some(None)` is "no quota".
+pub type StatedQuotas = [Option<Option<u64>>; 2];
 
 pub struct Settings {
     pub builder: AmazonS3Builder,
@@ -13,19 +19,25 @@ pub struct Settings {
     pub http: ClientOptions,
     /// Empty for Amazon's own.
     pub endpoint: String,
+    pub quotas: StatedQuotas,
 }
 
 impl Settings {
     /// An `endpoint` replaces the one that is set up.
     pub fn of(url: &BucketUrl, endpoint: Option<&str>) -> Result<Settings, String> {
-        let (mut builder, mut http, mut bundle) =
-            (AmazonS3Builder::new(), ClientOptions::new(), None);
+        let (mut builder, mut bundle, mut quotas) = (AmazonS3Builder::new(), None, [None; 2]);
+        // A limit on a whole read would have all the reads of a thin link begin again without end.
+        let mut http = ClientOptions::new().with_timeout_disabled().with_read_timeout(SILENCE);
         for (name, value) in environment().chain(file(url)?) {
             match name.parse() {
                 Ok(Key::Client(key)) => http = http.with_config(key, value),
                 Ok(key) => builder = builder.with_config(key, value),
                 Err(_) if name == CA_BUNDLE => bundle = Some(value).filter(|it| !it.is_empty()),
-                Err(_) => {}
+                Err(_) => {
+                    if let Some(which) = QUOTAS.iter().position(|it| *it == name) {
+                        quotas[which] = Some(quota(&name, &value)?);
+                    }
+                }
             }
         }
         if let Some(path) = bundle {
@@ -49,14 +61,19 @@ impl Settings {
             return Err(format!("the endpoint {endpoint:?} must begin with https:// or http://"));
         }
         let builder = builder.with_client_options(http.clone()).with_bucket_name(&url.bucket);
-        Ok(Settings { builder, http, endpoint })
+        Ok(Settings { builder, http, endpoint, quotas })
     }
+}
+
+fn quota(name: &str, value: &str) -> Result<Option<u64>, String> {
+    let wrong = |_| format!("{} is {value:?}; give a whole number, or `none`", name.to_uppercase());
+    if ["none", "-1"].contains(&value) { Ok(None) } else { value.parse().map(Some).map_err(wrong) }
 }
 
 /// Other programs' variables are among these.
 fn environment() -> impl Iterator<Item = (String, String)> {
     std::env::vars_os().filter_map(|(name, value)| {
-        let name = name.to_str().filter(|it| it.starts_with("AWS_"))?;
+        let name = name.to_str().filter(|it| it.starts_with("AWS_") || it.starts_with("BATON_"))?;
         Some((name.to_lowercase(), value.into_string().ok()?))
     })
 }
@@ -69,7 +86,9 @@ fn file(url: &BucketUrl) -> Result<Vec<(String, String)>, String> {
     let setting = |(name, value): (&str, &str)| {
         let name = name.trim().to_lowercase();
         match name.parse::<Key>() {
-            Err(error) if name != CA_BUNDLE => Err(format!("{file}: {error}")),
+            Err(error) if name != CA_BUNDLE && !QUOTAS.contains(&&*name) => {
+                Err(format!("{file}: {error}"))
+            }
             _ => Ok((name, value.trim().to_owned())),
         }
     };
