@@ -35,3 +35,7 @@ The tasks of [the deputy](W22-frozen-mount.md) brought the hang to every kernel:
 We tried one, on 6.1. One thread calls `writev` on the connection's `abort` file with a vector in a page of a `userfaultfd`, and so sleeps with the lock of that file's position, until it is killed. A second calls `write`, and waits for that lock, which no signal interrupts.
 When both are killed, the second goes on and aborts the connection. **That freed the callers, but we did not keep it.** The control group of such a process can no longer be frozen, so a container could not be paused. A thread would sleep in the state `D` for the mount's whole life,
 which counts as load and as a hung task. And it takes a `userfaultfd` for the kernel's own faults, which needs a privilege that containers seldom have. We know of nothing else to try. `umount -f` frees the callers.
+
+## An abort by systemd
+We weighed an `ExecStopPost` that aborts the connection, and did not build it. A stuck courier is a thread of the mount, so the process does not end, and systemd would not learn of its death. Where the process does end, the command would race with
+the watchdog, whose drops of pages must come before the abort ([W90](W90-pages-of-a-dead-mount.md)). The unit already spares the watchdog, with `KillMode=process`.

@@ -23,3 +23,12 @@ In seed 10012919 of `--squashed`, a sync of all files took 4.009 s beside one st
 Seed 870 of the default runs then showed the same, at 4.001 s, and one cause. A `syncfs` had others catch up with its files, and only then with its directories, so it waited a silent mount out twice. The two rounds now run together.
 
 On a saturated machine servers can also take shards from each other in circles: see [the test runner](../test-runner.md).
+
+## A sync that waited for recalls without end
+We ran the simulator's six seeds again on 799bf1cb. Five now take another course and pass, so they could not be traced. In 11113779 of `--strained`, a `syncfs` took 3.04 s with a read lease of 1 s.
+
+It had asked that nobody go on showing a directory's old times. The shard waited until *no* revocation in that directory was under way. A client on a thin link answered none in time, but its old requests kept arriving, and each was granted
+the directory's inode. The shard was short of capabilities and recalled it at once. So one revocation began as the last one ended, three times, and it could have gone on for as long as the link was thin.
+
+Those later grants had the new times. The directory's table now notes when the leases end of all who may have had the old ones, and the sync waits for no revocation that begins after that.
+`a_sync_of_a_directory_does_not_wait_for_the_recalls_of_later_grants` in `cores/shard/src/caps/mod.rs` shows it.

@@ -178,6 +178,12 @@ impl Timing {
         self.0.read / 2
     }
 
+    /// How long it is remembered that a directory's old times are gone. A sync that waits for that is
+    /// woken by the end of a revocation, which may come a read lease later.
+    pub fn old_times_memory(self) -> Duration {
+        self.0.read * 2
+    }
+
     /// How long past the end of its lease a client that came with a move may take to link.
     pub fn adopted_client_wait(self) -> Duration {
         self.0.read * 30

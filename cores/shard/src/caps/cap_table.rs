@@ -38,6 +38,8 @@ pub struct CapTable {
     pub times_lag: bool,
     /// How many requests had arrived when those were last revoked.
     pub times_revoked: u64,
+    /// By then the lease of everybody who had them at that moment has ended.
+    pub old_times_gone_at: Tick,
 }
 
 impl CapTable {
@@ -64,6 +66,7 @@ impl CapTable {
             granted: now,
             times_lag: true,
             times_revoked: 0,
+            old_times_gone_at: Tick(0),
         }
     }
 
@@ -231,7 +234,9 @@ impl Caps {
             }
             if table.capabilities > 0 {
                 coldest = coldest.into_iter().chain([(table.granted, *home)]).min();
-            } else if !table.changed_within(now, self.timing.read_lease()) {
+            } else if !table.changed_within(now, self.timing.read_lease())
+                && now >= table.old_times_gone_at + self.timing.old_times_memory()
+            {
                 unused.push(*home);
             }
         }

@@ -91,17 +91,19 @@ impl Caps {
 
 #[cfg(test)]
 mod tests {
-    use baton_protocol::SessionId;
-    use baton_protocol::message::ToClient;
+    use baton_protocol::message::{Request, Rights, ToClient};
+    use baton_protocol::{Op, Seq, SessionId};
 
     use super::*;
+    use crate::interface::LinkId;
     use crate::testkit::*;
+    use crate::waiting::Admitted;
 
     #[test]
     fn a_change_waits_for_a_silent_holder_exactly_until_its_lease_ends() {
         let (mut cx, mut sessions, session) = (context(), Sessions::default(), SessionId(1));
         let (mut caps, cap) = (Caps::new(cx.timing()), Cap::Inode(directory()));
-        sessions.link(&mut cx, crate::interface::LinkId(0), identity(session), ToClient::Resumed);
+        sessions.link(&mut cx, LinkId(0), identity(session), ToClient::Resumed);
         let client = sessions.id_of(session).unwrap();
         sessions.renew(&mut cx, client, 0);
         caps.grant(cap, client, cx.now());
@@ -111,6 +113,48 @@ mod tests {
             assert_eq!(caps.clear(&mut cx, &mut sessions, &[cap], |_| None).is_ok(), is_free);
             caps.check_invariants();
             pass(&mut cx, LEASE / 2);
+        }
+    }
+
+    #[test]
+    fn a_sync_of_a_directory_does_not_wait_for_the_recalls_of_later_grants() {
+        let (mut cx, mut sessions, session) = (context(), Sessions::default(), SessionId(1));
+        let (mut caps, dir, link) = (Caps::new(cx.timing()), directory(), LinkId(0));
+        sessions.link(&mut cx, link, identity(session), ToClient::Resumed);
+        let client = sessions.id_of(session).unwrap();
+        let (seq, op, handled) = (Seq(1), Op::CatchUp { id: dir }, Vec::new());
+        let request = Request {
+            seq,
+            answered_below: seq,
+            age: 0,
+            handled,
+            permit: None,
+            has_locks: false,
+            op,
+        };
+        let (rights, since, heard) = (Rights::ALL, cx.now(), cx.served());
+        let sync = Admitted {
+            client,
+            link,
+            session,
+            rights,
+            request,
+            arrived: 1,
+            since,
+            heard,
+            charged: 0,
+        };
+
+        for is_over in [false, true] {
+            make_durable(&mut cx);
+            sessions.link(&mut cx, link, identity(session), ToClient::Resumed);
+            sessions.renew(&mut cx, client, 0);
+            caps.grant(Cap::Inode(dir), client, cx.now());
+            caps.recall(&mut cx, &mut sessions, dir);
+            assert!(caps.is_revoking(Cap::Home(dir)));
+            assert_eq!(caps.clear_old_times(&mut cx, &mut sessions, (&sync, 1)).is_ok(), is_over);
+            pass(&mut cx, LEASE);
+            caps.sweep(&sessions, cx.now());
         }
     }
 }

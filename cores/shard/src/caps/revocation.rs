@@ -93,20 +93,28 @@ impl Caps {
     ) -> Result<(), Wait> {
         let dir = request.request.op.target();
         let caps = [Cap::Times(dir), Cap::Inode(dir), Cap::Home(dir.home())];
-        let pending = |of: &Caps| caps.into_iter().find(|cap| of.is_revoking(*cap));
-        if pending(self).is_none()
-            && let Some(table) = self.tables.get_mut(&dir.home())
-            && table.times_lag
-            && table.times_revoked < request.arrived
-        {
-            (table.times_lag, table.times_revoked) = (false, arrivals);
-            let is_exact = self.holders(Cap::Times(dir)).any(|it| it == request.client);
-            let holders = self.holders(Cap::Inode(dir));
-            let holders = holders.filter(|it| *it != request.client || !is_exact);
-            let holders = holders.map(|it| (it, cx.now() + Duration::MAX)).collect();
-            self.revoke(cx, sessions, Cap::Times(dir), holders);
+        let is_revoking_times = self.is_revoking(Cap::Times(dir));
+        let table = self.tables.entry(dir.home()).or_default();
+        if table.times_revoked < request.arrived {
+            if table.times_lag && is_revoking_times {
+                return Err(Wait::Revocation(Cap::Times(dir)));
+            }
+            if std::mem::take(&mut table.times_lag) {
+                let is_exact = self.holders(Cap::Times(dir)).any(|it| it == request.client);
+                let holders = self.holders(Cap::Inode(dir));
+                let holders = holders.filter(|it| *it != request.client || !is_exact);
+                let holders = holders.map(|it| (it, cx.now() + Duration::MAX)).collect();
+                self.revoke(cx, sessions, Cap::Times(dir), holders);
+            }
+            let deadlines = caps.into_iter().flat_map(|cap| self.awaited(cap));
+            let gone_at = deadlines.map(|(_, until)| until).max().unwrap_or_default();
+            let table = self.tables.entry(dir.home()).or_default();
+            (table.times_revoked, table.old_times_gone_at) = (arrivals, gone_at);
         }
-        pending(self).map_or(Ok(()), |cap| Err(Wait::Revocation(cap)))
+        // Later revocations are of later grants, and one slow reader could keep them coming.
+        let may_show = cx.now() < self.tables[&dir.home()].old_times_gone_at;
+        let pending = caps.into_iter().find(|cap| may_show && self.is_revoking(*cap));
+        pending.map_or(Ok(()), |cap| Err(Wait::Revocation(cap)))
     }
 
     /// A change that ends the capability has to wait. It is tried again long before the mark lapses.

@@ -540,39 +540,38 @@ fn reads_go_on_if_a_shard_is_taken_over_while_its_log_is_refused() {
 }
 
 #[test]
-fn a_wave_of_syncs_on_a_store_with_a_limited_rate_keeps_the_bound() {
-    baton_known_bugs::expect_failure("K60", "the last sync took", || {
-        tell(async |stage| {
-            let (actor, mut files) = (stage.cluster.client(), Vec::new());
-            for number in 0..60 {
-                let file = actor.create_open(stage.shot, &name(&format!("f{number}"))).await;
-                files.push(file.unwrap());
+fn a_wave_of_syncs_on_a_store_with_a_limited_rate_waits_only_for_the_stores_queue() {
+    tell(async |stage| {
+        let (actor, mut files) = (stage.cluster.client(), Vec::new());
+        for number in 0..60 {
+            let file = actor.create_open(stage.shot, &name(&format!("f{number}"))).await;
+            files.push(file.unwrap());
+        }
+        let _busy = stage.cluster.trouble(Victim::Store);
+        let free_at = std::cell::Cell::new(baton_sim::world::now());
+        // Ten blocks in a second.
+        let _limit = Rule::new(move |traffic| {
+            let Traffic::Store { op: StoreOp::Put { key, .. }, .. } = traffic else {
+                return Verdict::Pass;
+            };
+            if !key.starts_with("data/i") {
+                return Verdict::Pass;
             }
-            let _busy = stage.cluster.trouble(Victim::Store);
-            let free_at = std::cell::Cell::new(baton_sim::world::now());
-            // Ten blocks in a second.
-            let _limit = Rule::new(move |traffic| {
-                let Traffic::Store { op: StoreOp::Put { key, .. }, .. } = traffic else {
-                    return Verdict::Pass;
-                };
-                if !key.starts_with("data/i") {
-                    return Verdict::Pass;
-                }
-                let (gate, now) = (Gate::default(), baton_sim::world::now());
-                free_at.set(free_at.get().max(now) + ms(100));
-                let (opened, wait) = (gate.clone(), free_at.get() - now);
-                Pid::DIRECTOR.detach(async move {
-                    sleep(wait).await;
-                    opened.open();
-                });
-                gate.hold()
+            let (gate, now) = (Gate::default(), baton_sim::world::now());
+            free_at.set(free_at.get().max(now) + ms(100));
+            let (opened, wait) = (gate.clone(), free_at.get() - now);
+            Pid::DIRECTOR.detach(async move {
+                sleep(wait).await;
+                opened.open();
             });
-            let syncs = files.iter().map(async |file| {
-                file.write(0..32).await.and(file.sync().await).unwrap();
-            });
-            let took = timed(join_all(syncs)).await;
-            assert!(took < READ_LEASE + secs(2), "the last sync took {took:?}");
+            gate.hold()
         });
+        let syncs = files.iter().map(async |file| {
+            file.write(0..32).await.and(file.sync().await).unwrap();
+        });
+        let took = timed(join_all(syncs)).await;
+        // The last eleven outlast the store's timeout, and join its queue again.
+        assert!(took < ms((60 + 11) * 100 + 100), "the last sync took {took:?}");
     });
 }
 
