@@ -143,12 +143,7 @@ impl Driver {
                         None => return Ok(None),
                     }
                 }
-                Ok(Uploaded::OverLimit) => {
-                    attempts.refused_since = None;
-                    // Overdrafts come back one by one, so blocks that ask in step would get one a pause.
-                    let phase = (block.token.0 ^ block.number) % 7;
-                    attempts.pause -= attempts.pause / 32 * phase as u32;
-                }
+                Ok(Uploaded::OverLimit) => attempts.refused_since = None,
                 Err(error) => self.bear_with(&mut attempts, &block.key(file), error)?,
             }
             self.back_off(&mut attempts).await?;

@@ -144,6 +144,7 @@ impl Gateways {
         let credential = routes.client as u64 % self.credentials;
         let work = pid.spawn(async move { gateway.answer(&self, credential, request).await });
         let heartbeats = async {
+            let _for_the_whole_link = routes.heartbeats[number].lock().await;
             while pid.spawn(heartbeat_is_due(machine)).await.is_some() {
                 travel(machine, client).await;
                 heard();
@@ -317,6 +318,8 @@ pub(super) struct KeylessRoutes {
     client: usize,
     pid: Pid,
     router: Mutex<Router>,
+    /// By gateway. A link has one stream of heartbeats, however many calls it carries.
+    heartbeats: Vec<futures::lock::Mutex<()>>,
     /// The gateways are not `Send`, so a task of the client's calls them on its behalf.
     calls: mpsc::UnboundedSender<(RouteId, Request, oneshot::Sender<Answer>)>,
 }
@@ -329,7 +332,8 @@ impl KeylessRoutes {
         let mut router = Router::new(cluster.settings.leases);
         router.set_routes(ids.iter().map(|id| (*id, Tier::Gateway)));
         let (calls, mut wanted) = mpsc::unbounded();
-        let routes = Arc::new(KeylessRoutes { client, pid, router: Mutex::new(router), calls });
+        let (router, heartbeats) = (Mutex::new(router), ids.iter().map(|_| ().into()).collect());
+        let routes = Arc::new(KeylessRoutes { client, pid, router, heartbeats, calls });
         let ours = routes.clone();
         pid.detach(async move {
             while let Some((id, request, answer)) = wanted.next().await {
