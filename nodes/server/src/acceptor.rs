@@ -16,11 +16,13 @@ use tokio::net::TcpListener;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::{sleep, timeout};
 
-use crate::failover::News;
 use crate::greetings::{Greetings, source_of};
-use crate::host::{Command, Hosted};
+use crate::host::{Command, Hosted, Hosting};
 use crate::memory::{STRANGERS, Seats};
-use crate::{Node, Roster, ownership, settlement, upgrade, witness};
+use crate::news::News;
+use crate::node::Node;
+use crate::parts::Parts;
+use crate::{Roster, ownership, settlement, upgrade, witness};
 
 pub const GREETING: Duration = Duration::from_secs(5);
 /// Less than an operator waits for a server, so that one stalled shard does not hide the others.
@@ -30,9 +32,10 @@ const RELAYS_PER_GREETING: usize = 4;
 const CLIENT_NAME_MAX: usize = 255;
 const REPORT_MAX: usize = 16 << 10;
 
-pub async fn run(node: Arc<Node>, gate: Arc<Gate>, listener: TcpListener) {
-    let places = node.memory.greetings();
-    let admit = move |arrival, place| admit(node.clone(), arrival, place);
+pub async fn run(parts: Arc<Parts>, listener: TcpListener) {
+    let node = &parts.hosting.node;
+    let (gate, places) = (node.gate.clone(), node.memory.greetings());
+    let admit = move |arrival, place| admit(parts.clone(), arrival, place);
     greet_callers(gate, listener, places, admit).await;
 }
 
@@ -89,30 +92,31 @@ pub async fn greet_callers<F: Future<Output = Result<(), Error>> + Send>(
 }
 
 async fn admit(
-    node: Arc<Node>,
+    parts: Arc<Parts>,
     arrival: Arrival,
     place: OwnedSemaphorePermit,
 ) -> Result<(), Error> {
     match arrival {
         Arrival::Caller { connection, hello, rights } => {
-            serve(&node, connection, hello, rights, place).await
+            serve(&parts, connection, hello, rights, place).await
         }
         Arrival::Relay(relay) => {
-            let _seat = node.seats.take(STRANGERS)?;
+            let _seat = parts.seats.take(STRANGERS)?;
             drop(place);
-            let server = node.dialer.cluster().server(relay.server).cloned();
+            let server = parts.hosting.node.dialer.cluster().server(relay.server).cloned();
             relay.run(&server.ok_or(Error::Junk)?.address).await
         }
     }
 }
 
 async fn serve(
-    node: &Node,
+    parts: &Parts,
     mut connection: Connection,
     hello: Hello,
     rights: Rights,
     place: OwnedSemaphorePermit,
 ) -> Result<(), Error> {
+    let node = &parts.hosting.node;
     let cluster = node.dialer.cluster();
     let astray = hello.cluster.is_some_and(|id| id != cluster.id);
     match hello.purpose {
@@ -133,26 +137,30 @@ async fn serve(
             direct(node, connection).await
         }
         Purpose::Link { shard, session, name } => {
-            let (seat, name) = (node.seats.take(rights.credential)?, shown_name(&name, &rights));
+            let (seat, name) = (parts.seats.take(rights.credential)?, shown_name(&name, &rights));
             let link = |connection| Command::Link { connection, seat, session, name, rights };
-            hand_over(node, shard, connection, link).await
+            hand_over(&parts.hosting, shard, connection, link).await
         }
         Purpose::Peer { from, to } => {
-            hand_over(node, to, connection, |connection| Command::Peer { connection, from }).await
+            hand_over(&parts.hosting, to, connection, |connection| Command::Peer {
+                connection,
+                from,
+            })
+            .await
         }
         Purpose::Heartbeats { .. } => {
             connection.send(&Welcome::Accepted { term: 0 }).await?;
             connection.send(&node.incarnation).await?;
-            node.monitor.send(News::Caller(connection)).await.map_err(|_| Error::Closed)
+            parts.hosting.monitor.send(News::Caller(connection)).await.map_err(|_| Error::Closed)
         }
         Purpose::Witness { .. } => {
             connection.send(&Welcome::Accepted { term: 0 }).await?;
-            node.witness_callers.send(connection).await.map_err(|_| Error::Closed)
+            parts.witness_callers.send(connection).await.map_err(|_| Error::Closed)
         }
         Purpose::Blocks => {
-            let _seat = node.seats.take_for_blocks(rights.credential)?;
+            let _seat = parts.seats.take_for_blocks(rights.credential)?;
             drop(place);
-            node.gateway.serve(connection, Caller::from(rights)).await
+            parts.gateway.serve(connection, Caller::from(rights)).await
         }
         Purpose::Report => {
             connection.send(&Welcome::Accepted { term: 0 }).await?;
@@ -165,7 +173,7 @@ async fn serve(
                 Purpose::Probe(_) => probe_key(number),
                 _ => metadata_probe_key(number),
             };
-            let _seat = node.seats.take(rights.credential)?;
+            let _seat = parts.seats.take(rights.credential)?;
             drop(place);
             connection.send(&Welcome::Accepted { term: 0 }).await?;
             let sees = ownership::has(&*node.store, &key).await.ok();
@@ -174,7 +182,7 @@ async fn serve(
         Purpose::Admin => {
             connection.send(&Welcome::Accepted { term: 0 }).await?;
             let request = timeout(GREETING, connection.recv()).await??;
-            let reply = answer(node, request).await;
+            let reply = answer(parts, request).await;
             timeout(GREETING, connection.send(&reply)).await?
         }
     }
@@ -208,13 +216,13 @@ pub async fn refuse(mut connection: Connection, why: &str) -> Result<(), Error> 
 }
 
 async fn hand_over(
-    node: &Node,
+    hosting: &Hosting,
     shard: ShardId,
     mut connection: Connection,
     command: impl FnOnce(Connection) -> Command,
 ) -> Result<(), Error> {
-    let hosted = node.shards.lock().get(&shard).cloned();
-    let hosted = hosted.or_else(|| node.stand_ins.of(shard));
+    let node = &hosting.node;
+    let hosted = hosting.get(shard).or_else(|| hosting.stand_ins.of(shard));
     let Some(hosted) = hosted else { return direct(node, connection).await };
     let Some(term) = hosted.claimed().await else { return direct(node, connection).await };
     // A claimant's links last until somebody wins the claim.
@@ -224,12 +232,13 @@ async fn hand_over(
     Ok(())
 }
 
-async fn answer(node: &Node, request: Request) -> Reply {
+async fn answer(parts: &Parts, request: Request) -> Reply {
+    let node = &parts.hosting.node;
     match request {
-        Request::Status => Reply::Status(Box::new(node.status())),
+        Request::Status => Reply::Status(Box::new(parts.status())),
         Request::Clients => {
             let mut clients = Vec::new();
-            for hosted in node.hosted() {
+            for hosted in parts.hosting.all() {
                 clients.extend(clients_of(node, &hosted).await);
             }
             Reply::Clients(clients)
@@ -239,13 +248,13 @@ async fn answer(node: &Node, request: Request) -> Reply {
                 tracing::warn!(%session, "evicting a client on an operator's word");
             }
             let answers =
-                join_all(node.hosted().into_iter().map(|it| evict(it, session, step))).await;
+                join_all(parts.hosting.all().into_iter().map(|it| evict(it, session, step))).await;
             Reply::Evicted(answers.into_iter().flatten().collect())
         }
         Request::Settle(uploads) => {
             Reply::Settled(settlement::settle(&node.dialer, &*node.store, uploads).await)
         }
-        Request::Delayed => Reply::Delayed(node.gateway.delayed()),
+        Request::Delayed => Reply::Delayed(parts.gateway.delayed()),
         Request::Upgrade(level) => done(upgrade::run(&*node.store, &node.dialer, level).await),
         Request::Witnesses(on) => done(witness::switch(&*node.store, on).await),
         Request::Order(order) => {

@@ -11,9 +11,9 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval};
 
-use crate::gossip::Gossip;
-use crate::host::{Command, Reading};
-use crate::{FIRST_SHARD, Node};
+use crate::host::{Command, Hosting, Reading};
+use crate::node::{FIRST_SHARD, Node};
+use crate::peers::{Gossip, Peers};
 
 pub const NEWS_MAX: usize = 2048;
 const LISTINGS_MAX: usize = 16;
@@ -25,41 +25,54 @@ pub enum News {
     Move(Move),
 }
 
-pub async fn run(node: Arc<Node>, mut news: mpsc::Receiver<News>) {
+pub async fn run(
+    hosting: Arc<Hosting>,
+    peers: Arc<Peers>,
+    (own, mut news): (mpsc::Sender<News>, mpsc::Receiver<News>),
+) {
+    let node = &hosting.node;
+    let tell_host_of = |shard, news| match (node.dialer.cluster().host_of(shard), news) {
+        (None, _) => {}
+        (Some(host), news) if host.shard == node.me.shard => drop(own.try_send(news)),
+        (Some(host), News::Load(report)) => peers.tell(host.shard, Gossip::Load(report)),
+        (Some(host), News::Move(wish)) => peers.tell(host.shard, Gossip::Move(wish)),
+    };
     let mut balancer = Balancer::default();
     let mut listings = JoinSet::new();
     let mut second = interval(Duration::from_secs(1));
     second.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         tokio::select! {
-            Some(news) = news.recv() => match news {
-                News::Load(report) => balancer.hear(clock::tick(), report),
-                News::Move(wish) => {
-                    let exporter = node.shards.lock().get(&wish.from).cloned();
-                    exporter.inspect(|exporter| exporter.suggest(Command::Move(wish)));
-                }
-            },
-            Some(listed) = listings.join_next() => {
-                if let Ok(Ok((parent, children))) = listed {
-                    balancer.listed(parent, children);
-                }
-            }
-            _ = second.tick() => {
-                node.hosted().iter().for_each(|hosted| report(&node, hosted.reading()));
-                if node.serves(FIRST_SHARD) {
-                    let rules = rules(&node.roster.borrow().orders);
-                    for wish in balancer.decide(clock::tick(), &rules) {
-                        node.gossip_to_host_of(wish.from, Gossip::Move(wish));
+                    Some(news) = news.recv() => match news {
+                        News::Load(report) => balancer.hear(clock::tick(), report),
+                        News::Move(wish) => {
+                            let exporter = hosting.get(wish.from);
+                            exporter.inspect(|exporter| exporter.suggest(Command::Move(wish)));
+                        }
+                    },
+                    Some(listed) = listings.join_next() => {
+                        if let Ok(Ok((parent, children))) = listed {
+                            balancer.listed(parent, children);
+                        }
                     }
-                    let room = LISTINGS_MAX - listings.len();
-                    for parent in balancer.listings_wanted(clock::tick(), &rules).into_iter().take(room) {
-                        listings.spawn(subdirectories(AdminClient::new(&node.dialer), parent));
-                    }
-                } else {
-                    balancer = Balancer::default();
-                }
-            }
+                    _ = second.tick() => {
+                        for load in hosting.all().iter().filter_map(|it| report(node, it.reading())) {
+        tell_host_of(FIRST_SHARD, News::Load(load));
         }
+                        if hosting.serves(FIRST_SHARD) {
+                            let rules = rules(&node.roster.borrow().orders);
+                            for wish in balancer.decide(clock::tick(), &rules) {
+                                tell_host_of(wish.from, News::Move(wish));
+                            }
+                            let room = LISTINGS_MAX - listings.len();
+                            for parent in balancer.listings_wanted(clock::tick(), &rules).into_iter().take(room) {
+                                listings.spawn(subdirectories(AdminClient::new(&node.dialer), parent));
+                            }
+                        } else {
+                            balancer = Balancer::default();
+                        }
+                    }
+                }
     }
 }
 
@@ -77,12 +90,10 @@ async fn subdirectories(
     Ok((parent, children))
 }
 
-fn report(node: &Arc<Node>, Reading { shard, status, busy, loads, .. }: Reading) {
-    if status.serving {
-        let (loads, subtrees) = (summarise(&loads, &status.subtrees), status.subtrees);
-        let report = Report { shard, server: node.me.shard, utilisation: busy, subtrees, loads };
-        node.gossip_to_host_of(FIRST_SHARD, Gossip::Load(report));
-    }
+fn report(node: &Node, Reading { shard, status, busy, loads, .. }: Reading) -> Option<Report> {
+    let (loads, subtrees) = (summarise(&loads, &status.subtrees), status.subtrees);
+    let report = Report { shard, server: node.me.shard, utilisation: busy, subtrees, loads };
+    status.serving.then_some(report)
 }
 
 fn rules(orders: &Orders) -> Rules {

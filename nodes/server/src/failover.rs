@@ -5,25 +5,24 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_failover::{
-    Config, Effect, FailoverMonitor, Heartbeat, Host, Input, NoAnswer, StoreHeartbeat,
-};
+use baton_failover::{Config, Effect, FailoverMonitor, Host, Input, NoAnswer, StoreHeartbeat};
 use baton_net::problems::Kind;
-use baton_net::{Cluster, Connection, LARGE, clock};
+use baton_net::{Cluster, LARGE, clock};
 use baton_protocol::{ShardId, Tick};
 use baton_shard::Claim;
 use baton_store::{Condition, StoreError};
-use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
-use crate::clocks::{Clock, Clocks};
-use crate::gossip::{self, Gossip};
-use crate::host::{Command, Hosted};
-use crate::{Node, Roster, objects};
+use crate::clocks::Clocks;
+use crate::gossip::{self, Gossiper};
+use crate::host::{Command, Hosted, Hosting};
+use crate::news::{NEWS_MAX, News};
+use crate::node::Node;
+use crate::peers::Gossip;
+use crate::{Roster, objects};
 
-pub const NEWS_MAX: usize = 4096;
 /// Heartbeats tell of a new roster sooner. This is for a server that no longer gets any.
 const ROSTER_CHECK: Duration = Duration::from_secs(5);
 /// While all is well the thread naps this long before it listens again. Waking for each heartbeat
@@ -47,23 +46,6 @@ const ABANDONED_MAX: usize = 2;
 const STUCK_ROUNDS: u32 = 300;
 const ROSTER_GAP: Duration = Duration::from_millis(50);
 
-pub enum News {
-    Input(Input),
-    /// From one start of one shard, which may have been stopped since.
-    Shard {
-        shard: ShardId,
-        nonce: u64,
-        input: Input,
-    },
-    Heartbeat {
-        from: ShardId,
-        revision: u64,
-        clock: Clock,
-        heartbeat: Heartbeat,
-    },
-    Caller(Connection),
-}
-
 /// Since a shard last reported. Rounds stand still while the process is paused.
 struct Quiet {
     since: Tick,
@@ -76,7 +58,8 @@ struct Quiet {
 
 struct FailoverDriver {
     node: Arc<Node>,
-    main: Handle,
+    hosting: Arc<Hosting>,
+    gossiper: Arc<Gossiper>,
     monitor: FailoverMonitor,
     effects: Vec<Effect>,
     camp: BTreeSet<ShardId>,
@@ -90,10 +73,11 @@ struct FailoverDriver {
     roster_is_stale: Arc<Notify>,
 }
 
-/// The store is used from `main`, because its pooled connections must not belong to a thread that
+/// The store is used from the main runtime, because its pooled connections must not belong to a thread that
 /// naps.
-pub async fn run(node: Arc<Node>, main: Handle, mut news: mpsc::Receiver<News>) {
-    crate::witness::prepare(&node).await;
+pub async fn run(hosting: Arc<Hosting>, gossiper: Arc<Gossiper>, mut news: mpsc::Receiver<News>) {
+    crate::witness::prepare(&hosting.witnessing).await;
+    let node = hosting.node.clone();
     let leases = node.dialer.cluster().leases;
     let mut watch = FailoverDriver {
         monitor: FailoverMonitor::new(Config {
@@ -103,7 +87,8 @@ pub async fn run(node: Arc<Node>, main: Handle, mut news: mpsc::Receiver<News>) 
         }),
         camp: [node.me.shard].into(),
         node,
-        main,
+        hosting,
+        gossiper,
         effects: Vec::new(),
         quiet: BTreeMap::new(),
         abandoned: Vec::new(),
@@ -113,7 +98,7 @@ pub async fn run(node: Arc<Node>, main: Handle, mut news: mpsc::Receiver<News>) 
         roster_revision: 0,
         roster_is_stale: Arc::default(),
     };
-    watch.main.spawn(follow_roster(watch.node.clone(), watch.roster_is_stale.clone()));
+    watch.node.main.spawn(follow_roster(watch.node.clone(), watch.roster_is_stale.clone()));
     let mut batch = Vec::new();
     loop {
         watch.meet_new_servers();
@@ -123,7 +108,7 @@ pub async fn run(node: Arc<Node>, main: Handle, mut news: mpsc::Receiver<News>) 
         let only_beats = watch.effects.iter().all(|effect| matches!(effect, Effect::Broadcast(_)));
         std::mem::take(&mut watch.effects).into_iter().for_each(|effect| watch.carry_out(effect));
         watch.publish_hosts();
-        watch.node.stand_ins.review(&watch.node);
+        watch.hosting.stand_ins.review(&watch.hosting);
         if only_beats && watch.monitor.is_calm() {
             // Lets the heartbeats go out first.
             tokio::task::yield_now().await;
@@ -144,8 +129,8 @@ impl FailoverDriver {
         if std::mem::replace(&mut self.roster_revision, cluster.revision) != cluster.revision {
             let servers: Vec<_> = cluster.servers.iter().map(|server| server.shard).collect();
             for &server in servers.iter().filter(|&&server| server != self.node.me.shard) {
-                let speak = || gossip::speak_to(self.node.clone(), server);
-                self.node.peers.lock().entry(server).or_insert_with(speak);
+                let speak = || gossip::speak_to(self.gossiper.clone(), server);
+                self.gossiper.peers.meet(server, speak);
             }
             self.step(Input::Servers(servers));
         }
@@ -155,7 +140,7 @@ impl FailoverDriver {
         match news {
             News::Input(input) => self.step(input),
             News::Shard { shard, nonce, input } => {
-                let mut shards = self.node.shards.lock();
+                let mut shards = self.hosting.shards.lock();
                 if shards.get(&shard).is_some_and(|hosted| hosted.nonce == nonce) {
                     self.quiet.remove(&shard);
                     if let Input::Stopped { .. } = input {
@@ -174,28 +159,28 @@ impl FailoverDriver {
                 self.step(Input::Heartbeat { from, heartbeat });
             }
             News::Caller(connection) => {
-                tokio::spawn(gossip::listen(self.node.clone(), connection));
+                tokio::spawn(gossip::listen(self.gossiper.clone(), connection));
             }
         }
     }
 
     fn carry_out(&mut self, effect: Effect) {
-        let node = self.node.clone();
+        let (node, hosting) = (self.node.clone(), self.hosting.clone());
         match effect {
             Effect::Broadcast(heartbeat) => {
                 let (from, revision) = (node.me.shard, node.roster.borrow().revision);
                 let clock = self.clocks.show(clock::tick(), clock::own_wall());
                 let gossip = Gossip::Heartbeat { from, revision, clock, heartbeat };
-                node.peers.lock().values().for_each(|peer| drop(peer.try_send(gossip.clone())));
+                self.gossiper.peers.tell_all(&gossip);
                 self.log_changes_of_camp();
                 self.check_for_stuck_shards();
                 self.review_clock();
             }
             Effect::ReadClaim(shard) => {
-                self.ask_store(async move { read_claim(&node, shard).await })
+                self.ask_store(async move { read_claim(&hosting, shard).await })
             }
             Effect::WriteStoreHeartbeat(store_heartbeat) => self.ask_store(async move {
-                node.reach.until_whole().await;
+                hosting.reach.until_whole().await;
                 let key = StoreHeartbeat::key(node.me.shard);
                 let padded = (store_heartbeat, vec![0_u8; LARGE]);
                 let written = objects::put(&*node.store, &key, &padded, Condition::Always).await;
@@ -217,8 +202,8 @@ impl FailoverDriver {
             }),
             Effect::Start { shard, succeeds, sighting, reason } => {
                 info!(%shard, from = node.host_name(shard), %reason, "taking a shard");
-                match Hosted::start(node.clone(), shard, succeeds, sighting) {
-                    Ok(hosted) => drop(node.shards.lock().insert(shard, hosted)),
+                match Hosted::start(hosting.clone(), shard, succeeds, sighting) {
+                    Ok(hosted) => drop(hosting.shards.lock().insert(shard, hosted)),
                     Err(error) => {
                         warn!(%shard, %error, "cannot start a thread for the shard");
                         self.step(Input::Stopped { shard, damaged: false });
@@ -226,27 +211,27 @@ impl FailoverDriver {
                 }
             }
             Effect::Warn(shard) => {
-                if let Some(hosted) = node.shards.lock().get(&shard) {
+                if let Some(hosted) = hosting.shards.lock().get(&shard) {
                     hosted.suggest(Command::Input(baton_shard::Input::Warn));
                 }
             }
             Effect::Resign(shard) => {
                 info!(%shard, "resigning, once the leases have run out");
                 let resign = Command::Input(baton_shard::Input::Resign);
-                if let Some(hosted) = node.shards.lock().get(&shard).cloned() {
+                if let Some(hosted) = hosting.shards.lock().get(&shard).cloned() {
                     tokio::spawn(async move { hosted.tell(resign).await });
                 }
             }
             Effect::Stop(shard) => {
                 info!(%shard, "another server has taken the shard");
-                node.shards.lock().remove(&shard).iter().for_each(Hosted::stop);
+                hosting.shards.lock().remove(&shard).iter().for_each(Hosted::stop);
             }
         }
     }
 
     fn ask_store(&self, answer: impl Future<Output = Input> + Send + 'static) {
-        let monitor = self.node.monitor.clone();
-        self.main.spawn(async move { monitor.send(News::Input(answer.await)).await.is_ok() });
+        let monitor = self.hosting.monitor.clone();
+        self.node.main.spawn(async move { monitor.send(News::Input(answer.await)).await.is_ok() });
     }
 
     fn publish_hosts(&self) {
@@ -260,7 +245,7 @@ impl FailoverDriver {
     }
 
     fn check_for_stuck_shards(&mut self) {
-        let (shards, now) = (self.node.shards.lock().clone(), clock::tick());
+        let (shards, now) = (self.hosting.shards.lock().clone(), clock::tick());
         self.quiet.retain(|shard, _| shards.contains_key(shard));
         self.abandoned.retain(|hosted| !hosted.has_ended());
         for (shard, hosted) in shards {
@@ -320,7 +305,8 @@ impl FailoverDriver {
     }
 }
 
-async fn read_claim(node: &Node, shard: ShardId) -> Input {
+async fn read_claim(hosting: &Hosting, shard: ShardId) -> Input {
+    let node = &hosting.node;
     let read = objects::get::<Claim>(&*node.store, &Claim::key(shard)).await;
     let claim =
         match read.inspect_err(|error| warn!(%shard, %error, "cannot read the shard's claim")) {
@@ -333,7 +319,7 @@ async fn read_claim(node: &Node, shard: ShardId) -> Input {
             Err(error) if error.is::<StoreError>() => Err(NoAnswer),
             Err(error) => {
                 node.problems.raise_for(2 * ROSTER_CHECK, Kind::Damaged, &Claim::key(shard), error);
-                node.stand_ins.cannot_start(shard);
+                hosting.stand_ins.cannot_start(shard);
                 return Input::ClaimIsDamaged(shard);
             }
         };

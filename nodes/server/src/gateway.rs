@@ -18,7 +18,8 @@ use tokio::time::{sleep, timeout};
 use crate::acceptor::{self, GREETING};
 use crate::credentials::Security;
 use crate::memory::{Memory, Seats};
-use crate::{FileSystem, Guarded, Roster, reachable, resident_bytes, store, wait_for_store};
+use crate::process::{reachable, resident_bytes};
+use crate::{FileSystem, Guarded, Roster, store, wait_for_store};
 
 const ENROL_AGAIN: Duration = Duration::from_millis(200);
 const ROSTER_CHECK: Duration = Duration::from_secs(5);

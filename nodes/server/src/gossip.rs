@@ -1,4 +1,4 @@
-//! What servers say to each other, and the connections that carry it. Any of it may be lost.
+//! The connections that carry [`Gossip`], and the checks that new ones can be made.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
@@ -6,21 +6,22 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use baton_balancer::{Move, Report};
-use baton_failover::{Heartbeat, Input};
+use baton_failover::Input;
 use baton_net::greeting::Purpose;
 use baton_net::{Connection, Error};
 use baton_protocol::ShardId;
 use baton_protocol::message::MESSAGE_MAX;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::clocks::Clock;
-use crate::failover::News;
-use crate::{Node, balance, reach};
+use crate::balance;
+use crate::news::News;
+use crate::node::Node;
+pub use crate::peers::Gossip;
+use crate::peers::Peers;
+use crate::reach::Reach;
 
 const QUEUED_MAX: usize = 256;
 const REDIAL: Duration = Duration::from_millis(100);
@@ -33,24 +34,13 @@ const RECHECKS: u32 = 3;
 /// Enough for a packet of the echo to be sent again.
 const ECHO_HEAD_START: Duration = Duration::from_millis(400);
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Gossip {
-    /// `revision` is that of the sender's roster.
-    Heartbeat { from: ShardId, revision: u64, clock: Clock, heartbeat: Heartbeat },
-    /// To the server that runs the balancer.
-    Load(Report),
-    /// From it, to the exporter's server.
-    Move(Move),
-    /// The store leaves the sender's reads of this object unanswered.
-    OutOfReach { from: ShardId, key: String },
-    /// It has just answered the sender's.
-    WithinReach { key: String },
-    /// The sender has failed to make a new connection to this server.
-    Unlinkable { from: ShardId, server: ShardId },
-    /// It has made one since it was told that.
-    Linkable { server: ShardId },
-    /// The sender will say no more, so its silence need not be waited out.
-    Farewell { from: ShardId },
+pub struct Gossiper {
+    pub node: Arc<Node>,
+    pub peers: Arc<Peers>,
+    pub reach: Arc<Reach>,
+    pub monitor: mpsc::Sender<News>,
+    pub balancer: mpsc::Sender<balance::News>,
+    pub checks: Checks,
 }
 
 /// What is known of new connections to the other servers.
@@ -78,40 +68,38 @@ impl Checks {
 }
 
 impl Gossip {
-    pub fn deliver(self, node: &Arc<Node>) {
+    fn deliver(self, us: &Arc<Gossiper>) {
         match self {
             Gossip::Heartbeat { from, revision, clock, heartbeat } => {
-                drop(node.monitor.try_send(News::Heartbeat { from, revision, clock, heartbeat }));
+                drop(us.monitor.try_send(News::Heartbeat { from, revision, clock, heartbeat }));
             }
-            Gossip::Load(report) => drop(node.balancer.try_send(balance::News::Load(report))),
-            Gossip::Move(wish) => drop(node.balancer.try_send(balance::News::Move(wish))),
-            Gossip::OutOfReach { from, key } => reach::try_for(node, from, key),
-            Gossip::WithinReach { key } => node.reach.vouch_for(&key),
+            Gossip::Load(report) => drop(us.balancer.try_send(balance::News::Load(report))),
+            Gossip::Move(wish) => drop(us.balancer.try_send(balance::News::Move(wish))),
+            Gossip::OutOfReach { from, key } => us.reach.try_for(from, key),
+            Gossip::WithinReach { key } => us.reach.vouch_for(&key),
             Gossip::Unlinkable { from, server } => {
-                let hearsay = node.checks.of(server);
+                let hearsay = us.checks.of(server);
                 hearsay.doubters.lock().insert(from);
                 hearsay.is_doubted.notify_one();
             }
-            Gossip::Linkable { server } => {
-                node.checks.of(server).is_vouched_for.store(true, Relaxed)
-            }
+            Gossip::Linkable { server } => us.checks.of(server).is_vouched_for.store(true, Relaxed),
             Gossip::Farewell { from } => {
-                drop(node.monitor.try_send(News::Input(Input::Refused(from))));
+                drop(us.monitor.try_send(News::Input(Input::Refused(from))));
             }
         }
     }
 }
 
 /// Keeps a connection to one server for as long as the process lives.
-pub fn speak_to(node: Arc<Node>, server: ShardId) -> mpsc::Sender<Gossip> {
+pub fn speak_to(us: Arc<Gossiper>, server: ShardId) -> mpsc::Sender<Gossip> {
     let (sender, mut queue) = mpsc::channel(QUEUED_MAX);
     tokio::spawn(async move {
         loop {
             let began = Instant::now();
-            if let Err(Error::Io(error)) = converse(&node, server, &mut queue).await
+            if let Err(Error::Io(error)) = converse(&us, server, &mut queue).await
                 && error.kind() == std::io::ErrorKind::ConnectionRefused
             {
-                let _ = node.monitor.send(News::Input(Input::Refused(server))).await;
+                let _ = us.monitor.send(News::Input(Input::Refused(server))).await;
             }
             // After a long conversation the next dial is at once: it tells whether the peer died.
             sleep(REDIAL.saturating_sub(began.elapsed())).await;
@@ -121,12 +109,12 @@ pub fn speak_to(node: Arc<Node>, server: ShardId) -> mpsc::Sender<Gossip> {
 }
 
 async fn converse(
-    node: &Arc<Node>,
+    us: &Arc<Gossiper>,
     server: ShardId,
     queue: &mut mpsc::Receiver<Gossip>,
 ) -> Result<(), Error> {
-    let (connection, incarnation) = greet(node.clone(), server).await?;
-    let mut checks = pin!(check_new_connections(node, server, incarnation));
+    let (connection, incarnation) = greet(us.clone(), server).await?;
+    let mut checks = pin!(check_new_connections(us, server, incarnation));
     let (sender, mut receiver) = connection.split::<Gossip, ()>();
     // What was said while nobody listened is out of date.
     while queue.try_recv().is_ok() {}
@@ -147,12 +135,12 @@ async fn converse(
 ///
 /// Heartbeats are small, and would keep a shard on a server that loses all that is large. No relay
 /// helps with that. So such a server counts as out of reach, unless that is true of half of them.
-async fn greet(node: Arc<Node>, to: ShardId) -> Result<(Connection, u64), Error> {
-    let cluster = node.dialer.cluster();
+async fn greet(us: Arc<Gossiper>, to: ShardId) -> Result<(Connection, u64), Error> {
+    let cluster = us.node.dialer.cluster();
     let server = cluster.server(to).ok_or(Error::Closed)?;
     let greet = async || {
         let call = async {
-            let mut connection = node.dialer.call(server, Purpose::Heartbeats { to }).await?;
+            let mut connection = us.node.dialer.call(server, Purpose::Heartbeats { to }).await?;
             let incarnation = connection.recv().await?;
             Ok((connection, incarnation))
         };
@@ -171,10 +159,10 @@ async fn greet(node: Arc<Node>, to: ShardId) -> Result<(Connection, u64), Error>
         && cluster.servers.len() > 2
         && tokio::select! {
             biased;
-            _ = node.dialer.echo_large_packets(server) => false,
+            _ = us.node.dialer.echo_large_packets(server) => false,
             () = overtaken => true,
         };
-    let mut unlinkable = node.checks.unlinkable.lock();
+    let mut unlinkable = us.checks.unlinkable.lock();
     match greeted {
         Ok(_) if !is_lossy => unlinkable.remove(&to),
         _ => unlinkable.insert(to),
@@ -192,26 +180,26 @@ async fn greet(node: Arc<Node>, to: ShardId) -> Result<(Connection, u64), Error>
 /// done to half of the cluster, since there would be nobody to take them, unless another server can
 /// still dial them. Then the fault is ours, and it is our shards that should go.
 async fn check_new_connections(
-    node: &Arc<Node>,
+    us: &Arc<Gossiper>,
     server: ShardId,
     incarnation: u64,
 ) -> Option<Gossip> {
-    let (from, hearsay) = (node.me.shard, node.checks.of(server));
-    let tell = |to, gossip| _ = node.peers.lock().get(&to).map(|it| it.try_send(gossip).is_ok());
+    let (from, hearsay) = (us.node.me.shard, us.checks.of(server));
+    let tell = |to, gossip| us.peers.tell(to, gossip);
     let check = async |turn: u32| {
         sleep(REDIAL * turn).await;
         // A handshake would take long on this thread, which naps.
-        node.main.spawn(greet(node.clone(), server)).await.ok()?.ok().map(|(_, answered)| answered)
+        us.node.main.spawn(greet(us.clone(), server)).await.ok()?.ok().map(|(_, answered)| answered)
     };
     let mut is_failing = false;
     loop {
-        let cluster = node.dialer.cluster();
+        let cluster = us.node.dialer.cluster();
         let servers = cluster.servers.len();
         sleep(REDIAL).await;
         let pause = CHECK.max(REDIAL * servers as u32) - REDIAL;
         _ = timeout(pause, hearsay.is_doubted.notified()).await;
         let doubters = std::mem::take(&mut *hearsay.doubters.lock());
-        let are_most_linkable = || 2 * node.checks.unlinkable.lock().len() < servers;
+        let are_most_linkable = || 2 * us.checks.unlinkable.lock().len() < servers;
         let mut answered = check(0).await;
         let mut ends = false;
         if answered.is_none() {
@@ -241,10 +229,10 @@ async fn check_new_connections(
     }
 }
 
-pub async fn listen(node: Arc<Node>, connection: Connection) -> Result<(), Error> {
+pub async fn listen(us: Arc<Gossiper>, connection: Connection) -> Result<(), Error> {
     let mut connection = connection.limit(MESSAGE_MAX);
     connection.adopt()?;
     loop {
-        connection.recv::<Gossip>().await?.deliver(&node);
+        connection.recv::<Gossip>().await?.deliver(&us);
     }
 }

@@ -9,9 +9,10 @@ use baton_net::latency::Recorder;
 use baton_net::problems::Kind;
 use baton_protocol::ShardId;
 use baton_shard::Event;
+use parking_lot::Mutex;
 use tracing::{debug, error, info, warn};
 
-use crate::Node;
+use crate::node::Node;
 
 const MOVES_KEPT: usize = 256;
 /// How long a loss is shown as a problem after its shard has last told of it.
@@ -19,6 +20,12 @@ const LOSS_SHOWN: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
 pub struct History {
+    pub totals: Mutex<Totals>,
+    pub waits: Waits,
+}
+
+#[derive(Default)]
+pub struct Totals {
     pub requests: u64,
     pub takeovers: u64,
     pub moves_completed: u64,
@@ -32,53 +39,57 @@ pub struct Waits {
     pub moves: Recorder,
 }
 
-/// `reason` is why the shard was asked to make the move, if the event ends one.
-pub fn record(node: &Node, shard: ShardId, event: Event, reason: Option<String>) {
-    match event {
-        Event::Serving { term, replayed, took } => {
-            node.history.lock().takeovers += u64::from(term > 1);
-            info!(%shard, term, replayed, ?took, "serving");
-        }
-        Event::Moved { dir, to, pause, bytes } => {
-            // The shard itself returns a removed directory to the owner of its birthplace.
-            let unasked = "returning a removed directory, or begun before a takeover";
-            let reason = reason.unwrap_or_else(|| unasked.into());
-            let (from, to) = (node.me.name.clone(), node.host_name(to));
-            info!(%shard, %dir, to, ?pause, bytes, reason, "moved");
-            node.waits.moves.record(pause);
-            let (at, pause_ms) = (clock::wall(), pause.as_secs_f64() * 1e3);
-            let mut history = node.history.lock();
-            history.moves_completed += 1;
-            history.moves.push_back(MoveReport { at, dir, from, to, pause_ms, bytes, reason });
-            if history.moves.len() > MOVES_KEPT {
-                history.moves.pop_front();
+impl History {
+    /// `reason` is why the shard was asked to make the move, if the event ends one.
+    pub fn record(&self, node: &Node, shard: ShardId, event: Event, reason: Option<String>) {
+        match event {
+            Event::Serving { term, replayed, took } => {
+                self.totals.lock().takeovers += u64::from(term > 1);
+                info!(%shard, term, replayed, ?took, "serving");
             }
+            Event::Moved { dir, to, pause, bytes } => {
+                // The shard itself returns a removed directory to the owner of its birthplace.
+                let unasked = "returning a removed directory, or begun before a takeover";
+                let reason = reason.unwrap_or_else(|| unasked.into());
+                let (from, to) = (node.me.name.clone(), node.host_name(to));
+                info!(%shard, %dir, to, ?pause, bytes, reason, "moved");
+                self.waits.moves.record(pause);
+                let (at, pause_ms) = (clock::wall(), pause.as_secs_f64() * 1e3);
+                let mut history = self.totals.lock();
+                history.moves_completed += 1;
+                history.moves.push_back(MoveReport { at, dir, from, to, pause_ms, bytes, reason });
+                if history.moves.len() > MOVES_KEPT {
+                    history.moves.pop_front();
+                }
+            }
+            Event::TailRecovered { edits } => {
+                info!(%shard, edits, "took edits over from a witness")
+            }
+            Event::FencedBlind { kept } => warn!(
+                %shard,
+                kept.term,
+                kept.lsn,
+                "reached neither witness; clients will report it if any answered change is lost"
+            ),
+            Event::MoveDropped { dir, to } => {
+                info!(%shard, %dir, to = node.host_name(to), reason, "dropped a move");
+            }
+            Event::Expired { session, file } => {
+                warn!(%shard, %session, %file, "a write lease expired");
+            }
+            Event::Loss { client, file } => {
+                let why = format!("it may have lost unsynced writes, as to the file {file}");
+                node.problems.raise_for(LOSS_SHOWN, Kind::LostWrites, &client, why);
+            }
+            Event::Defaulted { session, file } => {
+                warn!(%shard, %session, %file, "evicted a client that would not flush");
+            }
+            Event::SlowReader { session, home } => {
+                info!(%shard, %session, %home, "a writer waited out a reader's lease");
+            }
+            Event::Damaged { key, why } => error!(%shard, key, why, "an object is damaged"),
+            Event::StoreFailed { why } => warn!(%shard, why, "the store failed"),
+            other => debug!(%shard, event = ?other),
         }
-        Event::TailRecovered { edits } => info!(%shard, edits, "took edits over from a witness"),
-        Event::FencedBlind { kept } => warn!(
-            %shard,
-            kept.term,
-            kept.lsn,
-            "reached neither witness; clients will report it if any answered change is lost"
-        ),
-        Event::MoveDropped { dir, to } => {
-            info!(%shard, %dir, to = node.host_name(to), reason, "dropped a move");
-        }
-        Event::Expired { session, file } => {
-            warn!(%shard, %session, %file, "a write lease expired");
-        }
-        Event::Loss { client, file } => {
-            let why = format!("it may have lost unsynced writes, as to the file {file}");
-            node.problems.raise_for(LOSS_SHOWN, Kind::LostWrites, &client, why);
-        }
-        Event::Defaulted { session, file } => {
-            warn!(%shard, %session, %file, "evicted a client that would not flush");
-        }
-        Event::SlowReader { session, home } => {
-            info!(%shard, %session, %home, "a writer waited out a reader's lease");
-        }
-        Event::Damaged { key, why } => error!(%shard, key, why, "an object is damaged"),
-        Event::StoreFailed { why } => warn!(%shard, why, "the store failed"),
-        other => debug!(%shard, event = ?other),
     }
 }

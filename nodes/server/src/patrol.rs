@@ -7,7 +7,8 @@ use baton_net::problems::Kind;
 use baton_protocol::codec::unseal_bytes;
 use baton_store::{Owner, Store, StoreError, StoreOp, StoreReply};
 
-use crate::{Node, credentials, objects, roster, superblock};
+use crate::node::Node;
+use crate::{credentials, objects, roster, superblock};
 
 const INTERVAL: Duration = Duration::from_secs(10);
 const KEYS: [&str; 4] = [superblock::KEY, roster::KEY, credentials::KEY, Owner::KEY];

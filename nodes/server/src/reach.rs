@@ -18,8 +18,9 @@ use baton_store::{Condition, StoreError, StoreOp, StoreResult};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::gossip::Gossip;
-use crate::{Node, objects};
+use crate::node::Node;
+use crate::objects;
+use crate::peers::{Gossip, Peers};
 
 /// An operation or a read that takes longer than this is late.
 const PROMPT: Duration = Duration::from_millis(300);
@@ -30,6 +31,8 @@ const ENQUIRY: Duration = Duration::from_secs(5);
 const ERRANDS_MAX: usize = 4;
 
 pub struct Reach {
+    node: Arc<Node>,
+    peers: Arc<Peers>,
     /// One object at a time.
     enquiry: watch::Sender<Option<Enquiry>>,
     /// The reads that are being made for other servers.
@@ -44,13 +47,12 @@ struct Enquiry {
     is_proven: bool,
 }
 
-impl Default for Reach {
-    fn default() -> Reach {
-        Reach { enquiry: Default::default(), errands: Arc::new(Semaphore::new(ERRANDS_MAX)) }
-    }
-}
-
 impl Reach {
+    pub fn new(node: Arc<Node>, peers: Arc<Peers>) -> Arc<Reach> {
+        let errands = Arc::new(Semaphore::new(ERRANDS_MAX));
+        Arc::new(Reach { node, peers, enquiry: Default::default(), errands })
+    }
+
     pub fn vouch_for(&self, key: &str) {
         self.enquiry.send_modify(|enquiry| {
             if let Some(enquiry) = enquiry.as_mut().filter(|it| it.key == key) {
@@ -70,105 +72,105 @@ impl Reach {
         let is_whole = |enquiry: &Option<Enquiry>| !enquiry.as_ref().is_some_and(|it| it.is_proven);
         let _ = self.enquiry.subscribe().wait_for(is_whole).await;
     }
-}
 
-/// Sees a shard's operation on `key` through, and begins an enquiry if it is late or gets no answer.
-pub async fn watch<F: Future<Output = StoreResult>>(
-    node: &Arc<Node>,
-    op: StoreOp,
-    execute: impl FnOnce(StoreOp) -> F,
-) -> StoreResult {
-    // A shard serves on without the data store, but does not start before it has read its anchor.
-    let is_needed = match &op {
-        StoreOp::Get { key } if key.starts_with("data/anchor.") => true,
-        op => !op.key().starts_with("data/"),
-    };
-    if !is_needed {
-        return execute(op).await;
-    }
-    let key = &op.key().to_owned();
-    let is_append = matches!(op, StoreOp::Put { .. }) && key.starts_with("log/");
-    let mut op = pin!(execute(op));
-    loop {
-        match timeout(PROMPT, &mut op).await {
-            Ok(result @ Err(StoreError::Unavailable(_))) => {
-                doubt(node, key);
-                return result;
+    /// Sees a shard's operation on `key` through, and begins an enquiry if it is late or gets no answer.
+    pub async fn watch<F: Future<Output = StoreResult>>(
+        self: &Arc<Self>,
+        op: StoreOp,
+        execute: impl FnOnce(StoreOp) -> F,
+    ) -> StoreResult {
+        // A shard serves on without the data store, but does not start before it has read its anchor.
+        let is_needed = match &op {
+            StoreOp::Get { key } if key.starts_with("data/anchor.") => true,
+            op => !op.key().starts_with("data/"),
+        };
+        if !is_needed {
+            return execute(op).await;
+        }
+        let key = &op.key().to_owned();
+        let is_append = matches!(op, StoreOp::Put { .. }) && key.starts_with("log/");
+        let mut op = pin!(execute(op));
+        loop {
+            match timeout(PROMPT, &mut op).await {
+                Ok(result @ Err(StoreError::Unavailable(_))) => {
+                    self.doubt(key);
+                    return result;
+                }
+                Ok(result @ Err(StoreError::Refused(_))) if is_append => {
+                    let (log, _) = key.rsplit_once('/').expect("it begins with a folder");
+                    self.doubt(&format!("{log}{LOG_PROBE}"));
+                    return result;
+                }
+                Ok(result) => return result,
+                Err(_) => self.doubt(key),
             }
-            Ok(result @ Err(StoreError::Refused(_))) if is_append => {
-                let (log, _) = key.rsplit_once('/').expect("it begins with a folder");
-                doubt(node, &format!("{log}{LOG_PROBE}"));
-                return result;
-            }
-            Ok(result) => return result,
-            Err(_) => doubt(node, key),
         }
     }
-}
 
-fn doubt(node: &Arc<Node>, key: &str) {
-    let is_new = node.reach.enquiry.send_if_modified(|enquiry| {
-        let is_new = enquiry.is_none();
-        enquiry.get_or_insert_with(|| {
-            let (key, began) = (key.into(), clock::tick());
-            Enquiry { key, began, first_vouched: None, is_proven: false }
+    fn doubt(self: &Arc<Self>, key: &str) {
+        let is_new = self.enquiry.send_if_modified(|enquiry| {
+            let is_new = enquiry.is_none();
+            enquiry.get_or_insert_with(|| {
+                let (key, began) = (key.into(), clock::tick());
+                Enquiry { key, began, first_vouched: None, is_proven: false }
+            });
+            is_new
         });
-        is_new
-    });
-    if is_new {
-        node.main.spawn(enquire(node.clone(), key.into()));
-    }
-}
-
-async fn is_within_reach(node: &Node, key: &str) -> bool {
-    if !(key.starts_with("log/") && key.ends_with(LOG_PROBE)) {
-        return objects::is_within_reach(&*node.spare_store, key).await;
-    }
-    let written = objects::put(&*node.store, key, &(), Condition::Always).await;
-    if written.is_ok() {
-        let _ = objects::execute(&*node.store, StoreOp::Delete { key: key.into() }).await;
-    }
-    written.is_ok()
-}
-
-async fn enquire(node: Arc<Node>, key: String) {
-    let read = async {
-        while !is_within_reach(&node, &key).await {
-            sleep(PROMPT).await;
+        if is_new {
+            self.node.main.spawn(self.clone().enquire(key.into()));
         }
-    };
-    let ask = async {
-        let began = clock::tick();
-        while node.reach.cut_off_for().is_none() {
-            if clock::tick() - began > ENQUIRY {
-                return;
+    }
+
+    async fn is_within_reach(&self, key: &str) -> bool {
+        if !(key.starts_with("log/") && key.ends_with(LOG_PROBE)) {
+            return objects::is_within_reach(&*self.node.spare_store, key).await;
+        }
+        let written = objects::put(&*self.node.store, key, &(), Condition::Always).await;
+        if written.is_ok() {
+            let _ = objects::execute(&*self.node.store, StoreOp::Delete { key: key.into() }).await;
+        }
+        written.is_ok()
+    }
+
+    async fn enquire(self: Arc<Self>, key: String) {
+        let read = async {
+            while !self.is_within_reach(&key).await {
+                sleep(PROMPT).await;
             }
-            sleep(PROMPT).await;
-            let question = Gossip::OutOfReach { from: node.me.shard, key: key.clone() };
-            node.peers.lock().values().for_each(|peer| drop(peer.try_send(question.clone())));
+        };
+        let ask = async {
+            let began = clock::tick();
+            while self.cut_off_for().is_none() {
+                if clock::tick() - began > ENQUIRY {
+                    return;
+                }
+                sleep(PROMPT).await;
+                let question = Gossip::OutOfReach { from: self.node.me.shard, key: key.clone() };
+                self.peers.tell_all(&question);
+            }
+            tracing::warn!(
+                key,
+                "the store answers other servers about this object, and not this one"
+            );
+            std::future::pending().await
+        };
+        tokio::select! {
+            () = read => {}
+            () = ask => {}
         }
-        tracing::warn!(key, "the store answers other servers about this object, and not this one");
-        std::future::pending().await
-    };
-    tokio::select! {
-        () = read => {}
-        () = ask => {}
+        self.enquiry.send_replace(None);
     }
-    node.reach.enquiry.send_replace(None);
-}
 
-/// Reads the object on another server's behalf, and tells it if that was quick.
-pub fn try_for(node: &Arc<Node>, server: ShardId, key: String) {
-    let Ok(errand) = node.reach.errands.clone().try_acquire_owned() else { return };
-    let (main, node) = (&node.main, node.clone());
-    main.spawn(async move {
-        let began = clock::tick();
-        if is_within_reach(&node, &key).await
-            && clock::tick() - began <= PROMPT
-            && let Some(peer) = node.peers.lock().get(&server)
-        {
-            let _ = peer.try_send(Gossip::WithinReach { key });
-        }
-        drop(errand);
-    });
+    /// Reads the object on another server's behalf, and tells it if that was quick.
+    pub fn try_for(self: &Arc<Self>, server: ShardId, key: String) {
+        let Ok(errand) = self.errands.clone().try_acquire_owned() else { return };
+        let this = self.clone();
+        self.node.main.spawn(async move {
+            let began = clock::tick();
+            if this.is_within_reach(&key).await && clock::tick() - began <= PROMPT {
+                this.peers.tell(server, Gossip::WithinReach { key });
+            }
+            drop(errand);
+        });
+    }
 }

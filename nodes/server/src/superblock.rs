@@ -1,10 +1,6 @@
 //! What is fixed when a file system is made or adopted.
 
-use std::time::Duration;
-
 use anyhow::{Context, bail, ensure};
-use baton_net::clock;
-use baton_net::security::Authority;
 use baton_protocol::codec::{Damaged, unseal};
 use baton_protocol::{Leases, Level, ShardId, Sites};
 use baton_shard::Claim;
@@ -12,12 +8,9 @@ use baton_store::{Condition, Store, StoreError, StoreOp, StoreReply};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::objects::Object;
-use crate::{Roster, credentials, objects, ownership};
+use crate::objects::{self, Object};
 
 pub(crate) const KEY: &str = "superblock";
-/// A lease must outlast a few appends to the log.
-const READ_LEASE_MIN: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Superblock {
@@ -84,52 +77,8 @@ impl Superblock {
     }
 }
 
-/// The superblock is written last, so a format that is interrupted can simply be run again.
-pub async fn format(url: &str, leases: Leases, has_witnesses: bool) -> anyhow::Result<Superblock> {
-    ensure!(leases.read >= READ_LEASE_MIN, "choose a --read-lease of at least {READ_LEASE_MIN:?}");
-    ensure!(leases.write >= 2 * leases.read, "choose a --write-lease of at least two read leases");
-    baton_store::create(url).await?;
-    let (store, sites) = baton_store::locate(url).await?;
-    let mut superblock = Superblock {
-        id: fastrand::u64(..),
-        generation: 0,
-        earlier: Vec::new(),
-        sites,
-        is_unadopted: false,
-        leases,
-        has_witnesses,
-        level: Level::NEWEST,
-    };
-    if Superblock::find(&*store).await?.is_none() {
-        refuse_if_used(&*store, url).await?;
-        // A rival's format may write its authority and its owner between our first two reads.
-        let vacant = async || {
-            let begun = credentials::find(&*store).await?.map(|authority| authority.cluster());
-            ownership::check_vacant(&*store, begun, url).await?;
-            ownership::check_halves(url, begun.as_slice()).await
-        };
-        if vacant().await.is_err() {
-            vacant().await?;
-        }
-        baton_store::probe(&*store).await?;
-        unless_lost(credentials::found(&*store, &Authority::new(superblock.id)?).await)?;
-        // An earlier try may have got that far, and perhaps further.
-        superblock.id = credentials::read(&*store).await?.cluster();
-        ownership::found(&*store, &superblock, url).await?;
-        unless_lost(Roster::found(&*store).await)?;
-        for write in baton_shard::format(clock::wall()) {
-            unless_lost(objects::execute(&*store, write).await.map(drop))?;
-        }
-        unless_lost(objects::put(&*store, KEY, &superblock, Condition::Absent).await)?;
-    }
-    if Superblock::find(&*store).await?.as_ref() != Some(&superblock) {
-        bail!("{url} is formatted already: serve it with `baton server`, or format another URL");
-    }
-    Ok(superblock)
-}
-
 /// A store without a superblock is new only if no server has ever run on it.
-async fn refuse_if_used(store: &dyn Store, url: &str) -> anyhow::Result<()> {
+pub(crate) async fn refuse_if_used(store: &dyn Store, url: &str) -> anyhow::Result<()> {
     let claim = StoreOp::Get { key: Claim::key(ShardId(0)) };
     let is_used = objects::execute(store, claim).await? != StoreReply::Missing;
     // A rival's format may have finished, and its servers started, since the caller looked.
@@ -138,8 +87,4 @@ async fn refuse_if_used(store: &dyn Store, url: &str) -> anyhow::Result<()> {
         "{url} holds a file system whose superblock is missing; restore that object from a backup"
     );
     Ok(())
-}
-
-fn unless_lost(result: Result<(), StoreError>) -> Result<(), StoreError> {
-    result.or_else(|error| if error == StoreError::Lost { Ok(()) } else { Err(error) })
 }

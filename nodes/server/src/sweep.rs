@@ -21,7 +21,9 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
 use serde::Serialize;
 
-use crate::{FIRST_SHARD, Node, Superblock, objects};
+use crate::host::Hosting;
+use crate::node::FIRST_SHARD;
+use crate::{Superblock, objects};
 
 /// A sweep lists the whole store and asks about every file, to win back what crashes have leaked.
 const FIRST_SWEEP: Duration = Duration::from_secs(3600);
@@ -183,11 +185,12 @@ pub(crate) async fn find_garbage(
 }
 
 /// Sweeps once a day, if shard 0 runs here.
-pub async fn run(node: Arc<Node>) {
+pub async fn run(hosting: Arc<Hosting>) {
+    let node = &hosting.node;
     let mut gap = FIRST_SWEEP;
     loop {
         tokio::time::sleep(std::mem::replace(&mut gap, FIRST_SWEEP)).await;
-        if node.serves(FIRST_SHARD) {
+        if hosting.serves(FIRST_SHARD) {
             match sweep(&node.dialer, &*node.store, drop).await {
                 Ok(swept) => {
                     tracing::info!(?swept, "swept the store");

@@ -13,16 +13,17 @@ use baton_shard::Canary;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Node;
+use crate::node::Node;
+use crate::room::Gauge;
 
 /// Canaries take a few seconds to be deleted, and must not take the room that a writer waits for.
 const ROOM_MIN: u64 = 16 * WINDOW;
 
 /// Takes half a read lease at least, so that one may follow another.
-pub async fn send(node: Arc<Node>) -> Canary {
+pub async fn send(node: Arc<Node>, gauge: Arc<Gauge>) -> Canary {
     let lease = node.dialer.cluster().leases.read;
     let ((carrier, delayed), ()) = tokio::join!(survey(&node, lease), sleep(lease / 2));
-    if is_all_but_full(&node) {
+    if is_all_but_full(&gauge) {
         return Canary::Refused;
     }
     // No directory has blocks, so the gateway will have this one deleted within seconds. With an
@@ -40,8 +41,8 @@ pub async fn send(node: Arc<Node>) -> Canary {
     }
 }
 
-fn is_all_but_full(node: &Node) -> bool {
-    node.space.lock().get(DATA_STORE).is_some_and(|space| {
+fn is_all_but_full(gauge: &Gauge) -> bool {
+    gauge.space.lock().get(DATA_STORE).is_some_and(|space| {
         space.capacity_bytes.is_some_and(|all| all - space.used_bytes.unwrap_or(0) < ROOM_MIN)
     })
 }

@@ -33,9 +33,10 @@ use super::meter::{Meter, Reading};
 use super::patience::Patience;
 use super::pending_moves::PendingMoves;
 use super::watchdog::{Suspicion, Verdicts};
-use super::{Command, canary, peer, watchdog};
-use crate::failover::News;
-use crate::{Node, history, reach, room, witness};
+use super::{Command, Hosting, canary, peer, watchdog};
+use crate::news::News;
+use crate::node::Node;
+use crate::{room, witness};
 
 /// How often the shard's limits are reviewed, and links are closed that keep too much memory.
 const REVIEW: Duration = Duration::from_millis(200);
@@ -53,6 +54,7 @@ const UNTRIMMED: Duration = Duration::from_secs(30);
 const QUARANTINE_WAIT: Duration = Duration::from_millis(250);
 
 pub struct Driver {
+    hosting: Arc<Hosting>,
     node: Arc<Node>,
     id: ShardId,
     nonce: u64,
@@ -84,16 +86,18 @@ pub struct Driver {
 
 impl Driver {
     pub fn new(
-        node: Arc<Node>,
+        hosting: Arc<Hosting>,
         (config, new): (Config, fn(Config) -> Shard),
         commands: mpsc::Sender<Command>,
         reading: watch::Sender<Reading>,
         suspicion: Arc<Suspicion>,
     ) -> Driver {
         let (id, nonce, mut shard) = (config.id, config.nonce, new(config));
+        let node = hosting.node.clone();
         shard.raise_level(node.level());
         Driver {
             verdicts: watchdog::start(node.clone(), id, shard.current_task(), suspicion),
+            hosting,
             node,
             id,
             nonce,
@@ -144,14 +148,14 @@ impl Driver {
         let damaged = problem.is_some();
         if let Some((kind, key, why)) = problem {
             self.node.problems.raise_for(STOPPED_FOR, kind, key, why);
-            self.node.stand_ins.cannot_start(shard);
+            self.hosting.stand_ins.cannot_start(shard);
         }
         match damaged {
             true => tracing::error!(%shard, "stopped: {stop}"),
             false => tracing::info!(%shard, "stopped: {stop}"),
         }
         let input = baton_failover::Input::Stopped { shard, damaged };
-        let _ = self.node.monitor.send(News::Shard { shard, nonce, input }).await;
+        let _ = self.hosting.monitor.send(News::Shard { shard, nonce, input }).await;
     }
 
     /// Pending once nothing is left to do.
@@ -167,7 +171,7 @@ impl Driver {
             self.shard.set_quarantine(fatal);
             self.shard.set_suspects(suspects);
         }
-        let room = *self.node.room.lock();
+        let room = *self.hosting.gauge.room.lock();
         self.shard.set_room(room.bytes);
         self.shard.set_room_measured(room.measured);
         self.take_store_results(cx);
@@ -195,7 +199,7 @@ impl Driver {
             self.report(now);
         }
         if self.shard.awaits_measurement() {
-            self.node.room_is_awaited.notify_one();
+            self.hosting.gauge.is_awaited.notify_one();
             wake = wake.min(now + room::WHEN_AWAITED);
         }
         let wake = wake.min(self.next_report);
@@ -277,7 +281,7 @@ impl Driver {
     }
 
     fn review_memory(&mut self, now: Tick) {
-        self.shard.set_limits(self.node.memory.for_each_of(self.node.shards.lock().len()));
+        self.shard.set_limits(self.node.memory.for_each_of(self.hosting.shards.lock().len()));
         self.shard.forget_revoked(&self.node.gate.revoked());
         let overfull = self.links.overfull(now, &self.shard);
         if !overfull.is_empty() {
@@ -296,7 +300,7 @@ impl Driver {
             match effect {
                 Effect::Send { link, message } => {
                     if let Some(took) = self.links.queue(link, &message, now) {
-                        self.node.waits.requests.record(took);
+                        self.hosting.history.waits.requests.record(took);
                     }
                 }
                 Effect::Close(link) => self.links.close(link),
@@ -305,18 +309,23 @@ impl Driver {
                     self.peers.entry(to).or_insert_with(speak).send(message);
                 }
                 Effect::Witness { to, message } => {
-                    let speak = || witness::speak_to(self.node.clone(), to, self.commands.clone());
+                    let speak = || {
+                        let shard = self.commands.clone();
+                        let deliver =
+                            move |it| drop(shard.try_send(Command::Input(Input::Witness(it))));
+                        witness::speak_to(self.hosting.witnessing.clone(), to, deliver)
+                    };
                     let _ = self.witnesses.entry(to).or_insert_with(speak).try_send(message);
                 }
                 Effect::Store { ticket, op } => {
-                    let (node, patience) = (self.node.clone(), self.patience.clone());
+                    let (hosting, patience) = (self.hosting.clone(), self.patience.clone());
                     let is_append =
                         matches!(&op, StoreOp::Put { key, .. } if key.starts_with("log/"));
                     let result = async move {
-                        let execute = |op| patience.execute(&*node.store, op);
-                        let result = reach::watch(&node, op, execute).await;
+                        let execute = |op| patience.execute(&*hosting.node.store, op);
+                        let result = hosting.reach.watch(op, execute).await;
                         if is_append {
-                            node.waits.appends.record(clock::tick() - now);
+                            hosting.history.waits.appends.record(clock::tick() - now);
                         }
                         result
                     };
@@ -333,7 +342,7 @@ impl Driver {
                         self.next_report = Tick(0);
                     }
                     let reason = self.pending_moves.note(&event);
-                    history::record(&self.node, self.id, event, reason);
+                    self.hosting.history.record(&self.node, self.id, event, reason);
                 }
                 Effect::Stop(stop) => return Err(stop),
             }
@@ -355,7 +364,8 @@ impl Driver {
             self.review_memory(now);
         }
         if status.overdue_flushes > 0 && !std::mem::replace(&mut self.awaits_canary, true) {
-            let canary = self.node.main.spawn(canary::send(self.node.clone()));
+            let canary =
+                self.node.main.spawn(canary::send(self.node.clone(), self.hosting.gauge.clone()));
             self.stores.push(canary.map(|it| Input::Canary(it.unwrap_or(Canary::Slow))).boxed());
         }
         for (key, why) in &status.damage {
@@ -366,9 +376,10 @@ impl Driver {
             let detail = format!("a checkpoint or a deletion has waited {seconds} s for the store");
             self.node.problems.raise_for(DAMAGE_SHOWN, Kind::LogUntrimmed, &shard, detail);
         }
-        self.node.history.lock().requests += status.counters.requests - before.counters.requests;
+        self.hosting.history.totals.lock().requests +=
+            status.counters.requests - before.counters.requests;
 
-        let cut_off_for = self.node.reach.cut_off_for();
+        let cut_off_for = self.hosting.reach.cut_off_for();
         let run = Run {
             term: status.term,
             serving: status.serving,
@@ -379,7 +390,7 @@ impl Driver {
         };
         let (shard, nonce) = (self.id, self.nonce);
         let input = baton_failover::Input::Running { shard, run };
-        let _ = self.node.monitor.try_send(News::Shard { shard, nonce, input });
+        let _ = self.hosting.monitor.try_send(News::Shard { shard, nonce, input });
         self.reading.send_modify(|reading| {
             reading.status = status;
             self.meter.measure(now, &mut self.shard, reading);
@@ -389,7 +400,7 @@ impl Driver {
 
         self.shard.raise_level(self.node.level());
         let cluster = self.node.dialer.cluster();
-        let told = (cluster.servers.len(), self.node.uses_witnesses());
+        let told = (cluster.servers.len(), self.hosting.witnessing.is_used());
         if std::mem::replace(&mut self.told, told) != told {
             let shards = cluster.servers.iter().map(|server| server.shard);
             for link in self.links.with(|client| self.node.must_tell_of_witnesses(client)) {

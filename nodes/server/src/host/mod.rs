@@ -2,6 +2,7 @@
 
 mod canary;
 mod driver;
+mod hosting;
 mod link;
 mod links;
 mod meter;
@@ -9,6 +10,7 @@ mod patience;
 mod peer;
 mod pending_moves;
 mod shares;
+mod stand_ins;
 mod watchdog;
 
 use std::path::{Path, PathBuf};
@@ -22,6 +24,7 @@ use baton_net::greeting::Peer;
 use baton_protocol::message::Rights;
 use baton_protocol::{Eviction, SessionId, ShardId, Sighting};
 use baton_shard::{ClientStatus, Config, CurrentTask, Input, Shard, Task};
+pub use hosting::Hosting;
 pub use meter::Reading;
 use rustix::param::clock_ticks_per_second;
 use rustix::process::{Pid, setpriority_process};
@@ -30,7 +33,6 @@ use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::timeout;
 pub use watchdog::record_last_task;
 
-use crate::Node;
 use crate::memory::Seat;
 
 const COMMANDS_MAX: usize = 1024;
@@ -76,25 +78,26 @@ struct Thread {
 
 impl Hosted {
     pub fn start(
-        node: Arc<Node>,
+        hosting: Arc<Hosting>,
         id: ShardId,
         succeeds: u64,
         sighting: Option<Sighting>,
     ) -> std::io::Result<Hosted> {
-        Hosted::run(node, id, (succeeds, sighting), Shard::new)
+        Hosted::run(hosting, id, (succeeds, sighting), Shard::new)
     }
 
     /// See [`Shard::standing_in`].
-    pub fn stand_in(node: Arc<Node>, id: ShardId) -> std::io::Result<Hosted> {
-        Hosted::run(node, id, (0, None), Shard::standing_in)
+    pub fn stand_in(hosting: Arc<Hosting>, id: ShardId) -> std::io::Result<Hosted> {
+        Hosted::run(hosting, id, (0, None), Shard::standing_in)
     }
 
     fn run(
-        node: Arc<Node>,
+        hosting: Arc<Hosting>,
         id: ShardId,
         (succeeds, sighting): (u64, Option<Sighting>),
         new: fn(Config) -> Shard,
     ) -> std::io::Result<Hosted> {
+        let node = &hosting.node;
         let config = Config {
             id,
             host: node.me.name.clone(),
@@ -119,9 +122,9 @@ impl Hosted {
         };
         let (thread, suspicion) = (hosted.thread.clone(), hosted.suspicion.clone());
         let (stop, commands) = (hosted.stop.clone(), hosted.commands.clone());
-        crate::on_own_thread(format!("shard-{id}"), async move || {
+        crate::process::on_own_thread(format!("shard-{id}"), async move || {
             let driver =
-                driver::Driver::new(node, (config, new), commands.clone(), publish, suspicion);
+                driver::Driver::new(hosting, (config, new), commands.clone(), publish, suspicion);
             if let Ok(own) = std::fs::read_link("/proc/thread-self") {
                 let stat = Path::new("/proc").join(own).join("stat");
                 thread.get_or_init(|| Thread { id: gettid(), stat, task: driver.current_task() });

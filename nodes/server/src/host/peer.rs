@@ -13,7 +13,7 @@ use baton_shard::{Input, PeerMessage};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use super::Command;
-use crate::Node;
+use crate::node::Node;
 
 /// A bundle must be taken whatever its size, since its move cannot be undone. This is more than all
 /// that a shard may keep in memory.

@@ -20,8 +20,9 @@ use baton_shard::{CurrentTask, Task};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
+use crate::node::Node;
+use crate::process::resident_bytes;
 use crate::quarantine::{Strike, Strikes};
-use crate::{Node, resident_bytes};
 
 /// Time is counted in glances, which stand still while the whole process is paused.
 const GLANCE: Duration = Duration::from_millis(50);

@@ -7,20 +7,22 @@
 mod setting;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use baton_net::greeting::Purpose;
 use baton_net::{Connection, Error};
 use baton_protocol::ShardId;
 use baton_protocol::message::MESSAGE_MAX;
-use baton_protocol::witness::{FromWitness, ToWitness, witness_tick};
-use baton_shard::Input;
+use baton_protocol::witness::{FromWitness, ToWitness, WitnessId, witness_tick};
+use baton_witness::Witness;
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
 pub use self::setting::{follow_setting, prepare, switch};
-use crate::host::Command;
-use crate::{Node, objects};
+use crate::node::Node;
+use crate::objects;
 
 pub const CALLERS_MAX: usize = 1024;
 /// What does not fit is dropped, and reaches the store instead.
@@ -29,37 +31,60 @@ const REDIAL: Duration = Duration::from_millis(20);
 /// A connection that has been asked something and has said nothing for this long is made anew.
 const SILENCE: Duration = Duration::from_secs(1);
 
+pub struct Witnessing {
+    node: Arc<Node>,
+    pub witness: Mutex<Witness>,
+    /// See [`follow_setting`].
+    is_used: AtomicBool,
+}
+
+impl Witnessing {
+    pub fn new(node: Arc<Node>, is_used: bool) -> Arc<Witnessing> {
+        let id = WitnessId { server: node.me.shard, incarnation: node.incarnation };
+        Arc::new(Witnessing {
+            node,
+            witness: Mutex::new(Witness::new(id)),
+            is_used: is_used.into(),
+        })
+    }
+
+    /// Whether this server's shards may answer early.
+    pub fn is_used(&self) -> bool {
+        self.is_used.load(SeqCst)
+    }
+}
+
 /// Answers the shards of other servers.
-pub async fn run(node: Arc<Node>, mut callers: mpsc::Receiver<Connection>) {
-    tokio::spawn(deposit(node.clone()));
+pub async fn run(us: Arc<Witnessing>, mut callers: mpsc::Receiver<Connection>) {
+    tokio::spawn(deposit(us.clone()));
     while let Some(connection) = callers.recv().await {
-        tokio::spawn(testify(node.clone(), connection));
+        tokio::spawn(testify(us.clone(), connection));
     }
 }
 
 /// The store is used from the main runtime, so that its pooled connections do not run on this thread.
-async fn deposit(node: Arc<Node>) {
-    let interval = witness_tick(node.dialer.cluster().leases);
+async fn deposit(us: Arc<Witnessing>) {
+    let interval = witness_tick(us.node.dialer.cluster().leases);
     loop {
         sleep(interval).await;
-        for (shard, first) in node.witness.lock().tick() {
-            let (main, node, mut next) = (&node.main, node.clone(), Some(first));
+        for (shard, first) in us.witness.lock().tick() {
+            let (main, us, mut next) = (&us.node.main, us.clone(), Some(first));
             main.spawn(async move {
                 while let Some(op) = next {
-                    let result = objects::execute(&*node.store, op).await;
-                    next = node.witness.lock().stored(shard, result);
+                    let result = objects::execute(&*us.node.store, op).await;
+                    next = us.witness.lock().stored(shard, result);
                 }
             });
         }
     }
 }
 
-async fn testify(node: Arc<Node>, connection: Connection) -> Result<(), Error> {
+async fn testify(us: Arc<Witnessing>, connection: Connection) -> Result<(), Error> {
     let mut connection = connection.limit(MESSAGE_MAX);
     connection.adopt()?;
     loop {
         let message = connection.recv().await?;
-        let answer = node.witness.lock().step(message);
+        let answer = us.witness.lock().step(message);
         if let Some(answer) = answer {
             connection.send(&answer).await?;
         }
@@ -69,18 +94,17 @@ async fn testify(node: Arc<Node>, connection: Connection) -> Result<(), Error> {
 /// Carries a shard's messages to the witness on `server`, and the answers back, until the returned
 /// sender is dropped.
 pub fn speak_to(
-    node: Arc<Node>,
+    us: Arc<Witnessing>,
     server: ShardId,
-    shard: mpsc::Sender<Command>,
+    deliver: impl Fn(FromWitness) + Send + Sync + 'static,
 ) -> mpsc::Sender<ToWitness> {
     let (sender, mut queue) = mpsc::channel(QUEUED_MAX);
-    let deliver = move |answer| drop(shard.try_send(Command::Input(Input::Witness(answer))));
     tokio::spawn(async move {
         while let Some(message) = queue.recv().await {
-            if server == node.me.shard {
+            if server == us.node.me.shard {
                 // A successor is often one of its predecessor's witnesses.
-                node.witness.lock().step(message).into_iter().for_each(&deliver);
-            } else if converse(&node, server, (message, &mut queue), &deliver).await.is_err() {
+                us.witness.lock().step(message).into_iter().for_each(&deliver);
+            } else if converse(&us.node, server, (message, &mut queue), &deliver).await.is_err() {
                 sleep(REDIAL).await;
                 while queue.try_recv().is_ok() {}
             }

@@ -17,7 +17,8 @@ use baton_protocol::stretch_for_drift;
 use baton_store::{Condition, Store};
 use tokio::time::sleep;
 
-use crate::{Node, Superblock, objects, ownership};
+use super::Witnessing;
+use crate::{Superblock, objects, ownership};
 
 /// An empty object, which is written before the first change of the setting and stays.
 const SWITCHED: &str = "switched";
@@ -35,14 +36,14 @@ pub async fn switch(store: &dyn Store, on: bool) -> anyhow::Result<()> {
 }
 
 /// Must return before the server starts a shard.
-pub async fn prepare(node: &Node) {
-    let (store, dialer) = (node.store.clone(), node.dialer.clone());
+pub async fn prepare(us: &Witnessing) {
+    let (store, dialer) = (us.node.store.clone(), us.node.dialer.clone());
     if dialer.cluster().has_witnesses {
         if ownership::has(&*store, SWITCHED).await != Ok(false) {
-            node.uses_witnesses.store(false, SeqCst);
+            us.is_used.store(false, SeqCst);
         }
     } else if renew_lease(&*store, &dialer).await {
-        node.main.spawn(async move {
+        us.node.main.spawn(async move {
             while renew_lease(&*store, &dialer).await {
                 sleep(RENEWAL).await;
             }
@@ -60,17 +61,17 @@ async fn renew_lease(store: &dyn Store, dialer: &Dialer) -> bool {
     is_switched != Ok(true)
 }
 
-pub async fn follow_setting(node: Arc<Node>) {
+pub async fn follow_setting(us: Arc<Witnessing>) {
     loop {
         sleep(LOOK_GAP).await;
-        let Some(is_on) = node.guarded.has_witnesses() else { continue };
+        let Some(is_on) = us.node.guarded.has_witnesses() else { continue };
         if !is_on {
-            node.uses_witnesses.store(false, SeqCst);
-        } else if !node.uses_witnesses() {
-            let cluster = Cluster::clone(&node.dialer.cluster());
-            node.dialer.learn(Cluster { has_witnesses: true, ..cluster });
+            us.is_used.store(false, SeqCst);
+        } else if !us.is_used() {
+            let cluster = Cluster::clone(&us.node.dialer.cluster());
+            us.node.dialer.learn(Cluster { has_witnesses: true, ..cluster });
             sleep(stretch_for_drift(LEASE)).await;
-            node.uses_witnesses.store(node.guarded.has_witnesses() == Some(true), SeqCst);
+            us.is_used.store(us.node.guarded.has_witnesses() == Some(true), SeqCst);
         }
     }
 }

@@ -12,8 +12,7 @@ use baton_net::clock;
 use baton_protocol::{ShardId, Tick};
 use parking_lot::Mutex;
 
-use crate::Node;
-use crate::host::Hosted;
+use super::{Hosted, Hosting};
 
 /// A shard is tried much more often than this, so the damage is over unless it has been met again.
 const MEMORY: Duration = Duration::from_secs(30);
@@ -39,10 +38,11 @@ impl StandIns {
     }
 
     /// Starts and stops them. Another server may see the store differently, so it has a read lease to try.
-    pub fn review(&self, node: &Arc<Node>) {
+    pub fn review(&self, hosting: &Arc<Hosting>) {
+        let node = &hosting.node;
         let (now, cluster) = (clock::tick(), node.dialer.cluster());
         self.0.lock().retain(|&shard, damage| {
-            let hosted = node.shards.lock().get(&shard).cloned();
+            let hosted = hosting.get(shard);
             let is_over = now - damage.last_met >= MEMORY
                 || hosted.as_ref().is_some_and(|it| it.reading().status.serving);
             // What is wrong with a copy is no concern of the original's clients.
@@ -54,7 +54,7 @@ impl StandIns {
             if !is_wanted {
                 damage.stand_in.take().inspect(Hosted::stop);
             } else if damage.stand_in.is_none() {
-                damage.stand_in = Hosted::stand_in(node.clone(), shard).ok();
+                damage.stand_in = Hosted::stand_in(hosting.clone(), shard).ok();
             }
             !is_over
         });

@@ -1,0 +1,94 @@
+//! The shards that this server runs, and the components that they use.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_net::problems::{DATA_STORE, Kind, METADATA_STORE};
+use baton_protocol::ShardId;
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+
+use super::Hosted;
+use super::stand_ins::StandIns;
+use crate::history::History;
+use crate::news::News;
+use crate::node::Node;
+use crate::reach::Reach;
+use crate::room::Gauge;
+use crate::witness::Witnessing;
+
+/// A shard that has waited this long for the store is reported.
+const STALL: Duration = Duration::from_secs(5);
+const STALL_CHECK: Duration = Duration::from_secs(1);
+
+pub struct Hosting {
+    pub node: Arc<Node>,
+    pub reach: Arc<Reach>,
+    pub witnessing: Arc<Witnessing>,
+    pub monitor: mpsc::Sender<News>,
+    pub gauge: Arc<Gauge>,
+    pub history: History,
+    /// Only the failover monitor's thread changes these.
+    pub shards: Mutex<BTreeMap<ShardId, Hosted>>,
+    pub stand_ins: StandIns,
+}
+
+impl Hosting {
+    pub fn start(
+        node: Arc<Node>,
+        reach: Arc<Reach>,
+        witnessing: Arc<Witnessing>,
+        monitor: mpsc::Sender<News>,
+    ) -> Arc<Hosting> {
+        let (gauge, (history, shards, stand_ins)) = (Gauge::start(&node), Default::default());
+        let hosting = Arc::new(Hosting {
+            node,
+            reach,
+            witnessing,
+            monitor,
+            gauge,
+            history,
+            shards,
+            stand_ins,
+        });
+        tokio::spawn(hosting.clone().watch_stalls());
+        hosting
+    }
+
+    pub fn get(&self, shard: ShardId) -> Option<Hosted> {
+        self.shards.lock().get(&shard).cloned()
+    }
+
+    pub fn all(&self) -> Vec<Hosted> {
+        self.shards.lock().values().cloned().collect()
+    }
+
+    pub fn serves(&self, shard: ShardId) -> bool {
+        self.get(shard).is_some_and(|hosted| hosted.reading().status.serving)
+    }
+
+    /// A store that is silent gives no error to report, so we go by how long the shards have waited.
+    async fn watch_stalls(self: Arc<Self>) {
+        let node = &self.node;
+        loop {
+            let statuses = Vec::from_iter(self.all().iter().map(|hosted| hosted.reading().status));
+            let longest = |awaits_anchor: bool| {
+                let waiting = statuses.iter().filter(|it| it.awaits_anchor == awaits_anchor);
+                waiting.map(|it| it.stalled_for).max().filter(|stall| *stall > STALL)
+            };
+            if let Some(stall) = longest(false) {
+                let why = format!("changes have waited {} s for it", stall.as_secs());
+                node.problems.raise(Kind::StoreUnavailable, METADATA_STORE, why);
+            } else {
+                node.problems.clear(Kind::StoreUnavailable, METADATA_STORE);
+            }
+            if let Some(stall) = longest(true) {
+                let why = format!("a takeover has waited {} s for it", stall.as_secs());
+                node.problems.raise_for(2 * STALL_CHECK, Kind::StoreUnavailable, DATA_STORE, why);
+            }
+            sleep(STALL_CHECK).await;
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! What every component of a server knows: who it is, its store, and its view of the cluster.
+
+use std::sync::Arc;
+
+use baton_net::problems::Problems;
+use baton_net::security::Gate;
+use baton_net::{Cluster, Dialer};
+use baton_protocol::permission::PermitKey;
+use baton_protocol::{Level, ShardId};
+use baton_store::Store;
+
+use crate::{Guarded, Roster};
+
+/// Whoever runs it also does what one server does for all: balancing, and sweeping the store.
+pub const FIRST_SHARD: ShardId = ShardId(0);
+
+pub struct Node {
+    pub me: baton_net::Server,
+    /// Tells this process from others that have had its name.
+    pub incarnation: u64,
+    pub memory: crate::Memory,
+    pub permit_key: PermitKey,
+    pub generation: u64,
+    /// The cluster's, when this server started.
+    pub first_level: Level,
+    pub is_copy: bool,
+    pub guarded: Arc<Guarded>,
+    pub store: Arc<dyn Store>,
+    /// For the watchdogs. It shares no pooled connection with a shard's thread, which may be stuck.
+    pub spare_store: Arc<dyn Store>,
+    pub main: tokio::runtime::Handle,
+    pub gate: Arc<Gate>,
+    /// Also holds this server's view of the cluster.
+    pub dialer: Dialer,
+    pub roster: tokio::sync::watch::Sender<Roster>,
+    pub problems: Arc<Problems>,
+}
+
+impl Node {
+    pub fn adopt_roster(&self, roster: Roster) {
+        let Roster { revision, servers, gateways, .. } = roster.clone();
+        self.dialer.learn(Cluster { revision, servers, gateways, ..Cluster::default() });
+        self.roster.send_if_modified(|known| {
+            let newer = revision > known.revision;
+            if newer {
+                *known = roster;
+            }
+            newer
+        });
+    }
+
+    pub fn must_tell_of_witnesses(&self, client: &baton_net::greeting::Peer) -> bool {
+        client.expects_no_witnesses && self.dialer.cluster().has_witnesses
+    }
+
+    pub fn level(&self) -> Level {
+        self.first_level.max(self.guarded.level())
+    }
+
+    /// The name of the server that runs `shard`.
+    pub fn host_name(&self, shard: ShardId) -> String {
+        let cluster = self.dialer.cluster();
+        cluster.host_of(shard).map_or_else(|| format!("shard {shard}"), |host| host.name.clone())
+    }
+}

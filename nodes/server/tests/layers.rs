@@ -1,0 +1,20 @@
+//! The shape of the crate, as ARCHITECTURE.md describes it.
+
+use baton_layers::Sources;
+
+#[test]
+fn imports_run_one_way() {
+    #[rustfmt::skip]
+    let lowest_first = [
+        "process", "memory", "greetings", "clocks", "store", "objects",
+        // The file system's own objects, and whether this store is the right one.
+        "roster", "quarantine", "credentials", "superblock", "ownership", "formatting",
+        "guard", "namesakes", "adoption", "upgrade",
+        // What shards need.
+        "node", "news", "peers", "reach", "history", "room", "witness", "host",
+        // Upkeep and membership.
+        "patrol", "sweep", "settlement", "balance", "gossip", "failover",
+        "parts", "acceptor", "gateway", "pinned",
+    ];
+    Sources::read(env!("CARGO_MANIFEST_DIR")).assert_layers(&lowest_first);
+}
