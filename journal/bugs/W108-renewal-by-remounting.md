@@ -27,12 +27,12 @@ We first meant to refuse every remount, but `remount,ro` worked and is in use. A
 The credential is read once, and its text goes into the digest. That also mends a mount that waited for the store, and read an empty pipe at its second try. A mount whose note is missing no longer counts as the same.
 
 ## Without the package
-`make run` and a bare binary had no helper, and got Linux's silent success. Now a mount that finds none in `/sbin` writes `packaging/remount.baton` into `/sbin/fs.d`, where mount(8) looks next. The package's helper runs the same script.
+`make run` and a bare binary had no helper, and got Linux's silent success. Now `scripts/setup`, which `make run` begins with, copies `packaging/remount.baton` into `/sbin/fs.d`, where mount(8) looks after `/sbin`. The package's helper runs the same script.
 It is a copy of a script, and no link to the binary: that may be moved, or lie where a user can replace it. It lets a remount without any change through, since a credential is now renewed in place and programs use that to drop caches.
-The price is two small files that outlast the mount.
+A bare binary is its own helper once it is linked as `/sbin/mount.fuseblk.baton`. We first had every mount install the script, and took that out: a program must not write to `/sbin` unasked.
 
 ## What cannot be fixed
-A remount that runs no helper still succeeds and ignores our options: the system call itself, `mount --internal-only`, and a mount(8) whose `/sbin` the mount could not write or does not share.
+A remount that runs no helper still succeeds and ignores our options: the system call itself, `mount --internal-only`, and a mount(8) that has been given none.
 That takes the old interface. By `fsconfig`, `fuse_parse_param` refuses every option itself.
 
 [A review](../review-of-the-rules.md#the-proofs) noted that a remount syncs the file system, so that we could read the caller's options then and change its result. But `sync_filesystem` returns at once if the file system is read-only.

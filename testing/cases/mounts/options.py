@@ -157,7 +157,7 @@ def remount_without_the_package_changes_nothing(c):
     for folder in ("upper", "work"):
         os.mkdir(f"{c.small}/{folder}")
     assert run("mount", "-t", "overlay", "-o", f"lowerdir=/sbin,upperdir={c.small}/upper,workdir={c.small}/work", "none", "/sbin") == 0
-    assert run("sh", "-c", "rm -f /sbin/mount.*baton /sbin/fs.d/mount.*baton") == 0
+    assert run("sh", "-c", "rm -f /sbin/mount.*baton /sbin/fs.d/mount.*baton && scripts/setup run") == 0
     os.mkdir(c.dir + "/mnt")
     assert (path := mount(c, "node", servers(c)[0]))
     before = flags_of(path)

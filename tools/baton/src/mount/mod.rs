@@ -75,9 +75,6 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
     if args.background && !background::is_the_daemon() {
         return background::start(&args.mountpoint, args.log.as_deref());
     }
-    if let Err(error) = remount::provide_helpers() {
-        tracing::warn!(%error, "cannot write to /sbin/fs.d, so `mount -o remount` will ignore our options");
-    }
     // Taken first, so that a signal from now on never leaves a dead mount behind.
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;

@@ -5,7 +5,7 @@ use std::ffi::OsString;
 use std::path::Path;
 
 /// What mount(8) runs: the first for a type in fstab, and the second for the type that Linux shows.
-pub const HELPERS: [&str; 2] = ["mount.baton", "mount.fuseblk.baton"];
+const HELPERS: [&str; 2] = ["mount.baton", "mount.fuseblk.baton"];
 /// Options that are meant for `mount` or systemd, that say what we do anyway, or that only tune how a
 /// disk stores its times.
 const IGNORED: &str = "defaults auto noauto nofail _netdev user users nouser owner noowner group \

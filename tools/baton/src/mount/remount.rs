@@ -1,19 +1,14 @@
 //! `mount -o remount`. Linux would ignore our options and report success, so a helper of mount(8) refuses them.
 
-use std::fs::{self, DirBuilder, Permissions};
-use std::io;
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, ensure};
 
-use super::options::{HELPERS, is_ignored};
+use super::options::is_ignored;
 use crate::mounts;
 
 const SCRIPT: &str = include_str!("../../../../packaging/remount.baton");
-/// mount(8) looks here for a helper that is not in `/sbin`.
-const SPARE_HELPERS: &str = "/sbin/fs.d";
 
 pub fn run(mountpoint: &Path, list: &str) -> anyhow::Result<()> {
     let find = || {
@@ -32,21 +27,5 @@ pub fn run(mountpoint: &Path, list: &str) -> anyhow::Result<()> {
         find()? != before,
         "the remount has changed nothing; to change the options or the credential, `umount` and mount again"
     );
-    Ok(())
-}
-
-/// Gives mount(8) its helpers on a machine that lacks the package.
-pub fn provide_helpers() -> io::Result<()> {
-    for name in HELPERS.iter().filter(|it| !Path::new("/sbin").join(it).exists()) {
-        let helper = Path::new(SPARE_HELPERS).join(name);
-        if fs::read(&helper).is_ok_and(|it| it == SCRIPT.as_bytes()) {
-            continue;
-        }
-        DirBuilder::new().recursive(true).mode(0o755).create(SPARE_HELPERS)?;
-        let draft = tempfile::NamedTempFile::new_in(SPARE_HELPERS)?.into_temp_path();
-        fs::write(&draft, SCRIPT)?;
-        fs::set_permissions(&draft, Permissions::from_mode(0o755))?;
-        draft.persist(helper)?;
-    }
     Ok(())
 }
