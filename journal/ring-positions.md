@@ -62,6 +62,8 @@ The last row took 4.3 s until a catch-up could also go around a locked page afte
 | 4 KiB read, `O_RDWR` | 50, 51 | 5, 5 |
 
 ## What is left
+The next paragraph was wrong: the mount can know of a write before its copy, and [that has ended K11](cached-writes.md).
+
 **[K11](bugs/K11-writes-through-the-page-cache.md) reaches these kernels.** A write's bytes are in its page before we hear of it. If the page is dropped and fetched in between, a reader sees them and then the old ones.
 The fetch would have to wait for that write. We cannot know of it, except that somebody has the inode's lock, and that may as well be a write which is waiting for the fetch's own page. Nor can we hold the drop back, since the kernel makes its own.
 So only a direct handle avoids K11, and only the other kind serves a ring that comes later. We chose to serve it: K11 needs a program that reads the very bytes which it is writing, and no byte of the file is wrong.

@@ -1,6 +1,6 @@
 # K11. Before Linux 6.6, a write through the page cache had three races
 
-This is fixed, but for the old bytes that a mapping can show during a write. K10, in which [Linux 6.1 itself loses a store](../mapped-pages.md#a-store-that-linux-61-loses), on ext4 too, is open.
+This is fixed. The last part, old bytes during a write, has [its own entry](../cached-writes.md). K10, in which [Linux 6.1 itself loses a store](../mapped-pages.md#a-store-that-linux-61-loses), on ext4 too, is open.
 
 ## How it showed
 We found it by reading, and our documents had it as a limit. Under Linux 6.1, on a mount with a pid namespace of its own, appends of 6,000 bytes through a descriptor that had got `O_APPEND` from `fcntl` had another mount's bytes inside them.
@@ -23,7 +23,7 @@ Each such append takes the right to buffer. A write that fails, or races with a 
 
 ## Tests
 The cases `short_append_in_a_container_is_torn` and `failed_write_stays_in_its_pages_or_takes_their_stores`, both under Linux 6.1.
-`mapping_goes_back_during_a_write_through_the_page_cache` shows what is left, and is expected to fail. It runs on a new kernel, whose offer a tracer changes so that the mount acts as before 6.6.
+`mapping_goes_back_during_a_write_through_the_page_cache` showed what was left. It runs on a new kernel, whose offer a tracer changes so that the mount acts as before 6.6.
 We also stored into that page before the write went on, but `fsync` reported no loss.
 
 ## Attack
@@ -33,4 +33,4 @@ On Linux 6.1, six processes wrote, appended and stored through three mounts, one
 Before Linux 6.6 a descriptor that can write now bypasses the page cache, and Linux refuses to map it shared. That ends K10 and K11 there, unless the mount has `-o loose_mappings`.
 SQLite still works with a journal, or in WAL mode with `locking_mode=EXCLUSIVE` (`only_mappings_that_could_be_stored_into_are_refused`).
 
-The kernels that [lose io_uring's position](../ring-positions.md) write through the page cache, and so have K11. Its case now runs with `-o ring_pages`, and needs no tracer.
+The kernels that [lose io_uring's position](../ring-positions.md) write through the page cache, and so had K11. Its case now runs with `-o ring_pages`, and needs no tracer.

@@ -13,6 +13,8 @@ pub struct Abilities {
     /// So the files that could be mapped for writing are to be opened as `direct` all the same.
     pub refuses_stores: bool,
     pub lost_positions: LostPositions,
+    /// Writes may go through the page cache, so the kernel is to ask for the file's capabilities before each.
+    pub announces_writes: bool,
     /// `Notice::Name` spares the working directories and mount points below the name.
     pub expires_names: bool,
     /// The kernel knows `Notice::Prune`.

@@ -62,7 +62,8 @@ impl Session {
         let lost_positions =
             if options.ring_pages { LostPositions::Always } else { find_lost_positions() };
         let read_gate = Arc::new(ReadGate::new().map_err(MountError::NoReadGate)?);
-        let (kernel, offered) = connect(connection, &loop_device.path, mountpoint, options)?;
+        let (kernel, offered) =
+            connect(connection, &loop_device.path, mountpoint, options, lost_positions)?;
         let equip = || -> std::io::Result<_> {
             let device = attach::device_of(rustix::fs::CWD, mountpoint)?;
             let side_door = SideDoor::new(kernel.clone(), &loop_device.path)?;
@@ -297,6 +298,7 @@ fn connect(
     loop_device: &Path,
     mountpoint: &Path,
     options: &MountOptions,
+    lost_positions: LostPositions,
 ) -> Result<(Kernel, Abilities), MountError> {
     let refused = |error: Errno| MountError::Refused(error.to_string());
     let in_private = || {
@@ -304,7 +306,9 @@ fn connect(
         attach::mount(&device, loop_device, mountpoint, options).map_err(refused)?;
         let generation = crate::kernel::Generation(options.generation);
         let kernel = Kernel::new(device, hidden_root::REAL_ROOT, generation);
-        let offered = shake_hands(&kernel)?;
+        let offered = shake_hands(&kernel, |maps_direct_files| {
+            lost_positions != LostPositions::Never || !maps_direct_files
+        })?;
         rustix::io::ioctl_fionbio(&kernel.device, true).map_err(MountError::Handshake)?;
         let root = hidden_root::detach_real_root(&kernel, mountpoint, &mut vec![0; BUFFER]);
         Ok::<_, MountError>((root.map_err(refused)?, (kernel, offered)))

@@ -1,5 +1,5 @@
 """Appends that Linux sends in several pieces."""
-import ctypes, glob, mmap, os, resource, signal, time
+import ctypes, glob, mmap, os, resource, select, signal, time
 from harness import background, case, child, error_of, get, libc, put, run
 from helpers.constants import IN_MEMORY, LOOSE_MAPPINGS, PAGE
 from helpers.files import address_of, appends_beside_short_ones
@@ -8,7 +8,7 @@ from helpers.processes import wait_until_held_up
 from helpers.rings import RING_PAGES
 
 
-@case("--servers", "1", "--mounts", "3", *RING_PAGES, bug="K11", fails="sometimes")
+@case("--servers", "1", "--mounts", "3", *RING_PAGES, bug="K11")
 def mapping_goes_back_during_a_write_through_the_page_cache(c):
     """The write has filled its first page, and waits for the rest of its buffer, which a frozen mount has. Another mount's write has that first page dropped meanwhile."""
     put(c.b + "/f", b"o" * 2 * PAGE), put(c.b + "/buffer", b"n" * 2 * PAGE)
@@ -29,9 +29,11 @@ def mapping_goes_back_during_a_write_through_the_page_cache(c):
     os.write(go, b"x"), wait_until_held_up(writer, lambda stack: "fuse_perform_write" in stack and "filemap_fault" in stack)
     first = pages[:1]
     os.pwrite(theirs := os.open(c.b + "/f", os.O_WRONLY), b"o", 200), os.fsync(theirs)
-    second = pages[:1]
-    c.signal("mount-2", signal.SIGCONT), os.waitpid(writer, 0)
-    if (first, second) == (b"n", b"o"):
+    reader = child(lambda: os.write(say, pages[:1]))
+    select.select([hear], [], [], 2)  # It may wait for the write.
+    c.signal("mount-2", signal.SIGCONT)
+    assert (first, os.waitpid(writer, 0)[1], os.waitpid(reader, 0)[1]) == (b"n", 0, 0)
+    if os.read(hear, 1) != b"n":
         return "a mapping showed the bytes of a write, and then the old ones again"
 
 
@@ -152,7 +154,7 @@ def append_that_linux_cuts_short_writes_no_more(c):
 
 @case("--store", "{small}/store", small="200M", *LOOSE_MAPPINGS, bug="K11", kernel="6.1")
 def failed_write_stays_in_its_pages_or_takes_their_stores(c):
-    """Before Linux 6.6 the kernel fetches those pages again. The file is open elsewhere, so the write is not kept."""
+    """Before Linux 6.6 the kernel fetches those pages again. The file has kept stores, so the write fails."""
     size = 64 * PAGE
     put(c.a + "/f", b"0" * size)
     theirs, fd = os.open(c.b + "/f", os.O_WRONLY), os.open(c.a + "/f", os.O_RDWR)
@@ -160,6 +162,9 @@ def failed_write_stays_in_its_pages_or_takes_their_stores(c):
     pages = mmap.mmap(fd, size)
     assert pages[:] == b"0" * size
     c.fill()
+    pages[:] = b"k" * size
+    assert error_of(pages.flush), "msync succeeded on a full store"
+    pages[:] = b"0" * size
     pages[0] = pages[size - 1] = ord("S")
 
     def write():

@@ -22,7 +22,7 @@ use baton_fuse::Caller;
 use baton_protocol::Inode;
 use baton_protocol::acl::{self, SETGID, SETUID};
 
-pub use self::memory::{Reader, syncs_all_of};
+pub use self::memory::{Reader, syncs_all_of, writes_from_mapping_of};
 pub use self::powers::{Power, Powers, links_are_protected};
 pub use self::signals::{Listener, Signals, is_dying};
 pub use self::writers::{Appending, WholeWrite, Writer};

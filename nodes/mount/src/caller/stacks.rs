@@ -67,6 +67,37 @@ pub async fn works_for_a_ring(thread: u32) -> bool {
     stack_of_waiter(thread).await.is_none_or(|stack| stack.lines().any(is_of_a_ring))
 }
 
+/// What a thread is waiting for, which may be in a write through the page cache.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Writing {
+    No,
+    /// The lock of a page: the next that it writes, or one of a piece that has been answered.
+    AwaitsPage,
+    AwaitsBuffer,
+}
+
+/// `None` while the thread runs, or its write waits for something else.
+pub fn writing(thread: u32) -> Option<Writing> {
+    let stack = stack_of_sleeper(thread).ok().filter(|it| !it.is_empty())?;
+    if !is_in_a_write(&stack) {
+        Some(Writing::No)
+    } else if stack.contains("fault") {
+        Some(Writing::AwaitsBuffer)
+    } else {
+        (stack.contains("folio_wait_bit") && !stack.contains("writeback"))
+            .then_some(Writing::AwaitsPage)
+    }
+}
+
+/// For a thread that has asked for a file's capabilities.
+pub async fn may_write(thread: u32) -> bool {
+    stack_of_waiter(thread).await.is_none_or(|stack| is_in_a_write(&stack))
+}
+
+fn is_in_a_write(stack: &str) -> bool {
+    stack.contains("fuse_file_write_iter") || stack.contains("fuse_cache_write_iter")
+}
+
 /// Whether a program has asked for the change that the thread is waiting for. The kernel's own truncate,
 /// after a write that has failed, does not come this way.
 pub fn changes_attributes(thread: u32) -> bool {

@@ -5,11 +5,11 @@
 //! [loses its position](LostPositions) in such a handle, and nothing says at an `open` whether a ring
 //! will ever use it. `journal/ring-positions.md` weighs the two.
 
-use baton_fuse::{Errno, LostPositions};
+use baton_fuse::{Caller, Errno, LostPositions, NodeId};
 use baton_net::clock::tick as now;
 
 use super::{Files, OpenFile};
-use crate::caller::stacks;
+use crate::caller::{Reader, stacks};
 use crate::convert::Result;
 
 impl Files {
@@ -38,6 +38,20 @@ impl Files {
             // Linux refuses every shared mapping of such a handle.
             !open.uses_pages() || must_refuse_stores
         }
+    }
+
+    /// Before Linux 6.6 a handle with `O_DIRECT` is kept for rings, so its `mmap` cannot be refused. Its faults can.
+    pub(super) async fn refuse_loose_mapping(&self, node: NodeId, caller: Caller) -> Result<()> {
+        if self.abilities.refuses_stores
+            && self.may_be_stored_into(node)
+            && Reader::mapped_for_writing(caller.thread).await?.contains(&node.ino().0)
+        {
+            tracing::warn!(
+                "a shared writable mapping gets SIGBUS, since it needs -o loose_mappings"
+            );
+            return Err(Errno::NODEV.into());
+        }
+        Ok(())
     }
 
     /// Fails a read or write by io_uring after which Linux would leave the position where it was.

@@ -210,9 +210,10 @@ impl Mappings {
         let bytes = offset..offset + data.len() as u64;
         self.originals.lock().copied_in((node, thread), offset, data);
         self.shed();
-        // Room may be waiting for a fetch, that for a take-back, and that for this write's last page.
+        // Room may be waiting for a fetch, and that for this write or for a take-back of its last page.
         while timeout(LOCK_PATIENCE, self.until_there_is_room(node, &bytes)).await.is_err()
             && !file.is_taking_pages_back()
+            && !self.caches.pages(node, |pages| pages.has_fetches())
         {}
         let locks = self.locks(node);
         let turn = locks.turn.write().await;

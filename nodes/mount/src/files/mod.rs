@@ -8,6 +8,7 @@
 //! | `placing` | whether a write lands at its offset or at the end, and that an append stays whole |
 //! | `offsets` | a descriptor's offset after an append that has landed elsewhere |
 //! | `bypass` | which handles bypass the page cache |
+//! | `cached_writes` | the writes whose bytes are in the pages before they are in the file |
 //! | `read_gate` | the reads that wait because their file is in doubt |
 //! | `catch_up` | setting the kernel's size and pages right after others' changes |
 //! | `deadlines` | the times at which the gate is shut and pages are dropped |
@@ -21,6 +22,7 @@
 //! | `revocations` | the drops of pages that may have been stored into |
 
 mod bypass;
+mod cached_writes;
 mod catch_up;
 mod deadlines;
 mod erasures;
@@ -50,6 +52,8 @@ use baton_protocol::permission::Need;
 use baton_protocol::{Id, Leases};
 use futures::future::join_all;
 
+use self::cached_writes::CachedWrites;
+pub use self::cached_writes::InHand;
 use self::deadlines::Deadlines;
 use self::erasures::Erasures;
 use self::mappings::Mappings;
@@ -70,6 +74,7 @@ pub struct Files {
     mappings: Arc<Mappings>,
     revocations: Arc<Revocations>,
     erasures: Arc<Erasures>,
+    cached_writes: CachedWrites,
     ring_readers: RingReaders,
     deadlines: Deadlines,
     read_lease: Duration,
@@ -97,6 +102,7 @@ impl Files {
             caches,
             attrs,
             handles: Handles::new(),
+            cached_writes: CachedWrites::new(session.queue()),
             ring_readers: RingReaders::default(),
             read_lease,
             sync_close,
@@ -143,12 +149,9 @@ impl Files {
         let (direct, flush_on_close) =
             (file.is_direct, !Caller { uid: 0, gid: 0, thread }.is_the_mount());
         // We drop stale pages ourselves: the kernel would do it too late for a concurrent open.
-        Ok(Opened {
-            handle: self.handles.insert(file.node, file),
-            direct,
-            keep_pages: true,
-            flush_on_close,
-        })
+        let (node, handle) = (file.node, self.handles.insert(file.node, file));
+        self.note_handles(node);
+        Ok(Opened { handle, direct, keep_pages: true, flush_on_close })
     }
 
     /// Whether `test` holds for any of the node's open files.
@@ -306,6 +309,7 @@ impl Files {
     pub fn release(&self, handle: HandleId) -> Result<Arc<OpenFile>> {
         let open = self.handles.remove(handle)?;
         self.caches.ledger().dismiss(open.node);
+        self.note_handles(open.node);
         if open.uses_pages() {
             self.caches.pages(open.node, Pages::closed);
         }

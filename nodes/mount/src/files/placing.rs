@@ -46,6 +46,12 @@ pub(super) struct Plan {
     before: Option<Made>,
 }
 
+impl Plan {
+    pub fn is_at_its_offset(&self) -> bool {
+        self.place == Place::Offset
+    }
+}
+
 impl Piece {
     /// Whether Linux may have cut its call here. The page cache can cut one anywhere.
     fn may_be_cut(&self) -> bool {

@@ -63,9 +63,11 @@ impl Files {
             // Only readahead asks for several pages. The kernel unlocks them, and asks for the one it needs.
             return Err(Errno::AGAIN.into());
         }
+        self.refuse_loose_mapping(node, caller).await?;
         let _transfer = Transfer::start(&self.caches, node, asked.clone());
         let mut fetching = Fetching::start(&self.caches, node, asked.clone());
         let held = self.revocations.hold(node, Transit::Fetch, asked.clone());
+        self.follow_cached_writes((node, caller), &asked, true).await?;
         let fetch = self.mappings.begin_fetch(node, asked.clone(), caller.thread).await;
         loop {
             // Whichever handle fetches a page, a mapping of another can store into it.
@@ -169,6 +171,8 @@ impl Files {
         (caller, flags): (Caller, i32),
     ) -> Result<Vec<Bytes>> {
         self.refuse_if_position_is_lost(open, caller.thread, flags).await?;
+        self.follow_cached_writes((open.node, caller), &(offset..offset + len as u64), false)
+            .await?;
         let mut mapped = self.mappings.ever_mapped();
         if !mapped.is_empty() && stacks::works_for_a_ring(caller.thread).await {
             self.rule_out_buffer_in(std::mem::take(&mut mapped), caller.thread).await?;

@@ -82,6 +82,11 @@ impl Revocations {
         Held { in_hand: &self.in_hand, node, name }
     }
 
+    /// See [`InHand::has_locked_beyond`].
+    pub fn has_locked_beyond(&self, node: NodeId, from: u64) -> bool {
+        self.in_hand.lock().has_locked_beyond(node, from)
+    }
+
     /// See [`InHand::overtake`].
     pub fn overtake_fetches(&self, node: NodeId, bytes: &Range<u64>) {
         self.in_hand.lock().overtake(node, bytes);

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use tokio::time::timeout;
 
 use super::erasures::Eraser;
+use super::placing::Plan;
 use super::{Files, OpenFile};
 use crate::convert::Result;
 use crate::kernel::Transfer;
@@ -50,12 +51,14 @@ impl Piece {
 impl Files {
     pub async fn write(self: &Arc<Self>, open: &OpenFile, piece: Piece) -> Result<()> {
         let (node, thread) = (open.node, piece.caller.thread);
+        let cached = piece.is_cached.then(|| self.cached_writes.arrived(node, &piece));
         let _transfer =
             piece.is_cached.then(|| Transfer::start(&self.caches, node, piece.whole_pages()));
         let _held =
             piece.is_cached.then(|| self.revocations.hold(node, Transit::Write, piece.last_page()));
         let plan = self.plan_piece(open, &piece).await;
         let is_last = !plan.as_ref().is_ok_and(|it| it.may_go_on);
+        let has_its_place = plan.as_ref().is_ok_and(Plan::is_at_its_offset);
         let changing = self.caches.changing(node).await;
         // The pages that it has filled can be stored into, and so need the right to buffer.
         let (filled, mut lent) = (piece.whole_pages(), None);
@@ -66,13 +69,22 @@ impl Files {
             }
             self.write_piece(open, &piece, plan?).await
         };
-        let landed = match piece.is_cached {
-            true => {
+        let landed = match &cached {
+            Some(cached) => {
+                let write = async {
+                    let landed = match write.await {
+                        // An append lies beyond the kernel's size, where nothing is read or stored.
+                        Err(why) if has_its_place => self.keep(open, &piece, why).await,
+                        landed => landed,
+                    };
+                    cached.settle();
+                    landed
+                };
                 let (to, bytes) =
                     ((&open.file, &*self.revocations), (piece.offset, &piece.data[..]));
                 self.mappings.write_through((node, thread), to, bytes, write).await
             }
-            false => self.mappings.bypass(node, write).await,
+            None => self.mappings.bypass(node, write).await,
         };
         if lent.is_some() && open.file.is_taking_pages_back() {
             self.revocations.drop_around_fetches(node, filled).await;
@@ -98,7 +110,11 @@ impl Files {
                 false => Ok(open.file.show_to_watchers().await?),
             }
         };
-        let finished = open.long_appends.giving_way(&open.file, finish).await;
+        let mut finished = open.long_appends.giving_way(&open.file, finish).await;
+        let may_go_on = has_its_place && piece.bytes().end == piece.last_page().end;
+        if let Some(cached) = cached.as_ref().filter(|_| may_go_on && finished.is_ok()) {
+            finished = self.prepare_for_copy(open, cached).await;
+        }
         if piece.is_cached && finished.is_err() {
             self.prepare_to_fail(node, piece.bytes()).await;
         }
@@ -115,11 +131,14 @@ impl Files {
     }
 
     /// For a write that is refused, but whose bytes the kernel has already put into its pages. They
-    /// must neither pass for stores, nor take those of others with them.
+    /// must not pass for stores, and those that they may have replaced are lost.
     pub async fn unwrite(&self, open: &OpenFile, caller: Caller, bytes: (u64, &[u8])) {
         let (node, to) = (open.node, (&open.file, &*self.revocations));
         let _transfer =
             Transfer::start(&self.caches, node, bytes.0..bytes.0 + bytes.1.len() as u64);
+        if self.caches.may_have_stores(node) && self.may_be_stored_into(node) {
+            open.file.lost(bytes.0..bytes.0 + bytes.1.len() as u64, &baton_client::Error::Lost);
+        }
         let refusal = async { Result::<()>::Err(Errno::IO.into()) };
         _ = self.mappings.write_through((node, caller.thread), to, bytes, refusal).await;
     }
@@ -199,10 +218,7 @@ impl Files {
         lengthens: bool,
     ) -> Result<()> {
         let (this, node, bytes) = (self.clone(), open.node, hole.clone());
-        // Otherwise one punch after another could keep other mounts out for ever.
-        if open.file.is_taking_pages_back() {
-            _ = timeout(open.file.read_lease(), self.client.prepare_to_map(open.file.id())).await;
-        }
+        self.let_others_go_first(open).await;
         let eraser = if lengthens { Eraser::Zeroing(hole.clone()) } else { Eraser::Punch };
         let erased = self.erasures.begin(node, eraser);
         let ended = async move {
@@ -218,6 +234,13 @@ impl Files {
             Ok(hole)
         };
         self.mappings.bypass(node, punch).await.map(drop)
+    }
+
+    /// Otherwise one call after another could [keep them out](Files::keep_others_out) for ever.
+    pub(super) async fn let_others_go_first(&self, open: &OpenFile) {
+        if open.file.is_taking_pages_back() {
+            _ = timeout(open.file.read_lease(), self.client.prepare_to_map(open.file.id())).await;
+        }
     }
 
     /// Saves the trip through the kernel's pages and back.

@@ -329,6 +329,15 @@ impl Locks {
             SetAttr(_) | SetXattr { .. } | RemoveXattr { .. } => Of::All,
             _ => return Ok(()),
         };
+        self.guard_against(of, caller).await
+    }
+
+    /// The same, for a write that has only been announced.
+    pub async fn guard_write(&self, id: Id, caller: Caller) -> Result<()> {
+        self.guard_against(Of::Only(id), caller).await
+    }
+
+    async fn guard_against(&self, of: Of, caller: Caller) -> Result<()> {
         let Some(node) = self.relied_on(caller, of).await else { return Ok(()) };
         // It may have just closed the file.
         self.hear_of_releases(vec![node]).await;

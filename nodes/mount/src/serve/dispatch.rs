@@ -6,7 +6,7 @@ use baton_protocol::permission::Need;
 use baton_protocol::{Kind, NewInode};
 
 use super::answer::Answer;
-use super::{FileSystem, outsiders};
+use super::{FileSystem, announcements, outsiders};
 use crate::caller::Listener;
 use crate::convert::{self, Failure, Result, name};
 use crate::files::Piece;
@@ -115,7 +115,12 @@ impl FileSystem {
                 let is_for_the_size = handle.is_some() || caller.is_the_mount();
                 Ok(if is_for_the_size { Answer::Size(attr) } else { Answer::Attr(attr) })
             }
-            SetAttr(change) => files.setattr((node, id), caller, change).await.map(Answer::Changed),
+            SetAttr(mut change) => {
+                change.drop_setid |= self.announces_writes
+                    && !id.is_directory()
+                    && announcements::drops_setid(&change, caller);
+                files.setattr((node, id), caller, change).await.map(Answer::Changed)
+            }
             ReadLink => Ok(Answer::Data(client.getattr(id).await?.value.target.clone())),
             GetXattr { name, size } => {
                 client.check_access(id, Need::Read).await?;

@@ -3,6 +3,7 @@
 //! Each request becomes a future that is polled once on the thread that read it. Whatever the
 //! client has cached is answered there and then; only what must wait goes to the runtime.
 
+mod announcements;
 mod answer;
 mod dispatch;
 mod outsiders;
@@ -26,6 +27,7 @@ use baton_net::latency::Recorder;
 use futures::future::{Either, OptionFuture, maybe_done, select};
 use tracing::Instrument;
 
+use self::announcements::Announcement;
 use self::answer::Answer;
 use self::patience::{Patience, Wait};
 use self::upper_cache::KernelCache;
@@ -60,6 +62,7 @@ pub struct FileSystem {
     handle_table: Option<Arc<HandleTable>>,
     waits: Arc<Recorder>,
     read_lease: Duration,
+    announces_writes: bool,
     squash: Option<Squash>,
 }
 
@@ -103,6 +106,7 @@ impl FileSystem {
                 .or_else(|| HandleTable::in_memory().ok().map(Arc::new)),
             waits: Arc::default(),
             read_lease: leases.read,
+            announces_writes: session.abilities().announces_writes,
             squash: Squash::new(client.clone(), caches.clone()),
             client,
             caches,
@@ -269,6 +273,7 @@ impl FileSystem {
                 dropped.await;
             }
         }
+        self.files.let_go(context.node, context.thread);
         reply.error(wait.errno());
         answer.await;
         if wait.may_take_effect() {
@@ -288,6 +293,10 @@ impl FileSystem {
         listener: Option<&Listener>,
     ) -> Result<Answer> {
         let RequestContext { node, id, .. } = context;
+        let _announced = match self.hear_announcement(context, caller, &operation).await {
+            Announcement::Admitted(write) => write,
+            Announcement::Refused(answer) => return answer.map(Answer::Count),
+        };
         if outsiders::is_refused(caller, &operation) {
             self.undo_in_the_kernel(caller, &operation).await?;
             return Err(Errno::ACCESS.into());

@@ -1,0 +1,65 @@
+//! The requests about a file's capabilities by which Linux announces a write through the page cache.
+
+use baton_fuse::{Caller, Errno, Operation, SetAttr};
+use baton_kernel_cache::RequestContext;
+use baton_protocol::FILE_CAPABILITIES;
+
+use super::FileSystem;
+use crate::caller::{Credentials, stacks};
+use crate::convert::Result;
+use crate::files::InHand;
+
+pub enum Announcement<'a> {
+    /// The request is answered as any other. If it may announce a write, that waits while this lasts.
+    Admitted(Option<InHand<'a>>),
+    /// A step towards failing the write: the length of some capabilities, or the error.
+    Refused(Result<usize>),
+}
+
+impl FileSystem {
+    pub(super) async fn hear_announcement(
+        &self,
+        RequestContext { node, id, .. }: RequestContext,
+        caller: Caller,
+        operation: &Operation,
+    ) -> Announcement<'_> {
+        let (files, has_some) = (&self.files, Announcement::Refused(Ok(1)));
+        let removes = match operation {
+            _ if !self.announces_writes => return Announcement::Admitted(None),
+            Operation::GetXattr { name, size: 0 } if name == FILE_CAPABILITIES => false,
+            Operation::RemoveXattr { name } if name == FILE_CAPABILITIES => true,
+            _ => return Announcement::Admitted(None),
+        };
+        match files.refusal_of_write(node, caller.thread, removes) {
+            Some(why) if removes => return Announcement::Refused(Err(why.into())),
+            Some(_) => return has_some,
+            None if removes => return Announcement::Admitted(None),
+            None => {}
+        }
+        let Some((open, write)) = files.announce(node, caller.thread) else {
+            return Announcement::Admitted(None);
+        };
+        let admit = async {
+            if caller.thread == 0 {
+                return Err(Errno::ACCESS.into());
+            }
+            open.file.check_generation()?;
+            self.locks.guard_write(id, caller).await?;
+            files.admit_write(&open, &write).await
+        };
+        match admit.await {
+            Err(why) if stacks::may_write(caller.thread).await => {
+                files.refuse_write(node, caller.thread, why);
+                has_some
+            }
+            _ => Announcement::Admitted(Some(write)),
+        }
+    }
+}
+
+/// Whether the change costs a file its setuid bit. A kernel that announces writes does not say.
+pub fn drops_setid(change: &SetAttr, caller: Caller) -> bool {
+    change.uid.is_some()
+        || change.gid.is_some()
+        || change.size.is_some() && !Credentials::of(caller).keeps_setid
+}

@@ -1,0 +1,42 @@
+"""Writes through the page cache that fail, over a mapping's stores."""
+import mmap, os
+from harness import case, error_of, get, put
+from helpers.constants import LOOSE_MAPPINGS, PAGE
+from helpers.rings import RING_PAGES
+
+SMALL_STORE = ("--store", "{small}/store")
+
+
+def writes_over_stores_on_a_full_store(c):
+    """The first file has kept stores already. The others have none, but their mount buffers no more writes."""
+    names, files = [f"/f{n}" for n in range(3)], []
+    for name in names:
+        put(c.a + name, b"o" * 16 * PAGE)
+        fd = os.open(c.a + name, os.O_RDWR)
+        files.append((name, fd, pages := mmap.mmap(fd, 16 * PAGE), bytearray(pages)))
+    c.fill()
+    files[0][2][:] = b"k" * 16 * PAGE
+    assert error_of(files[0][2].flush) == "ENOSPC"
+    for (name, fd, pages, expected), lengths in zip(files, [(100, 8 * PAGE), (8 * PAGE, 100), (100, 8 * PAGE)]):
+        for length in lengths:
+            pages[:] = expected[:] = b"s" * 16 * PAGE
+            if not (error := error_of(os.pwrite, fd, b"w" * length, 0)):
+                expected[:length] = b"w" * length
+            if pages[:] != expected:
+                return f"a write of {length} bytes to {name} gave {error}, and the mapping then began with {pages[:1]}"
+    c.free()
+    for name, fd, pages, expected in files:
+        os.fsync(fd)
+        if get(c.b + name) != expected:
+            return f"fsync succeeded, and {name} lacks stores or has a write that failed"
+        os.pwrite(fd, b"again", 0)
+
+
+@case(*SMALL_STORE, *RING_PAGES, small="200M", bug="L204")
+def failed_write_discards_stores(c):
+    return writes_over_stores_on_a_full_store(c)
+
+
+@case(*SMALL_STORE, *LOOSE_MAPPINGS, small="200M", bug="L204", kernel="6.1")
+def failed_write_discards_stores_into_a_loose_mapping(c):
+    return writes_over_stores_on_a_full_store(c)
