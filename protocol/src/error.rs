@@ -66,6 +66,12 @@ pub enum Error {
     Kept { is_full: bool },
     #[error("another client has truncated the file under this one's writes; reconcile and retry")]
     Truncated,
+    #[error("the volume's quota does not allow this")]
+    OverQuota,
+    #[error("nothing can be linked or renamed into a volume, or out of one")]
+    OtherVolume,
+    #[error("a volume cannot be renamed, and only `baton volume remove` removes it")]
+    IsVolume,
 }
 
 /// Why the servers will not talk to a client at all, until a person has changed something.

@@ -103,6 +103,7 @@ impl Reply {
                 inode.target.len() + weigh_xattrs(&inode.xattrs) + layout
             }
             Fact::Listing { listing, .. } => listing.len(),
+            Fact::Quota { .. } => 0,
         });
         outcome + size_of_val(&self.facts[..]) + facts.sum::<usize>()
     }

@@ -67,6 +67,8 @@ const SUBTREE_MAX: usize = CAPACITY - 9;
 const FILE: u64 = 0;
 const SUBTREE: u64 = 1;
 const DEEP_DIRECTORY: u64 = 2;
+/// Only ever the first step.
+const VOLUME: u64 = 3;
 
 /// The id of the directory in which a thing was created, plus a serial number. It never changes.
 ///
@@ -93,7 +95,8 @@ impl Id {
             let number = (step.len() <= 9).then(|| decode_step(step))?;
             let fits = match number & 3 {
                 SUBTREE => id.as_bytes().len() + step.len() <= SUBTREE_MAX,
-                tag => tag == FILE || tag == DEEP_DIRECTORY,
+                VOLUME => id == Id::ROOT && number >> 2 > 0,
+                _ => true,
             };
             if !fits || !id.is_subtree() {
                 return None;
@@ -116,13 +119,29 @@ impl Id {
             .unwrap_or_else(|| self.alloc_dir().extended(ino.0 << 2 | DEEP_DIRECTORY))
     }
 
+    /// The id of the `serial`th [volume](crate::volume), from 1.
+    pub fn of_volume(serial: u64) -> Id {
+        Id::ROOT.extended(serial << 2 | VOLUME)
+    }
+
+    /// The volume that this is, or is in.
+    pub fn volume(&self) -> Option<Id> {
+        let bytes = Some(self.as_bytes()).filter(|_| u64::from(self.bytes[0]) & 3 == VOLUME)?;
+        let first = bytes.split_inclusive(|byte| byte & 0x80 == 0).next()?;
+        Some(Id::ROOT.extended(decode_step(first)))
+    }
+
+    pub fn is_volume(&self) -> bool {
+        self.last_step().is_some_and(|(_, number)| number & 3 == VOLUME)
+    }
+
     pub fn is_directory(&self) -> bool {
         self.last_step().is_none_or(|(_, number)| number & 3 != FILE)
     }
 
     /// Whether this is a directory that can move by itself.
     pub fn is_subtree(&self) -> bool {
-        self.last_step().is_none_or(|(_, number)| number & 3 == SUBTREE)
+        self.last_step().is_none_or(|(_, number)| matches!(number & 3, SUBTREE | VOLUME))
     }
 
     /// The directory whose pages hold this inode: a directory itself, or a file's birthplace.
@@ -266,6 +285,16 @@ mod tests {
     }
 
     #[test]
+    fn an_id_tells_its_volume() {
+        let show = Id::of_volume(300);
+        let frame = show.subdirectory(1, Ino(2)).file(Ino(3));
+        assert!(show.is_volume() && show.is_subtree() && !frame.home().is_volume());
+        assert_eq!([show, frame].map(|it| it.volume()), [Some(show); 2]);
+        assert_eq!([Id::ROOT, Id::ROOT.subdirectory(300, Ino(2))].map(|it| it.volume()), [None; 2]);
+        assert_eq!(frame.to_string().parse(), Ok(frame));
+    }
+
+    #[test]
     fn a_very_deep_tree_shares_its_deepest_subtree() {
         let mut dir = Id::ROOT;
         for depth in 1..500 {
@@ -280,7 +309,7 @@ mod tests {
     #[test]
     fn bytes_that_no_shard_could_have_made_are_not_an_id() {
         let under_a_file = [4, 5];
-        for junk in [&[0x85][..], &[0x85, 0], &[3], &under_a_file, &[5; 40], &[0xff; 12]] {
+        for junk in [&[0x85][..], &[0x85, 0], &[3], &[5, 7], &under_a_file, &[5; 40], &[0xff; 12]] {
             assert_eq!(Id::from_bytes(junk), None, "{junk:?}");
         }
     }

@@ -21,9 +21,11 @@ pub mod permission;
 mod properties;
 mod region;
 pub mod sabotage;
+mod scope;
 pub mod store;
 pub mod stored;
 mod time;
+pub mod volume;
 mod watermark;
 pub mod witness;
 
@@ -47,6 +49,7 @@ pub use op::{
 };
 pub use properties::{Needs, Properties};
 pub use region::Region;
+pub use scope::{SCOPE_MAX, Scope};
 pub use time::{
     ForeignTick, Leases, Now, Sighting, Tick, Timestamp, shorten_for_drift, stretch_for_drift,
 };

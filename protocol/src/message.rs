@@ -47,6 +47,7 @@
 //!     or the last [`Deadline`] has passed. Take no other hold on that file before then.
 //! 15. Keep the last [`Reply::reach`] of each shard, and send it in [`ToShard::Seen`] ahead of anything
 //!     else on a new link. On [`ToClient::Forgotten`], stop.
+//! 16. Buffer no write, or no create, in a volume whose last [`Fact::Quota`] said that it is near that limit.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -57,10 +58,11 @@ use serde::{Deserialize, Serialize};
 use crate::codec::at_most;
 pub use crate::flow::IN_FLIGHT_MAX;
 use crate::permission::{Identities, Permit};
+use crate::volume::Nearing;
 use crate::witness::LogMark;
 use crate::{
-    Entry, Error, ForeignTick, Id, Inode, Layout, MoveId, Name, NameHash, Op, Outcome, Region, Seq,
-    ShardId, Timestamp, Watermark,
+    Entry, Error, ForeignTick, Id, Inode, Layout, MoveId, Name, NameHash, Op, Outcome, Region,
+    Scope, Seq, ShardId, Timestamp, Watermark,
 };
 
 /// The largest encoded message between a client and a shard.
@@ -105,16 +107,28 @@ pub struct Rights {
     pub admin: bool,
     /// The credential's serial, by which a server shares itself out. All who have none share zero.
     pub credential: u64,
+    pub scope: Scope,
 }
 
 impl Rights {
-    pub const ALL: Rights = Rights { write: true, confined_to: None, admin: true, credential: 0 };
-    pub const READ_ONLY: Rights =
-        Rights { write: false, confined_to: None, admin: false, credential: 0 };
+    pub const ALL: Rights = Rights {
+        write: true,
+        confined_to: None,
+        admin: true,
+        credential: 0,
+        scope: Scope::Everything,
+    };
+    pub const READ_ONLY: Rights = Rights {
+        write: false,
+        confined_to: None,
+        admin: false,
+        credential: 0,
+        scope: Scope::Everything,
+    };
 
     /// May write, as these users.
     pub fn confined_to(who: Identities) -> Rights {
-        Rights { write: true, confined_to: Some(Arc::new(who)), admin: false, credential: 0 }
+        Rights { write: true, confined_to: Some(Arc::new(who)), ..Rights::READ_ONLY }
     }
 }
 
@@ -400,6 +414,11 @@ pub enum Fact {
         dir: Id,
         listing: Bytes,
         granted: bool,
+    },
+    /// The last fact of each change that is made in a volume.
+    Quota {
+        volume: Id,
+        nearing: Nearing,
     },
 }
 

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::at_most;
 use crate::permission::Permit;
+use crate::volume::{QuotaChange, Volume, VolumeReport};
 use crate::{
     AttrChange, BlockId, Entry, Extent, Id, Ino, Lock, LockMode, Name, NameHash, NewInode, Rules,
     SessionId, ShardId, Timestamp, Token,
@@ -241,6 +242,26 @@ pub enum Op {
         dir: Id,
         name: Name,
     },
+
+    /// `Outcome::Volumes`: the volume `id`, or all if that is the root. It counts every change that had
+    /// been committed when the request arrived.
+    Volumes {
+        id: Id,
+    },
+    /// `Outcome::Created`.
+    CreateVolume {
+        volume: Box<Volume>,
+        new: NewInode,
+    },
+    SetQuota {
+        volume: Id,
+        change: QuotaChange,
+    },
+    /// As an `Unlink` in the root, which no volume allows.
+    RemoveVolume {
+        name: Name,
+        entry: Entry,
+    },
 }
 
 /// `Error::Raced` unless both names and the ancestry are as stated.
@@ -328,6 +349,8 @@ pub struct Flush {
     /// Applied after the extents. It needs a [`Delegation`].
     pub attrs: Option<Box<AttrChange>>,
     pub then: Option<Release>,
+    /// None of its writes has returned to its caller, so a quota may refuse it.
+    pub is_awaited: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -445,6 +468,11 @@ pub enum Outcome {
         /// Otherwise the cluster's level is too low, and only silent writers are known.
         are_recorded: bool,
     },
+    Volumes {
+        volumes: Vec<VolumeReport>,
+        /// Otherwise some shard has not answered, and its last word has been counted, if any.
+        is_exact: bool,
+    },
 }
 
 /// A file that lacks changes which a client had told its programs were made, or may.
@@ -520,6 +548,7 @@ impl Op {
             | Op::Locate { id }
             | Op::Sync { id }
             | Op::Holders { id }
+            | Op::Volumes { id }
             | Op::Losses { id, .. }
             | Op::SetLoss { id, .. }
             | Op::SetAttr { id, .. }
@@ -530,6 +559,7 @@ impl Op {
             Op::Register(create) => create.dir,
             Op::Rename(rename) => rename.from_dir,
             Op::Flush(flush) => flush.id,
+            Op::CreateVolume { .. } | Op::SetQuota { .. } | Op::RemoveVolume { .. } => Id::ROOT,
         }
     }
 
@@ -553,6 +583,7 @@ impl Op {
     pub fn changes_names(&self) -> bool {
         use Op::*;
         matches!(self, Create { .. } | Register(_) | Link { .. } | Unlink { .. } | Rename(_))
+            || matches!(self, CreateVolume { .. } | RemoveVolume { .. })
     }
 
     /// Whether it writes to its target, or sets its size.

@@ -35,7 +35,7 @@ impl Op {
         use Op::{AwaitBuffered, CatchUp, GetAttr, Layout, Lookup, OpenForWriting, ReadDir};
         matches!(self, Lookup { .. } | GetAttr { .. } | ReadDir { .. } | Layout { .. })
             || matches!(self, OpenForWriting { .. } | CatchUp { .. } | AwaitBuffered { .. })
-            || matches!(self, Op::Losses { .. })
+            || matches!(self, Op::Losses { .. } | Op::Volumes { .. })
     }
 
     /// Whether its reply may leave once the [witnesses](crate::witness) hold what it depends on.
@@ -103,6 +103,7 @@ impl Op {
             | Op::Forgo { .. }
             | Op::Sync { .. }
             | Op::Losses { .. }
+            | Op::Volumes { .. }
             | Op::RenewHolds { .. }
             | Op::Locate { .. } => read(Needs::Nothing, None),
             Op::OpenForWriting { .. } => Properties { is_judged: true, ..read(Needs::Write, None) },
@@ -114,6 +115,10 @@ impl Op {
             }
 
             Op::Create { .. } => change(Needs::Write, None, true, true),
+            Op::CreateVolume { .. } => change(Needs::Admin, None, false, true),
+            Op::SetQuota { .. } | Op::RemoveVolume { .. } => {
+                change(Needs::Admin, None, false, false)
+            }
             Op::Register(create) => change(Needs::Write, Some(create.token), true, false),
             Op::Link { .. } => change(Needs::Write, None, true, true),
             Op::Unlink { .. } | Op::Rename(_) => change(Needs::Write, None, true, false),

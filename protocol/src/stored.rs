@@ -167,6 +167,7 @@ frozen! {
         NotFound, Exists, NotDirectory, IsDirectory, NotEmpty, Stale, Invalid, NameTooLong,
         NameCollides, NoAttribute, TooLarge, ReadOnly, Denied, NoAccess, Locked, Raced, Delegated,
         TooDeep, Expired, Overdue, PastGrant, Corrupt, Forgotten, MoveRefused, NoSpace, Quarantined,
-        Withdrawn, TooManyHolds, Kept { is_full: bool }, Truncated,
+        Withdrawn, TooManyHolds, Kept { is_full: bool }, Truncated, OverQuota, OtherVolume,
+        IsVolume,
     } else {}
 }

@@ -47,6 +47,7 @@ impl Learned {
             Fact::Listing { dir, listing, granted } => {
                 Learned::Listing { dir, listing: Arc::new(codec::decode(&listing).ok()?), granted }
             }
+            Fact::Quota { .. } => return None,
         })
     }
 }

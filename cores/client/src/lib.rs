@@ -34,6 +34,7 @@ mod lane;
 mod links;
 mod losses;
 mod pace;
+mod quotas;
 mod requests;
 mod retries;
 mod route;

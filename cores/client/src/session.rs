@@ -11,6 +11,7 @@ use crate::changed::ChangedDirectories;
 use crate::links::Links;
 use crate::losses::{Losses, Missing};
 use crate::pace::Pace;
+use crate::quotas::Quotas;
 use crate::requests::{Pending, Purpose, Requests};
 use crate::retries::Retries;
 use crate::turn::Turn;
@@ -32,6 +33,7 @@ pub(crate) struct Session {
     pub has_many_files: bool,
     pub changed: ChangedDirectories,
     pub pace: Pace,
+    pub quotas: Quotas,
     pub retries: Retries,
     pub unsettled: Unsettled,
     pub requests: Requests,
@@ -47,6 +49,7 @@ impl Session {
             has_many_files: false,
             changed: ChangedDirectories::new(config.leases.read),
             pace: Pace::new(&config),
+            quotas: Quotas::default(),
             retries: Retries::new(config.leases.read),
             unsettled: Unsettled::default(),
             links: Links::new(&config),

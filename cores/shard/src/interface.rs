@@ -15,6 +15,7 @@ use baton_protocol::codec::{Damaged, Newer};
 use baton_protocol::message::{Rights, ToClient, ToShard};
 use baton_protocol::permission::PermitKey;
 use baton_protocol::store::{Delayed, StoreOp, StoreResult};
+use baton_protocol::volume::VolumeReport;
 use baton_protocol::witness::{FromWitness, LogMark, ToWitness};
 use baton_protocol::{Eviction, Id, Leases, SessionId, ShardId, Sighting, Token};
 use serde::{Deserialize, Serialize};
@@ -415,6 +416,8 @@ pub struct Status {
     pub witnesses: Vec<ShardId>,
     /// How many takeovers of this shard reached no witness, as far as its log remembers.
     pub blind_fences: u64,
+    /// Those whose top directory it owns. What other shards have added may be half a read lease old.
+    pub volumes: Vec<VolumeReport>,
     pub counters: Counters,
 }
 

@@ -36,6 +36,7 @@ mod storage;
 mod testkit;
 mod timing;
 mod txn;
+mod usage;
 mod waiting;
 mod writers;
 

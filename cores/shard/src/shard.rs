@@ -30,6 +30,7 @@ use crate::routing::Routing;
 use crate::sessions::RecordShares;
 use crate::storage::{Cache, Collector, Evidence, Loaded, Turn, WriteBack};
 use crate::txn::Transactions;
+use crate::usage::Accounts;
 use crate::waiting::{Admitted, Halt, MaintenanceJob, Wait, Work};
 use crate::writers::Evictions;
 
@@ -43,6 +44,7 @@ pub struct Shard {
     write_back: WriteBack,
     collector: Collector,
     routing: Routing,
+    accounts: Accounts,
     clients: Clients,
     transactions: Transactions,
     exporter: Exporter,
@@ -74,6 +76,7 @@ impl Shard {
             write_back: WriteBack::default(),
             collector: Collector::default(),
             routing: Routing::default(),
+            accounts: Accounts::default(),
             clients: Clients::new(config.timing()),
             transactions: Transactions::default(),
             exporter: Exporter::default(),
@@ -278,6 +281,7 @@ impl Shard {
             self.routing.announce(&mut self.cx);
             self.cx.waiting.review_some(now.tick, 4 * interval);
             self.run();
+            self.accounts.poll(&mut self.cx, self.routing.peers());
             self.resignation.advance(&mut self.cx, &mut self.clients);
             self.cx.poll_log();
         }
@@ -321,6 +325,7 @@ impl Shard {
             ToShard::Flushing { id, end, is_uploading } => {
                 clients.callbacks.flushing(cx, (id, session), end, is_uploading);
             }
+            ToShard::Watching { id } if !client.rights().scope.contains(id) => {}
             ToShard::Watching { id } => {
                 clients.callbacks.expect_hold(cx, id, (credential, session))
             }
@@ -383,6 +388,7 @@ impl Shard {
             }
             Message::LogRefused { is_full } => routing.hear_of_refusal(cx, from, is_full),
             Message::Goodbye(session) => clients.goodbye(cx, session),
+            Message::Tally(tally) => self.accounts.hear(from, tally),
             // Its region can be read here even before the import is stored.
             Message::Bundle(bundle) if cx.now() < cx.log.lease_until() => {
                 let task = Task::of_term(Action::Import, bundle.exported.region.root, cx.log.term);
@@ -615,14 +621,25 @@ impl Shard {
             cache,
             write_back,
             routing,
+            accounts,
             clients,
             transactions,
             exporter,
             compaction,
             ..
         } = self;
-        Handler { cx, cache, write_back, routing, clients, transactions, exporter, compaction }
-            .serve(admitted)
+        Handler {
+            cx,
+            cache,
+            write_back,
+            routing,
+            accounts,
+            clients,
+            transactions,
+            exporter,
+            compaction,
+        }
+        .serve(admitted)
     }
 
     fn do_job(&mut self, job: MaintenanceJob) -> Result<(), Wait> {
@@ -706,6 +723,7 @@ impl Shard {
             // These keep nothing by id, or check its owner before they use it.
             collector: _,
             routing: _,
+            accounts: _,
             importer: _,
             maintenance: _,
             intake: _,
@@ -759,6 +777,7 @@ impl Shard {
                 .collect(),
             witnesses: self.cx.log.witnesses.pair().iter().flatten().map(|it| it.server).collect(),
             blind_fences: self.cx.state.terms.blind_fences_remembered() as u64,
+            volumes: self.accounts.reports(&self.cx, |id| self.cx.owns(id)),
             counters: Counters { keys_visited: self.cx.budget.total(), ..self.cx.io.counters },
         }
     }
@@ -775,6 +794,7 @@ impl Shard {
             write_back,
             collector,
             routing,
+            accounts,
             clients,
             transactions,
             exporter,
@@ -793,6 +813,7 @@ impl Shard {
         write_back.check_invariants(cx);
         collector.check_invariants(cx);
         routing.check_invariants(cx);
+        accounts.check_invariants();
         clients.check_invariants(cx);
         transactions.check_invariants(cx);
         exporter.check_invariants(cx);

@@ -317,6 +317,11 @@ impl Timing {
         self.0.read * 2
     }
 
+    /// How long a count of the volumes' usage waits for a shard that does not answer.
+    pub fn census_patience(self) -> Duration {
+        self.0.read / 2
+    }
+
     /// How often a shard tells the others what it owns.
     pub fn announcement(self) -> Duration {
         self.0.read / 2

@@ -44,6 +44,8 @@ pub enum Wait {
     Grace,
     /// For a new measurement of the room in a store that seems full.
     Measurement,
+    /// For the other shards to say how much their volumes hold.
+    Census,
     /// For the attempt that an earlier start of the shard is still making to end, or to prove fatal.
     Suspicion,
     /// For the client to acknowledge the replies that fill its window, or for its socket to take them.
@@ -108,7 +110,7 @@ impl Admitted {
     pub fn needs_all_names_of(&self, dir: Id) -> bool {
         match &self.request.op {
             Op::ReadDir { dir: listed, .. } => *listed == dir,
-            Op::Unlink { entry, .. } => entry.id == dir,
+            Op::Unlink { entry, .. } | Op::RemoveVolume { entry, .. } => entry.id == dir,
             Op::Rename(it) => !it.exchange && it.replaced.is_some_and(|entry| entry.id == dir),
             _ => false,
         }

@@ -59,6 +59,7 @@ pub struct Opened {
 pub struct Space {
     pub bytes: u64,
     pub free_bytes: u64,
+    pub available_bytes: u64,
     pub files: u64,
     pub free_files: u64,
     pub longest_name: u32,
@@ -192,9 +193,10 @@ impl Reply {
 
     pub fn space(self, space: &Space) {
         const BLOCK: u32 = 4096;
-        let (all, free) = (space.bytes / BLOCK as u64, space.free_bytes / BLOCK as u64);
+        let [all, free, left] =
+            [space.bytes, space.free_bytes, space.available_bytes].map(|it| it / BLOCK as u64);
         self.record(|out| {
-            out.u64(all).u64(free).u64(free).u64(space.files).u64(space.free_files);
+            out.u64(all).u64(free).u64(left).u64(space.files).u64(space.free_files);
             out.u32(BLOCK).u32(space.longest_name).u32(BLOCK).zeros(28)
         });
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_protocol::store::Delayed;
+use baton_protocol::volume::VolumeReport;
 use baton_protocol::{
     BlockId, Eviction, Id, Level, SessionId, ShardId, Timestamp, Token, stretch_for_drift,
 };
@@ -124,6 +125,8 @@ pub struct Status {
     pub level: Level,
     pub servers: Vec<ServerStatus>,
     pub gateways: Vec<GatewayStatus>,
+    /// In order of name, and about a second old. One whose top directory has no server is missing.
+    pub volumes: Vec<VolumeReport>,
     /// Those of all servers and gateways, each once, errors first.
     pub problems: Vec<ClusterProblem>,
     /// By the servers that are up, since each of them started.
@@ -181,6 +184,8 @@ pub struct ServerStatus {
     pub append_latency: Latencies,
     pub move_pauses: Latencies,
     pub shards: Vec<ShardReport>,
+    /// Those whose top directories it serves.
+    pub volumes: Vec<VolumeReport>,
     pub problems: Vec<Problem>,
     /// By the name of the store.
     pub space: BTreeMap<String, Space>,
@@ -361,7 +366,10 @@ impl Dialer {
             status.level = status.level.max(server.level);
             status.moves_completed += server.moves_completed;
             status.moves.append(&mut server.moves);
+            status.volumes.append(&mut server.volumes);
         }
+        status.volumes.sort_by(|a, b| a.name.cmp(&b.name));
+        status.volumes.dedup_by_key(|volume| volume.id);
         status.problems = merge_problems(&status);
         status.moves.sort_by_key(|report| report.at);
         if let Some(latest) = status.servers.iter().max_by_key(|server| server.revision) {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_protocol::message::{Fact, Listing, Reply, Request, ToClient, ToShard};
+use baton_protocol::volume::VolumeReport;
 use baton_protocol::{
     Entry, Id, Inode, Kind, Name, NameHash, Op, Outcome, Seq, SessionId, ShardId, codec,
 };
@@ -109,6 +110,14 @@ impl AdminClient {
     pub async fn locate(&mut self, id: Id) -> Result<(ShardId, Id), AdminError> {
         match self.ask(Op::Locate { id }).await?.0 {
             Outcome::Owner { shard, subtree, .. } => Ok((shard, subtree)),
+            _ => Err(Error::Junk.into()),
+        }
+    }
+
+    /// Also returns whether every shard has been counted.
+    pub async fn volumes(&mut self) -> Result<(Vec<VolumeReport>, bool), AdminError> {
+        match self.ask(Op::Volumes { id: Id::ROOT }).await?.0 {
+            Outcome::Volumes { volumes, is_exact } => Ok((volumes, is_exact)),
             _ => Err(Error::Junk.into()),
         }
     }

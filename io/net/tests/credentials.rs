@@ -53,7 +53,10 @@ impl Studio {
     fn issue(&mut self, name: &str, role: Role, hours: i64) -> Credential {
         let expires = Timestamp(clock::wall().0 + hours * HOUR);
         Credential::from_pem(
-            &self.authority.issue(name, (role, Identities::all_but_root()), expires).unwrap(),
+            &self
+                .authority
+                .issue(name, (role, Identities::all_but_root(), Default::default()), expires)
+                .unwrap(),
         )
         .unwrap()
     }
@@ -103,7 +106,16 @@ async fn each_role_gets_its_rights_and_only_a_server_may_speak_as_one() {
     let roles = [
         (Role::Server, Rights::ALL),
         (Role::Admin, Rights::ALL),
-        (Role::ReadWrite, Rights { write: true, confined_to: None, admin: false, credential: 0 }),
+        (
+            Role::ReadWrite,
+            Rights {
+                write: true,
+                confined_to: None,
+                admin: false,
+                credential: 0,
+                scope: Default::default(),
+            },
+        ),
         (Role::RootSquashed, Rights::confined_to(Identities::all_but_root())),
         (Role::ReadOnly, Rights::READ_ONLY),
     ];
@@ -165,7 +177,11 @@ async fn a_certificate_that_another_authority_signed_is_refused() {
     let [ours, theirs] = [&mut studio, &mut rival].map(|studio| {
         studio
             .authority
-            .issue("x", (Role::Admin, Identities::all_but_root()), Timestamp(i64::MAX))
+            .issue(
+                "x",
+                (Role::Admin, Identities::all_but_root(), Default::default()),
+                Timestamp(i64::MAX),
+            )
             .unwrap()
     });
     let mut parts: Vec<_> = theirs.split(BEGIN).collect();

@@ -52,6 +52,7 @@ pub mod routing;
 mod search;
 mod sqlite;
 mod transfers;
+mod volumes;
 mod write_back;
 
 pub use baton_client_core::{
@@ -68,6 +69,7 @@ pub use names::{Condition, Created, RenameMode};
 pub use paths::Paths;
 pub use permission::User;
 pub use real::{ConnectError, RealHost};
+pub use volumes::{Capacity, Volumes};
 pub use write_back::LentPages;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;

@@ -39,7 +39,8 @@ impl Client {
     /// Each shard names the subtrees below its own, so a move meanwhile hides none.
     async fn gather_losses(&self, reports: &mut Vec<LossReport>) -> Option<String> {
         let ask = async |id, after| (id, self.driver().ask(Op::Losses { id, after }).await);
-        let mut asked = FuturesUnordered::from_iter([ask(Id::ROOT, None)]);
+        let tops = self.driver().rights.scope.tops().to_vec();
+        let mut asked = FuturesUnordered::from_iter(tops.into_iter().map(|top| ask(top, None)));
         let (mut roots, mut gap) = (BTreeSet::new(), None);
         while let Some((root, answer)) = asked.next().await {
             match answer.map(|it| it.outcome) {

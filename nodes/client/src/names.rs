@@ -236,6 +236,9 @@ impl Client {
         mode: RenameMode,
         condition: Condition<'_>,
     ) -> Result<(Entry, Option<Entry>)> {
+        if from.0.volume() != to.0.volume() {
+            return Err(Refusal::OtherVolume.into());
+        }
         self.as_one_call(self.rename_in_turn(from, to, mode, condition)).await
     }
 
@@ -334,7 +337,7 @@ impl Client {
     /// Makes a link, an unlink or a rename. One that spans shards does not wait for the recall of a
     /// delegation, or for a silent reader, because it would keep others from all that it has prepared.
     /// So that wait is here.
-    async fn change_names(&self, mut op: Op) -> Result<Answer> {
+    pub(crate) async fn change_names(&self, mut op: Op) -> Result<Answer> {
         self.check_permission(&op).await?;
         loop {
             self.check_user(&mut op).await?;
@@ -347,6 +350,7 @@ impl Client {
             }
             let touched = match &op {
                 Op::Link { dir, entry, .. } | Op::Unlink { dir, entry, .. } => vec![*dir, entry.id],
+                Op::RemoveVolume { entry, .. } => vec![Id::ROOT, entry.id],
                 Op::Rename(it) => {
                     let replaced = it.replaced.map(|entry| entry.id);
                     [it.from_dir, it.to_dir, it.entry.id].into_iter().chain(replaced).collect()
@@ -405,7 +409,7 @@ impl Client {
         }
     }
 
-    async fn unraced<T, F: Future<Output = Result<T>>>(
+    pub(crate) async fn unraced<T, F: Future<Output = Result<T>>>(
         &self,
         attempt: impl Fn() -> F,
     ) -> Result<T> {
@@ -431,7 +435,7 @@ impl Client {
     }
 }
 
-fn created_entry(answer: &Answer) -> Result<Entry> {
+pub(crate) fn created_entry(answer: &Answer) -> Result<Entry> {
     match answer.outcome {
         Outcome::Created { entry, .. } => Ok(entry),
         _ => Err(Error::BadAnswer),

@@ -1,6 +1,6 @@
 //! The gateway: it holds the keys to the store, so that clients need none.
 //!
-//! It reads blocks for any caller, creates them under the caller's own session, and never replaces
+//! It reads blocks in the caller's volumes, creates them under the caller's own session, and never replaces
 //! or deletes one. It keeps nothing that matters, so any number may run, and any may be killed.
 //! `baton gateway` runs one by itself, and every server has one inside.
 //!
@@ -31,7 +31,7 @@ use baton_net::security::SessionSecret;
 use baton_net::{Connection, Dialer, Error, clock};
 use baton_protocol::message::Rights;
 use baton_protocol::store::Delayed;
-use baton_protocol::{BlockId, Id, NextBatch, SessionId, Tick};
+use baton_protocol::{BlockId, Id, NextBatch, Scope, SessionId, Tick};
 use baton_store::{Store, StoreError};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -70,16 +70,17 @@ impl Default for Limits {
 }
 
 /// Who is at the other end of a link.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Caller {
     pub may_write: bool,
     /// The serial of its credential. All who have none share zero.
     pub credential: u64,
+    pub scope: Scope,
 }
 
 impl From<Rights> for Caller {
     fn from(rights: Rights) -> Caller {
-        Caller { may_write: rights.write, credential: rights.credential }
+        Caller { may_write: rights.write, credential: rights.credential, scope: rights.scope }
     }
 }
 
@@ -166,10 +167,13 @@ impl Gateway {
     /// Returns the reply, and the pieces of its body.
     async fn answer(
         &self,
-        caller: Caller,
+        caller: &Caller,
         request: Request,
         body: Bytes,
     ) -> Result<(Reply, Vec<Bytes>), StoreError> {
+        if request.subject().is_some_and(|id| !caller.scope.contains(id)) {
+            return Err(self.deny("the file is in none of the credential's volumes".into()));
+        }
         let reply = match request {
             Request::Read { file, block, offset, len, fresh } => {
                 if fresh {
@@ -213,7 +217,7 @@ impl Gateway {
 
     async fn create(
         &self,
-        caller: Caller,
+        caller: &Caller,
         file: Id,
         block: BlockId,
         overdraft: Option<NextBatch>,
@@ -247,7 +251,7 @@ impl Gateway {
 
     /// For a session that is refused an overdraft. Its own may be long committed, if servers are slow
     /// to say so.
-    fn is_not_at_fault(&self, caller: Caller, session: SessionId, batch: NextBatch) -> bool {
+    fn is_not_at_fault(&self, caller: &Caller, session: SessionId, batch: NextBatch) -> bool {
         self.uploads.lock().waits_for_neighbours(session, caller.credential, batch)
             || self.questions.lock().first().is_some_and(|asked| clock::tick() - *asked > SLOW)
     }
@@ -259,7 +263,7 @@ impl Gateway {
 
     fn check_owner(
         &self,
-        caller: Caller,
+        caller: &Caller,
         block: BlockId,
         secret: SessionSecret,
     ) -> Result<(), StoreError> {
@@ -268,8 +272,12 @@ impl Gateway {
             true => format!("the session {} belongs to another client", block.session),
             false => "this takes a writer's credential".into(),
         };
+        Err(self.deny(why))
+    }
+
+    fn deny(&self, why: String) -> StoreError {
         self.counts.denied.fetch_add(1, Relaxed);
-        Err(StoreError::Refused(why))
+        StoreError::Refused(why)
     }
 
     fn count_throttled(&self) {

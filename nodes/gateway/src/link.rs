@@ -169,7 +169,7 @@ impl<'a> Link<'a> {
     }
 
     async fn run(&self, (call, body, room): Arrived<'a>) -> Answered<'a> {
-        let result = self.gateway.answer(self.caller, call.request, body).await;
+        let result = self.gateway.answer(&self.caller, call.request, body).await;
         let (reply, body) = result.unwrap_or_else(|error| (Reply::Failed(error), Vec::new()));
         (call.number, reply, body, Some(room))
     }

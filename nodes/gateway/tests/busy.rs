@@ -72,8 +72,10 @@ impl Site {
         tokio::spawn(async move {
             while let Ok((stream, _)) = listener.accept().await {
                 if let Ok(Arrival::Caller { connection, .. }) = gate.accept(stream).await {
-                    let (gateway, caller) =
-                        (gateway.clone(), Caller { may_write: true, credential });
+                    let (gateway, caller) = (
+                        gateway.clone(),
+                        Caller { may_write: true, credential, scope: Default::default() },
+                    );
                     tokio::spawn(async move { gateway.serve(connection, caller).await });
                 }
             }

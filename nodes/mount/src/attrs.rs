@@ -13,8 +13,6 @@ use crate::convert::{self, Result};
 use crate::kernel::Caches;
 use crate::owners::Standing;
 
-/// What `df -i` shows. Nothing limits or counts the files.
-const FILES: u64 = 1 << 40;
 const MODE: u16 = 0o7777;
 const SETID: u16 = acl::SETUID | acl::SETGID;
 
@@ -269,13 +267,15 @@ impl Attrs {
         self.change(id, draft).await
     }
 
-    pub async fn statfs(&self) -> Result<Space> {
-        let space = self.client.statfs().await?;
+    pub async fn statfs(&self, id: Id, caller: Caller) -> Result<Space> {
+        // The mount's own calls must wait for no server.
+        let space = self.client.capacity(if caller.is_the_mount() { Id::ROOT } else { id }).await?;
         Ok(Space {
             bytes: space.total,
-            free_bytes: space.available,
-            files: FILES,
-            free_files: FILES,
+            free_bytes: space.free,
+            available_bytes: space.available,
+            files: space.files,
+            free_files: space.free_files,
             longest_name: 255,
         })
     }

@@ -8,7 +8,10 @@ use anyhow::{Context, bail, ensure};
 use baton_net::clock;
 use baton_net::problems::{Kind, Problems};
 use baton_net::security::{Authority, AuthorityError, Credential, Gate, Role};
+use baton_protocol::Level;
+use baton_protocol::codec::{Damaged, seal, unseal};
 use baton_store::{Condition, Store, StoreError, Version};
+use bytes::Bytes;
 
 use crate::objects;
 
@@ -17,6 +20,22 @@ pub(crate) const KEY: &str = "authority";
 const REVIEW: Duration = Duration::from_secs(2);
 const HOUR_NS: i64 = 3_600_000_000_000;
 const ATTEMPTS: usize = 100;
+
+impl objects::Object for Authority {
+    fn seal(&self, key: &str) -> Bytes {
+        match self.scopes() {
+            scopes if scopes.is_empty() => seal(key, self),
+            scopes => Level::L14.seal(key, &(self, scopes)),
+        }
+    }
+
+    fn open(key: &str, object: &[u8]) -> Result<Authority, Damaged> {
+        match Level::L13.passed_by(key, object) {
+            Some(_) => unseal(key, object).map(|(it, scopes)| Authority::with_scopes(it, scopes)),
+            None => unseal(key, object),
+        }
+    }
+}
 
 /// How a server treats callers, and who it says it is.
 #[derive(Clone, Default)]

@@ -29,7 +29,6 @@ pub trait Object: Serialize + DeserializeOwned {
 impl Object for () {}
 impl Object for baton_store::Owner {}
 impl Object for baton_shard::Claim {}
-impl Object for baton_net::security::Authority {}
 impl Object for (baton_failover::StoreHeartbeat, Vec<u8>) {}
 
 /// Fails on an object of a later level, so that no caller takes it for damaged or absent.

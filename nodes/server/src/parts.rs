@@ -57,6 +57,7 @@ impl Parts {
             append_latency: waits.appends.read(),
             move_pauses: waits.moves.read(),
             shards: readings.iter().map(Reading::report).collect(),
+            volumes: readings.iter().flat_map(|it| it.status.volumes.clone()).collect(),
             problems: node.problems.list(),
             space: gauge.space.lock().clone(),
             moves: history.moves.iter().cloned().collect(),

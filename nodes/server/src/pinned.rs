@@ -15,6 +15,7 @@ fn what_a_server_stores_is_frozen() {
         .root::<Roster>(roster::KEY)
         .root::<roster::Trial>("tail of the roster")
         .root::<Authority>(credentials::KEY)
+        .root::<std::collections::BTreeMap<u64, baton_protocol::Scope>>("tail of the authority")
         .root::<namesakes::Endpoints>(namesakes::KEY)
         .root::<Owner>(Owner::KEY)
         .root::<Strikes>(&quarantine::key(ShardId(23)))

@@ -76,7 +76,17 @@ impl Teller {
             Extent { offset: 200, len: 50, source: Source::Hole },
         ];
         let (append, size_at_least, mtime, then) = (false, 0, Timestamp(1), None);
-        let flush = Flush { id, token, extents, append, size_at_least, mtime, attrs: None, then };
+        let flush = Flush {
+            id,
+            token,
+            extents,
+            append,
+            size_at_least,
+            mtime,
+            attrs: None,
+            then,
+            is_awaited: false,
+        };
         self.ask(Op::Flush(flush.clone()));
         let extents = vec![Extent::inline(0, Bytes::from_static(b"done\n"))];
         self.ask(Op::Flush(Flush { extents, append: true, ..flush }));

@@ -191,6 +191,7 @@ impl Theft {
                     extents,
                     append,
                     size_at_least,
+                    is_awaited: false,
                     mtime: at,
                     attrs,
                     then,

@@ -124,6 +124,9 @@ pub async fn conclude(cluster: &Cluster, cold: bool) {
             (_, Told::Failed(baton_client::Error::Refused(Error::NoSpace))) => {
                 trace.count("calls: refused for want of room")
             }
+            (_, Told::Failed(baton_client::Error::Refused(Error::OverQuota))) => {
+                trace.count("calls: refused by a quota")
+            }
             (Ask::Read { .. }, Told::Failed(baton_client::Error::StoreFull)) => {
                 trace.count("calls: reads that needed kept writes")
             }
@@ -218,6 +221,8 @@ async fn walk(cluster: &Cluster, auditor: &Actor) -> Result<(), String> {
         }
     }
 
+    check_usage(auditor, names.keys().copied()).await?;
+
     let made = |call: &Call| match call.told {
         Told::Entry(Some(entry)) if matches!(call.ask, Ask::Create { .. }) => Some(entry.id),
         _ => None,
@@ -249,6 +254,28 @@ async fn walk(cluster: &Cluster, auditor: &Actor) -> Result<(), String> {
         chunks.insert(attr.size.saturating_sub(1) / CHUNK);
         for chunk in chunks {
             file.read(chunk * CHUNK..(chunk + 1) * CHUNK).await.map_err(failed)?;
+        }
+    }
+    Ok(())
+}
+
+/// Each volume is charged exactly for what has a name in it.
+async fn check_usage(auditor: &Actor, named: impl Iterator<Item = Id>) -> Result<(), String> {
+    let (mut truth, failed) = (BTreeMap::<Id, (u64, u64)>::new(), |error| format!("{error:?}"));
+    for (id, volume) in named.filter_map(|id| Some((id, id.volume()?))) {
+        let stored = auditor.client.getattr(id).await.map_err(failed)?.value.stored;
+        let (bytes, files) = truth.entry(volume).or_default();
+        (*bytes, *files) = (*bytes + stored, *files + u64::from(id != volume));
+    }
+    while !truth.is_empty() {
+        let all = auditor.client.volumes(Id::ROOT).await.map_err(failed)?;
+        let charged =
+            BTreeMap::from_iter(all.volumes.iter().map(|it| (it.id, (it.bytes, it.files))));
+        if all.is_exact && charged != truth {
+            return Err(format!("the volumes hold {truth:?}, and are charged {charged:?}"));
+        } else if all.is_exact {
+            world().trace.count("volumes: usage checked");
+            break;
         }
     }
     Ok(())

@@ -145,6 +145,10 @@ pub struct History {
     /// The calls that failed with [`Error::OutcomeUnknown`], as their callers saw them. In `calls`
     /// they have no end, because they may take effect until [`History::over_by`].
     pub unknown_outcomes: Vec<Call>,
+    /// When a volume may have had a quota that its users can reach.
+    pub quotas: Vec<Range<Duration>>,
+    /// Some change of a quota has failed, and may yet be made.
+    pub has_unsure_quota: bool,
 }
 
 impl Ask {
@@ -241,6 +245,20 @@ impl History {
             true => !self.troubled(Victim::Room, lately).is_zero(),
             false => self.was_refusing(lately),
         }
+    }
+
+    /// Whether the call adds something while its caller waits, under a quota. A shard that is cut off
+    /// from the others goes by the last that it has heard of.
+    pub fn may_be_over_quota(&self, call: &Call) -> bool {
+        use Ask::{Allocate, Append, Create, Truncate, Write};
+        let lately = call.start.saturating_sub(self.leases.write)..call.end;
+        let is_calm = [Victim::Service, Victim::Store]
+            .iter()
+            .all(|it| self.troubled(*it, lately.clone()).is_zero());
+        matches!(
+            call.ask,
+            Create { .. } | Write { .. } | Append { .. } | Allocate { .. } | Truncate { .. }
+        ) && self.quotas.iter().any(|it| it.start < call.end && (call.start < it.end || !is_calm))
     }
 
     /// Whether a create or a change of attributes may have returned before it was durable.

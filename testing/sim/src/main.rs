@@ -43,6 +43,9 @@ struct Arguments {
     /// Add thin links, stalls of single logs and pages, and credentials with tiny shares.
     #[arg(long, conflicts_with_all = ["buffer_names", "digest", "damage", "gateways", "squashed", "slow_store"])]
     strained: bool,
+    /// Work in a volume whose quota comes and goes.
+    #[arg(long, conflicts_with_all = ["buffer_names", "digest", "damage", "gateways", "squashed", "slow_store", "strained"])]
+    volumes: bool,
 }
 
 async fn workload(arguments: Arguments) {
@@ -51,6 +54,7 @@ async fn workload(arguments: Arguments) {
     match (damage, gateways) {
         (true, _) => workload::damage::run().await,
         (_, true) => workload::run_through_gateways().await,
+        _ if arguments.volumes => workload::run_in_volumes().await,
         _ if strained => workload::run_strained().await,
         _ if squashed => workload::run_squashed().await,
         _ if slow_store => workload::run_on_a_slow_store().await,
@@ -123,6 +127,8 @@ fn campaign(arguments: &Arguments) -> bool {
             " --slow-store"
         } else if arguments.strained {
             " --strained"
+        } else if arguments.volumes {
+            " --volumes"
         } else {
             ""
         };

@@ -6,16 +6,21 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
-use baton_net::clock;
 use baton_net::security::{Issued, Role};
-use baton_protocol::Timestamp;
+use baton_net::{AdminClient, Dialer, clock};
 use baton_protocol::permission::{Identities, Ids};
-use baton_server::{FileSystem, credentials};
+use baton_protocol::volume::VolumeReport;
+use baton_protocol::{Id, Name, SCOPE_MAX, Scope, Timestamp};
+use baton_server::{FileSystem, Roster, credentials};
 use baton_store::Store;
 use serde_json::json;
+use tokio::time::timeout;
 
 use crate::local::Local;
 use crate::output::{Output, table};
+
+/// The list must come even when the servers are down.
+const NAMING: Duration = Duration::from_secs(5);
 
 /// Issue, revoke and list the credentials that clients and operators show to servers
 #[derive(clap::Args)]
@@ -43,6 +48,9 @@ enum Verb {
         /// The same for groups
         #[arg(long, value_name = "IDS")]
         groups: Option<Ids>,
+        /// The only volumes that it opens, such as moana,shared. The servers must be running [default: the whole file system]
+        #[arg(long, alias = "volume", value_name = "NAMES", value_delimiter = ',', value_parser = crate::input::volume)]
+        volumes: Vec<Name>,
         #[arg(long, default_value = "1year", value_parser = crate::input::validity)]
         valid_for: Duration,
         /// [default: NAME.pem]
@@ -82,15 +90,20 @@ impl StoreArg {
 
 pub async fn run(Args { verb }: Args) -> anyhow::Result<()> {
     match verb {
-        Verb::Issue { store, name, role, users, groups, valid_for, output } => {
+        Verb::Issue { store, name, role, users, groups, volumes, valid_for, output } => {
+            ensure!(
+                volumes.is_empty() || !matches!(role, Role::Admin | Role::Server),
+                "--volumes cannot bind the role {role}; choose read-write, root-squashed or read-only"
+            );
             ensure!(
                 role == Role::RootSquashed || users.is_none() && groups.is_none(),
                 "--users and --groups bind only a credential with --role root-squashed"
             );
             let [users, groups] = [users, groups].map(|it| it.unwrap_or_else(Ids::all_but_root));
-            let role = (role, Identities { users, groups });
+            let store = store.open().await?;
+            let role = (role, Identities { users, groups }, scope_of(&*store, &volumes).await?);
             let file = output.unwrap_or_else(|| format!("{name}.pem").into());
-            issue(&*store.open().await?, &name, role, valid_for, &file).await?;
+            issue(&*store, &name, role, valid_for, &file).await?;
             say!("Wrote {0}. Keep it secret, and use it with --credential {0}", file.display());
         }
         Verb::Revoke { store, name } => {
@@ -99,15 +112,21 @@ pub async fn run(Args { verb }: Args) -> anyhow::Result<()> {
             say!("Revoked: {count}. If a holder has keys to the store, change those too.");
         }
         Verb::List { store, output } => {
-            let authority = credentials::read(&*store.open().await?).await?;
-            let rows = || authority.issued().iter().map(row);
+            let store = store.open().await?;
+            let authority = credentials::read(&*store).await?;
+            let volumes = match authority.scopes().is_empty() {
+                true => None,
+                false => timeout(NAMING, volumes_of(&*store)).await.ok().and_then(Result::ok),
+            };
+            let rows = || authority.issued().iter().map(|it| row(it, volumes.as_deref()));
             let objects = authority.issued().iter().zip(rows()).map(|(issued, row)| {
-                let [_, name, role, users, groups, expires, state] = row;
+                let [_, name, role, users, groups, volumes, expires, state] = row;
                 let serial = issued.serial;
                 json!({"serial": serial, "name": name, "role": role, "users": users, "groups": groups,
-                    "expires": expires, "state": state})
+                    "volumes": volumes, "expires": expires, "state": state})
             });
-            let heading = ["SERIAL", "NAME", "ROLE", "USERS", "GROUPS", "EXPIRES", "STATE"];
+            let heading =
+                ["SERIAL", "NAME", "ROLE", "USERS", "GROUPS", "VOLUMES", "EXPIRES", "STATE"];
             let report = json!({"credentials": objects.collect::<Vec<_>>()});
             output.print(&report, || table(heading, rows()));
         }
@@ -115,10 +134,31 @@ pub async fn run(Args { verb }: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// It has ids, so it does not open a later volume of the same name.
+async fn scope_of(store: &dyn Store, names: &[Name]) -> anyhow::Result<Scope> {
+    if names.is_empty() {
+        return Ok(Scope::Everything);
+    }
+    ensure!(names.len() <= SCOPE_MAX, "a credential has room for {SCOPE_MAX} volumes");
+    let volumes = volumes_of(store).await.context("cannot ask the servers for the volumes")?;
+    let id_of = |name: &Name| {
+        let volume = volumes.iter().find(|it| it.name.as_bytes() == name.as_bytes());
+        volume.map(|it| it.id).with_context(|| crate::volume::unknown(name))
+    };
+    names.iter().map(id_of).collect::<Result<_, _>>().map(Scope::of)
+}
+
+async fn volumes_of(store: &dyn Store) -> anyhow::Result<Vec<VolumeReport>> {
+    let servers = Roster::read(store).await?.servers.into_iter().map(|server| server.address);
+    let credential = credentials::read(store).await?.for_own_use(AdminClient::NAME)?;
+    let dialer = Dialer::connect_with(&Vec::from_iter(servers), Some(credential)).await?;
+    Ok(AdminClient::new(&dialer).volumes().await?.0)
+}
+
 pub async fn issue(
     store: &dyn Store,
     name: &str,
-    (role, identities): (Role, Identities),
+    (role, identities, scope): (Role, Identities, Scope),
     valid_for: Duration,
     path: &Path,
 ) -> anyhow::Result<()> {
@@ -133,7 +173,7 @@ pub async fn issue(
     let mut file = (File::options().write(true).create_new(true).mode(0o600).open(path))
         .with_context(|| format!("cannot create {}; choose another --output", path.display()))?;
     let pem = credentials::update(store, |authority| {
-        authority.issue(name, (role, identities.clone()), expires)
+        authority.issue(name, (role, identities.clone(), scope.clone()), expires)
     })
     .await;
     let pem = pem.inspect_err(|_| drop(fs::remove_file(path)))?;
@@ -141,8 +181,14 @@ pub async fn issue(
     Ok(file.sync_all()?)
 }
 
-fn row(issued: &Issued) -> [String; 7] {
-    let Issued { name, serial, role, identities, expires, revoked } = issued;
+/// Without the `volumes` that there are, it shows their ids.
+fn row(issued: &Issued, volumes: Option<&[VolumeReport]>) -> [String; 8] {
+    let Issued { name, serial, role, identities, expires, revoked, scope } = issued;
+    let name_of = |id: &Id| match volumes.map(|all| all.iter().find(|it| it.id == *id)) {
+        _ if *id == Id::ROOT => "all".into(),
+        Some(volume) => volume.map_or("(removed)".into(), |it| it.name.clone()),
+        None => id.to_string(),
+    };
     let [users, groups] = [&identities.users, &identities.groups].map(|ids| match role {
         Role::RootSquashed if *ids == Ids::all_but_root() => "not root".into(),
         Role::RootSquashed => ids.to_string(),
@@ -159,6 +205,7 @@ fn row(issued: &Issued) -> [String; 7] {
         role.to_string(),
         users,
         groups,
+        Vec::from_iter(scope.tops().iter().map(name_of)).join(","),
         date(*expires),
         state.into(),
     ]

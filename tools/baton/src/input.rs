@@ -1,9 +1,10 @@
-//! Addresses, times and sizes as a person types them. What could be meant in two ways is refused.
+//! Addresses, times, sizes and counts as a person types them. What could be meant in two ways is refused.
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use baton_protocol::Name;
 use bytesize::ByteSize;
 
 /// Every writer waits this long for a reader that has died.
@@ -14,6 +15,12 @@ const VALIDITY_MAX: Duration = Duration::from_secs(100 * 366 * 86_400);
 /// A smaller number with no unit was not meant as bytes.
 const BARE_BYTES_MIN: u64 = 1 << 20;
 const SIZE_MAX: ByteSize = ByteSize::pib(1);
+const QUOTA_MAX: ByteSize = ByteSize::pib(4096);
+const COUNT_MAX: u64 = 1_000_000_000_000_000;
+
+/// `None` if there is to be none.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Limit(pub Option<u64>);
 
 /// Each must be well formed, although one that answers is enough.
 pub fn addresses(list: &str) -> anyhow::Result<Vec<String>> {
@@ -84,13 +91,64 @@ fn has_unit(text: &str, unit: &str) -> bool {
 
 /// `G` is `GiB`, as it is for mount(8), systemd and a cgroup.
 pub fn size(text: &str) -> anyhow::Result<ByteSize> {
+    size_up_to(text, SIZE_MAX)
+}
+
+fn size_up_to(text: &str, most: ByteSize) -> anyhow::Result<ByteSize> {
     let is_one_letter = text.ends_with(|it| "KMGTPkmgtp".contains(it));
     let in_full = if is_one_letter { format!("{text}iB") } else { text.into() };
     let size: ByteSize = in_full.parse().ok().context("write a size such as 512MiB or 20GiB")?;
     let lacks_its_unit = text.parse().is_ok_and(|bytes| (1..BARE_BYTES_MIN).contains(&bytes));
     ensure!(!lacks_its_unit, "give it a unit, such as {text}GiB");
-    ensure!(size <= SIZE_MAX, "it can be {SIZE_MAX} at most");
+    ensure!(size <= most, "it can be {most} at most");
     Ok(size)
+}
+
+pub fn limit_of_bytes(text: &str) -> anyhow::Result<Limit> {
+    limit(text, "1B", |text| Ok(size_up_to(text, QUOTA_MAX)?.0))
+}
+
+pub fn limit_of_files(text: &str) -> anyhow::Result<Limit> {
+    limit(text, "1", count)
+}
+
+fn limit(text: &str, least: &str, parse: fn(&str) -> anyhow::Result<u64>) -> anyhow::Result<Limit> {
+    if ["none", "unlimited", "off"].contains(&&*text.to_lowercase()) {
+        return Ok(Limit(None));
+    }
+    let most = parse(text)?;
+    ensure!(most > 0, "write `none` for no limit, or {least} to allow next to nothing");
+    Ok(Limit(Some(most)))
+}
+
+/// Such as `5000`, `2,500,000`, `10k` or `1.5M`. These letters are powers of a thousand.
+fn count(text: &str) -> anyhow::Result<u64> {
+    let number = text.trim_end_matches(char::is_alphabetic);
+    let power = match &*text[number.len()..].to_lowercase() {
+        "" => "",
+        "k" => "e3",
+        "m" => "e6",
+        "g" | "b" => "e9",
+        "t" => "e12",
+        _ => "?",
+    };
+    // In `1,5M` the comma is a decimal point.
+    let is_grouped = number.trim_end().split([',', '_']).skip(1).all(|group| group.len() == 3);
+    let count = format!("{}{power}", number.trim_end().replace([',', '_'], "")).parse::<f64>();
+    let count = count.ok().filter(|it| is_grouped && *it >= 0.0 && it.fract() == 0.0);
+    let count = count.context("write a whole number, such as 5000, 10k or 1.5M")? as u64;
+    ensure!(count <= COUNT_MAX, "it can be {COUNT_MAX} at most");
+    Ok(count)
+}
+
+/// `moana`, `/moana` and `/moana/` are all one.
+pub fn volume(text: &str) -> anyhow::Result<Name> {
+    let name = text.strip_prefix("baton:").unwrap_or(text).trim_matches('/');
+    ensure!(!name.contains('/'), "a volume is directly in the file system's root, as /moana is");
+    let is_plain = name.starts_with(|it: char| it.is_alphanumeric() || it == '_')
+        && name.chars().all(|it| it.is_alphanumeric() || "-_.+".contains(it));
+    ensure!(is_plain, "a volume's name has letters, digits, dots and dashes, as /moana-2 does");
+    Ok(Name::new(name)?)
 }
 
 #[cfg(test)]
@@ -119,6 +177,35 @@ mod tests {
         assert!(["1M", "1month", "1d", "20", "-1s"].iter().all(|it| write_lease(it).is_err()));
         assert!(read_lease("1h").is_err());
         assert!(["6m", "6M", "1y 6m", "1000years"].iter().all(|it| validity(it).is_err()));
+    }
+
+    #[test]
+    fn limits_are_read_as_people_write_them() {
+        let counts = ["200M", "1.5m", "10 k", "2,500,000", "1_000", "2B", "1e6", "7", "None"];
+        let counts = counts.map(|it| limit_of_files(it).unwrap().0.unwrap_or(0));
+        let millions = [200.0, 1.5, 0.01, 2.5, 0.001, 2000.0, 1.0, 0.000_007, 0.0];
+        assert_eq!(counts.map(|it| it as f64 / 1e6), millions);
+        for bad in ["", "0", "-1", "1.5", "1,5M", "5MiB", "many", "inf", "1e30", "k"] {
+            assert!(limit_of_files(bad).is_err(), "{bad:?} is taken");
+        }
+        let sizes =
+            ["500T", "1.5PiB", "10 GB", "unlimited"].map(|it| limit_of_bytes(it).unwrap().0);
+        assert_eq!(sizes, [Some(500 << 40), Some(3 << 49), Some(10_000_000_000), None]);
+        assert!(["0", "500", "-1G", "9999999PiB"].iter().all(|it| limit_of_bytes(it).is_err()));
+    }
+
+    #[test]
+    fn a_volume_is_one_plain_name() {
+        assert!(
+            ["moana", "/moana", "/moana/"]
+                .iter()
+                .all(|it| volume(it).unwrap().as_bytes() == b"moana")
+        );
+        for bad in
+            ["", "/", "/shows/moana", "..", ".snapshot", "a,b", "a@b", "a b", &"a".repeat(256)]
+        {
+            assert!(volume(bad).is_err(), "{bad:?} is taken");
+        }
     }
 
     #[test]

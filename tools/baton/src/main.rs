@@ -38,6 +38,7 @@ mod target;
 mod top;
 mod up;
 mod upgrade;
+mod volume;
 mod walk;
 mod warm;
 mod web;
@@ -60,6 +61,7 @@ enum Command {
     Gateway(gateway::Args),
     Mount(mount::Args),
     Credential(credential::Args),
+    Volume(volume::Args),
     Status(status::Args),
     Where(locate::Args),
     Move(relocate::Args),
@@ -94,6 +96,7 @@ impl Command {
             Command::Gateway(args) => gateway::run(args).await,
             Command::Mount(args) => mount::run(args).await,
             Command::Credential(args) => credential::run(args).await,
+            Command::Volume(args) => volume::run(args).await,
             Command::Status(args) => status::run(args).await,
             Command::Where(args) => locate::run(args).await,
             Command::Move(args) => relocate::run(args).await,

@@ -16,6 +16,7 @@ use baton_net::admin::{BlockTraffic, ServerStatus, ShardReport, Space};
 use baton_net::latency::{Latencies, Recorder};
 use baton_net::problems::{DATA_STORE, Kind, METADATA_STORE, Problem, Severity};
 use baton_protocol::Id;
+use baton_protocol::volume::VolumeReport;
 use futures::future::BoxFuture;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text};
@@ -219,6 +220,7 @@ impl Watched for baton_server::Server {
         measure_blocks(status.blocks, metrics);
         measure_shards(&status, metrics);
         measure_space(&status, metrics);
+        measure_volumes(&status, metrics);
     }
 
     fn problems(&self) -> Vec<Problem> {
@@ -293,6 +295,18 @@ fn measure_space(status: &ServerStatus, metrics: &mut Metrics) {
     };
     add("store_used_bytes", "What the store holds", |space| space.used_bytes);
     add("store_capacity_bytes", "What it can hold", |space| space.capacity_bytes);
+}
+
+fn measure_volumes(status: &ServerStatus, metrics: &mut Metrics) {
+    let mut add = |name, help, figure: fn(&VolumeReport) -> Option<u64>| {
+        let values =
+            status.volumes.iter().filter_map(|it| Some((it.name.clone(), figure(it)? as f64)));
+        metrics.add(name, help, Samples::Labelled(MetricType::Gauge, "volume", values.collect()));
+    };
+    add("volume_used_bytes", "What its files hold", |it| Some(it.bytes));
+    add("volume_quota_bytes", "The most that they may hold", |it| it.quota.bytes);
+    add("volume_used_files", "Its files, links and directories", |it| Some(it.files));
+    add("volume_quota_files", "The most that it may have", |it| it.quota.files);
 }
 
 fn measure_shards(status: &ServerStatus, metrics: &mut Metrics) {

@@ -7,6 +7,7 @@ use baton_net::admin::{ClusterProblem, ServerStatus, Status};
 use baton_net::latency::Latencies;
 use baton_net::{AdminClient, Dialer, clock};
 use baton_protocol::Id;
+use baton_protocol::volume::VolumeReport;
 use parking_lot::Mutex;
 use serde::Serialize;
 use std::sync::Arc;
@@ -33,6 +34,7 @@ pub struct Snapshot {
     pub moves_completed: u64,
     pub clients: usize,
     pub servers: Vec<Server>,
+    pub volumes: Vec<VolumeReport>,
     /// The busiest first.
     pub hot: Vec<Hot>,
     /// The latest first.
@@ -145,6 +147,7 @@ impl Monitor {
         }
         snapshot.history.push_back(point);
         snapshot.problems.clone_from(&status.problems);
+        snapshot.volumes.clone_from(&status.volumes);
         (snapshot.hot, snapshot.moves) = (self.hot(&status), self.moves(&status));
         anyhow::ensure!(status.servers.iter().any(|server| server.up), "no server answers");
 

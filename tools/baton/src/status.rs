@@ -52,8 +52,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         ];
         let servers = table(heading, status.servers.iter().map(|s| row(&cluster, &status, s)));
         format!(
-            "{servers}\n{}{}{}{}{}{}{}{moves}",
+            "{servers}\n{}{}{}{}{}{}{}{}{moves}",
             gateways(&status),
+            volumes(&status),
             problems(&status),
             describe_losses(&losses),
             space(&status),
@@ -99,6 +100,10 @@ fn state(cluster: &Cluster, status: &Status, server: &ServerStatus) -> String {
     words.extend(errors.map(|problem| problem.kind.name().replace('_', " ").to_uppercase()));
     words.dedup();
     words.join(", ")
+}
+
+fn volumes(Status { volumes, .. }: &Status) -> String {
+    if volumes.is_empty() { String::new() } else { crate::volume::describe(volumes) + "\n" }
 }
 
 fn gateways(status: &Status) -> String {

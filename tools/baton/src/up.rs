@@ -219,7 +219,7 @@ async fn prepare_store(local: &mut Local, args: &Args, is_new: bool) -> anyhow::
             credential::issue(
                 &*store,
                 name,
-                (role, Identities::all_but_root()),
+                (role, Identities::all_but_root(), Default::default()),
                 CREDENTIAL_LIFETIME,
                 &file,
             )

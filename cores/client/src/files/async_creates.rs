@@ -48,6 +48,9 @@ impl Files {
         if !session.config.buffer_names || !dir.is_subtree() || !session.is_absent(dir, name) {
             return None;
         }
+        if session.quotas.nearing(dir).files {
+            return None;
+        }
         let Some((token, delegation, born)) =
             self.files.get(&dir).and_then(|it| it.next_async_create(session))
         else {

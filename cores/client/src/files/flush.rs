@@ -108,7 +108,11 @@ impl File {
             // Another client is waiting for all of the pages, and their commit follows the last.
             true => session.config.write_through && !self.loan.is_returning(),
             // Other kernels must know the size that it gives the file, so it must never be kept and then lost.
-            false => session.config.write_through || self.watchers != Watchers::None,
+            false => {
+                session.config.write_through
+                    || self.watchers != Watchers::None
+                    || session.quotas.nearing(self.id).bytes
+            }
         };
         let may_buffer =
             granted && data.is_some() && !must_go_through && self.could_buffer(session);
@@ -370,7 +374,18 @@ impl File {
         let then = release.filter(|_| batches == self.batches.len());
         let (size_at_least, attrs) = (last.size_at_least, last.marks.attrs.clone());
         let keeps_inode = last.is_accepted() && then.is_none() && session.cache.has_inode(id);
-        let op = Op::Flush(Flush { id, token, extents, append, size_at_least, mtime, attrs, then });
+        let is_awaited = self.may_fail_first_batch();
+        let op = Op::Flush(Flush {
+            id,
+            token,
+            extents,
+            append,
+            size_at_least,
+            mtime,
+            attrs,
+            then,
+            is_awaited,
+        });
         self.watchers.flush_sent();
         if keeps_inode {
             self.begin(Change::Flush { batches, then });

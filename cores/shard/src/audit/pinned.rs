@@ -67,10 +67,12 @@ fn what_a_shard_stores_is_frozen() {
     let (object, hash) = block::encode(&[payload]);
     let xattrs = vec![(Bytes::from_static(baton_protocol::acl::ACCESS), "acl".into())];
     let rules = Inode { mode: 0o750, uid: 1, gid: 2, xattrs, ..Inode::default() }.rules();
+    let volume = Id::of_volume(300);
     types
         .fact("keys", keys.join(" "))
         .fact("page", hex(&encode(&page)))
         .fact("seal", hex(&seal("anchor/i", &300u64)))
+        .fact("volume", hex(&encode(&(volume, Key::child(volume)))))
         .fact("rules", hex(&encode(&rules)))
         .fact("hash of a block", hex(&hash.0))
         .fact("hash of that block's object", hex(&block::encode(&[object]).1.0))

@@ -59,7 +59,9 @@ impl Key {
 
     /// The key that stands for `dir` in its birthplace.
     pub fn child(dir: Id) -> Key {
-        Key::Child(dir.serial() << 1 | u64::from(dir.is_subtree()))
+        Key::Child(
+            u64::from(dir.is_volume()) << 62 | dir.serial() << 1 | u64::from(dir.is_subtree()),
+        )
     }
 
     pub fn extent(file: Id, layer: Layer, end: u64) -> Key {

@@ -255,6 +255,7 @@ impl<'a> Draft<'a> {
     }
 
     pub fn set_inode(&mut self, id: Id, inode: &Inode) {
+        self.recount(id, inode);
         self.put(id.home(), Key::inode(id), Some(inode));
         self.end(Cap::Inode(id));
     }

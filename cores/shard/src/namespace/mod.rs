@@ -6,10 +6,12 @@ mod draft;
 mod extents;
 mod permission;
 mod steps;
+mod volumes;
 mod window;
 
 use baton_protocol::message::Cap;
 use baton_protocol::sabotage::{Defence, is_off};
+use baton_protocol::volume::Usage;
 use baton_protocol::{
     AttrChange, Entry, Error, FILE_SIZE_MAX, Id, Ino, Inode, Kind, Name, NewInode, XATTR_BYTES_MAX,
     XattrMode,
@@ -48,18 +50,25 @@ impl Draft<'_> {
         new: &NewInode,
         ino: Ino,
     ) -> Result<Entry, Halt> {
+        let is_directory = new.kind == Kind::Directory;
+        let id = if is_directory { self.next_subdirectory(dir, ino)? } else { dir.file(ino) };
+        let entry = Entry { id, ino, kind: new.kind };
+        self.bear(dir, name, new, entry).map(|()| entry)
+    }
+
+    /// Makes an inode whose id has been chosen, and its first name.
+    fn bear(&mut self, dir: Id, name: &Name, new: &NewInode, entry: Entry) -> Result<(), Halt> {
         if new.target.len() > SYMLINK_MAX {
             return Err(Error::NameTooLong.into());
         }
         check_xattrs(&new.xattrs)?;
-        let is_directory = new.kind == Kind::Directory;
-        let id = if is_directory { self.next_subdirectory(dir, ino)? } else { dir.file(ino) };
-        let entry = Entry { id, ino, kind: new.kind };
         let step =
             Step::Name { name: name.clone(), from: None, to: Some(entry), or: Error::Exists };
         self.step(dir, &step)?;
-        self.put(id.home(), Key::inode(id), Some(&new.born(ino, dir, self.wall)));
-        if let Some(birthplace) = id.birthplace().filter(|_| is_directory) {
+        let (id, inode) = (entry.id, new.born(entry.ino, dir, self.wall));
+        self.put(id.home(), Key::inode(id), Some(&inode));
+        self.count(id, Usage::of(id, &inode));
+        if let Some(birthplace) = id.birthplace().filter(|_| id.is_directory()) {
             self.put(birthplace, Key::child(id), Some(&0_u64));
             self.remove(id, Key::AllDirty);
             let (blind_fences, generation) = (self.blind_fences, self.generation);
@@ -69,7 +78,7 @@ impl Draft<'_> {
                 self.put(id, Key::DirAllocator, Some(&allocator));
             }
         }
-        Ok(entry)
+        Ok(())
     }
 
     fn next_subdirectory(&mut self, dir: Id, ino: Ino) -> Result<Id, Halt> {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use baton_protocol::message::Cap;
 use baton_protocol::permission::{Identities, Ids, Need};
+use baton_protocol::volume::check_boundary;
 use baton_protocol::{ANCESTRY_MAX, Entry, Error, Grounds, Id, Inode, Kind, Name, Op, Rename};
 
 use super::draft::Draft;
@@ -24,6 +25,7 @@ pub fn plan(op: &Op) -> Result<Plan, Error> {
     let steps = match op {
         Op::Link { entry, .. } if entry.id.is_directory() => return Err(Error::Denied),
         Op::Link { dir, name: new, entry, grounds } => {
+            check_boundary(*dir, *entry)?;
             let steps = [
                 (*dir, name(new, None, Some(*entry), Error::Exists)),
                 (entry.id, Step::Relink { entry: *entry, by: 1 }),
@@ -31,11 +33,17 @@ pub fn plan(op: &Op) -> Result<Plan, Error> {
             grounded(*dir, None, *grounds).chain(steps).collect()
         }
         Op::Unlink { dir, name: old, entry, grounds } => {
+            check_boundary(*dir, *entry)?;
             let steps = [(*dir, name(old, Some(*entry), None, Error::Raced)), unnamed(*entry)];
             grounded(*dir, Some(*entry), *grounds).chain(steps).collect()
         }
+        Op::RemoveVolume { name: old, entry } if entry.id.is_volume() => {
+            vec![(Id::ROOT, name(old, Some(*entry), None, Error::Raced)), unnamed(*entry)]
+        }
         Op::Rename(rename) => {
             let Rename { from_dir, entry, to_dir, replaced, exchange, .. } = **rename;
+            check_boundary(from_dir, entry)?;
+            [entry].into_iter().chain(replaced).try_for_each(|it| check_boundary(to_dir, it))?;
             let returning = replaced.filter(|_| exchange);
             let mut steps = check_rename(rename)?;
             steps.extend(grounded(from_dir, Some(entry), rename.grounds[0]));
@@ -208,6 +216,8 @@ impl Draft<'_> {
             found if found.as_ref().map(|(_, entry)| *entry) != from => return Err(or.into()),
             _ => self.put(dir, Key::Name(hash), to.map(|entry| (name.clone(), entry)).as_ref()),
         }
+        let removed = from.filter(|it| it.id.is_volume());
+        self.change.edits.extend(removed.map(|it| Edit::Volume { id: it.id, volume: None }));
         let subdirectories = |entry: Option<Entry>| entry.is_some_and(|it| it.id.is_directory());
         let gained = i32::from(subdirectories(to)) - i32::from(subdirectories(from));
         inode.nlink = inode.nlink.checked_add_signed(gained).ok_or(Error::TooLarge)?;

@@ -1,6 +1,7 @@
 //! What shards say to each other. Any of it may be lost, repeated or overtaken.
 
 mod caps;
+mod tally;
 mod txn;
 
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 pub use self::caps::{
     ExportedCapTable, ExportedCaps, ExportedClient, ExportedWaiter, ExportedWatcher,
 };
+pub use self::tally::{Tally, TallyMessage, TallyVersion};
 pub use self::txn::{Phase, TxnCommand, TxnMessage};
 use crate::state::{Dirty, ExportedState, PrecopyCursor};
 
@@ -59,6 +61,7 @@ pub enum Message {
         hops: u8,
     },
     Goodbye(SessionId),
+    Tally(TallyMessage),
 }
 
 /// A committed move, as the exporter or its successor sends it until the importer has logged it.
@@ -101,6 +104,7 @@ impl PeerMessage {
             Message::Txn { txn_message: TxnMessage::Finished { .. }, .. } => "finished",
             Message::Txn { txn_message: TxnMessage::Stuck { .. }, .. } => "stuck",
             Message::Goodbye(_) => "goodbye",
+            Message::Tally(_) => "tally",
         }
     }
 }

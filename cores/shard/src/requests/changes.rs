@@ -114,6 +114,7 @@ impl Handler<'_> {
         let mut answer = self.after_all_edits(outcome);
         if let Ok(outcome) = &answer.outcome {
             answer.facts = self.facts_after(admitted, outcome);
+            answer.facts.extend(self.fact_of_quota(op));
             if let Op::Lock { lock, .. } = *op {
                 self.clients.locks.stop_waiting(
                     self.cx,
@@ -196,6 +197,7 @@ impl Handler<'_> {
         if let Op::Reconcile { id, .. } | Op::Acquire { id, .. } = *op {
             self.clients.callbacks.stop_giving_way(id, session);
         }
+        let ino = Ino::drawn(self.cx.config.id, self.cx.state.inos_drawn + 1);
         let delegation = next_delegation(self.cx);
         let mut draft = self.draft();
         let (mut outcome, mut written) = (Outcome::Done, Written::new());
@@ -205,7 +207,6 @@ impl Handler<'_> {
                     return Err(Error::NotDirectory.into());
                 }
                 new.rules.into_iter().try_for_each(|it| draft.step(dir, &Step::Ruled(it)))?;
-                let ino = Ino::drawn(self.cx.config.id, self.cx.state.inos_drawn + 1);
                 let entry = draft.create(dir, name, new, ino)?;
                 let mut hold = Hold::new(new_token);
                 if write && new.kind == Kind::File {
@@ -218,6 +219,11 @@ impl Handler<'_> {
                 }
                 outcome = Outcome::Created { entry, grant: hold.grant };
             }
+            Op::CreateVolume { ref volume, ref new } => {
+                outcome =
+                    Outcome::Created { entry: draft.create_volume(volume, new, ino)?, grant: None };
+            }
+            Op::SetQuota { volume, change } => draft.set_quota(volume, change)?,
             Op::Register(ref create) => {
                 let (entry, grant) = draft.register(create, session, new_token)?;
                 outcome = Outcome::Created { entry, grant };
@@ -337,7 +343,9 @@ impl Handler<'_> {
         self.charge_for_holds(admitted, &mut draft.change)?;
         self.check_room(op)?;
         self.cx.quarantine.check_writable(draft.change.puts.keys().map(|(home, _)| *home))?;
-        Ok((draft.change, outcome, written))
+        let (demand, change) = (self.demand_of(op, &draft)?, draft.change);
+        demand.map(|demand| self.check_quota(admitted, demand)).transpose()?;
+        Ok((change, outcome, written))
     }
 
     /// A transaction hides each inode that it names from all readers. So before it begins, the names in
@@ -451,7 +459,7 @@ impl Handler<'_> {
 
         if id.is_directory() && grant.is_some() {
             self.cx.draw_inos(1 + Delegation::INOS);
-        } else if let Op::Create { .. } = op {
+        } else if let Op::Create { .. } | Op::CreateVolume { .. } = op {
             self.cx.draw_inos(1);
         }
         match outcome {

@@ -2,7 +2,9 @@
 
 mod changes;
 mod intake;
+mod quotas;
 mod reads;
+mod scope;
 mod stranded;
 
 use std::time::Duration;
@@ -23,11 +25,13 @@ use crate::sessions::Keeper;
 use crate::state::{Lsn, Ownership};
 use crate::storage::{Cache, WriteBack};
 use crate::txn::Transactions;
+use crate::usage::Accounts;
 use crate::waiting::{Admitted, Halt, Wait};
 use crate::writers::losses;
 
 impl Admitted {
     fn is_allowed(&self, cx: &Context) -> Result<(), Error> {
+        self.check_scope(cx)?;
         // No honest session changes its credential, and no right may outlive the one that got it.
         let hold = cx.state.own.holds.get(&(self.request.op.target(), self.session));
         if hold.is_some_and(|hold| hold.credential != self.rights.credential) {
@@ -54,6 +58,7 @@ pub struct Handler<'a> {
     pub cache: &'a mut Cache,
     pub write_back: &'a mut WriteBack,
     pub routing: &'a Routing,
+    pub accounts: &'a mut Accounts,
     pub clients: &'a mut Clients,
     pub transactions: &'a mut Transactions,
     pub exporter: &'a mut Exporter,
@@ -135,6 +140,7 @@ impl Handler<'_> {
             Err(error) => Err(error.into()),
             Ok(()) if op.is_change() => self.change(admitted),
             Ok(()) if let Op::Losses { id, after } = *op => self.list_losses(id, after),
+            Ok(()) if let Op::Volumes { id } = *op => self.report_volumes(admitted, id),
             Ok(()) if is_refused => self.read_while_refused(admitted),
             Ok(()) => self.read(admitted),
         };

@@ -125,6 +125,9 @@ impl Handler<'_> {
                 self.find_garbage(id, blocks, offset, ignore_holds)?
             }
             Op::Holders { id } => Outcome::Holders(self.holders(id)),
+            _ if !admitted.rights.scope.contains(op.target()) => {
+                return self.read_scoped_root(admitted);
+            }
             _ => return self.read_namespace(admitted),
         };
         Ok(self.after_all_edits(Ok(outcome)))

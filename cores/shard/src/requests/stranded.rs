@@ -27,11 +27,30 @@ impl Handler<'_> {
                 Err(wait) => return Err(wait.into()),
             }
         }
-        let Handler { cx, cache, write_back, routing, clients, transactions, exporter, compaction } =
-            self;
+        let Handler {
+            cx,
+            cache,
+            write_back,
+            routing,
+            accounts,
+            clients,
+            transactions,
+            exporter,
+            compaction,
+        } = self;
         let answer = cx.in_stored_state(|cx| {
-            Handler { cx, cache, write_back, routing, clients, transactions, exporter, compaction }
-                .read_stored(admitted)
+            Handler {
+                cx,
+                cache,
+                write_back,
+                routing,
+                accounts,
+                clients,
+                transactions,
+                exporter,
+                compaction,
+            }
+            .read_stored(admitted)
         });
         let response = self.response_to(answer)?;
         if !is_off(Defence::StoredReadsConfirmTheClaim)
@@ -164,7 +183,7 @@ impl Handler<'_> {
                 cx.log_refusal()
             }
             Wait::Claim | Wait::Grace | Wait::Suspicion | Wait::Ack(_) | Wait::Room(_) => None,
-            Wait::Measurement | Wait::Turn | Wait::Untried | Wait::Share => None,
+            Wait::Measurement | Wait::Census | Wait::Turn | Wait::Untried | Wait::Share => None,
         }
     }
 

@@ -109,7 +109,7 @@ impl Sessions {
 
     fn shows_unstored_contents(&self, fact: &Fact) -> bool {
         match fact {
-            Fact::Name { .. } => false,
+            Fact::Name { .. } | Fact::Quota { .. } => false,
             Fact::Inode { id, .. } => self.unstored_contents.contains_key(id),
             Fact::Listing { dir, .. } => {
                 let files = self.unstored_contents.range(*dir..).map(|(file, _)| file);

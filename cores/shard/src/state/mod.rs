@@ -18,6 +18,7 @@ mod tail;
 mod terms;
 mod txn;
 mod undo;
+mod volumes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -25,6 +26,7 @@ use std::time::Duration;
 
 use baton_protocol::codec::encoded_len;
 use baton_protocol::sabotage::{Defence, is_off};
+use baton_protocol::volume::{Usage, Volume};
 use baton_protocol::{
     BlockId, Id, Lock, MoveId, Region, Seq, SessionId, ShardId, Tick, Timestamp, Watermark,
 };
@@ -50,6 +52,7 @@ use self::terms::Terms;
 pub use self::terms::{NUMBERS_AT_RISK, WitnessPair};
 pub use self::txn::{Intent, Step, Transaction, TxnId, only_checks};
 pub use self::undo::Undo;
+pub use self::volumes::{Sums, VolumeTable};
 use crate::format::{Key, Stored, are_counts};
 
 /// Counts the edits made since this start of the shard. No reply that depends on an edit leaves
@@ -163,6 +166,15 @@ pub enum Edit {
         session: SessionId,
         loss: Option<Loss>,
     },
+    /// From level 14 on, as is every id in a volume.
+    Volume {
+        id: Id,
+        volume: Option<Volume>,
+    },
+    Usage {
+        volume: Id,
+        change: Usage,
+    },
 }
 
 impl Edit {
@@ -181,6 +193,7 @@ impl Edit {
             | Edit::Backlog { .. }
             | Edit::Name(..)
             | Edit::Loss { .. }
+            | Edit::Usage { .. }
             | Edit::Garbage { .. } => false,
             Edit::Witnesses(_) => !is_off(Defence::NewWitnessesWaitForTheLog),
             _ => true,
@@ -238,6 +251,9 @@ pub struct SubtreeState {
     pub losses: BTreeMap<(Id, SessionId), Loss>,
     /// For the records of losses, whose clients may be dead by then.
     pub names: BTreeMap<SessionId, String>,
+    pub volumes: Arc<VolumeTable>,
+    /// The changes of usage that this shard has made. They alone stay behind in a move.
+    pub usage: Sums,
 }
 
 /// The logged half of a bundle, which is what a move carries from one shard to another.
@@ -291,6 +307,7 @@ impl State {
         {
             assert!(self.ownership.owns(*id), "state is kept for {id}, which is not owned");
         }
+        assert!(self.own.volumes.revision == 0 || self.ownership.owns(Id::ROOT));
         assert_eq!(self.hold_counts, HoldCounts::of(holds));
         holds.check_invariants();
         assert_eq!(dirty.bytes(), dirty.homes.values().map(|home| home.bytes).sum::<usize>());
@@ -350,6 +367,8 @@ impl State {
             }
             Edit::Name(session, name) => _ = own.names.insert(session, name),
             Edit::Loss { id, session, loss } => set(&mut own.losses, (id, session), loss),
+            Edit::Volume { id, volume } => Arc::make_mut(&mut own.volumes).set(id, volume),
+            Edit::Usage { volume, change } => own.usage.add(volume, change),
             Edit::Backlog { file, backlog } => set(&mut own.backlogs, file, backlog),
             Edit::Garbage { file, block } => _ = self.garbage.insert((file, block)),
             Edit::Transaction { id, call, transaction } => {
@@ -434,6 +453,7 @@ impl Stored for ExportedState {
 impl SubtreeState {
     fn is_sound(&self) -> bool {
         self.backlogs.values().all(Backlog::is_sound)
+            && are_counts([self.volumes.revision, self.volumes.last_serial])
             && self.head_counts.values().all(|writes| are_counts([*writes]))
     }
 
@@ -472,6 +492,8 @@ impl SubtreeState {
             head_counts: self.head_counts.clone(),
             losses: self.losses.clone(),
             names: self.names.clone(),
+            volumes: self.volumes.clone(),
+            usage: self.usage.clone(),
         }
     }
 
@@ -489,7 +511,7 @@ impl SubtreeState {
         sessions.sum::<usize>()
             + holds.map(|hold| encoded_len(&hold)).sum::<usize>()
             + orphans.map(|orphan| encoded_len(&orphan)).sum::<usize>()
-            + encoded_len(&(&self.head_counts, &self.losses, &self.names))
+            + encoded_len(&(&self.head_counts, &self.losses, &self.names, &self.volumes))
             + encoded_len(&(&self.backlogs, &self.transactions, &self.intents))
     }
 
@@ -510,7 +532,10 @@ impl SubtreeState {
         let sessions = self.sessions.iter_mut().map(|(id, it)| (*id, it.split_off(region)));
         let holds = self.holds.split_off(region);
         let named = |(_, of): &(Id, SessionId)| Some((*of, self.names.get(of)?.clone()));
+        let volumes = region.contains(&Id::ROOT).then(|| std::mem::take(&mut self.volumes));
         SubtreeState {
+            volumes: volumes.unwrap_or_default(),
+            usage: Sums::default(),
             names: holds.keys().filter_map(named).collect(),
             losses: self.losses.extract_if(.., |(id, _), _| region.contains(id)).collect(),
             sessions: sessions.collect(),
@@ -539,6 +564,9 @@ impl SubtreeState {
         self.head_counts.extend(subtree.head_counts);
         self.losses.extend(subtree.losses);
         self.names.extend(subtree.names);
+        if subtree.volumes.revision > 0 {
+            self.volumes = subtree.volumes;
+        }
     }
 }
 

@@ -3,14 +3,15 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use baton_protocol::{Id, Ino, SessionId};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::SubtreeState;
 use super::loss::Loss;
+use super::{SubtreeState, Sums, VolumeTable};
 
 const FIELDS: &[&str] = &[
     "dirty",
@@ -34,6 +35,8 @@ fn mark() -> (Id, u64) {
 pub enum Table {
     Losses(BTreeMap<(Id, SessionId), Loss>),
     Names(BTreeMap<SessionId, String>),
+    Volumes(Arc<VolumeTable>),
+    Usage(Sums),
 }
 
 impl Serialize for SubtreeState {
@@ -50,9 +53,13 @@ impl Serialize for SubtreeState {
             head_counts,
             losses,
             names,
+            volumes,
+            usage,
         } = self;
         let mut tail = Vec::from_iter((!losses.is_empty()).then(|| Table::Losses(losses.clone())));
         tail.extend((!names.is_empty()).then(|| Table::Names(names.clone())));
+        tail.extend((volumes.revision > 0).then(|| Table::Volumes(volumes.clone())));
+        tail.extend((!usage.is_empty()).then(|| Table::Usage(usage.clone())));
         let mut head_counts = Cow::Borrowed(head_counts);
         if !tail.is_empty() {
             head_counts.to_mut().extend([mark()]);
@@ -106,6 +113,8 @@ impl<'de> Deserialize<'de> for SubtreeState {
                         match table {
                             Table::Losses(losses) => state.losses = losses,
                             Table::Names(names) => state.names = names,
+                            Table::Volumes(volumes) => state.volumes = volumes,
+                            Table::Usage(usage) => state.usage = usage,
                         }
                     }
                 }

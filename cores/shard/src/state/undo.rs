@@ -1,12 +1,15 @@
 //! What it takes to see the state as it was before its latest edits.
 //!
-//! Only what a read looks at can be taken back: keys, holds, backlogs, intents and ownership.
+//! Only what a read looks at can be taken back: keys, holds, backlogs, intents, volumes and ownership.
+
+use std::sync::Arc;
 
 use baton_protocol::{Id, SessionId, ShardId};
 
 use super::dirty::Entry;
 use super::{
-    Backlog, Call, Edit, ExportedState, Hold, Intent, Lsn, ServiceTime, State, SubtreeState, set,
+    Backlog, Call, Edit, ExportedState, Hold, Intent, Lsn, ServiceTime, State, SubtreeState,
+    VolumeTable, set,
 };
 use crate::format::Key;
 
@@ -16,6 +19,7 @@ pub enum Undo {
     Hold((Id, SessionId), Option<Hold>),
     Backlog(Id, Option<Backlog>),
     Intent((Id, Call), Option<Intent>),
+    Volumes(Arc<VolumeTable>),
     /// What has left is in the outbox for this shard, since it is not delivered before it is stored.
     Export(ShardId),
 }
@@ -35,6 +39,7 @@ impl Undo {
             Edit::Intent { id, call, .. } => {
                 Undo::Intent((id, call), own.intents.get(&(id, call)).cloned())
             }
+            Edit::Volume { .. } => Undo::Volumes(own.volumes.clone()),
             Edit::Export { to, .. } => Undo::Export(to),
             _ => return None,
         })
@@ -66,6 +71,7 @@ impl State {
                 Undo::Hold(key, hold) => _ = own.holds.set(*key, hold.clone()),
                 Undo::Backlog(file, backlog) => set(&mut own.backlogs, *file, backlog.clone()),
                 Undo::Intent(key, intent) => set(&mut own.intents, *key, intent.clone()),
+                Undo::Volumes(table) => own.volumes = table.clone(),
                 Undo::Export(to) => {
                     let (_, exported) = &self.outbox[to];
                     own.copy_for_reading(&exported.subtree);
@@ -88,5 +94,8 @@ impl SubtreeState {
         self.holds.extend(source.holds.iter().map(|(key, hold)| (*key, hold.without_locks())));
         self.backlogs.extend(source.backlogs.clone());
         self.intents.extend(source.intents.clone());
+        if source.volumes.revision > 0 {
+            self.volumes = source.volumes.clone();
+        }
     }
 }

@@ -429,6 +429,7 @@ pub fn flush(id: Id, token: Token, extents: Vec<Extent>) -> Flush {
         extents,
         append: false,
         size_at_least: 0,
+        is_awaited: false,
         mtime: Timestamp(0),
         attrs: None,
         then: None,

@@ -90,6 +90,17 @@ impl Request {
         CALL_COST_MIN.max(to_come).max(body as u32)
     }
 
+    /// What must be in the caller's scope.
+    pub fn subject(&self) -> Option<Id> {
+        match *self {
+            Request::Read { file, .. }
+            | Request::Write { file, .. }
+            | Request::Overdraw { file, .. }
+            | Request::Discard { file, .. } => Some(file),
+            Request::Announce { .. } | Request::Space | Request::Probe => None,
+        }
+    }
+
     pub fn is_upload(&self) -> bool {
         self.uploader().is_some()
     }

@@ -1,9 +1,10 @@
 //! The key that signs a cluster's credentials, and the list of what it has signed.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
 
-use baton_protocol::Timestamp;
 use baton_protocol::permission::{Identities, Ids, PermitKey};
+use baton_protocol::{Scope, Timestamp};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose,
@@ -35,12 +36,15 @@ pub struct Issued {
     pub identities: Identities,
     pub expires: Timestamp,
     pub revoked: bool,
+    /// Stored after the authority, as its [`Authority::scopes`].
+    #[serde(skip)]
+    pub scope: Scope,
 }
 
 impl Issued {
     /// A later credential with the same terms is a renewal.
-    pub(super) fn terms(&self) -> (&str, Role, &Identities) {
-        (&self.name, self.role, &self.identities)
+    pub(super) fn terms(&self) -> (&str, Role, &Identities, &Scope) {
+        (&self.name, self.role, &self.identities, &self.scope)
     }
 }
 
@@ -72,13 +76,21 @@ impl Authority {
     pub fn issue(
         &mut self,
         name: &str,
-        (role, identities): (Role, Identities),
+        (role, identities, scope): (Role, Identities, Scope),
         expires: Timestamp,
     ) -> Result<String, AuthorityError> {
         let serial = self.issued.len() as u64 + 1;
-        let new = Issued { name: name.into(), serial, role, identities, expires, revoked: false };
+        let new = Issued {
+            name: name.into(),
+            serial,
+            role,
+            identities,
+            expires,
+            revoked: false,
+            scope: scope.clone(),
+        };
         let (identities, renews) = (new.identities.clone(), self.renewed_by(&new));
-        let pem = self.sign(name, Holder { role, serial, expires, identities, renews })?;
+        let pem = self.sign(name, Holder { role, serial, expires, identities, scope, renews })?;
         self.issued.push(new);
         Ok(pem)
     }
@@ -99,6 +111,7 @@ impl Authority {
             serial: UNLISTED,
             expires,
             identities,
+            scope: Scope::Everything,
             renews: Ids::default(),
         };
         Ok(Credential::from_pem(&self.sign(server, holder)?).expect("we have just made it"))
@@ -133,6 +146,19 @@ impl Authority {
 
     pub fn issued(&self) -> &[Issued] {
         &self.issued
+    }
+
+    /// By serial, of the credentials that do not open everything.
+    pub fn scopes(&self) -> BTreeMap<u64, Scope> {
+        let scoped = self.issued.iter().filter(|it| it.scope != Scope::Everything);
+        scoped.map(|it| (it.serial, it.scope.clone())).collect()
+    }
+
+    pub fn with_scopes(mut self, mut scopes: BTreeMap<u64, Scope>) -> Authority {
+        self.issued
+            .iter_mut()
+            .for_each(|it| it.scope = scopes.remove(&it.serial).unwrap_or_default());
+        self
     }
 
     fn sign(&self, name: &str, holder: Holder) -> Result<String, rcgen::Error> {

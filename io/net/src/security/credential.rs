@@ -148,8 +148,8 @@ fn renewal_of(old: &Keys, pem: &str) -> Result<Option<Keys>, String> {
         new.first = old.first.or(Some(serial));
     } else if (old.holder.role, new.holder.role) != (Role::Server, Role::Server) {
         return Err(format!(
-            "it does not renew @{serial}. Issue one with the same name, role, users and groups, before \
-             revoking that; or mount again"
+            "it does not renew @{serial}. Issue one with the same name, role, users, groups and volumes, \
+             before revoking that; or mount again"
         ));
     }
     Ok(Some(new))

@@ -3,9 +3,9 @@
 use std::fmt;
 use std::str::FromStr;
 
-use baton_protocol::Timestamp;
 use baton_protocol::message::Rights;
 use baton_protocol::permission::{Identities, Ids};
+use baton_protocol::{Scope, Timestamp};
 use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 
@@ -49,7 +49,7 @@ impl FromStr for Role {
 /// Signed as a DNS name such as `read-only.7.1830297600.batonfs`, which is the one part of a
 /// certificate that the library that verifies it will also read out. So we need no second parser.
 /// Each range of its users and groups has a name too, such as `users.1000-1999.batonfs`, and so has
-/// each range of what it renews.
+/// each range of what it renews, and the id of each of its volumes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Holder {
     pub role: Role,
@@ -57,7 +57,8 @@ pub struct Holder {
     pub expires: Timestamp,
     /// These bind only a root-squashed credential.
     pub identities: Identities,
-    /// The serials that had its name, role and identities, and were not revoked, when it was issued.
+    pub scope: Scope,
+    /// The serials that had its name, role, identities and scope, and were not revoked, when it was issued.
     pub renews: Ids,
 }
 
@@ -65,32 +66,46 @@ pub const SECOND: i64 = 1_000_000_000;
 
 impl Holder {
     pub fn rights(&self) -> Rights {
-        match self.role {
+        let rights = match self.role {
             Role::Server | Role::Admin => Rights::ALL,
             Role::ReadWrite => Rights { admin: false, ..Rights::ALL },
             Role::RootSquashed => Rights::confined_to(self.identities.clone()),
             Role::ReadOnly => Rights::READ_ONLY,
-        }
+        };
+        Rights { scope: self.scope.clone(), ..rights }
     }
 
     pub fn dns_names(&self) -> Vec<String> {
-        let Holder { role, serial, expires, identities: Identities { users, groups }, renews } =
-            self;
+        let Holder {
+            role,
+            serial,
+            expires,
+            identities: Identities { users, groups },
+            scope,
+            renews,
+        } = self;
         let mut names = vec![format!("{role}.{serial}.{}.batonfs", expires.0 / SECOND)];
         for (kind, ids) in [("users", users), ("groups", groups), ("renews", renews)] {
             let ranges = ids.to_string();
             let ranges = ranges.split(',').filter(|range| kind != "renews" || !range.is_empty());
             names.extend(ranges.map(|range| format!("{kind}.{range}.batonfs")));
         }
+        if let Scope::Volumes(volumes) = scope {
+            names.extend(volumes.iter().map(|id| format!("volume.{id}.batonfs")));
+        }
         names
     }
 
     pub fn of(certificate: &CertificateDer) -> Option<Holder> {
         let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
-        let ids = |kind: &str| {
+        let labels = |kind: &str| -> Vec<&str> {
             let names = certificate.valid_dns_names();
-            let ranges = names.filter_map(|name| name.strip_prefix(kind)?.strip_suffix(".batonfs"));
-            ranges.collect::<Vec<_>>().join(",").parse::<Ids>().ok()
+            names.filter_map(|name| name.strip_prefix(kind)?.strip_suffix(".batonfs")).collect()
+        };
+        let ids = |kind: &str| labels(kind).join(",").parse::<Ids>().ok();
+        let scope = match &labels("volume.")[..] {
+            [] => Scope::Everything,
+            ids => Scope::of(ids.iter().map(|id| id.parse().ok()).collect::<Option<_>>()?),
         };
         let identities = Identities { users: ids("users.")?, groups: ids("groups.")? };
         let (role, serial, seconds) = certificate.valid_dns_names().find_map(|name| {
@@ -103,6 +118,7 @@ impl Holder {
             serial,
             expires: Timestamp(seconds.saturating_mul(SECOND)),
             identities,
+            scope,
             renews: ids("renews.").unwrap_or_default(),
         })
     }

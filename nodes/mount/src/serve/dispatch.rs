@@ -131,7 +131,7 @@ impl FileSystem {
                 done(attrs.set_xattr((node, id), caller, (name, value), flags, drop_setgid).await)
             }
             RemoveXattr { name } => done(attrs.remove_xattr((node, id), caller, name).await),
-            StatFs => attrs.statfs().await.map(Answer::Space),
+            StatFs => attrs.statfs(id, caller).await.map(Answer::Space),
             SyncFs => {
                 files.collect_stores_for_sync().await?;
                 done(client.sync_all().await)

@@ -164,6 +164,7 @@ pub async fn overrun(host: &dyn Host, client: &Client, path: &str) -> Option<boo
             extents,
             append,
             size_at_least,
+            is_awaited: false,
             mtime: host.wall(),
             attrs: None,
             then: None,

@@ -25,7 +25,7 @@ const ORPHAN_LIFE: Duration = Duration::from_secs(12);
 const MEMORY: u64 = 1 << 30;
 
 /// One link, by which the thief says whatever it likes.
-struct Link<'a> {
+pub struct Link<'a> {
     thief: &'a Thief,
     session: SessionId,
     sender: Sender<ToShard>,
@@ -36,7 +36,7 @@ struct Link<'a> {
 }
 
 impl<'a> Link<'a> {
-    fn new(thief: &'a Thief, shard: u16) -> Link<'a> {
+    pub fn new(thief: &'a Thief, shard: u16) -> Link<'a> {
         Link::of_session(thief, shard, thief.dialer.new_session())
     }
 
@@ -59,7 +59,7 @@ impl<'a> Link<'a> {
     }
 
     /// `None` if the shard hangs up, or has not answered within a write lease.
-    fn try_to(&mut self, op: Op) -> Option<Reply> {
+    pub fn try_to(&mut self, op: Op) -> Option<Reply> {
         self.send(op);
         let Link { thief, sender, receiver, .. } = self;
         let reply = async {
@@ -90,7 +90,7 @@ impl<'a> Link<'a> {
 
     /// For what an honest client could ask too.
     #[track_caller]
-    fn ask(&mut self, op: Op) -> Outcome {
+    pub fn ask(&mut self, op: Op) -> Outcome {
         self.try_to(op).unwrap().outcome.unwrap()
     }
 
@@ -102,7 +102,7 @@ impl<'a> Link<'a> {
         (self.seq, self.claims_no_answer) = (below, true);
     }
 
-    fn look_up(&mut self, dir: Id, text: &str) -> Entry {
+    pub fn look_up(&mut self, dir: Id, text: &str) -> Entry {
         match &self.try_to(Op::Lookup { dir, name: name(text), whole: false }).unwrap().facts[0] {
             Fact::Name { entry, .. } => entry.unwrap(),
             other => panic!("{other:?}"),
@@ -118,7 +118,7 @@ impl<'a> Link<'a> {
     }
 }
 
-fn name(text: &str) -> Name {
+pub fn name(text: &str) -> Name {
     Name::new(text).unwrap()
 }
 
@@ -213,6 +213,7 @@ fn a_thief_that_uses_an_inode_number_twice_cannot_have_a_file_freed_under_its_na
         extents,
         append,
         size_at_least,
+        is_awaited: false,
         mtime: at,
         attrs,
         then,

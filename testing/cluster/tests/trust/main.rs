@@ -2,6 +2,7 @@
 
 mod forgeries;
 mod holds;
+mod scopes;
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -122,9 +123,14 @@ struct Thief {
 impl Thief {
     /// The credential is named after its role.
     fn with(cluster: &Cluster, role: &str) -> Thief {
+        Thief::with_terms(cluster, role, &[])
+    }
+
+    fn with_terms(cluster: &Cluster, role: &str, terms: &[&str]) -> Thief {
         let (dir, file) = (cluster.dir().to_str().unwrap(), cluster.dir().join(role));
         let output = format!("--output={}", file.display());
-        cluster.baton(&["credential", "issue", dir, role, "--role", role, &output]);
+        cluster
+            .baton(&[&["credential", "issue", dir, role, "--role", role, &output], terms].concat());
         let (runtime, credential) = (Runtime::new().unwrap(), Credential::read(&file).ok());
         let dialer = runtime.block_on(Dialer::connect_with(&cluster.addresses(), credential));
         let mut thief = Thief { runtime, dialer: dialer.unwrap(), links: Vec::new() };

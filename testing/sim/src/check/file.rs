@@ -170,6 +170,9 @@ impl<'a> File<'a> {
             let everywhere = syncs_of_all.get(&write.client).into_iter().flatten();
             let own = own[&write.client].iter().chain(everywhere).filter(|it| it.end > write.start);
             let failed = own.clone().filter(|call| match &call.told {
+                Told::Failed(baton_client::Error::Refused(baton_protocol::Error::OverQuota)) => {
+                    false
+                }
                 Told::Failed(error) => !error.is_refusal_by_the_store(),
                 told => matches!(told, Told::Nothing),
             });

@@ -31,6 +31,9 @@ pub(super) fn check(history: &History) -> Verdict {
                 history.store_said_no(false, call),
                 "a call blamed a store that had refused nothing",
             ),
+            Error::Refused(Refusal::OverQuota) => {
+                (history.may_be_over_quota(call), "a quota refused what it must not")
+            }
             Error::Refused(Refusal::Locked) => (matches!(call.ask, Ask::Lock { .. }), UNEXPECTED),
             // Whether these were the right answers is for the check of names to say.
             Error::Refused(

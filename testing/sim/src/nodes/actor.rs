@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use baton_client::{Access, Client, Error, File, Generation, Leased, Options, RenameMode};
+use baton_protocol::volume::Volume;
 use baton_protocol::{
     AttrChange, Entry, Id, Inode, Kind, Lock, Name, NameHash, NewInode, Timestamp,
 };
@@ -182,6 +183,18 @@ impl Actor {
         let ask = Ask::Create { dir, name: name.clone(), directory: kind == Kind::Directory };
         let call = async { Ok(self.client.create(dir, name, new).await?.entry.value) };
         self.record(ask, call, |entry| Told::Entry(Some(*entry))).await
+    }
+
+    pub async fn create_volume(&self, name: &Name) -> Result<Entry> {
+        let volume = Volume { name: name.clone(), quota: Default::default() };
+        let ask = Ask::Create { dir: Id::ROOT, name: name.clone(), directory: true };
+        let call = self.client.create_volume(volume, self.new_inode(Kind::Directory, 0o755));
+        self.record(ask, call, |entry| Told::Entry(Some(*entry))).await
+    }
+
+    pub async fn remove_volume(&self, name: &Name) -> Result<()> {
+        let ask = Ask::Remove { dir: Id::ROOT, name: name.clone(), directory: true };
+        self.record(ask, self.client.remove_volume(name), done).await
     }
 
     pub async fn create_open(&self, dir: Id, name: &Name) -> Result<Opened> {

@@ -128,6 +128,7 @@ impl Rogue {
             extents,
             append: false,
             size_at_least: 0,
+            is_awaited: false,
             mtime,
             attrs: None,
             then: None,

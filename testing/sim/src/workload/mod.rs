@@ -5,6 +5,7 @@ pub mod damage;
 mod farm;
 mod gateways;
 mod slow_store;
+mod volumes;
 
 use std::time::Duration;
 
@@ -97,6 +98,11 @@ pub async fn run_on_a_slow_store() {
     run_with(world().seed % 4 >= 2, Mode::SlowStore).await;
 }
 
+/// The farm works in a volume with quotas. Every other pair of seeds buffers names.
+pub async fn run_in_volumes() {
+    run_with(world().seed % 4 >= 2, Mode::Volumes).await;
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Mode {
     Plain,
@@ -104,6 +110,7 @@ enum Mode {
     Gateways,
     SlowStore,
     Strained,
+    Volumes,
 }
 
 async fn run_with(buffer_names: bool, mode: Mode) {
@@ -114,6 +121,9 @@ async fn run_with(buffer_names: bool, mode: Mode) {
     let mut settings = Settings { squashed, is_strained, ..settings(buffer_names) };
     if is_strained && squashed && dice.chance(0.5) {
         settings.limits = Limits { waiting_bytes: 32 << 10, records: 400, ..settings.limits };
+    }
+    if mode == Mode::Volumes {
+        settings.upgraded_at = Duration::ZERO;
     }
     world.net.weather.set(Weather { lossy: dice.pick(&[0.0, 0.0, 0.03]), ..fair_weather() });
     world.store.weather.set(fair_weather());
@@ -137,6 +147,7 @@ async fn run_with(buffer_names: bool, mode: Mode) {
             (true, _) => chase::run(&cluster).await,
             (_, Mode::Gateways) => gateways::run(&cluster).await,
             (_, Mode::SlowStore) => slow_store::run(&cluster).await,
+            (_, Mode::Volumes) => volumes::run(&cluster).await,
             _ => farm::run(&cluster).await,
         }
     };

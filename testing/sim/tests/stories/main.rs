@@ -20,4 +20,5 @@ mod stage;
 mod takeovers;
 mod traps;
 mod turns;
+mod volumes;
 mod witnesses;

@@ -6,6 +6,7 @@
 mod ownership;
 mod pages;
 mod tree;
+mod volumes;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -32,7 +33,7 @@ const OWNERSHIP_PASSES: usize = 5;
 /// Far longer than a move leaves a subtree without an owner.
 const OWNERSHIP_GAP: Duration = Duration::from_millis(300);
 
-/// Check names, link counts, ownership and blocks, while the file system is in use
+/// Check names, link counts, ownership, blocks and the usage of volumes, while the file system is in use
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  baton fsck --deep --cluster 10.0.0.1:7420")]
 pub struct Args {
@@ -65,6 +66,7 @@ enum Fault {
     BadLayout,
     MissingBlock,
     DamagedBlock,
+    Usage,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -244,7 +246,10 @@ async fn check_contents(dialer: &Dialer, scope: Scope<'_>) -> Result<(Counts, Ve
         }
         let found = tree.found.into_inner();
 
-        let Found { mut problems, mut links, .. } = found;
+        let Found { mut problems, mut links, unreadable, volumes, .. } = found;
+        if has_names && unreadable.is_empty() {
+            problems.extend(volumes.check(dialer).await?);
+        }
         confirm(&mut problems, confirmed.as_deref());
         links.retain(|ino, links| {
             links.seen != links.recorded && (pass == 0 || miscounted.get(ino) == Some(links))

@@ -11,6 +11,7 @@ use baton_store::Store;
 use indicatif::ProgressBar;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::volumes::Contents;
 use super::{Counts, Fault, Problem};
 use crate::walk::{self, Named, Visitor};
 
@@ -32,6 +33,7 @@ pub struct Found {
     pub directories: Vec<Id>,
     /// What has a name, and could not be read.
     pub unreadable: FxHashSet<Ino>,
+    pub volumes: Contents,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -159,6 +161,9 @@ impl Tree<'_> {
         let is_new = !found.links.contains_key(&ino);
         found.links.entry(ino).or_insert(unseen).seen += 1;
         found.directories.extend((is_directory && is_new).then_some(id));
+        if is_new {
+            found.volumes.add(id, inode);
+        }
         let counts = &mut found.counts;
         *if is_directory { &mut counts.directories } else { &mut counts.files } +=
             u64::from(is_new);

@@ -153,6 +153,22 @@ function drawTables({ servers, hot, moves, slow_clients }, colourOf) {
   ]);
 }
 
+function drawVolumes({ volumes }) {
+  const quota = (used, most, show) => {
+    if (most === null) return "none";
+    const colour = used >= most ? "bad" : used >= 0.9 * most ? "warn" : "good";
+    return bar(`${Math.floor((100 * used) / most)}% of ${show(most)}`, used / most, `var(--${colour})`);
+  };
+  byId("volumes-card").hidden = volumes.length === 0;
+  table("volumes", volumes, "None.", [
+    ["Volume", "path", (volume) => path(`/${volume.name}`)],
+    ["Used", "number", (volume) => bytes(volume.bytes)],
+    ["Quota", "number", (volume) => quota(volume.bytes, volume.quota.bytes, bytes)],
+    ["Files", "number", (volume) => count(volume.files)],
+    ["Quota of files", "number", (volume) => quota(volume.files, volume.quota.files, count)],
+  ]);
+}
+
 const kindOf = (problem) => problem.kind.replaceAll("_", " ");
 const tone = (problem) => (problem.severity === "error" ? "bad" : "warn");
 
@@ -197,6 +213,7 @@ function draw(snapshot) {
   drawLoad(snapshot, colourOf);
   drawLatency(snapshot);
   drawTables(snapshot, colourOf);
+  drawVolumes(snapshot);
 }
 
 async function refresh() {

@@ -255,7 +255,7 @@ fn ops(history: &History) -> Vec<Op<'_>> {
         let steps = steps(call, serial, &used, &foundlings);
         ops.extend(steps.into_iter().filter_map(|(step, answer)| {
             let answer = match &call.told {
-                Told::Failed(Error::Refused(Refusal::NoSpace)) => return None,
+                Told::Failed(Error::Refused(Refusal::NoSpace | Refusal::OverQuota)) => return None,
                 Told::Failed(Error::Refused(refusal)) => Answer::Refused(*refusal),
                 Told::Failed(_) => return None,
                 Told::Nothing if answer != Answer::Done => return None,

@@ -42,8 +42,13 @@ pub async fn run(cluster: &Cluster) {
 /// `prelude` runs once the tree is laid out, and before the first client is hired. The farm then
 /// runs for as much longer as it says.
 pub async fn run_after(cluster: &Cluster, prelude: impl Future<Output = Duration>) {
+    run_in(cluster, Id::ROOT, prelude).await;
+}
+
+/// The same, below `top`.
+pub async fn run_in(cluster: &Cluster, top: Id, prelude: impl Future<Output = Duration>) {
     let dice = &world().dice;
-    let mut farm = Farm::lay_out(cluster).await;
+    let mut farm = Farm::lay_out(cluster, top).await;
     farm.mix.duration += prelude.await;
     let farm = Rc::new(farm);
     (0..dice.among(2..6)).for_each(|_| farm.hire());
@@ -67,9 +72,9 @@ pub async fn run_after(cluster: &Cluster, prelude: impl Future<Output = Duration
 }
 
 impl Farm {
-    async fn lay_out(cluster: &Cluster) -> Farm {
+    async fn lay_out(cluster: &Cluster, top: Id) -> Farm {
         let (dice, founder) = (&world().dice, cluster.client());
-        let mut dirs = vec![Id::ROOT];
+        let mut dirs = vec![top];
         let mkdir = async |parent, text: &str| {
             founder.create(parent, &name(text), Kind::Directory).await.expect("a new name").id
         };

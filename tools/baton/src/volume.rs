@@ -1,0 +1,168 @@
+//! `baton volume`.
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use baton_client::{Client, Error, Options, RealHost, Volumes};
+use baton_net::{AdminClient, Dialer};
+use baton_protocol::volume::{Quota, QuotaChange, VOLUMES_MAX, Volume, VolumeReport};
+use baton_protocol::{Error as Refusal, Id, Kind, Level, Name, NewInode};
+use serde_json::json;
+
+use crate::input::{self, Limit};
+use crate::output::{Output, bytes, table};
+use crate::target::Target;
+
+/// Give a show a directory with its own usage, quota and credentials
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  baton volume create /moana --quota 500TiB --files 200M")]
+#[command(mut_args = |it| it.global(true))]
+pub struct Args {
+    #[command(subcommand)]
+    verb: Verb,
+    #[command(flatten)]
+    target: Target,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(clap::Subcommand)]
+enum Verb {
+    /// Make an empty volume in the root. It belongs to whoever runs this, as after `mkdir`
+    #[command(after_help = "Example:\n  baton volume create /moana --quota 500TiB --files 200M")]
+    Create(Setting),
+    /// Change a volume's quota. One that is below its usage removes nothing
+    #[command(after_help = "Example:\n  baton volume set /moana --quota 1.5PiB --files none")]
+    Set(Setting),
+    /// Show what each volume holds, and may hold
+    #[command(visible_alias = "ls", after_help = "Example:\n  baton volume list --json")]
+    List,
+    /// Remove a volume that is empty
+    #[command(visible_aliases = ["rm", "delete"], after_help = "Example:\n  baton volume remove /moana")]
+    Remove(Named),
+}
+
+#[derive(clap::Args)]
+struct Named {
+    /// Such as /moana
+    #[arg(value_parser = input::volume)]
+    volume: Name,
+}
+
+#[derive(clap::Args)]
+struct Setting {
+    /// The most that its files may hold, such as 500TiB, or none
+    #[arg(long, value_name = "SIZE", value_parser = input::limit_of_bytes)]
+    quota: Option<Limit>,
+    /// The most files, links and directories, such as 200M, or none
+    #[arg(long, value_name = "COUNT", value_parser = input::limit_of_files)]
+    files: Option<Limit>,
+    #[command(flatten)]
+    named: Named,
+}
+
+impl Setting {
+    fn change(&self) -> QuotaChange {
+        QuotaChange { bytes: self.quota.map(|it| it.0), files: self.files.map(|it| it.0) }
+    }
+}
+
+pub async fn run(Args { verb, target, output }: Args) -> Result<()> {
+    if let Verb::Set(Setting { quota: None, files: None, .. }) = verb {
+        bail!("there is nothing to set; give --quota, --files or both");
+    }
+    let (dialer, output) = (target.connect().await?, &output);
+    let may = dialer.rights().admin || matches!(verb, Verb::List);
+    ensure!(may, "this takes an admin's credential; name one in --credential");
+    let options = Options { name: AdminClient::NAME.into(), ..Options::default() };
+    let client = Client::new(RealHost::keyless(dialer.clone()), options);
+    let outcome = match &verb {
+        Verb::Create(setting) => create(&dialer, &client, setting, output).await,
+        Verb::Set(setting) => set(&client, setting, output).await,
+        Verb::Remove(Named { volume, .. }) => remove(&client, volume, output).await,
+        Verb::List => show(&client, Id::ROOT, output).await,
+    };
+    outcome.and(client.shutdown().await.map_err(Into::into))
+}
+
+async fn create(
+    dialer: &Dialer,
+    client: &Client,
+    setting: &Setting,
+    output: &Output,
+) -> Result<()> {
+    let name = &setting.named.volume;
+    let volume =
+        Volume { name: name.clone(), quota: setting.change().applied_to(Quota::default()) };
+    let (uid, gid) = (rustix::process::getuid().as_raw(), rustix::process::getgid().as_raw());
+    let top = NewInode { kind: Kind::Directory, mode: 0o755, uid, gid, ..NewInode::default() };
+    match client.create_volume(volume, top).await {
+        Ok(entry) => show(client, entry.id, output).await,
+        Err(Error::Refused(Refusal::Exists)) => match find(client, name).await {
+            Ok(_) => bail!("the volume /{name} exists already; `baton volume set` changes it"),
+            Err(_) => {
+                bail!("/{name} exists and is no volume; rename it, make the volume, and copy it in")
+            }
+        },
+        Err(Error::Refused(Refusal::TooLarge)) => {
+            bail!("there is room for {VOLUMES_MAX} volumes; remove one first")
+        }
+        Err(Error::Refused(Refusal::Invalid)) if dialer.status().await?.level < Level::L14 => {
+            bail!("volumes need level 14; run `baton upgrade` first")
+        }
+        Err(error) => bail!("cannot create /{name}: {error}"),
+    }
+}
+
+async fn set(client: &Client, setting: &Setting, output: &Output) -> Result<()> {
+    let id = find(client, &setting.named.volume).await?;
+    client.set_quota(id, setting.change()).await?;
+    // The root's owner has the new quota, and tells every shard as it asks them for their usage.
+    client.volumes(Id::ROOT).await?;
+    show(client, id, output).await
+}
+
+async fn remove(client: &Client, name: &Name, output: &Output) -> Result<()> {
+    find(client, name).await?;
+    client.remove_volume(name).await.map_err(|error| match error {
+        Error::Refused(Refusal::NotEmpty) => {
+            anyhow!("/{name} is not empty; remove what is in it first")
+        }
+        error => anyhow!("cannot remove /{name}: {error}"),
+    })?;
+    output.print(&json!({ "removed": name.to_string() }), || format!("Removed /{name}."));
+    Ok(())
+}
+
+async fn find(client: &Client, name: &Name) -> Result<Id> {
+    let id = client.lookup(Id::ROOT, name).await?.value.map(|entry| entry.id);
+    id.filter(Id::is_volume).with_context(|| unknown(name))
+}
+
+pub fn unknown(name: &Name) -> String {
+    format!("there is no volume /{name}; `baton volume list` shows them")
+}
+
+async fn show(client: &Client, id: Id, output: &Output) -> Result<()> {
+    let Volumes { volumes, is_exact } = client.volumes(id).await?;
+    output.print(&json!({ "volumes": volumes, "exact": is_exact }), || match is_exact {
+        false => describe(&volumes) + "Some server has not answered, so this may be out of date.",
+        true if volumes.is_empty() => {
+            "There are no volumes. `baton volume create` makes one.".into()
+        }
+        true => describe(&volumes),
+    });
+    Ok(())
+}
+
+pub fn describe(volumes: &[VolumeReport]) -> String {
+    let limit = |most: Option<u64>, used: u64, show: fn(u64) -> String| match most {
+        Some(most) if used >= most => format!("{} (FULL)", show(most)),
+        Some(most) => format!("{} ({}%)", show(most), u128::from(used) * 100 / u128::from(most)),
+        None => "none".into(),
+    };
+    let rows = volumes.iter().map(|it| {
+        let quota = limit(it.quota.bytes, it.bytes, bytes);
+        let most_files = limit(it.quota.files, it.files, |count| count.to_string());
+        [format!("/{}", it.name), bytes(it.bytes), quota, it.files.to_string(), most_files]
+    });
+    table(["VOLUME", "USED", "QUOTA", "FILES", "QUOTA OF FILES"], rows)
+}
