@@ -32,6 +32,7 @@ Direct handles make no such request. A kernel that needs no cached writes keeps 
 
 The write may be waiting for the fetch's own page, which its stack shows. A readahead then fails, which frees its pages. A fetch of one page goes on if no later page is locked, since a write copies in order.
 We first knew that wait by `__filemap_get_folio`. Linux 7.3 also locks a piece's pages after its answer, and seed 9112 hung there.
+Seed 9301 hung too: a fetch waited for a writer that had long ended, while an append had the lock and waited for the fetch. So whoever is known to have the lock ends all other writes.
 A write that waits for a buffer elsewhere holds the fetch up, and after 30 read leases the fetch fails.
 
 ## What no file system behind FUSE can mend

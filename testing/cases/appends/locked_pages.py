@@ -1,5 +1,5 @@
 """Writes through the page cache, whose last page the kernel keeps locked until they are answered."""
-import os
+import os, time
 from harness import background, case, get, put
 from helpers.rings import RING_PAGES
 
@@ -19,3 +19,22 @@ def writes_of_two_mounts_wait_for_each_others_pages(c):
                 return f"60 writes of {size} bytes had not ended after 50 s"
             if get(c.a + name) != b"".join(bytes([n + 1]) * size for n in range(60)):
                 return f"writes of {size} bytes are missing"
+
+
+@case("--servers", "1", *RING_PAGES, bug="K11")
+def fetch_waits_for_a_writer_that_has_ended(c):
+    """It cannot pass the inode's lock, whose holder is an append or another write that waits for its page."""
+    def read():
+        while time.time() < end:
+            os.posix_fadvise(reader, 0, 0, os.POSIX_FADV_DONTNEED), os.pread(reader, 100, 0)
+
+    def write():
+        while time.time() < end:
+            for last in (appender, writer):
+                background(os.pwrite, writer, b"w", 0).join(), os.pwrite(last, b"a", 0)
+
+    put(c.a + "/f", b"o")
+    reader, writer, appender = (os.open(c.a + "/f", it) for it in (os.O_RDONLY, os.O_WRONLY, os.O_WRONLY | os.O_APPEND))
+    end = time.time() + 3
+    if any(it.join(40) or it.is_alive() for it in [background(read), background(write)]):
+        return "a read and a write waited for each other"

@@ -89,9 +89,24 @@ pub fn writing(thread: u32) -> Option<Writing> {
     }
 }
 
-/// For a thread that has asked for a file's capabilities.
-pub async fn may_write(thread: u32) -> bool {
-    stack_of_waiter(thread).await.is_none_or(|stack| is_in_a_write(&stack))
+/// Whether a thread that is not asleep has ended, or is seen outside any write. It blocks.
+pub fn has_left_its_write(thread: u32) -> bool {
+    let stat = std::fs::read_to_string(format!("/proc/{thread}/stat"));
+    let has_ended = match &stat {
+        Ok(stat) => matches!(processes::field(stat, processes::STATE), Some("Z" | "X")),
+        Err(why) => thread != 0 && why.kind() == std::io::ErrorKind::NotFound,
+    };
+    let is_whole = |stack: &str| {
+        let outermost = stack.lines().next_back().unwrap_or_default();
+        [" entry_", " asm_", " el0t_", " ret_from_fork"].iter().any(|it| outermost.contains(it))
+    };
+    has_ended
+        || super::running::stack(thread).is_some_and(|it| is_whole(&it) && !is_in_a_write(&it))
+}
+
+/// For a thread that has asked for a file's capabilities. `None` if we cannot see it.
+pub async fn announces_a_write(thread: u32) -> Option<bool> {
+    stack_of_waiter(thread).await.map(|stack| is_in_a_write(&stack))
 }
 
 fn is_in_a_write(stack: &str) -> bool {

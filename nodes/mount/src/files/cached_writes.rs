@@ -95,6 +95,17 @@ impl Files {
         Some((open, InHand(&self.cached_writes, node, step)))
     }
 
+    /// The thread has the inode's lock. A fetch could not pass that, if the thread came to wait for its page.
+    pub fn end_other_writes(&self, node: NodeId, thread: u32) {
+        if self.abilities.announces_writes {
+            self.cached_writes.update(|it| it.has_the_lock(node, thread));
+        }
+    }
+
+    pub fn may_have_other_writes(&self, node: NodeId, thread: u32) -> bool {
+        self.cached_writes.running.lock().copying(node).iter().any(|it| it.0 != thread)
+    }
+
     /// One of the node's handles has come or gone.
     pub(super) fn note_handles(&self, node: NodeId) {
         if self.abilities.announces_writes {
@@ -227,7 +238,11 @@ impl Files {
                     stacks::writing(fetcher.thread) == writing
                         || caller::writes_from_mapping_of(thread, node.ino().0).await
                 }
-                None => false,
+                None if now() - began < FIRST_LOOK => false,
+                None => match Pool::Callers.run(move || stacks::has_left_its_write(thread)).await {
+                    Ok(true) => return Ok(()),
+                    _ => false,
+                },
             };
             if is_blocked && pages.end - pages.start > page_size() as u64 {
                 // The kernel unlocks the pages of a readahead that fails, and asks for the one that it needs.

@@ -39,6 +39,10 @@ impl FileSystem {
         let Some((open, write)) = files.announce(node, caller.thread) else {
             return Announcement::Admitted(None);
         };
+        let writes = || stacks::announces_a_write(caller.thread);
+        if files.may_have_other_writes(node, caller.thread) && writes().await == Some(true) {
+            files.end_other_writes(node, caller.thread);
+        }
         let admit = async {
             if caller.thread == 0 {
                 return Err(Errno::ACCESS.into());
@@ -48,7 +52,7 @@ impl FileSystem {
             files.admit_write(&open, &write).await
         };
         match admit.await {
-            Err(why) if stacks::may_write(caller.thread).await => {
+            Err(why) if writes().await != Some(false) => {
                 files.refuse_write(node, caller.thread, why);
                 has_some
             }
