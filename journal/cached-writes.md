@@ -11,6 +11,7 @@ We had written that the mount cannot know of a write before its copy. It can. Be
 `HANDLE_KILLPRIV_V2` lets it remember the answer, and we had asked for that to save the request. Without it the request **announces** the write, and names its thread.
 Linux ignores an error in the answer. But if we say that there are capabilities, it asks us to remove them, and that error fails the write, with any number that we like and before a byte is copied.
 
+Linux then no longer marks the writes that cost a file its setuid bit. We overlooked that at first (W216); the mount now takes the bit at the announcement.
 Direct handles make no such request. A kernel that needs no cached writes keeps `HANDLE_KILLPRIV_V2`, and pays nothing.
 
 ## Options
@@ -32,7 +33,7 @@ Direct handles make no such request. A kernel that needs no cached writes keeps 
 
 The write may be waiting for the fetch's own page, which its stack shows. A readahead then fails, which frees its pages. A fetch of one page goes on if no later page is locked, since a write copies in order.
 We first knew that wait by `__filemap_get_folio`. Linux 7.3 also locks a piece's pages after its answer, and seed 9112 hung there.
-Seed 9301 hung too: a fetch waited for a writer that had long ended, while an append had the lock and waited for the fetch. So whoever is known to have the lock ends all other writes.
+Seed 9301 hung too (H208): a fetch waited for a writer that had long ended, while an append had the lock and waited for the fetch. So whoever is known to have the lock ends all other writes. A thread that has ended, or is seen running outside a write, counts no more either.
 A write that waits for a buffer elsewhere holds the fetch up, and after 30 read leases the fetch fails.
 
 ## What no file system behind FUSE can mend

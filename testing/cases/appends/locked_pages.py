@@ -21,7 +21,7 @@ def writes_of_two_mounts_wait_for_each_others_pages(c):
                 return f"writes of {size} bytes are missing"
 
 
-@case("--servers", "1", *RING_PAGES, bug="K11")
+@case("--servers", "1", *RING_PAGES, bug="H208")
 def fetch_waits_for_a_writer_that_has_ended(c):
     """It cannot pass the inode's lock, whose holder is an append or another write that waits for its page."""
     def read():

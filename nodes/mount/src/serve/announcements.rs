@@ -3,6 +3,7 @@
 use baton_fuse::{Caller, Errno, Operation, SetAttr};
 use baton_kernel_cache::RequestContext;
 use baton_protocol::FILE_CAPABILITIES;
+use baton_protocol::acl::{SETGID, SETUID};
 
 use super::FileSystem;
 use crate::caller::{Credentials, stacks};
@@ -49,6 +50,10 @@ impl FileSystem {
             }
             open.file.check_generation()?;
             self.locks.guard_write(id, caller).await?;
+            let has_setid = self.client.getattr(id).await?.value.mode & (SETUID | SETGID) != 0;
+            if has_setid && writes().await != Some(false) {
+                self.attrs.drop_setid(id, caller, self.squash.is_some()).await?;
+            }
             files.admit_write(&open, &write).await
         };
         match admit.await {
