@@ -41,12 +41,12 @@ impl RunningWrites {
         step
     }
 
-    /// The thread has the inode's lock, so every other thread's write has ended.
-    pub fn has_the_lock(&mut self, node: NodeId, thread: u32) {
-        self.files.entry(node).and_modify(|file| file.threads.retain(|it, _| *it == thread));
+    /// Whoever has the inode's lock is waiting for us, so nobody is copying.
+    pub fn heard_with_the_lock(&mut self, node: NodeId) {
+        self.files.entry(node).and_modify(|file| file.threads.retain(|_, it| !it.1));
     }
 
-    /// The piece's thread [has the lock](RunningWrites::has_the_lock).
+    /// The piece's thread has the inode's lock, so every other write has ended.
     pub fn arrived(&mut self, node: NodeId, thread: u32, bytes: Range<u64>) -> Step {
         let (step, file) = (self.now(), self.files.entry(node).or_default());
         file.threads.clear();

@@ -30,11 +30,13 @@ def fetch_waits_for_a_writer_that_has_ended(c):
 
     def write():
         while time.time() < end:
-            for last in (appender, writer):
+            for last in (appender, direct, writer):
                 background(os.pwrite, writer, b"w", 0).join(), os.pwrite(last, b"a", 0)
+                os.pwrite(writer, b"w", 0), os.pwrite(last, b"a", 0)
 
     put(c.a + "/f", b"o")
-    reader, writer, appender = (os.open(c.a + "/f", it) for it in (os.O_RDONLY, os.O_WRONLY, os.O_WRONLY | os.O_APPEND))
+    reader, _theirs = os.open(c.a + "/f", os.O_RDONLY), os.open(c.b + "/f", os.O_RDONLY)
+    writer, appender, direct = (os.open(c.a + "/f", os.O_WRONLY | it) for it in (0, os.O_APPEND, os.O_DIRECT))
     end = time.time() + 3
     if any(it.join(40) or it.is_alive() for it in [background(read), background(write)]):
         return "a read and a write waited for each other"

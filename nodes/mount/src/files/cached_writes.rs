@@ -70,7 +70,8 @@ impl CachedWrites {
     }
 
     pub fn arrived(&self, node: NodeId, piece: &Piece) -> InHand<'_> {
-        InHand(self, node, self.update(|it| it.arrived(node, piece.caller.thread, piece.bytes())))
+        let copied = if piece.is_cached { piece.bytes() } else { 0..0 };
+        InHand(self, node, self.update(|it| it.arrived(node, piece.caller.thread, copied)))
     }
 
     async fn until(&self, test: impl Fn(&RunningWrites) -> bool) {
@@ -95,10 +96,10 @@ impl Files {
         Some((open, InHand(&self.cached_writes, node, step)))
     }
 
-    /// The thread has the inode's lock. A fetch could not pass that, if the thread came to wait for its page.
-    pub fn end_other_writes(&self, node: NodeId, thread: u32) {
+    /// A request's caller has the inode's lock. A fetch could not pass that, if the request came to wait for its page.
+    pub fn end_other_writes(&self, node: NodeId) {
         if self.abilities.announces_writes {
-            self.cached_writes.update(|it| it.has_the_lock(node, thread));
+            self.cached_writes.update(|it| it.heard_with_the_lock(node));
         }
     }
 

@@ -281,7 +281,9 @@ impl Files {
         let with_the_lock = |node, at| {
             self.caches.hear_of_size(node, |it| it.heard_with_the_lock(at));
             self.erasures.heard_with_the_lock(node);
-            self.end_other_writes(node, caller.thread);
+            if !matches!(operation, Write { source: WriteSource::Pages, .. }) {
+                self.end_other_writes(node);
+            }
             Some(Transfer::locked(&self.caches, node))
         };
         match *operation {

@@ -51,7 +51,9 @@ impl Piece {
 impl Files {
     pub async fn write(self: &Arc<Self>, open: &OpenFile, piece: Piece) -> Result<()> {
         let (node, thread) = (open.node, piece.caller.thread);
-        let cached = piece.is_cached.then(|| self.cached_writes.arrived(node, &piece));
+        // If a write with `O_DIRECT` falls short, its rest goes through the page cache.
+        let announced = (!open.is_direct).then(|| self.cached_writes.arrived(node, &piece));
+        let cached = announced.as_ref().filter(|_| piece.is_cached);
         let _transfer =
             piece.is_cached.then(|| Transfer::start(&self.caches, node, piece.whole_pages()));
         let _held =
@@ -69,7 +71,7 @@ impl Files {
             }
             self.write_piece(open, &piece, plan?).await
         };
-        let landed = match &cached {
+        let landed = match cached {
             Some(cached) => {
                 let write = async {
                     let landed = match write.await {
@@ -112,7 +114,7 @@ impl Files {
         };
         let mut finished = open.long_appends.giving_way(&open.file, finish).await;
         let may_go_on = has_its_place && piece.bytes().end == piece.last_page().end;
-        if let Some(cached) = cached.as_ref().filter(|_| may_go_on && finished.is_ok()) {
+        if let Some(cached) = cached.filter(|_| may_go_on && finished.is_ok()) {
             finished = self.prepare_for_copy(open, cached).await;
         }
         if piece.is_cached && finished.is_err() {

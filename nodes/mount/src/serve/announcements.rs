@@ -42,7 +42,7 @@ impl FileSystem {
         };
         let writes = || stacks::announces_a_write(caller.thread);
         if files.may_have_other_writes(node, caller.thread) && writes().await == Some(true) {
-            files.end_other_writes(node, caller.thread);
+            files.end_other_writes(node);
         }
         let admit = async {
             if caller.thread == 0 {
