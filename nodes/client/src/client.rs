@@ -11,7 +11,7 @@ use futures::future::{join, join_all};
 use crate::driver::Driver;
 use crate::generation;
 use crate::{
-    Access, Attr, BlockCache, DirPage, Error, File, Host, Leased, Paths, Result, Space, Stats,
+    Access, Attr, BlockCache, DirPage, Error, File, Host, Leased, Paths, Result, Space, Stats, Top,
     UpperCache,
 };
 
@@ -41,6 +41,8 @@ pub struct Options {
     /// they are durable only after a sync, or about a second.
     pub buffer_names: bool,
     pub upper_cache: Option<Arc<dyn UpperCache>>,
+    /// The volume that the upper cache takes for its root, if not the real one.
+    pub top: Option<Top>,
 }
 
 impl Default for Options {
@@ -57,6 +59,7 @@ impl Default for Options {
             dirsync: false,
             buffer_names: false,
             upper_cache: None,
+            top: None,
         }
     }
 }

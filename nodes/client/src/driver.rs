@@ -452,7 +452,8 @@ impl Driver {
                 let waits = self.options.dirsync && self.host.has_witnesses();
                 self.with(|core| core.wait_for_store(waits));
                 self.with(|core| core.connected(id));
-                while let Some(message) = link.receive.next().await {
+                while let Some(mut message) = link.receive.next().await {
+                    self.options.top.iter().for_each(|top| top.renumber(&mut message));
                     self.with(|core| core.receive(id, message));
                 }
             }

@@ -69,7 +69,7 @@ pub use names::{Condition, Created, RenameMode};
 pub use paths::Paths;
 pub use permission::User;
 pub use real::{ConnectError, RealHost};
-pub use volumes::{Capacity, Volumes};
+pub use volumes::{Capacity, Top, Volumes};
 pub use write_back::LentPages;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use baton_protocol::{ANCESTRY_MAX, Error as Refusal, Id, Name, NameHash};
 
-use crate::{Client, Error, Result};
+use crate::{Client, Error, Options, Result};
 
 /// How many names one search looks at.
 const SEARCHED_NAMES_MAX: usize = 250_000;
@@ -91,7 +91,9 @@ impl Client {
 
     /// A store that refuses can keep a directory from being listed.
     fn last_path(&self, file: Id) -> Option<Vec<Name>> {
-        self.driver().options.upper_cache.as_ref()?.last_path(file)
+        let Options { upper_cache, top, .. } = &self.driver().options;
+        let below = upper_cache.as_ref()?.last_path(file)?;
+        Some(top.iter().map(|top| top.name.clone()).chain(below).collect())
     }
 
     /// Climbs to the root, and adds the directories on the way to `places`.

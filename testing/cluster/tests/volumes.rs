@@ -3,8 +3,9 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
+use std::process::Command;
 
-use baton_testing::{Cluster, eventually, refusal, syncfs};
+use baton_testing::{Cluster, binary, command, eventually, refusal, syncfs};
 use rustix::fs::statvfs;
 
 const MIB: u64 = 1 << 20;
@@ -87,7 +88,7 @@ fn a_volume_keeps_its_name_and_its_files_and_goes_only_when_it_is_empty() {
     assert_eq!(errno(fs::rename(root.join("moana"), root.join("vaiana"))), libc::EBUSY);
     assert_eq!(errno(fs::rename(root.join("plain"), root.join("moana"))), libc::EBUSY);
     assert_eq!(errno(fs::remove_dir(root.join("moana"))), libc::EBUSY);
-    assert!(std::process::Command::new("mv").args([&outside, &inside]).status().unwrap().success());
+    assert!(Command::new("mv").args([&outside, &inside]).status().unwrap().success());
     assert_eq!(errno(fs::hard_link(&inside, &outside)), libc::EXDEV);
 
     assert!(why(&["create", "/moana"]).contains("exists already"));
@@ -103,4 +104,55 @@ fn a_volume_keeps_its_name_and_its_files_and_goes_only_when_it_is_empty() {
     cluster.baton(&["volume", "create", "/moana"]);
     assert_eq!(usage(&cluster, "moana"), [0, 0]);
     assert_eq!(cluster.json(&["fsck"])["sound"], true);
+}
+
+#[test]
+fn a_volume_is_mounted_by_itself_as_fstab_would_with_a_credential_for_it_alone() {
+    let cluster = Cluster::builder().servers(2).mounts(1).tls().start();
+    let (dir, moana) = (cluster.dir().to_str().unwrap(), cluster.mount(0).join("moana"));
+    ["moana", "secret"]
+        .iter()
+        .for_each(|it| drop(cluster.baton(&["volume", "create", it, "--quota=1G"])));
+    fs::create_dir_all(moana.join("seq/shot")).unwrap();
+    cluster.move_to("/moana/seq", "server-1");
+    let (pem, top, helper) =
+        (format!("{dir}/vendor.pem"), cluster.mount(1), cluster.dir().join("mount.baton"));
+    cluster.baton(&[
+        "credential",
+        "issue",
+        dir,
+        "vendor",
+        "--role=read-write",
+        "--volumes=moana",
+        "--output",
+        &pem,
+    ]);
+    fs::create_dir(&top).unwrap();
+    let source = |volume| format!("{}:/{volume}", cluster.addresses().join(","));
+    let other = command(&["mount", &source("secret"), top.to_str().unwrap(), "--credential", &pem]);
+    assert!(refusal(other).contains("opens no volume /secret"));
+    std::os::unix::fs::symlink(binary(), &helper).unwrap();
+    let options = format!("rw,_netdev,credential={pem},log={dir}/log/mount-1.log");
+    let mount = |volume| {
+        Command::new(&helper).arg(source(volume)).arg(&top).args(["-o", &options]).status()
+    };
+    assert_eq!(
+        ["moana", "moana", "secret"].map(|it| mount(it).unwrap().success()),
+        [true, true, false]
+    );
+
+    fs::write(top.join("seq/shot/frame"), vec![7; MIB as usize]).unwrap();
+    syncfs(&top).unwrap();
+    assert_eq!(fs::metadata(moana.join("seq/shot/frame")).unwrap().len(), MIB);
+    assert_eq!(df(&top)[..2], [1 << 30, MIB]);
+    assert_eq!(cluster.server_of(top.join("seq").to_str().unwrap()), "server-1");
+
+    let shot = File::open(top.join("seq/shot")).unwrap();
+    assert!(!top.join("final").exists());
+    fs::rename(moana.join("seq/shot"), moana.join("final")).unwrap();
+    assert_eq!(rustix::fs::statat(&shot, "..", rustix::fs::AtFlags::empty()).unwrap().st_ino, 1);
+    fs::rename(top.join("final"), top.join("seq/again")).unwrap();
+    assert!(moana.join("seq/again/frame").exists());
+    drop(shot);
+    assert!(Command::new("umount").arg(&top).status().unwrap().success());
 }

@@ -27,6 +27,16 @@ pub fn addresses(list: &str) -> anyhow::Result<Vec<String>> {
     list.split(',').map(address).collect()
 }
 
+/// What is mounted: some addresses, and perhaps a volume, as in `a:7420,b:7420:/moana`.
+pub fn source(text: &str) -> anyhow::Result<(Vec<String>, Option<Name>)> {
+    let parts = text.split_once(":/").filter(|_| !text.contains("://"));
+    let (list, path) = parts.unwrap_or((text, ""));
+    let volume = (!path.is_empty()).then(|| volume(path)).transpose().with_context(|| {
+        format!("only a volume can be mounted by itself, so use `mount --bind` for /{path}")
+    });
+    Ok((addresses(list)?, volume?))
+}
+
 /// One that can be dialled.
 pub fn address(text: &str) -> anyhow::Result<String> {
     ensure!(port_of(text)? != 0, "nothing can be reached at port 0 of `{text}`");
@@ -45,8 +55,7 @@ fn port_of(text: &str) -> anyhow::Result<u16> {
     ensure!(!text.is_empty(), "an address is empty; write HOST:PORT, with commas between several");
     ensure!(
         !text.contains('/'),
-        "`{text}` has a path, and an address is only HOST:PORT; to mount one directory, mount the \
-         file system and then use `mount --bind`"
+        "`{text}` has a path, and an address is only HOST:PORT; a volume is mounted as HOST:PORT:/NAME"
     );
     let Some((host, port)) = text.rsplit_once(':') else {
         bail!("`{text}` has no port; write HOST:PORT, such as {text}:7420");
@@ -167,6 +176,21 @@ mod tests {
             assert!(addresses(&format!("a:1,{bad}")).is_err(), "{bad:?} is taken");
         }
         assert!(address_to_listen_at("localhost:0").is_ok());
+    }
+
+    #[test]
+    fn a_mount_may_name_one_volume_after_its_addresses() {
+        let volume = |text| source(text).unwrap().1.map(|it| it.to_string());
+        assert_eq!(["a:1", "a:1:/"].map(volume), [None, None]);
+        assert_eq!(
+            ["a:1,b:2:/moana", "[::1]:1:/moana/"].map(|it| volume(it).unwrap()),
+            ["moana"; 2]
+        );
+        for bad in
+            ["a:/moana", "a:1/moana", "a:1:moana", "a:1:/moana/shot", "a:1:/moana,b:2", ":/moana"]
+        {
+            assert!(source(bad).is_err(), "{bad:?} is taken");
+        }
     }
 
     #[test]

@@ -14,6 +14,7 @@ use std::path::{Component, Path, PathBuf};
 const NOTES: &str = "/run/baton";
 const TERMS: &str = ".terms";
 const FILE_SYSTEM: &str = ".id";
+const VOLUME: &str = ".volume";
 const SYMLINKS_MAX: usize = 40;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -61,31 +62,50 @@ impl Mount {
         )
     }
 
+    fn note(&self, ending: &str) -> Option<String> {
+        std::fs::read_to_string(Path::new(NOTES).join(self.device.clone() + ending)).ok()
+    }
+
     pub fn servers(&self) -> Option<Vec<String>> {
-        let note = std::fs::read_to_string(Path::new(NOTES).join(&self.device)).ok()?;
-        Some(note.lines().map(String::from).collect())
+        Some(self.note("")?.lines().map(String::from).collect())
     }
 
     /// The id of its file system.
     pub fn file_system(&self) -> Option<u64> {
-        let note = Path::new(NOTES).join(self.device.clone() + FILE_SYSTEM);
-        std::fs::read_to_string(note).ok()?.parse().ok()
+        self.note(FILE_SYSTEM)?.parse().ok()
     }
 
     /// A digest of its options and its credential.
     pub fn terms(&self) -> Option<String> {
-        std::fs::read_to_string(Path::new(NOTES).join(self.device.clone() + TERMS)).ok()
+        self.note(TERMS)
+    }
+
+    /// Empty unless a volume is mounted by itself.
+    pub fn volume(&self) -> String {
+        self.note(VOLUME).unwrap_or_default()
+    }
+
+    /// Linux takes such a volume for the root.
+    fn below_its_volume(self) -> Mount {
+        let top = Path::new("/").join(self.volume());
+        Mount { root: top.components().chain(self.root.components().skip(1)).collect(), ..self }
     }
 }
 
 /// The next mount with the same number overwrites the note. Without the right to write one,
 /// commands just need `--cluster` as well.
-pub fn leave_note(mountpoint: &Path, file_system: u64, servers: &[String], terms: &str) {
+pub fn leave_note(
+    mountpoint: &Path,
+    file_system: u64,
+    (servers, volume): (&[String], &str),
+    terms: &str,
+) {
     if let Some(Inside { mount, .. }) = find(mountpoint) {
         // Whatever the umask, nobody else may write there: commands and later mounts believe it.
         let _ = DirBuilder::new().recursive(true).mode(0o755).create(NOTES);
         let (id, servers) = (file_system.to_string(), servers.join("\n"));
-        for (ending, text) in [(TERMS, terms), (FILE_SYSTEM, &id), ("", &servers)] {
+        for (ending, text) in [(TERMS, terms), (FILE_SYSTEM, &id), (VOLUME, volume), ("", &servers)]
+        {
             let path = Path::new(NOTES).join(mount.device.clone() + ending);
             let note =
                 File::options().write(true).create(true).truncate(true).mode(0o644).open(path);
@@ -104,7 +124,8 @@ pub fn find(path: &Path) -> Option<Inside> {
     if path.as_os_str().as_encoded_bytes().starts_with(b"baton:") {
         return None;
     }
-    find_among(&parse(&std::fs::read("/proc/self/mountinfo").ok()?), path)
+    let mounts = parse(&std::fs::read("/proc/self/mountinfo").ok()?);
+    find_among(&Vec::from_iter(mounts.into_iter().map(Mount::below_its_volume)), path)
 }
 
 /// Follows symlinks only outside the mounts. In one it goes by names alone, and leaves the links to

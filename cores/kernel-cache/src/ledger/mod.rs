@@ -188,6 +188,11 @@ impl Default for Ledger {
 
 impl Ledger {
     pub fn new() -> Ledger {
+        Ledger::rooted_at(Id::ROOT)
+    }
+
+    /// For a mount that shows only what is in this directory.
+    pub fn rooted_at(id: Id) -> Ledger {
         let mut ledger = Ledger {
             places: Places::default(),
             renames: Vec::new(),
@@ -207,7 +212,7 @@ impl Ledger {
             last_doubt: Doubt::default(),
             by_age: VecDeque::new(),
         };
-        ledger.remember(Entry::ROOT, &Inode::default());
+        ledger.remember(Entry { id, ..Entry::ROOT }, &Inode::default());
         ledger
     }
 

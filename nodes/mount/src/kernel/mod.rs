@@ -75,7 +75,7 @@ impl Drop for Changing<'_> {
 }
 
 impl Caches {
-    pub fn new(session: &Session, mountpoint: PathBuf) -> Arc<Caches> {
+    pub fn new(session: &Session, mountpoint: PathBuf, root: Id) -> Arc<Caches> {
         Arc::new_cyclic(|this| Caches {
             this: this.clone(),
             mountpoint,
@@ -83,7 +83,7 @@ impl Caches {
             kernel: session.kernel(),
             inode_probe: session.inode_probe(),
             write_backs: session.write_backs(),
-            ledger: Mutex::new(Ledger::new()),
+            ledger: Mutex::new(Ledger::rooted_at(root)),
             woken: Notify::new(),
             trial: Trial::default(),
             root_is_shown: OnceCell::new(),

@@ -338,7 +338,8 @@ impl Names {
     /// Brings the kernel's copy of the directory to where it is now, from the root down.
     async fn follow(&self, dir: NodeId) -> Result<Attempt> {
         let (mut steps, mut id, mut node) = (Vec::<Step>::new(), self.caches.id(dir)?, Some(dir));
-        while id != Id::ROOT {
+        let root = self.caches.id(NodeId::ROOT)?;
+        while id != root {
             let places = node.map(|it| self.caches.ledger().places_of(it)).unwrap_or_default();
             let parent = match self.client.parent(id).await? {
                 // It has been removed, and keeps its parent.

@@ -74,7 +74,8 @@ impl FileSystem {
         mountpoint: &Path,
         mut options: Options,
     ) -> Arc<FileSystem> {
-        let caches = Caches::new(session, mountpoint.into());
+        let root = options.client.top.as_ref().map_or(baton_protocol::Id::ROOT, |top| top.id);
+        let caches = Caches::new(session, mountpoint.into(), root);
         let holders = Holders::new(Some(session.device()));
         holders.follow_others_at(mountpoint);
         let arrivals = Arrivals::new(session, caches.clone());

@@ -10,10 +10,11 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 pub use args::Args;
-use baton_client::{Client, RealHost};
+use baton_client::{Client, RealHost, Top};
 use baton_mount::Mount;
-use baton_net::Dialer;
 use baton_net::security::Credential;
+use baton_net::{AdminClient, AdminError, Dialer};
+use baton_protocol::{Error, Name, Scope};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::metrics::Endpoint;
@@ -48,18 +49,40 @@ async fn connect(
     }
 }
 
+/// Like any call on a mount, it waits out an outage of the root's shard.
+async fn find_volume(dialer: &Dialer, name: Name) -> anyhow::Result<Top> {
+    loop {
+        match AdminClient::new(dialer).resolve(&name.to_string()).await {
+            Ok(entry) if entry.id.is_volume() => return Ok(Top { name, id: entry.id }),
+            Ok(_) => bail!("/{name} is no volume; mount the file system, and use `mount --bind`"),
+            Err(AdminError::Refused(Error::NotFound)) => bail!(crate::volume::unknown(&name)),
+            Err(AdminError::Refused(Error::NoAccess)) => {
+                bail!("the credential opens no volume /{name}")
+            }
+            Err(AdminError::Net(why)) if !why.is_final() => {
+                background::announce_waiting("waiting for the root's server")
+            }
+            Err(why) => bail!("cannot look up /{name}: {why}"),
+        }
+    }
+}
+
 pub async fn run(mut args: Args) -> anyhow::Result<()> {
     if let Some(options) = &args.remount {
         return if args.fake { Ok(()) } else { remount::run(&args.mountpoint, options) };
     }
-    let addresses = input::addresses(&args.addresses)?;
+    let (addresses, volume) = input::source(&args.addresses)?;
+    let shown = volume.as_ref().map_or(String::new(), Name::to_string);
     if args.fake {
         return Ok(());
     }
     args.make_paths_absolute()?;
     if let Some(mount) = mounts::working_at(&args.mountpoint) {
         // `mount -a` looks for its servers among the devices, where it finds only a loop device.
-        if args.background && mount.servers().is_some_and(|servers| servers == addresses) {
+        if args.background
+            && mount.volume() == shown
+            && mount.servers().is_some_and(|servers| servers == addresses)
+        {
             if mount.terms() != Some(args.terms(&args.read_credential()?)) {
                 bail!(
                     "{} is mounted with other options or another credential; `umount` it first",
@@ -94,13 +117,21 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
         () = told_to_stop() => bail!("stopped while waiting for the servers"),
     };
     let mut options = args.options(&mountpoint, dialer.rights())?;
+    if let Some(name) = volume {
+        options.client.top = tokio::select! {
+            top = find_volume(&dialer, name) => Some(top?),
+            () = told_to_stop() => bail!("stopped while waiting for the servers"),
+        };
+    }
     // A backup that is restored twice draws the same inode numbers, but each time under a new id.
     options.kernel.generation = dialer.cluster().identity.id as u32;
     let open = || async {
         let store = RealHost::open_store(&dialer).await;
         store.context("without gateways or --keyless, a mount opens the store itself, but")
     };
-    let host = if args.direct || !args.keyless && dialer.cluster().clients_open_the_store() {
+    // The keys to the store would open every volume.
+    let is_keyless = args.keyless || dialer.rights().scope != Scope::Everything;
+    let host = if args.direct || !is_keyless && dialer.cluster().clients_open_the_store() {
         let store = tokio::select! {
             store = baton_server::wait_for_store(open, background::announce_waiting) => store?,
             () = told_to_stop() => bail!("stopped while waiting for the store"),
@@ -117,7 +148,7 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
     let file_system = dialer.cluster().identity.id;
     tokio::spawn(fail_once_refused(dialer, mount.client().clone()));
     tracing::info!(mountpoint = %mountpoint.display(), session = %mount.client().session(), "mounted");
-    mounts::leave_note(&mountpoint, file_system, &addresses, &terms);
+    mounts::leave_note(&mountpoint, file_system, (&addresses, &shown), &terms);
     crate::losses::answer_for(&mountpoint, mount.client().clone());
     endpoint.serve((mount.client().clone(), mount.waits(), host.clone()));
     background::announce_ready();
@@ -127,7 +158,7 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
             && renewals.changed().await.is_ok()
         {
             let terms = args.terms(&renewals.borrow_and_update());
-            mounts::leave_note(&mountpoint, file_system, &addresses, &terms);
+            mounts::leave_note(&mountpoint, file_system, (&addresses, &shown), &terms);
         }
         std::future::pending().await
     };
