@@ -42,9 +42,8 @@ enum Verb {
 
 #[derive(clap::Args)]
 struct Named {
-    /// Such as /moana
-    #[arg(value_parser = input::volume)]
-    volume: Name,
+    /// Such as /moana, or its path in a mount
+    volume: String,
 }
 
 #[derive(clap::Args)]
@@ -69,15 +68,25 @@ pub async fn run(Args { verb, target, output }: Args) -> Result<()> {
     if let Verb::Set(Setting { quota: None, files: None, .. }) = verb {
         bail!("there is nothing to set; give --quota, --files or both");
     }
-    let (dialer, output) = (target.connect().await?, &output);
+    let path = match &verb {
+        Verb::Create(Setting { named, .. })
+        | Verb::Set(Setting { named, .. })
+        | Verb::Remove(named) => &named.volume,
+        Verb::List => "",
+    };
+    let (dialer, path) = match path.trim_matches('/').contains('/') {
+        true => target.connect_at(path).await?,
+        false => (target.connect().await?, path.into()),
+    };
+    let (name, output) = (input::volume(&path), &output);
     let may = dialer.rights().admin || matches!(verb, Verb::List);
     ensure!(may, "this takes an admin's credential; name one in --credential");
     let options = Options { name: AdminClient::NAME.into(), ..Options::default() };
     let client = Client::new(RealHost::keyless(dialer.clone()), options);
     let outcome = match &verb {
-        Verb::Create(setting) => create(&dialer, &client, setting, output).await,
-        Verb::Set(setting) => set(&client, setting, output).await,
-        Verb::Remove(Named { volume, .. }) => remove(&client, volume, output).await,
+        Verb::Create(setting) => create(&dialer, &client, (&name?, setting.change()), output).await,
+        Verb::Set(setting) => set(&client, (&name?, setting.change()), output).await,
+        Verb::Remove(_) => remove(&client, &name?, output).await,
         Verb::List => show(&client, Id::ROOT, output).await,
     };
     outcome.and(client.shutdown().await.map_err(Into::into))
@@ -86,12 +95,10 @@ pub async fn run(Args { verb, target, output }: Args) -> Result<()> {
 async fn create(
     dialer: &Dialer,
     client: &Client,
-    setting: &Setting,
+    (name, change): (&Name, QuotaChange),
     output: &Output,
 ) -> Result<()> {
-    let name = &setting.named.volume;
-    let volume =
-        Volume { name: name.clone(), quota: setting.change().applied_to(Quota::default()) };
+    let volume = Volume { name: name.clone(), quota: change.applied_to(Quota::default()) };
     let (uid, gid) = (rustix::process::getuid().as_raw(), rustix::process::getgid().as_raw());
     let top = NewInode { kind: Kind::Directory, mode: 0o755, uid, gid, ..NewInode::default() };
     match client.create_volume(volume, top).await {
@@ -112,9 +119,9 @@ async fn create(
     }
 }
 
-async fn set(client: &Client, setting: &Setting, output: &Output) -> Result<()> {
-    let id = find(client, &setting.named.volume).await?;
-    client.set_quota(id, setting.change()).await?;
+async fn set(client: &Client, (name, change): (&Name, QuotaChange), output: &Output) -> Result<()> {
+    let id = find(client, name).await?;
+    client.set_quota(id, change).await?;
     // The root's owner has the new quota, and tells every shard as it asks them for their usage.
     client.volumes(Id::ROOT).await?;
     show(client, id, output).await
