@@ -19,6 +19,9 @@ use crate::peer::{Message, Tally, TallyMessage, TallyVersion};
 use crate::state::{Edit, Lsn, Role, Sums, VolumeTable};
 use crate::waiting::Wait;
 
+/// A census keeps every shard busy. So a shard takes one in each tick, and can save up so many.
+const CENSUSES_SAVED: u32 = 32;
+
 #[derive(Default)]
 pub struct Accounts {
     /// The newest that is known to be stored.
@@ -40,8 +43,10 @@ pub struct Accounts {
     grown: BTreeSet<Id>,
     census: Option<Census>,
     last_census: Option<Census>,
-    /// A job that keeps running into its quota must not keep all shards busy.
-    ask_at: Tick,
+    /// When the next may begin.
+    census_at: Tick,
+    /// When the question of the one that is under way is repeated.
+    repeat_at: Tick,
 }
 
 #[derive(Default)]
@@ -93,6 +98,11 @@ impl Accounts {
         self.last_census.filter(|it| it.began >= then).map(drop).ok_or(Wait::Census)
     }
 
+    /// Whether so many have been taken that the next must wait. The last is then under a tick old.
+    pub fn is_out_of_censuses(&self, cx: &Context) -> bool {
+        self.census.is_none() && cx.now() < self.census_at
+    }
+
     /// Whether every shard has answered the last census.
     pub fn is_exact(&self) -> bool {
         let has_all = |it: Census| self.peers.values().all(|peer| peer.has_heard >= it.question);
@@ -141,7 +151,10 @@ impl Accounts {
         if is_idle && cx.state.own.usage.is_empty() {
             return;
         }
-        let asks = (is_asked || self.census.is_some()) && now >= self.ask_at;
+        let asks = match self.census {
+            Some(_) => now >= self.repeat_at,
+            None => is_asked && now >= self.census_at,
+        };
         let has_grown = std::mem::take(&mut self.grown).iter().any(|it| self.has_news(cx, *it));
         if asks || has_grown || now >= self.tell_at {
             for shard in shards.iter().filter(|it| **it != cx.config.id) {
@@ -153,8 +166,12 @@ impl Accounts {
             self.tell(cx, false);
         }
         if asks {
-            self.census.get_or_insert(Census { began: now, question: self.told.version });
-            self.ask_at = now + cx.timing().tick();
+            let tick = cx.timing().tick();
+            self.repeat_at = now + tick;
+            self.census.get_or_insert_with(|| {
+                self.census_at = self.census_at.max(now.earlier_by(CENSUSES_SAVED * tick)) + tick;
+                Census { began: now, question: self.told.version }
+            });
         }
         self.end_census(cx);
     }

@@ -76,7 +76,10 @@ impl Handler<'_> {
 
     /// `df` is wanted most when the store is full, so this does not wait for the log.
     pub(super) fn report_volumes(&self, admitted: &Admitted, id: Id) -> Result<Response, Halt> {
-        self.accounts.await_census_since(admitted.since)?;
+        // A program that calls `statfs` for each file must not wait a tick each time.
+        if id == Id::ROOT || !self.accounts.is_out_of_censuses(self.cx) {
+            self.accounts.await_census_since(admitted.since)?;
+        }
         let is_wanted = |it: Id| it.is_under(&id) && admitted.rights.scope.contains(it);
         let volumes = self.accounts.reports(self.cx, is_wanted);
         let outcome = Ok(Outcome::Volumes { volumes, is_exact: self.accounts.is_exact() });

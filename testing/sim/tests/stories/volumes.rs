@@ -1,8 +1,12 @@
 //! Quotas of a volume that spans shards.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use baton_client::Error;
 use baton_protocol::volume::QuotaChange;
 use baton_protocol::{Error as Refusal, Id, Kind, ShardId};
+use baton_shard::Effect;
 use baton_sim::campaign::Campaign;
 use baton_sim::history::NEVER;
 use baton_sim::nodes::{Settings, name};
@@ -125,5 +129,31 @@ fn a_full_volume_stays_full_through_the_takeover_of_any_shard() {
             fault.heal();
             sleep(WRITE_LEASE).await;
         }
+    });
+}
+
+#[test]
+fn neither_statfs_nor_a_refused_job_keeps_the_other_shards_busy() {
+    tell(async |stage| {
+        let ((show, [dir, _]), client) = (spread_volume(&stage).await, stage.cluster.client());
+        limit(&stage, show, None, Some(1)).await;
+        let told = Rc::new(Cell::new(0));
+        let counter = told.clone();
+        stage.cluster.set_tripwire(move |_, effect| {
+            let is_tally =
+                matches!(effect, Effect::Peer { message, .. } if message.kind() == "tally");
+            counter.set(counter.get() + u64::from(is_tally));
+            true
+        });
+        let began = now();
+        for _ in 0..1000 {
+            client.client.capacity(dir).await.unwrap();
+        }
+        assert!(told.get() < 500, "{}", told.get());
+        for _ in 0..300 {
+            assert_eq!(client.create(dir, &name("more"), Kind::File).await.err(), OVER);
+        }
+        let ticks = (now() - began).div_duration_f64(READ_LEASE / 64) as u64;
+        assert!(told.get() < 5 * (64 + ticks), "{} in {ticks} ticks", told.get());
     });
 }
