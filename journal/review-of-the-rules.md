@@ -69,3 +69,41 @@ An error or a wait counts as a fix, and code inside the kernel does not. *Refute
 | L19 | Stands | But the window is a quarter of a second only while the anchor can be written. It lasts as long as the data store is away |
 | W106 | Stands | Chance or the clock could make it rare, and nothing can rule it out |
 | L6 | Stands | B9 and D52 cannot both be kept, and B9 comes first |
+
+## The second review of the proofs
+The verdicts above were answered by fixes and by new proofs. Somebody who wrote neither attacked each fix with other instances of its kind, and tried to refute each proof.
+This time a refutation had to be a fix that gives no wrong answer itself, breaks no other promise, guesses nothing from a timer or a stack, keeps a cache, and needs no code in the kernel.
+We judged the proofs by reading. We did not repeat their authors' experiments.
+
+### The fixes
+| Id | Attack | Result |
+|---|---|---|
+| L204 | 64 writes over stores on a full store, with `ring_pages`: plain, synchronous, by io_uring and `sendfile`, appending, beside another mount's reader, and of 100 bytes to 100 pages | 47 lost stores before the fix, and none after it. A synchronous write that fails may now be made later |
+| K11 | Five kinds of reader follow a counter that their mount writes, beside another mount's writes | Three went back before the fix, and none after it. But the writer made 99 to 141 writes in 20 s, where it had made 673 and 756, so it was also tried less |
+| The same | 60 ways to lose a setuid bit or capabilities, against a tmpfs | **The fix broke six (W216):** a user's cached write kept the bit. 7ed7306f mends that |
+| The same | A recorded history with `ring_pages`, seed 12005 | **The fix made a read and an append wait 120 s for each other (H208).** 69aaaa60 mends that |
+| W4 | 4,320 racing appends: synchronous, direct, by `fcntl`, in vectors, under timers and `SIGSTOP`, on both kinds of handle. Then 120 killed appenders | No offset was wrong, no count short, and no process stuck |
+| W214 | 96 mappings that wait for a frozen mount: private, closed, touched before, beside `O_APPEND` | All had every byte |
+| H207 | 80 files whose doubts come and go, 20 of them for good | No read of those 20 passed |
+| W108 | 14 remounts, bind mounts among them | Each did what it said, or failed |
+| W203, W213 | The instances by which we had found that their remainders were not listed | Both get an error |
+| L70 | None of our own. Its five cases pass under old kernels | Sound by reading |
+| W3 | None: no test can stop a thread there | Sound by reading. A traced thread's first copy can now get `EPERM` though it did not wait, which is a little more than D17 allows |
+
+### The proofs
+| Id | Verdict | Why the first review's fix is none |
+|---|---|---|
+| L12 | Stands | To refuse every racing append of a ring fails 10% to 61% of them, against D34 |
+| W4, for rings and traced threads | Stands | Only a tracer can stop a thread between Linux's store of the offset and its program's look |
+| K24 | Stands | A notice from the deputy can have a call judged by an older mode, and does nothing while no task runs |
+| K36 | Stands | Three histories look alike to each kernel, so one of them gets a wrong answer |
+| L48, at another path | Stands | The second mount would fail calls because another client has expired. The write itself breaks no promise |
+| W22, for `sendfile` | Stands | A gate that is always shut is a mount without a cache |
+| K37 | Stands | No stack shows a running thread, and a wait for a starved one has no bound |
+| W214, with no request | Stands | Any greater size is shown by calls that pass no gate, and then goes back |
+| W108, without a helper | Stands | The remount of a read-only mount sends nothing |
+| W90, after `umount -f` | Stands, untried | A kept handle would refuse leases and invent events in plain use. That is argued, and nobody has built it |
+| K10, in a page that another process has fetched | Stands | Neither the mapping nor the fault sends a request |
+| K11 and L204, for a write from its own page and for a killed writer | Stand | The first can only be answered or failed, and the second's bytes never reach us |
+| K11, for the page at which a write is blocked | Stands, **but is a guess** | A stack there turns doubt into success, against the rule. The other answers are a deadlock, or `SIGBUS` in plain use |
+| W203, for a rewound listing | **Refuted, and left** | To store each `rmdir` before answering ends it. But D13 lets that change be lost, and the independent case of W203 fails unless it is |
