@@ -8,7 +8,9 @@ A server listened only once it had opened the store, so the mount could not tell
 
 ## Fix
 A server whose store takes over half a second to open listens early, and answers one question: whether it is waiting (`io/net/src/waiting.rs`). A mount that finds no server asks that, and waits for as long as one says yes.
-A mount still fails at once if no server is running at all.
+
+A server's machine may itself boot later than the mount's, and nothing tells that from a wrong address. So a mount keeps trying for `--wait`. That is for ever in our unit and with the `_netdev` of a line in fstab,
+where nobody is watching. By hand it is five seconds: with no end, a mistyped address would hang a script, and with none, a script that starts servers and mounts together would fail.
 
 ## Cost
 The question is new on the wire, in version 14. It needs no credential, and tells only that a server is there.

@@ -294,3 +294,22 @@ def mount_that_starts_while_its_server_tries_the_conditions(c):
                 return f"the mount has ended: {log[-120:]}"
             time.sleep(0.1)
         may_go_on.set()
+
+
+@case("--servers", "1", "--mounts", "0", bug="H115")
+def mount_from_fstab_starts_before_its_server(c):
+    url, at, node = c.dir + "/other", address(), c.dir + "/mnt/node"
+    assert run(BATON, "format", url) == 0
+    os.makedirs(node)
+    assert run(BATON, "mount", at, node, "-o", "wait=0s,_netdev") == 1
+    process = start(c, "mount-node", "mount", at, node, "-o", "_netdev", prefix=["env", "BATON_WAIT=0s"])
+    has_said = lambda words: process.poll() is not None or words in get(c.dir + "/log/mount-node.log")
+    while not has_said(b"no server answers"):
+        time.sleep(0.1)
+    time.sleep(2)
+    start(c, "late", "server", url, "--name", "late", "--listen", at)
+    while not has_said(b" mounted "):
+        time.sleep(0.1)
+    if process.poll() is not None:
+        return f"the mount has ended: {get(c.dir + '/log/mount-node.log')[-120:]}"
+    put(node + "/frame", frame("f"))

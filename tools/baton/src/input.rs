@@ -81,6 +81,13 @@ pub fn write_lease(text: &str) -> anyhow::Result<Duration> {
     time(text, WRITE_LEASE_MAX)
 }
 
+pub fn time_or_forever(text: &str) -> anyhow::Result<Duration> {
+    match text {
+        "forever" | "infinity" => Ok(Duration::MAX),
+        _ => time(text, VALIDITY_MAX),
+    }
+}
+
 /// Here months are as likely to be meant as minutes.
 pub fn validity(text: &str) -> anyhow::Result<Duration> {
     ensure!(!has_unit(text, "m"), "write `min` for minutes, or `months`");

@@ -2,6 +2,7 @@
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Context;
 use baton_client::BlockCache;
@@ -142,6 +143,10 @@ pub struct Args {
     /// Only a mount that may not use io_uring itself has to be told
     #[arg(long)]
     ring_pages: bool,
+    /// How long to keep trying if no server answers, such as 0s, 10min or forever. The `_netdev` of a
+    /// line in fstab means forever, so that a machine which starts before its servers still mounts
+    #[arg(long, env = "BATON_WAIT", value_name = "TIME", value_parser = input::time_or_forever, default_value = "5s")]
+    pub(super) wait: Duration,
     /// Return once the mount works, and serve it in the background
     #[arg(long)]
     pub(super) background: bool,

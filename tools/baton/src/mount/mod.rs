@@ -6,7 +6,7 @@ mod options;
 mod remount;
 
 use std::ffi::OsString;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 pub use args::Args;
@@ -22,18 +22,25 @@ use crate::{input, mounts};
 
 /// How long files that are still open go on working once we have been told to stop.
 const OPEN_FILES_GRACE: Duration = Duration::from_secs(1);
+/// A wait that ends within this time is not worth a message of its own.
+const SHORT_WAIT: Duration = Duration::from_secs(5);
+/// How often a mount says what it is waiting for. Each time, systemd gives it another minute.
+const SAY_AGAIN: Duration = Duration::from_secs(15);
 
 /// The command line, with `mount.baton` and its `-o` spelled out as `baton mount` and its flags.
 pub fn arguments() -> Vec<OsString> {
     options::spell_out(std::env::args_os().collect())
 }
 
-/// Waits for as long as some server says that it is waiting for the store.
+/// Keeps trying for `wait`, and beyond that while some server says that it is waiting for the store.
+/// A server's refusal ends it at once.
 async fn connect(
     addresses: &[String],
     credential: Option<Credential>,
+    wait: Duration,
 ) -> Result<Dialer, baton_net::Error> {
-    let mut was_waiting = false;
+    let (began, mut was_waiting) = (Instant::now(), false);
+    let mut said: Option<(bool, Instant)> = None;
     loop {
         let failure = match Dialer::connect_with(addresses, credential.clone()).await {
             Err(failure @ baton_net::Error::Unreachable(_)) => failure,
@@ -41,10 +48,20 @@ async fn connect(
         };
         let is_waiting = baton_net::waiting::is_any_waiting(addresses).await;
         // One that has just stopped waiting gets another try.
-        if !std::mem::replace(&mut was_waiting, is_waiting) && !is_waiting {
+        let is_there = std::mem::replace(&mut was_waiting, is_waiting) || is_waiting;
+        let waited = began.elapsed();
+        if !is_there && waited >= wait {
             return Err(failure);
         }
-        background::announce_waiting("waiting for the store, as the servers are");
+        let is_news =
+            said.is_none_or(|(what, when)| what != is_waiting || when.elapsed() >= SAY_AGAIN);
+        if is_news && (is_waiting || waited >= SHORT_WAIT) {
+            said = Some((is_waiting, Instant::now()));
+            background::announce_waiting(&match is_waiting {
+                true => "waiting for the store, as the servers are".into(),
+                false => format!("still trying: {failure}"),
+            });
+        }
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
 }
@@ -113,7 +130,7 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
     let mut renewals = credential.as_ref().map(Credential::renewals);
     let endpoint = Endpoint::bind(&args.watching).await?;
     let dialer = tokio::select! {
-        dialer = connect(&addresses, credential) => dialer?,
+        dialer = connect(&addresses, credential, args.wait) => dialer?,
         () = told_to_stop() => bail!("stopped while waiting for the servers"),
     };
     let mut options = args.options(&mountpoint, dialer.rights())?;

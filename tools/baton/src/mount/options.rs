@@ -68,6 +68,10 @@ fn add(flags: &mut Vec<OsString>, option: &str) {
     if let Some((_, undone)) = DEFAULTS.iter().find(|(default, _)| *default == option) {
         return flags.retain(|flag| flag != undone);
     }
+    // It goes before all other flags, so that a `wait` wins wherever it stands.
+    if option == "_netdev" {
+        return flags.insert(2, "--wait=forever".into());
+    }
     if is_ignored(option) {
         return;
     }
@@ -98,7 +102,7 @@ mod tests {
     fn what_mount_passes_to_its_helper_becomes_our_flags() {
         assert_eq!(
             spell_out("/sbin/mount.baton a:1 /film -n -o ro,_netdev,x-systemd.a=b,cache_dir=/a_b"),
-            "baton mount --background a:1 /film --read-only --cache-dir=/a_b"
+            "baton mount --wait=forever --background a:1 /film --read-only --cache-dir=/a_b"
         );
         assert_eq!(spell_out("baton mount a:1 /m -osync_close"), "baton mount a:1 /m --sync-close");
         assert_eq!(spell_out("baton status -o x"), "baton status -o x");
