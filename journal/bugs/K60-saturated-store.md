@@ -9,8 +9,8 @@ The bound counts only the time in which the store is unreachable. A store that t
 ## Fix
 None. Each of those syncs needs a write of its own block, so if there are more of them than the store takes in four seconds, one is late or is answered before its data is safe.
 
-So the bound has to count the store's queue. What we can promise is that nothing is added to it.
+So the bound has to count the store's queue. Nothing is added to that, until the queue outlasts the timeout of an upload.
 
 ## Tests
-`a_wave_of_syncs_on_a_store_with_a_limited_rate_waits_only_for_the_stores_queue` in `testing/sim/tests/stories/takeovers.rs`. Sixty blocks at ten a second are synced in 7.1 s, since eleven outlast the simulated store's timeout of 5 s. One more that is sent twice fails it.
+`a_wave_of_syncs_on_a_store_with_a_limited_rate_waits_only_for_the_stores_queue` in `testing/sim/tests/stories/takeovers.rs`. Sixty blocks at ten a second are synced in 7.1 s, since eleven outlast the simulated store's timeout of 5 s. Forty-five are synced in 4.5 s. `no_block_is_sent_twice_however_long_the_stores_queue_is` asks for 6.1 s, and is expected to fail.
 It replaces a test that asked for 4 s, which no file system could pass.

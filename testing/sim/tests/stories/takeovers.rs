@@ -541,15 +541,27 @@ fn reads_go_on_if_a_shard_is_taken_over_while_its_log_is_refused() {
 
 #[test]
 fn a_wave_of_syncs_on_a_store_with_a_limited_rate_waits_only_for_the_stores_queue() {
-    tell(async |stage| {
+    sync_at_ten_blocks_a_second(45, ms(4600));
+    // The last eleven outlast the store's timeout, and join its queue again.
+    sync_at_ten_blocks_a_second(60, ms(7200));
+}
+
+#[test]
+fn no_block_is_sent_twice_however_long_the_stores_queue_is() {
+    baton_known_bugs::expect_failure("K60", "the last sync took", || {
+        sync_at_ten_blocks_a_second(60, ms(6100));
+    });
+}
+
+fn sync_at_ten_blocks_a_second(count: usize, limit: Duration) {
+    tell(async move |stage| {
         let (actor, mut files) = (stage.cluster.client(), Vec::new());
-        for number in 0..60 {
+        for number in 0..count {
             let file = actor.create_open(stage.shot, &name(&format!("f{number}"))).await;
             files.push(file.unwrap());
         }
         let _busy = stage.cluster.trouble(Victim::Store);
         let free_at = std::cell::Cell::new(baton_sim::world::now());
-        // Ten blocks in a second.
         let _limit = Rule::new(move |traffic| {
             let Traffic::Store { op: StoreOp::Put { key, .. }, .. } = traffic else {
                 return Verdict::Pass;
@@ -570,8 +582,7 @@ fn a_wave_of_syncs_on_a_store_with_a_limited_rate_waits_only_for_the_stores_queu
             file.write(0..32).await.and(file.sync().await).unwrap();
         });
         let took = timed(join_all(syncs)).await;
-        // The last eleven outlast the store's timeout, and join its queue again.
-        assert!(took < ms((60 + 11) * 100 + 100), "the last sync took {took:?}");
+        assert!(took < limit, "the last sync took {took:?}");
     });
 }
 
