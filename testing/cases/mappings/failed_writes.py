@@ -1,6 +1,6 @@
 """Writes through the page cache that fail, over a mapping's stores."""
-import mmap, os
-from harness import case, error_of, get, put
+import mmap, os, signal
+from harness import case, child, error_of, get, put
 from helpers.constants import LOOSE_MAPPINGS, PAGE
 from helpers.rings import RING_PAGES
 
@@ -40,3 +40,12 @@ def failed_write_discards_stores(c):
 @case(*SMALL_STORE, *LOOSE_MAPPINGS, small="200M", bug="L204", kernel="6.1")
 def failed_write_discards_stores_into_a_loose_mapping(c):
     return writes_over_stores_on_a_full_store(c)
+
+
+@case("--servers", "1", bug="K10", kernel="6.1")
+def o_direct_gets_a_loose_mapping_without_the_option(c):
+    put(c.a + "/f", b"o" * PAGE)
+    fd = os.open(c.a + "/f", os.O_RDWR | os.O_DIRECT)
+    if os.WTERMSIG(os.waitpid(child(lambda: mmap.mmap(fd, PAGE).write(b"s")), 0)[1]) != signal.SIGBUS:
+        return "a store into a shared mapping was not refused"
+    assert mmap.mmap(fd, PAGE, access=mmap.ACCESS_READ)[:1] == b"o"
