@@ -27,6 +27,7 @@ Direct handles make no such request. A kernel that needs no cached writes keeps 
 ## The rules
 1. At the announcement the mount makes the checks that can fail a write: the caller, the generation, lost locks, kept writes and the right to buffer. It takes that right again before each answer that more bytes may follow, and keeps it until they are in the file.
    At first it did so only for the first piece, and seed 9301 met a second piece that a full store left no way to keep.
+   Then it let other mounts go first between pieces too, with a page locked that they needed: a contended writer made 107 writes in 20 s. It now makes 703, against 785 before all this.
 2. A piece that fails all the same is kept as a mapping's stores are, also if its caller was killed. If the right has gone and the store is full, it waits for room. If it cannot be kept at all, as after an expiry, it is reported as a lost write.
    Neither rule asks the store while no handle of the file can read its pages, so a plain writer's errors are as they were. An append lies beyond the kernel's size, and may simply fail.
 3. A fetch or a direct read waits for the writes that were announced before it: until the thread's next piece has come, the inode's lock has been passed, or the thread is seen asleep outside a write. It then waits for the pieces that overlap it.

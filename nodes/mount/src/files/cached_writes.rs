@@ -121,6 +121,8 @@ impl Files {
     pub async fn admit_write(self: &Arc<Self>, open: &OpenFile, write: &InHand<'_>) -> Result<()> {
         if self.cached_writes.running.lock().may_be_seen(open.node) {
             open.file.retry_kept_writes().await?;
+            // Later the write may have a page locked that they need.
+            self.let_others_go_first(open).await;
         }
         self.prepare_for_copy(open, write).await
     }
@@ -146,7 +148,6 @@ impl Files {
                 }
             }
         };
-        self.let_others_go_first(open).await;
         self.keep_others_out(open, ended).await
     }
 
