@@ -1,6 +1,7 @@
 //! What a run costs: the servers' requests and messages, and everybody's CPU time.
 
 use std::collections::{BTreeSet, HashMap};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,13 +29,15 @@ pub struct Meter<'a> {
     moves: BTreeSet<(Timestamp, Id)>,
     /// By server, in this phase.
     requests: HashMap<String, u64>,
+    /// CPU time by thread of a server, in this phase.
+    threads: HashMap<String, u64>,
 }
 
 impl<'a> Meter<'a> {
     /// Only one process of a run reads the servers.
     pub fn new(operator: Option<&'a Operator>, store: Option<Arc<Counted>>) -> Meter<'a> {
-        let (processes, last, moves, requests) = Default::default();
-        Meter { operator, store, processes, mounts: &[], last, moves, requests }
+        let (processes, last, moves, requests, threads) = Default::default();
+        Meter { operator, store, processes, mounts: &[], last, moves, requests, threads }
     }
 
     pub fn watch(&mut self, count: Count, pids: &[u32]) {
@@ -109,6 +112,10 @@ impl<'a> Meter<'a> {
         }
         for (count, source, now) in readings {
             let before = self.last.insert((count, source.clone()), now).unwrap_or_default();
+            if count == Count::BusiestThreadMicros {
+                *self.threads.entry(source).or_default() += now.saturating_sub(before);
+                continue;
+            }
             run.record().count(phase, count, now.saturating_sub(before));
             if count == Count::ServerRequests && !source.is_empty() {
                 *self.requests.entry(source).or_default() += now.saturating_sub(before);
@@ -116,6 +123,9 @@ impl<'a> Meter<'a> {
         }
         if last_of_phase && let Some(most) = self.requests.drain().map(|(_, it)| it).max() {
             run.record().count(phase, Count::BusiestServerRequests, most);
+        }
+        if last_of_phase && let Some(most) = self.threads.drain().map(|(_, it)| it).max() {
+            run.record().count(phase, Count::BusiestThreadMicros, most);
         }
     }
 }
@@ -127,6 +137,9 @@ fn counters(status: &Status) -> Vec<(Count, String, u64)> {
         counters.extend(store_traffic(&process, server.store_read_bytes, server.store_writes));
         counters.push((Count::ServerCpuMicros, process.clone(), (server.cpu_s * 1e6) as u64));
         counters.push((Count::ServerRequests, process, server.requests));
+        if server.address.parse().is_ok_and(|it: SocketAddr| it.ip().is_loopback()) {
+            counters.extend(thread_micros(server.pid));
+        }
         for shard in &server.shards {
             let messages = shard.counters.get("messages").copied().unwrap_or_default();
             counters.push((
@@ -142,6 +155,15 @@ fn counters(status: &Status) -> Vec<(Count, String, u64)> {
         counters.push((Count::GatewayCpuMicros, process, (gateway.cpu_s * 1e6) as u64));
     }
     counters
+}
+
+fn thread_micros(pid: u32) -> impl Iterator<Item = (Count, String, u64)> {
+    let threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    threads.filter_map(|thread| {
+        let times = std::fs::read_to_string(thread.path().join("schedstat")).ok()?;
+        let nanos: u64 = times.split(' ').next()?.parse().ok()?;
+        Some((Count::BusiestThreadMicros, thread.path().display().to_string(), nanos / 1000))
+    })
 }
 
 /// Other file systems, and older releases of batonfs, have no such attribute.

@@ -45,6 +45,17 @@ pub struct Flags {
     /// Start with everything on one server, as a test of the balancer
     #[arg(long)]
     unspread: bool,
+    /// Play only one shard's part of each task, with no moves, so that a few cores can fill that shard
+    #[arg(long, value_enum, conflicts_with_all = ["unspread", "moves_per_minute"])]
+    only: Option<Part>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum, Serialize, Deserialize)]
+pub enum Part {
+    /// Search for modules, and read them
+    Software,
+    /// Write the log and small images, and open the scenes and caches. All shots share one server
+    Shot,
 }
 
 pub struct Night {
@@ -59,7 +70,8 @@ impl Night {
         let rate = flags.tasks_per_second.unwrap_or(f64::from(settings.clients) / 6.0);
         let plan = Plan::new(&settings, rate);
         let shots = plan.by_shot.len() as u32;
-        let studio = Studio { seed: settings.seed, modules: flags.software_files, shots };
+        let studio =
+            Studio { seed: settings.seed, modules: flags.software_files, shots, only: flags.only };
         Night { flags, settings, plan, studio }
     }
 
@@ -150,6 +162,10 @@ impl Workload for Night {
         self.studio.build(driver, self.settings.clients).await?;
         if self.flags.unspread {
             return Ok(());
+        } else if self.flags.only.is_some() {
+            return operator
+                .spread(["assets", "software", "shots"].map(String::from).into_iter())
+                .await;
         }
         let shared = ["software", "textures", "assets"].map(String::from);
         operator.spread(shared.into_iter().chain((0..self.studio.shots).map(shot_path))).await
@@ -159,7 +175,10 @@ impl Workload for Night {
         let ailing = ails(number) && driver.can_ail(number, Ailment::Freezes);
         let fs = driver.client(number, ailing.then_some(Ailment::Freezes));
         let desk = |fs| Workstation { night: self.clone(), run: run.clone(), fs };
-        let finished = if plan::is_workstation(number) {
+        let finished = if self.flags.only == Some(Part::Software) {
+            self.render(&run, &fs, number).await;
+            Vec::new()
+        } else if plan::is_workstation(number) {
             let (desk, clients) = (desk(fs.clone()), self.settings.clients);
             let first = REVIEW_EVERY * (number + 1) / (clients + 1);
             let reviews = repeat(&desk, (first, REVIEW_EVERY), |desk, turn| {
@@ -194,9 +213,11 @@ impl Workload for Night {
     /// Every other move is of the busiest shot, and the rest of what all shots share.
     async fn conduct(&self, run: &Arc<Run>, operator: &Operator) {
         let moments = self.settings.spread(f64::from(self.flags.moves_per_minute));
-        let moves = moments.enumerate().map(|(turn, at)| match turn % 2 {
-            0 => (at, shot_path(self.plan.busiest_shot(at))),
-            _ => (at, ["software", "textures", "assets"][turn / 2 % 3].to_owned()),
+        let moves = moments.filter(|_| self.flags.only.is_none()).enumerate().map(|(turn, at)| {
+            match turn % 2 {
+                0 => (at, shot_path(self.plan.busiest_shot(at))),
+                _ => (at, ["software", "textures", "assets"][turn / 2 % 3].to_owned()),
+            }
         });
         operator.move_on_time(run, moves).await;
     }
@@ -215,12 +236,16 @@ impl Workload for Night {
         report.moves(record);
         report.costs(record, calls);
         // The workstations' requests are among them.
+        let per_task = |count| record.measured(count) / wait.count() as f64;
+        report.number("requests_per_task", per_task(Count::ServerRequests));
+        if record.measured(Count::BusiestThreadMicros) > 0.0 {
+            report.number("busiest_thread_ms_per_task", per_task(Count::BusiestThreadMicros) / 1e3);
+        }
         let fuse_requests = record.measured(Count::FuseRequests);
         if fuse_requests > 0.0 {
             report.number("fuse_requests_per_task", fuse_requests / wait.count() as f64);
         }
         if record.total(Count::UncountedStoreUsers) == 0 {
-            let per_task = |count| record.measured(count) / wait.count() as f64;
             report.number("store_read_bytes_per_task", per_task(Count::StoreReadBytes));
             report.number("store_writes_per_task", per_task(Count::StoreWrites));
         }

@@ -45,6 +45,7 @@ pub struct Studio {
     pub seed: u64,
     pub modules: u32,
     pub shots: u32,
+    pub only: Option<super::Part>,
 }
 
 impl Studio {
@@ -87,7 +88,8 @@ impl Studio {
 
     pub fn image(&self, shot: u32, task: u32, layer: u8) -> Expected {
         let path = format!("{}/frames/{}", shot_path(shot), image_name(task, layer));
-        self.file(path, IMAGE_BYTES, IMAGE_BYTES)
+        let bytes = if self.only.is_some() { IMAGE_BYTES / 4 } else { IMAGE_BYTES };
+        self.file(path, bytes, bytes)
     }
 
     pub fn log(&self, shot: u32, task: u32) -> Expected {

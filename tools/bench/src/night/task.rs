@@ -19,6 +19,7 @@ use rand::Rng;
 use rand_distr::Zipf;
 use rand_pcg::Pcg64Mcg;
 
+use super::Part;
 use super::plan::Task;
 use super::studio::{self, Expected, LINE_BYTES, LOG_LINES, Studio};
 use super::workstation::{self, is_tailed};
@@ -78,12 +79,17 @@ impl<F: FileSystem> Render<F> {
     pub async fn run(mut self) -> Result<()> {
         self.fs.sleep_until(self.run.instant(self.task.due)).await;
         let lateness = self.run.now().saturating_sub(self.task.due);
-        let rendered = self.render().await;
+        let rendered = match self.studio.only {
+            None => self.render().await,
+            Some(Part::Software) => self.load_modules().await,
+            Some(Part::Shot) => self.use_shot().await,
+        };
         let phase = self.run.settings.phase(self.task.due);
         self.record.count(phase, Count::Calls, self.watch.calls);
         self.record.count(phase, Count::Changes, self.watch.changes);
         if rendered.is_ok() && self.healthy {
-            assert_eq!(self.watch.calls, CALLS, "the task is no longer the one that was frozen");
+            let is_as_frozen = self.watch.calls == CALLS || self.studio.only.is_some();
+            assert!(is_as_frozen, "the task is no longer the one that was frozen");
             self.record.count(phase, Count::Done, 1);
             self.record.time(phase, Timing::Lateness, lateness);
             self.run.waited(&mut self.record, self.task.due, lateness + self.watch.waited);
@@ -99,9 +105,7 @@ impl<F: FileSystem> Render<F> {
         self.say(&log, &file).await?;
 
         let before = self.watch.waited;
-        for _ in 0..32 {
-            self.load_module().await?;
-        }
+        self.load_modules().await?;
         steps[0] = self.watch.waited - before;
         self.say(&log, &file).await?;
 
@@ -121,12 +125,7 @@ impl<F: FileSystem> Render<F> {
             self.say(&log, &file).await?;
         }
 
-        for layer in 0..studio::LAYERS {
-            let image = self.studio.image(self.task.shot, self.task.number, layer);
-            self.write_image(&image, layer).await.context(image.path)?;
-        }
-        self.say(&log, &file).await?;
-        self.watch.call(self.fs.close(file)).await.context(log.path)?;
+        self.finish(log, file).await?;
 
         let output = self.watch.waited - steps.iter().sum::<Duration>();
         for (timing, took) in
@@ -136,6 +135,34 @@ impl<F: FileSystem> Render<F> {
         }
         self.time(Timing::Output, output);
         Ok(())
+    }
+
+    /// All that a task asks of its shot's shard, without the reads of data.
+    async fn use_shot(&mut self) -> Result<()> {
+        let (shot, number) = (self.task.shot, self.task.number);
+        let log = self.studio.log(shot, number);
+        let file = self.watch.change(self.fs.open(&log.path, Open::New)).await.context("log")?;
+        for line in 1..LOG_LINES {
+            self.say(&log, &file).await?;
+            let studio = self.studio;
+            let input = match line {
+                2..=5 => studio.scene(shot, self.popular(studio::SCENES)),
+                6..=8 => studio.cache(shot, self.popular(studio::CACHES)),
+                _ => continue,
+            };
+            let opened = self.open_checked(&input).await.context(input.path)?;
+            self.watch.call(self.fs.close(opened)).await?;
+        }
+        self.finish(log, file).await
+    }
+
+    async fn finish(&mut self, log: Expected, file: F::File) -> Result<()> {
+        for layer in 0..studio::LAYERS {
+            let image = self.studio.image(self.task.shot, self.task.number, layer);
+            self.write_image(&image, layer).await.context(image.path)?;
+        }
+        self.say(&log, &file).await?;
+        self.watch.call(self.fs.close(file)).await.context(log.path)
     }
 
     fn time(&mut self, timing: Timing, took: Duration) {
@@ -166,6 +193,13 @@ impl<F: FileSystem> Render<F> {
         }
         if self.lines < LOG_LINES {
             self.fs.sleep_until(Instant::now() + THINK).await;
+        }
+        Ok(())
+    }
+
+    async fn load_modules(&mut self) -> Result<()> {
+        for _ in 0..32 {
+            self.load_module().await?;
         }
         Ok(())
     }

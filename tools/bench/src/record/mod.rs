@@ -50,6 +50,8 @@ pub enum Count {
     BusiestServerRequests,
     /// From the kernel to the mounts of batonfs.
     FuseRequests,
+    /// Of the one thread that had the most, among the servers on this machine.
+    BusiestThreadMicros,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
