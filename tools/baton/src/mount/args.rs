@@ -18,12 +18,13 @@ use crate::metrics::Watching;
     args_override_self = true,
     after_help = "Examples:
   baton mount meta1:7420,meta2:7420 /film --cache-dir /var/cache/baton
+  baton mount meta1:7420,meta2:7420:/moana /shows/moana
   mount -t baton meta1:7420,meta2:7420 /film -o sync_close,cache_dir=/var/cache/baton
   umount /film"
 )]
 pub struct Args {
-    /// One or more of the cluster's servers
-    #[arg(value_name = "HOST:PORT[,...]")]
+    /// One or more of the cluster's servers, and perhaps a volume to mount by itself
+    #[arg(value_name = "HOST:PORT[,...][:/VOLUME]")]
     pub(super) addresses: String,
     pub(super) mountpoint: PathBuf,
     /// What `baton clients` calls this mount [default: HOSTNAME:MOUNTPOINT]
