@@ -238,3 +238,32 @@ fn fsck_and_warm_get_through_more_replies_than_a_links_window_holds() {
     assert_eq!(cluster.json(&["fsck"])["bytes"], EXTENTS * 64);
     cluster.baton(&["warm", "/"]);
 }
+
+#[tokio::test]
+async fn a_volume_that_is_charged_wrongly_is_named_and_one_that_is_only_busy_is_not() {
+    let cluster = Cluster::builder().servers(1).mounts(1).start();
+    let made = cluster.json(&["volume", "create", "/moana"]);
+    let id: baton_protocol::Id = made["volumes"][0]["id"].as_str().unwrap().parse().unwrap();
+    let (moana, done) = (cluster.mount(0).join("moana"), AtomicBool::new(false));
+    let found = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !done.load(Relaxed) {
+                fs::write(moana.join("scratch"), "pixels").unwrap();
+                fs::remove_file(moana.join("scratch")).unwrap();
+            }
+        });
+        let found =
+            scope.spawn(|| Vec::from_iter((0..10).flat_map(|_| problems(&cluster, &[])))).join();
+        done.store(true, Relaxed);
+        found.unwrap()
+    });
+    assert_eq!(found, [""; 0]);
+
+    fs::write(moana.join("frame"), vec![7; 100_000]).unwrap();
+    cluster.down();
+    let store = &*baton_store::open(cluster.dir().join("store").to_str().unwrap()).await.unwrap();
+    // The bytes of a sum follow its volume, in an edit and in a checkpoint alike.
+    forge(store, encode(&(id, 100_000_i64)), encode(&(id, 100_001_i64))).await;
+    cluster.up();
+    assert_eq!(problems(&cluster, &[]), ["usage /moana".to_owned()].into());
+}

@@ -63,6 +63,7 @@ fn is_read_whole_before_and_after_its_upgrade(level: Level) {
     // What this release has made of it must last too.
     fs::File::open(root.join("paged/held")).unwrap().lock().unwrap();
     assert_eq!((cluster.status().level, highest_level(&cluster)), (level, level));
+    assert!(refusal(cluster.command(&["volume", "create", "/moana"])).contains("baton upgrade"));
     cluster.kill("server-3");
     let why = refusal(cluster.command(&["upgrade"]));
     assert!(why.contains("server-3 does not answer"), "{why}");
@@ -76,5 +77,7 @@ fn is_read_whole_before_and_after_its_upgrade(level: Level) {
     assert_eq!(highest_level(&cluster), Level::NEWEST);
     cluster.up();
     assert_shows(&root, &expected);
+    cluster.baton(&["volume", "create", "/moana"]);
+    fs::write(root.join("moana/frame"), "pixels").unwrap();
     assert_eq!(cluster.json(&["fsck", "--deep"])["sound"], true);
 }
