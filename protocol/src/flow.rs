@@ -72,6 +72,7 @@ impl Op {
             Op::Flush(_)
                 | Op::Release { .. }
                 | Op::Reconcile { .. }
+                | Op::Show { .. }
                 | Op::RenewHold { .. }
                 | Op::RenewHolds { .. }
         )

@@ -165,6 +165,11 @@ pub enum ToShard {
         id: Id,
         nonce: u64,
     },
+    /// The answer to `Warn`, on the link that asked.
+    Warned {
+        id: Id,
+        nonce: u64,
+    },
     /// The file is open here, with neither a capability nor a hold. For a read lease the shard
     /// treats the session as a holder when others ask for an [`Op::CatchUp`].
     Watching {
@@ -313,6 +318,12 @@ pub enum ToClient {
     /// Another client has changed a file that this one holds, or was refused a lock on it. Bring
     /// the kernel's size and pages up to date, release the locks of dead processes, and answer.
     CatchUp {
+        id: Id,
+        nonce: u64,
+    },
+    /// The writer of a file that this client holds has writes in its buffer. See to it that the kernel asks
+    /// before it next shows a byte, or else catch up. Then answer.
+    Warn {
         id: Id,
         nonce: u64,
     },

@@ -111,6 +111,12 @@ pub enum Op {
     CatchUp {
         id: Id,
     },
+    /// As `CatchUp`, with a `ToClient::Warn`. It is for a writer that buffers, and lets it leave writes in its
+    /// buffer that end within the file's last page, or before. That holds until the writer next gets a
+    /// `FlushRequest` or a `Watched`, and for a read lease at most.
+    Warn {
+        id: Id,
+    },
     /// A rename onto this name lost a race. Answered once nobody who lost before is still ahead.
     AwaitTurn {
         dir: Id,
@@ -216,6 +222,12 @@ pub enum Op {
     },
     /// `Outcome::Flushed`. Facts: the `Inode`, without a layout unless the flush releases something.
     Flush(Flush),
+    /// The holder is about to show a program the size or the times of buffered writes. Readers then wait for it
+    /// even while it is silent, until it gives its buffer up or a flush ends that. Below level 14 it is `Invalid`.
+    Show {
+        id: Id,
+        token: Token,
+    },
     /// Asks what has overtaken the writes that this session is keeping.
     ///
     /// - `Outcome::Truncated`: another session has truncated the file. From then until this request,
@@ -330,6 +342,8 @@ pub struct AsyncCreate {
     pub at: Timestamp,
     /// Also takes a hold on the file, with a delegation to buffer its attributes.
     pub write: bool,
+    /// The hold begins as after an [`Op::Show`].
+    pub is_shown: bool,
 }
 
 /// The only way that bytes become visible. A client has one change in flight per inode.
@@ -349,6 +363,8 @@ pub struct Flush {
     /// Applied after the extents. It needs a [`Delegation`].
     pub attrs: Option<Box<AttrChange>>,
     pub then: Option<Release>,
+    /// It leaves writes behind that may have been shown. Otherwise it ends an [`Op::Show`].
+    pub stays_shown: bool,
     /// None of its writes has returned to its caller, so a quota may refuse it.
     pub is_awaited: bool,
 }
@@ -542,6 +558,8 @@ impl Op {
             | Op::OpenForWriting { id }
             | Op::TestLock { id, .. }
             | Op::CatchUp { id }
+            | Op::Warn { id }
+            | Op::Show { id, .. }
             | Op::QueueForLock { id, .. }
             | Op::LeaveLockQueue { id, .. }
             | Op::FindGarbage { id, .. }
@@ -573,7 +591,7 @@ impl Op {
     pub fn is_guarded(&self) -> bool {
         match self {
             Op::Acquire { .. } | Op::Release { .. } | Op::Reconcile { .. } => false,
-            Op::SetLoss { .. } => false,
+            Op::SetLoss { .. } | Op::Show { .. } => false,
             Op::Lock { lock, .. } => lock.mode != LockMode::Unlock,
             op => op.is_change(),
         }

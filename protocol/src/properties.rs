@@ -35,7 +35,7 @@ impl Op {
         use Op::{AwaitBuffered, CatchUp, GetAttr, Layout, Lookup, OpenForWriting, ReadDir};
         matches!(self, Lookup { .. } | GetAttr { .. } | ReadDir { .. } | Layout { .. })
             || matches!(self, OpenForWriting { .. } | CatchUp { .. } | AwaitBuffered { .. })
-            || matches!(self, Op::Losses { .. } | Op::Volumes { .. })
+            || matches!(self, Op::Warn { .. } | Op::Losses { .. } | Op::Volumes { .. })
     }
 
     /// Whether its reply may leave once the [witnesses](crate::witness) hold what it depends on.
@@ -54,6 +54,8 @@ impl Op {
             | Op::RenewHolds { .. }
             | Op::OpenForWriting { .. }
             | Op::CatchUp { .. }
+            | Op::Warn { .. }
+            | Op::Show { .. }
             | Op::LeaveLockQueue { .. }
             | Op::AwaitRecall { .. }
             | Op::AwaitBuffered { .. }
@@ -99,6 +101,7 @@ impl Op {
             | Op::AwaitRecall { .. }
             | Op::AwaitBuffered { .. }
             | Op::CatchUp { .. }
+            | Op::Warn { .. }
             | Op::AwaitTurn { .. }
             | Op::Forgo { .. }
             | Op::Sync { .. }
@@ -134,7 +137,9 @@ impl Op {
             }
             Op::Release { token, .. } => change(Needs::Nothing, Some(*token), false, false),
             Op::SetLoss { .. } => change(Needs::Write, None, false, false),
-            Op::Reconcile { token, .. } => change(Needs::Write, Some(*token), false, false),
+            Op::Reconcile { token, .. } | Op::Show { token, .. } => {
+                change(Needs::Write, Some(*token), false, false)
+            }
             Op::Flush(flush) => {
                 let is_judged = flush.attrs.is_some();
                 let is_inline =

@@ -60,6 +60,7 @@ defences! {
     BlindFencesSkipDirectoryIds,
     SyncsSettleEveryShard,
     SyncsAskTheOwner,
+    ReadersWaitForWhatWasShown,
     NewLinksSettleFirst,
 }
 

@@ -31,6 +31,8 @@ pub(crate) struct Session {
     pub has_expired: bool,
     /// There are so many files that their holds are renewed in batches.
     pub has_many_files: bool,
+    /// Programs have lately looked at the sizes of the files that they were creating, as `git` does.
+    pub shows_new_files: bool,
     pub changed: ChangedDirectories,
     pub pace: Pace,
     pub quotas: Quotas,
@@ -47,6 +49,7 @@ impl Session {
             losses: Losses::default(),
             has_expired: false,
             has_many_files: false,
+            shows_new_files: false,
             changed: ChangedDirectories::new(config.leases.read),
             pace: Pace::new(&config),
             quotas: Quotas::default(),

@@ -20,7 +20,13 @@ pub enum Effect {
     /// Only the first for a ticket counts. Another can follow [`Error::OutcomeUnknown`].
     Done(Ticket, Result<Answer, Error>),
     /// A flush has been committed to a file that another client holds. See `Op::CatchUp`.
-    Watched(Id),
+    Watched {
+        file: Id,
+        /// Its writes have not returned yet.
+        went_through: bool,
+    },
+    /// Have the upper cache ask before it next shows the file's bytes. Then tell `warned`.
+    Warn(Id, (LinkId, u64)),
     /// The store has refused writes to the file, so no flush will tell its other holders of them.
     Refused(Id),
     /// Have the upper cache catch up with the file. Then tell `caught_up`, if a shard has asked.

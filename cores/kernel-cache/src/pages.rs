@@ -49,6 +49,10 @@ pub struct Pages {
     caught_up_at: Tick,
     /// When they were last found to lack something that no catch-up could bring.
     fell_behind_at: Tick,
+    /// When another mount last said that it has writes in its buffer. Only a reader makes up for that.
+    warned_at: Tick,
+    /// A copy from the open file has had to begin again.
+    is_copied: bool,
     /// For each catch-up in hand, until when other mounts are sure to wait for it.
     owed: Vec<Tick>,
     /// Tries to set them right for which other mounts may have stopped waiting, and when the last ended.
@@ -101,6 +105,8 @@ impl Pages {
             unpadded_for: None,
             caught_up_at: Tick(0),
             fell_behind_at: Tick(0),
+            warned_at: Tick(0),
+            is_copied: false,
             owed: Vec::new(),
             lags: 0,
             lagged_until: Tick(0),
@@ -248,6 +254,7 @@ impl Pages {
     pub fn closed(&mut self) {
         self.handles = self.handles.saturating_sub(1);
         self.expects_stores &= self.handles > 0;
+        self.is_copied &= self.handles > 0;
         if let Some((answer, _)) = self.size.marked().filter(|_| self.handles == 0) {
             self.size.looked_for(answer, false);
         }
@@ -318,8 +325,25 @@ impl Pages {
         self.fell_behind_at = Tick(now.0 + 1);
     }
 
-    /// Whether the size and the pages may lack what another mount has synced.
+    pub fn warned(&mut self, now: Tick) {
+        self.warned_at = Tick(now.0 + 1);
+    }
+
+    pub fn copy_began_again(&mut self) {
+        self.is_copied = true;
+    }
+
+    /// Whether each doubt would slow the mount's other reads, or could make a copy begin again and again.
+    pub fn is_costly_in_doubt(&self) -> bool {
+        self.is_nameless || self.is_copied
+    }
+
+    /// Whether the size and the pages may lack what another mount has written.
     pub fn may_be_behind(&self, cover: &Range<Tick>, now: Tick) -> bool {
+        self.has_had_a_gap(cover, now) || self.caught_up_at < self.warned_at
+    }
+
+    fn has_had_a_gap(&self, cover: &Range<Tick>, now: Tick) -> bool {
         cover.end <= now || self.caught_up_at < cover.start.max(self.fell_behind_at)
     }
 
@@ -335,7 +359,7 @@ impl Pages {
 
     /// Whether a catch-up would help, and none is in hand.
     pub fn needs_catch_up(&self, cover: &Range<Tick>, now: Tick) -> bool {
-        self.owed.is_empty() && now < cover.end && self.may_be_behind(cover, now)
+        self.owed.is_empty() && now < cover.end && self.has_had_a_gap(cover, now)
     }
 
     /// Until when the size and the pages are sure to lack nothing that another mount has synced.

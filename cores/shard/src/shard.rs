@@ -329,6 +329,7 @@ impl Shard {
             ToShard::Watching { id } => {
                 clients.callbacks.expect_hold(cx, id, (credential, session))
             }
+            ToShard::Warned { id, nonce } => clients.warnings.warned(cx, id, session, nonce),
             ToShard::CaughtUp { id, nonce } => clients.callbacks.caught_up(cx, id, session, nonce),
             ToShard::Answered(watermark) => {
                 let shards = 1 + routing.peers().iter().filter(|it| **it != cx.config.id).count();

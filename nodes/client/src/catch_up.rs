@@ -3,9 +3,10 @@
 //! Linux answers some calls from the size and the pages that it remembers, without asking the
 //! mount: `copy_file_range`, `splice`, `sendfile`, asynchronous reads, and mappings. So when a shard
 //! says that a file which we flushed is open elsewhere, we send it an [`Op::CatchUp`]. A sync waits
-//! for that, and so does each write. Otherwise it follows in the
-//! background, as it does when the store refuses a flush.
-//! `journal/old-sizes.md` has the reasons.
+//! for that, and so does a write that has gone through. Otherwise it follows in the
+//! background, as it does when the store refuses a flush. A write that stays in the buffer only has
+//! those mounts ask before they read, by an [`Op::Warn`].
+//! `journal/old-sizes.md` and `journal/tailed-logs.md` have the reasons.
 
 use std::ops::Range;
 use std::pin::pin;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use baton_client_core::LinkId;
 use baton_protocol::{Id, Name, Op, Tick};
 use futures::future::{OptionFuture, join, select, try_join_all};
 use parking_lot::Mutex;
@@ -34,9 +36,23 @@ struct Flushes {
     committed: u64,
     /// The other mounts have caught up as far as this one.
     announced: u64,
+    /// The last of writes that went through.
+    through: u64,
 }
 
 impl Driver {
+    pub fn flushed_for_watchers(self: &Arc<Self>, id: Id, went_through: bool) {
+        self.announce_after(id, self.announcement_pause());
+        if went_through {
+            self.watched.files.lock().entry(id).and_modify(|it| it.through = it.committed);
+        }
+    }
+
+    pub async fn heed_warning(self: Arc<Self>, id: Id, asked: (LinkId, u64)) {
+        OptionFuture::from(self.options.upper_cache.as_ref().map(|it| it.heed_warning(id))).await;
+        self.with(|core| core.warned(id, asked));
+    }
+
     pub fn announce_after(self: &Arc<Self>, id: Id, pause: Duration) {
         let mut watched = self.watched.files.lock();
         if !watched.contains_key(&id) {
@@ -93,16 +109,25 @@ impl Client {
         self.driver().with(|core| core.is_dirty(id))
     }
 
-    /// Returns once every write to the file that has returned is committed or kept. Fails if any is lost instead.
-    pub async fn commit_what_is_shown(&self, id: Id) -> Result<()> {
+    /// See [`Core::may_show`](baton_client_core::Core::may_show).
+    pub fn may_show(&self, id: Id) -> bool {
+        self.driver().with(|core| core.may_show(id))
+    }
+
+    /// Returns once no other client can miss a write to the file that has returned, unless this client
+    /// expires. Fails if any is lost already.
+    pub async fn prepare_to_show(&self, id: Id) -> Result<()> {
         let generation = || self.driver().with(|core| core.generation());
         let began = generation();
-        self.driver().flush_for_reading(id).await?;
+        match id.is_directory() {
+            true => self.driver().flush_for_reading(id).await?,
+            false => self.driver().begin(|core, ticket| core.prepare_to_show(ticket, id)).1.await?,
+        };
         if generation() == began { Ok(()) } else { Err(Error::Lost) }
     }
 
-    /// The attributes that `fetch` gives, once the writes that they show are committed. Other clients
-    /// would show less if this one fell silent. An upper cache sees to that by itself.
+    /// The attributes that `fetch` gives, once they [may be shown](Client::prepare_to_show).
+    /// An upper cache sees to that by itself.
     pub(crate) async fn committed<T, F: Future<Output = Result<T>>>(
         &self,
         id: Id,
@@ -112,7 +137,7 @@ impl Client {
             let attr = fetch().await?;
             if self.driver().options.upper_cache.is_some()
                 || !self.is_dirty(id)
-                || self.commit_what_is_shown(id).await != Err(Error::Lost)
+                || self.prepare_to_show(id).await != Err(Error::Lost)
             {
                 return Ok(attr);
             }
@@ -157,21 +182,21 @@ impl Client {
 
 impl File {
     /// Each write ends with this, since other mounts' kernels ask nothing before some reads. If
-    /// the file is open in any, the write is committed and they catch up. If the store says no it is
-    /// kept, as it would have been a moment later.
+    /// the file is open in any, they catch up with a write that has gone through, and are warned of one
+    /// that is buffered.
     pub async fn show_to_watchers(&self) -> Result<()> {
         let driver = self.client.driver();
         if driver.options.write_through {
             // No sync need follow to make up for a failure.
             return driver.announce(self.id).await.map_err(Error::after_a_change);
-        } else if driver.with(|core| core.is_watched(self.id)) {
-            let was_buffered = self.client.is_dirty(self.id);
-            _ = driver.flush_for_reading(self.id).await;
-            // A write that was committed has succeeded, even if the client has expired since.
-            if was_buffered && driver.with(|core| core.check_complete(self.id)).is_err() {
-                self.check().or_else(|_| self.check_generation())?;
-            }
+        }
+        let is_owed = |it: &Flushes| it.announced < it.through;
+        if driver.watched.files.lock().get(&self.id).is_some_and(is_owed) {
             _ = driver.announce(self.id).await;
+        } else if let Some(asked) = driver.with(|core| core.must_warn(self.id))
+            && driver.ask(Op::Warn { id: self.id }).await.is_ok()
+        {
+            driver.with(|core| core.has_warned(self.id, asked));
         }
         Ok(())
     }

@@ -319,7 +319,10 @@ impl Driver {
             Effect::Discard { file, block } => {
                 self.host.spawn(self.clone().discard(file, block).boxed());
             }
-            Effect::Watched(id) => self.announce_after(id, self.announcement_pause()),
+            Effect::Watched { file, went_through } => self.flushed_for_watchers(file, went_through),
+            Effect::Warn(id, asked) => {
+                self.host.spawn(self.clone().heed_warning(id, asked).boxed())
+            }
             // The refusal has taken its time already.
             Effect::Refused(id) => self.announce_after(id, std::time::Duration::ZERO),
             // An overloaded client loses its cover again and again, which must not add to its load.

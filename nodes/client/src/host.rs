@@ -163,6 +163,12 @@ pub trait UpperCache: Send + Sync + 'static {
         Box::pin(async {})
     }
 
+    /// Another client has writes to an open file in its buffer, none of which begins a new page. It is enough
+    /// to ask before any of the file's bytes is next shown. That client's write waits as for a catch-up.
+    fn heed_warning(&self, file: Id) -> BoxFuture<'static, ()> {
+        self.catch_up(file)
+    }
+
     /// Another client keeps writes to the file, and reads that need them fail with `why`. Returns whether
     /// the size must include them. Nobody will say so if they are lost, or if their writer falls silent.
     fn kept_elsewhere(&self, _file: Id, _why: &crate::Error) -> bool {

@@ -86,6 +86,7 @@ impl Teller {
             attrs: None,
             then,
             is_awaited: false,
+            stays_shown: false,
         };
         self.ask(Op::Flush(flush.clone()));
         let extents = vec![Extent::inline(0, Bytes::from_static(b"done\n"))];

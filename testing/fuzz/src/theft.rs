@@ -192,6 +192,7 @@ impl Theft {
                     append,
                     size_at_least,
                     is_awaited: false,
+                    stays_shown: false,
                     mtime: at,
                     attrs,
                     then,
@@ -201,6 +202,7 @@ impl Theft {
                 let (new, ino) =
                     (NewInode { kind: Kind::File, ..new }, delegation.ino(self.rng.u64(..2)));
                 Op::Register(Box::new(AsyncCreate {
+                    is_shown: false,
                     dir: id,
                     token,
                     name: fresh,

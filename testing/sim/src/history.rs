@@ -307,7 +307,7 @@ impl History {
         !self.troubled(Victim::Room, lately.clone()).is_zero() || self.was_refusing(lately)
     }
 
-    fn was_refusing(&self, during: Range<Duration>) -> bool {
+    pub fn was_refusing(&self, during: Range<Duration>) -> bool {
         self.store_refused.iter().any(|it| it.start < during.end && during.start < it.end)
     }
 

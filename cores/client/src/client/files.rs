@@ -89,6 +89,26 @@ impl Core {
         self.files.is_watched(id)
     }
 
+    /// The present time, if a write that has just been buffered must wait for an `Op::Warn`.
+    pub fn must_warn(&self, id: Id) -> Option<Tick> {
+        self.files.must_warn(&self.session, id).then_some(self.session.turn.now)
+    }
+
+    /// The warning that [`Core::must_warn`] called for at this time has been answered.
+    pub fn has_warned(&mut self, id: Id, asked: Tick) {
+        self.files.has_warned(id, asked);
+    }
+
+    /// Whether no other client can be shown a smaller size of the file than ours, or older times.
+    pub fn may_show(&mut self, id: Id) -> bool {
+        self.files.may_show(id)
+    }
+
+    /// Done once [`Core::may_show`] holds for the writes so far, or they are lost or kept.
+    pub fn prepare_to_show(&mut self, ticket: Ticket, id: Id) {
+        self.files.prepare_to_show(&mut self.session, ticket, id);
+    }
+
     /// Whether some write to it has returned and is not committed.
     pub fn is_dirty(&self, id: Id) -> bool {
         self.files.is_dirty(id)

@@ -90,7 +90,8 @@ impl Core {
                 turn.effects.push(Effect::CatchUp(id, Some((link, nonce))));
             }
             ToClient::Forgotten => turn.effects.push(Effect::Forgotten { shard: link.shard }),
-            ToClient::Watched { id } => self.files.watched(id),
+            ToClient::Watched { id } => self.files.watched(id, turn.now),
+            ToClient::Warn { id, nonce } => turn.effects.push(Effect::Warn(id, (link, nonce))),
             ToClient::Recall { id } => self.files.recalled(&mut self.session, id, link),
             ToClient::Reminder { id } => {
                 let (end, is_uploading) =

@@ -232,6 +232,11 @@ impl Core {
         self.session.turn.send(link, ToShard::CaughtUp { id, nonce });
     }
 
+    /// The upper cache has carried out an [`Effect::Warn`].
+    pub fn warned(&mut self, id: Id, (link, nonce): (LinkId, u64)) {
+        self.session.turn.send(link, ToShard::Warned { id, nonce });
+    }
+
     /// The upper cache has carried out an [`Effect::Forget`].
     pub fn forgotten(&mut self, number: u64) {
         self.session.upper.forgotten(&mut self.session.turn, number);

@@ -14,6 +14,7 @@ use baton_protocol::{
 use super::buffer::Waiter;
 use super::file::File;
 use super::hold::flush_time;
+use super::shown::Shown;
 use super::{Answered, Files};
 use crate::losses::Missing;
 use crate::requests::Purpose;
@@ -69,8 +70,17 @@ impl Files {
         let ino = delegation.ino(born);
         let entry = Entry { id: dir.file(ino), ino, kind: new.kind };
         cache.bear(dir, name, entry, Arc::new(new.born(ino, dir, at)));
-        let create =
-            AsyncCreate { dir, token, name: name.clone(), new: new.clone(), ino, at, write: open };
+        let is_shown = open && session.shows_new_files;
+        let create = AsyncCreate {
+            dir,
+            token,
+            name: name.clone(),
+            new: new.clone(),
+            ino,
+            at,
+            write: open,
+            is_shown,
+        };
         let seq =
             session.ask_keeping(Op::Register(Box::new(create)), Purpose::AsyncCreate(entry.id));
         self.update(session, dir, |file, session| {
@@ -86,6 +96,9 @@ impl Files {
         let grant = Grant { size: WINDOW, buffer: true, delegation: Some(delegation) };
         file.held(session, Token(seq.0), session.turn.now, Some(grant));
         file.exposure = Exposure::Private;
+        if is_shown {
+            file.shown = Shown::with_creation(Token(seq.0));
+        }
         let handle = self.reserve_handle(session.turn.write_lease.generation(), Access::Write);
         self.bind(session, handle, entry.id);
         Some((entry, Some(handle)))

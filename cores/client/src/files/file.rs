@@ -12,7 +12,8 @@ use super::hold::{Hold, OpenFileGuard};
 use super::kept::{Kept, Step};
 use super::loan::Loan;
 use super::locks::Locks;
-use super::watch::{Watch, Watchers};
+use super::shown::Shown;
+use super::watch::{Warning, Watch, Watchers};
 use super::{Answered, Write};
 use crate::losses::Missing;
 use crate::requests::Purpose;
@@ -52,6 +53,7 @@ pub(super) enum Change {
     Flush { batches: usize, then: Option<Release> },
     SetAttr(Ticket, Box<AttrChange>),
     Reconcile,
+    Show,
     Lock { ticket: Option<Ticket>, lock: Lock, cancelled: bool },
 }
 
@@ -69,6 +71,8 @@ pub(super) struct File {
     pub grants: u64,
     pub watch: Watch,
     pub watchers: Watchers,
+    pub warning: Warning,
+    pub shown: Shown,
     pub guard: OpenFileGuard,
     /// When it must be polled, if that cannot wait for the next sweep.
     pub due: Option<Tick>,
@@ -122,6 +126,8 @@ impl File {
             grants: 0,
             watch: Watch::new(session),
             watchers: Watchers::None,
+            warning: Warning::default(),
+            shown: Shown::default(),
             guard: OpenFileGuard::new(session.turn.now),
             due: None,
             locks: Locks::default(),
@@ -214,6 +220,7 @@ impl File {
         while matches!(progress, Progress::Done) && !self.jobs.is_empty() {
             progress = self.try_next_job(session, room);
         }
+        self.advance_shown(session);
         let release = self.wanted_release().filter(|_| !self.is_resting(session));
         let release = release.filter(|_| {
             !self.has_old_locks || !session.requests.may_void_changes_be_made(&mut session.turn)
@@ -392,6 +399,7 @@ impl File {
             }
             _ if expired => self.hold_ended(session),
             Change::Release(release) => self.released(session, release),
+            Change::Show => self.show_answered(session, answer),
             Change::Reconcile => self.reconciled(session, answer),
             // The log could not take this refusal when it was made, so it says nothing of the present.
             Change::Flush { .. }

@@ -12,7 +12,6 @@ use super::buffer::{Batch, Buffer, Marks, Standing, Waiter};
 use super::file::{Change, File, Job, Progress};
 use super::hold::{Hold, flush_time};
 use super::kept::Step;
-use super::watch::Watchers;
 use super::{Answered, Write};
 use crate::extents::Extents;
 use crate::losses::Missing;
@@ -83,7 +82,7 @@ impl File {
             && !self.is_abandoned
             && !self.is_recalled()
             && !self.is_writing_through()
-            && matches!(self.change, None | Some(Change::Flush { then: None, .. }))
+            && matches!(self.change, None | Some(Change::Show | Change::Flush { then: None, .. }))
     }
 
     pub fn try_write(&mut self, session: &mut Session, room: usize) -> Progress {
@@ -107,10 +106,9 @@ impl File {
         let must_go_through = match write.is_of_a_mapping() {
             // Another client is waiting for all of the pages, and their commit follows the last.
             true => session.config.write_through && !self.loan.is_returning(),
-            // Other kernels must know the size that it gives the file, so it must never be kept and then lost.
             false => {
                 session.config.write_through
-                    || self.watchers != Watchers::None
+                    || self.must_show_watchers(size, end)
                     || session.quotas.nearing(self.id).bytes
             }
         };
@@ -375,7 +373,9 @@ impl File {
         let (size_at_least, attrs) = (last.size_at_least, last.marks.attrs.clone());
         let keeps_inode = last.is_accepted() && then.is_none() && session.cache.has_inode(id);
         let is_awaited = self.may_fail_first_batch();
+        let leaves_writes = batches < self.batches.len() || !self.buffer.is_empty();
         let op = Op::Flush(Flush {
+            stays_shown: self.shown.ends_unless(session, leaves_writes),
             id,
             token,
             extents,
@@ -406,7 +406,11 @@ impl File {
         match answer.map(|answer| answer.outcome) {
             Ok(Outcome::Flushed { offset: landed, watched, .. }) => {
                 self.watchers.flushed(watched);
-                session.turn.effects.extend(watched.then_some(Effect::Watched(self.id)));
+                let (file, went_through) = (self.id, self.may_fail_first_batch());
+                session
+                    .turn
+                    .effects
+                    .extend(watched.then_some(Effect::Watched { file, went_through }));
                 for batch in self.batches.drain(..batches).collect::<Vec<_>>() {
                     if let Some(sealed) = batch.sealed {
                         session.pace.committed(batch.cost, session.turn.now - sealed);

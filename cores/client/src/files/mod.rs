@@ -14,6 +14,7 @@ mod loan;
 mod locks;
 mod openings;
 mod orphans;
+mod shown;
 mod stranded;
 mod timers;
 mod watch;
@@ -238,6 +239,7 @@ impl Files {
 
     pub fn flush_requested(&mut self, session: &mut Session, id: Id, link: LinkId, nonce: u64) {
         self.expose(id, Exposure::Shared);
+        self.files.entry(id).and_modify(|file| file.warning.spent = session.turn.now);
         if id.is_directory() {
             // It is no longer ours alone, and the reader would like to cache it.
             self.update(session, id, File::recall);
@@ -281,8 +283,18 @@ impl Files {
         }
     }
 
-    pub fn watched(&mut self, id: Id) {
-        self.files.entry(id).and_modify(|file| file.watchers = Watchers::Announced);
+    pub fn watched(&mut self, id: Id, now: Tick) {
+        if let Some(file) = self.files.get_mut(&id) {
+            (file.watchers, file.warning.spent) = (Watchers::Announced, now);
+        }
+    }
+
+    pub fn must_warn(&self, session: &Session, id: Id) -> bool {
+        self.files.get(&id).is_some_and(|file| file.must_warn_watchers(session))
+    }
+
+    pub fn has_warned(&mut self, id: Id, asked: Tick) {
+        self.files.entry(id).and_modify(|file| file.warning.asked = file.warning.asked.max(asked));
     }
 
     pub fn is_watched(&self, id: Id) -> bool {

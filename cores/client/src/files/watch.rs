@@ -54,6 +54,18 @@ impl Watchers {
     }
 }
 
+/// Every kernel's pages are a multiple of this.
+const PAGE: u64 = 4096;
+
+/// Whether those who have the file open are sure to ask before they read. See [`Op::Warn`](baton_protocol::Op::Warn).
+#[derive(Default)]
+pub(super) struct Warning {
+    /// When the last that has been answered was asked for.
+    pub asked: Tick,
+    /// When one of them may last have caught up.
+    pub spent: Tick,
+}
+
 impl Watch {
     /// Whoever opens a file brings the upper cache up to date with it.
     pub fn new(session: &Session) -> Watch {
@@ -64,6 +76,19 @@ impl Watch {
 }
 
 impl File {
+    /// A mapping asks nothing before it fails beyond its kernel's last page. So other kernels must be told of
+    /// a write that begins a new one, and no size that they are told may ever be lost.
+    pub fn must_show_watchers(&self, size: u64, end: u64) -> bool {
+        self.watchers != Watchers::None && end.div_ceil(PAGE) > size.div_ceil(PAGE)
+    }
+
+    /// After a read lease the shard may have let a reader pass us without a word.
+    pub fn must_warn_watchers(&self, session: &Session) -> bool {
+        let (Warning { asked, spent }, lease) = (&self.warning, session.config.leases.read);
+        self.watchers != Watchers::None
+            && (asked <= spent || *asked + shorten_for_drift(lease) <= session.turn.now)
+    }
+
     fn is_watching(&self, session: &Session) -> bool {
         self.handles > 0 && !self.id.is_directory() && session.config.has_upper_cache
     }

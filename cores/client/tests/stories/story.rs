@@ -115,7 +115,7 @@ impl Story {
                 Effect::Done(ticket, result) => assert!(self.done.insert(ticket, result).is_none()),
                 Effect::Upload { block, .. } => self.uploads.push(block),
                 Effect::Discard { block, .. } => self.discards.push(block),
-                Effect::Watched(_) => {}
+                Effect::Watched { .. } | Effect::Warn(..) => {}
                 Effect::CatchUp(..) => self.catch_ups += 1,
                 Effect::Forget { number, stale } => self.forgets.push((number, stale)),
                 Effect::Close(_)

@@ -463,17 +463,41 @@ fn a_write_whose_caller_has_gone_is_dropped_while_its_block_waits_and_withdrawn_
 }
 
 #[test]
-fn a_write_to_a_file_that_is_open_elsewhere_returns_only_with_its_result() {
+fn a_warning_lasts_until_somebody_reads_and_for_a_read_lease_at_most() {
+    let (mut story, id) = (Story::new(), frame().id);
+    let (handle, _) = story.start_writing(BUFFERING);
+    let warns = |story: &mut Story| {
+        story.wait(1);
+        story.act(|core| core.must_warn(id).map(|asked| core.has_warned(id, asked)).is_some())
+    };
+    assert!(!warns(&mut story));
+    story.hear(A, ToClient::Watched { id });
+    let second = story.append(handle, "two");
+    assert_eq!((story.outcome(second), story.requests()), (Some(Ok(3)), vec![]));
+    assert!(warns(&mut story) && !warns(&mut story));
+
+    story.hear(A, ToClient::FlushRequest { id, nonce: 1 });
+    let overtaken = story.act(|core| core.must_warn(id)).unwrap();
+    story.wait(1);
+    story.hear(A, ToClient::FlushRequest { id, nonce: 2 });
+    story.act(|core| core.has_warned(id, overtaken));
+    assert!(warns(&mut story) && !warns(&mut story));
+    story.freeze(2000);
+    assert!(warns(&mut story));
+}
+
+#[test]
+fn a_write_that_begins_a_page_of_a_file_that_is_open_elsewhere_returns_only_with_its_result() {
     let mut story = Story::new();
     let (handle, _) = story.start_writing(BUFFERING);
     story.hear(A, ToClient::Watched { id: frame().id });
-    let second = story.append(handle, "two");
+    let second = story.append(handle, "o".repeat(4094).leak());
     let older = story.request(A);
     let (mtime, watched) = (Timestamp(9), true);
     let flushed = Outcome::Flushed { offset: 0, size: 3, mtime, data_version: 1, watched };
     story.reply(A, &older, flushed, vec![frame_fact(3, 1)]);
     let own = story.request(A);
     assert_eq!(story.outcome(second), None);
-    story.commit(&own, 3, 6, 2);
+    story.commit(&own, 3, 4097, 2);
     assert_eq!(story.outcome(second), Some(Ok(3)));
 }

@@ -19,7 +19,7 @@ use crate::sessions::{RecordShares, Sessions};
 use crate::state::{Edit, Role, Step};
 use crate::timing::Timing;
 use crate::waiting::{Admitted, Halt, MaintenanceJob, Wait};
-use crate::writers::{Callbacks, Evictions, Liveness, LockQueues};
+use crate::writers::{Callbacks, Evictions, Liveness, LockQueues, Warnings};
 
 /// All that the shard knows of its clients besides what is logged.
 pub struct Clients {
@@ -29,6 +29,7 @@ pub struct Clients {
     pub listings: Listings,
     pub liveness: Liveness,
     pub callbacks: Callbacks,
+    pub warnings: Warnings,
     pub locks: LockQueues,
     pub evictions: Evictions,
     pub renames: RenameQueue,
@@ -39,6 +40,7 @@ impl Clients {
     pub fn new(timing: Timing) -> Clients {
         Clients {
             sessions: Sessions::default(),
+            warnings: Warnings::default(),
             records: RecordShares::default(),
             caps: Caps::new(timing),
             listings: Listings::default(),
@@ -224,6 +226,7 @@ impl Clients {
     /// Drops what has outlived its use, which keeps each component bounded.
     pub fn forget_old(&mut self, cx: &Context) {
         self.callbacks.forget_old(cx);
+        self.warnings.forget_old(cx);
         self.deferrals.forget_old(cx);
         self.liveness.forget_old(cx, &self.sessions);
         self.sessions.forget_departed(cx);
@@ -241,6 +244,7 @@ impl Clients {
 
     pub fn check_invariants(&self, cx: &Context) {
         let Clients {
+            warnings: _,
             sessions,
             records: _,
             caps,

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use baton_protocol::message::{Cap, Fact, Request, ToClient};
 use baton_protocol::{
-    AttrChange, Delegation, Error, Flush, Id, Ino, Inode, Kind, LockMode, Op, Outcome, SessionId,
-    Source, Token,
+    AttrChange, Delegation, Error, Flush, Id, Ino, Inode, Kind, Level, LockMode, Op, Outcome,
+    SessionId, Source, Token,
 };
 
 use super::{Handler, Response};
@@ -226,6 +226,9 @@ impl Handler<'_> {
             Op::SetQuota { volume, change } => draft.set_quota(volume, change)?,
             Op::Register(ref create) => {
                 let (entry, grant) = draft.register(create, session, new_token)?;
+                if create.is_shown && grant.is_some() && self.cx.io.level() >= Level::L14 {
+                    draft.set_shown(entry.id, session, true);
+                }
                 outcome = Outcome::Created { entry, grant };
             }
             Op::SetAttr { id, ref change } => {
@@ -267,6 +270,12 @@ impl Handler<'_> {
                 };
                 outcome = Outcome::Held { token, grant };
             }
+            Op::Show { id, token } => {
+                if !draft.hold(id, session, token)?.buffers() || self.cx.io.level() < Level::L14 {
+                    return Err(Error::Invalid.into());
+                }
+                draft.set_shown(id, session, true);
+            }
             Op::Release { id, token, release } => draft.release((id, session), token, release)?,
             Op::Flush(ref flush @ Flush { id, token, then, .. }) => {
                 let mut hold = draft.hold(id, session, token)?;
@@ -279,6 +288,9 @@ impl Handler<'_> {
                     }
                     draft.set_attr(id, change)?;
                     change.apply_to(&mut inode);
+                }
+                if hold.is_shown && !flush.stays_shown {
+                    draft.set_shown(id, session, false);
                 }
                 if let Some(release) = then {
                     draft.set_hold(id, session, hold.released(release));

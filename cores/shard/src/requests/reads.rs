@@ -88,6 +88,13 @@ impl Handler<'_> {
                 clients.callbacks.catch_up(self.cx, holders, id, admitted)?;
                 Outcome::Done
             }
+            Op::Warn { id } => {
+                let Clients { sessions, liveness, callbacks, warnings, .. } = &mut *self.clients;
+                warnings.warn(self.cx, (sessions, liveness, callbacks), id, admitted)?;
+                // It shows nothing, so it need not wait for the log.
+                let outcome = Ok(Outcome::Done);
+                return Ok(Response { outcome, facts: Vec::new(), after: Lsn::default() });
+            }
             Op::RecallName { dir, .. } if !dir.is_directory() => {
                 return Err(Error::NotDirectory.into());
             }

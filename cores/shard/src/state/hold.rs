@@ -39,6 +39,9 @@ pub struct Hold {
     pub truncated_to: Option<u64>,
     /// No request has named it since it came with a move. That one has is not logged.
     pub has_moved: bool,
+    /// See [`Op::Show`](baton_protocol::Op::Show). It is stored by an edit and a table of its own.
+    #[serde(skip)]
+    pub is_shown: bool,
 }
 
 impl Hold {
@@ -57,6 +60,7 @@ impl Hold {
             is_evicted: false,
             truncated_to: None,
             has_moved: false,
+            is_shown: false,
         }
     }
 

@@ -175,6 +175,12 @@ pub enum Edit {
         volume: Id,
         change: Usage,
     },
+    /// From level 14 on. Sets [`Hold::is_shown`], which ends with the right to buffer.
+    Shown {
+        id: Id,
+        session: SessionId,
+        is_shown: bool,
+    },
 }
 
 impl Edit {
@@ -185,6 +191,7 @@ impl Edit {
             Edit::Put { .. }
             | Edit::Hold { .. }
             | Edit::NextBlock { .. }
+            | Edit::Shown { .. }
             | Edit::Unheard(_)
             | Edit::Lock { .. }
             | Edit::InoUsed { .. }
@@ -323,7 +330,9 @@ impl State {
                 let old = own.holds.set((id, session), None);
                 old.iter().for_each(|old| self.hold_counts.remove(session, old));
                 if let Some(hold) = &mut hold {
+                    hold.is_shown = false;
                     if let Some(old) = old.filter(|old| old.token == hold.token) {
+                        hold.is_shown = old.is_shown && hold.buffers();
                         hold.locks = old.locks;
                     }
                     hold.heard = now;
@@ -341,6 +350,9 @@ impl State {
             }
             Edit::NextBlock { id, session, number } => {
                 own.holds.adjust((id, session), |hold| hold.next_block = number);
+            }
+            Edit::Shown { id, session, is_shown } => {
+                own.holds.adjust((id, session), |hold| hold.is_shown = is_shown);
             }
             Edit::InoUsed { id, session, index } => {
                 own.holds.adjust((id, session), |hold| hold.mark_used(index));

@@ -37,6 +37,8 @@ pub enum Table {
     Names(BTreeMap<SessionId, String>),
     Volumes(Arc<VolumeTable>),
     Usage(Sums),
+    /// The holds that are [shown](super::Hold::is_shown).
+    Shown(Vec<(Id, SessionId)>),
 }
 
 impl Serialize for SubtreeState {
@@ -60,6 +62,8 @@ impl Serialize for SubtreeState {
         tail.extend((!names.is_empty()).then(|| Table::Names(names.clone())));
         tail.extend((volumes.revision > 0).then(|| Table::Volumes(volumes.clone())));
         tail.extend((!usage.is_empty()).then(|| Table::Usage(usage.clone())));
+        let shown = Vec::from_iter(holds.iter().filter(|(_, it)| it.is_shown).map(|(key, _)| *key));
+        tail.extend((!shown.is_empty()).then_some(Table::Shown(shown)));
         let mut head_counts = Cow::Borrowed(head_counts);
         if !tail.is_empty() {
             head_counts.to_mut().extend([mark()]);
@@ -112,6 +116,11 @@ impl<'de> Deserialize<'de> for SubtreeState {
                     for table in next::<_, Vec<Table>>(it)? {
                         match table {
                             Table::Losses(losses) => state.losses = losses,
+                            Table::Shown(shown) => {
+                                for key in shown {
+                                    state.holds.adjust(key, |hold| hold.is_shown = true);
+                                }
+                            }
                             Table::Names(names) => state.names = names,
                             Table::Volumes(volumes) => state.volumes = volumes,
                             Table::Usage(usage) => state.usage = usage,

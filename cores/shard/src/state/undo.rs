@@ -32,7 +32,7 @@ impl Undo {
         let own = &state.own;
         Some(match *edit {
             Edit::Put { home, key, .. } => Undo::Put(home, key, own.dirty.get(home, key).cloned()),
-            Edit::Hold { id, session, .. } => {
+            Edit::Hold { id, session, .. } | Edit::Shown { id, session, .. } => {
                 Undo::Hold((id, session), own.holds.get(&(id, session)).map(Hold::without_locks))
             }
             Edit::Backlog { file, .. } => Undo::Backlog(file, own.backlogs.get(&file).cloned()),

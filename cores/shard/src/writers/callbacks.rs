@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use baton_protocol::message::ToClient;
+use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Error, Id, Region, SessionId, Tick};
 
 use super::debts::{Debts, Owed};
@@ -128,7 +129,7 @@ impl Callbacks {
     }
 
     /// `Ok` once every write that had returned when this read arrived is here, or its writer is
-    /// silent. The writer goes on buffering, so readers never slow it down.
+    /// silent and has shown none of them. The writer goes on buffering, so readers never slow it down.
     pub fn see_buffered_writes(
         &mut self,
         cx: &mut Context,
@@ -137,8 +138,11 @@ impl Callbacks {
         read: &Admitted,
     ) -> Result<(), Wait> {
         let writer = cx.state.own.buffering(id).filter(|(writer, _)| *writer != read.session);
-        let Some((writer, _)) = writer else { return Ok(()) };
-        if self.has_flushed_for(id, writer, read) || liveness.is_silent(cx, sessions, id, writer) {
+        let Some((writer, hold)) = writer else { return Ok(()) };
+        let may_pass = !hold.is_shown || is_off(Defence::ReadersWaitForWhatWasShown);
+        if self.has_flushed_for(id, writer, read)
+            || may_pass && liveness.is_silent(cx, sessions, id, writer)
+        {
             return Ok(());
         }
         let wait = self.ask_to_flush(cx, sessions, id, writer);
@@ -242,6 +246,12 @@ impl Callbacks {
     pub fn is_watched(&self, cx: &Context, id: Id, but: SessionId) -> bool {
         let holders = cx.state.own.holds.on(id, &cx.budget).map(|(holder, _)| holder);
         !id.is_directory() && holders.chain(self.expected_holders(id)).any(|it| it != but)
+    }
+
+    pub fn is_watched_by(&self, cx: &Context, id: Id, session: SessionId) -> bool {
+        cx.state.own.holds.contains_key(&(id, session))
+            || self.expected_holds.contains_key(&(id, session))
+            || self.watching_all.contains_key(&session)
     }
 
     /// The file has been flushed or truncated while another session watches it.
@@ -355,15 +365,7 @@ impl Callbacks {
         let mut asked = Some((cx.now(), left_out));
         for holder in BTreeSet::from_iter(holders.chain(expected)) {
             let key = (id, holder);
-            let is_silent = if cx.state.own.holds.contains_key(&key) {
-                liveness.is_silent(cx, sessions, id, holder)
-            } else {
-                // A directory's change has waited for that lease already.
-                sessions.of(holder).is_none_or(|it| {
-                    (id.is_directory() || !it.is_linked()) && it.lease_until() <= cx.now()
-                })
-            };
-            if is_silent {
+            if liveness.is_silent_watcher(cx, sessions, id, holder) {
                 self.catching_up.remove(&key);
                 continue;
             }

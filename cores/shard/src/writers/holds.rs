@@ -32,6 +32,10 @@ impl Draft<'_> {
         self.change.edits.push(Edit::Hold { id, session, hold });
     }
 
+    pub fn set_shown(&mut self, id: Id, session: SessionId, is_shown: bool) {
+        self.change.edits.push(Edit::Shown { id, session, is_shown });
+    }
+
     /// An evicted hold lasts only for the sake of its locks, and their holder may still give those up.
     pub fn release(
         &mut self,

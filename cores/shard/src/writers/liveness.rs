@@ -50,6 +50,23 @@ impl Liveness {
             && !self.unnotified.iter().any(|it| it.writers.contains(&writer))
     }
 
+    /// Whether a writer of `id` may stop waiting for a session that has it open.
+    pub fn is_silent_watcher(
+        &self,
+        cx: &Context,
+        sessions: &Sessions,
+        id: Id,
+        watcher: SessionId,
+    ) -> bool {
+        if cx.state.own.holds.contains_key(&(id, watcher)) {
+            return self.is_silent(cx, sessions, id, watcher);
+        }
+        // A directory's change has waited for that lease already.
+        sessions
+            .of(watcher)
+            .is_none_or(|it| (id.is_directory() || !it.is_linked()) && it.lease_until() <= cx.now())
+    }
+
     /// Anything that the session says counts, whether or not it names this hold.
     fn is_unheard(&self, cx: &Context, sessions: &Sessions, id: Id, writer: SessionId) -> bool {
         let heard = last_heard(sessions, writer);

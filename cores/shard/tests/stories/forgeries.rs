@@ -96,7 +96,16 @@ fn no_inode_number_of_a_delegation_is_used_twice_even_after_a_takeover_or_a_move
     let (dir, token, delegation) = (job.id, Token(reply.seq.0), grant.unwrap().delegation.unwrap());
     let register = |text, index, write| {
         let (name, new, ino) = (name(text), NewInode::default(), delegation.ino(index));
-        Op::Register(Box::new(AsyncCreate { dir, token, name, new, ino, at: Timestamp(1), write }))
+        Op::Register(Box::new(AsyncCreate {
+            is_shown: false,
+            dir,
+            token,
+            name,
+            new,
+            ino,
+            at: Timestamp(1),
+            write,
+        }))
     };
     let reply = stage.call(THIEF, A, register("first", 9, true));
     let (hold, entry) = (Token(reply.seq.0), created(reply));
@@ -579,7 +588,16 @@ fn a_buffered_create_keeps_its_date_however_wrong_a_clock_is() {
     let Ok(Outcome::Created { entry, grant: Some(grant) }) = reply.outcome else { panic!() };
     let (dir, token, ino) = (entry.id, Token(reply.seq.0), grant.delegation.unwrap().ino(0));
     let (new, at) = (NewInode::default(), Timestamp(200 * 365 * 24 * 3600 * 1_000_000_000));
-    let create = AsyncCreate { dir, token, name: name("frame"), new, ino, at, write: false };
+    let create = AsyncCreate {
+        is_shown: false,
+        dir,
+        token,
+        name: name("frame"),
+        new,
+        ino,
+        at,
+        write: false,
+    };
     let file = created(stage.call(HONEST, A, Op::Register(Box::new(create)))).id;
     assert_eq!(stage.inode(A, file).unwrap().mtime, at);
 }
@@ -595,7 +613,8 @@ fn the_date_of_a_buffered_create_cannot_stop_its_directorys_times_for_good() {
     let Ok(Outcome::Held { token, grant: Some(grant) }) = held else { panic!("{held:?}") };
     let (ino, at) = (grant.delegation.unwrap().ino(0), Timestamp(i64::MAX));
     let new = NewInode { uid: 5000, gid: 5000, ..NewInode::default() };
-    let create = AsyncCreate { dir, token, name: name("late"), new, ino, at, write: false };
+    let create =
+        AsyncCreate { is_shown: false, dir, token, name: name("late"), new, ino, at, write: false };
     let file = created(stage.call(THIEF, A, Op::Register(Box::new(create)))).id;
     stage.call(THIEF, A, Op::Release { id: dir, token, release: Release::Hold });
     stage.send(THIEF, A, ToShard::Goodbye);

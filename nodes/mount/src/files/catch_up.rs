@@ -55,6 +55,34 @@ impl Files {
         }
     }
 
+    /// Has every read come to the gate, and every mapping fetch its page, so that the writer can go on buffering.
+    /// A write here would take its offset from the old size, and a copy be cut to it, so those catch up instead.
+    pub async fn heed_warning(self: &Arc<Self>, id: Id) {
+        let nodes = self.nodes_of(id);
+        let needs_the_size = |node: &NodeId| {
+            self.any_of(*node, OpenFile::is_writable)
+                || self.caches.pages(*node, |it| it.is_costly_in_doubt())
+        };
+        if nodes.iter().any(needs_the_size) {
+            return self.catch_up_all_nodes(id).await;
+        }
+        for &node in &nodes {
+            self.caches.pages(node, |pages| pages.warned(now()));
+            self.plan(node, None);
+            self.revocations.overtake_fetches(node, &ALL_PAGES);
+        }
+        for node in nodes {
+            match self
+                .caches
+                .pages(node, |it| (it.has_fetches(), !it.is_empty() || it.has_transfers()))
+            {
+                (true, _) => self.revocations.drop_around_fetches(node, ALL_PAGES).await,
+                (false, true) => self.caches.drop_pages(node, None).await,
+                (false, false) => {}
+            }
+        }
+    }
+
     /// A catch-up may be waiting for a truncate of ours, and that for the mount which waits for the catch-up.
     /// Returns only if there is such a truncate, and the kernel has to ask us before it shows anything.
     async fn shut_out_behind_a_truncate(&self, id: Id) {

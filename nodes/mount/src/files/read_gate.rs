@@ -8,7 +8,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use baton_fuse::{Errno, HeldRead, Session};
-use baton_kernel_cache::Verdict;
+use baton_kernel_cache::{Pages, Verdict};
 use baton_net::clock::tick as now;
 use tokio::time::sleep;
 
@@ -108,6 +108,7 @@ impl Files {
         }
         let has_grown = self.caches.size(node, |size| size.may_seem_longer_than(least));
         Ok(if has_grown && may_be_copying(thread).await {
+            self.caches.pages(node, Pages::copy_began_again);
             Admission::Again
         } else {
             Admission::Pass

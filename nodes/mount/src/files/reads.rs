@@ -195,9 +195,9 @@ impl Files {
     pub async fn seek(&self, open: &OpenFile, offset: u64, whence: i32) -> Result<u64> {
         self.follow_stores(open.node).await;
         let (found, id) = (open.seek(offset, whence).await?, open.file.id());
-        // The last hole shows the size, so what is buffered must be committed as for a `stat`.
+        // The last hole shows the size, as a `stat` does.
         let shows_writes = whence == libc::SEEK_HOLE && self.client.is_dirty(id);
-        if shows_writes && self.client.commit_what_is_shown(id).await == Err(Error::Lost) {
+        if shows_writes && self.client.prepare_to_show(id).await == Err(Error::Lost) {
             return open.seek(offset, whence).await;
         }
         Ok(found)

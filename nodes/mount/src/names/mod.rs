@@ -79,12 +79,12 @@ impl Names {
                 false => self.stat_or_check(id, caller).await?,
             };
             // Other mounts would show less than this if we fell silent, and so would we after a loss.
-            if id.is_directory() || !self.client.is_dirty(id) {
+            if id.is_directory() || self.client.may_show(id) {
                 break attr;
             } else if !caller::may_see_size(caller).await {
                 break Leased::uncached(attr.value);
             }
-            match self.client.commit_what_is_shown(id).await {
+            match self.client.prepare_to_show(id).await {
                 Err(Error::Lost) => {}
                 _ => break attr,
             }

@@ -80,6 +80,13 @@ impl UpperCache for KernelCache {
         })
     }
 
+    fn heed_warning(&self, id: Id) -> BoxFuture<'static, ()> {
+        let file_system = self.file_system.get().and_then(Weak::upgrade);
+        Box::pin(async move {
+            OptionFuture::from(file_system.as_ref().map(|it| it.files.heed_warning(id))).await;
+        })
+    }
+
     fn kept_elsewhere(&self, id: Id, _why: &Error) -> bool {
         let file_system = self.file_system.get().and_then(Weak::upgrade);
         file_system.inspect(|it| it.files.hear_of_kept_writes(id));

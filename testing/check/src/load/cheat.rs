@@ -165,6 +165,7 @@ pub async fn overrun(host: &dyn Host, client: &Client, path: &str) -> Option<boo
             append,
             size_at_least,
             is_awaited: false,
+            stays_shown: false,
             mtime: host.wall(),
             attrs: None,
             then: None,

@@ -199,7 +199,16 @@ fn a_thief_that_uses_an_inode_number_twice_cannot_have_a_file_freed_under_its_na
     let ino = grant.unwrap().delegation.unwrap().ino(0);
     let register = |text, write| {
         let (name, new) = (name(text), new(Kind::File));
-        Op::Register(Box::new(AsyncCreate { dir, token, name, new, ino, at, write }))
+        Op::Register(Box::new(AsyncCreate {
+            is_shown: false,
+            dir,
+            token,
+            name,
+            new,
+            ino,
+            at,
+            write,
+        }))
     };
 
     // With so many extents, the first step of freeing takes the inode and leaves the orphan listed.
@@ -214,6 +223,7 @@ fn a_thief_that_uses_an_inode_number_twice_cannot_have_a_file_freed_under_its_na
         append,
         size_at_least,
         is_awaited: false,
+        stays_shown: false,
         mtime: at,
         attrs,
         then,

@@ -96,13 +96,25 @@ fn mtime_follows_utimens(file: &File, sight: &Sight) -> Verdict {
     }
 }
 
+/// What a `stat` has shown of buffered writes binds others while their writer is silent too, unless the store
+/// may have refused them.
+fn stat_binds(file: &File, earlier: &Call, later: &Call) -> bool {
+    matches!(earlier.ask, Ask::Stat { .. })
+        && !file.history.may_have_expired(earlier.client, later.end)
+        && !file.history.was_refusing(Default::default()..earlier.end)
+}
+
 fn nothing_goes_backward(file: &File, before: &[Sight], later: &Sight) -> Verdict {
     let is_binding_write = |it: &&Change| {
         matches!(it.call.ask, Ask::Write { .. } | Ask::Append { .. }) && file.binds(it, later.call)
     };
     let last_write = file.changes.iter().rfind(is_binding_write).map(|write| write.call);
     for earlier in before.iter().filter(|earlier| earlier.call.end < later.call.start) {
-        let binds = || !earlier.is_buffered || file.buffer_binds(earlier.call, later.call);
+        let binds = || {
+            !earlier.is_buffered
+                || file.buffer_binds(earlier.call, later.call)
+                || stat_binds(file, earlier.call, later.call)
+        };
         let between =
             |it: &Change| it.over() > earlier.call.start && it.call.start < later.call.end;
         let most = *later.size.end();

@@ -161,7 +161,16 @@ impl Actor {
             if let Some(attr) = self.kernel.as_ref().and_then(|kernel| kernel.attr(file)) {
                 return Ok(attr);
             }
-            let Leased { value, valid_for } = self.client.stat(file).await?;
+            let Leased { value, valid_for } = loop {
+                let attr = self.client.stat(file).await?;
+                // As a mount does. Without a kernel, the client has.
+                if self.kernel.is_none()
+                    || file.is_directory()
+                    || self.client.prepare_to_show(file).await != Err(baton_client::Error::Lost)
+                {
+                    break attr;
+                }
+            };
             let Inode { size, mtime, gid, nlink, parent, .. } = *value;
             let gid = if gid == SQUASHED { 0 } else { gid };
             let value = Attr { size: self.cells_in(size), mtime, gid, nlink, parent };

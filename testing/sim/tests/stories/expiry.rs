@@ -503,7 +503,7 @@ fn a_size_that_the_low_level_stat_has_shown_does_not_go_back() {
         file.write(0..8).await.unwrap();
         let shown = writer.client.stat(stage.file).await.unwrap().value.size;
         assert!(shown > before);
-        stage.cluster.kill_client(&writer);
+        stage.cluster.pause_client(&writer).heal_after(WRITE_LEASE * 3 / 4);
         let later = stage.operator.client.stat(stage.file).await.unwrap().value.size;
         assert!(later >= shown, "one stat showed {shown} bytes, and a later stat showed {later}");
     });
@@ -537,6 +537,7 @@ fn a_write_that_was_committed_succeeds_although_its_client_expires_before_it_hea
             sleep(READ_LEASE).await;
             file.write(0..1).await.unwrap();
         }
+        file.sync().await.unwrap();
         let gate = Gate::default();
         let cut_off = Rule::hold(&gate, sent_to(&writer, None, anything));
         stage.blame(&writer);
@@ -548,7 +549,8 @@ fn a_write_that_was_committed_succeeds_although_its_client_expires_before_it_hea
             gate.open();
             cut.heal();
         };
-        let (written, ()) = futures::join!(file.write(0..4), expire);
+        // It begins a new page, and so goes through.
+        let (written, ()) = futures::join!(file.write(0..600), expire);
         assert!(written.is_ok() && writer.client.stats().expiries == 1, "{written:?}");
     });
 }

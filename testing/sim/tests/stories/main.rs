@@ -16,6 +16,7 @@ mod pages;
 mod refusals;
 mod scale;
 mod seeds;
+mod shown;
 mod stage;
 mod takeovers;
 mod traps;
