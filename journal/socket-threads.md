@@ -1,0 +1,27 @@
+# Sockets and TLS leave a busy shard's thread
+
+## The problem
+One thread ran a shard's core and all of its clients' sockets. In `bench night --only shot` with TLS, 39% of that thread was the kernel's, and a wave needs four times the tasks that it managed.
+
+## The options
+- **All sockets on other threads, always.** Every request would cross threads twice, also a lone client's. And the rules by which credentials share time and memory would have to be written again, for several threads. Not built.
+- **Whichever thread reads a request runs the core.** No hop, but the watchdog and the quarantine know a shard by its thread. Not built.
+- **Only the sends move.** An earlier trial saved 20%.
+- **Links are lent while they are a crowd.** Chosen. The socket threads (`host/sockets.rs`) do only the plain case. A long message, a backlog, an error or a credential without room brings the link back to the old code, which has all of the limits.
+  `host/crowds.rs` decides who is lent, so a small cluster starts no thread, and a flood's queue is never another credential's. The same threads flush a revocation to thousands of idle links, for which threads used to be started each time.
+
+## Figures
+Servers and load shared four cores of a busy machine, so more threads had no more cores to use. Single runs.
+
+| `night --only shot --clients 1000 --tasks-per-second 200 --seconds 8` | Busiest thread, ms a task | Servers' CPU, s | p50, ms | p99, ms |
+|---|---:|---:|---:|---:|
+| Before | 1.68 | 8.4 | 21 | 177 |
+| Three threads that never rest | 1.33 | 10.3 | 24 | 139 |
+| ... that rest for 200 µs | 1.28 | 10.8 | 27 | 165 |
+| ... for 500 µs | 1.12 | 9.0 | 79 | 594 |
+| One thread, 500 µs | 0.91 | 6.6 | 78 | 573 |
+
+`rate --clients 2160 --unspread` on one server went from 30,000 to 51,000 requests a second, at the same 32,000 for a CPU-second.
+
+We had expected the thread's time to halve. It did not, because **the time for a task depends on the load:** a thread that sleeps between requests pays for a wake-up, an append and cold caches each time. Saturated, the old code took 0.79 ms.
+Longer rests improve that figure and make tasks wait longer, so the rest is only 100 µs.
