@@ -15,7 +15,7 @@ use crate::{
     UpperCache,
 };
 
-// The switches here are off by default. What each gains, and when to turn it on, stands beside its
+// What each switch that is off by default gains, and when to turn it on, stands beside its
 // flag in tools/baton/src/mount/args.rs.
 #[derive(Clone)]
 pub struct Options {
@@ -57,7 +57,7 @@ impl Default for Options {
             blocks: None,
             write_through: false,
             dirsync: false,
-            buffer_names: false,
+            buffer_names: true,
             upper_cache: None,
             top: None,
         }

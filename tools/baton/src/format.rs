@@ -17,15 +17,8 @@ pub struct Args {
 
 #[derive(clap::Args)]
 pub struct WitnessArgs {
-    // A task's output step took 23 and 33 ms at the median with witnesses, against 119 and 182, on
-    // an overloaded machine, which flatters them. On an idle one they were measured only together
-    // with `buffer_names` and `long_names`: a task waited 40 ms, against 73, before the fixes of
-    // journal/cost-of-the-fixes.md. They are off because losing three servers at once can then lose
-    // changes that were answered. Turn them on if creates and
-    // renames limit the jobs, and the servers share no power supply. See journal/witnesses.md and
-    // journal/second-round-figures.md.
     /// Answer changes of names and attributes once two other servers hold them, ahead of the store.
-    /// Losing three servers at once can then lose the last unsynced ones [default: off]
+    /// Losing three servers at once can then lose the last unsynced ones [default: on]
     #[arg(long, env = "BATON_WITNESSES")]
     witnesses: Option<Switch>,
 }
@@ -62,7 +55,7 @@ impl LeaseArgs {
 }
 
 pub async fn run(Args { url, leases, witnesses }: Args) -> anyhow::Result<()> {
-    baton_server::format(&url, leases.or(Leases::default()), witnesses.or(false)).await?;
+    baton_server::format(&url, leases.or(Leases::default()), witnesses.or(true)).await?;
     say!("Formatted. Next: baton server {url} --name NAME --listen HOST:PORT");
     say!("Clients off loopback need: baton credential issue {url} NAME --role read-write");
     if baton_store::data_url(&url)? == baton_store::absolute_url(&url)? {

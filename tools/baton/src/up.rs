@@ -41,7 +41,7 @@ pub struct Args {
     /// How many mounts [default: 2, or as many as before]
     #[arg(long)]
     mounts: Option<usize>,
-    /// For mounts that start from now on, such as buffer_names [default: as before]
+    /// For mounts that start from now on, such as dirsync [default: as before]
     #[arg(long, value_name = "OPTION[,...]")]
     mount_options: Option<String>,
     /// /a/directory, rados://POOL or s3://BUCKET/PREFIX [default: DIR/store]
@@ -169,7 +169,7 @@ async fn prepare_store(local: &mut Local, args: &Args, is_new: bool) -> anyhow::
     let store =
         if is_new { baton_store::create(&url).await } else { baton_store::open(&url).await }?;
     if is_new && Superblock::find(&*store).await?.is_none() {
-        baton_server::format(&url, leases.or(Leases::default()), witnesses.or(false)).await?;
+        baton_server::format(&url, leases.or(Leases::default()), witnesses.or(true)).await?;
     }
     let FileSystem { store, superblock, identity } = FileSystem::open(&url).await?;
     let Superblock { leases: had, has_witnesses, .. } = superblock;

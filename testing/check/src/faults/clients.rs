@@ -36,12 +36,10 @@ impl Cluster<'_> {
         }
     }
 
-    /// The seed says which mount in four has no buffered names, and which library
-    /// buffers names.
+    /// The seed says which library buffers names.
     fn has_fast_names(&self, seat: Seat) -> bool {
         match seat.checked_sub(self.options.mounts) {
-            _ if self.options.plain_mounts => false,
-            None => u64::from(seat % 4) != 3 - self.seed % 4,
+            None => self.flavour(seat) != "dirsync",
             Some(library) => seat > 0 && u64::from(library) == self.seed % 3,
         }
     }
@@ -83,9 +81,6 @@ impl Cluster<'_> {
         }
         let option = Some(self.flavour(seat)).filter(|&flavour| flavour != "plain");
         command.args(["--name", client]).args(option.map(|option| format!("--{option}")));
-        if self.has_fast_names(seat) {
-            command.arg("--buffer-names");
-        }
         let name = self.client_process(seat);
         self.spawn(&name, &mut command)?;
         let entry = format!(" {} ", mountpoint.display());

@@ -71,7 +71,7 @@ pub struct Options {
     #[arg(long, default_value_t = 2)]
     gateways: usize,
     /// They take turns at being ordinary, in a pid namespace, `sync_close` with `direct`, and `dirsync`.
-    /// All but one in four have `buffer_names`
+    /// All but the last buffer names
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(0..50))]
     mounts: Seat,
     /// Clients through the library. The last of them cheats
@@ -82,7 +82,7 @@ pub struct Options {
     /// Format without witnesses, so that losing every server may lose no answer
     #[arg(long)]
     no_witnesses: bool,
-    /// Mount with no option, and in no pid namespace. With --no-witnesses and --gateways 0, that is the
+    /// Mount with no option, and in no pid namespace. With --gateways 0, that is the
     /// default configuration
     #[arg(long)]
     plain_mounts: bool,

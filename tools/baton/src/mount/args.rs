@@ -75,20 +75,14 @@ pub struct Args {
     /// Make close wait until the file is durable, as fsync does
     #[arg(long)]
     sync_close: bool,
-    // Unpacking 1,405 files on RADOS took 2.3 and 2.4 s with it, and 48 and 72 s without, on a busy
-    // machine. It is off because a mount's death then loses its last second of creates, and
-    // programs that publish by `rename` without a sync rely on durable names. Turn it on for
-    // unpacking, copying and checking out trees that can be made again. See
-    // journal/buffered-names.md.
-    /// Buffer creates and attributes in directories that nobody else uses: for tar, cp -r and git.
-    /// Like writes, they are then seen at once, and durable only after a sync or about a second
-    #[arg(long)]
+    /// Changes nothing: names are buffered unless --dirsync is given
+    #[arg(long, hide = true)]
     buffer_names: bool,
-    // With witnesses, this mount's changes then survive the loss of three servers at once. It is
-    // off because it gives up what witnesses gain, and without them it changes nothing; it was not
-    // measured by itself. Turn it on in a cluster with witnesses, for programs that never sync
-    // their directories. See journal/witnesses.md.
-    /// Make every change of names or attributes wait until it is durable, even with witnesses
+    // This mount's changes then survive its own death, and the loss of three servers at once. It is
+    // off because copying a tree then takes about ten times as long. Turn it on for programs that
+    // rely on names which they never sync. See journal/buffered-names.md.
+    /// Make every change of names or attributes wait until it is durable. Otherwise it is seen at
+    /// once, and is durable after a sync or about a second
     #[arg(long)]
     dirsync: bool,
     /// Changes nothing: names are always long where the kernel allows it
@@ -195,7 +189,7 @@ impl Args {
             .hash(&mut digest);
         [self.read_only, self.suid, self.dev, self.noexec, self.direct, self.keyless]
             .hash(&mut digest);
-        [self.sync_close, self.buffer_names, self.dirsync].hash(&mut digest);
+        [self.sync_close, self.dirsync].hash(&mut digest);
         (self.loose_mappings, self.ring_pages, &self.name, &self.file_handles).hash(&mut digest);
         (&self.cache_dir, self.cache_size.as_u64(), self.memory_cache.as_u64()).hash(&mut digest);
         format!("{:016x}", digest.finish())
@@ -237,7 +231,6 @@ impl Args {
             client: baton_client::Options {
                 name,
                 blocks: Some(blocks),
-                buffer_names: self.buffer_names,
                 dirsync: self.dirsync || self.sync,
                 ..Default::default()
             },
