@@ -17,7 +17,10 @@ impl Client {
     /// The part of `fsync` that waits. The store then has this client's writes to the file, whatever
     /// anybody had done to the file, and all that this client has been answered early.
     pub(crate) async fn make_durable(&self, id: Id) -> Result<()> {
-        let began = self.driver().with(|core| core.moment());
+        let began = self.driver().with(|core| {
+            core.give_back(Some(id));
+            core.moment()
+        });
         self.commit(id).await?;
         if self.driver().host.may_have_witnesses() {
             try_join(self.have_owner_store(id, began), self.settle()).await?;

@@ -87,6 +87,7 @@ impl Client {
 
     /// `also` runs while others catch up with the files, so that a silent one is waited out only once.
     async fn store_all_with<T>(&self, also: impl Future<Output = Result<T>>) -> Result<T> {
+        self.driver().with(|core| core.give_back(None));
         if let Some((_, why)) = self.flush(self.dirty_files()).await.pop_first() {
             return Err(why);
         }

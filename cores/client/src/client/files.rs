@@ -244,6 +244,12 @@ impl Core {
         self.files.with_buffered_attributes(&mut self.session, dir)
     }
 
+    /// Gives back the delegations of the directories above `id`, or else all. Whoever syncs has
+    /// finished something, and should block nobody by dying now.
+    pub fn give_back(&mut self, id: Option<Id>) {
+        self.files.give_back(&mut self.session, id);
+    }
+
     /// Whether no other client can be caching names in the directory.
     pub fn has_delegation(&self, dir: Id) -> bool {
         self.files.has_delegation(dir)

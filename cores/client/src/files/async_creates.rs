@@ -108,6 +108,15 @@ impl Files {
         self.files.get(&dir).is_some_and(|it| it.is_delegated() && !it.is_recalled())
     }
 
+    /// Gives back the delegations of the directories above `id`, or else all.
+    pub fn give_back(&mut self, session: &mut Session, id: Option<Id>) {
+        let dirs = match id {
+            Some(id) => Vec::from_iter(id.home().lineage()),
+            None => self.files.keys().copied().filter(Id::is_directory).collect(),
+        };
+        dirs.into_iter().for_each(|dir| self.update(session, dir, File::recall));
+    }
+
     pub fn set_attr_buffered(
         &mut self,
         session: &mut Session,

@@ -1,7 +1,9 @@
 //! Taking, keeping and giving up a file's hold.
 
+use std::time::Duration;
+
 use baton_protocol::{
-    Error as Refusal, FILE_SIZE_MAX, Grant, Id, Op, Outcome, Release, Tick, Token, WINDOW,
+    Error as Refusal, FILE_SIZE_MAX, Grant, Id, Leases, Op, Outcome, Release, Tick, Token, WINDOW,
 };
 
 use super::file::{Change, File, Job};
@@ -16,6 +18,9 @@ use crate::{Error, Stale};
 const GRANT_HEADROOM: u64 = 64 * WINDOW;
 /// A writer that has paused for this many read leases lets readers cache the file again.
 const IDLE_LEASES: u32 = 2;
+/// A directory goes back after one such part of a read lease without a change. It is cheap to ask
+/// for again, and if we die with it, others cannot change it for a write lease.
+const IDLE_PARTS: u32 = 8;
 
 pub(super) struct Hold {
     pub token: Token,
@@ -137,6 +142,9 @@ impl File {
             async_creates: 0,
         });
         session.turn.wake_by(asked + leases.write / 4);
+        if self.id.is_directory() {
+            session.turn.wake_by(now + idle_time(self.id, leases));
+        }
     }
 
     pub fn refused_hold(&mut self, session: &mut Session, to_write: bool, error: Error) {
@@ -257,7 +265,7 @@ impl File {
         }
         if let Some(hold) = self.hold.as_mut().filter(|_| !self.loan.has_pages()) {
             let buffers = hold.grant.is_some_and(|grant| grant.buffer);
-            if buffers && session.turn.reached(hold.last_write + leases.read * IDLE_LEASES) {
+            if buffers && session.turn.reached(hold.last_write + idle_time(self.id, leases)) {
                 hold.recalled = true;
             }
         }
@@ -325,4 +333,9 @@ impl File {
 /// When a buffer that was first written at `since` is flushed, even if nobody asks.
 pub(super) fn flush_time(session: &Session, since: Tick) -> Tick {
     since + session.config.leases.read / 2
+}
+
+/// For how long the right to buffer is kept unused.
+fn idle_time(id: Id, leases: Leases) -> Duration {
+    if id.is_directory() { leases.read / IDLE_PARTS } else { leases.read * IDLE_LEASES }
 }

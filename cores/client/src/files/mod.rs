@@ -194,9 +194,7 @@ impl Files {
         for handle in Vec::from_iter(due.map(|(handle, _)| *handle)) {
             self.close(session, handle);
         }
-        for dir in self.files.keys().copied().filter(Id::is_directory).collect::<Vec<_>>() {
-            self.update(session, dir, File::recall);
-        }
+        self.give_back(session, None);
     }
 
     fn submit(&mut self, session: &mut Session, id: Id, job: Job) {

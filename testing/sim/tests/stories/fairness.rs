@@ -140,7 +140,7 @@ fn a_change_across_shards_that_waits_for_a_dead_client_s_directory_hides_nothing
                 "exchange" => _ = dead.create(dir, &name("f"), Kind::File).await.unwrap(),
                 _ => {}
             }
-            dead.sync_all().await.unwrap();
+            dead.client.wait_for_owners_log(dir).await.unwrap();
             assert!(dead.client.has_delegation(dir), "{change}");
             stage.cluster.kill_client(&dead);
             sleep(READ_LEASE).await;

@@ -257,7 +257,11 @@ fn names_that_exist_are_found_beside_creates_that_are_kept() {
     tell_with(Settings { buffer_names: true, ..Settings::default() }, async |stage| {
         let maker = stage.cluster.client();
         let dir = maker.create(stage.shot, &name("frames"), Kind::Directory).await.unwrap().id;
-        maker.create(dir, &name("old"), Kind::File).await.and(maker.sync_all().await).unwrap();
+        maker
+            .create(dir, &name("old"), Kind::File)
+            .await
+            .and(maker.client.wait_for_owners_log(dir).await)
+            .unwrap();
         let full = stage.cluster.fill_store(Room::None);
         maker.create(dir, &name("new"), Kind::File).await.unwrap();
         assert!(stage.operator.lookup(dir, &name("old")).await.unwrap().is_some());
