@@ -100,3 +100,43 @@ impl Deposit {
         format!("tail/{shard}")
     }
 }
+
+/// The other servers, in the order in which `host` prefers them as witnesses. Each comes with its rack.
+///
+/// The racks take turns, from the one after the host's. Each begins with its server that has the
+/// host's own place, which spreads the work evenly.
+pub fn candidates<Rack: Ord>(mut servers: Vec<(Rack, ShardId)>, host: ShardId) -> Vec<ShardId> {
+    servers.sort();
+    let mut racks = Vec::from_iter(servers.chunk_by(|a, b| a.0 == b.0));
+    let place = |rack: &[(Rack, ShardId)]| rack.iter().position(|it| it.1 == host);
+    let own = racks.iter().enumerate().find_map(|(at, rack)| Some((at + 1, place(rack)?)));
+    let (next_rack, place) = own.unwrap_or_default();
+    racks.rotate_left(next_rack);
+    let round = |round: usize| {
+        let with_more = racks.iter().filter(move |rack| round < rack.len());
+        with_more.map(move |rack| rack[(place + round) % rack.len()].1)
+    };
+    (0..servers.len()).flat_map(round).filter(|it| *it != host).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn witnesses_are_in_other_racks_and_every_server_is_one_equally_often() {
+        for racks in [1, 2, 3, 4, 24] {
+            let rack = |server: ShardId| server.0 / (24 / racks);
+            let servers = Vec::from_iter((0..24).map(ShardId).map(|it| (rack(it), it)));
+            let mut duties = [0; 24];
+            for (own, host) in servers.clone() {
+                let all = candidates(servers.clone(), host);
+                assert_eq!(std::collections::BTreeSet::from_iter(&all).len(), 23);
+                all[..2].iter().for_each(|it| duties[usize::from(it.0)] += 1);
+                let spread = std::collections::BTreeSet::from([own, rack(all[0]), rack(all[1])]);
+                assert_eq!(spread.len(), racks.min(3).into());
+            }
+            assert_eq!(duties, [2; 24]);
+        }
+    }
+}

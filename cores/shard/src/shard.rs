@@ -183,12 +183,9 @@ impl Shard {
         self.cx.waiting.wake(Wait::Suspicion);
     }
 
-    /// The servers that exist, each known by its own shard, and the one that runs this shard. Without
-    /// this call, or with fewer than three servers, the shard answers nothing early.
-    pub fn use_witnesses(&mut self, mut servers: Vec<ShardId>, host: ShardId) {
-        // Each host prefers the servers that follow it, which spreads the work evenly.
-        servers.retain(|server| *server != host);
-        servers.sort_by_key(|server| (*server < host, *server));
+    /// The [other servers](baton_protocol::witness::candidates), each known by its own shard. Without
+    /// this call, or with fewer than two, the shard answers nothing early.
+    pub fn use_witnesses(&mut self, servers: Vec<ShardId>) {
         self.witness_candidates = servers;
     }
 

@@ -170,7 +170,8 @@ impl FailoverDriver {
             Effect::Broadcast(heartbeat) => {
                 let (from, revision) = (node.me.shard, node.roster.borrow().revision);
                 let clock = self.clocks.show(clock::tick(), clock::own_wall());
-                let gossip = Gossip::Heartbeat { from, revision, clock, heartbeat };
+                let rack = node.rack.clone();
+                let gossip = Gossip::Heartbeat { from, rack, revision, clock, heartbeat };
                 self.gossiper.peers.tell_all(&gossip);
                 self.log_changes_of_camp();
                 self.check_for_stuck_shards();

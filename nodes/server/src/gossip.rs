@@ -70,7 +70,8 @@ impl Checks {
 impl Gossip {
     fn deliver(self, us: &Arc<Gossiper>) {
         match self {
-            Gossip::Heartbeat { from, revision, clock, heartbeat } => {
+            Gossip::Heartbeat { from, rack, revision, clock, heartbeat } => {
+                us.node.racks.lock().insert(from, rack);
                 drop(us.monitor.try_send(News::Heartbeat { from, revision, clock, heartbeat }));
             }
             Gossip::Load(report) => drop(us.balancer.try_send(balance::News::Load(report))),

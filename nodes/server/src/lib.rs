@@ -91,6 +91,8 @@ pub struct Options {
     pub listen: String,
     /// Where others find it, if not at `listen`.
     pub advertise: Option<String>,
+    /// Servers that may fail together have the same. Empty if it is not known.
+    pub rack: String,
     pub memory: Memory,
     // Off by default: tools/baton/src/server.rs says why, and when to turn it on.
     /// Tells clients not to open the store, even while there is no gateway.
@@ -110,7 +112,7 @@ impl Server {
     /// Returns once it listens and is in the roster, however long the store takes. Its shard
     /// follows within seconds.
     pub async fn start(options: Options) -> anyhow::Result<Server> {
-        let Options { url, name, listen, advertise, memory, keyless, security } = options;
+        let Options { url, name, listen, advertise, rack, memory, keyless, security } = options;
         let say = |waiting: &str| tracing::warn!("{waiting}");
         let open = async {
             let file_system = wait_for_store(|| FileSystem::open(&url), say).await?;
@@ -163,6 +165,8 @@ impl Server {
         let me = me.context("the roster has lost this server")?.clone();
 
         let node = Arc::new(Node {
+            racks: std::collections::BTreeMap::from([(me.shard, rack.clone())]).into(),
+            rack,
             me,
             incarnation: fastrand::u64(..),
             memory,

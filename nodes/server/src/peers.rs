@@ -14,7 +14,7 @@ use crate::clocks::Clock;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Gossip {
     /// `revision` is that of the sender's roster.
-    Heartbeat { from: ShardId, revision: u64, clock: Clock, heartbeat: Heartbeat },
+    Heartbeat { from: ShardId, rack: String, revision: u64, clock: Clock, heartbeat: Heartbeat },
     /// To the server that runs the balancer.
     Load(Report),
     /// From it, to the exporter's server.

@@ -27,6 +27,9 @@ pub struct Args {
     /// Where clients and other servers find it, if not at --listen
     #[arg(long, value_name = "HOST:PORT", value_parser = crate::input::address)]
     advertise: Option<String>,
+    /// Its rack, or whatever else may fail with it. Witnesses are chosen from other racks
+    #[arg(long, env = "BATON_RACK", value_name = "NAME")]
+    rack: Option<String>,
     /// Memory for directories, for each shard that it runs [default: 1/16 of --memory]
     #[arg(long, value_name = "SIZE", value_parser = crate::input::size)]
     cache: Option<ByteSize>,
@@ -99,6 +102,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         name,
         listen,
         advertise,
+        rack,
         cache,
         keyless,
         block_cache,
@@ -111,7 +115,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let blocks = gateway.with_cache(gateway.part(block_cache, 64));
     let memory = Memory::for_server(all, gateway.part(cache, 16), blocks)?;
     let security = security.read()?;
-    let options = Options { url, name, listen, advertise, memory, keyless, security };
+    let rack = rack.unwrap_or_default();
+    let options = Options { url, name, listen, advertise, rack, memory, keyless, security };
     let server = Server::start(options).await?;
     endpoint.serve(server.clone());
     let mut terminate = signal(SignalKind::terminate())?;

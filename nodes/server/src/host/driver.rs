@@ -68,7 +68,7 @@ pub struct Driver {
     peers: FxHashMap<ShardId, peer::Outbox>,
     witnesses: FxHashMap<ShardId, mpsc::Sender<ToWitness>>,
     /// The number of servers, and whether to use them as witnesses, as the shard has it.
-    told: (usize, bool),
+    told: (Vec<(String, ShardId)>, bool),
     /// The core bounds these.
     stores: FuturesUnordered<BoxFuture<'static, Input>>,
     patience: Arc<Patience>,
@@ -108,7 +108,7 @@ impl Driver {
             next_review: Tick(0),
             peers: FxHashMap::default(),
             witnesses: FxHashMap::default(),
-            told: (0, false),
+            told: Default::default(),
             stores: FuturesUnordered::new(),
             patience: Arc::default(),
             awaits_canary: false,
@@ -404,15 +404,19 @@ impl Driver {
 
         self.shard.raise_level(self.node.level());
         let cluster = self.node.dialer.cluster();
-        let told = (cluster.servers.len(), self.hosting.witnessing.is_used());
-        if std::mem::replace(&mut self.told, told) != told {
+        let in_rack =
+            |it: ShardId| (self.node.racks.lock().get(&it).cloned().unwrap_or_default(), it);
+        let servers = cluster.servers.iter().map(|server| in_rack(server.shard)).collect();
+        let told = (servers, self.hosting.witnessing.is_used());
+        if self.told != told {
+            self.told.clone_from(&told);
             let shards = cluster.servers.iter().map(|server| server.shard);
             for link in self.links.with(|client| self.node.must_tell_of_witnesses(client)) {
                 self.links.close(link);
                 self.step(Input::Unlinked(link));
             }
-            self.shard
-                .use_witnesses(shards.clone().filter(|_| told.1).collect(), self.node.me.shard);
+            let others = baton_protocol::witness::candidates(told.0, self.node.me.shard);
+            self.shard.use_witnesses(if told.1 { others } else { Vec::new() });
             self.shard.set_peers(shards.filter(|&other| other != shard).collect());
         }
     }

@@ -59,7 +59,11 @@ impl Running {
         let mut core = Shard::new(config);
         core.set_peers((0..cluster.settings.servers as u16).map(ShardId).collect());
         if cluster.settings.witnesses {
-            core.use_witnesses(cluster.shards().collect(), ShardId(server as u16));
+            let servers = cluster.shards().map(|it| ((), it)).collect();
+            core.use_witnesses(baton_protocol::witness::candidates(
+                servers,
+                ShardId(server as u16),
+            ));
         }
         let running = Rc::new(Running {
             id,
