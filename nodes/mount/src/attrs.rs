@@ -225,6 +225,11 @@ impl Attrs {
             let mode = Some(inode.mode & kept | permissions);
             let xattr = Some((name.clone(), value.clone(), XattrMode::Any));
             let mut change = AttrChange { mode, xattr, ..AttrChange::default() };
+            if value.is_none() && acl::xattr(inode, &name).is_none() {
+                // It is a plain `chmod`, which can ride in a flush.
+                change.xattr = None;
+                change.presumed.keep_acl(inode);
+            }
             let standing = self.standing(node, caller, inode);
             standing.require_owner(&mut change.presumed)?;
             standing.limit_setgid(&mut change);
