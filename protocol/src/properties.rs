@@ -3,7 +3,7 @@
 //! It is one match with no wildcard, and a change has no defaults. So a new operation does not compile
 //! until somebody has said who may ask for it, and whether it is refused when the store is full.
 
-use crate::{Kind, LockMode, Op, Source, Token};
+use crate::{LockMode, Op, Source, Token};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Properties {
@@ -42,7 +42,7 @@ impl Op {
     ///
     /// A client can report a lost name or attribute, and finds a lost hold expired. But it forgets
     /// its data once a flush is answered, deletes blocks on a shard's word, and lets programs rely on
-    /// a lock, makes files by itself under a delegation, lends pages, and forgets a hold that it has
+    /// a lock, lends pages, and forgets a hold that it has
     /// released. Those replies, and any that is not listed here, wait for the store.
     pub fn may_be_answered_early(&self) -> bool {
         match self {
@@ -62,13 +62,14 @@ impl Op {
             | Op::RecallName { .. }
             | Op::AwaitTurn { .. }
             | Op::Forgo { .. }
+            | Op::Create { .. }
             | Op::Register(_)
             | Op::Link { .. }
             | Op::Unlink { .. }
             | Op::Rename(_) => true,
-            Op::Create { new, write, .. } => !(*write && new.kind == Kind::Directory),
-            Op::Acquire { to_keep: true, .. } => false,
-            Op::Acquire { id, write_to, .. } => !(id.is_directory() && write_to.is_some()),
+            Op::Acquire { id, to_keep, .. } => id.is_directory() || !to_keep,
+            // It has only the directory's times.
+            Op::Flush(flush) if flush.id.is_directory() => flush.then.is_none(),
             Op::SetAttr { change, .. } => change.size.is_none(),
             _ => false,
         }

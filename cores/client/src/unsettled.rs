@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use baton_protocol::message::ToShard;
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::witness::LogMark;
-use baton_protocol::{Id, Name, Op, Outcome, Seq, ShardId};
+use baton_protocol::{Flush, Id, Name, Op, Outcome, Seq, ShardId};
 
 use crate::links::Links;
 use crate::losses::Missing;
@@ -130,7 +130,7 @@ impl Unsettled {
         (seq, op): (Seq, &Op),
         outcome: &Outcome,
     ) {
-        if let Op::Flush(flush) = op {
+        if let (Op::Flush(flush), None) = (op, early) {
             self.flushes.truncate(FLUSHES_KEPT - 1);
             self.flushes.push_front((flush.id, seq));
         }
@@ -175,7 +175,7 @@ fn lost_without(op: &Op, outcome: &Outcome) -> Vec<Change> {
             naming(it.from_dir, &it.from_name, if it.exchange { Other } else { RemovesName }),
             naming(it.to_dir, &it.to_name, if it.replaced.is_some() { Other } else { AddsName }),
         ],
-        Op::SetAttr { id, .. } => {
+        Op::SetAttr { id, .. } | Op::Flush(Flush { id, .. }) => {
             vec![Change { id: *id, missing: Missing::Attributes, kind: Other }]
         }
         _ => Vec::new(),

@@ -223,8 +223,11 @@ impl Files {
         let outcome = match answer.map(|answer| answer.outcome) {
             Ok(Outcome::Created { grant, .. }) => Ok(grant),
             Ok(_) => Err(Error::BadAnswer),
-            // The name can be taken only if its removal was answered early, and has been lost.
-            Err(Error::Refused(Refusal::Expired | Refusal::Exists)) => Err(Error::Lost),
+            // The name can be taken only if its removal was answered early, and has been lost. So can
+            // the directory be missing only if its `mkdir` has.
+            Err(Error::Refused(Refusal::Expired | Refusal::Exists | Refusal::NotFound)) => {
+                Err(Error::Lost)
+            }
             Err(error) => Err(error),
         };
         self.update(session, id, |file, session| {

@@ -95,6 +95,7 @@ impl Handler<'_> {
         let credential = admitted.rights.credential;
         self.cx.log(Edit::Completed { call, credential, part: None, answered_below, record });
         if matches!(op, Op::Flush(_) | Op::SetAttr { change: AttrChange { size: Some(_), .. }, .. })
+            && !id.is_directory()
         {
             self.clients.sessions.contents_changed(self.cx, id);
             if outcome.is_ok() && self.clients.callbacks.is_watched(self.cx, id, call.session) {
