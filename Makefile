@@ -18,8 +18,9 @@ run: ## Build, and start three servers and two mounts under ./run
 stop: ## Stop that cluster, and keep its data
 	$(BATON) down $(DIR)
 
-compare: ## Time the render night on batonfs, CephFS and the local disk (about 8 minutes)
+compare: ## Time the render night on batonfs, MooseFS, JuiceFS and the local disk (about 8 minutes)
 	scripts/setup
+	scripts/setup peers
 	$(MAKE) build
 	scripts/compare
 
