@@ -48,6 +48,11 @@ pub enum Scenario {
     #[command(after_help = "Examples:\n  baton bench night --cluster run --clients 1000\n  \
                             baton bench night --cluster run --mounts run/mnt/0,run/mnt/1")]
     Night(night::Flags),
+    /// A night in which a server, a gateway or a daemon of the store dies or freezes in each wave
+    #[command(
+        after_help = "Example:\n  baton bench faults --cluster run --fault kill-server,freeze-server --seconds 30"
+    )]
+    Faults(night::faults::Flags),
     /// Requests that no client's cache answers, as fast as they are served
     #[command(
         after_help = "Example:\n  baton bench rate --cluster run --kind create --clients 1000"
@@ -75,6 +80,7 @@ impl Scenario {
     pub fn name(&self) -> &'static str {
         match self {
             Scenario::Night(_) => "night",
+            Scenario::Faults(_) => "faults",
             Scenario::Rate(_) => "rate",
             Scenario::Fanout(_) => "fanout",
             Scenario::FlushMove(_) => "flush-move",
@@ -162,7 +168,8 @@ pub struct Common {
 impl Common {
     pub fn settings(&self, scenario: &Scenario) -> Settings {
         let seconds = |seconds: u32| Duration::from_secs(seconds.into());
-        let measured = seconds(self.seconds);
+        let turns = if let Scenario::Faults(flags) = scenario { flags.strikes() } else { 1 };
+        let measured = seconds(self.seconds) * turns;
         let compares = matches!(scenario, Scenario::FlushMove(_) | Scenario::Storm(_));
         let fills = matches!(scenario, Scenario::Rate(flags) if flags.kind == rate::Kind::Fill);
         let warm_up = self.warm_up.map_or((measured / 4).min(seconds(10)), seconds);

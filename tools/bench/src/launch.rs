@@ -18,6 +18,7 @@ use crate::fs::mounts::Mounts;
 use crate::fs::{self, Driver, FileSystem};
 use crate::meter::Meter;
 use crate::night::Night;
+use crate::night::faults::Faults;
 use crate::operator::Operator;
 use crate::rate::Rate;
 use crate::record::{Count, Phase, Record};
@@ -37,6 +38,9 @@ macro_rules! with_workload {
         match $scenario.clone() {
             Scenario::Night(flags) => {
                 with_workload!($workload = Night::new(flags, $settings), $body)
+            }
+            Scenario::Faults(flags) => {
+                with_workload!($workload = Faults::new(flags, $settings), $body)
             }
             Scenario::Rate(flags) => with_workload!($workload = Rate::new(flags, $settings), $body),
             Scenario::Fanout(flags) => {

@@ -3,6 +3,7 @@
 //!
 //! This workload is frozen, so that any commit can be timed against any other since 721f9ec.
 
+pub mod faults;
 mod plan;
 mod studio;
 mod task;
@@ -67,8 +68,12 @@ pub struct Night {
 
 impl Night {
     pub fn new(flags: Flags, settings: Settings) -> Night {
+        Night::with_waves_every(plan::wave_period(&settings), flags, settings)
+    }
+
+    fn with_waves_every(period: Duration, flags: Flags, settings: Settings) -> Night {
         let rate = flags.tasks_per_second.unwrap_or(f64::from(settings.clients) / 6.0);
-        let plan = Plan::new(&settings, rate);
+        let plan = Plan::new(&settings, rate, period);
         let shots = plan.by_shot.len() as u32;
         let studio =
             Studio { seed: settings.seed, modules: flags.software_files, shots, only: flags.only };

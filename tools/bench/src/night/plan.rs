@@ -36,8 +36,12 @@ pub fn is_workstation(client: u32) -> bool {
     client.is_multiple_of(15)
 }
 
+pub fn wave_period(settings: &Settings) -> Duration {
+    (settings.measured / 2).min(WAVE_EVERY)
+}
+
 impl Plan {
-    pub fn new(settings: &Settings, tasks_per_second: f64) -> Plan {
+    pub fn new(settings: &Settings, tasks_per_second: f64, period: Duration) -> Plan {
         let mut random = settings.random("plan", 0);
         let steady_shots = (settings.clients / 100).max(4);
         let mut arrivals: Vec<_> = evenly(Duration::ZERO, settings.end(), tasks_per_second)
@@ -45,7 +49,6 @@ impl Plan {
             .collect();
 
         let mut shots = steady_shots;
-        let period = (settings.measured / 2).min(WAVE_EVERY);
         for wave in 0..settings.measured.div_duration_f64(period).round() as u32 {
             let from = settings.warm_up + period * wave + period / 3;
             let to = (from + period / WAVE_SHARE).min(settings.end());
@@ -109,7 +112,7 @@ mod tests {
             measured,
             patience: none,
         };
-        let plan = Plan::new(&settings, 700.0);
+        let plan = Plan::new(&settings, 700.0, wave_period(&settings));
         let between = |a, b| plan.until(seconds(b)).len() - plan.until(seconds(a)).len();
         assert_eq!((between(5, 15), between(21, 29), between(81, 89)), (7000, 28_000, 28_000));
         assert!(plan.busiest_shot(seconds(25)) >= plan.steady_shots);

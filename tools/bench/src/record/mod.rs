@@ -52,6 +52,10 @@ pub enum Count {
     FuseRequests,
     /// Of the one thread that had the most, among the servers on this machine.
     BusiestThreadMicros,
+    /// While one strike of `faults` lasted.
+    Takeovers {
+        strike: u32,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
