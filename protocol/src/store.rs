@@ -23,6 +23,11 @@ pub enum Condition {
     Absent,
     /// Lost if the object has another version, or is gone. Not for the records of a log.
     Matches(Version),
+    /// As `Absent`, for the owner of a log. Whoever else puts this record must use `Fence`, or the same
+    /// bytes. A store can then take it while a part of the store is stalled.
+    Next,
+    /// As `Absent`, for a record that may be racing with a `Next`.
+    Fence,
 }
 
 /// Keys are `/`-separated words of `[0-9a-z.-]`, at most 200 bytes. Keys that begin with `data/`

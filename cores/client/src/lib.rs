@@ -54,3 +54,6 @@ pub use interface::{
     Unstored, Urgency,
 };
 pub use turn::Effect;
+
+/// Each block has this many consecutive numbers, and is stored under one of them.
+pub const BLOCK_NAMES: u64 = 12;

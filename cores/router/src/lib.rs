@@ -14,6 +14,7 @@
 //! more slowly than another gateway's, which says nothing of the store either.
 
 mod bandwidth;
+mod hedging;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -24,6 +25,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub use crate::bandwidth::Direction;
 use crate::bandwidth::{Gauge, Sample};
+pub use crate::hedging::Hedging;
 
 /// A gateway that has been silent for this long is passed over. Probes go out after half of it.
 const GATEWAY_PATIENCE: Duration = Duration::from_millis(80);
@@ -137,6 +139,8 @@ struct Route {
     answered_up_to: [Tick; 3],
     /// If it is being avoided, when it may next be probed.
     avoided: Option<Tick>,
+    /// When it was last found silent or out of reach.
+    missed: Tick,
     probing_since: Option<Tick>,
     /// When it last said that the store failed.
     failed: Option<Tick>,
@@ -182,6 +186,7 @@ impl Router {
                 avoided,
                 probing_since,
                 failed: None,
+                missed: Tick(0),
                 last_probe,
                 gauges,
                 thin,
@@ -274,7 +279,7 @@ impl Router {
                 no_heavier.iter_mut().for_each(|up_to| *up_to = sent.max(*up_to));
             }
             Ending::StoreFailed => route.failed = Some(now),
-            Ending::Unreachable => route.avoided = Some(now + RECOVERY_GAP),
+            Ending::Unreachable => (route.avoided, route.missed) = (Some(now + RECOVERY_GAP), now),
         }
     }
 
@@ -290,6 +295,8 @@ impl Router {
         let Some(sent) = route.probing_since.take() else { return };
         if has_succeeded {
             (route.heard, route.last_probe) = (now, Some((sent, now - sent)));
+        } else {
+            route.missed = route.missed.max(sent);
         }
         let is_well = match route.avoided {
             Some(_) => has_succeeded && now - sent <= prompt,
@@ -304,8 +311,7 @@ impl Router {
     /// For a trip that no route has at present.
     fn choose(&self, now: Tick, trip: &Trip) -> Step {
         let untried = || self.routes.iter().filter(|(id, _)| !trip.ended.contains(id));
-        let best =
-            untried().min_by_key(|(id, it)| (it.avoided.is_some(), trip.rank(now, **id, it)));
+        let best = untried().min_by_key(|(id, it)| trip.preference(now, **id, it));
         let Some((&id, best)) = best.filter(|_| trip.store_failures < FAILURES_MAX) else {
             return Step::GiveUp;
         };
@@ -367,6 +373,7 @@ impl Router {
                 (Some(_), _) => {
                     if !is_overtaken && let Some(silent) = self.routes.get_mut(&id) {
                         silent.avoided.get_or_insert(now + RECOVERY_GAP);
+                        silent.missed = now;
                     }
                     // The budget must not keep a request on a dead route for ever.
                     if self.credits < HEDGE_COST && now - heard < self.read_lease {
@@ -412,7 +419,7 @@ impl Router {
         let mut ids: Vec<_> = self.routes.keys().copied().filter(|id| !is_trying(id)).collect();
         ids.sort_by_cached_key(|id| {
             let route = &self.routes[id];
-            (trip.ended.contains(id), route.avoided.is_some(), trip.rank(now, *id, route))
+            (trip.ended.contains(id), trip.preference(now, *id, route))
         });
         ids.truncate(ALTERNATIVES_MAX);
         ids
@@ -434,8 +441,17 @@ impl Route {
 }
 
 impl Trip {
+    /// The rank, but for the routes that are being avoided. A gateway that is only slow still comes before
+    /// any server, whose link carries leases.
+    fn preference(&self, now: Tick, id: RouteId, route: &Route) -> impl Ord + use<> {
+        let ((failed, tier, hash), is_avoided) =
+            (self.rank(now, id, route), route.avoided.is_some());
+        let is_only_slow = tier == Tier::Gateway && route.heard > route.missed;
+        (is_avoided && !is_only_slow, failed, tier, is_avoided, hash)
+    }
+
     /// The lowest is the best.
-    fn rank(&self, now: Tick, id: RouteId, route: &Route) -> impl Ord + use<> {
+    fn rank(&self, now: Tick, id: RouteId, route: &Route) -> (Option<Tick>, Tier, Reverse<u64>) {
         let failed = route.failure(now).filter(|_| self.store_failures > 0);
         (failed, route.tier, Reverse(xxh3_64_with_seed(&self.block.to_le_bytes(), id.0)))
     }
@@ -536,6 +552,29 @@ mod tests {
             }
         };
         assert!((0..10).any(arrives));
+    }
+
+    #[test]
+    fn a_gateway_that_is_only_slow_keeps_its_blocks_from_the_servers() {
+        let [gateway, server] = ["gateway", "server"].map(RouteId::of);
+        let (mut router, mut now) = (Router::new(Leases::default()), Tick(1));
+        router.set_routes([(gateway, Tier::Gateway), (server, Tier::Server)]);
+        let mut trip = router.begin("data/a", Weight::Light);
+        loop {
+            match router.next(now, &mut trip) {
+                Step::Send(route) if route == server => break,
+                Step::Probe(route) if route == server => router.probed(now, route, true),
+                Step::Wait(until) => now = until,
+                _ => {}
+            }
+        }
+        let first_choice = |router: &mut Router| {
+            let mut trip = router.begin("data/b", Weight::Light);
+            router.next(now + LOOK, &mut trip)
+        };
+        assert_eq!(first_choice(&mut router), Step::Send(server));
+        router.heard(now + LOOK, gateway);
+        assert_eq!(first_choice(&mut router), Step::Send(gateway));
     }
 
     #[test]

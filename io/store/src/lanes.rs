@@ -26,6 +26,7 @@ pub struct Lanes {
     probes: Arc<Semaphore>,
     uploads: Arc<Uploads>,
     blocks: Arc<Semaphore>,
+    garbage: Arc<Semaphore>,
 }
 
 /// A lane that narrows while uploads are slow, so that they wait here and not in the store. There
@@ -63,7 +64,15 @@ impl Lanes {
         let lane = || Arc::new(Semaphore::new(width));
         let trims = Arc::new(Semaphore::new(TRIMS));
         let uploads = Arc::new(Uploads { places: lane(), width: width.into(), width_max: width });
-        Self { log: lane(), trims, pages: lane(), probes: lane(), uploads, blocks: lane() }
+        Self {
+            log: lane(),
+            trims,
+            pages: lane(),
+            probes: lane(),
+            uploads,
+            blocks: lane(),
+            garbage: lane(),
+        }
     }
 
     /// Waits for a place. An operation with a bad key gets none.
@@ -75,6 +84,7 @@ impl Lanes {
         let lane = match key {
             _ if is_upload => &self.uploads.places,
             _ if key.starts_with(key::PROBES) => &self.probes,
+            _ if key::is_block(key) && trims => &self.garbage,
             _ if key::is_block(key) => &self.blocks,
             _ if key::is_log(key) && trims => &self.trims,
             _ if key::is_log(key) || key::is_end(key) => &self.log,

@@ -21,6 +21,7 @@
 
 mod backend;
 mod directory;
+mod hedge;
 mod key;
 mod lanes;
 mod owner;
@@ -40,6 +41,7 @@ pub use baton_protocol::store::{Condition, StoreError, StoreOp, StoreReply, Stor
 use futures::stream::BoxStream;
 
 use crate::directory::Directory;
+pub use crate::hedge::Hedger;
 pub use crate::owner::{Owner, open_data};
 use crate::probe::Checked;
 pub use crate::probe::{answers, metadata_probe_key, probe, probe_key};
@@ -47,6 +49,7 @@ use crate::rados::Rados;
 pub use crate::rados::exit;
 use crate::s3::S3;
 pub use crate::traffic::Counted;
+pub use crate::url::places_blocks_by_name;
 use crate::url::{BucketUrl, Place, StoreUrl};
 pub use crate::vouched::Vouched;
 

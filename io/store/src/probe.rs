@@ -99,7 +99,8 @@ impl<S: Store> Checked<S> {
 #[async_trait]
 impl<S: Store> Store for Checked<S> {
     async fn execute(&self, op: StoreOp) -> StoreResult {
-        if let StoreOp::Put { key, when: Condition::Absent | Condition::Matches(_), .. } = &op
+        if let StoreOp::Put { key, when, .. } = &op
+            && *when != Condition::Always
             && !key::is_block(key)
             && let Some(flaw) = self.flaw(key).await?
         {

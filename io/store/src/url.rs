@@ -126,3 +126,8 @@ fn tail(inside: &str, conf: &Option<String>) -> String {
     let option = conf.as_ref().map(|file| format!("?conf={file}")).unwrap_or_default();
     format!("{slash}{inside}{option}")
 }
+
+/// Whether the name of a block decides which of this store's daemons it waits for.
+pub fn places_blocks_by_name(url: &str) -> bool {
+    url.rsplit(DATA_APART).next().is_some_and(|data| data.starts_with("rados://"))
+}

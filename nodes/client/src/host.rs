@@ -69,7 +69,13 @@ pub trait Host: Send + Sync + 'static {
     /// One attempt to create a file's block.
     fn upload(&self, upload: Upload) -> Uploading;
 
-    /// The same by way of a gateway or a server. `None` if uploads go that way anyhow.
+    /// Whether a block's name decides which of the store's daemons it waits for, so that a late one is worth
+    /// sending under another.
+    fn hedges_uploads(&self) -> bool {
+        false
+    }
+
+    /// An upload by way of a gateway or a server. `None` if uploads go that way anyhow.
     fn upload_by_gateway(&self, _: Upload) -> Option<Uploading> {
         None
     }

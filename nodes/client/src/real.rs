@@ -173,6 +173,10 @@ impl Host for RealHost {
         self.routes.clone().upload(upload).boxed()
     }
 
+    fn hedges_uploads(&self) -> bool {
+        baton_store::places_blocks_by_name(&self.dialer.cluster().data_url)
+    }
+
     fn upload_by_gateway(&self, upload: Upload) -> Option<Uploading> {
         self.routes.has_keys().then(|| self.routes.clone().upload_by_gateway(upload).boxed())
     }

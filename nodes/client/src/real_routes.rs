@@ -63,7 +63,15 @@ impl RealRoutes {
 
     /// Reads or discards a block. A `fresh` read passes by the gateways' caches.
     pub async fn execute(self: Arc<Self>, op: StoreOp, fresh: bool) -> StoreResult {
-        self.travel(op.key(), Weight::Light, |route| self.attempt(route, &op, fresh)).await
+        let has_a_choice = self.dialer.cluster().gateways.len() != 1;
+        let attempt = |route| self.attempt(route, &op, (fresh, has_a_choice && !fresh));
+        if let Some(reply) = self.travel(op.key(), Weight::Light, attempt).await? {
+            return Ok(reply);
+        }
+        // Routes are ranked by a hash, so any key that differs each time draws one at random.
+        let attempt = |route| self.attempt(route, &op, (fresh, false));
+        let reply = self.travel(&clock::tick().0.to_string(), Weight::Light, attempt).await?;
+        Ok(reply.expect("only a read that may go elsewhere is sent there"))
     }
 
     pub async fn upload(self: Arc<Self>, upload: Upload) -> Result<Uploaded, StoreError> {
@@ -119,28 +127,37 @@ impl RealRoutes {
         })
     }
 
+    /// `None` if the block is too hot for that gateway.
     async fn attempt(
         &self,
         route: RouteId,
         op: &StoreOp,
-        fresh: bool,
-    ) -> Result<StoreReply, Failure> {
+        (fresh, may_go_elsewhere): (bool, bool),
+    ) -> Result<Option<StoreReply>, Failure> {
         if let Some(store) = self.store_at(route) {
-            return self.ask_the_store(route, store, op.clone()).await;
+            return self.ask_the_store(route, store, op.clone()).await.map(Some);
         }
         let (file, block) = BlockId::from_key(op.key()).expect("clients ask only for blocks");
         let request = match *op {
-            StoreOp::GetRange { offset, len, .. } => {
-                Request::Read { file, block, offset: offset as u32, len: len as u32, fresh }
-            }
+            StoreOp::GetRange { offset, len, .. } => Request::Read {
+                file,
+                block,
+                offset: offset as u32,
+                len: len as u32,
+                fresh,
+                may_go_elsewhere,
+            },
             StoreOp::Delete { .. } => Request::Discard { file, block, secret: self.secret(block)? },
             _ => unreachable!("a client reads a range of a block, or discards it"),
         };
         let version = Version(String::new());
         match (self.carry(route, request, Bytes::new()).await?, request) {
-            ((Reply::Found, body), Request::Read { .. }) => Ok(StoreReply::Found { body, version }),
-            ((Reply::Missing, _), Request::Read { .. }) => Ok(StoreReply::Missing),
-            ((Reply::Done, _), Request::Discard { .. }) => Ok(StoreReply::Deleted),
+            ((Reply::Found, body), Request::Read { .. }) => {
+                Ok(Some(StoreReply::Found { body, version }))
+            }
+            ((Reply::Hot, _), Request::Read { may_go_elsewhere: true, .. }) => Ok(None),
+            ((Reply::Missing, _), Request::Read { .. }) => Ok(Some(StoreReply::Missing)),
+            ((Reply::Done, _), Request::Discard { .. }) => Ok(Some(StoreReply::Deleted)),
             _ => Err(unfitting()),
         }
     }

@@ -9,10 +9,11 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_client_core::Urgency;
+use baton_client_core::{BLOCK_NAMES, Urgency};
 use baton_net::problems::Report;
 use baton_protocol::store::{StoreError, StoreOp, StoreReply};
 use baton_protocol::{BlockId, Id, NextBatch, Tick, block};
+use baton_store::Hedger;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::future::{Either, pending, select};
@@ -27,9 +28,14 @@ const PAUSE_MAX: Duration = Duration::from_secs(1);
 /// Scattered small writes can make thousands of blocks at once. The rest wait in order.
 const UPLOADS_UNDER_WAY: usize = 256;
 
+/// No upload is late sooner, and it gets half as much again for each MiB.
+const LATE_UPLOAD: Duration = Duration::from_millis(100);
+const HEDGES_AT_ONCE: u32 = 24;
+
 /// The uploads that are not being sent at present. The client's limit on dirty bytes bounds them.
 pub(crate) struct UploadQueue {
     under_way: Semaphore,
+    hedger: Hedger,
     /// One upload at a time gets a second opinion, so that a busy store has little more to do.
     second_opinion: Semaphore,
     /// Those that have met a gateway's limit, and wait until their batch is their file's next.
@@ -42,7 +48,8 @@ impl Default for UploadQueue {
     fn default() -> UploadQueue {
         let (parked, refusals) = Default::default();
         let (under_way, second_opinion) = (Semaphore::new(UPLOADS_UNDER_WAY), Semaphore::new(1));
-        UploadQueue { under_way, second_opinion, parked, refusals }
+        let hedger = Hedger::new(LATE_UPLOAD, HEDGES_AT_ONCE);
+        UploadQueue { under_way, hedger, second_opinion, parked, refusals }
     }
 }
 
@@ -104,12 +111,13 @@ impl Driver {
                 Either::Left((result, _)) => result,
                 Either::Right(((), _)) => {
                     self.uploads.parked.lock().remove(&(file, block));
-                    Ok(Some(()))
+                    Ok(Some(block))
                 }
             };
         match result.transpose() {
             Some(result) => {
-                self.with(|core| core.uploaded(file, block, result.map(|()| hash)));
+                let name = *result.as_ref().unwrap_or(&block);
+                self.with(|core| core.uploaded(file, name, result.map(|_| hash)));
                 self.unpark(file);
             }
             // An attempt that was not answered may have stored it.
@@ -117,15 +125,15 @@ impl Driver {
         }
     }
 
-    /// Returns `None` if the core has given the block up meanwhile.
+    /// Returns the name that the block is stored under, or `None` if the core has given it up meanwhile.
     ///
     /// Batches commit whole and in order, so later blocks can use up a gateway's allowance while an
     /// earlier one is missing. The file's next batch therefore asks for an overdraft.
-    async fn put(&self, mut upload: Upload) -> Result<Option<()>> {
+    async fn put(self: &Arc<Self>, mut upload: Upload) -> Result<Option<BlockId>> {
         let (file, block, mut attempts) = (upload.file, upload.block, Attempts::NONE);
         loop {
             let place = self.uploads.under_way.acquire().await;
-            let result = self.host.upload(upload.clone()).await;
+            let (name, result) = self.attempt(&upload).await;
             drop(place);
             if let Err(StoreError::Refused(_)) = result {
                 let since = self.uploads.refused(self.host.now(), self.host.leases().read);
@@ -134,7 +142,7 @@ impl Driver {
             match result {
                 Ok(Uploaded::Stored) => {
                     *self.uploads.refusals.lock() = None;
-                    return Ok(Some(()));
+                    return Ok(Some(name));
                 }
                 Ok(Uploaded::OverLimit) if upload.overdraft.is_none() => {
                     upload.overdraft = self.park(file, block).await?;
@@ -151,6 +159,40 @@ impl Driver {
                 return Ok(None);
             }
         }
+    }
+
+    /// While the upload is late, the block is sent under further names too. Only their successes count.
+    async fn attempt(self: &Arc<Self>, upload: &Upload) -> (BlockId, Result<Uploaded, StoreError>) {
+        let (file, first) = (upload.file, upload.block);
+        if upload.overdraft.is_some() || !self.host.hedges_uploads() {
+            return (first, self.host.upload(upload.clone()).await);
+        }
+        let further = Mutex::new(Vec::new());
+        let attempt = |number| {
+            let name = if number == 0 {
+                Some(first)
+            } else {
+                self.with(|core| core.another_name(file, first))
+            };
+            further.lock().extend(name.filter(|_| number > 0));
+            async move {
+                let Some(block) = name else { return pending().await };
+                let result = self.host.upload(Upload { block, ..upload.clone() }).await;
+                if number == 0 || result == Ok(Uploaded::Stored) {
+                    (block, result)
+                } else {
+                    pending().await
+                }
+            }
+        };
+        let clock = (|| self.host.now(), |time| self.host.sleep(time));
+        let extra = LATE_UPLOAD.mul_f64(upload.body.len() as f64 / f64::from(2 << 20));
+        let (name, result) =
+            self.uploads.hedger.run_by(clock, (BLOCK_NAMES as u32, extra), attempt).await;
+        for loser in further.into_inner().into_iter().chain([first]).filter(|it| *it != name) {
+            self.host.spawn(Box::pin(self.clone().discard(file, loser)));
+        }
+        (name, result)
     }
 
     /// Returns only if a gateway or a server has stored the block for a client that has keys.

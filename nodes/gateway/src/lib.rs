@@ -17,6 +17,7 @@ mod backend;
 mod budget;
 mod cache;
 pub mod delays;
+mod heat;
 mod link;
 pub mod uploads;
 
@@ -34,6 +35,7 @@ use baton_protocol::store::Delayed;
 use baton_protocol::{BlockId, Id, NextBatch, Scope, SessionId, Tick};
 use baton_store::{Store, StoreError};
 use bytes::Bytes;
+use futures::future::{AbortHandle, abortable};
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
@@ -42,6 +44,7 @@ use crate::backend::Backend;
 use crate::budget::Budgets;
 use crate::cache::Cache;
 use crate::delays::{Delays, SLOW, Wait};
+use crate::heat::Heat;
 use crate::uploads::{AUDIT_GAP, Uploads};
 
 /// Less than a client waits for a probe, so that probes do not pile up while the store is away.
@@ -92,6 +95,9 @@ pub struct Gateway {
     /// When each question about uploads was asked that no server has answered yet.
     questions: Mutex<BTreeSet<Tick>>,
     delays: Mutex<Delays>,
+    heat: Mutex<Heat>,
+    /// The puts under way. One whose block is discarded is given up, so that it frees its place.
+    puts: Mutex<BTreeMap<(Id, BlockId), AbortHandle>>,
     counts: Counts,
 }
 
@@ -124,6 +130,8 @@ impl Gateway {
             uploads: Mutex::new(Uploads::new(limits)),
             questions: Mutex::default(),
             delays: Mutex::default(),
+            heat: Mutex::default(),
+            puts: Mutex::default(),
             counts: Counts::default(),
             backend,
         });
@@ -175,7 +183,10 @@ impl Gateway {
             return Err(self.deny("the file is in none of the credential's volumes".into()));
         }
         let reply = match request {
-            Request::Read { file, block, offset, len, fresh } => {
+            Request::Read { file, block, offset, len, fresh, may_go_elsewhere } => {
+                if may_go_elsewhere && self.heat.lock().is_hot(clock::tick(), (file, block), len) {
+                    return Ok((Reply::Hot, Vec::new()));
+                }
                 if fresh {
                     self.cache.forget(file, block);
                 }
@@ -199,6 +210,7 @@ impl Gateway {
             Request::Announce { .. } => unreachable!("the link answers it"),
             Request::Discard { file, block, secret } => {
                 self.check_owner(caller, block, secret)?;
+                self.puts.lock().remove(&(file, block)).inspect(AbortHandle::abort);
                 if !self.uploads.lock().discard(clock::tick(), caller.credential, (file, block)) {
                     self.count_throttled();
                     return Err(StoreError::Unavailable("too many blocks await deletion".into()));
@@ -240,7 +252,11 @@ impl Gateway {
             };
         }
         let waiting = self.keep_waiting(block.session, SLOW);
-        let created = self.backend.create(block.key(file), body).await;
+        let (put, handle) = abortable(self.backend.create(block.key(file), body));
+        self.puts.lock().insert(key, handle);
+        let created =
+            put.await.unwrap_or_else(|_| Err(StoreError::Unavailable("it was discarded".into())));
+        self.puts.lock().remove(&key);
         drop(waiting);
         self.uploads.lock().end(clock::tick(), key);
         created?;

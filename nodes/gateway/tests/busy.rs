@@ -122,7 +122,14 @@ async fn uploads_wait_their_turn_for_a_busy_store_and_hold_up_no_read_or_probe()
     until(|| puts().len() + site.gateway.traffic().throttled as usize == LINKS * BLOCKS).await;
 
     let block = block(SessionSecret::random(), 1);
-    let read = Request::Read { file: Id::ROOT, block, offset: 0, len: 4 << 20, fresh: false };
+    let read = Request::Read {
+        file: Id::ROOT,
+        block,
+        offset: 0,
+        len: 4 << 20,
+        fresh: false,
+        may_go_elsewhere: false,
+    };
     for link in &links {
         let ask = async |it| timeout(HANG, link.call(it, Bytes::new())).await.unwrap().unwrap().0;
         assert_eq!([ask(Request::Probe).await, ask(read).await], [Reply::Done, Reply::Missing]);
@@ -168,4 +175,16 @@ async fn a_client_that_announces_writes_and_sends_none_stalls_no_other_credentia
     timeout(HANG, upload(site.link(&honest), 10)).await.unwrap();
     until(|| site.gateway.traffic().links == 0 && site.gateway.traffic().buffer_bytes == 0).await;
     drop(thieves);
+}
+
+#[tokio::test]
+async fn a_stalled_put_is_given_up_when_its_block_is_discarded() {
+    let (site, secret) = (Site::start(), SessionSecret::random());
+    let (link, file, block) = (site.link(&site.door(1).await), Id::ROOT, block(secret, 1));
+    let write = timeout(HANG, link.call(Request::Write { file, block, secret }, "pixels".into()));
+    let discard = async {
+        until(|| site.store.puts.lock().len() == 1).await;
+        link.call(Request::Discard { file, block, secret }, Bytes::new()).await.unwrap()
+    };
+    assert!(matches!(tokio::join!(write, discard).0, Ok(Ok((Reply::Failed(_), _)))));
 }

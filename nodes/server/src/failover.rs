@@ -10,7 +10,7 @@ use baton_net::problems::Kind;
 use baton_net::{Cluster, LARGE, clock};
 use baton_protocol::{ShardId, Tick};
 use baton_shard::Claim;
-use baton_store::{Condition, StoreError};
+use baton_store::{Condition, Hedger, StoreError};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
@@ -44,6 +44,8 @@ const ABANDONED_MAX: usize = 2;
 /// A thread that does run may have a long piece of work, which a successor would have too. This many
 /// rounds without a word from it, half a minute or so, end the process.
 const STUCK_ROUNDS: u32 = 300;
+const LATE_STORE_HEARTBEAT: Duration = Duration::from_millis(50);
+const STORE_HEARTBEAT_KEYS: u32 = 10;
 const ROSTER_GAP: Duration = Duration::from_millis(50);
 
 /// Since a shard last reported. Rounds stand still while the process is paused.
@@ -62,6 +64,7 @@ struct FailoverDriver {
     gossiper: Arc<Gossiper>,
     monitor: FailoverMonitor,
     effects: Vec<Effect>,
+    hedger: Arc<Hedger>,
     camp: BTreeSet<ShardId>,
     quiet: BTreeMap<ShardId, Quiet>,
     /// The shards whose threads had stopped running or were spinning, until those end.
@@ -90,6 +93,7 @@ pub async fn run(hosting: Arc<Hosting>, gossiper: Arc<Gossiper>, mut news: mpsc:
         hosting,
         gossiper,
         effects: Vec::new(),
+        hedger: Arc::new(Hedger::new(LATE_STORE_HEARTBEAT, 4 * STORE_HEARTBEAT_KEYS)),
         quiet: BTreeMap::new(),
         abandoned: Vec::new(),
         lets_spin_until: Tick(0),
@@ -180,13 +184,13 @@ impl FailoverDriver {
             Effect::ReadClaim(shard) => {
                 self.ask_store(async move { read_claim(&hosting, shard).await })
             }
-            Effect::WriteStoreHeartbeat(store_heartbeat) => self.ask_store(async move {
-                hosting.reach.until_whole().await;
-                let key = StoreHeartbeat::key(node.me.shard);
-                let padded = (store_heartbeat, vec![0_u8; LARGE]);
-                let written = objects::put(&*node.store, &key, &padded, Condition::Always).await;
-                Input::StoreHeartbeatWritten(written.map_err(|_| NoAnswer))
-            }),
+            Effect::WriteStoreHeartbeat(store_heartbeat) => {
+                let hedger = self.hedger.clone();
+                self.ask_store(async move {
+                    hosting.reach.until_whole().await;
+                    write_store_heartbeat(&node, &hedger, store_heartbeat).await
+                })
+            }
             Effect::ReadStoreHeartbeat(server) => self.ask_store(async move {
                 let key = StoreHeartbeat::key(server);
                 let store_heartbeat = match objects::get(&*node.store, &key).await {
@@ -304,6 +308,18 @@ impl FailoverDriver {
         }
         self.camp = camp;
     }
+}
+
+/// A server that can write any of a few objects has the store. If some others stall, a successor would
+/// most likely wait for them too, and `reach` finds out whether it would not.
+async fn write_store_heartbeat(node: &Node, hedger: &Hedger, heartbeat: StoreHeartbeat) -> Input {
+    let (key, padded) = (&StoreHeartbeat::key(node.me.shard), &(heartbeat, vec![0_u8; LARGE]));
+    let attempt = |number| async move {
+        let key = if number == 0 { key.clone() } else { format!("{key}.{number}") };
+        objects::put(&*node.store, &key, padded, Condition::Always).await
+    };
+    let written = hedger.run((STORE_HEARTBEAT_KEYS, Duration::ZERO), attempt).await;
+    Input::StoreHeartbeatWritten(written.map_err(|_| NoAnswer))
 }
 
 async fn read_claim(hosting: &Hosting, shard: ShardId) -> Input {

@@ -337,7 +337,14 @@ async fn ask_for_block(dialer: &Dialer, file: Id, block: BlockId) -> Result<impl
     let (reader, mut writer) = dialer.call_at(address, Purpose::Blocks).await?.into_frames()?;
     for number in 0..1000 {
         let (offset, len) = (number as u32, blocks::CALL_COST_MIN);
-        let request = blocks::Request::Read { file, block, offset, len, fresh: true };
+        let request = blocks::Request::Read {
+            file,
+            block,
+            offset,
+            len,
+            fresh: true,
+            may_go_elsewhere: false,
+        };
         writer.send(&Call { number, request }, &[]).await?;
     }
     Ok((reader, writer))

@@ -237,7 +237,9 @@ fn execute(objects: &mut Objects, op: StoreOp) -> StoreResult {
         StoreOp::Put { key, body, when } => {
             let present = objects.get(&key).map(|(_, number)| *number);
             match when {
-                Condition::Absent if present.is_some() => return Err(StoreError::Lost),
+                Condition::Absent | Condition::Next | Condition::Fence if present.is_some() => {
+                    return Err(StoreError::Lost);
+                }
                 Condition::Matches(seen) if present.map(version) != Some(seen.clone()) => {
                     return Err(StoreError::Lost);
                 }

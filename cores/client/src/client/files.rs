@@ -216,6 +216,12 @@ impl Core {
         self.files.urgency(id, block)
     }
 
+    /// A further name that a block may be uploaded under, if it has one left. [`Core::uploaded`] is then
+    /// told the name that was stored, and the driver discards the others.
+    pub fn another_name(&mut self, id: Id, block: BlockId) -> Option<BlockId> {
+        self.files.another_name(id, block)
+    }
+
     /// The outcome of an [`Effect::Upload`](crate::Effect::Upload). The driver waits out a slow
     /// store itself, and reports one that is full or refuses.
     pub fn uploaded(&mut self, id: Id, block: BlockId, result: Result<BlockHash, Error>) {

@@ -9,6 +9,7 @@ use baton_protocol::{
 };
 use bytes::Bytes;
 
+use crate::BLOCK_NAMES;
 use crate::extents::Extents;
 use crate::requests::Purpose;
 use crate::{Generation, LinkId, Ticket};
@@ -103,6 +104,8 @@ pub(super) enum Standing {
 
 /// A block is named after the hold under which it is sent. Until then it has only its number.
 pub(super) struct Upload {
+    /// How many of its numbers have been given out. None is given twice, since it may have been discarded.
+    names: u64,
     pub number: u64,
     pub pieces: Vec<Bytes>,
     pub is_sent: bool,
@@ -194,9 +197,10 @@ impl Buffer {
                 batch.extents.extend(runs.map(|run| Extent::inline(run[0].offset, joined(run))));
                 continue;
             }
-            *last_block += 1;
-            let (number, pieces) = (*last_block, window.iter().map(bytes_of).cloned().collect());
-            batch.uploads.push(Upload { number, pieces, is_sent: false });
+            let (number, pieces) =
+                (*last_block + 1, window.iter().map(bytes_of).cloned().collect());
+            *last_block += BLOCK_NAMES;
+            batch.uploads.push(Upload { number, names: 1, pieces, is_sent: false });
             let mut at = 0;
             for run in runs {
                 let (offset, end) = (run[0].offset, run[run.len() - 1].end());
@@ -237,7 +241,7 @@ impl Batch {
     }
 
     fn upload_of(&self, block: BlockId) -> Option<usize> {
-        self.uploads.binary_search_by_key(&block.number, |upload| upload.number).ok()
+        self.uploads.binary_search_by_key(&first_number(block), |upload| upload.number).ok()
     }
 
     pub fn awaits(&self, block: BlockId) -> bool {
@@ -249,11 +253,18 @@ impl Batch {
         self.is_all_sent = false;
     }
 
+    pub fn another_name(&mut self, block: BlockId) -> Option<BlockId> {
+        let at = self.upload_of(block)?;
+        let upload = Some(&mut self.uploads[at]).filter(|it| it.names < BLOCK_NAMES)?;
+        upload.names += 1;
+        Some(BlockId { number: upload.number + upload.names - 1, ..block })
+    }
+
     pub fn uploaded(&mut self, uploaded: BlockId, its_hash: BlockHash) {
-        self.uploads.retain(|upload| upload.number != uploaded.number);
+        self.uploads.retain(|upload| upload.number != first_number(uploaded));
         for extent in &mut self.extents {
             if let Source::Block { block, hash, .. } = &mut extent.source
-                && block.number == uploaded.number
+                && block.number == first_number(uploaded)
             {
                 (*block, *hash) = (uploaded, its_hash);
             }
@@ -285,6 +296,11 @@ impl Batch {
         let data = self.extents.iter().filter(|extent| extent.source != Source::Hole);
         data.map(Extent::end).fold(self.size_at_least, u64::max)
     }
+}
+
+/// The first of the numbers that the block may be stored under.
+pub(super) fn first_number(block: BlockId) -> u64 {
+    block.number - block.number.saturating_sub(1) % BLOCK_NAMES
 }
 
 fn cost_of(data: &Extents) -> usize {

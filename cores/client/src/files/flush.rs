@@ -8,7 +8,7 @@ use baton_protocol::{
     shorten_for_drift,
 };
 
-use super::buffer::{Batch, Buffer, Marks, Standing, Waiter};
+use super::buffer::{Batch, Buffer, Marks, Standing, Waiter, first_number};
 use super::file::{Change, File, Job, Progress};
 use super::hold::{Hold, flush_time};
 use super::kept::Step;
@@ -291,7 +291,9 @@ impl File {
             return Urgency::Later;
         }
         let first = self.batches[at].extents.iter().find_map(Extent::block).unwrap_or(block);
-        Urgency::Next { batch: NextBatch { number: first.number, is_buffered: self.has_buffer() } }
+        Urgency::Next {
+            batch: NextBatch { number: first_number(first), is_buffered: self.has_buffer() },
+        }
     }
 
     pub fn uploaded(

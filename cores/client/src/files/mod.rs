@@ -160,6 +160,11 @@ impl Files {
         self.files.get(&id).map_or(Urgency::Unwanted, |file| file.urgency(block))
     }
 
+    pub fn another_name(&mut self, id: Id, block: BlockId) -> Option<BlockId> {
+        let file = self.files.get_mut(&id)?;
+        file.batch_of(block).and_then(|at| file.batches[at].another_name(block))
+    }
+
     pub fn uploaded(
         &mut self,
         session: &mut Session,

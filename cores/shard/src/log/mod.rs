@@ -37,7 +37,7 @@ use baton_protocol::codec::encode;
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::store::Condition;
 use baton_protocol::witness::{FromWitness, TAIL_BYTES_MAX, Testimony};
-use baton_protocol::{ForeignTick, Id, ShardId, Tick};
+use baton_protocol::{ForeignTick, Id, Level, ShardId, Tick};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -148,6 +148,8 @@ pub struct Log {
     pub term: u64,
     /// The first record that is not known to be there.
     pub position: u64,
+    /// The position of the first record that this owner has sealed with that level or a later one.
+    first_of_level_14: Option<u64>,
     pub latest: Lsn,
     pub durable: Lsn,
     /// The epoch as of the last durable record. Only it may be written into pages, since a higher
@@ -465,7 +467,7 @@ impl Log {
         }
         assert!(body.len() <= limit, "a store may refuse a record of {} bytes", body.len());
         io.counters.appends += 1;
-        let when = if is_off(Defence::Fence) { Condition::Always } else { Condition::Absent };
+        let when = self.condition(position, io.level());
         io.put(Purpose::Log(LogIo::Append(position)), key, body, when);
         self.heartbeat_due = now + config.timing().heartbeat();
         let completes = group.parts.is_empty().then_some((group.through, group.epoch));
@@ -477,6 +479,19 @@ impl Log {
         if is_new && !self.is_deposed() && self.last_promise.is_none() {
             // Only now does the state match a whole number of groups.
             self.checkpoints.appended(now, (end, bytes), config, (state, quarantine), io);
+        }
+    }
+
+    /// A successor that has replayed a record of level 14 fences as that level asks, and no other need.
+    fn condition(&mut self, position: u64, level: Level) -> Condition {
+        if is_off(Defence::Fence) {
+            Condition::Always
+        } else if level >= Level::L14
+            && *self.first_of_level_14.get_or_insert(position) < self.position
+        {
+            Condition::Next
+        } else {
+            Condition::Absent
         }
     }
 

@@ -16,7 +16,7 @@ use baton_protocol::message::Reach;
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::store::{Condition, Version};
 use baton_protocol::witness::{FromWitness, LogMark};
-use baton_protocol::{Id, SessionId, Tick, stretch_for_drift};
+use baton_protocol::{Id, Level, SessionId, Tick, stretch_for_drift};
 use bytes::Bytes;
 
 use super::anchor::{BEHIND, End, Note, anchor_key, end_key};
@@ -480,7 +480,8 @@ impl Recovery {
         };
         let key = record_key(config.id, self.position);
         let body = io.level().seal(&key, &fence);
-        io.put(Purpose::Log(LogIo::Append(self.position)), key, body, Condition::Absent);
+        let when = if io.level() >= Level::L14 { Condition::Fence } else { Condition::Absent };
+        io.put(Purpose::Log(LogIo::Append(self.position)), key, body, when);
         self.phase = Phase::Fencing { started: now, fence: Some(fence) };
     }
 

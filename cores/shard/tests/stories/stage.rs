@@ -211,7 +211,7 @@ impl Stage {
             StoreOp::Put { key, body, when } => {
                 let current = self.store.get(&key).map(|(_, version)| version.clone());
                 if when != Condition::Always
-                    && when != current.map_or(Condition::Absent, Condition::Matches)
+                    && current != if let Condition::Matches(it) = when { Some(it) } else { None }
                 {
                     return Err(StoreError::Lost);
                 }

@@ -36,8 +36,9 @@ pub struct Call {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
     /// A range of the stored object. A client whose last read failed its hash asks for a `fresh`
-    /// one, which drops what the gateway has cached of the block.
-    Read { file: Id, block: BlockId, offset: u32, len: u32, fresh: bool },
+    /// one, which drops what the gateway has cached of the block. One that `may_go_elsewhere` can
+    /// be answered with [`Reply::Hot`].
+    Read { file: Id, block: BlockId, offset: u32, len: u32, fresh: bool, may_go_elsewhere: bool },
     /// The frame's body is the object. The secret shows that the block's session is the caller's.
     Write { file: Id, block: BlockId, secret: SessionSecret },
     /// A write that may go beyond the limits on uncommitted blocks. The block belongs to that batch.
@@ -78,6 +79,8 @@ pub enum Reply {
         available: u64,
     },
     Failed(StoreError),
+    /// The block is read too much for one gateway. The client asks any, at random.
+    Hot,
 }
 
 impl Request {

@@ -216,7 +216,9 @@ impl Files {
         file.sync_all()?;
         let won = match when {
             Condition::Always => rename(draft, path, RenameFlags::empty())?,
-            Condition::Absent => rename(draft, path, RenameFlags::NOREPLACE)?,
+            Condition::Absent | Condition::Next | Condition::Fence => {
+                rename(draft, path, RenameFlags::NOREPLACE)?
+            }
             Condition::Matches(expected) => self.swap(key, &draft, path, expected)?,
         };
         Ok(won.then_some(file))

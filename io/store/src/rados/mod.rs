@@ -6,6 +6,7 @@ mod aio;
 #[allow(unsafe_code)]
 mod ffi;
 mod pace;
+mod places;
 #[allow(unsafe_code)]
 mod pool;
 mod segments;
@@ -17,6 +18,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use baton_protocol::WINDOW;
 use futures::{StreamExt, TryStreamExt, future::ready, stream};
 use serde_json::Value;
 use tokio::time::{Instant, sleep, timeout};
@@ -30,8 +32,8 @@ use crate::backend::{SILENCE, failure, if_present, on_a_thread, unavailable};
 use crate::lanes::Lanes;
 use crate::url::PoolUrl;
 use crate::{
-    Condition, Listed, Listing, OpenError, Store, StoreError, StoreOp, StoreReply, StoreResult,
-    Usage, Version, key,
+    Condition, Hedger, Listed, Listing, OpenError, Store, StoreError, StoreOp, StoreReply,
+    StoreResult, Usage, Version, key,
 };
 
 const LANE_WIDTH: usize = 128;
@@ -39,6 +41,9 @@ const LANE_WIDTH: usize = 128;
 const FIGURES: Duration = Duration::from_millis(250);
 /// Its length is the tally of [`pace`]. It lies with the blocks, and is no key of the store.
 const TALLY: &str = "data/tally";
+/// No read of a block is late sooner, and it gets as much again for each MiB.
+const LATE_READ: Duration = Duration::from_millis(30);
+const READS_MAX: u32 = 8;
 const LIST_BATCH: usize = 1024;
 const SIZES_IN_FLIGHT: usize = 64;
 
@@ -51,6 +56,7 @@ pub struct Rados {
     pace: Mutex<Pace>,
     has_had_figures: AtomicBool,
     segments: Segments,
+    reads: Hedger,
 }
 
 impl Rados {
@@ -62,8 +68,17 @@ impl Rados {
         let (lanes, segments) = (Lanes::new(LANE_WIDTH), Segments::new(pool));
         let canary = format!("probe/{:x}", fastrand::u64(..));
         let pace = Mutex::new(Pace::new(Instant::now()));
-        let has_had_figures = false.into();
-        Ok(Self { pool, name: url.pool.clone(), canary, pace, has_had_figures, lanes, segments })
+        let (has_had_figures, reads) = (false.into(), Hedger::new(LATE_READ, LANE_WIDTH as u32));
+        Ok(Self {
+            pool,
+            name: url.pool.clone(),
+            canary,
+            pace,
+            has_had_figures,
+            lanes,
+            segments,
+            reads,
+        })
     }
 
     pub fn site(&self) -> String {
@@ -128,7 +143,7 @@ impl Rados {
     async fn put(&self, key: &str, body: &[u8], when: Condition) -> StoreResult {
         let write = match when {
             Condition::Always => Write::Replace(body),
-            Condition::Absent => Write::Create(body),
+            Condition::Absent | Condition::Next | Condition::Fence => Write::Create(body),
             Condition::Matches(Version(version)) => {
                 Write::Swap { version: version.parse().map_err(|_| StoreError::Lost)?, body }
             }
@@ -154,7 +169,7 @@ impl Rados {
     async fn carry_out(&self, op: StoreOp, record: Option<Record>) -> StoreResult {
         if let Some(record) = record {
             return match op {
-                StoreOp::Put { body, when, .. } => self.segments.put(&record, &body, when).await,
+                StoreOp::Put { body, when, .. } => self.segments.put(&record, body, when).await,
                 StoreOp::GetRange { offset, len, .. } => {
                     self.segments.get(&record, offset, len).await
                 }
@@ -203,8 +218,13 @@ impl Store for Rados {
         // given up would go on arriving, and take the link from those that repeat them.
         let reads_a_block = !key::may_use_reserve(op.key())
             && matches!(op, StoreOp::Get { .. } | StoreOp::GetRange { .. });
-        let work = self.carry_out(op, record);
-        if reads_a_block { work.await } else { unless_silent(work).await }
+        if !reads_a_block {
+            return unless_silent(self.carry_out(op, record)).await;
+        }
+        // Each attempt goes to a replica that librados draws.
+        let len = if let StoreOp::GetRange { len, .. } = op { len.min(WINDOW) } else { WINDOW };
+        let limits = (READS_MAX, LATE_READ.mul_f64(len as f64 / f64::from(1 << 20)));
+        self.reads.run(limits, |_| self.carry_out(op.clone(), None)).await
     }
 
     /// RADOS keeps no order among names, so this reads all of them, whatever the prefix.
@@ -227,7 +247,7 @@ impl Store for Rados {
             })
             .map_ok(move |name| async move {
                 if segments::is_segment(&name) {
-                    return segments::list(pool, &name).await.map_err(failure);
+                    return segments::list(pool, &name).await;
                 }
                 let read = if_present(pool.read(&name, 0, 0, 0).await).map_err(failure)?;
                 Ok(Vec::from_iter(read.map(|read| Listed { key: name, size: read.size })))

@@ -131,7 +131,7 @@ impl S3 {
     async fn put(&self, path: &Path, body: Bytes, when: &Condition) -> StoreResult {
         let mode = match when {
             Condition::Always => PutMode::Overwrite,
-            Condition::Absent => PutMode::Create,
+            Condition::Absent | Condition::Next | Condition::Fence => PutMode::Create,
             Condition::Matches(Version(tag)) => {
                 PutMode::Update(UpdateVersion { e_tag: Some(tag.clone()), version: None })
             }

@@ -179,7 +179,8 @@ fn a_stolen_credential_replaces_and_deletes_no_block_and_reads_none_once_revoked
     let write = Request::Write { file, block: own_block(secret, 1), secret };
     Thief::with(&cluster, "read-only").is_refused(write, &forged, "a writer's credential");
 
-    let read = Request::Read { file, block, offset: 0, len: 100, fresh: false };
+    let read =
+        Request::Read { file, block, offset: 0, len: 100, fresh: false, may_go_elsewhere: false };
     assert_eq!(thief.ask(read, &[]), [Some(Reply::Found), Some(Reply::Found)]);
     cluster.baton(&["credential", "revoke", cluster.dir().to_str().unwrap(), "root-squashed"]);
     eventually("its links carry nothing", || thief.ask(read, &[]) == [None, None]);
@@ -270,7 +271,14 @@ fn a_client_that_asks_and_never_listens_holds_only_its_share_of_a_gateway() {
     let thief = Thief::with(&cluster, "read-only");
     let address = thief.dialer.cluster().gateways[0].address.clone();
 
-    let request = Request::Read { file, block, offset: 0, len: 4 << 20, fresh: false };
+    let request = Request::Read {
+        file,
+        block,
+        offset: 0,
+        len: 4 << 20,
+        fresh: false,
+        may_go_elsewhere: false,
+    };
     let deaf = async |_| {
         let connection = thief.dialer.call_at(&address, Purpose::Blocks).await.unwrap();
         let (reader, mut writer) = connection.into_frames().unwrap();

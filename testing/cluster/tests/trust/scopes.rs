@@ -74,7 +74,14 @@ fn a_modified_client_gets_nothing_outside_its_volumes() {
 
     let (secret, body) = (SessionSecret::random(), block::encode(&[[0; 100]]).0);
     for (file, block) in block_keys(&cluster).iter().map(|key| BlockId::from_key(key).unwrap()) {
-        let read = |file| Request::Read { file, block, offset: 0, len: 100, fresh: false };
+        let read = |file| Request::Read {
+            file,
+            block,
+            offset: 0,
+            len: 100,
+            fresh: false,
+            may_go_elsewhere: false,
+        };
         assert_eq!(insider.ask(read(file), &[]), [const { Some(Reply::Found) }; 2]);
         if file == our_frame.id {
             assert_eq!(vendor.ask(read(file), &[]), [const { Some(Reply::Found) }; 2]);

@@ -20,6 +20,7 @@ pub struct SimulatedHost {
     pid: Pid,
     leases: Leases,
     has_witnesses: bool,
+    hedges_uploads: bool,
     rights: Rights,
     /// `None` if it has keys to the store.
     routes: Option<Arc<KeylessRoutes>>,
@@ -35,7 +36,7 @@ pub fn session_of(client: usize) -> SessionId {
 impl SimulatedHost {
     pub fn start(cluster: &Cluster, number: usize, pid: Pid) -> Arc<SimulatedHost> {
         let (dials, mut wanted) = mpsc::unbounded::<(ShardId, oneshot::Sender<Link>)>();
-        let Settings { leases, witnesses: has_witnesses, .. } = cluster.settings;
+        let Settings { leases, witnesses: has_witnesses, hedges_uploads, .. } = cluster.settings;
         let rights = cluster.rights_of(number);
         let (routes, cluster) = (KeylessRoutes::start(cluster, number, pid), cluster.clone());
         pid.detach(async move {
@@ -48,7 +49,16 @@ impl SimulatedHost {
                 });
             }
         });
-        Arc::new(SimulatedHost { number, pid, leases, has_witnesses, rights, routes, dials })
+        Arc::new(SimulatedHost {
+            number,
+            pid,
+            leases,
+            has_witnesses,
+            hedges_uploads,
+            rights,
+            routes,
+            dials,
+        })
     }
 }
 
@@ -75,6 +85,10 @@ impl Host for SimulatedHost {
 
     fn has_witnesses(&self) -> bool {
         self.has_witnesses
+    }
+
+    fn hedges_uploads(&self) -> bool {
+        self.hedges_uploads
     }
 
     fn rights(&self) -> Rights {

@@ -255,7 +255,7 @@ impl Store {
         };
         let holds = match when {
             Condition::Always => true,
-            Condition::Absent => present.is_none(),
+            Condition::Absent | Condition::Next | Condition::Fence => present.is_none(),
             Condition::Matches(version) => present == Some(version),
         };
         fits.then_some(()).ok_or(StoreError::Full)?;

@@ -10,6 +10,7 @@ mod delegations;
 mod expiry;
 mod fairness;
 mod gateways;
+mod hedges;
 mod hostile;
 mod kept;
 mod pages;

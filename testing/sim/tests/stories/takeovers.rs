@@ -541,20 +541,21 @@ fn reads_go_on_if_a_shard_is_taken_over_while_its_log_is_refused() {
 
 #[test]
 fn a_wave_of_syncs_on_a_store_with_a_limited_rate_waits_only_for_the_stores_queue() {
-    sync_at_ten_blocks_a_second(45, ms(4600));
+    sync_at_ten_blocks_a_second(45, ms(4600), false);
+    sync_at_ten_blocks_a_second(45, ms(4600), true);
     // The last eleven outlast the store's timeout, and join its queue again.
-    sync_at_ten_blocks_a_second(60, ms(7200));
+    sync_at_ten_blocks_a_second(60, ms(7200), false);
 }
 
 #[test]
 fn no_block_is_sent_twice_however_long_the_stores_queue_is() {
     baton_known_bugs::expect_failure("K60", "the last sync took", || {
-        sync_at_ten_blocks_a_second(60, ms(6100));
+        sync_at_ten_blocks_a_second(60, ms(6100), false);
     });
 }
 
-fn sync_at_ten_blocks_a_second(count: usize, limit: Duration) {
-    tell(async move |stage| {
+fn sync_at_ten_blocks_a_second(count: usize, limit: Duration, hedges_uploads: bool) {
+    tell_with(Settings { hedges_uploads, ..Settings::default() }, async move |stage| {
         let (actor, mut files) = (stage.cluster.client(), Vec::new());
         for number in 0..count {
             let file = actor.create_open(stage.shot, &name(&format!("f{number}"))).await;

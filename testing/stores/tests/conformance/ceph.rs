@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_store::Condition::{Absent, Always};
+use baton_store::Condition::{Absent, Always, Fence, Next};
 use baton_store::StoreError;
 use baton_test_stores::LocalCeph;
 use futures::FutureExt;
@@ -67,6 +67,37 @@ async fn rados_rides_out_a_full_cluster_and_a_frozen_daemon() {
     for key in &keys {
         assert_eq!(store.body(key).await, key);
     }
+}
+
+/// The pool has no copies, so that only some of its groups have the frozen daemon. That is never marked down.
+#[tokio::test]
+async fn a_log_goes_round_a_frozen_daemon_and_is_still_fenced() {
+    let ceph = LocalCeph::start();
+    let order = |words: &str| ceph.tool("ceph", &Vec::from_iter(words.split(' ')));
+    order("config set mon mon_allow_pool_size_one true");
+    order("osd pool create lone 32 32 --size 1 --autoscale-mode=off");
+    let store = Handle::create(&ceph.rados_url("lone")).await;
+    store.put(&record(1, 40), "fence", Fence).await.unwrap();
+    order("osd set nodown");
+    let home = order("osd map lone log/1");
+    let daemon = format!("osd.{}", home.trim_end_matches([')', '\n']).rsplit('p').next().unwrap());
+    let signal = |signal| kill_process(Pid::from_raw(ceph.pid(&daemon)).unwrap(), signal).unwrap();
+
+    signal(Signal::STOP);
+    let keys = Vec::from_iter((0..32).map(|n| record(1, n)));
+    for key in &keys {
+        store.put(key, key.clone(), Next).await.unwrap();
+    }
+    let (fenced, thaw) =
+        (record(1, 40), sleep(Duration::from_secs(1)).map(|()| signal(Signal::CONT)));
+    assert_eq!(tokio::join!(store.put(&fenced, "late", Next), thaw).0, Err(StoreError::Lost));
+    for key in &keys {
+        assert_eq!(store.put(key, "fence", Fence).await, Err(StoreError::Lost));
+        assert_eq!(store.body(key).await, key);
+    }
+    assert_eq!(store.list("log/1/").await.len(), 33);
+    join_all(keys.iter().map(|key| store.delete(key))).await;
+    assert_eq!(store.list("log/").await, [(fenced, 5)]);
 }
 
 /// A busy log overruns its placement group's own, so a daemon that was away must be backfilled. If
