@@ -44,6 +44,8 @@ pub struct Config {
     pub generation: u64,
     /// The metadata is a copy whose original has the same blocks, so the shard must not serve.
     pub is_copy: bool,
+    /// The store can stall some objects and not others, so the note of the log's end has spares.
+    pub has_spare_ends: bool,
 }
 
 /// Beyond it, the numbers of a generation would no longer fit.

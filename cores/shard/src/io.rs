@@ -37,13 +37,14 @@ pub enum LogIo {
     ReadDeposit,
     ReadAnchor,
     WriteAnchor,
-    ReadEnd,
-    WriteEnd,
+    /// Of the note in this place.
+    ReadEnd(u8),
+    WriteEnd(u8),
 }
 
 impl LogIo {
     pub fn holds_up_changes(self) -> bool {
-        matches!(self, LogIo::Append(_) | LogIo::ReadEnd | LogIo::WriteEnd)
+        matches!(self, LogIo::Append(_) | LogIo::ReadEnd(_) | LogIo::WriteEnd(_))
     }
 }
 

@@ -49,7 +49,7 @@ use crate::rados::Rados;
 pub use crate::rados::exit;
 use crate::s3::S3;
 pub use crate::traffic::Counted;
-pub use crate::url::places_blocks_by_name;
+pub use crate::url::is_rados;
 use crate::url::{BucketUrl, Place, StoreUrl};
 pub use crate::vouched::Vouched;
 

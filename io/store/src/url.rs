@@ -127,7 +127,7 @@ fn tail(inside: &str, conf: &Option<String>) -> String {
     format!("{slash}{inside}{option}")
 }
 
-/// Whether the name of a block decides which of this store's daemons it waits for.
-pub fn places_blocks_by_name(url: &str) -> bool {
-    url.rsplit(DATA_APART).next().is_some_and(|data| data.starts_with("rados://"))
+/// There an object's name decides which daemons it waits for. Of two stores, this tells of the first.
+pub fn is_rados(url: &str) -> bool {
+    url.starts_with("rados://")
 }

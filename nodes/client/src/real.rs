@@ -174,7 +174,7 @@ impl Host for RealHost {
     }
 
     fn hedges_uploads(&self) -> bool {
-        baton_store::places_blocks_by_name(&self.dialer.cluster().data_url)
+        baton_store::is_rados(&self.dialer.cluster().data_url)
     }
 
     fn upload_by_gateway(&self, upload: Upload) -> Option<Uploading> {

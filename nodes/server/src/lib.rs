@@ -175,6 +175,7 @@ impl Server {
             generation,
             first_level: level,
             is_copy,
+            is_on_rados: baton_store::is_rados(&url),
             guarded,
             store,
             spare_store,

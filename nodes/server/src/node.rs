@@ -28,6 +28,7 @@ pub struct Node {
     /// The cluster's, when this server started.
     pub first_level: Level,
     pub is_copy: bool,
+    pub is_on_rados: bool,
     pub guarded: Arc<Guarded>,
     pub store: Arc<dyn Store>,
     /// For the watchdogs. It shares no pooled connection with a shard's thread, which may be stuck.

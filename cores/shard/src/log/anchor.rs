@@ -9,19 +9,17 @@
 //! No start of a shard claims it before it has read the anchor, however long the data store takes.
 //!
 //! The anchor lags, and nothing waits for it. So the same note is also kept beside the log, as its
-//! **end**, and no change is confirmed before that covers it. The end is swapped, so that no late
-//! write can lower it.
+//! [end](super::end).
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use baton_protocol::codec::{seal, unseal};
 use baton_protocol::message::Reach;
-use baton_protocol::store::{Condition, Version};
+use baton_protocol::store::Condition;
 use baton_protocol::{ShardId, Tick};
 use serde::{Deserialize, Serialize};
 
-use crate::interface::{Config, Stop};
+use crate::interface::Config;
 use crate::io::{Answer, Io, LogIo, Purpose};
 use crate::state::Lsn;
 
@@ -50,16 +48,16 @@ pub fn position_in_anchor(key: &str, body: &[u8]) -> Option<u64> {
 pub struct Note {
     /// Replay must reach it.
     pub position: u64,
-    term: u64,
+    pub(super) term: u64,
     /// Shows `baton adopt` that a shard lives, even while its log stands still.
-    time: u64,
+    pub(super) time: u64,
 }
 
 impl Note {
     /// One of an earlier generation, whose write was under way during `baton adopt`, counts as missing.
-    pub fn of(config: &Config, key: fn(ShardId) -> String, answer: Answer) -> Note {
+    pub fn of(config: &Config, key: &str, answer: Answer) -> Note {
         let Answer::Found(body, _) = answer else { return Note::default() };
-        let note = unseal::<Note>(&key(config.id), &body).ok();
+        let note = unseal::<Note>(key, &body).ok();
         note.filter(|note| note.term >= config.least_term()).unwrap_or_default()
     }
 
@@ -101,63 +99,5 @@ impl Anchor {
 
     pub fn written(&mut self) {
         self.is_writing = false;
-    }
-}
-
-/// Keeps the note of the log's end beyond every durable edit.
-#[derive(Default)]
-pub struct End {
-    /// The last edit that it covers. `None` until it covers the replay.
-    pub noted: Option<Lsn>,
-    /// When the write that is under way began, and what it covers.
-    writing: Option<(Tick, Lsn)>,
-    /// The version that the store was last seen to have.
-    version: Option<Version>,
-}
-
-impl End {
-    /// Takes in what the store has, and returns its note.
-    pub fn read(&mut self, config: &Config, answer: Answer) -> Note {
-        self.version = if let Answer::Found(_, it) = &answer { Some(it.clone()) } else { None };
-        self.writing = None;
-        Note::of(config, end_key, answer)
-    }
-
-    /// Another write has come between. If that is a successor's, it must stay.
-    pub fn read_again(&mut self, term: u64, answer: Answer, config: &Config, io: &mut Io) {
-        let writing = self.writing;
-        if self.read(config, answer).term > term {
-            self.writing = writing;
-            io.stop(Stop::Deposed);
-        }
-    }
-
-    /// As [`Anchor::poll`].
-    pub fn poll(
-        &mut self,
-        now: Tick,
-        (term, position, durable): (u64, u64, Lsn),
-        config: &Config,
-        io: &mut Io,
-    ) {
-        if self.writing.is_none() && self.noted < Some(durable) {
-            self.writing = Some((now, durable));
-            let key = end_key(config.id);
-            let body = seal(&key, &Note { position, term, time: now.0 });
-            let when = self.version.clone().map_or(Condition::Absent, Condition::Matches);
-            io.put(Purpose::Log(LogIo::WriteEnd), key, body, when);
-        }
-    }
-
-    pub fn written(&mut self, answer: Answer, config: &Config, io: &mut Io) {
-        let Answer::Won(version) = answer else {
-            return io.get(Purpose::Log(LogIo::ReadEnd), end_key(config.id));
-        };
-        self.version = Some(version);
-        self.noted = self.writing.take().map(|(_, covered)| covered);
-    }
-
-    pub fn stalled_for(&self, now: Tick) -> Duration {
-        self.writing.map_or(Duration::ZERO, |(began, _)| now - began)
     }
 }

@@ -24,6 +24,7 @@
 
 mod anchor;
 mod checkpoint;
+mod end;
 mod extension;
 mod landmarks;
 mod recovery;
@@ -41,12 +42,13 @@ use baton_protocol::{ForeignTick, Id, Level, ShardId, Tick};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use self::anchor::Anchor;
 #[cfg(test)]
 pub use self::anchor::Note;
-use self::anchor::{Anchor, End};
 pub use self::anchor::{anchor_key, end_key, position_in_anchor, term_in_anchor};
 use self::checkpoint::Checkpoints;
 pub use self::checkpoint::spent_checkpoints;
+use self::end::End;
 use self::extension::{Delays, EXTENSION_MAX};
 pub use self::recovery::{Recovered, Recovery};
 use self::witnesses::Witnesses;
@@ -424,7 +426,12 @@ impl Log {
                 || self.in_flight.front().is_some_and(|first| first.won.is_some());
             self.checkpoints.poll(now, (self.stalled_for(now), awaits_claim), config, io);
             self.anchor.poll(now, (self.term, self.position, self.durable), config, io);
-            self.end.poll(now, (self.term, self.position, self.durable), config, io);
+            self.end.poll(
+                (now, self.latency),
+                (self.term, self.position, self.durable),
+                config,
+                io,
+            );
         }
         let patience = config.timing().end_patience(self.latency);
         self.is_end_stuck = self.end.stalled_for(now) > patience && !self.is_deposed();
@@ -545,8 +552,10 @@ impl Log {
                 self.latency = (self.latency * 7 + took) / 8;
             }
             (LogIo::Append(_), _) => return io.stop(Stop::Deposed),
-            (LogIo::WriteEnd, answer) => self.end.written(answer, config, io),
-            (LogIo::ReadEnd, answer) => self.end.read_again(self.term, answer, config, io),
+            (LogIo::WriteEnd(place), answer) => self.end.written(place, answer, config, io),
+            (LogIo::ReadEnd(place), answer) => {
+                self.end.read_again((place, self.term), answer, config, io)
+            }
             (LogIo::WriteAnchor, _) => self.anchor.written(),
             (LogIo::ReadClaim, answer) => {
                 if let Some(asked) = self.checkpoints.claim_read(answer, config, io) {

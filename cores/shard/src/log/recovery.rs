@@ -19,8 +19,9 @@ use baton_protocol::witness::{FromWitness, LogMark};
 use baton_protocol::{Id, Level, SessionId, Tick, stretch_for_drift};
 use bytes::Bytes;
 
-use super::anchor::{BEHIND, End, Note, anchor_key, end_key};
+use super::anchor::{BEHIND, Note, anchor_key};
 use super::checkpoint::{Checkpoints, PARTS_IN_FLIGHT};
+use super::end::End;
 use super::extension::EXTENSION_MAX;
 use super::landmarks::{self, READ_AHEAD};
 use super::sealing::{Preamble, Sealing};
@@ -153,7 +154,6 @@ impl Recovery {
     pub fn begin(now: Tick, config: &Config, io: &mut Io) -> Recovery {
         io.get(Purpose::Log(LogIo::ReadClaim), Claim::key(config.id));
         io.get(Purpose::Log(LogIo::ReadAnchor), anchor_key(config.id));
-        io.get(Purpose::Log(LogIo::ReadEnd), end_key(config.id));
         Recovery {
             phase: Phase::ReadingClaim { log_exists: false },
             began: now,
@@ -168,7 +168,7 @@ impl Recovery {
             anchor: None,
             least_end: None,
             noted_end: None,
-            end: End::default(),
+            end: End::begin_reading(config, io),
             early_claim: None,
             fences: Vec::new(),
             landmarks: BTreeSet::new(),
@@ -234,16 +234,17 @@ impl Recovery {
                 return Ok(None);
             }
             (LogIo::ReadAnchor, _) => {
-                let note = *self.anchor.insert(Note::of(config, anchor_key, answer));
+                let note = *self.anchor.insert(Note::of(config, &anchor_key(config.id), answer));
                 let seen = config.sighting.map_or(0, |it| it.position);
                 self.least_end = Some(note.position.max(seen));
                 let claim = self.early_claim.take_if(|_| self.noted_end.is_some());
                 let Some(claim) = claim else { return Ok(None) };
                 (LogIo::ReadClaim, claim)
             }
-            (LogIo::ReadEnd, _) => {
-                self.noted_end = Some(self.end.read(config, answer).position);
-                let claim = self.early_claim.take_if(|_| self.least_end.is_some());
+            (LogIo::ReadEnd(place), _) => {
+                self.noted_end = self.end.read(place, answer, config);
+                let claim =
+                    self.early_claim.take_if(|_| self.least_end.and(self.noted_end).is_some());
                 let Some(claim) = claim else { return Ok(None) };
                 (LogIo::ReadClaim, claim)
             }

@@ -90,6 +90,7 @@ impl Stage {
         let mut shard = new(Config {
             permit_key: baton_protocol::permission::PermitKey::derived_from(b""),
             is_copy: false,
+            has_spare_ends: false,
             generation: self.generation,
             id,
             host,

@@ -112,6 +112,7 @@ impl Hosted {
             permit_key: node.permit_key,
             generation: node.generation,
             is_copy: node.is_copy,
+            has_spare_ends: node.is_on_rados,
         };
         let (commands, inbox) = mpsc::channel(COMMANDS_MAX);
         let (publish, reading) = watch::channel(Reading { shard: id, ..Reading::default() });

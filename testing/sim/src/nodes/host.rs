@@ -20,7 +20,7 @@ pub struct SimulatedHost {
     pid: Pid,
     leases: Leases,
     has_witnesses: bool,
-    hedges_uploads: bool,
+    hedges: bool,
     rights: Rights,
     /// `None` if it has keys to the store.
     routes: Option<Arc<KeylessRoutes>>,
@@ -36,7 +36,7 @@ pub fn session_of(client: usize) -> SessionId {
 impl SimulatedHost {
     pub fn start(cluster: &Cluster, number: usize, pid: Pid) -> Arc<SimulatedHost> {
         let (dials, mut wanted) = mpsc::unbounded::<(ShardId, oneshot::Sender<Link>)>();
-        let Settings { leases, witnesses: has_witnesses, hedges_uploads, .. } = cluster.settings;
+        let Settings { leases, witnesses: has_witnesses, hedges, .. } = cluster.settings;
         let rights = cluster.rights_of(number);
         let (routes, cluster) = (KeylessRoutes::start(cluster, number, pid), cluster.clone());
         pid.detach(async move {
@@ -54,7 +54,7 @@ impl SimulatedHost {
             pid,
             leases,
             has_witnesses,
-            hedges_uploads,
+            hedges,
             rights,
             routes,
             dials,
@@ -88,7 +88,7 @@ impl Host for SimulatedHost {
     }
 
     fn hedges_uploads(&self) -> bool {
-        self.hedges_uploads
+        self.hedges
     }
 
     fn rights(&self) -> Rights {

@@ -48,8 +48,8 @@ pub struct Settings {
     pub squashed: bool,
     /// Random runs also have thin links, and stalls of single logs and pages.
     pub is_strained: bool,
-    /// As clients do on RADOS.
-    pub hedges_uploads: bool,
+    /// Late uploads and notes of a log's end are written under other names too, as on RADOS.
+    pub hedges: bool,
     /// When the cluster goes from the first level to the newest. Each server hears of it a second
     /// after the one before.
     pub upgraded_at: Duration,
@@ -74,7 +74,7 @@ impl Default for Settings {
             witnesses: false,
             squashed: false,
             is_strained: false,
-            hedges_uploads: false,
+            hedges: false,
             upgraded_at: Duration::ZERO,
             cached_facts,
             dirty_bytes,

@@ -56,7 +56,7 @@ fn settings(buffer_names: bool) -> Settings {
         witnesses: world().seed % 2 == 1,
         squashed: false,
         is_strained: false,
-        hedges_uploads: !world().seed.is_multiple_of(3),
+        hedges: !world().seed.is_multiple_of(3),
         upgraded_at: [Duration::ZERO, ms(1 + world().seed * 37 % 10_000), Duration::MAX]
             [world().seed as usize % 3],
         cached_facts: dice.pick(&[8, 40, 10_000, 10_000]),

@@ -1,4 +1,4 @@
-//! An upload that meets a frozen daemon of the store is sent again under another name.
+//! What meets a frozen daemon of the store is written again under another name.
 
 use baton_protocol::BlockId;
 use baton_protocol::store::StoreOp;
@@ -8,22 +8,32 @@ use baton_sim::world::{Gate, Rule, Traffic, Verdict, secs, within};
 
 use crate::stage::*;
 
+async fn sync_beside(stage: &Stage, is_stalled: fn(&str) -> bool) {
+    let (_frozen, thaw) = (stage.cluster.trouble(Victim::Store), Gate::default());
+    let gate = thaw.clone();
+    let _stall = Rule::new(move |traffic| match traffic {
+        Traffic::Store { op: StoreOp::Put { key, .. }, .. } if is_stalled(key) => gate.hold(),
+        _ => Verdict::Pass,
+    });
+    let file = stage.cluster.client().create_open(stage.shot, &name("frame")).await.unwrap();
+    for start in 0..20 {
+        file.write(start..start + 32).await.unwrap();
+        within(secs(1), file.sync()).await.expect("it waits for the daemon").unwrap();
+    }
+    thaw.open();
+}
+
 #[test]
 fn syncs_go_on_while_the_first_three_names_of_every_block_are_stalled() {
-    tell_with(Settings { hedges_uploads: true, ..Settings::default() }, async |stage| {
-        let (_frozen, thaw) = (stage.cluster.trouble(Victim::Store), Gate::default());
-        let gate = thaw.clone();
-        let is_stalled =
-            |key: &str| BlockId::from_key(key).is_some_and(|(_, it)| it.number % 4 > 0);
-        let _stall = Rule::new(move |traffic| match traffic {
-            Traffic::Store { op: StoreOp::Put { key, .. }, .. } if is_stalled(key) => gate.hold(),
-            _ => Verdict::Pass,
-        });
-        let file = stage.cluster.client().create_open(stage.shot, &name("frame")).await.unwrap();
-        for start in 0..20 {
-            file.write(start..start + 32).await.unwrap();
-            within(secs(1), file.sync()).await.expect("it waits for the daemon").unwrap();
-        }
-        thaw.open();
+    tell_with(Settings { hedges: true, ..Settings::default() }, async |stage| {
+        sync_beside(&stage, |key| BlockId::from_key(key).is_some_and(|(_, it)| it.number % 4 > 0))
+            .await;
+    });
+}
+
+#[test]
+fn syncs_go_on_while_the_note_of_the_logs_end_and_its_first_spare_are_stalled() {
+    tell_with(Settings { hedges: true, ..Settings::default() }, async |stage| {
+        sync_beside(&stage, |key| key.starts_with("end/") && !key.ends_with(".2")).await;
     });
 }

@@ -554,8 +554,8 @@ fn no_block_is_sent_twice_however_long_the_stores_queue_is() {
     });
 }
 
-fn sync_at_ten_blocks_a_second(count: usize, limit: Duration, hedges_uploads: bool) {
-    tell_with(Settings { hedges_uploads, ..Settings::default() }, async move |stage| {
+fn sync_at_ten_blocks_a_second(count: usize, limit: Duration, hedges: bool) {
+    tell_with(Settings { hedges, ..Settings::default() }, async move |stage| {
         let (actor, mut files) = (stage.cluster.client(), Vec::new());
         for number in 0..count {
             let file = actor.create_open(stage.shot, &name(&format!("f{number}"))).await;
