@@ -164,11 +164,14 @@ impl Actor {
             let Leased { value, valid_for } = loop {
                 let attr = self.client.stat(file).await?;
                 // As a mount does. Without a kernel, the client has.
-                if self.kernel.is_none()
-                    || file.is_directory()
-                    || self.client.prepare_to_show(file).await != Err(baton_client::Error::Lost)
-                {
+                let Some(kernel) = self.kernel.as_ref().filter(|_| !file.is_directory()) else {
                     break attr;
+                };
+                let (revocations, asked) = (kernel.revocations(file), self.pid.now().tick);
+                if self.client.prepare_to_show(file).await != Err(baton_client::Error::Lost) {
+                    let left = attr.valid_for.saturating_sub(self.pid.now().tick - asked);
+                    let valid_for = left * u32::from(kernel.revocations(file) == revocations);
+                    break Leased { valid_for, ..attr };
                 }
             };
             let Inode { size, mtime, gid, nlink, parent, .. } = *value;

@@ -25,6 +25,8 @@ struct State {
     attrs: BTreeMap<Id, (Attr, Tick)>,
     /// While a change is under way the cache is passed by, as if its locks were held.
     changes: usize,
+    /// How often each inode has been revoked.
+    revocations: BTreeMap<Id, u64>,
 }
 
 /// A change that this kernel is making, and of which the library will therefore not tell it. Like
@@ -66,6 +68,11 @@ impl Kernel {
         self.state().names.insert((dir, name.clone()), (entry.value, until));
     }
 
+    /// As a mount's ledger does, a caller keeps no answer that a revocation has overtaken.
+    pub fn revocations(&self, id: Id) -> u64 {
+        self.state().revocations.get(&id).copied().unwrap_or(0)
+    }
+
     pub fn keep_attr(&self, id: Id, attr: Leased<Attr>) {
         self.state().attrs.insert(id, (attr.value, self.pid.now().tick + attr.valid_for));
     }
@@ -105,6 +112,11 @@ impl Drop for Changing {
 
 impl UpperCache for Kernel {
     fn forget(&self, stale: Vec<Stale>) -> BoxFuture<'static, ()> {
+        for stale in &stale {
+            if let Stale::Inode(id) = stale {
+                *self.state().revocations.entry(*id).or_default() += 1;
+            }
+        }
         let (kernel, delay) = (self.clone(), world().dice.spread(ms(1) / 50, ms(30)));
         let forgetting = sleep(delay).map(move |()| {
             trace!(kernel.pid.machine(), "kernel forgets {stale:?}");
