@@ -21,6 +21,7 @@ mod kernel;
 mod last_fetches;
 mod loop_device;
 mod own_file;
+mod polling;
 mod queue;
 mod read_gate;
 mod reply;

@@ -4,6 +4,7 @@ use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
@@ -14,6 +15,7 @@ use crate::handshake::{BUFFER, shake_hands};
 use crate::hidden_root::SideDoor;
 use crate::inode_probe::LOCK_XATTR;
 use crate::loop_device::{Label, LoopDevice};
+use crate::polling::Polling;
 use crate::request::{Header, OWN_FILE, opcode};
 use crate::ring_positions::{LostPositions, find_lost_positions};
 use crate::sentinel::Sentinel;
@@ -184,7 +186,7 @@ impl Session {
     ) -> std::io::Result<()> {
         let mut buffer = vec![0; BUFFER];
         let (mut watch, mut backlog) = (None, 0);
-        let sentinel = self.sentinel.as_deref();
+        let (sentinel, mut polling) = (self.sentinel.as_deref(), Polling::default());
         loop {
             let stamp = stamp();
             if let Some(reply) = sentinel.and_then(Sentinel::take_sync) {
@@ -203,7 +205,9 @@ impl Session {
                 Err(Errno::AGAIN) => {
                     drop((reading, handing));
                     watch.get_or_insert_with(|| self.watch.lock());
-                    self.wait_for_work();
+                    if !polling.goes_on(Instant::now()) {
+                        self.wait_for_work();
+                    }
                     backlog = 0;
                     continue;
                 }
@@ -218,6 +222,7 @@ impl Session {
                 }
                 Err(error) => return Err(error.into()),
             };
+            polling.end(Instant::now());
             let mut fields = Fields(&buffer[..len]);
             let mut header = Header::decode(&mut fields)?;
             let mut reply = Reply::new(self.kernel(), header.id, header.takes_a_reply());
