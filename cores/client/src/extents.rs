@@ -8,14 +8,15 @@ use baton_protocol::{Extent, Inode, Layout, Source};
 /// Bounds the work that one view of a shredded file does while the core is locked.
 const VIEW_EXTENTS_MAX: usize = 4096;
 
-/// Disjoint extents, where the last one written wins.
+/// Disjoint extents, where the last one written wins, and the sum of their lengths.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Extents(BTreeMap<u64, Extent>);
+pub(crate) struct Extents(BTreeMap<u64, Extent>, u64);
 
 impl Extents {
     pub fn write(&mut self, extent: Extent) {
         self.clear(extent.offset..extent.end());
         if extent.source != Source::Hole {
+            self.1 += extent.len;
             self.0.insert(extent.offset, extent);
         }
     }
@@ -25,6 +26,7 @@ impl Extents {
             && last.end() > range.start
         {
             let kept = [last.clipped(0..range.start), last.clipped(range.end..u64::MAX)];
+            self.1 -= last.len - kept.iter().flatten().map(|part| part.len).sum::<u64>();
             self.0.remove(&start);
             self.0.extend(kept.into_iter().flatten().map(|part| (part.offset, part)));
         }
@@ -44,7 +46,7 @@ impl Extents {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.iter().map(|extent| extent.len).sum()
+        self.1
     }
 
     pub fn end(&self) -> u64 {

@@ -92,6 +92,8 @@ struct Node {
     is_unleased: bool,
     /// Changes of our own during which the kernel must keep asking for the attributes.
     attrs_withheld: u32,
+    /// Its attributes have had a timeout since [`Ledger::attrs_recalled`].
+    may_have_attrs: bool,
     /// Changes of names here that the kernel is making in a stand-in.
     changes_elsewhere: u32,
     unrest: Unrest,
@@ -125,6 +127,7 @@ impl Node {
             has_changed_modes: false,
             is_unleased: false,
             attrs_withheld: 0,
+            may_have_attrs: false,
             changes_elsewhere: 0,
             unrest: Unrest::default(),
             gate: None,
@@ -460,6 +463,7 @@ impl Ledger {
             return Duration::ZERO;
         }
         known.attrs_until = known.attrs_until.max(until);
+        known.may_have_attrs = true;
         self.live.insert(node);
         timeout
     }
@@ -472,6 +476,20 @@ impl Ledger {
             recall.attrs.insert(node, known.introduced_until);
         });
         recall
+    }
+
+    /// As [`Ledger::attrs_changing`], for a write. One recall serves a whole run of them.
+    pub fn bytes_changing(&mut self, node: NodeId) -> Recall {
+        match self.nodes.get_mut(&node) {
+            Some(known) if !known.may_have_attrs => known.attrs_withheld += 1,
+            _ => return self.attrs_changing(node),
+        }
+        Recall::default()
+    }
+
+    /// The recall of a change that is still under way has ended.
+    pub fn attrs_recalled(&mut self, node: NodeId) {
+        self.each(&[node], |_, known| known.may_have_attrs = false);
     }
 
     pub fn attrs_changed(&mut self, node: NodeId) {

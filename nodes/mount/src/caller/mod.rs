@@ -14,6 +14,7 @@ mod signals;
 pub mod stacks;
 mod writers;
 
+use std::cell::Cell;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
@@ -28,7 +29,7 @@ pub use self::signals::{Listener, Signals, is_dying};
 pub use self::writers::{Appending, WholeWrite, Writer};
 
 /// A thread that has a processor is asleep before we have looked so often.
-const QUICK_TRIES: u32 = 8;
+const QUICK_TRIES: u32 = 64;
 
 /// The system call in which a thread is waiting for us, as a 64-bit program would make it.
 #[derive(Clone, Copy, PartialEq)]
@@ -41,7 +42,7 @@ pub struct SystemCall {
 
 /// The thread must be waiting for our answer, so that it is sure to fall asleep.
 pub async fn system_call(thread: u32) -> Option<SystemCall> {
-    let read = || std::fs::read_to_string(format!("/proc/{thread}/syscall")).ok();
+    let read = || read_call(thread);
     // We may have read the thread's request before it has gone to sleep.
     let mut call = read()?;
     for tries in 0.. {
@@ -53,6 +54,19 @@ pub async fn system_call(thread: u32) -> Option<SystemCall> {
         call = read()?;
     }
     parse_call(thread, &call)
+}
+
+/// A thread that writes is asked again and again, so its file stays open. That fails once it has ended.
+fn read_call(thread: u32) -> Option<String> {
+    thread_local!(static LAST: Cell<Option<(u32, File)>> = const { Cell::new(None) });
+    let read = |file: File| {
+        let mut line = [0; 256];
+        let len = file.read_at(&mut line, 0).ok()?;
+        LAST.set(Some((thread, file)));
+        Some(String::from_utf8_lossy(&line[..len]).into_owned())
+    };
+    let again = LAST.take().filter(|it| it.0 == thread).and_then(|it| read(it.1));
+    again.or_else(|| read(File::open(format!("/proc/{thread}/syscall")).ok()?))
 }
 
 fn parse_call(thread: u32, call: &str) -> Option<SystemCall> {

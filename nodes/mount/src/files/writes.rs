@@ -61,7 +61,7 @@ impl Files {
         let plan = self.plan_piece(open, &piece).await;
         let is_last = !plan.as_ref().is_ok_and(|it| it.may_go_on);
         let has_its_place = plan.as_ref().is_ok_and(Plan::is_at_its_offset);
-        let changing = self.caches.changing(node).await;
+        let changing = self.caches.writing(node).await;
         // The pages that it has filled can be stored into, and so need the right to buffer.
         let (filled, mut lent) = (piece.whole_pages(), None);
         let write = async {

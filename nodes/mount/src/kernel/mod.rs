@@ -141,10 +141,24 @@ impl Caches {
     /// Nobody revokes our own change from us, and others may see it before the kernel hears that
     /// it is made. So the kernel forgets the old attributes first.
     pub async fn changing(self: &Arc<Self>, node: NodeId) -> Changing<'_> {
-        let recall = self.ledger().attrs_changing(node);
+        self.begin_change(node, Ledger::attrs_changing).await
+    }
+
+    /// The same for a write.
+    pub async fn writing(self: &Arc<Self>, node: NodeId) -> Changing<'_> {
+        self.begin_change(node, Ledger::bytes_changing).await
+    }
+
+    async fn begin_change(
+        self: &Arc<Self>,
+        node: NodeId,
+        begin: fn(&mut Ledger, NodeId) -> Recall,
+    ) -> Changing<'_> {
+        let recall = begin(&mut self.ledger(), node);
         let changing = Changing(self, node);
         if !recall.attrs.is_empty() {
             self.recall(recall).await;
+            self.ledger().attrs_recalled(node);
         }
         changing
     }
