@@ -9,11 +9,12 @@ use std::os::fd::BorrowedFd;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
-use rustix::event::{PollFd, PollFlags, poll};
+use rustix::event::poll;
 use rustix::process::{Signal, getppid};
 use rustix::time::{ClockId, Timespec, clock_gettime};
 
 use crate::drops::Drops;
+use crate::kernel::has_ended;
 use crate::read_gate::{self, Groups};
 use crate::side_process::{self, Alarm};
 use crate::{Kernel, NodeId, sys};
@@ -133,7 +134,9 @@ fn serve(table: Table, drops: &mut Drops, [connection, gate]: [BorrowedFd; 2]) {
         alarm.set(2 * LOOK_EVERY);
         let pause = if drops.are_running() { BUSY_LOOK_EVERY } else { LOOK_EVERY };
         let pause = Timespec { tv_sec: 0, tv_nsec: pause.as_nanos() as _ };
-        if poll(&mut [PollFd::new(&connection, PollFlags::empty())], Some(&pause)) == Ok(1) {
+        // Every request would wake whoever waits on the connection, for whatever event.
+        _ = poll(&mut [], Some(&pause));
+        if has_ended(connection) {
             return read_gate::shut(gate);
         }
         let now = now();
