@@ -54,6 +54,7 @@ impl Op {
             }
             Op::Rename(rename) => size_of_val(&rename.ancestry[..]),
             Op::RenewHolds { holds, .. } => size_of_val(&holds[..]),
+            Op::Trees { roots, .. } => size_of_val(&roots[..]),
             Op::FindGarbage { blocks, .. } => size_of_val(&blocks[..]),
             _ => 0,
         }
@@ -91,6 +92,7 @@ impl Reply {
             Ok(Outcome::Names { names, .. }) => {
                 names.iter().map(|entry| size_of_val(entry) + entry.0.as_bytes().len()).sum()
             }
+            Ok(Outcome::Pack(pack)) => pack.len(),
             Ok(Outcome::Garbage { blocks, .. }) => size_of_val(&blocks[..]),
             Ok(Outcome::Holders(holders)) => {
                 holders.iter().map(|it| size_of_val(it) + size_of_val(&it.locks[..])).sum()
@@ -104,6 +106,7 @@ impl Reply {
                 inode.target.len() + weigh_xattrs(&inode.xattrs) + layout
             }
             Fact::Listing { listing, .. } => listing.len(),
+            Fact::Pack { .. } => 0,
             Fact::Quota { .. } => 0,
         });
         outcome + size_of_val(&self.facts[..]) + facts.sum::<usize>()

@@ -17,6 +17,7 @@ mod lock;
 pub mod message;
 mod name;
 mod op;
+pub mod pack;
 pub mod permission;
 mod properties;
 mod region;
@@ -43,9 +44,9 @@ pub use level::Level;
 pub use lock::{Eviction, Lock, LockKind, LockMode};
 pub use name::{Name, NameHash};
 pub use op::{
-    ANCESTRY_MAX, AsyncCreate, BATCH_BYTES_MAX, Certainty, Delegation, FLUSH_EXTENTS_MAX,
-    FLUSH_INLINE_MAX, Flush, GARBAGE_BLOCKS_MAX, Grant, Grounds, Holder, LossReport, Op, Outcome,
-    RENEWALS_MAX, Release, Rename, Renewal,
+    ANCESTRY_MAX, AsyncCreate, BATCH_BYTES_MAX, BRANCHES_GUESSED, Certainty, Delegation,
+    FLUSH_EXTENTS_MAX, FLUSH_INLINE_MAX, Flush, GARBAGE_BLOCKS_MAX, GUESSES_MAX, Grant, Grounds,
+    Holder, LossReport, Op, Outcome, RENEWALS_MAX, Release, Rename, Renewal,
 };
 pub use properties::{Needs, Properties};
 pub use region::Region;

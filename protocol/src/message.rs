@@ -48,6 +48,8 @@
 //! 15. Keep the last [`Reply::reach`] of each shard, and send it in [`ToShard::Seen`] ahead of anything
 //!     else on a new link. On [`ToClient::Forgotten`], stop.
 //! 16. Buffer no write, or no create, in a volume whose last [`Fact::Quota`] said that it is near that limit.
+//! 17. Drop a home from every cache before sending [`ToShard::GiveBack`]. Take no grant of it from the
+//!     reply to any request that has already been sent.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -57,12 +59,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::at_most;
 pub use crate::flow::IN_FLIGHT_MAX;
+use crate::pack::Part;
 use crate::permission::{Identities, Permit};
 use crate::volume::Nearing;
 use crate::witness::LogMark;
 use crate::{
-    Entry, Error, ForeignTick, Id, Inode, Layout, MoveId, Name, NameHash, Op, Outcome, Region,
-    Scope, Seq, ShardId, Timestamp, Watermark,
+    Entry, Error, ForeignTick, GUESSES_MAX, Id, Inode, Layout, MoveId, Name, NameHash, Op, Outcome,
+    Region, Scope, Seq, ShardId, Timestamp, Watermark,
 };
 
 /// The largest encoded message between a client and a shard.
@@ -202,6 +205,11 @@ pub enum ToShard {
     },
     /// First on a link: how far the shard's log had come when it last replied to this session.
     Seen(Reach),
+    /// The session caches nothing of these directories any more, having never used them.
+    GiveBack {
+        #[serde(deserialize_with = "at_most::<_, _, GUESSES_MAX>")]
+        dirs: Vec<Id>,
+    },
 }
 
 /// How far a shard's log has come, in one of the courses that it could take.
@@ -426,6 +434,12 @@ pub enum Fact {
         listing: Bytes,
         granted: bool,
     },
+    /// The same for a listing that begins a [pack](crate::pack). It only ever comes unasked.
+    Pack {
+        dir: Id,
+        listing: Part,
+        granted: bool,
+    },
     /// The last fact of each change that is made in a volume.
     Quota {
         volume: Id,
@@ -442,6 +456,9 @@ pub struct Listing {
     /// The quiet files that were born here, in order of id. Layouts with more than a little inline
     /// data are left out unless [`Op::Layout`] asked for them.
     pub files: Vec<(Id, Inode, Option<Layout>)>,
+    /// Set if a crowd uses the directory: the layouts that follow in its [pack](crate::pack). The shard
+    /// then guesses by itself which directories below it are wanted.
+    pub packed: Option<Vec<(Id, Part)>>,
 }
 
 impl Listing {

@@ -20,6 +20,10 @@ pub const FLUSH_INLINE_MAX: u64 = 1 << 20;
 pub const BATCH_BYTES_MAX: u64 = 8 * crate::WINDOW;
 /// The most steps in [`Rename::ancestry`].
 pub const ANCESTRY_MAX: usize = 4096;
+/// The most directories that one message guesses, asks for on a guess, or gives back.
+pub const GUESSES_MAX: usize = 256;
+/// If a directory has more subdirectories than this, none is guessed until some have been used.
+pub const BRANCHES_GUESSED: usize = 16;
 /// The most blocks in one [`Op::FindGarbage`].
 pub const GARBAGE_BLOCKS_MAX: usize = 4096;
 
@@ -62,6 +66,15 @@ pub enum Op {
         dir: Id,
         after: NameHash,
     },
+    /// A guess, for which nobody waits. Facts: the `Inode` and the `Listing` or `Pack` of some of these
+    /// subdirectories of `dir`, and of some directories below them.
+    Trees {
+        dir: Id,
+        #[serde(deserialize_with = "at_most::<_, _, GUESSES_MAX>")]
+        roots: Vec<Id>,
+    },
+    /// `Outcome::Pack`, or `Error::Stale` if the directory has changed. It grants nothing.
+    Pack(crate::pack::PackId),
     /// Renews a hold. `Outcome::Held`, and the `Inode`.
     RenewHold {
         id: Id,
@@ -489,6 +502,7 @@ pub enum Outcome {
         /// Otherwise some shard has not answered, and its last word has been counted, if any.
         is_exact: bool,
     },
+    Pack(bytes::Bytes),
 }
 
 /// A file that lacks changes which a client had told its programs were made, or may.
@@ -542,6 +556,7 @@ impl Op {
         match self {
             Op::Lookup { dir, .. }
             | Op::ReadDir { dir, .. }
+            | Op::Trees { dir, .. }
             | Op::Move { dir, .. }
             | Op::AwaitTurn { dir, .. }
             | Op::Forgo { dir, .. }
@@ -574,6 +589,7 @@ impl Op {
             | Op::Release { id, .. }
             | Op::Reconcile { id, .. }
             | Op::Lock { id, .. } => *id,
+            Op::Pack(pack) => pack.dir,
             Op::Register(create) => create.dir,
             Op::Rename(rename) => rename.from_dir,
             Op::Flush(flush) => flush.id,

@@ -50,6 +50,7 @@ impl Op {
             | Op::GetAttr { .. }
             | Op::Layout { .. }
             | Op::ReadDir { .. }
+            | Op::Trees { .. }
             | Op::RenewHold { .. }
             | Op::RenewHolds { .. }
             | Op::OpenForWriting { .. }
@@ -97,6 +98,8 @@ impl Op {
             | Op::GetAttr { .. }
             | Op::Layout { .. }
             | Op::ReadDir { .. }
+            | Op::Trees { .. }
+            | Op::Pack(_)
             | Op::TestLock { .. }
             | Op::LeaveLockQueue { .. }
             | Op::AwaitRecall { .. }

@@ -21,6 +21,7 @@ defences! {
     OnlyTheImporterAdopts,
     AdoptionNamesTheMove,
     LateGrantsAreRefused,
+    RevocationsReachPacks,
     LeasesMove,
     RevocationsMove,
     SuccessorWaits,

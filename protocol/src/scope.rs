@@ -69,6 +69,7 @@ impl Op {
                 Op::Link { entry, .. }
                 | Op::Unlink { entry, .. }
                 | Op::RemoveVolume { entry, .. } => passes(entry.id),
+                Op::Trees { roots, .. } => roots.iter().copied().all(passes),
                 Op::Rename(it) => {
                     let named = [it.to_dir, it.entry.id, it.replaced.unwrap_or(it.entry).id];
                     named.into_iter().chain(it.ancestry.iter().map(|(dir, _)| *dir)).all(passes)

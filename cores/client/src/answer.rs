@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use baton_protocol::message::{Cap, Fact, Listing};
+use baton_protocol::pack::Part;
 use baton_protocol::{Entry, Id, Layout, Name, NameHash, Outcome, codec};
 
 use crate::extents::KnownLayout;
@@ -22,10 +23,24 @@ pub struct Answer {
 pub(crate) enum Learned {
     Name { dir: Id, name: Name, entry: Option<Entry>, granted: bool },
     Inode { id: Id, attr: Attr, layout: Option<Layout>, granted: bool, times_granted: bool },
-    Listing { dir: Id, listing: Arc<Listing>, granted: bool },
+    Listing { dir: Id, listing: Arc<Listing>, pack: Option<Part>, granted: bool },
+    Pack { dir: Id, listing: Part, granted: bool },
 }
 
 impl Learned {
+    pub fn home(&self) -> Id {
+        match self {
+            Learned::Inode { id, .. } => id.home(),
+            Learned::Name { dir, .. }
+            | Learned::Listing { dir, .. }
+            | Learned::Pack { dir, .. } => *dir,
+        }
+    }
+
+    pub fn is_listing(&self) -> bool {
+        matches!(self, Learned::Listing { .. } | Learned::Pack { .. })
+    }
+
     /// By itself, and not as a part of a listing.
     pub fn grants(&self, cap: Cap) -> bool {
         match self {
@@ -44,10 +59,13 @@ impl Learned {
             Fact::Inode { id, inode, layout, granted, times_granted } => {
                 Learned::Inode { id, attr: Arc::new(inode), layout, granted, times_granted }
             }
-            Fact::Listing { dir, listing, granted } => {
-                Learned::Listing { dir, listing: Arc::new(codec::decode(&listing).ok()?), granted }
+            Fact::Listing { dir, listing: bytes, granted } => {
+                let listing: Arc<Listing> = Arc::new(codec::decode(&bytes).ok()?);
+                let pack = listing.packed.as_ref().map(|_| Part::of(&bytes));
+                Learned::Listing { dir, listing, pack, granted }
             }
             Fact::Quota { .. } => return None,
+            Fact::Pack { dir, listing, granted } => Learned::Pack { dir, listing, granted },
         })
     }
 }

@@ -45,6 +45,7 @@ mod upper;
 mod write_lease;
 
 pub use answer::Answer;
+pub use cache::PackedLayouts;
 pub use client::{Core, Moment};
 pub use error::Error;
 pub use extents::View;

@@ -110,6 +110,13 @@ impl Links {
         }
     }
 
+    /// The link takes no lease, and is not dialled again, until it is used.
+    pub fn dial_once(&mut self, turn: &mut Turn, shard: ShardId) {
+        if self.current(shard).is_none() {
+            self.dial(turn, shard);
+        }
+    }
+
     /// A renewal is overdue, perhaps because a wrong hint has left it at a shard that cannot redirect it.
     /// The true owner says so once it hears from us.
     pub fn use_all(&mut self, turn: &mut Turn) {

@@ -28,6 +28,7 @@ pub(crate) enum Purpose {
     FileChange(Id),
     FileRefresh(Id),
     FileRenewals,
+    Guess,
     AsyncCreate(Id),
 }
 
@@ -179,6 +180,10 @@ impl Requests {
         let may_be_any = matches!(cap, Cap::Home(_)) || self.handled.contains_key(&cap);
         let told = self.pending.values().take_while(move |_| may_be_any).flat_map(|it| &it.told);
         told.filter(move |it| cap == it.cap() || cap == Cap::Home(it.cap().home())).cloned()
+    }
+
+    pub fn oldest_sent(&self) -> Option<Tick> {
+        self.pending.values().filter_map(|pending| pending.first_sent).min()
     }
 
     pub fn has_changes(&self) -> bool {

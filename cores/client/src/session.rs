@@ -33,6 +33,7 @@ pub(crate) struct Session {
     pub has_many_files: bool,
     /// Programs have lately looked at the sizes of the files that they were creating, as `git` does.
     pub shows_new_files: bool,
+    pub guesses_in_flight: usize,
     pub changed: ChangedDirectories,
     pub pace: Pace,
     pub quotas: Quotas,
@@ -50,6 +51,7 @@ impl Session {
             has_expired: false,
             has_many_files: false,
             shows_new_files: false,
+            guesses_in_flight: 0,
             changed: ChangedDirectories::new(config.leases.read),
             pace: Pace::new(&config),
             quotas: Quotas::default(),
@@ -139,7 +141,13 @@ impl Session {
         }
         if pending.trusted {
             let source = Source { link, asked, refused: self.requests.handled() };
+            let listed = facts.iter().filter(|it| it.is_listing() && !pending.op.is_change());
+            let (wanted, mut guessed): (Vec<_>, Vec<_>) =
+                listed.map(Learned::home).partition(|dir| *dir == pending.op.target().home());
+            guessed.retain(|dir| !self.cache.has_home(*dir));
             facts.iter().for_each(|fact| self.cache.learn(self.turn.now, &source, fact));
+            wanted.into_iter().for_each(|dir| self.cache.entered(dir));
+            guessed.into_iter().for_each(|dir| self.cache.guessed(&mut self.turn, dir));
         }
         let may_span = matches!(pending.op, Op::Link { .. } | Op::Unlink { .. } | Op::Rename(_));
         if !pending.handled.is_empty() && (may_span || !pending.went_only_by(link)) {

@@ -81,6 +81,10 @@ impl Upper {
         });
     }
 
+    pub fn is_forgetting(&self, home: baton_protocol::Id) -> bool {
+        self.forgetting.values().any(|caps| concerns(Cap::Home(home), caps))
+    }
+
     pub fn is_settled(&self) -> bool {
         self.forgetting.is_empty()
     }

@@ -104,6 +104,8 @@ pub struct Limits {
     pub arriving_bytes: usize,
     /// Listings that are kept ready to be sent.
     pub listing_bytes: usize,
+    /// A directory whose listing so many clients have is served in a pack.
+    pub crowd: usize,
     /// A directory with this many leaves takes nothing new, since its head is rewritten whole.
     pub leaves: usize,
     /// Heads whose count of writes the state keeps. Beyond it, counts go to their birthplaces.
@@ -128,6 +130,7 @@ impl Default for Limits {
             reply_bytes: 1 << 30,
             arriving_bytes: 256 << 20,
             listing_bytes: 64 << 20,
+            crowd: 8,
             leaves: 1 << 16,
             head_counts: 1 << 14,
         }

@@ -340,6 +340,9 @@ impl Shard {
                 client.acknowledge(bytes);
                 cx.waiting.wake(Wait::Ack(id));
             }
+            ToShard::GiveBack { dirs } => {
+                dirs.into_iter().for_each(|dir| clients.caps.given_back(dir, id))
+            }
             ToShard::Goodbye => clients.goodbye(cx, session),
             ToShard::Deadline(deadline) => client.set_deadline(deadline),
             ToShard::Visiting => client.mark_visiting(),

@@ -1,6 +1,8 @@
 //! What operators' tools ask. None of it is cached.
 
+use baton_protocol::pack::PackId;
 use baton_protocol::{BlockId, Holder, Id, Layout, Op, Outcome, ShardId};
+use bytes::Bytes;
 
 use crate::{Client, Error, Result};
 
@@ -16,6 +18,14 @@ impl Client {
     /// Returns once `to` serves the directory.
     pub async fn move_dir(&self, dir: Id, to: ShardId) -> Result<()> {
         self.driver().ask(Op::Move { dir, to }).await.map(drop)
+    }
+
+    /// What a gateway asks for.
+    pub async fn pack(&self, id: PackId) -> Result<Bytes> {
+        match self.driver().ask(Op::Pack(id)).await?.outcome {
+            Outcome::Pack(pack) => Ok(pack),
+            _ => Err(Error::BadAnswer),
+        }
     }
 
     pub async fn holders(&self, id: Id) -> Result<Vec<Holder>> {

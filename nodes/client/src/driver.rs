@@ -34,6 +34,7 @@ pub(crate) struct Driver {
     pub session: SessionId,
     pub blocks: BlockCache,
     pub blocks_fetched: AtomicU64,
+    pub packs_rest_until: Mutex<Tick>,
     pub watched: Watched,
     pub uploads: UploadQueue,
     pub rights: Rights,
@@ -114,6 +115,7 @@ impl Driver {
             rights: host.rights(),
             blocks: options.blocks.clone().unwrap_or_else(|| BlockCache::new(BLOCK_CACHE_BYTES)),
             blocks_fetched: AtomicU64::new(0),
+            packs_rest_until: Mutex::default(),
             watched: Watched::default(),
             uploads: UploadQueue::default(),
             lost: Notify::new(),
@@ -196,6 +198,9 @@ impl Driver {
     }
 
     pub async fn ask(self: &Arc<Self>, op: Op) -> Result<Answer> {
+        if let Some(answer) = self.answer_from_pack(&op).await {
+            return Ok(answer);
+        }
         let (checked, answer) =
             self.begin_if(op.is_guarded(), |core, ticket| core.call(ticket, op));
         checked?;

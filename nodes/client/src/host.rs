@@ -1,9 +1,11 @@
 //! All that a client knows of the world.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use baton_net::problems::Report;
 use baton_protocol::message::{Rights, ToClient, ToShard};
+use baton_protocol::pack::PackId;
 use baton_protocol::store::{Condition, StoreError, StoreOp, StoreResult};
 use baton_protocol::{BlockId, Id, Leases, NextBatch, SessionId, ShardId, Tick, Timestamp};
 use bytes::Bytes;
@@ -83,6 +85,16 @@ pub trait Host: Send + Sync + 'static {
     /// Like [`Host::store`], for a read that no cache on the way may answer.
     fn read_afresh(&self, op: StoreOp) -> BoxFuture<'static, StoreResult> {
         self.store(op)
+    }
+
+    /// One attempt to read a part of a pack by way of a gateway.
+    fn read_pack(&self, _: PackId, _: Range<u32>) -> BoxFuture<'static, Option<Bytes>> {
+        Box::pin(async { None })
+    }
+
+    /// Dials the gateways before any block needs them. Returns the shards that there are.
+    fn dial_early(&self) -> Vec<ShardId> {
+        Vec::new()
     }
 
     fn space(&self) -> BoxFuture<'static, Result<Space, StoreError>>;

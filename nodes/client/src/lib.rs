@@ -42,6 +42,7 @@ mod host;
 mod loss_records;
 mod losses;
 mod names;
+mod packs;
 mod paths;
 mod permission;
 mod read;

@@ -144,6 +144,7 @@ impl File {
                 Ok::<_, Error>(if afresh { None } else { core.cached_view(id, range.clone()) })
             })
         };
+        let mut may_be_packed = !afresh;
         loop {
             if let Some(view) = cached()? {
                 return Ok(view);
@@ -156,6 +157,9 @@ impl File {
             let span = if self.readahead.lock().contended { 1 } else { LAYOUT_SPAN };
             let len = (range.end - range.start).max(span).min(u64::MAX - range.start);
             let neighbours = driver.with(|core| core.wants_neighbours(id));
+            if std::mem::take(&mut may_be_packed) && driver.unpack_layout(id, neighbours).await {
+                continue;
+            }
             let op = Op::Layout { id, offset: range.start, len, neighbours };
             let (answer, kept_when) = match driver.ask_about(&flushed, op).await {
                 Err(Error::Refused(Refusal::Truncated)) => continue,

@@ -1,13 +1,16 @@
 //! The [`Host`] of real clocks, sockets and stores, on Tokio.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use baton_net::problems::{Problems, Report};
 use baton_net::{Dialer, clock};
+use baton_protocol::pack::PackId;
 use baton_protocol::store::{StoreError, StoreOp, StoreResult};
 use baton_protocol::{Leases, SessionId, ShardId, Tick, Timestamp};
 use baton_store::Store;
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 use tokio::runtime::Handle;
@@ -163,6 +166,15 @@ impl Host for RealHost {
 
     fn read_afresh(&self, op: StoreOp) -> BoxFuture<'static, StoreResult> {
         self.routes.clone().execute(op, true).boxed()
+    }
+
+    fn read_pack(&self, pack: PackId, range: Range<u32>) -> BoxFuture<'static, Option<Bytes>> {
+        self.routes.clone().read_pack(pack, range).boxed()
+    }
+
+    fn dial_early(&self) -> Vec<ShardId> {
+        self.routes.dial_gateways();
+        self.dialer.cluster().servers.iter().map(|server| server.shard).collect()
     }
 
     fn report(&self, report: Report) {

@@ -1,12 +1,14 @@
 //! The real routes for blocks: the store if this process has opened it, the gateways, and the servers.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use baton_net::blocks::{BlockLink, Progress, Reply, Request, Sign};
 use baton_net::security::SessionSecret;
 use baton_net::{Dialer, clock};
+use baton_protocol::pack::PackId;
 use baton_protocol::store::{StoreError, StoreOp, StoreReply, StoreResult, Version};
 use baton_protocol::{BlockId, Tick};
 use baton_router::{Direction, RouteId, Router, Tier, Weight};
@@ -78,6 +80,30 @@ impl RealRoutes {
         let weight = Weight::of_upload(upload.body.len());
         self.travel(&upload.routing_key(), weight, |route| self.attempt_upload(route, &upload))
             .await
+    }
+
+    pub async fn read_pack(self: Arc<Self>, pack: PackId, range: Range<u32>) -> Option<Bytes> {
+        let request = Request::Pack { pack, offset: range.start, len: range.end - range.start };
+        let (key, ask) =
+            (format!("pack/{}", pack.dir), |route| self.call(route, request, Bytes::new()));
+        let answer = if self.has_keys() {
+            // The router would choose the store, which has no packs.
+            self.follow_roster();
+            let rank =
+                |(_, peer): &(&RouteId, &Peer)| RouteId::of(&format!("{key} {}", peer.address));
+            let route = *self.known.lock().peers.iter().max_by_key(rank)?.0;
+            ask(route).await.ok()
+        } else {
+            self.travel(&key, Weight::Light, ask).await.ok()
+        };
+        answer.filter(|(reply, _)| *reply == Reply::Found).map(|(_, body)| body)
+    }
+
+    pub fn dial_gateways(&self) {
+        self.follow_roster();
+        for gateway in self.dialer.cluster().gateways.iter().filter(|_| !self.has_keys()) {
+            self.link(RouteId::of(&gateway.address));
+        }
     }
 
     pub fn has_keys(&self) -> bool {

@@ -9,6 +9,7 @@
 //! | [`link`] | One client's connection. All of its calls run in one task, so a call crosses no thread |
 //! | [`budget`] | The memory that calls may hold, by link, by credential and in all |
 //! | [`cache`] | Hot ranges of blocks, each fetched once however many ask |
+//! | [`packs`] | Quiet directories' listings and small files, which it gets from their shards |
 //! | [`uploads`] | The blocks that it has created and has not yet seen committed |
 //! | [`delays`] | The sessions whose uploads it keeps waiting |
 //! | [`backend`] | The store, and whether it is answering |
@@ -19,6 +20,7 @@ mod cache;
 pub mod delays;
 mod heat;
 mod link;
+mod packs;
 pub mod uploads;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -45,6 +47,7 @@ use crate::budget::Budgets;
 use crate::cache::Cache;
 use crate::delays::{Delays, SLOW, Wait};
 use crate::heat::Heat;
+use crate::packs::Packs;
 use crate::uploads::{AUDIT_GAP, Uploads};
 
 /// Less than a client waits for a probe, so that probes do not pile up while the store is away.
@@ -53,6 +56,7 @@ const PROBE_PATIENCE: Duration = Duration::from_secs(2);
 /// All in bytes.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
+    /// Packs may take a quarter as much again.
     pub cache: u64,
     /// For the calls that are under way. One credential gets three quarters of it at most.
     pub buffers: u64,
@@ -90,6 +94,7 @@ impl From<Rights> for Caller {
 pub struct Gateway {
     backend: Arc<Backend>,
     cache: Arc<Cache>,
+    packs: Packs,
     budgets: Budgets,
     uploads: Mutex<Uploads>,
     /// When each question about uploads was asked that no server has answered yet.
@@ -126,6 +131,7 @@ impl Gateway {
         let backend = Backend::start(store);
         let gateway = Arc::new(Gateway {
             cache: Cache::new(backend.clone(), limits.cache),
+            packs: Packs::new(dialer.clone(), limits.cache / 4),
             budgets: Budgets::new(limits.buffers),
             uploads: Mutex::new(Uploads::new(limits)),
             questions: Mutex::default(),
@@ -198,6 +204,17 @@ impl Gateway {
                 self.counts.reads.fetch_add(1, Relaxed);
                 self.counts.read_bytes.fetch_add(bytes, Relaxed);
                 return Ok((Reply::Found, pieces));
+            }
+            Request::Pack { pack, offset, len } => {
+                let range = offset as usize..offset as usize + len as usize;
+                let Some(pack) = self.packs.get(pack).await.filter(|it| range.end <= it.len())
+                else {
+                    return Ok((Reply::Missing, Vec::new()));
+                };
+                self.counts.reads.fetch_add(1, Relaxed);
+                self.counts.read_bytes.fetch_add(len.into(), Relaxed);
+                // A slice would keep all of an evicted pack in memory.
+                return Ok((Reply::Found, vec![Bytes::copy_from_slice(&pack[range])]));
             }
             Request::Write { file, block, secret } => {
                 self.check_owner(caller, block, secret)?;

@@ -86,6 +86,7 @@ impl Mount {
             _ = session.unmount(at);
             return Err(MountError::NoReadGate(error));
         }
+        file_system.client().dial_early();
         let chores =
             futures::future::join(file_system.clone().keep_house(), threads::keep_pools_alive());
         let sweeper = tokio::spawn(chores).abort_handle();

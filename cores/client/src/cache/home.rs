@@ -5,6 +5,8 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use baton_protocol::message::{Cap, Listing};
+use baton_protocol::pack::Part;
+use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Entry, Id, Kind, Layout, Name, NameHash, Tick};
 
 use super::Sponsor;
@@ -20,7 +22,14 @@ const REQUEST_BYTES: u64 = 64 << 10;
 pub(super) struct Home {
     pub sponsor: Sponsor,
     pub used: Tick,
-    listing: Option<Arc<Listing>>,
+    pub listing: Option<Arc<Listing>>,
+    /// The listing begins this pack. It has been granted even if it has yet to be fetched.
+    pub pack: Option<Part>,
+    /// It is a guess that nobody has used, and is to be given back then.
+    pub unused_until: Option<Tick>,
+    pub first_entered: Option<Id>,
+    /// So many of its subdirectories have been asked for on a guess.
+    explored: usize,
     /// These override the listing. `None` is a gap that a revocation has made in it. A name is here as
     /// absent only while no other has its hash.
     names: BTreeMap<NameHash, Option<CachedName>>,
@@ -63,8 +72,50 @@ impl CachedInode {
 
 impl Home {
     pub fn new(sponsor: Sponsor, used: Tick) -> Home {
-        let (names, inodes) = Default::default();
-        Home { sponsor, used, listing: None, names, inodes, read_singly: 0, fetched: Fetched::None }
+        let (listing, pack, unused_until, first_entered, explored, names, inodes) =
+            Default::default();
+        Home {
+            sponsor,
+            used,
+            listing,
+            pack,
+            unused_until,
+            first_entered,
+            explored,
+            names,
+            inodes,
+            read_singly: 0,
+            fetched: Fetched::None,
+        }
+    }
+
+    /// Whether it is still the guess that was `due` then, and has nothing else.
+    pub fn is_unused(&self, dir: Id, due: Tick) -> bool {
+        let is_guessed = |(id, it): (&Id, &Option<CachedInode>)| {
+            it.as_ref().is_none_or(|it| *id == dir && !it.told)
+        };
+        self.unused_until == Some(due)
+            && self.names.values().all(Option::is_none)
+            && self.inodes.iter().all(is_guessed)
+    }
+
+    /// Those that are ours to guess.
+    pub fn subdirectories(&self) -> impl Iterator<Item = Id> {
+        let names = self.listing.iter().filter(|it| it.packed.is_none()).flat_map(|it| &it.names);
+        names.filter(|(_, entry)| entry.kind == Kind::Directory).map(|(_, entry)| entry.id)
+    }
+
+    pub fn next_subdirectories(&mut self, most: usize) -> Vec<Id> {
+        let next = Vec::from_iter(self.subdirectories().skip(self.explored).take(most));
+        self.explored += next.len();
+        next
+    }
+
+    /// The file, if it has the data that it has in the listing.
+    pub fn as_listed(&mut self, id: Id) -> Option<&mut CachedInode> {
+        let files = &self.listing.as_ref()?.files;
+        let version = files[files.binary_search_by_key(&id, |file| file.0).ok()?].1.data_version;
+        self.inode(id).filter(|cached| cached.attr.data_version == version)
     }
 
     pub fn is_listed(&self) -> bool {
@@ -180,7 +231,13 @@ impl Home {
     }
 
     /// Single facts stay: they are as current as the listing, and know who has been told.
-    pub fn learn_listing(&mut self, listing: Arc<Listing>) {
+    pub fn learn_listing(&mut self, listing: Arc<Listing>, pack: Option<Part>) {
+        self.promise(pack);
+        self.fulfil(listing);
+    }
+
+    /// The listing that was granted last has come. What has been revoked since stays so.
+    pub fn fulfil(&mut self, listing: Arc<Listing>) {
         for (id, inode, layout) in &listing.files {
             if let (Some(Some(cached)), Some(layout)) = (self.inodes.get_mut(id), layout)
                 && cached.attr.data_version == inode.data_version
@@ -189,6 +246,11 @@ impl Home {
             }
         }
         self.listing = Some(listing);
+    }
+
+    /// A new listing has been granted.
+    pub fn promise(&mut self, pack: Option<Part>) {
+        (self.listing, self.pack) = (None, pack);
         self.names.retain(|_, slot| slot.is_some());
         self.inodes.retain(|_, slot| slot.is_some());
     }
@@ -220,7 +282,7 @@ impl Home {
             }
             Cap::Home(_) => unreachable!("a home is dropped whole"),
         };
-        if self.is_listed() {
+        if self.is_listed() || self.pack.is_some() && !is_off(Defence::RevocationsReachPacks) {
             self.withhold(cap);
         }
         stale

@@ -1,6 +1,7 @@
 //! Names, attributes and layouts, kept by home. Each home has one sponsor, whose lease says
 //! whether it may be used. Rules 1 to 6 of [`baton_protocol::message`] are carried out here.
 
+mod guesses;
 mod home;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -12,6 +13,8 @@ use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Entry, Extent, Id, MoveId, Name, NameHash, Region, Tick, shorten_for_drift};
 use rustc_hash::FxHashMap;
 
+use self::guesses::Guesses;
+pub use self::guesses::PackedLayouts;
 pub(crate) use self::home::CachedInode;
 use self::home::Home;
 use crate::answer::Learned;
@@ -35,6 +38,7 @@ enum Sponsor {
 
 pub(crate) struct Cache {
     homes: FxHashMap<Id, Home>,
+    guesses: Guesses,
     moves_seen: VecDeque<MoveId>,
     /// Dropped here, and not yet passed on to the upper cache.
     pub stale: Vec<Stale>,
@@ -57,6 +61,7 @@ impl Cache {
     pub fn new(config: &Config) -> Cache {
         Cache {
             homes: FxHashMap::default(),
+            guesses: Guesses::default(),
             moves_seen: VecDeque::new(),
             stale: Vec::new(),
             weight: 0,
@@ -70,6 +75,7 @@ impl Cache {
     fn usable(&mut self, turn: &mut Turn, links: &mut Links, id: Id) -> Option<(&mut Home, Tick)> {
         let home = self.homes.get_mut(&id)?;
         home.used = turn.now;
+        self.guesses.entered.extend(home.unused_until.take().map(|_| id));
         let until = match home.sponsor {
             Sponsor::Link(link) => {
                 links.use_shard(turn, link.shard);
@@ -137,7 +143,9 @@ impl Cache {
 
     /// Lease or no lease.
     pub fn has_inode(&mut self, id: Id) -> bool {
-        self.homes.get_mut(&id.home()).is_some_and(|home| home.inode(id).is_some())
+        let Some(home) = self.homes.get_mut(&id.home()) else { return false };
+        home.unused_until = None;
+        home.inode(id).is_some()
     }
 
     /// Records that the upper cache has this. Returns false if no revocation would follow.
@@ -151,7 +159,9 @@ impl Cache {
 
     pub fn learn(&mut self, now: Tick, source: &Source, fact: &Learned) {
         let takes = |cap| !source.refused.contains_key(&cap);
+        let refused_in = |dir| source.refused.keys().filter(move |cap| cap.home() == dir);
         match fact {
+            _ if self.guesses.voids_grant(fact.home(), source.asked) => {}
             Learned::Name { dir, name, entry, granted: true }
                 if takes(Cap::Name(*dir, name.hashed())) =>
             {
@@ -174,11 +184,15 @@ impl Cache {
                 let home = self.sponsored(now, source.link, id.home(), weight);
                 home.learn_inode(*id, attr, layout.as_ref(), times);
             }
-            Learned::Listing { dir, listing, granted: true } => {
+            Learned::Listing { dir, listing, pack, granted: true } => {
                 let home = self.sponsored(now, source.link, *dir, home::listing_weight(listing));
-                home.learn_listing(listing.clone());
-                let refused = source.refused.keys().filter(|cap| cap.home() == *dir);
-                refused.for_each(|cap| home.withhold(*cap));
+                home.learn_listing(listing.clone(), *pack);
+                refused_in(*dir).for_each(|cap| home.withhold(*cap));
+            }
+            Learned::Pack { dir, listing, granted: true } => {
+                let home = self.sponsored(now, source.link, *dir, 0);
+                home.promise(Some(*listing));
+                refused_in(*dir).for_each(|cap| home.withhold(*cap));
             }
             _ => {}
         }

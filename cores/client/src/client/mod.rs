@@ -1,6 +1,7 @@
 //! The core itself. Calls and messages come in here, and go to the part that they concern.
 
 mod files;
+mod guesses;
 mod messages;
 mod stranded;
 mod syncs;
@@ -63,6 +64,7 @@ impl Core {
                 _ => self.ask_in_order(op, purpose),
             }
         }
+        self.guess();
         self.session.cache.shrink();
         self.session.pass_on_stale();
         std::mem::take(&mut self.session.turn.effects)
@@ -77,6 +79,7 @@ impl Core {
         self.session.links.mute().into_iter().for_each(|link| self.unlinked(link));
         self.session.turn.wake = NEVER;
         self.fail_stranded_calls();
+        self.give_guesses_back();
         self.judge_claims(|core| core.files.poll(&mut core.session));
         let session = &mut self.session;
         self.files.retry(session);

@@ -45,7 +45,8 @@ impl Core {
         }
         let (id, purpose) = (pending.op.target(), pending.purpose);
         let is_hurried = std::mem::take(&mut pending.is_hurried);
-        if purpose.caller().is_none() {
+        let is_guess = matches!(purpose, Purpose::Guess);
+        if purpose.caller().is_none() && !is_guess {
             self.stranded.insert(id, why);
             turn.wake_by(if is_hurried {
                 turn.now
@@ -53,7 +54,7 @@ impl Core {
                 turn.now + session.config.leases.read / 16
             });
         }
-        if !has_caller(&self.files, purpose) {
+        if !has_caller(&self.files, purpose) && !is_guess {
             return;
         }
         let was_withdrawn = pending.withdrawn.replace(why).is_some();

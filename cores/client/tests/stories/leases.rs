@@ -173,7 +173,7 @@ fn twins() -> [Name; 2] {
 #[test]
 fn a_name_with_the_hash_of_another_does_not_hide_it_from_a_listing() {
     let (mut story, [real, twin]) = (Story::with(|it| it.has_upper_cache = true), twins());
-    let listing = Listing { names: vec![(real.clone(), frame())], files: Vec::new() };
+    let listing = Listing { names: vec![(real.clone(), frame())], ..Listing::default() };
     story.learn(vec![Fact::Listing {
         dir: shot(),
         listing: encode(&listing).into(),

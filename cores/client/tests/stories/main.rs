@@ -1,6 +1,7 @@
 //! One client, with the test playing the shards, the store and the clock.
 
 mod crowds;
+mod guesses;
 mod leases;
 mod loans;
 mod moves;

@@ -38,7 +38,8 @@ pub fn frame_fact(size: u64, data_version: u64) -> Fact {
 
 pub fn listing_fact() -> Fact {
     let files = vec![(frame().id, Inode { nlink: 1, ..Inode::default() }, None)];
-    let listing = codec::encode(&Listing { names: vec![(name("frame"), frame())], files });
+    let listing =
+        codec::encode(&Listing { names: vec![(name("frame"), frame())], files, packed: None });
     Fact::Listing { dir: shot(), listing: listing.into(), granted: true }
 }
 

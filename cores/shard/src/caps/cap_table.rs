@@ -114,14 +114,37 @@ impl Caps {
 
     /// Grants every name of the directory, and every file born in it but those `left_out`.
     pub fn grant_listing(&mut self, dir: Id, left_out: &[u64], client: ClientId, now: Tick) {
-        let listers = self.tables.get(&dir).and_then(|table| table.slots.get(&Slot::LISTING));
-        let is_first = listers.is_none_or(Holders::is_empty);
+        let is_first = self.listers(dir).is_empty();
         self.grant(Cap::Home(dir), client, now);
         let table = self.tables.get_mut(&dir).expect("just granted");
         if is_first {
             table.holes.extend(left_out.iter().map(|serial| Slot::file(*serial)));
         }
         table.holes.retain(|hole| left_out.iter().any(|serial| *hole == Slot::file(*serial)));
+    }
+
+    /// The clients that have been granted the directory's listing, in order.
+    pub(super) fn listers(&self, dir: Id) -> &[ClientId] {
+        let listers = self.tables.get(&dir).and_then(|table| table.slots.get(&Slot::LISTING));
+        listers.map_or(&[], Holders::as_slice)
+    }
+
+    pub(super) fn is_lister(&self, dir: Id, client: ClientId) -> bool {
+        self.listers(dir).binary_search(&client).is_ok()
+    }
+
+    /// Strikes out what a guess of the directory has granted. The client has dropped it.
+    pub fn given_back(&mut self, dir: Id, client: ClientId) {
+        let Some(table) = self.tables.get_mut(&dir) else { return };
+        for slot in [Cap::Home(dir), Cap::Inode(dir), Cap::Times(dir)].map(Slot::of) {
+            if let Some(holders) = table.slots.get_mut(&slot)
+                && let Ok(at) = holders.binary_search(&client)
+            {
+                holders.remove(at);
+                table.capabilities -= 1;
+                self.capabilities -= 1;
+            }
+        }
     }
 
     /// No listing can hold a file that did not exist, so its first flush need revoke from none.

@@ -4,6 +4,7 @@
 mod cap_table;
 mod exported_caps;
 mod facts;
+mod listings;
 mod revocation;
 
 use std::collections::BTreeMap;
@@ -13,7 +14,8 @@ use baton_protocol::message::Cap;
 use rustc_hash::FxHashMap;
 
 use self::cap_table::CapTable;
-pub use self::facts::{Facts, Listings};
+pub use self::facts::Facts;
+pub use self::listings::Listings;
 use self::revocation::{Contention, Revocation};
 use crate::context::Context;
 use crate::sessions::Sessions;

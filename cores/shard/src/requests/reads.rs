@@ -1,6 +1,7 @@
 //! Requests that change nothing. Each waits for the log only if what it read is not durable yet.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use baton_protocol::message::{Cap, Fact};
 use baton_protocol::{
@@ -20,6 +21,8 @@ use crate::waiting::{Admitted, Halt, Wait, Work};
 use crate::writers::conflicts;
 
 const NAMES_PER_REPLY: usize = 1024;
+const GUESS_PATIENCE: Duration = Duration::from_millis(250);
+const GUESSED_LOADS: usize = 32;
 const LAYOUT_BYTES: u64 = 1 << 20;
 /// A file that changed this recently may be about to be renamed, so a lister is not granted it.
 const SETTLING_NANOS: i64 = 1_000_000_000;
@@ -135,9 +138,35 @@ impl Handler<'_> {
             _ if !admitted.rights.scope.contains(op.target()) => {
                 return self.read_scoped_root(admitted);
             }
+            Op::Trees { ref roots, .. } => return self.read_trees(admitted, roots),
+            Op::Pack(id) => {
+                // Only a reply that could be shown has named its hash.
+                let pack = self.facts(admitted).0.pack(id)?;
+                let outcome = pack.map(Outcome::Pack).ok_or(Error::Stale);
+                return Ok(Response { outcome, facts: Vec::new(), after: Lsn::default() });
+            }
             _ => return self.read_namespace(admitted),
         };
         Ok(self.after_all_edits(Ok(outcome)))
+    }
+
+    /// The pages that it lacks are loaded together, and waited for only briefly.
+    fn read_trees(&mut self, admitted: &Admitted, roots: &[Id]) -> Result<Response, Halt> {
+        let (is_patient, reads_await) =
+            (self.cx.now() - admitted.since < GUESS_PATIENCE, self.cx.read_barrier());
+        let (mut facts, _) = self.facts(admitted);
+        facts.view.saw(reads_await);
+        let missing = facts.trees(roots.iter().copied().collect(), &admitted.rights.scope, true);
+        if let Some(&last) = missing.last().filter(|_| is_patient) {
+            missing
+                .into_iter()
+                .rev()
+                .take(GUESSED_LOADS)
+                .for_each(|page| _ = self.cache.load(page, &mut self.cx.io));
+            return Err(Wait::Page(last).into());
+        }
+        let (facts, after) = facts.grant();
+        Ok(Response { outcome: Ok(Outcome::Done), facts, after })
     }
 
     fn read_namespace(&mut self, admitted: &Admitted) -> Result<Response, Halt> {
@@ -223,6 +252,9 @@ impl Handler<'_> {
                 }
             }
             _ => return Err(Error::Invalid.into()),
+        }
+        if facts.has_listed(op.target()) {
+            facts.tree_of_a_crowd(op.target(), &admitted.rights.scope);
         }
         let (facts, after) = facts.grant();
         let listings = facts.iter().filter(|fact| matches!(fact, Fact::Listing { .. }));

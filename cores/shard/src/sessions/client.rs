@@ -314,7 +314,9 @@ impl ClientSession {
                 (Fact::Name { dir, name, granted, .. }, _) => {
                     *granted &= cap != Cap::Name(*dir, name.hashed()) && cap != Cap::Home(*dir);
                 }
-                (Fact::Listing { dir, granted, .. }, _) => *granted &= *dir != home,
+                (Fact::Listing { dir, granted, .. } | Fact::Pack { dir, granted, .. }, _) => {
+                    *granted &= *dir != home
+                }
                 _ => {}
             }
         }
@@ -326,7 +328,7 @@ impl ClientSession {
         let facts = self.parked.iter().flat_map(|(_, reply)| &reply.facts);
         let homes = facts.map(|fact| match fact {
             Fact::Inode { id, .. } | Fact::Quota { volume: id, .. } => id.home(),
-            Fact::Name { dir, .. } | Fact::Listing { dir, .. } => *dir,
+            Fact::Name { dir, .. } | Fact::Listing { dir, .. } | Fact::Pack { dir, .. } => *dir,
         });
         for home in BTreeSet::from_iter(homes.filter(|home| region.contains(home))) {
             self.withdraw(Cap::Home(home));

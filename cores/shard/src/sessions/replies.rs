@@ -111,7 +111,7 @@ impl Sessions {
         match fact {
             Fact::Name { .. } | Fact::Quota { .. } => false,
             Fact::Inode { id, .. } => self.unstored_contents.contains_key(id),
-            Fact::Listing { dir, .. } => {
+            Fact::Listing { dir, .. } | Fact::Pack { dir, .. } => {
                 let files = self.unstored_contents.range(*dir..).map(|(file, _)| file);
                 files.take_while(|file| file.is_under(dir)).any(|file| file.home() == *dir)
             }

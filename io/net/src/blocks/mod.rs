@@ -9,6 +9,7 @@ mod link;
 
 use std::time::Duration;
 
+use baton_protocol::pack::PackId;
 use baton_protocol::store::StoreError;
 use baton_protocol::{BlockId, Id, NextBatch};
 pub use frame::{FrameReader, FrameWriter, Progress};
@@ -51,6 +52,8 @@ pub enum Request {
     Space,
     /// Is answered as soon as the gateway's store answers anything.
     Probe,
+    /// A range of a pack.
+    Pack { pack: PackId, offset: u32, len: u32 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,7 +90,9 @@ impl Request {
     /// What the call counts for in windows and limits, given the length of its frame's body.
     pub fn cost(&self, body: usize) -> u32 {
         let to_come = match *self {
-            Request::Read { len, .. } | Request::Announce { len, .. } => len,
+            Request::Read { len, .. }
+            | Request::Pack { len, .. }
+            | Request::Announce { len, .. } => len,
             _ => 0,
         };
         CALL_COST_MIN.max(to_come).max(body as u32)
@@ -100,6 +105,7 @@ impl Request {
             | Request::Write { file, .. }
             | Request::Overdraw { file, .. }
             | Request::Discard { file, .. } => Some(file),
+            Request::Pack { pack, .. } => Some(pack.dir),
             Request::Announce { .. } | Request::Space | Request::Probe => None,
         }
     }

@@ -1,17 +1,21 @@
 //! The client library's view of the simulated world.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use baton_client::{Host, Link, Space, Upload, Uploaded, Uploading};
 use baton_protocol::message::Rights;
+use baton_protocol::pack::PackId;
 use baton_protocol::store::{StoreError, StoreOp, StoreResult};
 use baton_protocol::{Leases, SessionId, ShardId, Tick, Timestamp};
+use bytes::Bytes;
 use futures::channel::{mpsc, oneshot};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 
 use super::gateway::KeylessRoutes;
+use super::packs::PackReader;
 use super::{Cluster, Settings};
 use crate::world::{Pid, Store};
 
@@ -24,6 +28,7 @@ pub struct SimulatedHost {
     rights: Rights,
     /// `None` if it has keys to the store.
     routes: Option<Arc<KeylessRoutes>>,
+    packs: PackReader,
     /// The cluster is not `Send`, so a task of the client's dials on its behalf.
     dials: mpsc::UnboundedSender<(ShardId, oneshot::Sender<Link>)>,
 }
@@ -37,7 +42,7 @@ impl SimulatedHost {
     pub fn start(cluster: &Cluster, number: usize, pid: Pid) -> Arc<SimulatedHost> {
         let (dials, mut wanted) = mpsc::unbounded::<(ShardId, oneshot::Sender<Link>)>();
         let Settings { leases, witnesses: has_witnesses, hedges, .. } = cluster.settings;
-        let rights = cluster.rights_of(number);
+        let (rights, packs) = (cluster.rights_of(number), PackReader::start(cluster, pid));
         let (routes, cluster) = (KeylessRoutes::start(cluster, number, pid), cluster.clone());
         pid.detach(async move {
             while let Some((shard, answer)) = wanted.next().await {
@@ -55,6 +60,7 @@ impl SimulatedHost {
             leases,
             has_witnesses,
             hedges,
+            packs,
             rights,
             routes,
             dials,
@@ -135,6 +141,10 @@ impl Host for SimulatedHost {
             let put = Store::execute_for(self.pid, upload.block.session, upload.into_put());
             put.map_ok(|_| Uploaded::Stored).boxed()
         })
+    }
+
+    fn read_pack(&self, id: PackId, range: Range<u32>) -> BoxFuture<'static, Option<Bytes>> {
+        self.packs.read(id, range)
     }
 
     fn space(&self) -> BoxFuture<'static, Result<Space, StoreError>> {

@@ -5,6 +5,7 @@ mod gateway;
 mod host;
 mod kernel;
 mod link;
+mod packs;
 mod rogue;
 mod server;
 mod shard;
@@ -114,6 +115,7 @@ pub struct Shared {
     servers: RefCell<Vec<Option<Server>>>,
     running: RefCell<Vec<Rc<Running>>>,
     gateways: OnceCell<Rc<Gateways>>,
+    packs: packs::Packs,
     tripwires: RefCell<Vec<Tripwire>>,
     clients: Cell<usize>,
     serial: Cell<u32>,
@@ -149,6 +151,7 @@ impl Cluster {
             servers: RefCell::new(vec![None; settings.servers]),
             running: RefCell::default(),
             gateways: OnceCell::new(),
+            packs: Default::default(),
             tripwires: RefCell::default(),
             clients: Cell::default(),
             serial: Cell::new(1),

@@ -32,6 +32,7 @@ fn tiny_limits(cell: u64) -> Limits {
         fragments: dice.pick(&[3, 8, 128]),
         keys_per_turn: dice.pick(&[8, 8, 40, 1 << 16]),
         record_bytes: dice.pick(&[64 * cell as usize, 4 << 20]),
+        crowd: [0, 1, 2, 8][world().seed as usize / 8 % 4],
         ..Limits::default()
     }
 }

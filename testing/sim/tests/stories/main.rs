@@ -11,6 +11,7 @@ mod expiry;
 mod fairness;
 mod gateways;
 mod hedges;
+mod guesses;
 mod hostile;
 mod kept;
 mod pages;

@@ -1,14 +1,17 @@
 //! Makes one library client misbehave, from outside: the client's own code knows nothing of it.
 
 use std::future::{poll_fn, ready};
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use baton_client::{Host, Link, RealHost, Space, Upload, Uploaded};
 use baton_protocol::message::{Request, ToClient, ToShard};
+use baton_protocol::pack::PackId;
 use baton_protocol::store::{StoreError, StoreOp, StoreResult};
 use baton_protocol::{Leases, Op, SessionId, ShardId, Tick, Timestamp};
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 
@@ -127,6 +130,10 @@ impl Host for AilingHost {
 
     fn read_afresh(&self, op: StoreOp) -> BoxFuture<'static, StoreResult> {
         self.real.read_afresh(op)
+    }
+
+    fn read_pack(&self, pack: PackId, range: Range<u32>) -> BoxFuture<'static, Option<Bytes>> {
+        self.real.read_pack(pack, range)
     }
 
     fn upload(&self, upload: Upload) -> BoxFuture<'static, Result<Uploaded, StoreError>> {

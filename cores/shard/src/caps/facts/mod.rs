@@ -1,18 +1,19 @@
 //! What a reply tells a client, and which of it the client may cache.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
+mod trees;
 
 use baton_protocol::codec::{encode, encoded_len};
-use baton_protocol::message::{Cap, Fact, Listing};
-use baton_protocol::{Entry, Id, Inode, Layout, Name, NameHash, Region, SessionId, Tick};
+use baton_protocol::message::{Cap, Fact, Listing, MESSAGE_MAX};
+use baton_protocol::pack::{self, PackId, Part};
+use baton_protocol::{Entry, Id, Inode, Layout, Name, NameHash, SessionId, Tick};
 use bytes::Bytes;
 
 use super::Caps;
+use super::listings::{Encoded, Listings};
 use crate::context::Context;
 use crate::ids::ClientId;
 use crate::namespace::{Draft, layout_weight};
-use crate::state::{Lsn, Role, ids_in};
+use crate::state::{Lsn, Role};
 use crate::storage::Cache;
 use crate::waiting::{Admitted, Halt};
 
@@ -21,68 +22,35 @@ use crate::waiting::{Admitted, Halt};
 const LEAN_LAYOUT: u64 = 512;
 const LISTING_NAMES: usize = 4096;
 const LISTING_LEAVES: usize = 24;
-const LISTINGS_KEPT: Duration = Duration::from_secs(10);
-/// Data that nobody has asked for yet must not fill the link on which leases are renewed.
-const GUESSED_BYTES_PER_SECOND: f64 = (32 << 20) as f64;
-const GUESSED_AHEAD: Duration = Duration::from_secs(1);
 
-struct Encoded {
-    bytes: Bytes,
-    /// The serials of the files that were not quiet.
-    left_out: Vec<u64>,
-    seen: Lsn,
-}
-
-/// Listings as last encoded, or `None` for a directory that is too large. A launch wave asks for
-/// the same ones a thousand times.
-#[derive(Default)]
-pub struct Listings {
-    by_dir: BTreeMap<Id, (Tick, Option<Encoded>)>,
-    bytes: usize,
-    /// When the listings with data so far will have been sent, at the rate that they are allowed.
-    guessed_until: Tick,
-}
-
-impl Listings {
-    pub fn forget(&mut self, dir: Id) {
-        if let Some((_, Some(encoded))) = self.by_dir.remove(&dir) {
-            self.bytes -= encoded.bytes.len();
-        }
-    }
-
-    pub fn export(&mut self, region: &Region) {
-        ids_in(&self.by_dir, region).into_iter().for_each(|dir| self.forget(dir));
-    }
-
-    pub fn check_invariants(&self, cx: &Context) {
-        let encoded = self.by_dir.values().flat_map(|(_, it)| it);
-        assert_eq!(self.bytes, encoded.map(|it| it.bytes.len()).sum::<usize>());
-        assert!(self.by_dir.keys().all(|dir| cx.owns(*dir)));
-    }
-
-    pub fn forget_old(&mut self, now: Tick) {
-        self.by_dir.retain(|_, (made, _)| now - *made < LISTINGS_KEPT);
-        self.bytes = self.by_dir.values().flat_map(|(_, it)| it).map(|it| it.bytes.len()).sum();
-    }
+/// Where the data of a directory's small files goes.
+#[derive(Clone, Copy, PartialEq)]
+enum Data {
+    LeftOut,
+    Listed,
+    Packed,
 }
 
 /// Gathers the facts of one reply. They are granted only once the reply is complete, so that a
 /// request that has to wait leaves no capability behind.
 pub struct Facts<'a> {
     pub view: Draft<'a>,
+    cx: &'a Context,
     caps: &'a mut Caps,
     listings: &'a mut Listings,
     client: ClientId,
     session: SessionId,
     now: Tick,
-    listing_bytes: usize,
     /// Nothing that is read from the stored state may be cached, so nothing is told of it unasked.
     pub may_grant: bool,
     /// Otherwise only writers and mappings are granted anything, since they cannot do without.
     has_room: bool,
     told: Vec<Fact>,
-    /// What is left out of a listing that was encoded for this reply alone.
-    left_out: Option<Vec<u64>>,
+    /// Each listing among those, with the files that it leaves out.
+    listed: Vec<(Id, Vec<u64>)>,
+    /// The directories that were considered for a guess, and whether each was told.
+    guesses: Vec<(Id, bool)>,
+    guessed_bytes: usize,
 }
 
 impl<'a> Facts<'a> {
@@ -95,8 +63,6 @@ impl<'a> Facts<'a> {
         let (view, now) = (Draft::of(cx, cache), cx.now());
         let (client, session) = (admitted.client, admitted.session);
         let (may_grant, told) = (!cx.is_in_stored_state(), Vec::new());
-        let left_out = None;
-        let listing_bytes = cx.config.limits.listing_bytes;
         let has_room = !caps.is_overfull(cx.config.limits.capabilities);
         Facts {
             view,
@@ -107,9 +73,11 @@ impl<'a> Facts<'a> {
             now,
             may_grant,
             has_room,
-            listing_bytes,
+            cx,
             told,
-            left_out,
+            listed: Vec::new(),
+            guesses: Vec::new(),
+            guessed_bytes: 0,
         }
     }
 
@@ -185,49 +153,82 @@ impl<'a> Facts<'a> {
         if !self.may_list(dir)? {
             return Ok(false);
         }
-        if !self.listings.by_dir.contains_key(&dir) {
-            let encoded = self.encode_listing(dir, LEAN_LAYOUT)?;
-            if self.listings.bytes > self.listing_bytes {
-                *self.listings = Listings::default();
-            }
-            self.listings.bytes += encoded.as_ref().map_or(0, |it| it.bytes.len());
-            self.listings.by_dir.insert(dir, (self.now, encoded));
+        let Some(encoded) = self.encoded(dir)? else { return Ok(false) };
+        let (listing, left_out, seen) =
+            (encoded.bytes.clone(), encoded.left_out.clone(), encoded.seen);
+        self.view.saw(seen);
+        self.tell_listing(Fact::Listing { dir, listing, granted: true }, (dir, left_out));
+        if !self.caps.is_lister(dir, self.client)
+            && let Some(demand) = self.listings.demand(dir, true, self.now)
+        {
+            demand.asked = demand.asked.saturating_add(1);
         }
-        let Some(encoded) = &self.listings.by_dir[&dir].1 else { return Ok(false) };
-        self.view.saw(encoded.seen);
-        self.told.push(Fact::Listing { dir, listing: encoded.bytes.clone(), granted: true });
         Ok(true)
+    }
+
+    pub fn has_listed(&self, dir: Id) -> bool {
+        self.listed.iter().any(|(listed, _)| *listed == dir)
+    }
+
+    fn tell_listing(&mut self, fact: Fact, left_out: (Id, Vec<u64>)) {
+        self.told.push(fact);
+        self.listed.push(left_out);
+    }
+
+    /// `None` if the directory is too large.
+    fn encoded(&mut self, dir: Id) -> Result<Option<&Encoded>, Halt> {
+        let limits = &self.cx.config.limits;
+        let is_crowded = self.caps.listers(dir).len() >= limits.crowd;
+        let kept = self.listings.get(dir, self.now);
+        if kept.is_none_or(|it| is_crowded && it.is_some_and(|it| it.part.is_none())) {
+            let encoded =
+                self.encode_listing(dir, if is_crowded { Data::Packed } else { Data::LeftOut })?;
+            self.listings.keep(dir, encoded.map(|it| it.0), limits.listing_bytes, self.now);
+        }
+        Ok(self.listings.get(dir, self.now).flatten())
+    }
+
+    /// Makes the pack again. `None` if it would be another by now.
+    pub fn pack(&mut self, PackId { dir, listing }: PackId) -> Result<Option<Bytes>, Halt> {
+        let is_it = |encoded: &Encoded| encoded.part == Some(listing);
+        if !self.may_list(dir)? || !self.encoded(dir)?.is_some_and(is_it) {
+            return Ok(None);
+        }
+        let pack = self.encode_listing(dir, Data::Packed)?.filter(|(encoded, _)| is_it(encoded));
+        let pack =
+            pack.map(|(encoded, layouts)| Bytes::from([&encoded.bytes[..], &layouts].concat()));
+        Ok(pack.filter(|pack| pack.len() < MESSAGE_MAX - 1024))
     }
 
     /// Tells a listing with the data of its small files. Such a listing is not kept, since it would
     /// crowd out a hundred plain ones.
     pub fn listing_with_data_if_at_hand(&mut self, dir: Id) {
-        if self.listings.guessed_until < self.now + GUESSED_AHEAD
+        if self.listings.has_bytes_for_guesses(self.now)
             && let Ok(true) = self.may_list(dir)
-            && let Ok(Some(encoded)) = self.encode_listing(dir, Listing::LAYOUT_MAX)
+            && let Ok(Some((encoded, _))) = self.encode_listing(dir, Data::Listed)
         {
-            let cost =
-                Duration::from_secs_f64(encoded.bytes.len() as f64 / GUESSED_BYTES_PER_SECOND);
-            self.listings.guessed_until = self.listings.guessed_until.max(self.now) + cost;
-            self.left_out = Some(encoded.left_out);
-            self.told.push(Fact::Listing { dir, listing: encoded.bytes, granted: true });
+            self.guessed_bytes += encoded.bytes.len();
+            let fact = Fact::Listing { dir, listing: encoded.bytes, granted: true };
+            self.tell_listing(fact, (dir, encoded.left_out));
         }
     }
 
     pub fn empty_listing(&mut self, dir: Id) {
         if self.has_room {
             let listing = encode(&Listing::default()).into();
-            self.told.push(Fact::Listing { dir, listing, granted: true });
+            self.tell_listing(Fact::Listing { dir, listing, granted: true }, (dir, Vec::new()));
         }
     }
 
-    fn encode_listing(&self, dir: Id, layout_max: u64) -> Result<Option<Encoded>, Halt> {
+    /// Also returns what follows the listing in its pack.
+    fn encode_listing(&self, dir: Id, data: Data) -> Result<Option<(Encoded, Vec<u8>)>, Halt> {
         let (names, more) = self.view.names(dir, NameHash(0), LISTING_NAMES)?;
         if more {
             return Ok(None);
         }
         let inodes = self.view.inodes_born_in(dir, LISTING_NAMES)?;
         let (mut files, mut left_out, mut budget) = (Vec::new(), Vec::new(), Listing::DATA_MAX);
+        let (mut packed, mut layouts) = (Vec::new(), Vec::new());
         // The capability covers the files that did not fit too, unless they are named here.
         if inodes.len() == LISTING_NAMES || self.view.budget.is_spent() {
             left_out.extend(self.caps.wanted_files(dir, self.now).map(|file| file.serial()));
@@ -246,13 +247,28 @@ impl<'a> Facts<'a> {
                 continue;
             }
             budget -= weight;
-            let layout = self.view.small_layout((id, &inode), layout_max.min(budget))?;
+            let most = match data {
+                Data::Listed => Listing::LAYOUT_MAX.min(budget),
+                Data::Packed if (layouts.len() as u64) < pack::DATA_MAX => Listing::LAYOUT_MAX,
+                Data::Packed | Data::LeftOut => LEAN_LAYOUT.min(budget),
+            };
+            let mut layout = self.view.small_layout((id, &inode), most)?;
+            let is_packed = |it: &mut Layout| {
+                data == Data::Packed && layout_weight(it) > LEAN_LAYOUT.min(budget)
+            };
+            if let Some(bytes) = layout.take_if(is_packed).as_ref().map(encode) {
+                packed.push((id, Part::of(&bytes)));
+                layouts.extend(bytes);
+            }
             budget -= layout.as_ref().map_or(0, layout_weight);
             files.push((id, inode, layout));
         }
         files.sort_unstable_by_key(|(id, ..)| *id);
-        let bytes = encode(&Listing { names, files }).into();
-        Ok(Some(Encoded { bytes, left_out, seen: self.view.seen() }))
+        let subdirectories = names.iter().map(|(_, it)| it.id).filter(Id::is_directory).collect();
+        let listing = Listing { names, files, packed: (data == Data::Packed).then_some(packed) };
+        let (bytes, has_names) = (Bytes::from(encode(&listing)), !listing.names.is_empty());
+        let (part, seen) = (listing.packed.map(|_| Part::of(&bytes)), self.view.seen());
+        Ok(Some((Encoded { bytes, left_out, seen, subdirectories, has_names, part }, layouts)))
     }
 
     /// Records the grants. Returns the facts, and the last edit that they depend on.
@@ -269,14 +285,17 @@ impl<'a> Facts<'a> {
                         self.caps.grant(Cap::Times(id), client, now);
                     }
                 }
-                Fact::Listing { dir, .. } => {
-                    let encoded = self.listings.by_dir.get(dir).and_then(|(_, it)| it.as_ref());
-                    let left_out = self.left_out.as_ref().or(encoded.map(|it| &it.left_out));
-                    let left_out = left_out.map_or(&[][..], Vec::as_slice);
-                    self.caps.grant_listing(*dir, left_out, client, now);
-                }
                 _ => {}
             }
+        }
+        for (dir, left_out) in &self.listed {
+            self.caps.grant_listing(*dir, left_out, client, now);
+        }
+        for (dir, is_told) in self.guesses {
+            self.listings.demand(dir, false, now).into_iter().for_each(|it| it.count(is_told));
+        }
+        if self.guessed_bytes > 0 {
+            self.listings.charge_guess(self.guessed_bytes, now);
         }
         (self.told, self.view.seen())
     }

@@ -1,0 +1,159 @@
+//! Directories that are fetched before anybody wants them, and packs.
+//!
+//! A guess is cached under ordinary capabilities. One that nobody has used is soon given back, so that no
+//! writer waits for us on its account.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use baton_protocol::message::Listing;
+use baton_protocol::pack::{PackId, Part};
+use baton_protocol::{BRANCHES_GUESSED, Id, Layout, Tick};
+use rustc_hash::FxHashSet;
+
+use super::{Cache, Sponsor, home};
+use crate::turn::Turn;
+use crate::{LinkId, extents};
+
+/// Each subdirectory that is used after the first pays for so many of its siblings.
+const SIBLINGS: usize = 24;
+/// More guesses than this are kept as if they had been used.
+const TRACKED_MAX: usize = 1 << 16;
+
+#[derive(Default)]
+pub(super) struct Guesses {
+    /// When each is to be given back.
+    due: VecDeque<(Tick, Id)>,
+    /// The directories that have had their first use in this turn.
+    pub entered: Vec<Id>,
+    given_back: FxHashSet<Id>,
+    given_back_at: Tick,
+}
+
+impl Guesses {
+    /// The shard may have made this grant before it heard that the home was given back.
+    pub fn voids_grant(&self, home: Id, asked: Tick) -> bool {
+        asked <= self.given_back_at && self.given_back.contains(&home)
+    }
+}
+
+/// Layouts that lie side by side in a pack.
+pub struct PackedLayouts {
+    pub pack: PackId,
+    pub files: Vec<(Id, Part, Range<u32>)>,
+}
+
+impl Cache {
+    pub fn has_home(&self, dir: Id) -> bool {
+        self.homes.contains_key(&dir)
+    }
+
+    /// A reply has just brought the first that we have of this directory, unasked.
+    pub fn guessed(&mut self, turn: &mut Turn, dir: Id) {
+        if let Some(home) =
+            self.homes.get_mut(&dir).filter(|_| self.guesses.due.len() < TRACKED_MAX)
+        {
+            let due = turn.now + self.read_lease * 5 / 2;
+            home.unused_until = Some(due);
+            self.guesses.due.push_back((due, dir));
+            turn.wake_by(due);
+        }
+    }
+
+    /// A caller has been given this directory's listing.
+    pub fn entered(&mut self, dir: Id) {
+        self.guesses.entered.push(dir);
+    }
+
+    /// What is worth fetching now, each with the directory that names it.
+    pub fn take_wanted(&mut self) -> Vec<(Id, Vec<Id>)> {
+        let mut wanted = Vec::new();
+        for dir in std::mem::take(&mut self.guesses.entered) {
+            if let Some(home) = self.homes.get_mut(&dir)
+                && home.subdirectories().nth(BRANCHES_GUESSED).is_none()
+            {
+                wanted.push((dir, home.next_subdirectories(BRANCHES_GUESSED)));
+            }
+            if let Some(parent) = dir.birthplace()
+                && let Some(home) = self.homes.get_mut(&parent)
+                && home.first_entered.get_or_insert(dir) != &dir
+            {
+                wanted.push((parent, home.next_subdirectories(SIBLINGS)));
+            }
+        }
+        wanted.iter_mut().for_each(|(_, dirs)| dirs.retain(|it| !self.has_listing(*it)));
+        wanted
+    }
+
+    /// Drops the guesses that are due, as far as `is_free` allows. Returns them by their sponsors, which must be
+    /// told at once. No unanswered request was sent before `oldest_request`.
+    pub fn give_back(
+        &mut self,
+        turn: &mut Turn,
+        oldest_request: impl FnOnce() -> Option<Tick>,
+        is_free: impl Fn(Id) -> bool,
+    ) -> BTreeMap<LinkId, Vec<Id>> {
+        let (guesses, mut by_link) = (&mut self.guesses, BTreeMap::<_, Vec<_>>::new());
+        if !guesses.due.front().is_some_and(|(due, _)| turn.reached(*due)) {
+            return by_link;
+        }
+        if oldest_request().is_none_or(|it| guesses.given_back_at < it) {
+            guesses.given_back.clear();
+        }
+        // Those that are nearly due go in the same message.
+        let soon = turn.now + self.read_lease / 4;
+        while let Some((due, dir)) = guesses.due.pop_front_if(|(due, _)| *due <= soon) {
+            if let Some(home) = self.homes.get(&dir).filter(|it| it.is_unused(dir, due))
+                && let Sponsor::Link(link) = home.sponsor
+                && guesses.given_back.len() < TRACKED_MAX
+                && is_free(dir)
+            {
+                self.homes.remove(&dir);
+                guesses.given_back.insert(dir);
+                guesses.given_back_at = turn.now;
+                by_link.entry(link).or_default().push(dir);
+            }
+        }
+        guesses.due.front().inspect(|(due, _)| turn.wake_by(*due));
+        by_link
+    }
+
+    /// The pack whose listing we have been granted, and have yet to fetch.
+    pub fn promised_listing(&self, dir: Id) -> Option<PackId> {
+        let home = self.homes.get(&dir).filter(|it| !it.is_listed())?;
+        Some(PackId { dir, listing: home.pack? })
+    }
+
+    pub fn unpack_listing(&mut self, pack: PackId, listing: Listing) {
+        if self.promised_listing(pack.dir) == Some(pack) {
+            self.weight += home::listing_weight(&listing);
+            self.homes.get_mut(&pack.dir).expect("it has a promise").fulfil(Arc::new(listing));
+        }
+    }
+
+    /// Where a pack has the file's layout, or with `neighbours` all of its layouts.
+    pub fn packed_layouts(&mut self, id: Id, neighbours: bool) -> Option<PackedLayouts> {
+        let home = self.homes.get_mut(&id.home())?;
+        let pack = PackId { dir: id.home(), listing: home.pack? };
+        home.as_listed(id)?;
+        let files = pack.layouts(home.listing.as_ref()?).filter(|it| neighbours || it.0 == id);
+        let files = Vec::from_iter(files);
+        files.iter().any(|it| it.0 == id).then_some(PackedLayouts { pack, files })
+    }
+
+    /// With no layouts, the pack could not be had, and is not tried again.
+    pub fn unpack_layouts(&mut self, pack: PackId, layouts: Option<Vec<(Id, Layout)>>) {
+        let home = self.homes.get_mut(&pack.dir);
+        let Some(home) = home.filter(|it| it.is_listed() && it.pack == Some(pack.listing)) else {
+            return;
+        };
+        home.pack.take_if(|_| layouts.is_none());
+        for (id, layout) in layouts.into_iter().flatten() {
+            if let Some(cached) = home.as_listed(id) {
+                cached.layout.learn(&layout);
+                self.weight += 1 + extents::weight(&layout.extents);
+            }
+        }
+    }
+}

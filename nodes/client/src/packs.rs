@@ -1,0 +1,65 @@
+//! Reads listings and small files out of [packs](baton_protocol::pack). Whatever fails here is asked of the shard.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use baton_client_core::Answer;
+use baton_protocol::pack::PackId;
+use baton_protocol::{Id, Op};
+use bytes::Bytes;
+use futures::future::{Either, select};
+
+use crate::driver::Driver;
+
+/// After a pack has been late, none is tried for so many read leases.
+const REST_LEASES: u32 = 5;
+
+impl crate::Client {
+    /// Dials every shard and gateway now, so that no first call has to. Idle links hold no lease.
+    pub fn dial_early(&self) {
+        let shards = self.driver().host.dial_early();
+        self.driver().with(|core| shards.into_iter().for_each(|shard| core.link_early(shard)));
+    }
+}
+
+impl Driver {
+    /// For a question about names whose listing has been granted, and has yet to be fetched.
+    pub async fn answer_from_pack(self: &Arc<Self>, op: &Op) -> Option<Answer> {
+        let (Op::Lookup { dir, .. } | Op::ReadDir { dir, .. }) = *op else { return None };
+        let pack = self.look(|core| core.promised_listing(dir)).ok()??;
+        let listing = pack.listing.decode(&self.read_pack(pack, 0..pack.listing.len).await?)?;
+        self.with(|core| core.unpack_listing(pack, listing, op))
+    }
+
+    /// Tries to get a file's layout, and with `neighbours` those of all small files beside it. Returns false
+    /// at once if no pack has it.
+    pub async fn unpack_layout(self: &Arc<Self>, id: Id, neighbours: bool) -> bool {
+        let Some(wanted) = self.with(|core| core.packed_layouts(id, neighbours)) else {
+            return false;
+        };
+        let (start, end) = (wanted.files[0].2.start, wanted.files[wanted.files.len() - 1].2.end);
+        let layouts = self.read_pack(wanted.pack, start..end).await.and_then(|bytes| {
+            let layouts = wanted.files.into_iter().map(|(file, part, at)| {
+                let bytes = bytes.get((at.start - start) as usize..(at.end - start) as usize)?;
+                Some((file, part.decode(bytes)?))
+            });
+            layouts.collect::<Option<Vec<_>>>()
+        });
+        self.with(|core| core.unpack_layouts(wanted.pack, layouts));
+        true
+    }
+
+    async fn read_pack(&self, pack: PackId, range: Range<u32>) -> Option<Bytes> {
+        if self.host.now() < *self.packs_rest_until.lock() {
+            return None;
+        }
+        let lease = self.host.leases().read;
+        match select(self.host.read_pack(pack, range), self.host.sleep(lease / 4)).await {
+            Either::Left((bytes, _)) => bytes,
+            Either::Right(_) => {
+                *self.packs_rest_until.lock() = self.host.now() + lease * REST_LEASES;
+                None
+            }
+        }
+    }
+}
