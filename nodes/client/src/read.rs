@@ -71,7 +71,7 @@ impl File {
             let pieces = self.claim(&view);
             self.read_ahead(&view);
             if pieces.iter().any(|piece| matches!(piece, Piece::Stripe(Stripe::Coming(..), _))) {
-                self.fetch_neighbours();
+                self.client.driver().fetch_neighbours(self.id);
             }
             match gather(pieces).await {
                 Ok(pieces) => return Ok(pieces),
@@ -208,13 +208,6 @@ impl File {
         }
         pieces.extend((position < view.range.end).then(|| Piece::Zeros(view.range.end - position)));
         pieces
-    }
-
-    fn fetch_neighbours(&self) {
-        let driver = self.client.driver();
-        if let Some(listing) = driver.with(|core| core.had_to_fetch(self.id)) {
-            driver.blocks.fetch_small_files(driver, &listing);
-        }
     }
 
     fn read_ahead(&self, read: &View) {

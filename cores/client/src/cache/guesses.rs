@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use baton_protocol::message::Listing;
 use baton_protocol::pack::{PackId, Part};
-use baton_protocol::{BRANCHES_GUESSED, Id, Layout, Tick};
+use baton_protocol::{BRANCHES_GUESSED, GUESSES_MAX, Id, Layout, Tick};
 use rustc_hash::FxHashSet;
 
 use super::{Cache, Sponsor, home};
@@ -84,6 +84,22 @@ impl Cache {
         }
         wanted.iter_mut().for_each(|(_, dirs)| dirs.retain(|it| !self.has_listing(*it)));
         wanted
+    }
+
+    /// From the second file of a directory on, its listing. From the second directory of a parent on, those of
+    /// its siblings too. None is given twice.
+    pub fn had_to_fetch(&mut self, file: Id) -> Vec<Arc<Listing>> {
+        let (dir, mut dirs) = (file.home(), Vec::new());
+        if self.homes.get_mut(&dir).is_some_and(|it| *it.first_fetched.get_or_insert(file) != file)
+        {
+            dirs.push(dir);
+        }
+        if let Some(parent) = dir.birthplace().and_then(|it| self.homes.get_mut(&it))
+            && *parent.first_fetched.get_or_insert(dir) != dir
+        {
+            dirs.extend([dir].into_iter().chain(parent.subdirectories().take(GUESSES_MAX)));
+        }
+        dirs.iter().filter_map(|dir| self.homes.get_mut(dir)?.hint()).take(SIBLINGS).collect()
     }
 
     /// Drops the guesses that are due, as far as `is_free` allows. Returns them by their sponsors, which must be

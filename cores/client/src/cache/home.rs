@@ -36,15 +36,10 @@ pub(super) struct Home {
     inodes: BTreeMap<Id, Option<CachedInode>>,
     /// Small files whose data was asked for one by one, since it was last asked for all of them.
     read_singly: u64,
-    fetched: Fetched,
-}
-
-/// The files here whose blocks a reader has had to wait for.
-#[derive(Clone, Copy)]
-enum Fetched {
-    None,
-    One(Id),
-    Several,
+    /// Its listing has been given out, for its files' blocks to be fetched on a guess.
+    has_hinted: bool,
+    /// The first file or subdirectory in which a reader has had to wait for a block.
+    pub first_fetched: Option<Id>,
 }
 
 struct CachedName {
@@ -85,7 +80,8 @@ impl Home {
             names,
             inodes,
             read_singly: 0,
-            fetched: Fetched::None,
+            has_hinted: false,
+            first_fetched: None,
         }
     }
 
@@ -99,13 +95,16 @@ impl Home {
             && self.inodes.iter().all(is_guessed)
     }
 
-    /// Those that are ours to guess.
     pub fn subdirectories(&self) -> impl Iterator<Item = Id> {
-        let names = self.listing.iter().filter(|it| it.packed.is_none()).flat_map(|it| &it.names);
+        let names = self.listing.iter().flat_map(|it| &it.names);
         names.filter(|(_, entry)| entry.kind == Kind::Directory).map(|(_, entry)| entry.id)
     }
 
+    /// Below a crowd's directory there are none, since the shard guesses those.
     pub fn next_subdirectories(&mut self, most: usize) -> Vec<Id> {
+        if self.listing.as_ref().is_some_and(|it| it.packed.is_some()) {
+            return Vec::new();
+        }
         let next = Vec::from_iter(self.subdirectories().skip(self.explored).take(most));
         self.explored += next.len();
         next
@@ -170,16 +169,9 @@ impl Home {
         self.read_singly == 0
     }
 
-    /// Returns the listing once, for the second file that had to be fetched.
-    pub fn had_to_fetch(&mut self, id: Id) -> Option<Arc<Listing>> {
-        let listing = self.listing.as_ref()?;
-        let before = self.fetched;
-        self.fetched = match before {
-            Fetched::None => Fetched::One(id),
-            Fetched::One(first) if first == id => before,
-            _ => Fetched::Several,
-        };
-        matches!(before, Fetched::One(first) if first != id).then(|| listing.clone())
+    /// Returns the listing, but only once.
+    pub fn hint(&mut self) -> Option<Arc<Listing>> {
+        self.listing.clone().filter(|_| !std::mem::replace(&mut self.has_hinted, true))
     }
 
     /// Stops short at a gap. From the start it wants none, since asking then mends them all.

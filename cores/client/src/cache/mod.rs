@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_protocol::message::{Cap, Listing};
+use baton_protocol::message::Cap;
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Entry, Extent, Id, MoveId, Name, NameHash, Region, Tick, shorten_for_drift};
 use rustc_hash::FxHashMap;
@@ -135,10 +135,6 @@ impl Cache {
 
     pub fn wants_neighbours(&mut self, id: Id) -> bool {
         self.homes.get_mut(&id.home()).is_some_and(|home| home.wants_neighbours(id))
-    }
-
-    pub fn had_to_fetch(&mut self, id: Id) -> Option<Arc<Listing>> {
-        self.homes.get_mut(&id.home())?.had_to_fetch(id)
     }
 
     /// Lease or no lease.

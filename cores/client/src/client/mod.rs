@@ -157,7 +157,7 @@ impl Core {
 
     /// Called when a read must wait for the store. May return the file's neighbours, as a hint of
     /// what will be read next. It may be out of date.
-    pub fn had_to_fetch(&mut self, id: Id) -> Option<Arc<Listing>> {
+    pub fn had_to_fetch(&mut self, id: Id) -> Vec<Arc<Listing>> {
         self.session.cache.had_to_fetch(id)
     }
 

@@ -1,6 +1,7 @@
 //! The cache of file data. Blocks are immutable, so it needs no lease and is never stale.
 
 mod disk;
+mod guesses;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -9,18 +10,18 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use baton_protocol::message::Listing;
 use baton_protocol::store::{StoreOp, StoreReply};
-use baton_protocol::{BlockHash, BlockId, Id, Source, block};
+use baton_protocol::{BlockHash, BlockId, Id, block};
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::{Shared, join_all};
-use futures::{FutureExt, StreamExt, stream};
+use futures::future::Shared;
 use lru::LruCache;
 use parking_lot::Mutex;
-use rustc_hash::FxBuildHasher;
+use rustc_hash::{FxBuildHasher, FxHashSet};
 
 use self::disk::Disk;
+use self::guesses::Credit;
 use crate::Error;
 use crate::driver::Driver;
 
@@ -29,18 +30,13 @@ const STRIPE_COST: usize = 256;
 /// A block up to this size is fetched whole, whatever is read of it: one request for all of it
 /// takes about as long as two for a tile each.
 const SMALL_BLOCK: u32 = 1 << 20;
-/// A directory's small files are fetched on a guess only if they take up no more than this, nor
-/// more than this part of the memory that is still free. So a guess never evicts anything.
-const GUESS_MAX: usize = 16 << 20;
-const GUESS_SHARE: usize = 16;
-/// More would stand in the way of what a reader is waiting for.
-const GUESSES_IN_FLIGHT: usize = 2;
 
 /// Bounded, and cheap to clone. Clients that share one fetch each stripe once between them.
 #[derive(Clone)]
 pub struct BlockCache {
     memory: Arc<Mutex<Memory>>,
     capacity: usize,
+    credit: Arc<Credit>,
     disk: Option<Arc<Disk>>,
 }
 
@@ -66,6 +62,8 @@ struct Memory {
     /// What each run that is ready costs.
     costs: LruCache<Key, usize, FxBuildHasher>,
     bytes: usize,
+    /// The blocks among those that were fetched on a guess, and that nobody has used yet.
+    guessed: FxHashSet<Block>,
 }
 
 enum Run {
@@ -101,8 +99,14 @@ impl BlockCache {
     /// Keeps up to `bytes` in memory.
     pub fn new(bytes: usize) -> BlockCache {
         let costs = LruCache::unbounded_with_hasher(FxBuildHasher);
-        let memory = Memory { runs: BTreeMap::new(), costs, bytes: 0 };
-        BlockCache { memory: Arc::new(Mutex::new(memory)), capacity: bytes, disk: None }
+        let memory =
+            Memory { runs: BTreeMap::new(), costs, bytes: 0, guessed: FxHashSet::default() };
+        BlockCache {
+            memory: Arc::new(Mutex::new(memory)),
+            capacity: bytes,
+            credit: Arc::new(Credit::new(bytes)),
+            disk: None,
+        }
     }
 
     /// Also keeps up to `bytes` in `dir`, where they outlive the process. Needs a Tokio runtime.
@@ -128,6 +132,9 @@ impl BlockCache {
         };
         let (mut claimed, mut fetches) = (Vec::new(), Vec::new());
         let mut memory = self.memory.lock();
+        if memory.guessed.remove(&block) {
+            self.credit.guess_was_used(block);
+        }
         for number in numbers {
             let stripe = memory.find(block, number).unwrap_or_else(|| {
                 let run = memory.gap_around(block, number, wanted.clone());
@@ -149,37 +156,18 @@ impl BlockCache {
         }
         claimed
     }
-
-    /// In the background, if there is plenty of room.
-    pub(crate) fn fetch_small_files(&self, driver: &Arc<Driver>, listing: &Listing) {
-        let mut blocks: Vec<Block> = Vec::new();
-        for (id, inode, layout) in &listing.files {
-            let extents = layout.iter().filter(|_| inode.size <= SMALL_BLOCK.into());
-            for extent in extents.flat_map(|layout| &layout.extents) {
-                if let Source::Block { block, block_len: len @ ..=SMALL_BLOCK, hash, .. } =
-                    extent.source
-                {
-                    blocks.push(Block { id: block, file: *id, len, hash });
-                }
-            }
-        }
-        let bytes: usize = blocks.iter().map(|block| block.len as usize).sum();
-        let free = self.capacity.saturating_sub(self.memory.lock().bytes);
-        if bytes > GUESS_MAX.min(free / GUESS_SHARE) {
-            return;
-        }
-        let fetcher = driver.clone();
-        let fetch = move |of: Block| {
-            let stripes = fetcher.blocks.claim(&fetcher, of, block::stripes(0..of.len.into()));
-            join_all(stripes.into_iter().map(Stripe::bytes)).map(drop)
-        };
-        driver
-            .host
-            .spawn(stream::iter(blocks).for_each_concurrent(GUESSES_IN_FLIGHT, fetch).boxed());
-    }
 }
 
 impl Memory {
+    fn note_guess(&mut self, block: Block) {
+        self.guessed.extend(self.runs.contains_key(&(block, 0)).then_some(block));
+    }
+
+    fn remove(&mut self, key: &Key) {
+        self.runs.remove(key);
+        self.guessed.remove(&key.0);
+    }
+
     fn find(&mut self, block: Block, number: u64) -> Option<Stripe> {
         let (key, (len, run)) = self.runs.range((block, 0)..=(block, number)).next_back()?;
         let index = Some(number - key.1).filter(|index| index < len)? as usize;
@@ -207,7 +195,7 @@ impl Memory {
         while self.bytes > capacity
             && let Some((evicted, cost)) = self.costs.pop_lru()
         {
-            self.runs.remove(&evicted);
+            self.remove(&evicted);
             self.bytes -= cost;
         }
     }
@@ -226,7 +214,7 @@ impl Drop for Fetcher {
         let (mut memory, key) = (self.cache.memory.lock(), (self.of, self.run.start));
         match self.fetched.take() {
             Some(stripes) => memory.keep(key, stripes, self.cache.capacity),
-            None => drop(memory.runs.remove(&key)),
+            None => memory.remove(&key),
         }
     }
 }

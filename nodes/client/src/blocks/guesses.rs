@@ -1,0 +1,123 @@
+//! Fetches the small files near one that a reader has had to wait for.
+//!
+//! Guesses are paid for out of a **credit**, which waits and good guesses earn. So a program that reads one file
+//! in each directory wastes little, and one that reads most of them soon waits no more.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_protocol::message::Listing;
+use baton_protocol::{Source, block};
+use futures::future::join_all;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use super::{Block, SMALL_BLOCK, Stripe};
+use crate::driver::Driver;
+
+/// The credit starts at its limit, which is this part of the cache.
+const CACHE_SHARE: usize = 3;
+/// In a smaller cache, guesses would push out what is being read.
+const CACHE_MIN: usize = 16 << 20;
+/// A wait is taken to cost as much as fetching this.
+const WAIT_BYTES: usize = 1 << 20;
+/// A guess that is used earns so many times its bytes.
+const REWARD: usize = 3;
+/// More would stand in the way of what a reader is waiting for.
+const BYTES_IN_FLIGHT: u32 = 2 * SMALL_BLOCK;
+const BLOCKS_IN_FLIGHT: u32 = 16;
+/// One wait leads to no more guesses than this.
+const BLOCKS_MAX: usize = 1024;
+/// A guess that takes this long shows a busy gateway or a thin link. Those of other directories then stop.
+const SLOW: Duration = Duration::from_millis(50);
+
+pub(super) struct Credit {
+    bytes: Mutex<usize>,
+    limit: usize,
+    in_flight: Semaphore,
+}
+
+impl Credit {
+    pub fn new(capacity: usize) -> Credit {
+        let limit = if capacity < CACHE_MIN { 0 } else { capacity / CACHE_SHARE };
+        Credit {
+            bytes: Mutex::new(limit),
+            limit,
+            in_flight: Semaphore::new(BYTES_IN_FLIGHT as usize),
+        }
+    }
+
+    pub fn guess_was_used(&self, block: Block) {
+        self.earn(REWARD * block.len as usize);
+    }
+
+    fn earn(&self, more: usize) {
+        let mut bytes = self.bytes.lock();
+        *bytes = self.limit.min(*bytes + more);
+    }
+
+    fn spend(&self, block: Block) -> Option<()> {
+        let mut bytes = self.bytes.lock();
+        *bytes = bytes.checked_sub(block.len as usize)?;
+        Some(())
+    }
+}
+
+impl Driver {
+    /// A reader is waiting for a block of this file.
+    pub fn fetch_neighbours(self: &Arc<Self>, file: baton_protocol::Id) {
+        self.blocks.credit.earn(WAIT_BYTES);
+        let (driver, listings) = (self.clone(), self.with(|core| core.had_to_fetch(file)));
+        if listings.is_empty() {
+            return;
+        }
+        let guesses = async move {
+            let blocks =
+                Vec::from_iter(listings.iter().flat_map(|it| small_blocks(it)).take(BLOCKS_MAX));
+            let guess = |block: Block| {
+                let may_be_slow = block.file.home() == file.home();
+                driver.guess(block).map(move |took| {
+                    took.filter(|it| may_be_slow || *it < SLOW).map(drop).ok_or(())
+                })
+            };
+            _ = stream::iter(blocks)
+                .map(Ok)
+                .try_for_each_concurrent(BLOCKS_IN_FLIGHT as usize, guess)
+                .await;
+        };
+        self.host.spawn(guesses.boxed());
+    }
+
+    /// Returns how long it took, or `None` if it failed or there was no credit.
+    async fn guess(self: &Arc<Self>, block: Block) -> Option<Duration> {
+        let cache = &self.blocks;
+        let _room = cache
+            .credit
+            .in_flight
+            .acquire_many(block.len.max(BYTES_IN_FLIGHT / BLOCKS_IN_FLIGHT))
+            .await;
+        self.look(|_| ()).ok()?;
+        if cache.memory.lock().runs.contains_key(&(block, 0)) {
+            return Some(Duration::ZERO);
+        }
+        cache.credit.spend(block)?;
+        let (began, stripes) =
+            (self.host.now(), cache.claim(self, block, block::stripes(0..block.len.into())));
+        cache.memory.lock().note_guess(block);
+        let stripes = join_all(stripes.into_iter().map(Stripe::bytes)).await;
+        stripes.iter().all(Result::is_ok).then(|| self.host.now() - began)
+    }
+}
+
+fn small_blocks(listing: &Listing) -> impl Iterator<Item = Block> {
+    let small = listing.files.iter().filter(|(_, inode, _)| inode.size <= SMALL_BLOCK.into());
+    small.flat_map(|&(file, _, ref layout)| {
+        layout.iter().flat_map(|it| &it.extents).filter_map(move |extent| match extent.source {
+            Source::Block { block: id, block_len: len @ ..=SMALL_BLOCK, hash, .. } => {
+                Some(Block { id, file, len, hash })
+            }
+            _ => None,
+        })
+    })
+}
