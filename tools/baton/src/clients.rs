@@ -60,7 +60,9 @@ pub async fn list(dialer: &Dialer) -> Result<Vec<Client>> {
     for report in dialer.clients().await? {
         let client = by_session.entry(report.session).or_default();
         (client.name, client.session) = (report.name, report.session.to_string());
-        client.credential = Some(report.credential).filter(|serial| *serial > 0);
+        // A shard that it has not used since a renewal remembers the older one.
+        client.credential =
+            client.credential.max(Some(report.credential).filter(|serial| *serial > 0));
         client.release = report.release;
         client.wire = client.wire.into_iter().chain([report.wire]).min();
         if !client.servers.contains(&report.server) {
