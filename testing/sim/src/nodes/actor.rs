@@ -167,10 +167,10 @@ impl Actor {
                 let Some(kernel) = self.kernel.as_ref().filter(|_| !file.is_directory()) else {
                     break attr;
                 };
-                let (revocations, asked) = (kernel.revocations(file), self.pid.now().tick);
+                let (invalidations, asked) = (kernel.invalidations(file), self.pid.now().tick);
                 if self.client.prepare_to_show(file).await != Err(baton_client::Error::Lost) {
                     let left = attr.valid_for.saturating_sub(self.pid.now().tick - asked);
-                    let valid_for = left * u32::from(kernel.revocations(file) == revocations);
+                    let valid_for = left * u32::from(kernel.invalidations(file) == invalidations);
                     break Leased { valid_for, ..attr };
                 }
             };

@@ -25,8 +25,8 @@ struct State {
     attrs: BTreeMap<Id, (Attr, Tick)>,
     /// While a change is under way the cache is passed by, as if its locks were held.
     changes: usize,
-    /// How often each inode has been revoked.
-    revocations: BTreeMap<Id, u64>,
+    /// How often each inode has been revoked, or changed by this kernel.
+    invalidations: BTreeMap<Id, u64>,
 }
 
 /// A change that this kernel is making, and of which the library will therefore not tell it. Like
@@ -68,9 +68,9 @@ impl Kernel {
         self.state().names.insert((dir, name.clone()), (entry.value, until));
     }
 
-    /// As a mount's ledger does, a caller keeps no answer that a revocation has overtaken.
-    pub fn revocations(&self, id: Id) -> u64 {
-        self.state().revocations.get(&id).copied().unwrap_or(0)
+    /// As with Linux and a mount's ledger, no answer is kept that one of these has overtaken.
+    pub fn invalidations(&self, id: Id) -> u64 {
+        self.state().invalidations.get(&id).copied().unwrap_or(0)
     }
 
     pub fn keep_attr(&self, id: Id, attr: Leased<Attr>) {
@@ -101,7 +101,10 @@ impl Drop for Changing {
         let mut state = self.kernel.state();
         state.changes -= 1;
         match self.file {
-            Some(file) => drop(state.attrs.remove(&file)),
+            Some(file) => {
+                *state.invalidations.entry(file).or_default() += 1;
+                state.attrs.remove(&file);
+            }
             None => {
                 state.names.retain(|name, _| !self.names.contains(name));
                 state.attrs.clear();
@@ -114,7 +117,7 @@ impl UpperCache for Kernel {
     fn forget(&self, stale: Vec<Stale>) -> BoxFuture<'static, ()> {
         for stale in &stale {
             if let Stale::Inode(id) = stale {
-                *self.state().revocations.entry(*id).or_default() += 1;
+                *self.state().invalidations.entry(*id).or_default() += 1;
             }
         }
         let (kernel, delay) = (self.clone(), world().dice.spread(ms(1) / 50, ms(30)));
