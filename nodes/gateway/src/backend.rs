@@ -15,8 +15,8 @@ use tokio::time::{sleep, timeout};
 
 /// However many clients are waiting, the store is probed no more often than this.
 const PROBE_GAP: Duration = Duration::from_millis(5);
-/// A probe may have met a frozen daemon, so another follows after this long.
-const PROBE_AGAIN: Duration = Duration::from_millis(100);
+/// A probe may have met a frozen daemon, so another follows before clients give the gateway up.
+const PROBE_AGAIN: Duration = HEARTBEAT;
 const PROBE_PATIENCE: Duration = Duration::from_secs(2);
 /// Asking how full the store is can be a request to Ceph's monitors.
 const USAGE_LASTS: Duration = Duration::from_millis(200);
