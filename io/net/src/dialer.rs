@@ -1,5 +1,6 @@
 //! Finds the server that runs a shard, and keeps finding it as servers come and go.
 
+mod turns;
 mod ways;
 
 use std::collections::BTreeMap;
@@ -66,6 +67,7 @@ struct Shared {
     cluster: Mutex<Arc<Cluster>>,
     links: Mutex<BTreeMap<Path, Links>>,
     ways: Mutex<Ways>,
+    turns: turns::Turns,
     sessions: Mutex<BTreeMap<SessionId, SessionSecret>>,
     surveys: watch::Sender<Surveys>,
     /// Surveys run here. A caller's runtime may end first, as a shard's does, and a survey that
@@ -161,6 +163,7 @@ impl Dialer {
             cluster: Mutex::new(Arc::new(cluster)),
             links: Mutex::default(),
             ways: Mutex::default(),
+            turns: Default::default(),
             sessions: Mutex::default(),
             surveys: watch::Sender::default(),
             runtime: Handle::current(),

@@ -12,6 +12,7 @@ use baton_protocol::message::Rights;
 use baton_protocol::{Eviction, SessionId, ShardId};
 use baton_store::{metadata_probe_key, probe_key};
 use futures::future::join_all;
+use tokio::io::Interest;
 use tokio::net::TcpListener;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::{sleep, timeout};
@@ -60,6 +61,12 @@ pub async fn greet_callers<F: Future<Output = Result<(), Error>> + Send>(
                 tokio::spawn(async move {
                     let judge = async move {
                         stream.peek(&mut [0]).await?;
+                        // Behind a long queue, handshakes for those that have given up would make all others give up too.
+                        if gate.wants_credentials()
+                            && stream.ready(Interest::READABLE).await?.is_read_closed()
+                        {
+                            return Err(Error::Closed);
+                        }
                         greeting.has_spoken();
                         let arrival = gate.accept(stream).await?;
                         if let Arrival::Caller { .. } = arrival {
