@@ -233,7 +233,10 @@ async fn a_client_that_freezes_while_it_asks_for_news_holds_up_no_other() {
     farm.host_on(1, 2);
     assert_eq!(term_behind(&mut dial(&dialer).await).await, 2);
     farm.host_on(0, 3);
-    timeout(Duration::from_secs(30), dialer.refresh()).await.expect("it needs no other caller");
+    // The first may only share the answer that the frozen caller has been given.
+    for _ in 0..2 {
+        timeout(Duration::from_secs(15), dialer.refresh()).await.expect("it needs no other caller");
+    }
     assert_eq!(dialer.cluster().term_of(ShardId(0)), 3);
 }
 
