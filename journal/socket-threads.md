@@ -25,3 +25,9 @@ Servers and load shared four cores of a busy machine, so more threads had no mor
 
 We had expected the thread's time to halve. It did not, because **the time for a task depends on the load:** a thread that sleeps between requests pays for a wake-up, an append and cold caches each time. Saturated, the old code took 0.79 ms.
 Longer rests improve that figure and make tasks wait longer, so the rest is only 100 µs.
+
+## Listing a busy directory
+Granting every settled name and inode of a directory that is being filled took 7% of the thread, for listers who then opened four files. Such a listing now grants nothing.
+That alone would cost `ls -l` a request for each file, so a client that has looked up 32 names since its last page gets the grants again.
+
+A task's flushes were to travel with its releases. They do already: a closed file's last flush carries its release.

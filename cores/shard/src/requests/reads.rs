@@ -201,6 +201,10 @@ impl Handler<'_> {
             _ => {}
         }
         let (latest, reads_await) = (self.cx.log.latest, self.cx.read_barrier());
+        // A directory that is being filled is listed again and again, mostly for its names alone.
+        let client = self.clients.sessions.get_mut(admitted.client);
+        let is_bare = !client.is_some_and(|it| it.looks_up_what_it_lists(op))
+            && matches!(*op, Op::ReadDir { dir, .. } if self.clients.caps.is_busy(dir, self.cx.now()));
         let relinking = self.refusal_of_relink(op);
         let (mut facts, ownership) = self.facts(admitted);
         if let Some(cause) = relinking {
@@ -238,7 +242,9 @@ impl Handler<'_> {
                     facts.listing_with_data_if_at_hand(id.home());
                 }
             }
-            Op::ReadDir { dir, after } => outcome = read_dir(&mut facts, ownership, dir, after)?,
+            Op::ReadDir { dir, after } => {
+                outcome = read_dir(&mut facts, ownership, dir, after, is_bare)?
+            }
             Op::RenewHold { id, token } => {
                 outcome =
                     Outcome::Held { token, grant: facts.view.hold(id, session, token)?.grant };
@@ -378,13 +384,14 @@ fn read_dir(
     ownership: &Ownership,
     dir: Id,
     after: NameHash,
+    is_bare: bool,
 ) -> Result<Outcome, Halt> {
     if after.0 < 3 && facts.listing(dir)? {
         return Ok(Outcome::Listed);
     }
     let (names, more) = facts.view.names(dir, after, NAMES_PER_REPLY)?;
     let settled = Timestamp(facts.view.wall.0.saturating_sub(SETTLING_NANOS));
-    for (name, entry) in names.iter().filter(|(_, entry)| ownership.owns(entry.id)) {
+    for (name, entry) in names.iter().filter(|(_, entry)| !is_bare && ownership.owns(entry.id)) {
         if facts.may_grant
             && facts.view.own.holds.on(entry.id, facts.view.budget).next().is_none()
             && let Ok(inode) = facts.view.inode(entry.id)

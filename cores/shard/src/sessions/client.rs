@@ -17,6 +17,8 @@ use crate::state::{Lsn, ServiceTime};
 
 /// How many messages are kept for a client that came with a move and has not linked yet.
 const BACKLOG_MAX: usize = 256;
+/// A client that looks up so many names of one listing is taken to want them all, as `ls -l` does.
+const LOOKUPS_OF_A_LONG_LISTING: u32 = 32;
 
 pub(super) enum Link {
     Up(LinkId),
@@ -57,6 +59,8 @@ pub struct ClientSession {
     /// Replies that wait for the log, each with the last edit that it depends on.
     pub(super) parked: Vec<((Keeper, Lsn), Reply)>,
     pub(super) early: EarlyReplies,
+    /// The directory that it has last listed, and how many names it has looked up there since.
+    listed: (Id, u32),
     requests: u64,
     slow_revocations: u64,
 }
@@ -83,6 +87,7 @@ impl ClientSession {
             unanswered: None,
             parked: Vec::new(),
             early: EarlyReplies::default(),
+            listed: (Id::ROOT, 0),
             requests: 0,
             slow_revocations: 0,
         }
@@ -115,6 +120,18 @@ impl ClientSession {
             Some(_) if self.window.has(seq) => Ok(()),
             _ => Err(Error::Overdue),
         }
+    }
+
+    /// Notes a read. Returns whether the client goes on to look up what it lists.
+    pub fn looks_up_what_it_lists(&mut self, op: &Op) -> bool {
+        let (last, lookups) = self.listed;
+        let does = last == op.target() && lookups >= LOOKUPS_OF_A_LONG_LISTING;
+        match *op {
+            Op::Lookup { dir, .. } if dir == last && !does => self.listed.1 += 1,
+            Op::ReadDir { dir, .. } if !does => self.listed = (dir, 0),
+            _ => {}
+        }
+        does
     }
 
     pub fn set_watermark_cut(&mut self, is_cut: bool) {

@@ -185,3 +185,20 @@ fn a_lock_passes_through_a_long_queue() {
         }
     });
 }
+
+#[test]
+fn a_busy_directory_is_listed_without_grants_until_its_lister_looks_its_names_up() {
+    let mut stage = Stage::new();
+    let dir = stage.make(A, Id::ROOT, "frames", Kind::Directory).id;
+    let names = Vec::from_iter((0..50).map(|number| format!("frame{number}")));
+    for frame in &names {
+        stage.make(A, dir, frame, Kind::File);
+        stage.pass(LEASES.read / 20);
+    }
+    let list = Op::ReadDir { dir, after: NameHash(0) };
+    assert_eq!(stage.call(WRITER, A, list.clone()).facts, []);
+    for frame in &names {
+        stage.call(WRITER, A, Op::Lookup { dir, name: name(frame), whole: false });
+    }
+    assert!(stage.call(WRITER, A, list).facts.len() > names.len());
+}

@@ -313,7 +313,7 @@ impl Links {
     /// The links that have held memory for long, as far as together they hold too much of it.
     pub fn overfull(&self, now: Tick, shard: &Shard) -> Vec<LinkId> {
         let weigh = |bytes: fn(Weight) -> usize| {
-            let all = self.all.iter();
+            let all = self.all.iter().filter(|(_, it)| bytes(it.weight) > 0);
             all.map(|(id, it)| (it.link.credential, bytes(it.weight), now - it.last_empty, *id))
                 .collect()
         };
