@@ -2,11 +2,15 @@
 # seconds it ends the cluster anyway, which makes any call that hangs on a mount fail.
 dir=$1
 
+# The number of a process that has ended soon names a younger one, or a thread, of another test.
+is_ours() {
+    local age=$(($(date +%s) - $(date +%s -r "$2" || echo 0)))
+    grep -qaF "$dir" "/proc/$1/cmdline" || [ "$(ps -o etimes= -q "$1")" -ge $((age - 2)) ]
+}
+
 reap() {
     for file in "$dir"/run/*.pid; do
-        # The number of a process that has ended soon names a younger one, or a thread, of another test.
-        age=$(($(date +%s) - $(date +%s -r "$file" || echo 0)))
-        pid=$(cat "$file") && [ "$(ps -o etimes= -q "$pid")" -ge $((age - 2)) ] && kill -KILL "$pid"
+        pid=$(cat "$file") && is_ours "$pid" "$file" && kill -KILL "$pid"
     done
     for mount in $(awk -v under="$dir/" 'index($5, under) == 1 { print $5 }' /proc/self/mountinfo); do
         umount --no-canonicalize --force --lazy "$mount"
