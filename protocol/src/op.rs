@@ -221,7 +221,8 @@ pub enum Op {
     /// is not the only one. The others' flushes then recall its buffer.
     ///
     /// Of a directory, `write_to` asks for a [`Delegation`]. That is `Error::Raced` unless nobody
-    /// else caches any of its names.
+    /// else caches any of its names. With `to_keep` it is one that [`Grant::removes`], and a few others
+    /// are made to drop what they cache there.
     Acquire {
         id: Id,
         token: Option<Token>,
@@ -341,6 +342,8 @@ pub struct Grounds {
     pub rules: Rules,
     /// It is sticky, and this user owns what the name leads to. If not, the answer is `Error::Denied`.
     pub owner: Option<u32>,
+    /// An unlink has returned already, under this hold, which [`Grant::removes`], and has shown this time.
+    pub made: Option<(Token, Timestamp)>,
 }
 
 /// A file or symlink that a client has created by itself, under its hold on `dir`.
@@ -401,6 +404,17 @@ pub struct Grant {
     pub buffer: bool,
     /// Only ever with `buffer`.
     pub delegation: Option<Delegation>,
+}
+
+impl Grant {
+    /// A directory's grant has no other use for its size.
+    pub const SIZE_THAT_REMOVES: u64 = 1;
+
+    /// Whether the holder may also buffer the removal of files that were born in the directory. Others
+    /// may cache none of those, and ask it to flush before they see one.
+    pub fn removes(&self) -> bool {
+        self.delegation.is_some() && self.size == Grant::SIZE_THAT_REMOVES
+    }
 }
 
 /// The right to buffer changes of mode, owner and times; and in a directory, [`AsyncCreate`]s.

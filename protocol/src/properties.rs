@@ -128,7 +128,10 @@ impl Op {
             }
             Op::Register(create) => change(Needs::Write, Some(create.token), true, false),
             Op::Link { .. } => change(Needs::Write, None, true, true),
-            Op::Unlink { .. } | Op::Rename(_) => change(Needs::Write, None, true, false),
+            Op::Unlink { grounds, .. } => {
+                change(Needs::Write, grounds.and_then(|it| Some(it.made?.0)), true, false)
+            }
+            Op::Rename(_) => change(Needs::Write, None, true, false),
             Op::SetAttr { change: attrs, .. } => {
                 let sets_xattr = matches!(attrs.xattr, Some((_, Some(_), _)));
                 change(Needs::Write, None, true, sets_xattr)

@@ -85,7 +85,7 @@ pub(crate) fn listed_after(listing: &Listing, after: NameHash) -> &[(Name, Entry
 }
 
 impl Answer {
-    pub(crate) fn at(offset: u64) -> Answer {
+    pub fn at(offset: u64) -> Answer {
         Answer { outcome: Outcome::Done, offset, facts: Vec::new() }
     }
 

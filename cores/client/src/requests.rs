@@ -30,6 +30,7 @@ pub(crate) enum Purpose {
     FileRenewals,
     Guess,
     AsyncCreate(Id),
+    AsyncUnlink,
 }
 
 impl Purpose {

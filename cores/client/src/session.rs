@@ -115,9 +115,11 @@ impl Session {
         self.cache.stale.extend(self.config.has_upper_cache.then_some(Stale::Inode(id)));
     }
 
+    /// Whether the name is known to be free, and its removal is not still on its way.
     pub fn is_absent(&mut self, dir: Id, name: &Name) -> bool {
         let cached = self.cache.name(&mut self.turn, &mut self.links, dir, name);
         cached.is_some_and(|name| name.value.is_none())
+            && !self.requests.handled().contains_key(&Cap::Name(dir, name.hashed()))
     }
 
     pub fn learn(
@@ -128,7 +130,8 @@ impl Session {
         outcome: Option<&Outcome>,
         facts: &[Learned],
     ) {
-        if let Op::Flush(_) | Op::Register(_) = &pending.op {
+        let is_buffered = matches!(pending.purpose, Purpose::AsyncUnlink);
+        if is_buffered || matches!(pending.op, Op::Flush(_) | Op::Register(_)) {
             // Our own copy stands only if the shard grants it again.
             let is_regranted = |cap| pending.trusted && facts.iter().any(|fact| fact.grants(cap));
             let ended = pending.handled.iter().filter(|cap| !is_regranted(**cap));
@@ -150,7 +153,8 @@ impl Session {
             guessed.into_iter().for_each(|dir| self.cache.guessed(&mut self.turn, dir));
         }
         let may_span = matches!(pending.op, Op::Link { .. } | Op::Unlink { .. } | Op::Rename(_));
-        if !pending.handled.is_empty() && (may_span || !pending.went_only_by(link)) {
+        if !pending.handled.is_empty() && (may_span && !is_buffered || !pending.went_only_by(link))
+        {
             // Another shard may have made the change, and its earlier grant may be on its way.
             self.requests.distrust_sent(Some(link));
         }

@@ -341,6 +341,9 @@ impl Client {
         self.check_permission(&op).await?;
         loop {
             self.check_user(&mut op).await?;
+            if self.try_to_buffer_unlink(&op)? {
+                return Ok(Answer::at(0));
+            }
             match self.driver().ask(op.clone()).await {
                 Err(Error::Refused(Refusal::Delegated)) => {}
                 Err(Error::Refused(Refusal::Denied)) if self.has_changed_hands(&op).await? => {
@@ -362,6 +365,15 @@ impl Client {
                 directories.into_iter().map(|dir| self.driver().ask(Op::AwaitRecall { dir }));
             futures::future::try_join_all(recalls).await?;
         }
+    }
+
+    fn try_to_buffer_unlink(&self, op: &Op) -> Result<bool> {
+        let &Op::Unlink { dir, ref name, entry, grounds } = op else { return Ok(false) };
+        let (is_allowed, at) = (self.is_sure_of_permission(op), self.driver().host.wall());
+        self.driver().with(|core| {
+            generation::check(core)?;
+            Ok(is_allowed && core.unlink_buffered((dir, name, entry), grounds, at))
+        })
     }
 
     /// A rename's [`Rename::ancestry`], given its two directories and which of them gain another.

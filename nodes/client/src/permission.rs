@@ -79,7 +79,7 @@ impl Client {
         for (id, entry, moves, grounds) in changed {
             let (dir, uid) = (inode(id, Refusal::NotFound).await?, user.uid());
             user.may_change_names(id, &dir)?;
-            let grounds = grounds.insert(Grounds { rules: dir.rules(), owner: None });
+            let grounds = grounds.insert(Grounds { rules: dir.rules(), owner: None, made: None });
             let Some(entry) = entry else { continue };
             if dir.mode & STICKY != 0 && dir.uid != uid {
                 match inode(entry.id, Refusal::Raced).await? {
@@ -160,7 +160,9 @@ impl Client {
     /// A change may be buffered only if its shard is sure to allow it.
     pub(crate) fn is_sure_of_permission(&self, op: &Op) -> bool {
         self.confined_to().is_none_or(|who| {
-            self.cached_attr(op.target()).is_some_and(|it| who.judge(op, &it.value, false).is_ok())
+            self.cached_attr(op.target()).is_some_and(|it| {
+                who.judge(op, &it.value, false).is_ok_and(|of_others| of_others.is_empty())
+            })
         })
     }
 

@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use baton_protocol::message::Cap;
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{Entry, Extent, Id, MoveId, Name, NameHash, Region, Tick, shorten_for_drift};
+use baton_protocol::{
+    Entry, Extent, Id, MoveId, Name, NameHash, Region, Tick, Timestamp, shorten_for_drift,
+};
 use rustc_hash::FxHashMap;
 
 use self::guesses::Guesses;
@@ -201,14 +203,21 @@ impl Cache {
 
     /// Enters a file that we have created under a delegation, before the shard has heard of it.
     pub fn bear(&mut self, dir: Id, name: &Name, entry: Entry, attr: Attr) {
-        let home = self.homes.get_mut(&dir).expect("the name was cached as absent");
-        self.stale.extend(home.learn_name(name, Some(entry)).map(|twin| Stale::Name(dir, twin)));
+        self.change_name(dir, name, Some(entry), attr.mtime);
+        let home = self.homes.get_mut(&dir).expect("the name is cached");
         home.learn_inode(entry.id, &attr, None, NEVER);
+        self.weight += 1;
+    }
+
+    /// Enters a change of a cached name that we have made under a delegation.
+    pub fn change_name(&mut self, dir: Id, name: &Name, entry: Option<Entry>, at: Timestamp) {
+        let home = self.homes.get_mut(&dir).expect("the name is cached");
+        self.stale.extend(home.learn_name(name, entry).map(|twin| Stale::Name(dir, twin)));
         if let Some(parent) = home.inode(dir).map(|it| Arc::make_mut(&mut it.attr)) {
-            parent.mtime = parent.mtime.raised_to(attr.mtime);
-            parent.ctime = parent.ctime.raised_to(attr.mtime);
+            parent.mtime = parent.mtime.raised_to(at);
+            parent.ctime = parent.ctime.raised_to(at);
         }
-        self.weight += 2;
+        self.weight += 1;
     }
 
     /// The home, emptied first if another link sponsored it.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use baton_protocol::permission::Permit;
 use baton_protocol::{
-    AttrChange, BlockHash, BlockId, Entry, Id, Lock, Name, NewInode, Tick, Timestamp,
+    AttrChange, BlockHash, BlockId, Entry, Grounds, Id, Lock, Name, NewInode, Tick, Timestamp,
 };
 
 use super::{Core, Moment};
@@ -238,6 +238,16 @@ impl Core {
         at: Timestamp,
     ) -> Option<(Entry, Option<Handle>)> {
         self.files.create_buffered(&mut self.session, place, new, open, at)
+    }
+
+    /// Removes a file's only name without waiting for anybody, if a delegation allows that.
+    pub fn unlink_buffered(
+        &mut self,
+        name: (Id, &Name, Entry),
+        grounds: Option<Grounds>,
+        at: Timestamp,
+    ) -> bool {
+        self.files.unlink_buffered(&mut self.session, name, grounds, at)
     }
 
     /// Makes the change ride in the next flush, if a delegation allows that.

@@ -162,6 +162,10 @@ impl Core {
                 let (_, name) = name_made_by(&pending.op).expect("a create makes a name");
                 self.files.registered(session, (id, name), answer);
             }
+            Purpose::AsyncUnlink => {
+                let place = name_removed_by(&pending.op).expect("an unlink removes a name");
+                self.files.unlinked(session, place, answer);
+            }
             Purpose::FileChange(id) => self.files.changed(session, id, asked, answer),
             Purpose::Guess => session.guesses_in_flight -= 1,
             Purpose::FileRenewals => self.files.renewed(session, asked, &pending.op, answer),

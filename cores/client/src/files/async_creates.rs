@@ -46,6 +46,7 @@ impl Files {
         open: bool,
         at: Timestamp,
     ) -> Option<(Entry, Option<Handle>)> {
+        self.removing = None;
         if !session.config.buffer_names || !dir.is_subtree() || !session.is_absent(dir, name) {
             return None;
         }
@@ -84,9 +85,8 @@ impl Files {
         let seq =
             session.ask_keeping(Op::Register(Box::new(create)), Purpose::AsyncCreate(entry.id));
         self.update(session, dir, |file, session| {
-            file.unregistered += 1;
-            let hold = file.hold.as_mut().expect("it has a licence");
-            (hold.async_creates, hold.last_write) = (born + 1, session.turn.now);
+            file.name_is_on_its_way(session);
+            file.hold.as_mut().expect("it has a delegation").async_creates = born + 1;
         });
         let file = self.entry(session, entry.id);
         file.unregistered = 1;
@@ -185,7 +185,7 @@ impl Files {
         op: Op,
         purpose: Purpose,
     ) -> Option<(Op, Purpose)> {
-        let concerned = match &op {
+        let mut concerned = match &op {
             _ if !session.config.buffer_names => return Some((op, purpose)),
             Op::Link { dir, entry, .. } | Op::Unlink { dir, entry, .. } => vec![*dir, entry.id],
             Op::Rename(it) => {
@@ -197,6 +197,8 @@ impl Files {
         if matches!(op, Op::Link { .. } | Op::Rename(_)) {
             concerned.iter().for_each(|id| self.expose(*id, Exposure::Relinked));
         }
+        let unlinking = concerned.iter().find(|id| self.may_be_unlinking(session, **id));
+        concerned.extend(unlinking.map(|id| id.home()));
         // It cannot meet an asynchronous create, since no unregistered file has that name.
         let is_apart = matches!(&op, Op::Create { dir, name, .. } if session.is_absent(*dir, name));
         let is_in_the_way = |id: &Id| {
@@ -240,8 +242,19 @@ impl Files {
             }
             file.one_is_born(session);
         });
-        self.update(session, id.home(), |dir, session| {
-            if let Err(error) = outcome {
+        self.name_has_arrived(session, (id.home(), name), outcome.err(), has_ended);
+    }
+
+    /// A buffered change of this name has been answered, perhaps with the news that the hold `has_ended`.
+    pub(super) fn name_has_arrived(
+        &mut self,
+        session: &mut Session,
+        (dir, name): (Id, NameHash),
+        error: Option<Error>,
+        has_ended: bool,
+    ) {
+        self.update(session, dir, |dir, session| {
+            if let Some(error) = error {
                 session.lose(dir.id, &error, vec![Missing::Name(name)]);
                 session.withdraw_from_upper_cache(dir.id);
                 // The next create had better hear the reason for itself.
@@ -264,12 +277,25 @@ impl File {
     /// The directory's hold and delegation, and how many have been born under that.
     fn next_async_create(&self, session: &Session) -> Option<(Token, Delegation, u64)> {
         let hold = self.hold.as_ref()?;
-        let is_free = self.may_buffer(session)
+        (self.takes_names(session) && hold.async_creates < Delegation::INOS).then_some((
+            hold.token,
+            hold.grant?.delegation?,
+            hold.async_creates,
+        ))
+    }
+
+    /// Whether one more change of a name may be buffered here.
+    pub fn takes_names(&self, session: &Session) -> bool {
+        self.may_buffer(session)
             && !self.has_buffered()
             && self.jobs.is_empty()
-            && self.after_async_creates.is_empty();
-        (is_free && self.unregistered < UNREGISTERED_MAX && hold.async_creates < Delegation::INOS)
-            .then_some((hold.token, hold.grant?.delegation?, hold.async_creates))
+            && self.after_async_creates.is_empty()
+            && self.unregistered < UNREGISTERED_MAX
+    }
+
+    pub fn name_is_on_its_way(&mut self, session: &mut Session) {
+        self.unregistered += 1;
+        self.hold.iter_mut().for_each(|hold| hold.last_write = session.turn.now);
     }
 
     fn one_is_born(&mut self, session: &mut Session) {

@@ -105,8 +105,8 @@ impl File {
         self.ask_for_hold(session, write_to, false);
     }
 
-    /// Asks for the right to buffer, whoever else may write.
-    pub fn acquire_for_pages(&mut self, session: &mut Session) {
+    /// Asks for the right to buffer, whoever else may write to the file or caches the directory.
+    pub fn acquire_alone(&mut self, session: &mut Session) {
         self.ask_for_hold(session, Some(self.size_over(0)), true);
     }
 

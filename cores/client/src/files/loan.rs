@@ -201,7 +201,7 @@ impl File {
         }
         let may_ask = self.change.is_none() && self.unregistered == 0 && !self.is_abandoned;
         if may_ask && stage == Stage::None && !needs_no_right && !self.has_buffer() {
-            self.acquire_for_pages(session);
+            self.acquire_alone(session);
         }
     }
 

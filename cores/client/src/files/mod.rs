@@ -4,6 +4,7 @@
 //! hold is taken only to write, to lock, or to pin a file that no capability covers.
 
 mod async_creates;
+mod async_unlinks;
 mod buffer;
 mod expiry;
 mod file;
@@ -104,6 +105,7 @@ pub(crate) struct Files {
     timers: Timers,
     /// Where the last creates were that had to wait, and how many in a row.
     creating_in: Option<(Id, u64)>,
+    removing: Option<async_unlinks::Run>,
 }
 
 impl Files {

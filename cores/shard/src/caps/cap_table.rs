@@ -19,6 +19,8 @@ const NAME_HOLES_MAX: usize = 4;
 const HOLES_MAX: usize = 256;
 /// This many changes of name in quick succession, not all by one session, make a directory busy.
 const BUSY_CHANGES: u32 = 8;
+/// A directory is taken from no more clients than this, so that one of them may empty it.
+const FEW_READERS: usize = 4;
 const TABLES_SWEPT: usize = 256;
 
 #[derive(Default)]
@@ -165,8 +167,12 @@ impl Caps {
         if let Some(table) = self.tables.get_mut(&home) {
             let before = table.capabilities;
             if slot == Slot::LISTING {
-                of_home = table.slots.drain().flat_map(|(_, holders)| holders).collect();
-                table.capabilities = 0;
+                table.slots.retain(|_, holders| {
+                    of_home.extend(holders.iter().copied().filter(|it| Some(*it) != spared));
+                    holders.retain(|client| Some(*client) == spared);
+                    !holders.is_empty()
+                });
+                table.capabilities = table.slots.len();
             } else {
                 of_cap = table.take(slot);
             }
@@ -221,6 +227,15 @@ impl Caps {
         let mut holders = names.flat_map(|(_, holders)| holders);
         holders.all(|holder| *holder == client || !sessions.contains(*holder))
             && !self.revocations.keys().any(|cap| cap.home() == dir)
+    }
+
+    /// Whether it would cost little to revoke all that is cached of the directory.
+    pub fn has_few_readers(&self, dir: Id, now: Tick) -> bool {
+        let mut readers = BTreeSet::new();
+        let mut holders =
+            self.tables.get(&dir).into_iter().flat_map(|it| it.slots.values()).flatten();
+        !self.is_busy(dir, now)
+            && holders.all(|it| !readers.insert(*it) || readers.len() <= FEW_READERS)
     }
 
     /// Whether the directory's names have been still for long enough to be worth a listing.

@@ -137,6 +137,12 @@ impl Draft<'_> {
         Ok(written)
     }
 
+    /// Whether another session may have buffered a removal in the home of `id`.
+    pub fn may_be_removed_by_another(&self, id: Id, session: baton_protocol::SessionId) -> bool {
+        let holder = self.own.buffering(id.home());
+        holder.is_some_and(|(of, hold)| of != session && hold.grant.is_some_and(|it| it.removes()))
+    }
+
     /// Whether the inode has gone. Some of a file's extents may be left.
     pub fn is_partly_reaped(&self, file: Id) -> Result<bool, Halt> {
         Ok(self.get::<Inode>(file.home(), Key::inode(file))?.is_none())

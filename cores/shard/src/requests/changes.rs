@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use baton_protocol::message::{Cap, Fact, Request, ToClient};
 use baton_protocol::{
-    AttrChange, Delegation, Error, Flush, Id, Ino, Inode, Kind, Level, LockMode, Op, Outcome,
-    SessionId, Source, Token,
+    AttrChange, Delegation, Error, Flush, Grounds, Id, Ino, Inode, Kind, Level, LockMode, Op,
+    Outcome, SessionId, Source, Token,
 };
 
 use super::{Handler, Response};
@@ -180,14 +180,8 @@ impl Handler<'_> {
                     self.clients.recall_buffer(self.cx, id, admitted)?;
                 }
             }
-            Op::Acquire { id, write_to: Some(_), .. } if id.is_directory() => {
-                let is_taken = self.cx.state.own.buffering(id).is_some_and(|(of, _)| of != session);
-                if is_taken
-                    || !id.is_subtree()
-                    || !self.clients.caps.is_alone_in(&self.clients.sessions, id, admitted.client)
-                {
-                    return Err(Error::Raced.into());
-                }
+            Op::Acquire { id, write_to: Some(_), to_keep, .. } if id.is_directory() => {
+                self.prepare_to_delegate(id, to_keep, admitted)?;
             }
             Op::Acquire { id, write_to: Some(_), token, .. } => {
                 token.map(|token| self.draft().hold(id, session, token)).transpose()?;
@@ -232,6 +226,12 @@ impl Handler<'_> {
                 }
                 outcome = Outcome::Created { entry, grant };
             }
+            Op::Unlink { dir, entry, grounds: Some(Grounds { made: Some(made), .. }), .. } => {
+                if entry.id.home() != dir || !needs.is_empty() {
+                    return Err(Error::Invalid.into());
+                }
+                draft.unlink_delegated(op, session, made)?;
+            }
             Op::SetAttr { id, ref change } => {
                 written = draft.set_attr(id, change)?;
                 if let Some(size) = change.size {
@@ -265,7 +265,7 @@ impl Handler<'_> {
                 let token = hold.token;
                 let grant = match write_to {
                     Some(_) if id.is_directory() => {
-                        draft.delegate((id, session), hold, delegation)?
+                        draft.delegate((id, session), hold, delegation, to_keep)?
                     }
                     _ => draft.acquire((id, session), hold, write_to, to_keep)?,
                 };
@@ -359,6 +359,33 @@ impl Handler<'_> {
         let (demand, change) = (self.demand_of(op, &draft)?, draft.change);
         demand.map(|demand| self.check_quota(admitted, demand)).transpose()?;
         Ok((change, outcome, written))
+    }
+
+    fn prepare_to_delegate(
+        &mut self,
+        dir: Id,
+        removes: bool,
+        request: &Admitted,
+    ) -> Result<(), Error> {
+        let Clients { caps, sessions, .. } = &*self.clients;
+        let is_taken =
+            self.cx.state.own.buffering(dir).is_some_and(|(of, _)| of != request.session);
+        // Readers who keep coming back would otherwise be revoked for ever.
+        let is_fresh = self.cx.now() - request.since < self.cx.timing().contention();
+        let is_free = match removes {
+            true => {
+                is_fresh
+                    && self.cx.io.level() >= Level::L14
+                    && caps.has_few_readers(dir, self.cx.now())
+            }
+            false => caps.is_alone_in(sessions, dir, request.client),
+        };
+        if is_taken || !is_free || !dir.is_subtree() {
+            return Err(Error::Raced);
+        }
+        // They must hear if the directory is renamed or removed.
+        self.clients.keep_watchers(self.cx, dir, request.owner());
+        Ok(())
     }
 
     /// A transaction hides each inode that it names from all readers. So before it begins, the names in

@@ -178,15 +178,24 @@ impl Handler<'_> {
             | Op::Lookup { dir: id, .. }
             | Op::ReadDir { dir: id, .. } => {
                 self.draft().check_reconciled(id, session)?;
+                if !id.is_directory()
+                    && self.draft().may_be_removed_by_another(id, session)
+                    && let Err(Halt::Wait(wait)) =
+                        self.clients.see_buffered_writes(self.cx, id.home(), admitted)
+                {
+                    return Err(wait.into());
+                }
                 match (self.clients.see_buffered_writes(self.cx, id, admitted), op) {
                     // Linux asks for a file's attributes before it removes or truncates it.
                     (Err(Halt::Refuse(Error::Kept { is_full })), Op::GetAttr { .. }) => {
                         let end = self.clients.callbacks.kept_end(self.cx, id).unwrap_or_default();
                         outcome = Outcome::Kept { is_full, end };
                     }
-                    // A delegation lets its holder add names, and never take one away.
+                    // No delegation lets its holder take a directory's name away.
                     (Err(Halt::Refuse(Error::Kept { .. })), Op::Lookup { name, .. })
-                        if self.draft().name(id, name.hashed())?.is_some() => {}
+                        if let Some((_, found)) = self.draft().name(id, name.hashed())?
+                            && (found.id.is_directory()
+                                || !self.draft().may_be_removed_by_another(id, session)) => {}
                     (seen, _) => seen?,
                 }
             }

@@ -2,12 +2,13 @@
 
 use baton_protocol::message::Cap;
 use baton_protocol::{
-    AsyncCreate, Delegation, Entry, Error, Grant, Id, Ino, Inode, Kind, SessionId, Timestamp, Token,
+    AsyncCreate, Delegation, Entry, Error, Grant, Id, Ino, Inode, Kind, Op, SessionId, Timestamp,
+    Token,
 };
 
 use crate::context::Context;
 use crate::format::Key;
-use crate::namespace::Draft;
+use crate::namespace::{Draft, plan};
 use crate::state::{Edit, Hold};
 use crate::waiting::Halt;
 
@@ -16,13 +17,14 @@ use crate::waiting::Halt;
 const LATEST: Timestamp = Timestamp(i64::MAX - 20 * 365 * 24 * 3600 * 1_000_000_000);
 
 impl Draft<'_> {
-    /// Delegates a directory. The caller has checked that nobody else caches a name in it, and that
-    /// no other session has its delegation.
+    /// Delegates a directory. The caller has checked that no other session has its delegation and, unless
+    /// this one `removes`, that nobody else caches a name in it.
     pub fn delegate(
         &mut self,
         (dir, session): (Id, SessionId),
         mut hold: Hold,
         delegation: Delegation,
+        removes: bool,
     ) -> Result<Option<Grant>, Halt> {
         // A transaction that has won its intent here would not stop to recall the delegation.
         if self.inode(dir)?.nlink == 0 || self.own.intents_on(dir).next().is_some() {
@@ -30,8 +32,26 @@ impl Draft<'_> {
         }
         self.end(Cap::Inode(dir));
         hold.allow_async_creates(delegation);
+        if let Some(grant) = hold.grant.as_mut().filter(|_| removes) {
+            grant.size = Grant::SIZE_THAT_REMOVES;
+            self.end(Cap::Home(dir));
+        }
         self.set_hold(dir, session, Some(hold.clone()));
         Ok(hold.grant)
+    }
+
+    /// Makes an unlink that a client has already made under its delegation.
+    pub fn unlink_delegated(
+        &mut self,
+        op: &Op,
+        session: SessionId,
+        (token, at): (Token, Timestamp),
+    ) -> Result<(), Halt> {
+        if !self.hold(op.target(), session, token)?.grant.is_some_and(|it| it.removes()) {
+            return Err(Error::Expired.into());
+        }
+        self.wall = at.min(LATEST);
+        self.steps(&plan(op)?)
     }
 
     /// Makes a file that a client has already created under its delegation. If the client asks for

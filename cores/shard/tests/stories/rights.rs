@@ -189,8 +189,10 @@ fn a_name_stays_if_its_user_no_longer_owns_what_the_client_relied_on() {
             Op::Rename(Box::new(Rename { replaced: Some(two), grounds, ..plain }))
         };
         let now = stage.inode(A, tmp).unwrap();
-        let entry = |uid| Some(Grounds { rules: now.rules(), owner: Some(uid) });
-        let dir = |uid| Some(Grounds { rules: Inode { uid, ..now.clone() }.rules(), owner: None });
+        let entry = |uid| Some(Grounds { rules: now.rules(), owner: Some(uid), made: None });
+        let dir = |uid| {
+            Some(Grounds { rules: Inode { uid, ..now.clone() }.rules(), owner: None, made: None })
+        };
         let attempts = [
             (replace([entry(2), entry(2)]), Err(Error::Denied)),
             (replace([entry(1), entry(1)]), Err(Error::Denied)),

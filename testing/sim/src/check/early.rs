@@ -77,8 +77,10 @@ pub(super) fn survivors(history: &History) -> History {
 }
 
 fn is_buffered_change(call: &Call) -> bool {
-    matches!(call.ask, Ask::Create { .. } | Ask::Utimens { .. } | Ask::Chgrp { .. })
-        && call.waited_for_nobody()
+    matches!(
+        call.ask,
+        Ask::Create { .. } | Ask::Remove { .. } | Ask::Utimens { .. } | Ask::Chgrp { .. }
+    ) && call.waited_for_nobody()
 }
 
 fn is_answered_by(call: &Call, answer: &EarlyAnswer) -> bool {

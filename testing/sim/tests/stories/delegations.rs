@@ -2,7 +2,7 @@
 
 use baton_client::{Client, Error, File, RenameMode};
 use baton_protocol::message::ToShard;
-use baton_protocol::{AttrChange, Id, Kind, NewInode, Op, Timestamp};
+use baton_protocol::{AttrChange, Entry, Id, Kind, Name, NewInode, Op, Timestamp};
 use baton_sim::nodes::{Actor, Settings, name};
 use baton_sim::world::{Gate, Rule, ms, now, secs, sleep, within};
 
@@ -326,4 +326,83 @@ fn a_sync_of_a_directory_fails_while_one_of_its_files_lacks_lost_attributes() {
         assert_eq!(tar.client.sync_file(dir).await, Ok(()));
         clear(&stage, &[dir]).await;
     });
+}
+
+/// A directory of twenty files that `reader` caches, of which the returned client has removed eight.
+async fn half_removed(stage: &Stage, reader: &Actor) -> (Actor, Id, Vec<(Name, Entry)>) {
+    let (rm, dir) = unpacker(stage).await;
+    for number in 0..20 {
+        rm.create(dir, &name(&format!("file{number}")), Kind::File).await.unwrap();
+    }
+    sleep(READ_LEASE).await;
+    reader.list(dir).await.unwrap();
+    let mut files = rm.list(dir).await.unwrap();
+    for (name, _) in files.drain(..8) {
+        rm.unlink(dir, &name).await.unwrap();
+    }
+    sleep(ms(50)).await;
+    (rm, dir, files)
+}
+
+#[test]
+fn removing_waits_for_nobody_and_others_see_it_at_once_by_name_and_by_inode() {
+    for by_name in [true, false] {
+        tell(async move |stage| {
+            let (other, gate) = (stage.cluster.client(), Gate::default());
+            let (rm, dir, mut files) = half_removed(&stage, &other).await;
+            let is_unlink = |it: &ToShard| matches!(it, ToShard::Request(it) if matches!(it.op, Op::Unlink { .. }));
+            let (_slow, began) = (Rule::hold(&gate, sent_by(&rm, None, is_unlink)), now());
+            for (name, _) in &files {
+                rm.unlink(dir, name).await.unwrap();
+            }
+            assert!(now() - began < ms(1) / 1000);
+            let (last, entry) = files.pop().unwrap();
+            let looking = async {
+                match by_name {
+                    true => assert_eq!(other.lookup(dir, &last).await, Ok(None)),
+                    false => assert_eq!(other.stat(entry.id).await.unwrap().nlink, 0),
+                }
+            };
+            let again = async { rm.create(dir, &files[0].0, Kind::File).await.unwrap() };
+            let opening = async {
+                sleep(ms(100)).await;
+                gate.open();
+            };
+            futures::join!(looking, again, opening);
+            assert_eq!(rm.sync_all().await, Ok(()));
+        });
+    }
+}
+
+#[test]
+fn a_buffered_removal_that_is_lost_is_reported_and_the_file_is_back() {
+    tell(async |stage| {
+        let (rm, dir, mut files) = half_removed(&stage, &stage.cluster.client()).await;
+        let ((last, entry), cut) = (files.pop().unwrap(), stage.cluster.isolate_client(&rm));
+        rm.client.unlink(dir, &last).await.unwrap();
+        cut.lasting(2 * WRITE_LEASE).await;
+        assert_eq!(rm.client.sync_file(dir).await, Err(Error::Lost));
+        assert_eq!(rm.lookup(dir, &last).await, Ok(Some(entry)));
+        rm.unlink(dir, &last).await.unwrap();
+        assert_eq!(rm.client.sync_file(dir).await, Ok(()));
+    });
+}
+
+#[test]
+fn a_client_that_dies_after_a_sync_or_a_pause_keeps_nobody_from_its_directory() {
+    for event in ["fsync", "syncfs", "pause"] {
+        tell(async move |stage| {
+            let ((tar, dir), other) = (unpacker(&stage).await, stage.cluster.client());
+            let file = tar.create_open(dir, &name("file")).await.unwrap();
+            match event {
+                "fsync" => file.sync().await.unwrap(),
+                "syncfs" => tar.sync_all().await.unwrap(),
+                _ => sleep(READ_LEASE / 4).await,
+            }
+            sleep(ms(10)).await;
+            stage.cluster.kill_client(&tar);
+            let made = within(ONE_LEASE, other.create(dir, &name("next"), Kind::File)).await;
+            assert!(made.is_some_and(|it| it.is_ok()), "{event}");
+        });
+    }
 }

@@ -1,4 +1,4 @@
-//! A buffered create is held to be in force from when it returns, with the two exceptions of
+//! A buffered create or unlink is in force from when it returns, with the two exceptions of
 //! docs/semantics.md. While its client is silent, others may read the directory without it. And
 //! if its client loses its write lease first, it may never happen.
 
@@ -13,13 +13,19 @@ use crate::history::{Ask, Call, History, NEVER};
 pub(super) fn allow_for_silence(history: &History, ops: &mut Vec<Op>) {
     let mut excused = vec![false; ops.len()];
     for index in 0..ops.len() {
-        let (create, Step::Create(place, id)) = (ops[index].call, ops[index].step.clone()) else {
-            continue;
+        let create = ops[index].call;
+        let (place, id, result) = match ops[index].step {
+            _ if !history.may_be_buffered(create) => continue,
+            Step::Create(place, id) => (place, id, Some(id)),
+            Step::Remove { place, .. } => (place, last_found(&ops[..index], create, place), None),
+            _ => continue,
         };
-        if !history.may_be_buffered(create) {
-            continue;
-        }
-        let landed = synced(history, create, id).min(witnessed(history, ops, create, (place, id)));
+        let landed = synced(history, create, result.unwrap_or(place.0)).min(witnessed(
+            history,
+            ops,
+            create,
+            (place, result),
+        ));
         let may_be_lost = landed == NEVER && history.may_have_expired(create.client, NEVER);
         for (op, excused) in ops.iter().zip(&mut excused) {
             let Call { client, start, end, .. } = *op.call;
@@ -40,6 +46,18 @@ pub(super) fn allow_for_silence(history: &History, ops: &mut Vec<Op>) {
     ops.retain(|_| excused.next() == Some(false));
 }
 
+/// What the call's client has last found under the name, or else the name's directory.
+fn last_found(earlier: &[Op], call: &Call, place: Place) -> Id {
+    let mut own = earlier.iter().rev().filter(|op| op.call.client == call.client);
+    let found = own.find_map(|op| match (&op.step, op.answer) {
+        (&Step::Lookup(it), Answer::Id(Some(id))) | (&Step::Create(it, id), Answer::Done) => {
+            (it == place).then_some(id)
+        }
+        _ => None,
+    });
+    found.unwrap_or(place.0)
+}
+
 fn is_silent(history: &History, create: &Call, by: Duration) -> bool {
     history.was_silent(create.client, create.start..by)
 }
@@ -55,7 +73,12 @@ fn synced(history: &History, create: &Call, id: Id) -> Duration {
 }
 
 /// When another client had seen the file, or had been owed the sight of it.
-fn witnessed(history: &History, ops: &[Op], create: &Call, (place, id): (Place, Id)) -> Duration {
+fn witnessed(
+    history: &History,
+    ops: &[Op],
+    create: &Call,
+    (place, result): (Place, Option<Id>),
+) -> Duration {
     let proves = |op: &&Op| {
         let call = op.call;
         let is_here = op.step.places().iter().any(|(dir, _)| *dir == place.0);
@@ -71,7 +94,11 @@ fn witnessed(history: &History, ops: &[Op], create: &Call, (place, id): (Place, 
         };
         call.client != create.client
             && call.succeeded()
-            && (matches!(op.step, Step::Lookup(_)) && op.answer == Answer::Id(Some(id))
+            && (matches!(op.step, Step::Lookup(it) if it == place || result.is_some())
+                && op.answer == Answer::Id(result)
+                && (result.is_some()
+                    || call.start > create.start
+                        && !history.may_have_expired(create.client, call.end))
                 || is_owed())
     };
     ops.iter().filter(proves).map(|op| op.call.end).min().unwrap_or(NEVER)

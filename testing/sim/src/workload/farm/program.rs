@@ -341,6 +341,21 @@ impl Program {
                 sleep(dice.up_to(dice.pick(&[ms(10), ms(10), ms(10), secs(2)]))).await;
             }
         }
+        if dice.chance(0.5) {
+            let names = Vec::from_iter((0..8).map(|it| crate::nodes::name(&format!("part{it}"))));
+            for name in &names {
+                drop(self.actor.create(dir, name, Kind::File).await);
+            }
+            sleep(dice.up_to(secs(1))).await;
+            for (name, _) in self.actor.list(dir).await.ok()? {
+                if let Some(it) = self.actor.lookup(dir, &name).await.ok()?
+                    && it.kind == Kind::File
+                    && !self.farm.hot.contains(&it)
+                {
+                    self.actor.unlink(dir, &name).await.ok()?;
+                }
+            }
+        }
         Some(())
     }
 
