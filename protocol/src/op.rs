@@ -342,7 +342,7 @@ pub struct Grounds {
     pub rules: Rules,
     /// It is sticky, and this user owns what the name leads to. If not, the answer is `Error::Denied`.
     pub owner: Option<u32>,
-    /// An unlink has returned already, under this hold, which [`Grant::removes`], and has shown this time.
+    /// An unlink or a rename has returned already, under this hold's delegation, and has shown this time.
     pub made: Option<(Token, Timestamp)>,
 }
 

@@ -131,7 +131,9 @@ impl Op {
             Op::Unlink { grounds, .. } => {
                 change(Needs::Write, grounds.and_then(|it| Some(it.made?.0)), true, false)
             }
-            Op::Rename(_) => change(Needs::Write, None, true, false),
+            Op::Rename(it) => {
+                change(Needs::Write, it.grounds[0].and_then(|it| Some(it.made?.0)), true, false)
+            }
             Op::SetAttr { change: attrs, .. } => {
                 let sets_xattr = matches!(attrs.xattr, Some((_, Some(_), _)));
                 change(Needs::Write, None, true, sets_xattr)

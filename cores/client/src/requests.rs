@@ -30,7 +30,8 @@ pub(crate) enum Purpose {
     FileRenewals,
     Guess,
     AsyncCreate(Id),
-    AsyncUnlink,
+    /// A buffered unlink or rename of this file.
+    AsyncName(Id),
 }
 
 impl Purpose {
@@ -157,6 +158,12 @@ impl Requests {
         };
         self.pending.insert(self.last, pending);
         self.last
+    }
+
+    /// The request is not sent until it is [dispatched](Self::dispatch).
+    pub fn defer(&mut self, turn: &mut Turn, seq: Seq) {
+        let pending = self.pending.get_mut(&seq).expect("it has just been added");
+        pending.resend_at(turn, &mut self.by_due, seq, crate::write_lease::NEVER);
     }
 
     pub fn keep_permit(&mut self, open: (Id, Handle), permit: Permit) {

@@ -102,6 +102,14 @@ impl Session {
         seq
     }
 
+    /// The same, but it is sent only when it is dispatched.
+    pub fn ask_later(&mut self, op: Op, purpose: Purpose) -> Seq {
+        let handled = ended_by(&op);
+        let seq = self.requests.add(op, handled, Vec::new(), purpose);
+        self.requests.defer(&mut self.turn, seq);
+        seq
+    }
+
     /// Changes to a file that had returned to their callers will never be committed.
     pub fn lose(&mut self, file: Id, why: &Error, missing: Vec<Missing>) {
         let bytes = missing.iter().map(Missing::bytes).sum();
@@ -130,7 +138,7 @@ impl Session {
         outcome: Option<&Outcome>,
         facts: &[Learned],
     ) {
-        let is_buffered = matches!(pending.purpose, Purpose::AsyncUnlink);
+        let is_buffered = matches!(pending.purpose, Purpose::AsyncName(_));
         if is_buffered || matches!(pending.op, Op::Flush(_) | Op::Register(_)) {
             // Our own copy stands only if the shard grants it again.
             let is_regranted = |cap| pending.trusted && facts.iter().any(|fact| fact.grants(cap));

@@ -99,7 +99,7 @@ impl Drop for Turn<'_> {
 impl Client {
     /// `mkdir`, `symlink` and `mknod`. Fails if the name exists.
     pub async fn create(&self, dir: Id, name: &Name, new: NewInode) -> Result<Created> {
-        self.as_one_call(self.make(dir, name, new)).await
+        self.unless_taken((dir, name), || self.make(dir, name, new.clone())).await
     }
 
     async fn make(&self, dir: Id, name: &Name, new: NewInode) -> Result<Created> {
@@ -121,7 +121,7 @@ impl Client {
         name: &Name,
         new: NewInode,
     ) -> Result<(Created, File)> {
-        self.as_one_call(self.make_open(dir, name, new)).await
+        self.unless_taken((dir, name), || self.make_open(dir, name, new.clone())).await
     }
 
     async fn make_open(&self, dir: Id, name: &Name, new: NewInode) -> Result<(Created, File)> {
@@ -164,7 +164,7 @@ impl Client {
             self.prepare_to_publish(entry.id, dir).await?;
             self.change_names(Op::Link { dir, name: name.clone(), entry, grounds: None }).await
         };
-        let answer = self.unraced(attempt).await?;
+        let answer = self.unless_taken((dir, name), || self.retry_races(&attempt)).await?;
         Ok(self.named(dir, name, entry, Some(&answer)).await)
     }
 
@@ -249,6 +249,22 @@ impl Client {
         mode: RenameMode,
         condition: Condition<'_>,
     ) -> Result<(Entry, Option<Entry>)> {
+        if mode != RenameMode::Exchange
+            && self.has_delegation(to_dir)
+            && self.cached_name(to_dir, to).is_some_and(|it| it.value.is_none())
+            && let Some(entry) = self.cached_name(from_dir, from).and_then(|name| name.value)
+            && entry.kind == Kind::File
+        {
+            condition(&[Some(entry), None])?;
+            let rename = Rename::plain((from_dir, from.clone()), entry, (to_dir, to.clone()));
+            let mut op = Op::Rename(Box::new(rename));
+            self.check_permission(&op).await?;
+            match self.check_user(&mut op).await {
+                Ok(()) if self.try_to_buffer_name(&op)? => return Ok((entry, None)),
+                Ok(()) | Err(Error::Refused(Refusal::Raced)) => {}
+                Err(error) => return Err(error),
+            }
+        }
         let (is_kept, prepared) = Default::default();
         let exchanged = (mode == RenameMode::Exchange).then_some((from_dir, from));
         let turn =
@@ -341,11 +357,14 @@ impl Client {
         self.check_permission(&op).await?;
         loop {
             self.check_user(&mut op).await?;
-            if self.try_to_buffer_unlink(&op)? {
+            if self.try_to_buffer_name(&op)? {
                 return Ok(Answer::at(0));
             }
             match self.driver().ask(op.clone()).await {
                 Err(Error::Refused(Refusal::Delegated)) => {}
+                Err(Error::Refused(Refusal::NotEmpty)) if self.has_been_emptied(&op).await => {
+                    return Err(Refusal::Raced.into());
+                }
                 Err(Error::Refused(Refusal::Denied)) if self.has_changed_hands(&op).await? => {
                     return Err(Refusal::Raced.into());
                 }
@@ -367,12 +386,21 @@ impl Client {
         }
     }
 
-    fn try_to_buffer_unlink(&self, op: &Op) -> Result<bool> {
-        let &Op::Unlink { dir, ref name, entry, grounds } = op else { return Ok(false) };
+    /// Whether the directory that this would remove is empty, with what another client may have buffered.
+    async fn has_been_emptied(&self, op: &Op) -> bool {
+        let dir = match op {
+            Op::Unlink { entry, .. } => entry.id,
+            Op::Rename(it) if let Some(replaced) = it.replaced => replaced.id,
+            _ => return false,
+        };
+        self.readdir(dir, Default::default()).await.is_ok_and(|it| it.names.is_empty() && !it.more)
+    }
+
+    fn try_to_buffer_name(&self, op: &Op) -> Result<bool> {
         let (is_allowed, at) = (self.is_sure_of_permission(op), self.driver().host.wall());
         self.driver().with(|core| {
             generation::check(core)?;
-            Ok(is_allowed && core.unlink_buffered((dir, name, entry), grounds, at))
+            Ok(is_allowed && core.change_name_buffered(op, at))
         })
     }
 
@@ -426,6 +454,24 @@ impl Client {
         attempt: impl Fn() -> F,
     ) -> Result<T> {
         self.as_one_call(self.retry_races(attempt)).await
+    }
+
+    /// A shard refuses a name without asking whether another client has buffered its removal. A lookup asks.
+    async fn unless_taken<T, F: Future<Output = Result<T>>>(
+        &self,
+        (dir, name): (Id, &Name),
+        attempt: impl Fn() -> F,
+    ) -> Result<T> {
+        self.as_one_call(async {
+            loop {
+                match attempt().await {
+                    Err(Error::Refused(Refusal::Exists))
+                        if self.lookup(dir, name).await.is_ok_and(|it| it.value.is_none()) => {}
+                    outcome => return outcome,
+                }
+            }
+        })
+        .await
     }
 
     async fn retry_races<T, F: Future<Output = Result<T>>>(

@@ -261,14 +261,14 @@ impl History {
         ) && self.quotas.iter().any(|it| it.start < call.end && (call.start < it.end || !is_calm))
     }
 
-    /// Whether a create, an unlink or a change of attributes may have returned before it was durable.
+    /// Whether a change of a file's name or attributes may have returned before it was durable.
     pub fn may_be_buffered(&self, call: &Call) -> bool {
         // One that did wait may have waited only to read the attributes back.
         let fits = match call.ask {
             Ask::Create { directory: false, .. } | Ask::Utimens { .. } | Ask::Chgrp { .. } => {
                 call.waited_for_nobody() || self.may_have_expired(call.client, call.end)
             }
-            Ask::Remove { directory: false, .. } => call.waited_for_nobody(),
+            Ask::Remove { directory: false, .. } | Ask::Rename { .. } => call.waited_for_nobody(),
             _ => false,
         };
         self.names_at_risk && fits && call.succeeded()

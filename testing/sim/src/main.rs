@@ -46,6 +46,9 @@ struct Arguments {
     /// Work in a volume whose quota comes and goes.
     #[arg(long, conflicts_with_all = ["buffer_names", "digest", "damage", "gateways", "squashed", "slow_store", "strained"])]
     volumes: bool,
+    /// As --buffer-names, and programs also copy and empty directories
+    #[arg(long, conflicts_with_all = ["buffer_names", "digest", "volumes"])]
+    trees: bool,
 }
 
 async fn workload(arguments: Arguments) {
@@ -54,6 +57,7 @@ async fn workload(arguments: Arguments) {
     match (damage, gateways) {
         (true, _) => workload::damage::run().await,
         (_, true) => workload::run_through_gateways().await,
+        _ if arguments.trees => workload::run_with_trees().await,
         _ if arguments.volumes => workload::run_in_volumes().await,
         _ if strained => workload::run_strained().await,
         _ if squashed => workload::run_squashed().await,
@@ -127,6 +131,8 @@ fn campaign(arguments: &Arguments) -> bool {
             " --slow-store"
         } else if arguments.strained {
             " --strained"
+        } else if arguments.trees {
+            " --trees"
         } else if arguments.volumes {
             " --volumes"
         } else {

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use baton_protocol::permission::Permit;
 use baton_protocol::{
-    AttrChange, BlockHash, BlockId, Entry, Grounds, Id, Lock, Name, NewInode, Tick, Timestamp,
+    AttrChange, BlockHash, BlockId, Entry, Id, Lock, Name, NewInode, Op, Tick, Timestamp,
 };
 
 use super::{Core, Moment};
@@ -240,14 +240,15 @@ impl Core {
         self.files.create_buffered(&mut self.session, place, new, open, at)
     }
 
-    /// Removes a file's only name without waiting for anybody, if a delegation allows that.
-    pub fn unlink_buffered(
-        &mut self,
-        name: (Id, &Name, Entry),
-        grounds: Option<Grounds>,
-        at: Timestamp,
-    ) -> bool {
-        self.files.unlink_buffered(&mut self.session, name, grounds, at)
+    /// Makes an unlink or a rename without waiting for anybody, if a delegation allows that.
+    pub fn change_name_buffered(&mut self, op: &Op, at: Timestamp) -> bool {
+        match *op {
+            Op::Unlink { dir, ref name, entry, grounds } => {
+                self.files.unlink_buffered(&mut self.session, (dir, name, entry), grounds, at)
+            }
+            Op::Rename(ref rename) => self.files.rename_buffered(&mut self.session, rename, at),
+            _ => false,
+        }
     }
 
     /// Makes the change ride in the next flush, if a delegation allows that.

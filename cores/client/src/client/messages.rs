@@ -162,9 +162,9 @@ impl Core {
                 let (_, name) = name_made_by(&pending.op).expect("a create makes a name");
                 self.files.registered(session, (id, name), answer);
             }
-            Purpose::AsyncUnlink => {
-                let place = name_removed_by(&pending.op).expect("an unlink removes a name");
-                self.files.unlinked(session, place, answer);
+            Purpose::AsyncName(id) => {
+                let place = name_made_by(&pending.op).or(name_removed_by(&pending.op));
+                self.files.name_changed(session, id, place.expect("it changes a name"), answer);
             }
             Purpose::FileChange(id) => self.files.changed(session, id, asked, answer),
             Purpose::Guess => session.guesses_in_flight -= 1,

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use baton_protocol::{
     AsyncCreate, AttrChange, Delegation, Entry, Error as Refusal, Grant, Id, Inode, Kind, Name,
-    NameHash, NewInode, Op, Outcome, Release, Timestamp, Token, WINDOW,
+    NameHash, NewInode, Op, Outcome, Release, Tick, Timestamp, Token, WINDOW,
 };
 
 use super::buffer::Waiter;
@@ -32,6 +32,8 @@ pub(super) enum Exposure {
     /// It was born here, its creator has it open, and no other client has looked at it. Only such a
     /// file's attributes are buffered, since every sync that must store them can find them.
     Private,
+    /// The same, but it has just been closed. Its times and its rename are still buffered.
+    Closed,
     Shared,
     /// It may have a name in any directory.
     Relinked,
@@ -124,12 +126,20 @@ impl Files {
         change: &AttrChange,
         at: Timestamp,
     ) -> bool {
+        if self.last_closed == Some(id) && change.mtime.is_some() {
+            // A program that finishes one file after closing it will do so with the next.
+            self.linger_until = session.turn.now + session.config.leases.read / 2;
+        }
         let Some(file) = self.files.get(&id) else { return false };
         let Session { turn, links, cache, .. } = session;
         // Paths lead through a directory even while its changes are kept, and go by its mode and owner.
         let sets_access = change.mode.is_some() || change.uid.is_some() || change.gid.is_some();
         let may = cache.inode(turn, links, id).is_some()
-            && if id.is_directory() { !sets_access } else { file.exposure == Exposure::Private }
+            && if id.is_directory() || file.exposure == Exposure::Closed {
+                !sets_access
+            } else {
+                file.exposure == Exposure::Private
+            }
             && file.is_delegated()
             && change.may_ride_in_a_flush()
             && file.may_buffer(session)
@@ -141,6 +151,15 @@ impl Files {
             });
         }
         may
+    }
+
+    /// A program is closing the file.
+    pub(super) fn closing(&mut self, id: Id, now: Tick) {
+        if let Some(file) = self.files.get_mut(&id).filter(|it| it.exposure == Exposure::Private) {
+            file.exposure =
+                if now < self.linger_until { Exposure::Closed } else { Exposure::Shared };
+            self.last_closed = Some(id);
+        }
     }
 
     pub(super) fn expose(&mut self, id: Id, to: Exposure) {
@@ -197,8 +216,8 @@ impl Files {
         if matches!(op, Op::Link { .. } | Op::Rename(_)) {
             concerned.iter().for_each(|id| self.expose(*id, Exposure::Relinked));
         }
-        let unlinking = concerned.iter().find(|id| self.may_be_unlinking(session, **id));
-        concerned.extend(unlinking.map(|id| id.home()));
+        let relinking = concerned.iter().find(|id| self.relinking.contains(id));
+        concerned.extend(relinking.map(|id| id.home()));
         // It cannot meet an asynchronous create, since no unregistered file has that name.
         let is_apart = matches!(&op, Op::Create { dir, name, .. } if session.is_absent(*dir, name));
         let is_in_the_way = |id: &Id| {
@@ -268,6 +287,18 @@ impl Files {
 impl File {
     pub fn is_delegated(&self) -> bool {
         self.grant().is_some_and(|grant| grant.delegation.is_some())
+    }
+
+    /// Whether this `chmod` need not wait for a lingering file's buffer, since neither bears on the other.
+    pub fn lets_pass(&self, change: &AttrChange) -> bool {
+        let AttrChange { mode, presumed, .. } = *change;
+        let keeps_its_owner = |it: &AttrChange| it.uid.is_none() && it.gid.is_none();
+        self.exposure == Exposure::Closed
+            && *change == AttrChange { mode, presumed, ..AttrChange::default() }
+            && mode.is_some_and(|it| it & 0o7000 == 0)
+            && presumed.mode.0 == 0
+            && self.batches.is_empty()
+            && self.buffer.marks.attrs.as_deref().is_none_or(keeps_its_owner)
     }
 
     fn has_buffered_attributes(&self) -> bool {

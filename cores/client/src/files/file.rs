@@ -163,7 +163,6 @@ impl File {
     pub fn closed(&mut self, session: &mut Session, handle: Handle) {
         session.requests.drop_permit((self.id, handle));
         self.handles -= 1;
-        self.exposure = self.exposure.max(Exposure::Shared);
         self.reconcile_if_overtaken(session);
         if self.writers.contains(&handle) {
             // Rounded up, so that files which are closed together are committed together.
@@ -176,7 +175,8 @@ impl File {
     /// Whoever closes one file is likely to create the next. An upload that started now would be
     /// in the store's way just when that create needs it, so it waits a moment if nobody else does.
     fn is_resting(&self, session: &mut Session) -> bool {
-        self.buffer.needs_a_block(session.config.inline_bytes)
+        (self.exposure == Exposure::Closed
+            || self.buffer.needs_a_block(session.config.inline_bytes))
             && self.locks.is_empty()
             && !self.is_recalled()
             && !session.turn.reached(self.rests_until)
@@ -225,7 +225,7 @@ impl File {
         let release = release.filter(|_| {
             !self.has_old_locks || !session.requests.may_void_changes_be_made(&mut session.turn)
         });
-        if !self.jobs.is_empty() || release.is_some() {
+        if !self.jobs.iter().all(|job| self.passes(job)) || release.is_some() {
             self.seal(session);
         }
         if self.change.is_none() && self.unregistered == 0 {
@@ -246,11 +246,17 @@ impl File {
         matches!(progress, Progress::OutOfRoom)
     }
 
+    fn passes(&self, job: &Job) -> bool {
+        matches!(job, Job::SetAttr(_, change) if self.lets_pass(change))
+    }
+
     fn try_next_job(&mut self, session: &mut Session, room: usize) -> Progress {
         let is_in_doubt = session.turn.write_lease.is_in_doubt(session.turn.now)
             || matches!(self.jobs[0], Job::Write(..)) && self.is_grant_in_doubt(session);
         // Whatever was written before a change of attributes or locks goes before it, if it can.
-        let is_its_turn = match self.is_kept() && self.jobs[0].overtakes_kept_writes() {
+        let is_its_turn = match self.passes(&self.jobs[0])
+            || self.is_kept() && self.jobs[0].overtakes_kept_writes()
+        {
             true => self.change.is_none() && self.unregistered == 0,
             false => self.is_quiet() && !self.is_recalled(),
         };

@@ -495,6 +495,7 @@ impl File {
                 session.turn.done(ticket, Ok(Answer::at(0)));
             }
             Waiter::Recall(_) => {}
+            Waiter::Rename(seq) => self.send_rename(session, seq),
             Waiter::Request(request) => session.held_back.push_back(*request),
             Waiter::FlushRequest { link, nonce } => {
                 session.turn.send(link, ToShard::FlushDone { id: self.id, nonce });

@@ -221,6 +221,8 @@ impl File {
             Waiter::Request(request) => {
                 request.1.caller().inspect(|ticket| turn.done(*ticket, Err(why.clone())));
             }
+            Waiter::Rename(_) if self.unregistered > 0 => self.after_async_creates.push(waiter),
+            Waiter::Rename(seq) => self.send_rename(session, seq),
             _ if may_wait && self.may_be_cut_off() => self.kept.after_truncate.push(waiter),
             Waiter::Reader(ticket) if self.may_be_cut_off() => turn.done(ticket, Err(why.clone())),
             Waiter::Reader(ticket) => {
@@ -384,6 +386,9 @@ impl File {
 
     /// The shard has made a change that comes after all that is buffered.
     pub fn overtaken_by(&mut self, session: &mut Session, change: &AttrChange) {
+        if self.lets_pass(change) {
+            return self.buffer.marks.overtaken_by(change);
+        }
         self.seal(session);
         self.batches.iter_mut().for_each(|batch| batch.marks.overtaken_by(change));
         if let Some(size) = change.size.filter(|_| !is_off(Defence::TruncatesCutKeptWrites)) {

@@ -4,7 +4,7 @@
 //! hold is taken only to write, to lock, or to pin a file that no capability covers.
 
 mod async_creates;
-mod async_unlinks;
+mod async_names;
 mod buffer;
 mod expiry;
 mod file;
@@ -105,7 +105,12 @@ pub(crate) struct Files {
     timers: Timers,
     /// Where the last creates were that had to wait, and how many in a row.
     creating_in: Option<(Id, u64)>,
-    removing: Option<async_unlinks::Run>,
+    removing: Option<async_names::Run>,
+    /// The files whose buffered unlink or rename has not been answered.
+    relinking: BTreeSet<Id>,
+    /// The new file that was closed last, and until when such files are kept [`Exposure::Closed`].
+    last_closed: Option<Id>,
+    linger_until: Tick,
 }
 
 impl Files {

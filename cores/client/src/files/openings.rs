@@ -3,7 +3,6 @@
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Error as Refusal, FILE_SIZE_MAX, Id, Lock, LockMode, Timestamp};
 
-use super::async_creates::Exposure;
 use super::file::Job;
 use super::{Files, Write};
 use crate::session::Session;
@@ -72,6 +71,7 @@ impl Files {
             let mut writers = self.files.get(&id).into_iter().flat_map(|file| &file.writers);
             let is_written =
                 writers.any(|it| self.handles.get(it).is_some_and(|it| it.has_written));
+            self.closing(id, session.turn.now);
             self.update(session, id, |file, session| {
                 file.closed(session, handle);
                 // Stores into pages come through no handle until they are written back.
@@ -146,7 +146,7 @@ impl Files {
         let (id, opening) = self.opening(session, handle)?;
         let outcome = opening.fail_next_sync.clone().map_or(Ok(()), Err);
         // A kernel gives the handle up only some time after `close` has returned.
-        self.expose(id, Exposure::Shared);
+        self.closing(id, session.turn.now);
         outcome
     }
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use baton_protocol::message::{Cap, Fact, Request, ToClient};
 use baton_protocol::{
-    AttrChange, Delegation, Error, Flush, Grounds, Id, Ino, Inode, Kind, Level, LockMode, Op,
-    Outcome, SessionId, Source, Token,
+    AttrChange, Delegation, Error, Flush, Id, Ino, Inode, Kind, Level, LockMode, Op, Outcome,
+    SessionId, Source, Token,
 };
 
 use super::{Handler, Response};
@@ -226,11 +226,8 @@ impl Handler<'_> {
                 }
                 outcome = Outcome::Created { entry, grant };
             }
-            Op::Unlink { dir, entry, grounds: Some(Grounds { made: Some(made), .. }), .. } => {
-                if entry.id.home() != dir || !needs.is_empty() {
-                    return Err(Error::Invalid.into());
-                }
-                draft.unlink_delegated(op, session, made)?;
+            Op::Unlink { .. } | Op::Rename(_) if op.token().is_some() && needs.is_empty() => {
+                draft.change_delegated(op, session)?;
             }
             Op::SetAttr { id, ref change } => {
                 written = draft.set_attr(id, change)?;

@@ -40,14 +40,21 @@ impl Draft<'_> {
         Ok(hold.grant)
     }
 
-    /// Makes an unlink that a client has already made under its delegation.
-    pub fn unlink_delegated(
-        &mut self,
-        op: &Op,
-        session: SessionId,
-        (token, at): (Token, Timestamp),
-    ) -> Result<(), Halt> {
-        if !self.hold(op.target(), session, token)?.grant.is_some_and(|it| it.removes()) {
+    /// Makes an unlink or a rename that a client has already made under its delegation.
+    pub fn change_delegated(&mut self, op: &Op, session: SessionId) -> Result<(), Halt> {
+        let dir = op.target();
+        let (entry, grounds, removes) = match op {
+            Op::Unlink { entry, grounds, .. } => (*entry, *grounds, true),
+            Op::Rename(it) if it.from_dir == it.to_dir && it.replaced.is_none() => {
+                (it.entry, it.grounds[0], false)
+            }
+            _ => return Err(Error::Invalid.into()),
+        };
+        let made =
+            grounds.and_then(|it| it.made).filter(|_| entry.id != dir && entry.id.home() == dir);
+        let (token, at) = made.ok_or(Error::Invalid)?;
+        let grant = self.hold(dir, session, token)?.grant.filter(|it| it.delegation.is_some());
+        if grant.is_none_or(|it| removes && !it.removes()) {
             return Err(Error::Expired.into());
         }
         self.wall = at.min(LATEST);

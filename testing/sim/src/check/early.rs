@@ -79,7 +79,11 @@ pub(super) fn survivors(history: &History) -> History {
 fn is_buffered_change(call: &Call) -> bool {
     matches!(
         call.ask,
-        Ask::Create { .. } | Ask::Remove { .. } | Ask::Utimens { .. } | Ask::Chgrp { .. }
+        Ask::Create { .. }
+            | Ask::Rename { .. }
+            | Ask::Remove { .. }
+            | Ask::Utimens { .. }
+            | Ask::Chgrp { .. }
     ) && call.waited_for_nobody()
 }
 

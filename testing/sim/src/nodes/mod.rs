@@ -43,6 +43,8 @@ pub struct Settings {
     /// The bytes in a cell of a file: a multiple of eight.
     pub cell: u64,
     pub buffer_names: bool,
+    /// Programs also copy and empty directories, so that renames and unlinks are buffered.
+    pub copies_trees: bool,
     /// Shards answer early, once two other servers hold their edits.
     pub witnesses: bool,
     /// Clients share three root-squashed credentials, after a first that has given them the root.
@@ -72,6 +74,7 @@ impl Default for Settings {
             mounts: 0.0,
             cell: 8,
             buffer_names: false,
+            copies_trees: false,
             witnesses: false,
             squashed: false,
             is_strained: false,

@@ -54,6 +54,7 @@ fn settings(buffer_names: bool) -> Settings {
         mounts: dice.pick(&[0.0, 0.5]),
         cell,
         buffer_names,
+        copies_trees: false,
         witnesses: world().seed % 2 == 1,
         squashed: false,
         is_strained: false,
@@ -105,6 +106,11 @@ pub async fn run_in_volumes() {
     run_with(world().seed % 4 >= 2, Mode::Volumes).await;
 }
 
+/// Clients also buffer renames and unlinks.
+pub async fn run_with_trees() {
+    run_with(true, Mode::Trees).await;
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Mode {
     Plain,
@@ -113,6 +119,7 @@ enum Mode {
     SlowStore,
     Strained,
     Volumes,
+    Trees,
 }
 
 async fn run_with(buffer_names: bool, mode: Mode) {
@@ -124,6 +131,7 @@ async fn run_with(buffer_names: bool, mode: Mode) {
     if is_strained && squashed && dice.chance(0.5) {
         settings.limits = Limits { waiting_bytes: 32 << 10, records: 400, ..settings.limits };
     }
+    settings.copies_trees = mode == Mode::Trees;
     if mode == Mode::Volumes {
         settings.upgraded_at = Duration::ZERO;
     }

@@ -406,3 +406,64 @@ fn a_client_that_dies_after_a_sync_or_a_pause_keeps_nobody_from_its_directory() 
         });
     }
 }
+
+/// As `rsync` makes a file, up to its rename.
+async fn draft(client: &Client, dir: Id) {
+    let file = create_empty(client, dir, "draft").await;
+    file.write(0, vec![7; 4].into()).await.unwrap();
+    let id = file.id();
+    drop(file);
+    client.setattr(id, AttrChange { mode: None, ..private() }).await.unwrap();
+    client.setattr(id, AttrChange { mtime: None, ..private() }).await.unwrap();
+}
+
+#[test]
+fn a_buffered_rename_publishes_a_whole_file_or_none() {
+    for is_lost in [false, true] {
+        tell(async move |stage| {
+            let ((tar, dir), other) = (unpacker(&stage).await, &stage.operator.client);
+            let (from, mode) = (name("draft"), RenameMode::Replace);
+            draft(&tar.client, dir).await;
+            tar.client.rename(dir, &from, dir, &name("first"), mode).await.unwrap();
+            let is_flush =
+                |it: &ToShard| matches!(it, ToShard::Request(it) if matches!(it.op, Op::Flush(_)));
+            let gate = Gate::default();
+            let _slow = Rule::hold(&gate, sent_by(&tar, None, is_flush));
+            draft(&tar.client, dir).await;
+            tar.client.rename(dir, &from, dir, &name("second"), mode).await.unwrap();
+            sleep(ms(100)).await;
+            if is_lost {
+                stage.cluster.isolate_client(&tar).lasting(2 * WRITE_LEASE).await;
+            }
+            gate.open();
+            let found = other.lookup(dir, &name("second")).await.unwrap().value;
+            assert_eq!(tar.client.sync_file(dir).await.is_err(), is_lost);
+            assert_eq!(tar.client.lookup(dir, &name("second")).await.unwrap().value, found);
+            match found {
+                Some(it) => assert!(
+                    !is_lost
+                        && other.getattr(it.id).await.unwrap().value.size == 4
+                        && outlives(&stage, &tar, it.id).await
+                ),
+                None => assert!(is_lost),
+            }
+            clear(&stage, &[dir]).await;
+        });
+    }
+}
+
+#[test]
+fn random_runs_that_copy_and_empty_directories_keep_every_promise() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let campaign = baton_sim::campaign::Campaign::of(
+        0..200,
+        threads,
+        baton_sim::workload::run_with_trees,
+        |_, _| {},
+    );
+    if let Some((seed, why)) = campaign.failures.first_key_value() {
+        panic!(
+            "seed {seed}: {why}\nFor its trace: cargo run -p baton-sim -- --trees --trace {seed}"
+        );
+    }
+}

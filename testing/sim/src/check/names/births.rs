@@ -1,4 +1,4 @@
-//! A buffered create or unlink is in force from when it returns, with the two exceptions of
+//! A buffered change of a name is in force from when it returns, with the two exceptions of
 //! docs/semantics.md. While its client is silent, others may read the directory without it. And
 //! if its client loses its write lease first, it may never happen.
 
@@ -18,8 +18,13 @@ pub(super) fn allow_for_silence(history: &History, ops: &mut Vec<Op>) {
             _ if !history.may_be_buffered(create) => continue,
             Step::Create(place, id) => (place, id, Some(id)),
             Step::Remove { place, .. } => (place, last_found(&ops[..index], create, place), None),
+            Step::Rename { from, to, .. } if from.0 == to.0 && from != to => {
+                let id = last_found(&ops[..index], create, from);
+                (from, id, None)
+            }
             _ => continue,
         };
+        let places = ops[index].step.places();
         let landed = synced(history, create, result.unwrap_or(place.0)).min(witnessed(
             history,
             ops,
@@ -36,7 +41,7 @@ pub(super) fn allow_for_silence(history: &History, ops: &mut Vec<Op>) {
             *excused |= is_in_doubt
                 && end > create.start
                 && op.answer != Answer::Done
-                && op.step.concerns(place, id);
+                && places.iter().any(|place| op.step.concerns(*place, id));
         }
         if may_be_lost {
             ops[index].end = NEVER;

@@ -341,19 +341,39 @@ impl Program {
                 sleep(dice.up_to(dice.pick(&[ms(10), ms(10), ms(10), secs(2)]))).await;
             }
         }
-        if dice.chance(0.5) {
-            let names = Vec::from_iter((0..8).map(|it| crate::nodes::name(&format!("part{it}"))));
-            for name in &names {
-                drop(self.actor.create(dir, name, Kind::File).await);
+        if self.farm.cluster.settings.copies_trees {
+            self.copy_and_remove(dir).await?;
+        }
+        Some(())
+    }
+
+    /// As `rsync` does, and then as `rm` does.
+    async fn copy_and_remove(&mut self, dir: Id) -> Option<()> {
+        let dice = &world().dice;
+        for number in 0..10 {
+            let [draft, name] =
+                ["draft", "part"].map(|it| crate::nodes::name(&format!("{it}{number}")));
+            if number > 2 {
+                drop(self.actor.create(dir, &name, Kind::File).await);
+                continue;
             }
-            sleep(dice.up_to(secs(1))).await;
-            for (name, _) in self.actor.list(dir).await.ok()? {
-                if let Some(it) = self.actor.lookup(dir, &name).await.ok()?
-                    && it.kind == Kind::File
-                    && !self.farm.hot.contains(&it)
-                {
-                    self.actor.unlink(dir, &name).await.ok()?;
-                }
+            self.actor.lookup(dir, &draft).await.ok()?;
+            let Ok(file) = self.actor.create_open(dir, &draft).await else { continue };
+            self.call_on(&file, Access::Write, Verb::Write).await?;
+            let (id, mtime) = (file.id, baton_protocol::Timestamp(dice.below(1 << 30) as i64));
+            drop(file);
+            self.actor.utimens(id, mtime).await.ok()?;
+            self.actor.lookup(dir, &name).await.ok()?;
+            self.actor
+                .rename((dir, draft), (dir, name), baton_client::RenameMode::Replace)
+                .await
+                .ok()?;
+        }
+        sleep(dice.up_to(secs(1))).await;
+        for (name, entry) in self.actor.list(dir).await.ok()? {
+            if entry.kind == Kind::File && !self.farm.hot.contains(&entry) {
+                self.actor.lookup(dir, &name).await.ok()?;
+                self.actor.unlink(dir, &name).await.ok()?;
             }
         }
         Some(())
