@@ -6,11 +6,11 @@
 
 use std::io;
 use std::os::fd::BorrowedFd;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
-use rustix::event::poll;
 use rustix::process::{Signal, getppid};
+use rustix::thread::futex;
 use rustix::time::{ClockId, Timespec, clock_gettime};
 
 use crate::drops::Drops;
@@ -23,6 +23,8 @@ use crate::{Kernel, NodeId, sys};
 const SILENCE: Duration = Duration::from_millis(100);
 const LOOK_EVERY: Duration = Duration::from_millis(25);
 const BUSY_LOOK_EVERY: Duration = Duration::from_millis(1);
+/// Its alarm can be set for less than a second.
+const REST_MAX: Duration = Duration::from_millis(900);
 /// Only the entries that have been used take memory.
 const FILES_MAX: usize = 1 << 20;
 const NEVER: u64 = u64::MAX;
@@ -36,16 +38,19 @@ pub(crate) struct Table {
     used: &'static AtomicU64,
     entries: &'static [Entry],
     shut_at: &'static AtomicU64,
+    /// For how many milliseconds the deputy may sleep, since nothing is planned. It is woken when that ends.
+    rest: &'static AtomicU32,
 }
 
 impl Table {
     pub(crate) fn new() -> io::Result<Table> {
-        let (head, rest) = sys::shared_words(3 + 3 * FILES_MAX)?.split_at(3);
+        let (head, rest) = sys::shared_words::<AtomicU64>(3 + 3 * FILES_MAX)?.split_at(3);
         head[2].store(NEVER, SeqCst);
         Ok(Table {
             last_sign: &head[0],
             used: &head[1],
             shut_at: &head[2],
+            rest: &sys::shared_words(1)?[0],
             entries: rest.as_chunks().0,
         })
     }
@@ -99,6 +104,14 @@ impl Deputy {
     /// In nanoseconds since the machine's start. From then on the deputy keeps shutting the gate.
     pub fn shut_gate_at(&self, time: Option<u64>) {
         self.table.shut_at.store(time.unwrap_or(NEVER), SeqCst);
+        if self.table.rest.swap(0, SeqCst) > 0 {
+            _ = futex::wake(self.table.rest, futex::Flags::empty(), 1);
+        }
+    }
+
+    /// It need look only so often, until the next [`Deputy::shut_gate_at`].
+    pub fn rest(&self, look_every: Duration) {
+        self.table.rest.store(look_every.min(REST_MAX).as_millis() as u32, SeqCst);
     }
 
     /// `None` if the table is full.
@@ -130,12 +143,14 @@ impl Deputy {
 fn serve(table: Table, drops: &mut Drops, [connection, gate]: [BorrowedFd; 2]) {
     let alarm = Alarm::new();
     loop {
+        let rest = table.rest.load(SeqCst);
+        let pause = LOOK_EVERY.max(Duration::from_millis(rest.into()));
         // Whoever stops the mount may stop its children too.
-        alarm.set(2 * LOOK_EVERY);
-        let pause = if drops.are_running() { BUSY_LOOK_EVERY } else { LOOK_EVERY };
+        alarm.set(pause + LOOK_EVERY);
+        let pause = if drops.are_running() { BUSY_LOOK_EVERY } else { pause };
         let pause = Timespec { tv_sec: 0, tv_nsec: pause.as_nanos() as _ };
         // Every request would wake whoever waits on the connection, for whatever event.
-        _ = poll(&mut [], Some(&pause));
+        _ = futex::wait(table.rest, futex::Flags::empty(), rest, Some(&pause));
         if has_ended(connection) {
             return read_gate::shut(gate);
         }

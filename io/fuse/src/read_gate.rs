@@ -34,8 +34,10 @@ use crate::{
 
 /// Of the files that the kernel opens for the keeper.
 const HANDLE: HandleId = HandleId(u64::MAX - 1);
-/// How often the keeper looks whether it is still needed, and its heir whether the file system has gone.
+/// How often the keeper looks for reads that have been answered, and its heir whether the file system has gone.
 const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
+/// How often a keeper with no waiting reads looks whether it is still needed.
+const IDLE_LOOK_EVERY: Timespec = Timespec { tv_sec: 5, tv_nsec: 0 };
 /// The keeper has no more descriptors than this, besides those of the reads that it keeps waiting.
 const OWN_DESCRIPTORS: u64 = 8;
 
@@ -167,13 +169,14 @@ fn keep(
 ) {
     let mut waiting = HashMap::new();
     loop {
+        let pause = if waiting.is_empty() { IDLE_LOOK_EVERY } else { LOOK_EVERY };
         let have_reads = match answered.try_recv() {
             Ok(name) => {
                 waiting.remove(&name);
                 continue;
             }
             Err(TryRecvError::Disconnected) => return,
-            Err(TryRecvError::Empty) => with_reads(groups.each_ref().map(AsFd::as_fd)),
+            Err(TryRecvError::Empty) => with_reads(groups.each_ref().map(AsFd::as_fd), pause),
         };
         for group in have_reads {
             let Some((mut file, thread)) = sys::take_read(group) else { continue };
@@ -195,9 +198,12 @@ fn keep(
 }
 
 /// Waits a moment for a read at either gate.
-fn with_reads(groups: [BorrowedFd<'_>; 2]) -> impl Iterator<Item = BorrowedFd<'_>> {
+fn with_reads(
+    groups: [BorrowedFd<'_>; 2],
+    pause: Timespec,
+) -> impl Iterator<Item = BorrowedFd<'_>> {
     let mut polled = groups.map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN));
-    _ = poll(&mut polled, Some(&LOOK_EVERY));
+    _ = poll(&mut polled, Some(&pause));
     groups.into_iter().zip(polled).filter(|(_, it)| !it.revents().is_empty()).map(|(it, _)| it)
 }
 
@@ -273,7 +279,7 @@ pub(crate) fn fail_all_reads(groups: [BorrowedFd; 2], most_waiting: &AtomicU64) 
                 groups.iter().for_each(|group| answer(*group, name as RawFd, Err(Errno::IO)));
             }
             // The kernel fails a read itself if it cannot open the file.
-            for group in with_reads(groups) {
+            for group in with_reads(groups, LOOK_EVERY) {
                 if let Some((file, _)) = sys::take_read(group) {
                     answer(group, file.as_raw_fd(), Err(Errno::IO));
                 }

@@ -243,8 +243,8 @@ pub fn write_with_unreadable_byte(device: &impl AsRawFd, bytes: &[u8]) -> Result
 }
 
 /// Zeroed words that are shared with the processes which we fork from now on. They are never freed.
-pub fn shared_words(count: usize) -> io::Result<&'static [AtomicU64]> {
-    let (len, access) = (count * size_of::<AtomicU64>(), libc::PROT_READ | libc::PROT_WRITE);
+pub fn shared_words<W: Word>(count: usize) -> io::Result<&'static [W]> {
+    let (len, access) = (count * size_of::<W>(), libc::PROT_READ | libc::PROT_WRITE);
     let flags = libc::MAP_SHARED | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE;
     // SAFETY: the mapping is new, aligned and that long, and is used only through these atomics.
     unsafe {
@@ -254,6 +254,11 @@ pub fn shared_words(count: usize) -> io::Result<&'static [AtomicU64]> {
         }
     }
 }
+
+/// An atomic integer.
+pub trait Word {}
+impl Word for std::sync::atomic::AtomicU32 {}
+impl Word for AtomicU64 {}
 
 /// A line for each hierarchy, such as `0::/system.slice`.
 pub fn own_control_groups() -> String {

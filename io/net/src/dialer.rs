@@ -18,6 +18,7 @@ use tokio::sync::{SetOnce, watch};
 use tokio::time::{sleep, timeout};
 
 use self::ways::Ways;
+use crate::activity::Activity;
 use crate::greeting::{self, About, Hello, Purpose, Welcome};
 use crate::names::Packets;
 use crate::security::{Credential, SessionSecret};
@@ -44,6 +45,9 @@ const SURVEY_EVERY: Duration = Duration::from_secs(4);
 const SUSPICIOUS: Duration = Duration::from_millis(300);
 /// Not every message is answered, so suspicion must end.
 const SUSPICION: Duration = Duration::from_secs(4);
+
+/// What this process says to shards. Only after that can one be silent.
+static SPEECH: Activity = Activity::none();
 
 pub type Link = (Sender<ToShard>, Receiver<ToClient>);
 
@@ -112,6 +116,7 @@ impl Silence {
         let Tick(now) = clock::tick();
         let _ = self.first.compare_exchange(0, now, Relaxed, Relaxed);
         self.last.store(now, Relaxed);
+        SPEECH.note(Tick(now));
     }
 
     pub fn heard(&self) {
@@ -512,6 +517,7 @@ async fn watch_for_silence(dialer: Weak<Shared>) {
 
 async fn while_silent<F: Future>(dialer: &Weak<Shared>, act: impl Fn(Dialer, Vec<Path>) -> F) {
     loop {
+        SPEECH.rest().await;
         sleep(HEDGE).await;
         let Some(shared) = dialer.upgrade() else { return };
         let now = clock::tick();

@@ -14,6 +14,7 @@
 //! # Ok(()) }
 //! ```
 
+pub mod activity;
 pub mod admin;
 mod admin_client;
 pub mod blocks;

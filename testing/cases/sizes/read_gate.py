@@ -66,6 +66,12 @@ def frozen_mount_misses_an_append(c, path=None, before=lambda: None):
 
 
 @case("--servers", "1", bug="W22")
+def frozen_mount_misses_an_append_just_after_it_has_been_idle(c):
+    time.sleep(8)
+    return frozen_mount_misses_an_append(c)
+
+
+@case("--servers", "1", bug="W22")
 def frozen_mount_misses_an_append_through_a_detached_bind_mount(c):
     os.mkdir(bound := c.dir + "/mnt/bound")
     assert run("mount", "--bind", c.a, bound) == 0

@@ -2,6 +2,7 @@
 
 use rustc_hash::FxHashSet;
 
+use super::Ledger;
 use crate::node_id::NodeId;
 
 #[derive(Default)]
@@ -16,6 +17,13 @@ pub(super) enum Standing {
     Restless,
     MerelyOpen,
     Idle,
+}
+
+impl Ledger {
+    /// Otherwise there is nothing to sweep, and no timeout to take back.
+    pub fn has_live_nodes(&self) -> bool {
+        !self.live.all.is_empty()
+    }
 }
 
 impl Live {

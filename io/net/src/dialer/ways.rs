@@ -257,6 +257,7 @@ impl Links {
 
 pub(super) async fn patrol(dialer: Weak<Shared>) {
     loop {
+        super::SPEECH.rest().await;
         sleep(SUSPICIOUS).await;
         let Some(dialer) = dialer.upgrade().map(Dialer) else { return };
         let (now, cluster) = (clock::tick(), dialer.cluster());

@@ -18,7 +18,7 @@ use tokio::task::coop::consume_budget;
 use tokio::time::sleep;
 
 use super::{Files, OpenFile};
-use crate::kernel::SWEEP_EVERY;
+use crate::kernel::{REQUESTS, SWEEP_EVERY};
 
 /// The deputy gets this part of a read lease for its work, and its plans are renewed as often.
 const LEADS_PER_LEASE: u32 = 8;
@@ -126,7 +126,11 @@ impl Files {
                     consume_budget().await;
                 }
             }
-            sleep(SWEEP_EVERY).await;
+            let is_idle = {
+                let (deputy, posts) = &*posts.lock();
+                (posts.is_empty() && self.caches.is_idle()).then(|| deputy.rest(*lead)).is_some()
+            };
+            if is_idle { REQUESTS.rest().await } else { sleep(SWEEP_EVERY).await }
         }
     }
 }

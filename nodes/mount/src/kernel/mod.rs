@@ -20,6 +20,7 @@ use baton_client::Client;
 use baton_fuse::{Errno, InodeProbe, Kernel, NodeId, Notice, Session, WriteBacks, apart};
 use baton_kernel_cache::duties;
 use baton_kernel_cache::{Ledger, MARGIN, Recall};
+use baton_net::activity::Activity;
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Inode};
 use futures::future::join_all;
@@ -46,6 +47,9 @@ pub const SWEEP_EVERY: Duration = Duration::from_millis(50);
 /// The kernel is asked to keep no more inodes than this, and sheds so many at a time.
 const INODES_MAX: usize = 500_000;
 const PRUNED_AT_ONCE: usize = 32 << 10;
+
+/// The kernel's requests, and our answers.
+pub static REQUESTS: Activity = Activity::none();
 
 pub struct Caches {
     this: Weak<Caches>,
@@ -184,6 +188,7 @@ impl Caches {
     /// Keeps the ledger bounded, where long names keep the kernel from letting go. Never returns.
     pub async fn shed(self: Arc<Self>) {
         loop {
+            REQUESTS.rest().await;
             tokio::time::sleep(SWEEP_EVERY).await;
             let surplus = self.ledger().surplus(INODES_MAX, PRUNED_AT_ONCE);
             if !surplus.is_empty() {
@@ -210,10 +215,18 @@ impl Caches {
         });
     }
 
+    pub fn is_idle(&self) -> bool {
+        REQUESTS.is_quiet() && !self.ledger().has_live_nodes()
+    }
+
     /// Looks after what no revocation announces. Never returns.
     pub async fn sweep(self: Arc<Self>, client: Client) {
         loop {
-            let asleep_at = now();
+            let (mut asleep_at, _) = (now(), REQUESTS.take_first());
+            if self.is_idle() {
+                REQUESTS.rest().await;
+                asleep_at = REQUESTS.take_first();
+            }
             tokio::time::sleep(SWEEP_EVERY).await;
             let woken_at = now();
             // The kernel's timeouts stand still while the machine is suspended, and start late if

@@ -50,6 +50,9 @@ impl Names {
             }
         };
         loop {
+            if self.directories.all().is_empty() {
+                crate::kernel::REQUESTS.rest().await;
+            }
             tokio::time::sleep(read_lease / 4).await;
             let mut open = self.directories.all();
             open.retain(|(_, it)| it.is_a_users);

@@ -24,6 +24,7 @@ use tokio::time::{sleep, timeout};
 use super::Names;
 use crate::caller::{self, processes};
 use crate::convert::Result;
+use crate::kernel::REQUESTS;
 use crate::threads::Pool;
 
 const LOOK_EVERY: Duration = Duration::from_millis(5);
@@ -36,6 +37,8 @@ const SECOND_TRY_PATIENCE: Duration = Duration::from_secs(1);
 const FOLLOWED_AT_ONCE: usize = 16;
 /// We look for working directories for no more than one part in so many of the time.
 const SEARCH_SHARE: u32 = 100;
+/// A search can miss a process that forks and ends under it, so even an idle mount makes one this often.
+const IDLE_SEARCH_EVERY: Duration = Duration::from_secs(300);
 
 /// A directory counts as in use for so many read leases. The kernel may keep its attributes for one, and the
 /// watch then has two to find who has entered it.
@@ -266,14 +269,21 @@ impl Names {
     pub async fn watch_places(&self, read_lease: Duration) {
         let (mut working, mut search_at, every) = (Vec::new(), now(), read_lease / 2);
         let (mut threads, mut list_at) = (Vec::new(), now());
+        let mut listed_at = Tick(0);
         loop {
-            let _ = timeout(every, self.watch.may_have_moved.notified()).await;
-            if now() >= list_at {
-                let began = now();
+            let is_idle = working.is_empty() && self.directories.all().is_empty();
+            let pause = OptionFuture::from(is_idle.then(|| REQUESTS.rest())).then(|_| sleep(every));
+            let is_due = tokio::select! { () = pause => true, () = self.watch.may_have_moved.notified() => false };
+            // Nobody enters a directory without attributes that we have given, and those have run out.
+            let knows_all = REQUESTS.until() + read_lease * IN_USE_FOR < listed_at;
+            let must_search = !(is_due && knows_all) || now() > listed_at + IDLE_SEARCH_EVERY;
+            if must_search && now() >= list_at {
+                listed_at = now();
                 threads = self.look_at_threads().await;
-                list_at = began + every.max((now() - began) * SEARCH_SHARE);
+                list_at = listed_at + every.max((now() - listed_at) * SEARCH_SHARE);
+                search_at = listed_at;
             }
-            if now() >= search_at {
+            if must_search && now() >= search_at {
                 let began = now();
                 working = self.working_directories(threads.clone()).await;
                 search_at = began + every.min((now() - began) * SEARCH_SHARE);

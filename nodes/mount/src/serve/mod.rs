@@ -37,7 +37,7 @@ use crate::convert::{Failure, Result};
 use crate::expiry::{Arrivals, Expiry};
 use crate::file_handles::HandleTable;
 use crate::files::Files;
-use crate::kernel::Caches;
+use crate::kernel::{Caches, REQUESTS};
 use crate::locks::{Holders, Locks};
 use crate::names::Names;
 use crate::options::Options;
@@ -169,6 +169,7 @@ impl FileSystem {
             }
             _ => tracing::trace!("{operation:?}"),
         }
+        REQUESTS.note(now());
         self.arrivals.note(caller.thread);
         let node = match operation {
             Operation::Forget(forgotten) => {
@@ -357,6 +358,7 @@ impl FileSystem {
         (began, answer): (Generation, Result<Answer>),
         reply: Reply,
     ) {
+        REQUESTS.note(now());
         match answer {
             Ok(answer) => self.send(context, began, answer, reply),
             Err(Failure(errno)) => reply.error(errno),

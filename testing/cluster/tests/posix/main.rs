@@ -3,6 +3,7 @@
 mod coherence;
 mod fairness;
 mod files;
+mod idle;
 mod io_paths;
 mod large;
 mod locks;
