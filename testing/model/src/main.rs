@@ -4,7 +4,7 @@ use std::fmt::Debug;
 use std::process::ExitCode;
 use std::time::Instant;
 
-use baton_model::{Verdict, check, handoff, witnesses};
+use baton_model::{Verdict, check, handoff, log_end, witnesses};
 use clap::Parser;
 
 /// Visits every state of a model that the scope allows
@@ -21,6 +21,8 @@ struct Arguments {
 enum Model {
     /// Leases, capabilities and flushes across moves and takeovers
     Handoff(handoff::Scope),
+    /// The note of a log's end, beside its appends
+    LogEnd(log_end::Scope),
     /// Changes that are answered before the store has them
     Witnesses(witnesses::Scope),
 }
@@ -30,6 +32,7 @@ fn main() -> ExitCode {
     let began = Instant::now();
     match model {
         Model::Handoff(scope) => report(check(scope, threads), began),
+        Model::LogEnd(scope) => report(check(scope, threads), began),
         Model::Witnesses(scope) => report(check(scope, threads), began),
     }
 }
