@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::footprint::Footprint;
 use super::queues::{Queues, Span, steps_of};
 use super::{Case, OpenBug, Verdict, pages};
-use crate::history::{Call, Client, Effect, Fault, NEVER, Op, SECOND, Through, Time};
+use crate::history::{Call, Client, Effect, Fault, File, NEVER, Op, SECOND, Through, Time};
 use crate::promise::Promise;
 
 /// The longest calls of clients that a kind of fault did not itself strike, when it came alone.
@@ -151,6 +151,11 @@ fn waits_for(case: &Case, op: &Op, rival: &Client, silence: &Fault) -> bool {
     match op.call {
         Call::Plant(_) | Call::Settle(_) | Call::Raze(_) => rival.buffers_names,
         Call::Misfire(file) => has_written(file),
+        Call::Read(file, _) | Call::Peek(file, _) | Call::Tail(file, _) | Call::Stat(file)
+            if has_shown(case, file, rival, silence) =>
+        {
+            true
+        }
         // It collects the stores of its mount, and so meets the pages that such a fetch has locked.
         Call::SyncAll if case.condemns != Some(OpenBug::H25) => {
             let begun = case.history.ops.iter().take_while(|other| other.begin < op.end);
@@ -167,6 +172,19 @@ fn waits_for(case: &Case, op: &Op, rival: &Client, silence: &Fault) -> bool {
             op.call.writes().or_else(borrowed).is_some_and(has_written)
         }
     }
+}
+
+/// Whether the rival had written the file, and then looked at its size, just before it fell silent. One that is
+/// cut off can go on doing so for a read lease.
+fn has_shown(case: &Case, file: File, rival: &Client, silence: &Fault) -> bool {
+    let lease = case.trouble.read_lease;
+    let begun = case.history.ops.iter().take_while(|it| it.begin <= silence.begin + lease);
+    let mut last = begun
+        .filter(|it| it.client() == rival.number && silence.begin <= it.end.saturating_add(lease));
+    let writes = |it: &&Op| matches!(it.call, Call::Write(of, _) | Call::Append(of) | Call::Store(of) if of == file);
+    last.clone()
+        .find(writes)
+        .is_some_and(|write| last.any(|it| it.call == Call::Stat(file) && write.begin < it.end))
 }
 
 /// Whether the call changes a directory in which a client that is now silent may be buffering names.

@@ -476,6 +476,23 @@ fn a_takeover_does_not_begin_a_dead_clients_lease_again() {
 }
 
 #[test]
+fn a_reader_waits_for_a_silent_writer_only_if_that_has_just_looked_at_its_size() {
+    let after = |written, looks| {
+        let mut story = Story::new().and(BOB, 0, Open(CELLS), Done);
+        story = story.and(BOB, written, Write(CELLS, 0..1), Done);
+        if looks {
+            story = story.and(BOB, 5050, Stat(CELLS), SEEN);
+        }
+        story.long(ANN, 5200, 25_000, Stat(CELLS), SEEN);
+        story.under(Effect::Killed(BOB), 5100, 5100)
+    };
+    const SEEN: Reply = Reply::Attributes { size: SLOTS as u64 * 4096, mtime: 5 };
+    after(5000, true).is_lawful();
+    after(5000, false).breaks(Promise::NoHang);
+    after(100, true).breaks(Promise::NoHang);
+}
+
+#[test]
 fn a_syncfs_waits_for_a_silent_writer_only_behind_a_page_that_its_mount_is_fetching() {
     let beside = |call| {
         let mut story = Story::new().and(BOB, 0, Open(CELLS), Done).and(ANN, 0, Open(CELLS), Done);
