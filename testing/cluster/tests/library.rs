@@ -411,9 +411,9 @@ fn sendfile_on_a_mount_sees_each_change_of_the_library_that_has_returned() {
     }
 }
 
-/// If the writer fell silent, other clients would be shown only what is committed.
+/// If the writer fell silent, other clients would be shown only what is committed, unless they wait for it.
 #[test]
-fn a_stat_commits_the_writes_that_it_shows() {
+fn a_stat_shows_only_writes_that_no_other_client_can_miss() {
     on_a_cluster(async |_, host| {
         let writer = client(&host);
         writer.paths().write("/log", Bytes::new()).await.unwrap();
@@ -426,7 +426,7 @@ fn a_stat_commits_the_writes_that_it_shows() {
                 _ => file.attr().await.unwrap().value,
             };
             assert_eq!(shown.size, size);
-            assert!(!writer.is_dirty(id), "it has shown a size that is not committed");
+            assert!(writer.may_show(id), "it has shown a size that others could miss");
         }
     });
 }

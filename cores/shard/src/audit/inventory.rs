@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use baton_protocol::{Id, ShardId};
 
 use crate::format::{Checkpoint, Claim, Head, PageId, open};
-use crate::log::{Record, anchor_key, end_key, position_in_anchor, record_key, term_in_anchor};
+use crate::log::{
+    Record, anchor_key, end_key, position_in_anchor, position_in_end, record_key, term_in_anchor,
+};
 
 #[derive(Default)]
 struct ShardObjects {
@@ -104,8 +106,10 @@ impl Inventory {
     /// anchors and the ends.
     pub fn are_whole<'a>(&self, note: impl Fn(&str) -> Option<&'a [u8]>) -> bool {
         (0..ShardId::LIMIT).map(ShardId).all(|shard| {
-            let position = |key: String| position_in_anchor(&key, note(&key)?);
-            let anchored = position(anchor_key(shard)).max(position(end_key(shard)));
+            let position =
+                |read: fn(&str, &[u8]) -> Option<u64>, key: String| read(&key, note(&key)?);
+            let anchored = position(position_in_anchor, anchor_key(shard))
+                .max(position(position_in_end, end_key(shard)));
             let Some(objects) = self.shards.get(&shard) else { return anchored.is_none() };
             objects.replay().last() >= anchored.max(Some(objects.durable_below))
         })

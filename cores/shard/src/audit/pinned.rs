@@ -10,7 +10,7 @@ use baton_protocol::{
 use bytes::Bytes;
 
 use crate::format::{Checkpoint, Claim, Head, Key, Layer, LeafId, Page, PageId, head_anchor_key};
-use crate::log::{Note, Record, anchor_key, end_key, record_key};
+use crate::log::{EndNote, Note, Record, anchor_key, end_key, record_key};
 use crate::namespace::DirAllocator;
 use crate::state::{Completion, Edit, State, Step, Table};
 
@@ -31,6 +31,7 @@ fn what_a_shard_stores_is_frozen() {
         .root::<Table>("table in a tail")
         .root::<Claim>("claim")
         .root::<Note>("end or anchor of a log")
+        .root::<EndNote>("end that carries records")
         .root::<Deposit>("deposit")
         .root_with_bytes::<Head>("head", EMPTY_PAGE)
         .root_with_bytes::<Page>("leaf", EMPTY_PAGE);

@@ -1,14 +1,21 @@
 //! The note of a log's **end**. No change is confirmed before it covers that change, so a log that has
 //! lost its last records does not pass for whole. It is swapped, so that no late write can lower it.
 //!
+//! So that a change waits for one write and not two, the note is written beside the append. It cannot say
+//! then that the record is there, so it **carries** the record, and a successor that misses it appends it. That is
+//! right whether the record was lost or had not landed: in the second case it is as if the append had been slow.
+//!
 //! Where one frozen daemon can stall that object, a late note is written to spare objects too. Any of
 //! them will do, since a successor reads them all and goes by the furthest.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_protocol::codec::seal;
+use baton_protocol::codec::{seal, unseal};
 use baton_protocol::store::{Condition, Version};
 use baton_protocol::{Level, Tick};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use super::anchor::{Note, end_key};
 use crate::interface::{Config, Stop};
@@ -19,16 +26,42 @@ use crate::state::Lsn;
 const PLACES: u8 = 8;
 /// No note is late sooner, nor before four appends would have ended.
 const LATE: Duration = Duration::from_millis(50);
+/// Records that are longer than this together are not carried, and the note follows them.
+const CARRIED_BYTES_MAX: usize = 64 << 10;
 
-/// Keeps the note beyond every durable edit.
+/// What is stored from level 14 on. One that carries nothing is stored as its `note` alone.
+#[derive(Default, Serialize, Deserialize)]
+pub struct EndNote {
+    note: Note,
+    /// The records from its position on whose appends were under way, as they go to the store.
+    carried: Vec<Bytes>,
+}
+
+impl EndNote {
+    fn open(key: &str, body: &[u8]) -> Option<EndNote> {
+        let plain = |_| unseal(key, body).map(|note| EndNote { note, carried: Vec::new() });
+        unseal(key, body).or_else(plain).ok()
+    }
+}
+
+/// The log must have all records before this position.
+pub fn position_in_end(key: &str, body: &[u8]) -> Option<u64> {
+    EndNote::open(key, body).map(|it| it.note.position)
+}
+
+/// Keeps the note beyond every edit that is appended.
 #[derive(Default)]
 pub struct End {
-    /// The last edit that it covers. `None` until it covers the replay.
+    /// The last edit that is both durable and covered. `None` until a note covers the replay.
     pub noted: Option<Lsn>,
+    /// The last edit that a stored note covers.
+    covered: Option<Lsn>,
     places: [Place; PLACES as usize],
     /// While a shard starts: how many have yet to be read, and the furthest position in the others.
     unread: u8,
     furthest: u64,
+    /// What those carry, by term and position.
+    carried: BTreeMap<(u64, u64), Bytes>,
 }
 
 #[derive(Default)]
@@ -53,15 +86,26 @@ impl End {
 
     /// Returns the position that replay must reach, once every place has been read.
     pub fn read(&mut self, place: u8, answer: Answer, config: &Config) -> Option<u64> {
-        self.furthest = self.take_in(place, answer, config).position.max(self.furthest);
+        let EndNote { note, carried } = self.take_in(place, answer, config);
+        self.furthest = note.position.max(self.furthest);
+        self.carried.extend((note.position..u64::MAX).map(|it| (note.term, it)).zip(carried));
         self.unread -= 1;
         (self.unread == 0).then_some(self.furthest)
     }
 
-    fn take_in(&mut self, place: u8, answer: Answer, config: &Config) -> Note {
-        self.places[usize::from(place)].version =
-            if let Answer::Found(_, it) = &answer { Some(it.clone()) } else { None };
-        Note::of(config, &key(config, place), answer)
+    /// The record that belongs at the end of a log whose last fence is of this term.
+    pub fn carried_record(&self, term: u64, position: u64) -> Option<Bytes> {
+        self.carried.get(&(term, position)).cloned()
+    }
+
+    /// One of an earlier generation, whose write was under way during `baton adopt`, counts as missing.
+    fn take_in(&mut self, place: u8, answer: Answer, config: &Config) -> EndNote {
+        let found =
+            if let Answer::Found(body, version) = answer { Some((body, version)) } else { None };
+        let (body, version) = found.unzip();
+        self.places[usize::from(place)].version = version;
+        let end = body.and_then(|it| EndNote::open(&key(config, place), &it));
+        end.filter(|it| it.note.term >= config.least_term()).unwrap_or_default()
     }
 
     /// Another write has come between. If that is a successor's, it must stay.
@@ -72,27 +116,41 @@ impl End {
         config: &Config,
         io: &mut Io,
     ) {
-        match self.take_in(place, answer, config).term > term {
+        match self.take_in(place, answer, config).note.term > term {
             true => io.stop(Stop::Deposed),
             false => self.places[usize::from(place)].writing = None,
         }
     }
 
-    /// All records before `position` are in the store, and they hold the edits up to `durable`.
-    pub fn poll(
+    /// All records before `position` are in the store, and they hold the edits up to `durable`. Those
+    /// `in_flight` follow, and hold the edits up to `appended`.
+    pub fn poll<'a>(
         &mut self,
         (now, append_time): (Tick, Duration),
         (term, position, durable): (u64, u64, Lsn),
+        (in_flight, appended): (impl Iterator<Item = &'a Bytes> + Clone, Lsn),
         config: &Config,
         io: &mut Io,
     ) {
+        let room = CARRIED_BYTES_MAX.min(config.limits.record_bytes / 2);
+        let carries = appended > durable
+            && io.level() >= Level::L14
+            && in_flight.clone().map(Bytes::len).sum::<usize>() <= room;
+        let covers = if carries { appended } else { durable };
         let wants_a_spare =
-            config.has_spare_ends && io.level() >= Level::L14 && self.noted < Some(durable);
+            config.has_spare_ends && io.level() >= Level::L14 && self.covered < Some(covers);
         for (number, place) in (0..).zip(&mut self.places) {
-            if place.writing.is_none() && place.noted < Some(durable) {
-                place.writing = Some((now, durable));
+            if place.writing.is_none() && place.noted < Some(covers) {
+                place.writing = Some((now, covers));
                 let key = key(config, number);
-                let body = seal(&key, &Note { position, term, time: now.0 });
+                let note = Note { position, term, time: now.0 };
+                let body = match carries {
+                    true => Level::L14.seal(
+                        &key,
+                        &EndNote { note, carried: in_flight.clone().cloned().collect() },
+                    ),
+                    false => seal(&key, &note),
+                };
                 let when = place.version.clone().map_or(Condition::Absent, Condition::Matches);
                 io.put(Purpose::Log(LogIo::WriteEnd(number)), key, body, when);
             }
@@ -109,12 +167,17 @@ impl End {
         let place = &mut self.places[usize::from(number)];
         place.version = Some(version);
         place.noted = place.writing.take().map(|(_, covered)| covered);
-        self.noted = self.noted.max(place.noted);
+        self.covered = self.covered.max(place.noted);
+    }
+
+    /// The log has the edits up to `durable`.
+    pub fn advance(&mut self, durable: Lsn) {
+        self.noted = self.covered.min(Some(durable));
     }
 
     /// A write that another has overtaken holds nothing up.
     pub fn stalled_for(&self, now: Tick) -> Duration {
-        let is_awaited = |place: &&Place| place.writing.map(|(_, covered)| covered) > self.noted;
+        let is_awaited = |place: &&Place| place.writing.map(|(_, covered)| covered) > self.covered;
         let awaited = self.places.iter().filter(is_awaited);
         awaited.map(|place| place.stalled_for(now)).max().unwrap_or_default()
     }

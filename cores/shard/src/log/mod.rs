@@ -49,6 +49,9 @@ pub use self::anchor::{anchor_key, end_key, position_in_anchor, term_in_anchor};
 use self::checkpoint::Checkpoints;
 pub use self::checkpoint::spent_checkpoints;
 use self::end::End;
+#[cfg(test)]
+pub use self::end::EndNote;
+pub use self::end::position_in_end;
 use self::extension::{Delays, EXTENSION_MAX};
 pub use self::recovery::{Recovered, Recovery};
 use self::witnesses::Witnesses;
@@ -135,6 +138,7 @@ pub fn record_key(shard: ShardId, position: u64) -> String {
 }
 
 struct Append {
+    body: Bytes,
     started: Tick,
     /// How far the shard's lease reaches once it counts.
     promises: Tick,
@@ -411,8 +415,19 @@ impl Log {
         assert!(self.last_promise.is_none_or(|last| self.lease_until() <= last));
     }
 
+    pub fn poll(&mut self, now: Tick, config: &Config, of: (&State, &Quarantine), io: &mut Io) {
+        self.append(now, config, of, io);
+        if !self.is_deposed() {
+            let appended = self.in_flight.iter().filter_map(|it| Some(it.completes?.0)).max();
+            let in_flight =
+                (self.in_flight.iter().map(|it| &it.body), appended.unwrap_or(self.durable));
+            let stored = (self.term, self.position, self.durable);
+            self.end.poll((now, self.latency), stored, in_flight, config, io);
+        }
+    }
+
     /// Appends all that was pushed since the last append, or a heartbeat.
-    pub fn poll(
+    fn append(
         &mut self,
         now: Tick,
         config: &Config,
@@ -426,12 +441,6 @@ impl Log {
                 || self.in_flight.front().is_some_and(|first| first.won.is_some());
             self.checkpoints.poll(now, (self.stalled_for(now), awaits_claim), config, io);
             self.anchor.poll(now, (self.term, self.position, self.durable), config, io);
-            self.end.poll(
-                (now, self.latency),
-                (self.term, self.position, self.durable),
-                config,
-                io,
-            );
         }
         let patience = config.timing().end_patience(self.latency);
         self.is_end_stuck = self.end.stalled_for(now) > patience && !self.is_deposed();
@@ -475,11 +484,11 @@ impl Log {
         assert!(body.len() <= limit, "a store may refuse a record of {} bytes", body.len());
         io.counters.appends += 1;
         let when = self.condition(position, io.level());
-        io.put(Purpose::Log(LogIo::Append(position)), key, body, when);
+        io.put(Purpose::Log(LogIo::Append(position)), key, body.clone(), when);
         self.heartbeat_due = now + config.timing().heartbeat();
         let completes = group.parts.is_empty().then_some((group.through, group.epoch));
         let is_extended = !self.extension.is_zero();
-        let append = Append { started: now, promises, is_extended, completes, won: None };
+        let append = Append { body, started: now, promises, is_extended, completes, won: None };
         self.in_flight.push_back(append);
         self.unfinished = completes.is_none().then_some(group);
         // A successor learns of a resignation only by replaying it, so no checkpoint may cover it.
@@ -603,5 +612,6 @@ impl Log {
             let until = append.promises;
             self.promised_until = self.last_promise.map_or(until, |last| last.min(until));
         }
+        self.end.advance(self.durable);
     }
 }

@@ -52,6 +52,8 @@ enum Phase {
         asked: usize,
         until: u64,
     },
+    /// The log lacks a record that the note of its end carries.
+    Completing,
     /// The log has been read to its end, and names witnesses that have yet to answer.
     Sealing,
     Fencing {
@@ -329,7 +331,7 @@ impl Recovery {
                 self.apply(fence);
                 self.confirm(now, started, config, io);
             }
-            (Phase::Fencing { .. }, ..) => self.read_ahead(config, io),
+            (Phase::Fencing { .. } | Phase::Completing, ..) => self.read_ahead(config, io),
             (phase, LogIo::ReadClaim, Answer::Found(body, _))
                 if read::<Claim>(&claim_key, &body)?.term == self.claim.term =>
             {
@@ -436,6 +438,11 @@ impl Recovery {
             || self.anchor.is_some_and(|note| note.is_past(&self.state.terms.fences));
         if config.is_copy {
             return Err(Stop::Damaged { key, why: COPY.into() });
+        } else if let Some(record) =
+            self.end.carried_record(self.state.terms.current, self.position)
+        {
+            self.phase = Phase::Completing;
+            io.put(Purpose::Log(LogIo::Append(self.position)), key, record, Condition::Fence);
         } else if !should_be_there && !is_behind {
             self.seal_or_fence(now, config, io);
         } else if self.gap.replace(self.position) != Some(self.position) {

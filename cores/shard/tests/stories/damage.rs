@@ -658,6 +658,27 @@ fn a_log_that_loses_a_change_just_after_it_was_confirmed_is_refused() {
     }
 }
 
+#[test]
+fn a_successor_appends_a_record_that_the_end_carries_whether_it_was_lost_or_never_landed() {
+    for has_landed in [true, false] {
+        let mut stage = Stage::new();
+        stage.raise_level(A, Level::L14);
+        stage.pass(SECOND);
+        let older = stage.store.clone();
+        stage.unwritable = Some(if has_landed { "data/" } else { "log/0/" });
+        let request = stage.ask(Client(1), A, create(Id::ROOT, "frame", Kind::File, false));
+        stage.pass(SECOND / 100);
+        assert_eq!(stage.reply(Client(1), A, &request).is_some(), has_landed);
+        assert_ne!(stage.store["end/0"], older["end/0"], "the note has waited for the append");
+        stage.store.retain(|key, _| !key.starts_with("log/0/") || older.contains_key(key));
+
+        (stage.paused, stage.unwritable) = (vec![A], None);
+        let successor = stage.start(ShardId(0));
+        stage.pass(3 * SECOND);
+        assert_eq!(stage.names(successor, Id::ROOT), ["frame"]);
+    }
+}
+
 /// The store is then, byte for byte, that of a shard which died before the change.
 #[test]
 fn a_log_that_goes_back_with_its_end_before_its_anchor_is_written_is_refused() {

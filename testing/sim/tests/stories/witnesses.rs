@@ -39,10 +39,11 @@ fn witnesses(stage: &Stage) -> Vec<usize> {
     stage.cluster.host(A).status().witnesses.iter().map(|it| it.0.into()).collect()
 }
 
+/// Or the note of the end, which carries the same record.
 fn is_append_by(server: usize) -> impl Fn(Traffic) -> bool + Copy {
     move |traffic| {
         matches!(traffic, Traffic::Store { by, op: StoreOp::Put { key, .. } }
-            if by == Machine::Server(server) && key.starts_with("log/1/"))
+            if by == Machine::Server(server) && (key.starts_with("log/1/") || key.starts_with("end/1")))
     }
 }
 

@@ -56,7 +56,7 @@ fn trap_06_clients_are_told_before_the_commit_point() {
         file.write(0..4).await.unwrap();
         let never = Gate::default();
         let export_record = Rule::hold(&never, move |traffic| {
-            matches!(traffic, Traffic::Store { op: StoreOp::Put { key, .. }, .. } if key.starts_with("log/1/"))
+            matches!(traffic, Traffic::Store { op: StoreOp::Put { key, .. }, .. } if key.starts_with("log/1/") || key.starts_with("end/1"))
                 && !cluster.host(A).status().subtrees.contains(&stage.shot)
         });
         let adoptions =

@@ -1,0 +1,23 @@
+# The note of the log's end goes beside the append
+
+## The problem
+Since [L19](bugs/L19-older-heads.md), a shard notes its log's end after each append, and confirms no change or sync before that. So every `fsync`, and every change that witnesses do not answer, waited for two writes of the shard in a row.
+
+## Options
+| Option | Verdict |
+|---|---|
+| Do not wait for the note | Gives L19 up |
+| Note the new position beside the append | After a crash between the two, a sound log looks as if it had lost a record, and is refused. The model finds that (`NoteDemandsOnlyWhatIsStored`) |
+| The note carries the records in flight, in one object for each append | No change waits for another's note. But it takes four keys, and under load up to four times the notes |
+| *Chosen:* the same, in the one object | No new key, and no more notes than before. A change that comes while a note is under way waits for the rest of that, as it did before |
+
+A successor that misses a carried record appends it, if the position is still free, and replays on. So the loss of the last records is now repaired, where it was refused. Any greater loss is refused as before.
+Records of over 64 KiB together are not carried, and nothing is below level 14: the note then follows the append.
+
+`fsck` demands only the note's position, since a carried record may lawfully be missing. `adopt` needs nothing new: a note of an earlier generation counts as missing, with all that it carries.
+
+## What it costs
+Each small record is written twice.
+
+## Evidence
+`testing/model/src/log_end.rs` visits 1.7 million states with two takeovers and a lost record, and finds a counterexample without any one of its five rules. The simulator runs at level 14, so all of its seeds carry records.
