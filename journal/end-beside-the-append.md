@@ -21,3 +21,5 @@ Each small record is written twice.
 
 ## Evidence
 `testing/model/src/log_end.rs` visits 1.7 million states with two takeovers and a lost record, and finds a counterexample without any one of its five rules. The simulator runs at level 14, so all of its seeds carry records.
+
+The new timing failed `nor_is_it_evicted_for_the_reminders_that_its_importer_could_not_send`. By reading, and not from its trace, we take that for an older bug. A writer that nobody could tell of a move was excused from defaulting, but not from being late. So after sixteen write leases, its first answer to a reminder failed those who waited for it. It is now excused from both.

@@ -238,7 +238,7 @@ impl Debts {
             if !sessions.is_linked(debt.writer)
                 && liveness.may_be_astray(cx, &cx.state.own.holds[&(id, debt.writer)])
             {
-                debt.overdue.iter_mut().for_each(|it| it.ignored = Counted::default());
+                debt.overdue.iter_mut().for_each(|it| (it.ignored, it.waited) = Default::default());
             }
             let is_behind = sessions.of(debt.writer).is_some_and(|it| it.is_behind(cx));
             let has_defaulted = |it: &Overdue| match is_behind {
