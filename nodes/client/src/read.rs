@@ -14,6 +14,8 @@ static ZEROS: [u8; 128 << 10] = [0; 128 << 10];
 const LAYOUT_SPAN: u64 = 64 * WINDOW;
 /// The kernel's own read-ahead arrives out of order by about this much.
 const REORDERING: u64 = 1 << 20;
+/// The neighbours of a larger file would slow its own fetch down, so they are guessed only after that.
+const TINY_FILE: u64 = 2 * block::STRIPE;
 const AHEAD_MAX: u64 = 8 * WINDOW;
 /// A read that takes several layouts starts again this often if the file changes between them.
 const RESTARTS_MAX: u32 = 8;
@@ -70,10 +72,17 @@ impl File {
             let view = self.whole_view(range.clone(), missing.is_some()).await?;
             let pieces = self.claim(&view);
             self.read_ahead(&view);
-            if pieces.iter().any(|piece| matches!(piece, Piece::Stripe(Stripe::Coming(..), _))) {
-                self.client.driver().fetch_neighbours(self.id);
+            let waits =
+                pieces.iter().any(|piece| matches!(piece, Piece::Stripe(Stripe::Coming(..), _)));
+            let (driver, is_tiny) = (self.client.driver(), view.size <= TINY_FILE);
+            if waits && is_tiny {
+                driver.fetch_neighbours(self.id);
             }
-            match gather(pieces).await {
+            let gathered = gather(pieces).await;
+            if waits && !is_tiny {
+                driver.fetch_neighbours(self.id);
+            }
+            match gathered {
                 Ok(pieces) => return Ok(pieces),
                 Err(Fault::Failed(error)) => return Err(error),
                 // Compaction or another writer has replaced it since we got the layout.

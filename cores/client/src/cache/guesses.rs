@@ -86,7 +86,7 @@ impl Cache {
         wanted
     }
 
-    /// From the second file of a directory on, its listing. From the second directory of a parent on, those of
+    /// From the second file of a directory on, its listing. From the second under one parent on, those of
     /// its siblings too. None is given twice.
     pub fn had_to_fetch(&mut self, file: Id) -> Vec<Arc<Listing>> {
         let (dir, mut dirs) = (file.home(), Vec::new());
@@ -95,7 +95,7 @@ impl Cache {
             dirs.push(dir);
         }
         if let Some(parent) = dir.birthplace().and_then(|it| self.homes.get_mut(&it))
-            && *parent.first_fetched.get_or_insert(dir) != dir
+            && *parent.first_fetched.get_or_insert(file) != file
         {
             dirs.extend([dir].into_iter().chain(parent.subdirectories().take(GUESSES_MAX)));
         }

@@ -38,7 +38,7 @@ pub(super) struct Home {
     read_singly: u64,
     /// Its listing has been given out, for its files' blocks to be fetched on a guess.
     has_hinted: bool,
-    /// The first file or subdirectory in which a reader has had to wait for a block.
+    /// The first file, here or in a subdirectory, in which a reader has had to wait for a block.
     pub first_fetched: Option<Id>,
 }
 
@@ -224,6 +224,20 @@ impl Home {
 
     /// Single facts stay: they are as current as the listing, and know who has been told.
     pub fn learn_listing(&mut self, listing: Arc<Listing>, pack: Option<Part>) {
+        // One reply has only a part of a large directory's data, and the earlier parts are still good.
+        let lacks_layout = |id| {
+            listing
+                .files
+                .binary_search_by_key(&id, |it| it.0)
+                .is_ok_and(|at| listing.files[at].2.is_none())
+        };
+        for (id, ..) in
+            self.listing.clone().iter().flat_map(|it| &it.files).filter(|it| it.2.is_some())
+        {
+            if lacks_layout(*id) {
+                self.inode(*id);
+            }
+        }
         self.promise(pack);
         self.fulfil(listing);
     }

@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 
 use super::Caps;
 use crate::ids::{ClientId, Holders, Slot};
-use crate::peer::ExportedCapTable;
+use crate::peer::{ExportedCapTable, Stillness};
 use crate::sessions::Sessions;
 
 /// After this many names have been revoked from a directory's listings, the listings go too.
@@ -34,6 +34,7 @@ pub struct CapTable {
     changers_differ: bool,
     /// When a name last changed, or may still be about to.
     pub changed: Option<Tick>,
+    stillness: Stillness,
 
     pub granted: Tick,
     /// Some holder of the directory's inode may have times from before its last change of a name.
@@ -49,11 +50,11 @@ impl CapTable {
         let CapTable { slots, holes, changes, changer, changers_differ, changed, .. } = self;
         let (changes, changed_ago) =
             ((changes, changer, changers_differ), changed.map(|at| now - at));
-        ExportedCapTable { home, slots, holes, changes, changed_ago }
+        ExportedCapTable { home, slots, holes, changes, changed_ago, stillness: self.stillness }
     }
 
     pub(super) fn import(table: ExportedCapTable, now: Tick) -> CapTable {
-        let ExportedCapTable { slots, holes, changes, changed_ago, .. } = table;
+        let ExportedCapTable { slots, holes, changes, changed_ago, stillness, .. } = table;
         let (changes, changer, changers_differ) = changes;
         let changed = changed_ago.map(|ago| now.earlier_by(ago));
         let capabilities = slots.values().map(Holders::len).sum();
@@ -65,6 +66,7 @@ impl CapTable {
             changer,
             changers_differ,
             changed,
+            stillness,
             granted: now,
             times_lag: true,
             times_revoked: 0,
@@ -111,6 +113,9 @@ impl Caps {
     pub fn grant(&mut self, cap: Cap, client: ClientId, now: Tick) {
         let table = self.tables.entry(cap.home()).or_default();
         table.granted = now;
+        if let Cap::Name(..) = cap {
+            table.stillness.name_granted();
+        }
         self.capabilities += table.add(Slot::of(cap), client);
     }
 
@@ -207,7 +212,9 @@ impl Caps {
 
     /// A name in the directory has changed, or will at some time up to `until`.
     pub(super) fn name_changing(&mut self, dir: Id, until: Tick) {
-        self.tables.entry(dir).or_default().changed = Some(until);
+        let table = self.tables.entry(dir).or_default();
+        table.changed = Some(until);
+        table.stillness.change_waits();
     }
 
     pub(super) fn name_changed(&mut self, dir: Id, session: SessionId, now: Tick) {
@@ -217,6 +224,9 @@ impl Caps {
         }
         table.changes = table.changes.saturating_add(1);
         table.changers_differ |= table.changer != session;
+        table
+            .stillness
+            .name_changed(table.changed.filter(|_| table.changes > 1).map(|it| now - it));
         (table.changed, table.times_lag) = (Some(now), true);
     }
 
@@ -240,9 +250,9 @@ impl Caps {
 
     /// Whether the directory's names have been still for long enough to be worth a listing.
     pub fn is_quiet(&self, dir: Id, now: Tick) -> bool {
-        self.tables
-            .get(&dir)
-            .is_none_or(|table| !table.changed_within(now, self.timing.contention()))
+        self.tables.get(&dir).is_none_or(|table| {
+            !table.changed_within(now, table.stillness.needed(self.timing.contention()))
+        })
     }
 
     /// Whether several clients are filling the directory. If so, neither its times nor the absence

@@ -57,4 +57,5 @@ pub struct ExportedCapTable {
     pub changes: (u32, SessionId, bool),
     /// How long ago a name last changed.
     pub changed_ago: Option<Duration>,
+    pub stillness: super::Stillness,
 }

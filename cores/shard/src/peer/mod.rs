@@ -1,6 +1,7 @@
 //! What shards say to each other. Any of it may be lost, repeated or overtaken.
 
 mod caps;
+mod stillness;
 mod tally;
 mod txn;
 
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 pub use self::caps::{
     ExportedCapTable, ExportedCaps, ExportedClient, ExportedWaiter, ExportedWatcher,
 };
+pub use self::stillness::Stillness;
 pub use self::tally::{Tally, TallyMessage, TallyVersion};
 pub use self::txn::{Phase, TxnCommand, TxnMessage};
 use crate::state::{Dirty, ExportedState, PrecopyCursor};

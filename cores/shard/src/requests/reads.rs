@@ -248,7 +248,7 @@ impl Handler<'_> {
                 let layout = facts.view.layout((id, &inode), range, LAYOUT_BYTES)?;
                 facts.known_inode(id, inode, Some(layout));
                 if neighbours {
-                    facts.listing_with_data_if_at_hand(id.home());
+                    facts.listing_with_data_if_at_hand(id);
                 }
             }
             Op::ReadDir { dir, after } => {

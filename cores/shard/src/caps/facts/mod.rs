@@ -27,7 +27,8 @@ const LISTING_LEAVES: usize = 24;
 #[derive(Clone, Copy, PartialEq)]
 enum Data {
     LeftOut,
-    Listed,
+    /// As much as fits, from this file on.
+    Listed(Id),
     Packed,
 }
 
@@ -203,10 +204,11 @@ impl<'a> Facts<'a> {
 
     /// Tells a listing with the data of its small files. Such a listing is not kept, since it would
     /// crowd out a hundred plain ones.
-    pub fn listing_with_data_if_at_hand(&mut self, dir: Id) {
+    pub fn listing_with_data_if_at_hand(&mut self, file: Id) {
+        let dir = file.home();
         if self.listings.has_bytes_for_guesses(self.now)
             && let Ok(true) = self.may_list(dir)
-            && let Ok(Some((encoded, _))) = self.encode_listing(dir, Data::Listed)
+            && let Ok(Some((encoded, _))) = self.encode_listing(dir, Data::Listed(file))
         {
             self.guessed_bytes += encoded.bytes.len();
             let fact = Fact::Listing { dir, listing: encoded.bytes, granted: true };
@@ -227,7 +229,11 @@ impl<'a> Facts<'a> {
         if more {
             return Ok(None);
         }
-        let inodes = self.view.inodes_born_in(dir, LISTING_NAMES)?;
+        let mut inodes = self.view.inodes_born_in(dir, LISTING_NAMES)?;
+        if let Data::Listed(first) = data {
+            let before = inodes.partition_point(|inode| inode.ino.0 < first.serial());
+            inodes.rotate_left(before);
+        }
         let (mut files, mut left_out, mut budget) = (Vec::new(), Vec::new(), Listing::DATA_MAX);
         let (mut packed, mut layouts) = (Vec::new(), Vec::new());
         // The capability covers the files that did not fit too, unless they are named here.
@@ -249,7 +255,7 @@ impl<'a> Facts<'a> {
             }
             budget -= weight;
             let most = match data {
-                Data::Listed => Listing::LAYOUT_MAX.min(budget),
+                Data::Listed(_) => Listing::LAYOUT_MAX.min(budget),
                 Data::Packed if (layouts.len() as u64) < pack::DATA_MAX => Listing::LAYOUT_MAX,
                 Data::Packed | Data::LeftOut => LEAN_LAYOUT.min(budget),
             };
