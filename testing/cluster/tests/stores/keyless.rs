@@ -119,6 +119,19 @@ fn a_texture_that_many_clients_read_is_fetched_from_the_store_once() {
     assert!((12 * MIB as u64..13 * MIB as u64 + hedged).contains(&fetched), "{fetched}");
 }
 
+#[test]
+fn a_block_that_is_too_hot_for_its_gateway_is_read_right_from_the_others() {
+    let cluster = Cluster::builder().servers(1).gateways(3).mounts(0).start();
+    let (clients, texture) = (Clients::of(&cluster), Bytes::from(noise(1, 4 * MIB)));
+    clients.run(clients.client().paths().write("/texture", texture.clone()));
+    eventually("every gateway has served it", || {
+        let readers: Vec<_> = (0..40).map(|_| clients.client().paths()).collect();
+        let reads = clients.run(try_join_all(readers.iter().map(|paths| paths.read("/texture"))));
+        assert!(reads.iter().all(|read| *read == texture));
+        cluster.status().gateways.iter().all(|gateway| gateway.blocks.reads > 0)
+    });
+}
+
 type Variables = Vec<(&'static str, String)>;
 
 /// The store, and the keys to it that each kind of machine has.
