@@ -27,6 +27,8 @@ We feared that one group would be a bottleneck for a log. In three alternating r
 9.2, 6.0 and 6.0 ms before and 11.6, 5.3 and 8.3 after, and with 300 clients the rate was higher after. That is noise, and rules out only a large cost.
 
 ## What we did not do
+[A later entry](hedging.md) goes round the daemon.
+
 **With three daemons, nothing helps a writer**: each is in every group. In one run all twelve shards stalled `fsync` for 5.0 s. Cached reads
 stalled for 0.7 to 0.8 s on seven, presumably once the group's own read lease had run out, and for 3.0 s on five. The independent check,
 with three daemons and moves under way, still sees 10.3 s for an `fsync` and 5.8 s to open and read a cached file.

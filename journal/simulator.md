@@ -99,3 +99,7 @@ orders out, so a mistake in it would fail a right history and never pass a wrong
 It is still exponential among changes that do bear on each other. In seed 2623 a refusing store had left some thirty creates with unknown outcomes, and any of fifteen could have made the one file
 that turned up. Our first guess, to try the nearest changes first, was not enough. The search now begins with a change whose result somebody saw. And after 200,000 states it fails its run and names the
 calls, rather than stalling a campaign.
+
+## A simulated kernel that kept too much
+Four seeds showed a stale `stat`: 47 of `--volumes`, 71 of `--gateways`, 40060051 and 40061799. In each, a `stat` had its answer and then waited until that could be shown. A revocation or the client's own write came meanwhile, and the simulated kernel cached the answer afterwards.
+A mount's ledger refuses an answer that a revocation has overtaken, and Linux one that its own write has. The simulated kernel now does the same.
