@@ -134,6 +134,9 @@ impl Silence {
 }
 
 impl Dialer {
+    /// A process that says nothing to any shard waits so long for a server to tell it of a new roster.
+    pub const WATCH: Duration = Duration::from_secs(60);
+
     /// Fails unless one of the `seeds`, each `HOST:PORT`, answers. Shows the credential that
     /// `BATON_CREDENTIAL` names, if any.
     pub async fn connect(seeds: &[String]) -> Result<Dialer, Error> {
@@ -463,7 +466,22 @@ async fn follow_roster(dialer: Weak<Shared>) {
     loop {
         sleep(SURVEY_EVERY.mul_f64(0.75 + fastrand::f64() / 2.0)).await;
         let Some(shared) = dialer.upgrade() else { return };
-        Dialer(shared).refresh().await;
+        let known = Dialer(shared);
+        known.refresh().await;
+        let cluster = known.cluster();
+        if SPEECH.is_quiet()
+            && let Some(server) = fastrand::choice(&cluster.servers)
+            && let Ok(Ok(mut watch)) =
+                timeout(SURVEY, known.call(server, Purpose::Watch(cluster.revision))).await
+        {
+            drop(known);
+            let is_needless = async {
+                while SPEECH.is_quiet() && dialer.strong_count() > 0 {
+                    SPEECH.rest().await;
+                }
+            };
+            tokio::select! { _ = timeout(Dialer::WATCH, watch.recv::<()>()) => {}, () = is_needless => {} }
+        }
     }
 }
 

@@ -70,6 +70,8 @@ pub struct Peer {
 pub enum Purpose {
     /// Answered by [`Welcome::Cluster`].
     Survey,
+    /// The server hangs up once its roster has a later revision than this.
+    Watch(u64),
     /// A client's link to a shard.
     Link { shard: ShardId, session: SessionId, name: String },
     /// One shard's messages to another.

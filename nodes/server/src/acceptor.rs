@@ -175,6 +175,16 @@ async fn serve(
             node.problems.record_from_client(&timeout(GREETING, connection.recv()).await??);
             timeout(GREETING, connection.send(&())).await?
         }
+        Purpose::Watch(revision) => {
+            let _seat = parts.seats.take(rights.credential)?;
+            drop(place);
+            connection.send(&Welcome::Accepted { term: 0 }).await?;
+            let mut roster = node.roster.subscribe();
+            tokio::select! {
+                _ = roster.wait_for(|it| it.revision > revision) => Ok(()),
+                _ = timeout(2 * Dialer::WATCH, connection.recv::<()>()) => Ok(()),
+            }
+        }
         Purpose::Probe(number) | Purpose::MetadataProbe(number) => {
             let key = match hello.purpose {
                 Purpose::Probe(_) => probe_key(number),

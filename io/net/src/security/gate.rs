@@ -190,6 +190,7 @@ fn permit(holder: &Holder, hello: &Hello) -> Result<Rights, Error> {
             Err(Error::Refused(format!("the session {session} belongs to another client")))
         }
         Purpose::Survey
+        | Purpose::Watch(_)
         | Purpose::Link { .. }
         | Purpose::Peer { .. }
         | Purpose::Heartbeats { .. }

@@ -4,7 +4,10 @@ use std::fs;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
+use baton_net::Dialer;
+use baton_net::greeting::Purpose;
 use baton_testing::{Cluster, eventually};
+use tokio::time::timeout;
 
 /// How often the threads of a process and of its children have gone to sleep.
 fn sleeps(process: &str) -> u64 {
@@ -49,4 +52,18 @@ fn an_idle_mount_seldom_wakes_and_still_follows_whoever_enters_a_directory_later
     eventually("the shell has the new path", || cwd() == here.join("final"));
     drop(shell.stdin.take());
     shell.wait().unwrap();
+}
+
+#[tokio::test]
+async fn a_server_ends_a_watch_when_the_roster_changes() {
+    let cluster = Cluster::builder().servers(1).mounts(0).tls().start();
+    let credential = cluster.dir().join("credentials/mounts.pem");
+    let credential = baton_net::security::Credential::read(&credential).ok();
+    let dialer = Dialer::connect_with(&cluster.addresses(), credential).await.unwrap();
+    let known = dialer.cluster();
+    let mut watch = dialer.call(&known.servers[0], Purpose::Watch(known.revision)).await.unwrap();
+    let mut end = std::pin::pin!(watch.recv::<()>());
+    assert!(timeout(Duration::from_secs(1), &mut end).await.is_err(), "nothing has changed yet");
+    cluster.baton(&["balancer", "off"]);
+    assert!(timeout(Dialer::WATCH, end).await.is_ok());
 }
