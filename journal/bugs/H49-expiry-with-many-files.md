@@ -16,6 +16,7 @@ Two more such runs on two cores had at most 1,650 threads, and the process lived
 It also lived through an expiry with 16,000 files while no thread could be started. Nothing of ours sends a mount a signal, and a panic is logged, so it may have been killed from outside.
 
 So requests for attributes, and for holds without the right to write, now have their own queue in the lane. While it is longer than the window, all else goes first, and they leave from both of its ends in turn, so that a new `stat` does not wait either.
+At first they gave way without limit, so that a hundred busy callers could starve them. They now keep 32 places in the window.
 The lane need not know who waits for which. The run with 64,000 files was not repeated.
 
 ## Cost

@@ -14,6 +14,8 @@ const RESERVED: usize = 32;
 const URGENT_RELEASES: usize = 32;
 /// The queue of what every open file asks for after an expiry: its attributes, and a hold to watch it by.
 const CATCH_UPS: usize = 6;
+/// A crowd of those gives way only while this many are in the window, or busy callers would starve it.
+const CATCH_UPS_SENT: usize = 32;
 
 /// What a request needs of the window.
 #[derive(Clone, Copy)]
@@ -63,6 +65,7 @@ pub(crate) struct Lane {
     sent: usize,
     sent_bytes: usize,
     sent_releases: usize,
+    sent_catch_ups: usize,
     /// Whether the next of a crowd of catch-ups is taken from the back of their queue.
     is_newest_next: bool,
     /// How far the last `ToShard::Answered` on its link went.
@@ -97,7 +100,10 @@ impl Lane {
                 && (size.bulk_bytes == 0 || self.sent_bytes < REQUEST_WINDOW_BYTES)
         };
         let are_crowded = self.queues[CATCH_UPS].len() > IN_FLIGHT_MAX;
-        let gives_way = |size: Size| is_surplus(size) || size.is_catch_up && are_crowded;
+        let gives_way = |size: Size| {
+            is_surplus(size)
+                || size.is_catch_up && are_crowded && self.sent_catch_ups >= CATCH_UPS_SENT
+        };
         let heads = self.queues.iter().enumerate().filter_map(|(class, queue)| match class {
             CATCH_UPS if are_crowded && self.is_newest_next => queue.last(),
             _ => queue.first(),
@@ -143,6 +149,7 @@ impl Lane {
             }
             Some((size, Stage::Sent)) => {
                 self.sent -= 1;
+                self.sent_catch_ups -= usize::from(size.is_catch_up);
                 self.sent_releases -= usize::from(size.is_release);
                 self.sent_bytes -= size.bulk_bytes;
             }
@@ -157,10 +164,29 @@ impl Lane {
             Stage::Queued(place) => _ = self.queues[size.class()].insert((place, seq)),
             Stage::Sent => {
                 self.sent += 1;
+                self.sent_catch_ups += usize::from(size.is_catch_up);
                 self.sent_releases += usize::from(size.is_release);
                 self.sent_bytes += size.bulk_bytes;
             }
             Stage::Parked => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::Id;
+
+    use super::*;
+
+    #[test]
+    fn a_crowd_of_catch_ups_is_not_starved_by_calls_that_keep_the_window_full() {
+        let (mut lane, id) = (Lane::default(), Id::ROOT);
+        for seq in (0..2000).map(Seq) {
+            let op = if seq.0 < 1000 { Op::GetAttr { id, whole: false } } else { Op::Sync { id } };
+            lane.enqueue(seq, Size::of(&op, false), seq);
+        }
+        let sent = std::iter::from_fn(|| lane.next_to_send());
+        assert_eq!(sent.filter(|seq| seq.0 < 1000).count(), CATCH_UPS_SENT);
     }
 }
