@@ -1,6 +1,7 @@
 //! Real mounts on every kind of store, and on stores that are full, failing or damaged.
 
 mod keyless;
+mod packs;
 mod procedures;
 mod refusals;
 

@@ -5,6 +5,7 @@ use std::fs;
 use baton_net::blocks::{Reply, Request};
 use baton_net::security::SessionSecret;
 use baton_protocol::message::Fact;
+use baton_protocol::pack::{PackId, Part};
 use baton_protocol::volume::QuotaChange;
 use baton_protocol::{AttrChange, BlockId, Error, Id, NameHash, Op, Outcome, Rename, block};
 use baton_testing::{Cluster, refusal};
@@ -87,6 +88,10 @@ fn a_modified_client_gets_nothing_outside_its_volumes() {
             assert_eq!(vendor.ask(read(file), &[]), [const { Some(Reply::Found) }; 2]);
         } else {
             vendor.is_refused(read(file), &[], "volumes");
+            for dir in [file.home(), Id::ROOT] {
+                let pack = PackId { dir, listing: Part::of(b"any") };
+                vendor.is_refused(Request::Pack { pack, offset: 0, len: 3 }, &[], "volumes");
+            }
             assert_eq!(vendor.ask(read(our_frame.id), &[]), [const { Some(Reply::Missing) }; 2]);
             let block = own_block(secret, 1);
             vendor.is_refused(Request::Write { file, block, secret }, &body, "volumes");
