@@ -101,6 +101,10 @@ impl Quarantine {
         self.current.clone()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.fatal.is_empty() && self.suspects.is_empty()
+    }
+
     pub fn set_fatal(&mut self, fatal: Vec<Task>) {
         self.fatal = fatal;
     }

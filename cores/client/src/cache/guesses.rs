@@ -87,8 +87,8 @@ impl Cache {
     }
 
     /// From the second file of a directory on, its listing. From the second under one parent on, those of
-    /// its siblings too. None is given twice.
-    pub fn had_to_fetch(&mut self, file: Id) -> Vec<Arc<Listing>> {
+    /// its siblings too. Each may come again, since guesses stop when they lack credit or are slow.
+    pub fn had_to_fetch(&mut self, now: Tick, file: Id) -> Vec<Arc<Listing>> {
         let (dir, mut dirs) = (file.home(), Vec::new());
         if self.homes.get_mut(&dir).is_some_and(|it| *it.first_fetched.get_or_insert(file) != file)
         {
@@ -99,7 +99,10 @@ impl Cache {
         {
             dirs.extend([dir].into_iter().chain(parent.subdirectories().take(GUESSES_MAX)));
         }
-        dirs.iter().filter_map(|dir| self.homes.get_mut(dir)?.hint()).take(SIBLINGS).collect()
+        dirs.iter()
+            .filter_map(|dir| self.homes.get_mut(dir)?.hint(now, self.read_lease / 8))
+            .take(SIBLINGS)
+            .collect()
     }
 
     /// Drops the guesses that are due, as far as `is_free` allows. Returns them by their sponsors, which must be

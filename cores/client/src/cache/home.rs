@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
+use std::time::Duration;
 
 use baton_protocol::message::{Cap, Listing};
 use baton_protocol::pack::Part;
@@ -36,8 +37,8 @@ pub(super) struct Home {
     inodes: BTreeMap<Id, Option<CachedInode>>,
     /// Small files whose data was asked for one by one, since it was last asked for all of them.
     read_singly: u64,
-    /// Its listing has been given out, for its files' blocks to be fetched on a guess.
-    has_hinted: bool,
+    /// When its listing may next be given out, for its files' blocks to be fetched on a guess.
+    next_hint: Tick,
     /// The first file, here or in a subdirectory, in which a reader has had to wait for a block.
     pub first_fetched: Option<Id>,
 }
@@ -80,7 +81,7 @@ impl Home {
             names,
             inodes,
             read_singly: 0,
-            has_hinted: false,
+            next_hint: Tick(0),
             first_fetched: None,
         }
     }
@@ -169,9 +170,11 @@ impl Home {
         self.read_singly == 0
     }
 
-    /// Returns the listing, but only once.
-    pub fn hint(&mut self) -> Option<Arc<Listing>> {
-        self.listing.clone().filter(|_| !std::mem::replace(&mut self.has_hinted, true))
+    /// Returns the listing, and then no more for `pause`.
+    pub fn hint(&mut self, now: Tick, pause: Duration) -> Option<Arc<Listing>> {
+        let listing = self.listing.clone().filter(|_| self.next_hint <= now)?;
+        self.next_hint = now + pause;
+        Some(listing)
     }
 
     /// Stops short at a gap. From the start it wants none, since asking then mends them all.

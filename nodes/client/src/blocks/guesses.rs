@@ -21,7 +21,7 @@ const CACHE_SHARE: usize = 3;
 /// In a smaller cache, guesses would push out what is being read.
 const CACHE_MIN: usize = 16 << 20;
 /// A wait is taken to cost as much as fetching this.
-const WAIT_BYTES: usize = 1 << 20;
+const WAIT_BYTES: usize = 256 << 10;
 /// A guess that is used earns so many times its bytes.
 const REWARD: usize = 3;
 /// More would stand in the way of what a reader is waiting for.

@@ -33,6 +33,8 @@ impl Facts<'_> {
         let (mut met, mut missing) = (FxHashSet::default(), Vec::new());
         let (mut told, mut bytes) = (0, 0);
         while let Some(dir) = next.pop_front()
+            // A guess could meet what has killed a server, and would count as another task.
+            && self.cx.quarantine.is_empty()
             && told < GUESSES_MAX
             && bytes < REPLY_BYTES
             && !self.view.budget.is_half_spent()
