@@ -357,7 +357,7 @@ impl Client {
         self.check_permission(&op).await?;
         loop {
             self.check_user(&mut op).await?;
-            if self.try_to_buffer_name(&op)? {
+            if matches!(op, Op::Unlink { .. }) && self.try_to_buffer_name(&op)? {
                 return Ok(Answer::at(0));
             }
             match self.driver().ask(op.clone()).await {

@@ -49,3 +49,24 @@ def chmod_of_a_closed_file_is_lost(c):
     os.close(fd)
     make_private(c.a + "/d/key")
     return is_private_after_death(c, mount)
+
+
+@case(bug="L202")
+def another_mount_misses_buffered_renames_or_unlinks(c):
+    """Each round lasts long enough for its last calls to be buffered, and the other mount looks at once."""
+    for round in range(5):
+        os.mkdir(ours := f"{c.a}/{round}")
+        theirs, names = f"{c.b}/{round}", sorted(map(str, range(40)))
+        for name in names:
+            with open(draft := f"{ours}/.{name}", "w") as file:
+                file.write(name)
+            os.utime(draft, (7, 7)), os.chmod(draft, 0o600), os.rename(draft, f"{ours}/{name}")
+        seen = [(it.name, it.stat().st_size, it.stat().st_mtime, it.stat().st_mode & 0o777) for it in os.scandir(theirs)]
+        if sorted(seen) != [(name, len(name), 7, 0o600) for name in names]:
+            return f"after its renames had returned, another mount saw {seen}"
+        last = os.open(f"{theirs}/{names[-1]}", os.O_RDONLY)
+        for name in names:
+            os.unlink(f"{ours}/{name}")
+        if (left := (os.fstat(last).st_nlink, os.read(last, 9), os.listdir(theirs))) != (0, names[-1].encode(), []):
+            return f"after its unlinks had returned, another mount saw {left}"
+        os.rmdir(theirs)

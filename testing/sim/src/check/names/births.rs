@@ -99,11 +99,9 @@ fn witnessed(
         };
         call.client != create.client
             && call.succeeded()
-            && (matches!(op.step, Step::Lookup(it) if it == place || result.is_some())
+            && (matches!(op.step, Step::Lookup(_))
+                && result.is_some()
                 && op.answer == Answer::Id(result)
-                && (result.is_some()
-                    || call.start > create.start
-                        && !history.may_have_expired(create.client, call.end))
                 || is_owed())
     };
     ops.iter().filter(proves).map(|op| op.call.end).min().unwrap_or(NEVER)

@@ -371,7 +371,7 @@ impl Program {
         }
         sleep(dice.up_to(secs(1))).await;
         for (name, entry) in self.actor.list(dir).await.ok()? {
-            if entry.kind == Kind::File && !self.farm.hot.contains(&entry) {
+            if entry.kind == Kind::File && name.as_bytes().starts_with(b"part") {
                 self.actor.lookup(dir, &name).await.ok()?;
                 self.actor.unlink(dir, &name).await.ok()?;
             }
