@@ -50,3 +50,6 @@ A trace of a default mount, unpacking and removing `/usr/include/linux` (763 fil
 for the cluster in 792 creates, 2,376 changes of attributes and 28 other requests; `rm -r` in 792 removals and 49 others. Each of those
 changes is promised to be durable when it returns. The one commit that could go is the flush before a file's first change of attributes,
 which could carry that change: one in five. We left it, since a refused change would then have to be told apart from a refused flush.
+
+## The default, and what followed
+Buffered names and witnesses are now the default, and `-o dirsync` is the old behaviour. [Copying and removing trees](copying-trees.md) tells what was changed for that.

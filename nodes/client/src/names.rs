@@ -148,12 +148,22 @@ impl Client {
         self.check_permission(op).await?;
         // Nobody else can change the rules while there is a delegation.
         let stand = |rules| self.cached_attr(*dir).is_some_and(|it| it.value.rules() == rules);
-        let is_allowed = self.is_sure_of_permission(op) && new.rules.is_none_or(stand);
-        let at = self.driver().host.wall();
-        self.driver().with(|core| {
-            generation::check(core)?;
-            Ok(is_allowed.then(|| core.create_buffered((*dir, name), new, open, at)).flatten())
-        })
+        let attempt = || {
+            let is_allowed = self.is_sure_of_permission(op) && new.rules.is_none_or(stand);
+            let at = self.driver().host.wall();
+            self.driver().with(|core| {
+                generation::check(core)?;
+                Ok(is_allowed.then(|| core.create_buffered((*dir, name), new, open, at)).flatten())
+            })
+        };
+        match attempt() {
+            // Any other file would wait for the store, to have its times set or to be renamed.
+            Ok(None) if open && self.driver().with(|core| core.is_about_to_buffer(*dir)) => {
+                self.driver().ask(Op::AwaitRecall { dir: *dir }).await?;
+                attempt()
+            }
+            outcome => outcome,
+        }
     }
 
     pub async fn link(&self, dir: Id, name: &Name, entry: Entry) -> Result<Created> {

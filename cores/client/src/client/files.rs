@@ -240,6 +240,11 @@ impl Core {
         self.files.create_buffered(&mut self.session, place, new, open, at)
     }
 
+    /// Whether a create that could not be buffered had better wait one round trip, and try again.
+    pub fn is_about_to_buffer(&self, dir: Id) -> bool {
+        self.files.is_about_to_buffer(dir)
+    }
+
     /// Makes an unlink or a rename without waiting for anybody, if a delegation allows that.
     pub fn change_name_buffered(&mut self, op: &Op, at: Timestamp) -> bool {
         match *op {

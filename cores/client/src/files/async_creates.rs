@@ -12,7 +12,7 @@ use baton_protocol::{
 };
 
 use super::buffer::Waiter;
-use super::file::File;
+use super::file::{Change, File};
 use super::hold::flush_time;
 use super::shown::Shown;
 use super::{Answered, Files};
@@ -25,6 +25,9 @@ use crate::{Access, Error, Handle};
 const UNREGISTERED_MAX: usize = 64;
 /// No shard refuses a symlink or attributes this small.
 const EXTRAS_MAX: usize = 2048;
+/// A buffered create earns one credit, and any other costs two. With this much, the client is copying a tree.
+const CREDIT_OF_A_COPY: u32 = 8;
+const CREDIT_MAX: u32 = 256;
 
 /// Who may be relying on a file's attributes.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,6 +52,10 @@ impl Files {
         at: Timestamp,
     ) -> Option<(Entry, Option<Handle>)> {
         self.removing = None;
+        if new.kind == Kind::Directory {
+            return None;
+        }
+        self.credit = self.credit.saturating_sub(2);
         if !session.config.buffer_names || !dir.is_subtree() || !session.is_absent(dir, name) {
             return None;
         }
@@ -70,6 +77,7 @@ impl Files {
             return None;
         }
 
+        self.credit = CREDIT_MAX.min(self.credit + 3);
         let ino = delegation.ino(born);
         let entry = Entry { id: dir.file(ino), ino, kind: new.kind };
         cache.bear(dir, name, entry, Arc::new(new.born(ino, dir, at)));
@@ -104,6 +112,15 @@ impl Files {
         let handle = self.reserve_handle(session.turn.write_lease.generation(), Access::Write);
         self.bind(session, handle, entry.id);
         Some((entry, Some(handle)))
+    }
+
+    /// Whether a copy's create could be buffered here once what is under way has been answered.
+    pub fn is_about_to_buffer(&self, dir: Id) -> bool {
+        let is_near = |dir: &File| {
+            matches!(dir.change, Some(Change::Acquire { to_write: true, .. }))
+                || dir.is_delegated() && !dir.is_recalled() && dir.has_unflushed()
+        };
+        self.credit >= CREDIT_OF_A_COPY && self.files.get(&dir).is_some_and(is_near)
     }
 
     pub fn has_delegation(&self, dir: Id) -> bool {
@@ -180,13 +197,14 @@ impl Files {
         buffering.filter(may_be_inside).map(|file| file.id).collect()
     }
 
-    /// Asks on the second create in a row, and ever more rarely while that is refused.
+    /// Asks on the second create in a row, or the first of a copy, and ever more rarely while that is refused.
     fn seek_delegation(&mut self, session: &mut Session, dir: Id) {
         let run = 1 + self.creating_in.filter(|(last, _)| *last == dir).map_or(0, |(_, run)| run);
         self.creating_in = Some((dir, run));
         let lacks =
             |file: &File| file.hold.as_ref().is_none_or(|it| it.async_creates == Delegation::INOS);
-        if run > 1 && run.is_power_of_two() || self.files.get(&dir).is_some_and(File::is_delegated)
+        if (run > 1 || self.credit >= CREDIT_OF_A_COPY) && run.is_power_of_two()
+            || self.files.get(&dir).is_some_and(File::is_delegated)
         {
             self.entry(session, dir);
             self.update(session, dir, |file, session| {

@@ -105,6 +105,8 @@ pub(crate) struct Files {
     timers: Timers,
     /// Where the last creates were that had to wait, and how many in a row.
     creating_in: Option<(Id, u64)>,
+    /// Grows while creates are buffered.
+    credit: u32,
     removing: Option<async_names::Run>,
     /// The files whose buffered unlink or rename has not been answered.
     relinking: BTreeSet<Id>,
