@@ -5,7 +5,8 @@ Each change of a name or an attribute waited for two writes to the store, so `rs
 A trace of the mount (`BATON_LOG=baton_mount=trace`) shows which requests wait. All figures here are from a machine at a load above 100, so trust the counts and not the times.
 
 ## Making the options the default
-We played 507 cases with both on. One needed durable creates, and now says `dirsync`. Three needed an early `mkdir`, which buffered names had taken away. One failed by the clock at a load of 270, and passed on a store in memory.
+We played 507 cases with both on. One needed durable creates, and now says `dirsync`. Three needed an early `mkdir`, which buffered names had taken away. One failed by the clock, which we first blamed on the load.
+It was ours: a hundred processes each had 64 creates unanswered, and an `fsync` waited behind them all (H3). Nothing is buffered now while a window of requests is unanswered.
 
 **A directory goes back at a sync, or after an eighth of a read lease.** It used to stay for two read leases, and a mount that died with it kept others from changing it for a write lease.
 A file's `fsync` gives back the directories above its birthplace, and not all, or it would slow a `tar` beside it.

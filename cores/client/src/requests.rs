@@ -194,6 +194,11 @@ impl Requests {
         self.pending.values().filter_map(|pending| pending.first_sent).min()
     }
 
+    /// If so, more that nobody waits for would only queue ahead of those that somebody does.
+    pub fn fill_a_window(&self) -> bool {
+        self.pending.len() >= baton_protocol::flow::IN_FLIGHT_MAX
+    }
+
     pub fn has_changes(&self) -> bool {
         self.pending.values().any(|pending| pending.op.is_change())
     }

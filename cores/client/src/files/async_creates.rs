@@ -340,6 +340,7 @@ impl File {
             && self.jobs.is_empty()
             && self.after_async_creates.is_empty()
             && self.unregistered < UNREGISTERED_MAX
+            && !session.requests.fill_a_window()
     }
 
     pub fn name_is_on_its_way(&mut self, session: &mut Session) {
