@@ -32,7 +32,8 @@ since whoever looks in the directory waits for it. So a frame or a version that 
 
 **A delegation that removes is a second kind.** It takes the directory from up to four readers at once, and covers the files born there, since `fstat` shows a link count. To cover those always would have made every staging directory undelegable.
 
-**A rename goes ahead if its file's bytes are kept,** and is withdrawn if they are lost. To hold it back would have blocked its directory, also for the `rm` that makes room. Other mounts cannot read the file meanwhile.
+**A rename never passes its file's bytes.** We first let it go if those were kept, so as not to block the `rm` that makes room. But had the mount then died, an empty file would have had the final name.
+Now such a flush may use the store's reserve, as its create does. While the log itself is refused, the rename is kept with it. If the bytes are lost, or meet damaged metadata, the rename is withdrawn and reported as lost.
 
 **The `chmod` of a closed file still waits** for one round trip, because [L202](bugs/L202-buffered-attributes.md) demands that it outlive its mount. That is the one wait left for each file of `rsync`.
 

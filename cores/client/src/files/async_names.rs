@@ -6,7 +6,8 @@
 
 use baton_protocol::message::Cap;
 use baton_protocol::{
-    Entry, Error as Refusal, Grounds, Id, Name, NameHash, Op, Rename, Seq, Tick, Timestamp,
+    Delegation, Entry, Error as Refusal, Grounds, Id, Name, NameHash, Op, Rename, Seq, Tick,
+    Timestamp,
 };
 
 use super::async_creates::Exposure;
@@ -60,7 +61,7 @@ impl Files {
     }
 
     /// Returns whether the file has its new name. The shard hears of that only after the file's bytes.
-    /// Whoever looks in the directory waits for those, so they must need no upload.
+    /// Whoever looks in the directory waits for those, so they must need no upload, and no room.
     pub fn rename_buffered(
         &mut self,
         session: &mut Session,
@@ -68,8 +69,13 @@ impl Files {
         at: Timestamp,
     ) -> bool {
         let &Rename { from_dir: dir, ref from_name, entry, ref to_name, grounds, .. } = rename;
+        let Session { turn, links, cache, .. } = session;
+        let is_empty = cache.inode(turn, links, entry.id).is_some_and(|(it, _)| it.attr.size == 0);
         let is_small_and_new = |file: &File| {
             file.exposure == Exposure::Closed
+                && is_empty
+                && file.buffer.marks.attrs.is_some()
+                && file.buffer.data.bytes() <= Delegation::FIRST_FLUSH_BYTES
                 && file.may_buffer(session)
                 && file.jobs.is_empty()
                 && file.batches.is_empty()
@@ -154,15 +160,15 @@ impl Files {
 impl File {
     /// Sends the rename that has waited for the file's bytes. If those are lost, it is withdrawn.
     pub fn send_rename(&self, session: &mut Session, seq: Seq) {
-        let Session { turn, links, requests, losses, .. } = session;
-        match losses.check(self.id) {
-            Ok(()) => requests.dispatch(turn, links, seq),
-            Err(_) => requests.orphan(
-                turn,
-                links,
-                |it| matches!(it, Purpose::AsyncName(id) if id == self.id),
-            ),
+        match session.losses.check(self.id) {
+            Ok(()) => session.requests.dispatch(&mut session.turn, &mut session.links, seq),
+            Err(_) => self.withdraw_rename(session),
         }
+    }
+
+    pub fn withdraw_rename(&self, session: &mut Session) {
+        let is_it = |it| matches!(it, Purpose::AsyncName(id) if id == self.id);
+        session.requests.orphan(&mut session.turn, &mut session.links, is_it);
     }
 
     fn removes(&self) -> bool {

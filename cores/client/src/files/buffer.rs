@@ -127,7 +127,7 @@ pub(super) enum Waiter {
     },
     /// Needs an answer only if the batch is kept.
     Recall(LinkId),
-    /// A rename that has returned. It goes once the batch is committed or kept.
+    /// A rename that has returned. It goes once the batch is committed.
     Rename(baton_protocol::Seq),
     /// Must not overtake it.
     Request(Box<(Op, Purpose, Generation)>),

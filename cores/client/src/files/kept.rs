@@ -175,6 +175,8 @@ impl File {
         let lists = batches.chain([&mut self.after_async_creates, &mut self.kept.after_truncate]);
         let goes = |waiter: &mut Waiter| match waiter {
             Waiter::Write { .. } => false,
+            // While the log is refused, its directory is kept with it.
+            Waiter::Rename(_) => step != Step::Log,
             Waiter::Request(request) => request.1.caller().is_some(),
             _ => true,
         };
@@ -196,7 +198,7 @@ impl File {
     /// Returns the waiter unless it has been seen to. A sync waits for one more try.
     pub fn answer_if_kept(&mut self, session: &mut Session, waiter: Waiter) -> Option<Waiter> {
         let Some(why) = self.why_kept().cloned() else { return Some(waiter) };
-        if let Waiter::Caller(_) | Waiter::Request(_) = waiter {
+        if let Waiter::Caller(_) | Waiter::Request(_) | Waiter::Rename(_) = waiter {
             self.try_again(session);
             return Some(waiter);
         }
@@ -221,8 +223,7 @@ impl File {
             Waiter::Request(request) => {
                 request.1.caller().inspect(|ticket| turn.done(*ticket, Err(why.clone())));
             }
-            Waiter::Rename(_) if self.unregistered > 0 => self.after_async_creates.push(waiter),
-            Waiter::Rename(seq) => self.send_rename(session, seq),
+            Waiter::Rename(_) => self.withdraw_rename(session),
             _ if may_wait && self.may_be_cut_off() => self.kept.after_truncate.push(waiter),
             Waiter::Reader(ticket) if self.may_be_cut_off() => turn.done(ticket, Err(why.clone())),
             Waiter::Reader(ticket) => {

@@ -40,7 +40,9 @@ impl Files {
         refusal_for: impl Fn(Id) -> Option<StoreRefusal>,
     ) {
         let files = self.files.keys().filter_map(|id| Some((*id, refusal_for(*id)?)));
-        for (id, why) in files.collect::<Vec<_>>() {
+        let renamed_in =
+            self.relinking.iter().filter_map(|id| Some((id.home(), refusal_for(*id)?)));
+        for (id, why) in files.chain(renamed_in).collect::<Vec<_>>() {
             self.update(session, id, |file, session| file.strand(session, why));
         }
     }

@@ -151,7 +151,10 @@ impl Handler<'_> {
         }
         self.cx.begin_task(Task::for_call(Action::Change, op.target(), admitted.call()))?;
         let new_token = Token(admitted.request.seq.0);
-        if self.cx.store_is_full() && op.properties().takes_room {
+        if self.cx.store_is_full()
+            && op.properties().takes_room
+            && !self.draft().completes_a_create(op, session)?
+        {
             self.cx.await_measurement_after(admitted.since)?;
             return Err(Error::NoSpace.into());
         }

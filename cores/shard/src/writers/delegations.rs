@@ -61,6 +61,16 @@ impl Draft<'_> {
         self.steps(&plan(op)?)
     }
 
+    /// See [`Delegation::FIRST_FLUSH_BYTES`].
+    pub fn completes_a_create(&self, op: &Op, session: SessionId) -> Result<bool, Halt> {
+        let Op::Flush(flush) = op else { return Ok(false) };
+        let bytes = flush.extents.iter().fold(0, |sum: u64, it| sum.saturating_add(it.len));
+        Ok(flush.attrs.is_some()
+            && bytes <= Delegation::FIRST_FLUSH_BYTES
+            && self.hold(flush.id, session, flush.token).is_ok_and(|it| it.delegation().is_some())
+            && self.inode(flush.id)?.size == 0)
+    }
+
     /// Makes a file that a client has already created under its delegation. If the client asks for
     /// a hold on the file, that hold is called `token`.
     pub fn register(

@@ -467,3 +467,36 @@ fn random_runs_that_copy_and_empty_directories_keep_every_promise() {
         );
     }
 }
+
+#[test]
+fn a_store_that_says_no_gives_no_file_its_new_name_without_its_bytes() {
+    use baton_sim::world::Room;
+    for (has_reserve, dies) in [(true, true), (false, true), (false, false)] {
+        tell(async move |stage| {
+            let ((tar, dir), other) = (unpacker(&stage).await, &stage.operator.client);
+            let (from, to, mode) = (name("draft"), name("second"), RenameMode::Replace);
+            draft(&tar.client, dir).await;
+            tar.client.rename(dir, &from, dir, &name("first"), mode).await.unwrap();
+            draft(&tar.client, dir).await;
+            let cut = stage.cluster.isolate_client(&tar);
+            tar.client.rename(dir, &from, dir, &to, mode).await.unwrap();
+            let full =
+                stage.cluster.fill_store(if has_reserve { Room::OnlyToDelete } else { Room::None });
+            cut.lasting(secs(5)).await;
+            sleep(secs(3)).await;
+            let looked = within(ONE_LEASE, other.lookup(dir, &to)).await.expect("it waits");
+            assert_eq!(looked.map(|it| it.value.is_some()).ok(), has_reserve.then_some(true));
+            if dies {
+                stage.cluster.kill_client(&tar);
+            }
+            full.heal();
+            sleep(2 * WRITE_LEASE).await;
+            match other.lookup(dir, &to).await.unwrap().value {
+                Some(it) => assert_eq!(other.getattr(it.id).await.unwrap().value.size, 4),
+                None => assert!(dies && !has_reserve),
+            }
+            assert!(dies || tar.client.sync_all().await.is_ok());
+            clear(&stage, &[dir]).await;
+        });
+    }
+}
