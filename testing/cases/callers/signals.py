@@ -213,7 +213,7 @@ def killed_write_is_seen_through(c):
 
 @case("--servers", "1", bug="L10")
 def killed_truncate_that_waits_for_another_mount_is_made(c):
-    theirs = os.open(c.b + "/f", os.O_WRONLY | os.O_CREAT)
+    os.fsync(theirs := os.open(c.b + "/f", os.O_WRONLY | os.O_CREAT))
     os.write(theirs, b"B" * 8192)
     c.signal("mount-1", signal.SIGSTOP)
     caller = child(os.truncate, c.a + "/f", 1)

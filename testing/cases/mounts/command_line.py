@@ -20,7 +20,8 @@ def one_mount_inside_another(c):
     assert run(BATON, "pin", c.a + "/shot", "--to", "server-0") == 0
     if "pinned" in output_of("status", "--cluster", address):
         return "`pin` of a path in the outer mount pinned a directory of the inner one"
-    os.write(fd := os.open(inner + "/f", os.O_WRONLY | os.O_CREAT), b"x" * 1000)
+    os.fsync(fd := os.open(inner + "/f", os.O_WRONLY | os.O_CREAT))
+    os.write(fd, b"x" * 1000)
     assert run(BATON, "evict", "inner", "--cluster", address) == 0
     if error_of(os.fsync, fd) and inner + "/f" not in (said := output_of("losses", inner)):
         return f"after a loss on the inner mount, `losses` said {said!r}"
