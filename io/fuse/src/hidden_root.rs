@@ -59,8 +59,17 @@ pub(crate) fn detach_real_root(
     std::thread::scope(|scope| {
         let walk = scope.spawn(|| rustix::mount::open_tree(CWD, mountpoint.join(ROOT_NAME), flags));
         while !walk.is_finished() {
+            for it in kernel.core_queues.iter().flat_map(|it| it.take_early()) {
+                answer_walk(
+                    &it.header,
+                    Reply::in_place(kernel.clone(), it.header.id, Some(it.place)),
+                );
+            }
             match rustix::io::read(&kernel.device, &mut *buffer) {
-                Ok(len) => answer_walk(kernel, &buffer[..len]),
+                Ok(len) => {
+                    let Ok(it) = Header::decode(&mut Fields(&buffer[..len])) else { continue };
+                    answer_walk(&it, Reply::new(kernel.clone(), it.id, it.takes_a_reply()))
+                }
                 Err(_) => {
                     _ = poll(&mut [PollFd::new(&kernel.device, PollFlags::IN)], Some(&LOOK_AGAIN))
                 }
@@ -81,9 +90,7 @@ fn made_up() -> Attr {
     Attr { ino: 1, mode: libc::S_IFDIR | 0o700, nlink: 2, ..Attr::default() }
 }
 
-fn answer_walk(kernel: &Kernel, request: &[u8]) {
-    let Ok(header) = Header::decode(&mut Fields(request)) else { return };
-    let reply = Reply::new(kernel.clone(), header.id, header.takes_a_reply());
+fn answer_walk(header: &Header, reply: Reply) {
     let attr = made_up();
     match header.opcode {
         opcode::LOOKUP => reply.entry(&Entry {

@@ -9,6 +9,7 @@ use std::sync::{Arc, OnceLock};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
+use crate::core_queues::CoreQueues;
 use crate::couriers::Couriers;
 use crate::wire::Record;
 use crate::{NodeId, hidden_root, sys};
@@ -27,6 +28,8 @@ pub struct Kernel {
     pub(crate) generation: Generation,
     is_unmounted: Arc<AtomicBool>,
     couriers: Arc<OnceLock<Couriers>>,
+    /// If it has these, requests come by them.
+    pub(crate) core_queues: Option<Arc<CoreQueues>>,
 }
 
 /// See [`MountOptions::generation`](crate::MountOptions::generation).
@@ -71,6 +74,7 @@ impl Kernel {
             generation,
             is_unmounted: Arc::default(),
             couriers: Arc::default(),
+            core_queues: None,
         }
     }
 
@@ -159,11 +163,16 @@ impl Kernel {
         header(-Errno::NOTCONN.raw_os_error(), id, 0)
     }
 
-    /// Whether the kernel has queued a request that no thread has read yet.
+    /// Whether the device has a request that no thread has read yet.
     pub fn has_unread_requests(&self) -> bool {
         let mut device = [PollFd::new(&self.device, PollFlags::IN)];
         poll(&mut device, Some(&Default::default())).is_err()
             || device[0].revents().contains(PollFlags::IN)
+    }
+
+    /// Blocks until the requests that have been made so far have left the cores' queues, if there are any.
+    pub fn wait_for_core_queues(&self) {
+        self.core_queues.iter().for_each(|it| it.wait_for_all());
     }
 
     /// Whether the connection has ended.
@@ -211,7 +220,7 @@ pub(crate) fn has_ended(connection: BorrowedFd) -> bool {
 }
 
 /// For a reply or a notice with a body of `len` bytes.
-fn header(code: i32, id: u64, len: usize) -> [u8; 16] {
+pub(crate) fn header(code: i32, id: u64, len: usize) -> [u8; 16] {
     let mut header = [0; 16];
     header[..4].copy_from_slice(&(16 + len as u32).to_ne_bytes());
     header[4..8].copy_from_slice(&code.to_ne_bytes());

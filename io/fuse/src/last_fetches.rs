@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use rustix::io::Errno;
 
-use crate::{Kernel, NodeId, Notice, RequestId};
+use crate::{Kernel, NodeId, Notice, Reply, RequestId};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Only an unmount keeps a notice about attributes asleep through so many looks at its thread.
@@ -59,7 +59,9 @@ impl Fetches {
             if !now.is_disjoint(&before) && this.is_being_unmounted() {
                 // The kernel refuses their own answers, if those ever come.
                 for request in &now {
-                    _ = this.kernel.send(-Errno::IO.raw_os_error(), request.0, &[b""]);
+                    let place =
+                        this.kernel.core_queues.as_ref().and_then(|it| it.place_of(*request));
+                    Reply::in_place(this.kernel.clone(), *request, place).error(Errno::IO);
                 }
             }
             before = now;

@@ -10,6 +10,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
 use crate::attach::{self, MountError, MountOptions};
+use crate::core_queues::{Arrival, CoreQueues};
 use crate::deputy::Table;
 use crate::handshake::{BUFFER, shake_hands};
 use crate::hidden_root::SideDoor;
@@ -65,7 +66,7 @@ impl Session {
             if options.ring_pages { LostPositions::Always } else { find_lost_positions() };
         let read_gate = Arc::new(ReadGate::new().map_err(MountError::NoReadGate)?);
         let (kernel, offered) =
-            connect(connection, &loop_device.path, mountpoint, options, lost_positions)?;
+            connect(connection, &loop_device, mountpoint, options, lost_positions)?;
         let equip = || -> std::io::Result<_> {
             let device = attach::device_of(rustix::fs::CWD, mountpoint)?;
             let side_door = SideDoor::new(kernel.clone(), &loop_device.path)?;
@@ -224,67 +225,94 @@ impl Session {
             };
             polling.end(Instant::now());
             let mut fields = Fields(&buffer[..len]);
-            let mut header = Header::decode(&mut fields)?;
-            let mut reply = Reply::new(self.kernel(), header.id, header.takes_a_reply());
-            let requests = self.requests.fetch_add(1, Ordering::Relaxed);
-            let is_hidden = header.node == NodeId::ROOT;
-            header.node = hidden_root::from_kernel(header.node.0);
+            let header = Header::decode(&mut fields)?;
+            let reply = Reply::new(self.kernel(), header.id, header.takes_a_reply());
             let operation = Operation::decode(&header, &mut fields);
-            if let Ok(operation) = &operation {
-                let Some(left) = self.read_gate.serve(&self.kernel, &header, operation, reply)
-                else {
-                    continue;
-                };
-                reply = left;
-            }
-            if let (Ok(operation), Some(_)) = (&operation, &self.write_backs) {
-                let left =
-                    self.inode_probe.probers.serve(&self.kernel, (&header, operation), reply);
-                let Some(left) = left else { continue };
-                reply = left;
-            }
-            if header.opcode == opcode::DESTROY {
-                self.kernel.note_unmount();
-            } else if header.opcode == opcode::NOTIFY_REPLY {
-                self.queue.hear_echo(header.id.0);
-            }
-            if let Some((write_backs, _reading)) = reading {
-                write_backs.note(&header, operation.as_ref().ok(), &mut reply);
-            }
-
             backlog += 1;
             let is_long = matches!(operation, Ok(Operation::Read { size: LONG_READ.., .. }));
             if is_long || backlog > BACKLOG {
                 watch = None;
             }
-            match operation {
-                Ok(operation)
-                    if is_hidden && !matches!(operation, Operation::SyncFs | Operation::StatFs) =>
-                {
-                    let request = Request { node: header.node, caller: header.caller, operation };
-                    hidden_root::answer(request, reply);
-                }
-                Ok(operation) if header.node == OWN_FILE && header.takes_a_reply() => {
-                    match sentinel {
-                        Some(sentinel) => sentinel.answer_for_own_file(&operation, reply),
-                        None => reply.error(Errno::STALE),
-                    }
-                }
-                Ok(Operation::GetXattr { name, size })
-                    if header.node == NodeId::ROOT && name == REQUEST_COUNT_XATTR =>
-                {
-                    reply_with_count(reply, requests, size);
-                }
-                Ok(Operation::RemoveXattr { name }) if name == LOCK_XATTR => {
-                    reply.error(Errno::NODATA);
-                }
-                Ok(operation) => handler(
-                    Request { node: header.node, caller: header.caller, operation },
-                    reply,
-                    stamp,
-                ),
-                Err(error) => reply.error(error),
+            if header.opcode == opcode::INTERRUPT {
+                // The kernel would not repeat one that has overtaken its request.
+                self.kernel.wait_for_core_queues();
             }
+            self.dispatch((header, operation), reply, reading, |it, reply| {
+                handler(it, reply, stamp)
+            });
+        }
+    }
+
+    /// As [`Session::serve`], for the requests that come by the cores' queues. It returns at once.
+    pub fn serve_core_queues<S>(
+        self: &Arc<Self>,
+        stamp: impl Fn() -> S + Send + Sync + 'static,
+        handler: impl Fn(Request, Reply, S) + Send + Sync + 'static,
+    ) {
+        let (Some(queues), this) = (&self.kernel.core_queues, self.clone()) else { return };
+        queues.hand_to(Box::new(move |Arrival { header, operation, place }| {
+            let reply = Reply::in_place(this.kernel(), header.id, Some(place));
+            this.dispatch((header, operation), reply, None::<(_, ())>, |it, reply| {
+                handler(it, reply, stamp())
+            });
+        }));
+    }
+
+    /// Answers the requests that are this crate's own, and gives any other to `handler`.
+    fn dispatch(
+        &self,
+        (mut header, operation): (Header, Result<Operation, Errno>),
+        mut reply: Reply,
+        reading: Option<(&Arc<WriteBacks>, impl Sized)>,
+        handler: impl FnOnce(Request, Reply),
+    ) {
+        let sentinel = self.sentinel.as_deref();
+        let requests = self.requests.fetch_add(1, Ordering::Relaxed);
+        let is_hidden = header.node == NodeId::ROOT;
+        header.node = hidden_root::from_kernel(header.node.0);
+        if let Ok(operation) = &operation {
+            let Some(left) = self.read_gate.serve(&self.kernel, &header, operation, reply) else {
+                return;
+            };
+            reply = left;
+        }
+        if let (Ok(operation), Some(_)) = (&operation, &self.write_backs) {
+            let left = self.inode_probe.probers.serve(&self.kernel, (&header, operation), reply);
+            let Some(left) = left else { return };
+            reply = left;
+        }
+        if header.opcode == opcode::DESTROY {
+            self.kernel.note_unmount();
+        } else if header.opcode == opcode::NOTIFY_REPLY {
+            self.queue.hear_echo(header.id.0);
+        }
+        if let Some((write_backs, _reading)) = reading {
+            write_backs.note(&header, operation.as_ref().ok(), &mut reply);
+        }
+
+        match operation {
+            Ok(operation)
+                if is_hidden && !matches!(operation, Operation::SyncFs | Operation::StatFs) =>
+            {
+                let request = Request { node: header.node, caller: header.caller, operation };
+                hidden_root::answer(request, reply);
+            }
+            Ok(operation) if header.node == OWN_FILE && header.takes_a_reply() => match sentinel {
+                Some(sentinel) => sentinel.answer_for_own_file(&operation, reply),
+                None => reply.error(Errno::STALE),
+            },
+            Ok(Operation::GetXattr { name, size })
+                if header.node == NodeId::ROOT && name == REQUEST_COUNT_XATTR =>
+            {
+                reply_with_count(reply, requests, size);
+            }
+            Ok(Operation::RemoveXattr { name }) if name == LOCK_XATTR => {
+                reply.error(Errno::NODATA);
+            }
+            Ok(operation) => {
+                handler(Request { node: header.node, caller: header.caller, operation }, reply)
+            }
+            Err(error) => reply.error(error),
         }
     }
 
@@ -300,20 +328,32 @@ impl Session {
 /// Mounts the hidden directory where no other process sees it, shakes hands, and attaches the real root.
 fn connect(
     device: OwnedFd,
-    loop_device: &Path,
+    loop_device: &LoopDevice,
     mountpoint: &Path,
     options: &MountOptions,
     lost_positions: LostPositions,
 ) -> Result<(Kernel, Abilities), MountError> {
     let refused = |error: Errno| MountError::Refused(error.to_string());
+    // An old kernel's write-backs are counted in the order of the device.
+    let wants_queues = options.core_queues && loop_device.trigger.is_none();
+    let core_queues = wants_queues.then(CoreQueues::prepare).and_then(Result::ok);
+    let loop_device = &loop_device.path;
     let in_private = || {
         hidden_root::enter_private_namespace().map_err(refused)?;
         attach::mount(&device, loop_device, mountpoint, options).map_err(refused)?;
         let generation = crate::kernel::Generation(options.generation);
-        let kernel = Kernel::new(device, hidden_root::REAL_ROOT, generation);
+        let mut kernel = Kernel::new(device, hidden_root::REAL_ROOT, generation);
+        kernel.core_queues = core_queues.map(Arc::new);
         let offered = shake_hands(&kernel, |maps_direct_files| {
             lost_positions != LostPositions::Never || !maps_direct_files
         })?;
+        kernel.core_queues.take_if(|_| !offered.has_core_queues);
+        kernel.core_queues.iter().for_each(|it| it.start(&kernel.device));
+        if options.core_queues && !offered.has_core_queues {
+            tracing::warn!(
+                "core_queues has no effect: it takes Linux 6.16, io_uring and fuse.enable_uring=1"
+            );
+        }
         rustix::io::ioctl_fionbio(&kernel.device, true).map_err(MountError::Handshake)?;
         let root = hidden_root::detach_real_root(&kernel, mountpoint, &mut vec![0; BUFFER]);
         Ok::<_, MountError>((root.map_err(refused)?, (kernel, offered)))

@@ -159,6 +159,19 @@ impl FileSystem {
         )
     }
 
+    /// Has the requests answered that come by the cores' queues, if there are any.
+    pub fn serve_core_queues(self: &Arc<Self>, session: &Arc<Session>) {
+        let (this, arrivals) = (self.clone(), self.arrivals.clone());
+        let runtime = tokio::runtime::Handle::current();
+        session.serve_core_queues(
+            move || arrivals.stamp(),
+            move |request, reply, began| {
+                let _context = runtime.enter();
+                this.take(request, reply, began)
+            },
+        )
+    }
+
     fn take(self: &Arc<Self>, request: Request, reply: Reply, began: Generation) {
         let Request { node, caller, operation } = request;
         let span = tracing::trace_span!("request", id = reply.id().0, node = node.0, caller.thread)
