@@ -1,6 +1,7 @@
 //! The calls that change a file's bytes, and the write-back of its mappings.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -64,29 +65,31 @@ impl Files {
         let changing = self.caches.writing(node).await;
         // The pages that it has filled can be stored into, and so need the right to buffer.
         let (filled, mut lent) = (piece.whole_pages(), None);
-        let write = async {
-            if piece.is_cached && !filled.is_empty() {
-                lent = Some(open.file.cover_pages().await?);
-                self.set_deadline(open);
-            }
-            self.write_piece(open, &piece, plan?).await
-        };
-        let landed = match cached {
-            Some(cached) => {
-                let write = async {
-                    let landed = match write.await {
-                        // An append lies beyond the kernel's size, where nothing is read or stored.
-                        Err(why) if has_its_place => self.keep(open, &piece, why).await,
-                        landed => landed,
+        let landed = {
+            let write = pin!(async {
+                if piece.is_cached && !filled.is_empty() {
+                    lent = Some(open.file.cover_pages().await?);
+                    self.set_deadline(open);
+                }
+                self.write_piece(open, &piece, plan?).await
+            });
+            match cached {
+                Some(cached) => {
+                    let write = async {
+                        let landed = match write.await {
+                            // An append lies beyond the kernel's size, where nothing is read or stored.
+                            Err(why) if has_its_place => self.keep(open, &piece, why).await,
+                            landed => landed,
+                        };
+                        cached.settle();
+                        landed
                     };
-                    cached.settle();
-                    landed
-                };
-                let (to, bytes) =
-                    ((&open.file, &*self.revocations), (piece.offset, &piece.data[..]));
-                self.mappings.write_through((node, thread), to, bytes, write).await
+                    let (to, bytes) =
+                        ((&open.file, &*self.revocations), (piece.offset, &piece.data[..]));
+                    Box::pin(self.mappings.write_through((node, thread), to, bytes, write)).await
+                }
+                None => self.mappings.bypass(node, write).await,
             }
-            None => self.mappings.bypass(node, write).await,
         };
         if lent.is_some() && open.file.is_taking_pages_back() {
             self.revocations.drop_around_fetches(node, filled).await;

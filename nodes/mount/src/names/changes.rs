@@ -86,11 +86,11 @@ impl Names {
     ) -> Result<bool> {
         let (entry, here, thread) = (found.entry.value, (dir, found.name.clone()), caller.thread);
         let is_in = |calls: &'static [&'static str]| async move {
-            Ok(stacks::finds_what_it_changes(thread, calls).await.ok_or(Errno::ACCESS)?)
+            Ok(thread != 0
+                && !caller.is_the_mount()
+                && stacks::finds_what_it_changes(thread, calls).await.ok_or(Errno::ACCESS)?)
         };
-        if caller.is_the_mount() || thread == 0 {
-            return Ok(false);
-        } else if self.caches.ledger().may_remove_again(thread, &here) {
+        if self.caches.ledger().may_remove_again(thread, &here) {
             return is_in(&["rename", "unlink", "rmdir"]).await;
         }
         let mut others = self.caches.ledger().other_names(entry, &here, thread);

@@ -30,6 +30,7 @@ impl FileSystem {
         Answer::Wrote { node, end, count }
     }
 
+    /// Every request allocates and moves this future, so the largest of its parts are boxed.
     pub(super) async fn answer(
         &self,
         context: RequestContext,
@@ -93,7 +94,7 @@ impl FileSystem {
             Rename { name: it, to_dir, to_name, flags } => {
                 let places = [(node, name(it)?), (to_dir, name(to_name)?)];
                 let rename = names.rename(changing.as_mut().ok_or(Errno::INVAL)?, places, flags);
-                done(for_user(namer(to_dir), rename).await)
+                done(for_user(namer(to_dir), Box::pin(rename)).await)
             }
             OpenDir => {
                 client.check_access(id, Need::Read).await?;
@@ -119,7 +120,7 @@ impl FileSystem {
                 change.drop_setid |= self.announces_writes
                     && !id.is_directory()
                     && announcements::drops_setid(&change, caller);
-                files.setattr((node, id), caller, change).await.map(Answer::Changed)
+                Box::pin(files.setattr((node, id), caller, change)).await.map(Answer::Changed)
             }
             ReadLink => Ok(Answer::Data(client.getattr(id).await?.value.target.clone())),
             GetXattr { name, size } => {
@@ -127,10 +128,13 @@ impl FileSystem {
                 Answer::fitted(attrs.get_xattr(id, &name).await?, size)
             }
             ListXattr { size } => Answer::fitted(attrs.list_xattrs(id, caller).await?, size),
-            SetXattr { name, value, flags, drop_setgid } => {
-                done(attrs.set_xattr((node, id), caller, (name, value), flags, drop_setgid).await)
+            SetXattr { name, value, flags, drop_setgid } => done(
+                Box::pin(attrs.set_xattr((node, id), caller, (name, value), flags, drop_setgid))
+                    .await,
+            ),
+            RemoveXattr { name } => {
+                done(Box::pin(attrs.remove_xattr((node, id), caller, name)).await)
             }
-            RemoveXattr { name } => done(attrs.remove_xattr((node, id), caller, name).await),
             StatFs => attrs.statfs(id, caller).await.map(Answer::Space),
             SyncFs => {
                 files.collect_stores_for_sync().await?;
@@ -155,9 +159,8 @@ impl FileSystem {
             Write { handle, offset, data, flags, source, drop_setid } => {
                 let (open, count) = (files.get(handle)?, data.len());
                 let is_cached = source == WriteSource::Pages;
-                files
-                    .write(&open, Piece { caller, offset, data, flags, is_cached, drop_setid })
-                    .await?;
+                let piece = Piece { caller, offset, data, flags, is_cached, drop_setid };
+                Box::pin(files.write(&open, piece)).await?;
                 Ok(self.wrote((node, is_cached), offset + count as u64, Some(count)).await)
             }
             Fallocate { handle, offset, length, mode } => {

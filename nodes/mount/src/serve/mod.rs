@@ -218,7 +218,8 @@ impl FileSystem {
         let its_waiter = waiter.clone();
         let mut answer = Box::pin(async move {
             let began = this.arrivals.date(caller, &operation, began).await;
-            let call = this.carry_out(context, caller, operation, began, for_a_lock.as_deref());
+            let call =
+                pin!(this.carry_out(context, caller, operation, began, for_a_lock.as_deref()));
             (began, Client::called_by(its_waiter, Client::began_in(began, call)).await)
         });
         if let Poll::Ready(answer) = answer.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
@@ -331,7 +332,7 @@ impl FileSystem {
             None => None,
         };
         let answer =
-            Client::acting_as(who, self.answer(context, caller, operation, listener)).await;
+            Client::acting_as(who, pin!(self.answer(context, caller, operation, listener))).await;
         OptionFuture::from(rewritten.map(|node| self.files.show_to_twins(node))).await;
         self.expiry.review(admitted, answer).await
     }
