@@ -17,7 +17,7 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::request::Header;
 use crate::slots::Slot;
-use crate::{Operation, RequestId};
+use crate::{InodeProbe, Operation, RequestId, Unstarted};
 
 type Ring = IoUring<Entry128>;
 type Handler = Box<dyn Fn(Arrival) + Send + Sync>;
@@ -52,6 +52,7 @@ pub(crate) struct CoreQueues {
 #[derive(Default)]
 struct Sink {
     handler: OnceLock<Handler>,
+    probe: OnceLock<InodeProbe>,
     /// The requests that came before there was one.
     early: Mutex<Vec<Arrival>>,
 }
@@ -77,6 +78,12 @@ pub fn use_all_cores() {
     ALL_CORES.get().inspect(|all| _ = sched_setaffinity(None, all));
 }
 
+fn move_to(core: u16) -> Result<(), Errno> {
+    let mut only = CpuSet::new();
+    only.set(core.into());
+    sched_setaffinity(None, &only)
+}
+
 fn locked<T>(lock: &Mutex<T>) -> MutexGuard<'_, T> {
     lock.lock().expect("nothing panics under this lock")
 }
@@ -91,6 +98,11 @@ impl CoreQueues {
         let mut queues = CoreQueues { cores: vec![], starts: vec![], sink: Arc::downgrade(&sink) };
         let (says, is_ready) = mpsc::channel();
         for number in 0..=last.parse().map_err(io::Error::other)? {
+            // A core that we cannot reach could not be nudged.
+            if usize::from(number) >= CpuSet::MAX_CPU {
+                return Err(Errno::RANGE.into());
+            }
+            move_to(number).and_then(|()| sched_setaffinity(None, &ours))?;
             let bell = eventfd(0, EventfdFlags::CLOEXEC)?;
             let core = Arc::new(Core { number, bell, state: Mutex::default() });
             let ((start, started), sink, says) =
@@ -98,12 +110,12 @@ impl CoreQueues {
             queues.cores.push(core.clone());
             queues.starts.push(start);
             std::thread::Builder::new().name(format!("fuse-{number}")).spawn(move || {
-                if usize::from(number) < CpuSet::MAX_CPU && ours.is_set(number.into()) {
-                    let mut own = CpuSet::new();
-                    own.set(number.into());
-                    _ = sched_setaffinity(None, &own);
+                if ours.is_set(number.into()) {
+                    _ = move_to(number);
                 }
+                // A side process that had it mapped would keep its requests waiting after our death.
                 match Ring::builder()
+                    .dontfork()
                     .setup_single_issuer()
                     .setup_defer_taskrun()
                     .build(RING_ENTRIES)
@@ -133,8 +145,9 @@ impl CoreQueues {
         self.sink.upgrade().map(|it| std::mem::take(&mut *locked(&it.early))).unwrap_or_default()
     }
 
-    pub fn hand_to(&self, handler: Handler) {
+    pub fn hand_to(&self, probe: InodeProbe, handler: Handler) {
         let Some(sink) = self.sink.upgrade() else { return };
+        sink.probe.get_or_init(|| probe);
         let mut early = locked(&sink.early);
         early.drain(..).for_each(sink.handler.get_or_init(|| handler));
     }
@@ -186,6 +199,13 @@ impl Place {
 }
 
 impl Sink {
+    /// Requests that found no slot get none that is new, but only one that has been answered. So this
+    /// makes a request on their core that is answered at once.
+    fn nudge(&self, core: u16) {
+        let Some(probe) = self.probe.get().cloned() else { return };
+        Unstarted::new(move || _ = move_to(core).and_then(|()| probe.send_a_request())).start();
+    }
+
     fn take(&self, arrival: Arrival) {
         let early = self.handler.get().is_none().then(|| locked(&self.early));
         match (self.handler.get(), early) {
@@ -217,7 +237,7 @@ impl Core {
         let listen = opcode::Read::new(types::Fd(self.bell.as_raw_fd()), rung, 8).build();
         let listen = Entry128::from(listen.user_data(BELL));
         push(&mut ring, &listen);
-        let (mut free, mut cooling) = (0, Vec::new());
+        let (mut free, mut cooling, mut is_nudged) = (0, Vec::new(), false);
         loop {
             let mut state = locked(&self.state);
             let State { slots, answered, waiting_for_empty, has_ended: false } = &mut *state else {
@@ -226,15 +246,21 @@ impl Core {
             for number in answered.drain(..) {
                 push(&mut ring, &command(COMMIT_AND_FETCH, number, slots[number].0));
                 cooling.extend((number >= WARM_SLOTS).then_some((number, slots[number].0)));
-                free += 1;
+                (free, is_nudged) = (free + 1, false);
             }
-            if free == 0 {
+            let must_nudge = free == 0 && !slots.is_empty();
+            is_nudged |= must_nudge;
+            while free == 0 || slots.len() < WARM_SLOTS {
                 slots.push((Slot::new(), None));
                 push(&mut ring, &command(REGISTER, slots.len() - 1, slots[slots.len() - 1].0));
                 free += 1;
             }
-            let waiting = waiting_for_empty.len();
+            let waiting = if is_nudged { 0 } else { waiting_for_empty.len() };
             drop(state);
+            if must_nudge {
+                while !enter(&mut ring, false) {}
+                sink.nudge(self.number);
+            }
             // With a slot free, a call that brings nothing shows that the queue is empty.
             let only_looks = waiting > 0 || cooling.len() > WARM_SLOTS;
             let is_idle = ring.completion().is_empty();
@@ -265,10 +291,10 @@ impl Core {
                 Some((_, error)) => {
                     tracing::error!(error, core = self.number, "the kernel refused a slot");
                     // It then goes back to the device, unless the queues are in use already.
-                    if locked(&self.state).slots.len() == 1 {
+                    free -= 1;
+                    if free == 0 && sink.handler.get().is_none() {
                         return;
                     }
-                    free -= 1;
                 }
             }
         }

@@ -250,12 +250,15 @@ impl Session {
         handler: impl Fn(Request, Reply, S) + Send + Sync + 'static,
     ) {
         let (Some(queues), this) = (&self.kernel.core_queues, self.clone()) else { return };
-        queues.hand_to(Box::new(move |Arrival { header, operation, place }| {
-            let reply = Reply::in_place(this.kernel(), header.id, Some(place));
-            this.dispatch((header, operation), reply, None::<(_, ())>, |it, reply| {
-                handler(it, reply, stamp())
-            });
-        }));
+        queues.hand_to(
+            self.inode_probe(),
+            Box::new(move |Arrival { header, operation, place }| {
+                let reply = Reply::in_place(this.kernel(), header.id, Some(place));
+                this.dispatch((header, operation), reply, None::<(_, ())>, |it, reply| {
+                    handler(it, reply, stamp())
+                });
+            }),
+        );
     }
 
     /// Answers the requests that are this crate's own, and gives any other to `handler`.
