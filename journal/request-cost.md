@@ -34,7 +34,7 @@ Median µs, in two runs. Each pair of rows was measured together.
 - **Cheaper writes** were not timed apart from polling, except on one core, where polling is of no use: 34 µs fell to 22 for a line. Each write had sent a notice, though only the first of a run has attributes to recall.
   One of 256 bytes or more had opened `/proc/TID/syscall` in seven calls, and now reads it in one. And the client had summed a buffer's extents at each write, which was 8% of the mount's time.
 - **The deputy** slept in a `poll` of the connection, for no event. FUSE wakes every such sleeper at each request. We found it only when we profiled a core instead of the mount's process.
-- **A request's future** had 24 KB, because the write's future was passed by value through three levels. FUTURE
+- **A request's future** had 24 KB, because the write's future was passed by value through three levels. Its large parts are now boxed.
 
 ## A queue for each core
 With `-o core_queues` each request is served on the core that made it. The night's median wait, cold and on a store in memory, was 54 and 45 ms with it, and 64 and 54 without. Before all of this it was 68 and 101.
@@ -47,6 +47,7 @@ What the device had given us for nothing:
 | **A new slot takes no request that is already queued** (H212). A test with a frozen mount hung for ten minutes, until we called `statfs` on that core | After adding a slot the mount makes that call itself. So it must be allowed on every core |
 | Cores have no common order, on which locks and expiries rely | They wait until every queue has been seen empty |
 | An interrupt comes by the device, and can overtake its request | The same wait |
+| No interrupt comes for a signal that was sent before we had the request | A request that has waited 50 ms has its thread's signals looked at |
 | A side process inherits a ring's memory, which keeps the ring alive. A write that had just got a slot then outlived a killed mount | Rings are not inherited |
 | New threads inherit the one core | They take all cores back |
 

@@ -42,6 +42,15 @@ impl Listener {
     pub async fn until_interrupted(&self) {
         self.interrupt.wait().await;
     }
+
+    /// A core's queue sends no interrupt for a signal that came before we had the request.
+    pub fn look_for_missed_signal(&self, thread: u32) {
+        let status = super::processes::read_about(thread, "status").unwrap_or_default();
+        let field = |name| mask(&status, name).unwrap_or(0);
+        if (field("SigPnd") | field("ShdPnd")) & !field("SigBlk") != 0 {
+            _ = self.interrupt.set(());
+        }
+    }
 }
 
 impl Drop for Listener {
@@ -67,14 +76,16 @@ pub fn is_dying(thread: u32) -> Option<bool> {
 /// handler. The thread dies of it before its call returns, unless a debugger steps in.
 fn has_fatal_signal(status: &str) -> Option<bool> {
     use libc::{SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH};
-    let field = |name: &str| {
-        let value = status.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(":\t"));
-        u64::from_str_radix(value?, 16).ok()
-    };
+    let field = |name| mask(status, name);
     let harmless = [SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH];
     let harmless = harmless.into_iter().fold(0, |all, signal| all | 1 << (signal - 1));
     let survived = harmless | field("SigBlk")? | field("SigIgn")? | field("SigCgt")?;
     Some((field("SigPnd")? | field("ShdPnd")?) & !survived != 0 && field("TracerPid")? == 0)
+}
+
+fn mask(status: &str, name: &str) -> Option<u64> {
+    let value = status.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(":\t"));
+    u64::from_str_radix(value?, 16).ok()
 }
 
 #[cfg(test)]

@@ -26,7 +26,7 @@ impl FileSystem {
     ) -> Announcement<'_> {
         let (files, has_some) = (&self.files, Announcement::Refused(Ok(1)));
         let removes = match operation {
-            _ if !self.announces_writes => return Announcement::Admitted(None),
+            _ if !self.abilities.announces_writes => return Announcement::Admitted(None),
             Operation::GetXattr { name, size: 0 } if name == FILE_CAPABILITIES => false,
             Operation::RemoveXattr { name } if name == FILE_CAPABILITIES => true,
             _ => return Announcement::Admitted(None),

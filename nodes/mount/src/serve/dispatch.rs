@@ -117,7 +117,7 @@ impl FileSystem {
                 Ok(if is_for_the_size { Answer::Size(attr) } else { Answer::Attr(attr) })
             }
             SetAttr(mut change) => {
-                change.drop_setid |= self.announces_writes
+                change.drop_setid |= self.abilities.announces_writes
                     && !id.is_directory()
                     && announcements::drops_setid(&change, caller);
                 Box::pin(files.setattr((node, id), caller, change)).await.map(Answer::Changed)

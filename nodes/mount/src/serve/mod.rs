@@ -37,7 +37,7 @@ use crate::convert::{Failure, Result};
 use crate::expiry::{Arrivals, Expiry};
 use crate::file_handles::HandleTable;
 use crate::files::Files;
-use crate::kernel::{Caches, REQUESTS};
+use crate::kernel::{Caches, LOCK_PATIENCE, REQUESTS};
 use crate::locks::{Holders, Locks};
 use crate::names::Names;
 use crate::options::Options;
@@ -62,7 +62,7 @@ pub struct FileSystem {
     handle_table: Option<Arc<HandleTable>>,
     waits: Arc<Recorder>,
     read_lease: Duration,
-    announces_writes: bool,
+    abilities: Abilities,
     squash: Option<Squash>,
 }
 
@@ -107,7 +107,7 @@ impl FileSystem {
                 .or_else(|| HandleTable::in_memory().ok().map(Arc::new)),
             waits: Arc::default(),
             read_lease: leases.read,
-            announces_writes: session.abilities().announces_writes,
+            abilities: session.abilities(),
             squash: Squash::new(client.clone(), caches.clone()),
             client,
             caches,
@@ -228,6 +228,13 @@ impl FileSystem {
         let (this, listener, arrived) = (self.clone(), listener.unwrap_or_else(listen), now());
         let waiting = async move {
             let _fetch = fetch;
+            let run_out = async {
+                if this.abilities.has_core_queues {
+                    tokio::time::sleep(LOCK_PATIENCE).await;
+                    listener.look_for_missed_signal(caller.thread);
+                }
+                this.patience.run_out(wait, caller.thread, &listener).await
+            };
             tokio::select! {
                 biased;
                 answer = &mut answer => {
@@ -235,7 +242,7 @@ impl FileSystem {
                     tracing::trace!("waited {:?}", now() - arrived);
                     return this.waits.record(now() - arrived);
                 }
-                () = this.patience.run_out(wait, caller.thread, &listener) => {}
+                () = run_out => {}
             }
             if is_fetch {
                 // The reply unlocks its pages, so drops must no longer go around them.
