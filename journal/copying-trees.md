@@ -23,6 +23,18 @@ For 415 files in 15 directories, as an ordinary user. The last row is of 6,000 f
 | A small new file's rename follows its flush unawaited | `rsync`: renames from 415 to 29 | From 3.7 to 1.9 s |
 | Unlinks are buffered | `rm -rf`: 4 of 6,000 | From 5.2 to 1.4 s |
 
+## Beside the peers
+One run each, in turn, with `/usr/include/linux` as the tree. Everything shared four cores of a machine at a load of 200, and batonfs had RADOS, TLS and gateways.
+
+| ms | `rsync` | `cp -a` | `tar x` | `git clone` | `rm -rf` | 3,000 creates | Removing those |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| batonfs | 3,731 | 949 | 1,125 | 1,566 | 520 | 1,427 | 719 |
+| MooseFS | 5,727 | 4,072 | 4,023 | 4,564 | 88 | 671 | 250 |
+| JuiceFS | 2,334 | 1,749 | 1,461 | 1,572 | 226 | 1,627 | 938 |
+
+So the aims, half the better peer's time for copies and its time for the rest, are not met here. In all of `/usr/include`, the 1,907 files above 16 KiB made up 19 s of `rsync`'s 30 s of waiting, in their renames, and most of the rest was the `chmod`s.
+`rm -rf` waited 3.8 s for its 825 `rmdir`s, each of which takes three round trips, and 0.9 s for unlinks.
+
 ## Choices
 **No general queue.** Commit 0dd601f had one for all changes, and would have been a rewrite. A buffered unlink or rename is instead the plain request, with its directory's token and the time that it has shown.
 It counts among the directory's unanswered names, so all that waits for a buffered create waits for it too.
@@ -49,3 +61,5 @@ To skip the lookup before a create in a shared directory, the mount would have t
 
 ## Tests
 The stories in the simulator's `delegations.rs`, its mode `--trees`, and the cases in `names/buffered.py`.
+The judge tells a buffered call by its having waited for nobody. So it fails seed 996 of `--trees`, one of 1,200, where a create waited for its delegation, was buffered, and was lawfully lost with its client.
+The history should record which calls were buffered.
