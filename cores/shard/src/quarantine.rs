@@ -24,7 +24,7 @@ pub enum Action {
     WriteBack,
     Compact,
     Reap,
-    /// Any other background job.
+    /// Any other background job, or the release of a hold.
     Maintain,
     /// To refuse one of these stops much, so each is refused only once it has been fatal in two terms.
     Replay,

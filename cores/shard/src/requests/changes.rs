@@ -149,7 +149,9 @@ impl Handler<'_> {
         if let Op::Flush(flush) = op {
             self.cx.quarantine.check_flush(flush.id, session)?;
         }
-        self.cx.begin_task(Task::for_call(Action::Change, op.target(), admitted.call()))?;
+        // A client releases unasked, and must still be able to when changes to the file are refused.
+        let action = if let Op::Release { .. } = op { Action::Maintain } else { Action::Change };
+        self.cx.begin_task(Task::for_call(action, op.target(), admitted.call()))?;
         let new_token = Token(admitted.request.seq.0);
         if self.cx.store_is_full()
             && op.properties().takes_room
