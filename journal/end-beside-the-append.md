@@ -23,3 +23,7 @@ Each small record is written twice.
 `testing/model/src/log_end.rs` visits 1.7 million states with two takeovers and a lost record, and finds a counterexample without any one of its five rules. The simulator runs at level 14, so all of its seeds carry records.
 
 The new timing failed `nor_is_it_evicted_for_the_reminders_that_its_importer_could_not_send`. By reading, and not from its trace, we take that for an older bug. A writer that nobody could tell of a move was excused from defaulting, but not from being late. So after sixteen write leases, its first answer to a reminder failed those who waited for it. It is now excused from both.
+
+## What is left
+An `fsync` of up to 16 KiB now takes one round to the store. A larger one takes two, since its blocks are stored before the flush that names them.
+To send both at once, the shard would have to log the flush as staged in the hold, and look for its blocks before it serves past a silent writer, ends the hold or lets a truncate overtake it. That is not built.

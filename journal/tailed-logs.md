@@ -19,5 +19,12 @@ It also ends after a read lease, since the shard then lets a reader pass a silen
 A follower catches up instead, which costs the writer a commit as before, in three cases. It has the file open for writing, and an append would take its offset from the old size. The file may have lost its last name, and so can have [no gate of its own](read-gate.md#a-gate-for-one-file).
 Or a copy from it has had to begin again, and would do so for ever beside a busy writer. The shard does the same for 64 followers or more.
 
+## What it gains
+400 lines of 96 bytes, of which another mount read every twentieth, took 38 log records where they had taken 405. The mean write took 0.09 ms for 1.09, and the median 0.01 for 1.06.
+That is one run each, of 799bf1cb and baf5ed88, with a store in memory on an overloaded machine. The records are this change's alone, and the times include other work on the mount. We have not timed the night with this change by itself.
+
+## What went wrong
+At first a warning went on waiting for a frozen session that had stopped being a watcher. A write and its sync then took two read leases, which `trap_14_new_readers_starve_the_writer` caught.
+
 ## What it costs
 Each read of a follower goes through the gate, until the file is closed. Its `FIONREAD` and `AT_STATX_DONT_SYNC` can lag an unsynced write by under 4 KiB. And a small write to such a file is now kept, and no longer fails, if the store refuses it.

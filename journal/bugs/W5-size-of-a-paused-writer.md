@@ -18,3 +18,6 @@ The case `size_goes_back_while_its_writer_is_paused`.
 ## Attack
 `SEEK_HOLE` still showed the buffered end. It now commits too, and its case is `end_that_a_seek_for_a_hole_has_shown_goes_back`.
 A `stat` by path, in a listing, or after a `read`, `chmod`, `link` or `open` showed nothing that went back, nor did the mtime of an overwrite or of a directory with buffered creates.
+
+## Since then
+The commit gave way to [a mark in the hold](../shown-sizes.md).
