@@ -73,6 +73,7 @@ fn a_sweep_deletes_what_a_dead_client_uploaded_and_spares_all_that_lives_or_may(
     let (unlinked, abandoned) = (write(&alive, "/unlinked", 1), write(&doomed, "/abandoned", 2));
     let kept = write(&alive, "/kept", 3);
     clients.run(alive.paths().unlink("/unlinked"));
+    clients.run(alive.sync_all());
     let live = block_bytes(&blocks);
 
     // With no server to commit to, each can only upload.
