@@ -42,13 +42,15 @@ A client may hold a listing's capability before it has its bytes. Revocations ar
 | Trees but no packs, 600 clients | 45.1 | 2.6 | 0.1 | 24 |
 | Packs, 600 clients | 9.8 | 1.1 | 4.5 | 71 |
 | Packs, 1,200 clients | 5.8 | 0.96 | 4.6 | 69 |
+| Packs, 4,000 clients, which filled the four cores | 3.5 | 0.65 | 3.5 | 461 |
 
 The first row was an accident: the benchmark's wrapper of the host did not pass reads of packs on. It shows that the fallback works.
 
 **Packs move work, and do not save it.** A task makes as many calls of gateways as it made of the shard, and a library client must first dial them. With everything on four cores, and the shard's thread far from full, tasks waited longer. The gain is that gateways can be added.
 
 ## What is left
+- The last row comes to 2.8 s of the thread for 4,300 clients, and the aim is 1 s. We have not profiled it.
 - A hot pack is not spread over gateways, as a hot block is.
 - A client keeps a pack's bytes with its capabilities, so it fetches them again after a takeover.
 - Each listing is fetched when it is first needed. To fetch a tree's together would save about 20 waits.
-- The model of moves knows nothing of giving back. The simulator does, and its random runs use crowds of 0 to 8.
+- The model of moves knows nothing of giving back. The simulator does, and its random runs use crowds of 0 to 8. But 500 of those read only 40 to 80 packs, so packs rest mostly on their own stories.
