@@ -344,7 +344,15 @@ impl Requests {
         };
         turn.stats.redirects += 1;
         self.map.redirected(pending.op.target(), subtree, owner);
-        pending.redirects += 1;
+        // A renewal would find out anew what an older request about its file has found.
+        let (target, is_renewal) =
+            (pending.op.target(), matches!(pending.op, Op::RenewHold { .. }));
+        let oldest =
+            self.pending.values().next().filter(|it| is_renewal && it.op.target() == target);
+        let known = oldest.map_or(0, |it| it.redirects);
+        let pending = self.pending.get_mut(&seq).expect("it has just been found");
+        pending.redirects =
+            1 + if pending.redirects > 0 { pending.redirects.max(known) } else { 0 };
         if pending.redirects <= PROMPT_REDIRECTS {
             return self.dispatch(turn, links, seq);
         }
