@@ -36,6 +36,10 @@ Only a second copy in another group would help, or a shorter `osd heartbeat grac
 One rule serves all (`cores/router/src/hedging.rs`). An attempt is late after four times the usual, and the usual rises faster than it falls, so nothing is late in a queue that moves. Hedges are paid for from a budget of one in twenty, and those that win are repaid.
 A fixed tenth, which we first planned, would run dry when half of all uploads stall.
 
+We feared that hedges would worsen an overload. With 45 cold clients at 40 tasks a second, four cores could not keep up. In two alternating runs each, the median task took 1.3 and 1.5 s with hedges, and 2.6 and 3.9 s without.
+The store took 9.7 writes a task, against 8.4. So they did no harm there. We do not know why they helped, and did not try thousands of clients.
+After a freeze and a takeover on that file system, `fsck` found all sound, and `gc` no stray block.
+
 ## Logs
 | Option | Why not, or why |
 |---|---|
