@@ -51,3 +51,7 @@ The request is also that of an append with an offset of its own, so to refuse it
 
 ## Tests
 `failed_write_discards_stores`, its twin under Linux 6.1, and `mapping_goes_back_during_a_write_through_the_page_cache`. The first and the last failed before the change.
+`fetch_waits_for_a_writer_that_has_ended` (H208) and `cached_write_keeps_a_setuid_bit_that_another_mount_has_set` (W216) each failed before their fix. These four also pass under Linux 6.18.
+`o_direct_gets_a_loose_mapping_without_the_option` shows the refusal under 6.1.
+
+With `ring_pages`, the recorded histories of seeds 9109, 9112 and 9301 kept every promise once the faults that they had found were mended, and those of 12005, 9377 and 9412 after H208's fix.

@@ -34,7 +34,7 @@ Median µs, in two runs. Each pair of rows was measured together.
 - **Cheaper writes** were not timed apart from polling, except on one core, where polling is of no use: 34 µs fell to 22 for a line. Each write had sent a notice, though only the first of a run has attributes to recall.
   One of 256 bytes or more had opened `/proc/TID/syscall` in seven calls, and now reads it in one. And the client had summed a buffer's extents at each write, which was 8% of the mount's time.
 - **The deputy** slept in a `poll` of the connection, for no event. FUSE wakes every such sleeper at each request. We found it only when we profiled a core instead of the mount's process.
-- **A request's future** had 24 KB, because the write's future was passed by value through three levels. Its large parts are now boxed.
+- **A request's future** had 24 KB, because the write's future was passed by value through three levels. Its large parts are now boxed. The gain is within the noise: an `open` took 37, 34 and 36 µs before, and 34, 70 and 32 after.
 
 ## A queue for each core
 With `-o core_queues` each request is served on the core that made it. The night's median wait, cold and on a store in memory, was 54 and 45 ms with it, and 64 and 54 without. Before all of this it was 68 and 101.
@@ -52,17 +52,21 @@ What the device had given us for nothing:
 | New threads inherit the one core | They take all cores back |
 
 It is off by default, as the kernel's own `enable_uring` is. A queue's thread cannot leave its core, so a program with real-time priority there could stop it while it has one of the mount's locks.
-By our reading, a process that is killed while its mount is frozen also waits for the mount, if its request has a slot. The cases of known bugs and the recorded histories have not been run with it.
+By our reading, a process that is killed while its mount is frozen also waits for the mount, if its request has a slot. Of the cases of known bugs, only H212's has been run with it.
+
+The tests of expiry passed with it, and the POSIX tests but for the traps above; we left the large and the slowest out. Of two recorded histories, seed 9413 kept every promise. Seed 9411 had 17 calls fail.
+The three that it printed got `EIO` after all servers were killed. The judge allows that with witnesses, but we had not told it that they are now the default. We did not keep that history, so this is not proven.
 
 ## What we did not do
 | Idea | Why not |
 |---|---|
 | Pin the thread on watch to its caller's core | The caller is then woken on another: 124 µs for an `open`, against 118 |
 | Keep the callers' cores awake with threads of idle priority | 78 and 93 µs against 53 |
+| Huge pages for the mount's heap | The night's median was 56 and 54 ms with them, and 54 and 49 without |
 | No `FLUSH` for readers, 56 a task | A lock that is taken later would outlast the `close` of such a descriptor |
 | No requests for ACLs, 35 a task | Linux drops a cached ACL with each renewal of attributes, and no reply can carry one |
 | No look at a sole writer's call | Only its length shows that a `writev` was not cut. To pass the inode's lock at each recall instead would save about 2 µs |
 
 ## What is left
 In a night a request takes several times the processor time that it does in a loop, and no function of ours has over 4% of it. Tasks think for 50 ms between bursts, so we take the cause to be cold caches.
-Fewer steps for a warm `open` and `close`, and huge pages for the mount's heap, are the things to try.
+Fewer steps for a warm `open` and `close` are the thing to try.
