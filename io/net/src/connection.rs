@@ -294,11 +294,6 @@ impl<T: DeserializeOwned> Receiver<T> {
         self.0.lock().poll_recv(cx)
     }
 
-    /// See [`Connection::adopt`].
-    pub fn adopt(&mut self) -> Result<(), Error> {
-        self.0.lock().adopt()
-    }
-
     /// How many bytes the next message takes on the wire. Little of it has been read yet.
     pub fn poll_length(&mut self, cx: &mut Context) -> Poll<Result<usize, Error>> {
         self.0.lock().poll_length(cx)

@@ -2,8 +2,7 @@
 //!
 //! | Thread | Work |
 //! |---|---|
-//! | One for each shard ([`host`]) | The core, and its links' sockets while they are few |
-//! | A few more for a shard with a crowd of links | Their sockets, TLS and encoding |
+//! | One for each shard ([`host`]) | The core and its links' sockets: a request crosses no thread |
 //! | The failover monitor's ([`failover`]) | Heartbeats and takeovers, which must not wait for a busy shard |
 //! | The witness's ([`witness`]) | Holds other servers' newest edits, and must not wait for a busy shard either |
 //! | The caller's runtime ([`acceptor`]) | New connections, relays, operators, blocks for clients, [`balance`] and [`mod@sweep`] |

@@ -103,7 +103,7 @@ impl Driver {
             nonce,
             shard,
             effects: Vec::new(),
-            links: Links::new(id),
+            links: Links::new(),
             turn_began: None,
             next_review: Tick(0),
             peers: FxHashMap::default(),
@@ -175,8 +175,7 @@ impl Driver {
         self.shard.set_room(room.bytes);
         self.shard.set_room_measured(room.measured);
         self.take_store_results(cx);
-        let more =
-            self.take_commands(cx, commands) | self.links.take_reports(cx, &mut self.shard, began);
+        let more = self.take_commands(cx, commands);
         // Whichever credential is visited first must not be charged for what a flood has left over.
         self.shard.resume(clock::now(), &mut self.effects);
         let slice = if self.links.is_contested() { SLICE } else { TURN };
@@ -198,9 +197,6 @@ impl Driver {
         let now = clock::tick();
         if now >= self.next_report || !self.reading.borrow().status.serving {
             self.report(now);
-        }
-        if self.turn_began.is_none() {
-            self.links.dispatch();
         }
         if self.shard.awaits_measurement() {
             self.hosting.gauge.is_awaited.notify_one();
@@ -303,7 +299,7 @@ impl Driver {
         for effect in effects.drain(..) {
             match effect {
                 Effect::Send { link, message } => {
-                    if let Some(took) = self.links.queue(link, message, now) {
+                    if let Some(took) = self.links.queue(link, &message, now) {
                         self.hosting.history.waits.requests.record(took);
                     }
                 }

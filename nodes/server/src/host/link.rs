@@ -4,7 +4,8 @@
 //! A client that sends too much therefore fills its own socket, and slows down.
 
 use std::collections::VecDeque;
-use std::task::{Context, Poll, Waker, ready};
+use std::sync::Arc;
+use std::task::{Context, Poll, Wake, Waker, ready};
 use std::time::Duration;
 
 use baton_net::greeting::Peer;
@@ -15,8 +16,6 @@ use baton_protocol::{Seq, SessionId, Tick};
 use baton_shard::LinkId;
 use tokio::sync::mpsc;
 
-use super::bell::bell;
-use super::sockets::{Order, Report, SocketThreads};
 use crate::memory::Seat;
 
 /// Twice the requests in flight, so that a renewal behind all of them is seen.
@@ -30,17 +29,12 @@ const PACE_BYTES: usize = 64 << 10;
 const IDLE_ROOM: usize = 4;
 
 pub struct Link {
-    id: LinkId,
     pub name: String,
     pub credential: u64,
     pub session: SessionId,
     pub peer: Peer,
     sender: Sender<ToClient>,
-    place: Place,
-    /// Its socket is registered with another thread's runtime.
-    is_watched_elsewhere: bool,
-    /// The memory of the bulky replies since it was lent, unless its socket is known to have taken them.
-    unconfirmed_bytes: usize,
+    receiver: Receiver<ToShard>,
     /// Asks the driver for a visit.
     bell: Waker,
     /// Each with the memory that it takes. Lease traffic is at the front.
@@ -54,14 +48,6 @@ pub struct Link {
     /// The one request whose latency is being measured, and when it was taken.
     timed: Option<(Seq, Tick)>,
     _seat: Seat,
-}
-
-/// Who works its socket.
-enum Place {
-    Here(Receiver<ToShard>),
-    Lent,
-    /// With the messages that must not overtake those which the other thread has.
-    Returning(Vec<ToClient>),
 }
 
 /// Whether the link's credential may hold more, of each kind.
@@ -89,6 +75,14 @@ pub enum Pause {
     Room,
 }
 
+struct Bell(LinkId, mpsc::UnboundedSender<LinkId>);
+
+impl Wake for Bell {
+    fn wake(self: Arc<Self>) {
+        let _ = self.1.send(self.0);
+    }
+}
+
 impl Link {
     /// It sends its id to `rung` whenever it wants a visit, but only once it has had its first.
     pub fn new(
@@ -104,11 +98,8 @@ impl Link {
             session,
             peer,
             sender,
-            id,
-            place: Place::Here(receiver),
-            is_watched_elsewhere: false,
-            unconfirmed_bytes: 0,
-            bell: bell(id, rung),
+            receiver,
+            bell: Arc::new(Bell(id, rung)).into(),
             queue: VecDeque::new(),
             lease_traffic: 0,
             queued_bytes: 0,
@@ -124,8 +115,6 @@ impl Link {
     pub fn read(&mut self, room: Room) -> Pause {
         if self.end.is_some() {
             return Pause::Enough;
-        } else if !self.is_here() {
-            return Pause::Socket;
         }
         let bell = std::mem::replace(&mut self.bell, Waker::noop().clone());
         let read = self.poll_read(&mut Context::from_waker(&bell), room);
@@ -142,31 +131,22 @@ impl Link {
 
     fn poll_read(&mut self, cx: &mut Context, room: Room) -> Poll<Result<Pause, Error>> {
         if self.sender.backlog() > if room.for_replies { BACKLOG_BYTES } else { SMALL_BYTES } {
-            ready!(self.receiver().poll_drained(cx))?;
+            ready!(self.receiver.poll_drained(cx))?;
         }
         let ahead = if room.for_requests { READ_AHEAD } else { 1 };
-        while self.may_read_ahead(ahead) {
-            let length = ready!(self.receiver().poll_length(cx))?;
+        while self.queue.len() < ahead && self.queued_bytes < READ_AHEAD_BYTES {
+            let length = ready!(self.receiver.poll_length(cx))?;
             if length > SMALL_BYTES && self.expected_bytes == 0 {
                 if !room.for_requests {
-                    _ = self.receiver().poll_drained(cx)?;
+                    _ = self.receiver.poll_drained(cx)?;
                     return Poll::Ready(Ok(Pause::Room));
                 }
                 self.expected_bytes = length;
             }
-            let message = ready!(self.receiver().poll_recv(cx))?;
+            let message = ready!(self.receiver.poll_recv(cx))?;
             self.push(message, length);
         }
         Poll::Ready(Ok(Pause::Enough))
-    }
-
-    fn receiver(&mut self) -> &mut Receiver<ToShard> {
-        let Place::Here(receiver) = &mut self.place else { unreachable!("it is read only here") };
-        receiver
-    }
-
-    fn may_read_ahead(&self, messages: usize) -> bool {
-        self.queue.len() < messages && self.queued_bytes < READ_AHEAD_BYTES
     }
 
     /// A renewal or an acknowledgement depends on no request before it, and others wait for it. A
@@ -215,27 +195,10 @@ impl Link {
         self.end.as_ref().filter(|_| self.queue.is_empty())
     }
 
-    /// Holds the message back until the link is flushed. Returns whether the link has become heavier.
-    pub fn queue(&mut self, message: ToClient, threads: Option<&mut SocketThreads>) -> bool {
-        let Some(threads) = threads.filter(|_| !self.is_here()) else {
-            self.sender.queue(&message);
-            return true;
-        };
-        let bytes = if let ToClient::Reply(reply) = &message { reply.bulk_bytes() } else { 0 };
-        self.unconfirmed_bytes += bytes;
-        if let Place::Returning(held) = &mut self.place {
-            held.push(message);
-        } else {
-            threads.order(self.id, Order::Send(self.id, message));
-            if bytes > 0 {
-                threads.order(self.id, Order::Confirm(self.id, bytes));
-            }
-        }
-        bytes > 0
-    }
-
-    /// If the message answers the request that is being timed, returns how long that took.
-    pub fn time(&mut self, message: &ToClient, now: Tick) -> Option<Duration> {
+    /// Holds the message back until the link is flushed. If it answers the request that is being
+    /// timed, returns how long that took.
+    pub fn queue(&mut self, message: &ToClient, now: Tick) -> Option<Duration> {
+        self.sender.queue(message);
         let (ToClient::Reply(Reply { seq, .. })
         | ToClient::Redirect { seq, .. }
         | ToClient::Parked { seq, kept: false }) = message
@@ -249,72 +212,17 @@ impl Link {
         self.sender.flush();
     }
 
-    /// The same, by another thread.
-    pub fn flush_by(&self, threads: &mut SocketThreads) {
-        threads.order(self.id, Order::Flush(self.id, self.sender.clone()));
-    }
-
-    pub fn is_here(&self) -> bool {
-        matches!(self.place, Place::Here(_))
-    }
-
-    /// Has another thread work its socket, if that has nothing left over.
-    pub fn lend(&mut self, threads: &mut SocketThreads) {
-        if self.is_here()
-            && self.weight() == Weight::default()
-            && let Place::Here(receiver) = std::mem::replace(&mut self.place, Place::Lent)
-        {
-            let is_new = !std::mem::replace(&mut self.is_watched_elsewhere, true);
-            threads.order(self.id, Order::Take(self.id, self.sender.clone(), receiver, is_new));
+    /// For another thread. The link then rings, since it has become lighter.
+    pub fn flush_elsewhere(&self) -> impl FnOnce() + Send + use<> {
+        let (sender, bell) = (self.sender.clone(), self.bell.clone());
+        move || {
+            sender.flush();
+            bell.wake();
         }
     }
 
-    pub fn recall(&mut self, threads: &mut SocketThreads) {
-        if let Place::Lent = self.place {
-            self.place = Place::Returning(Vec::new());
-            threads.order(self.id, Order::GiveBack(self.id));
-        }
-    }
-
-    /// A link that is back for good has its socket watched by this thread again.
-    pub fn settle(&mut self) {
-        if let Place::Here(receiver) = &mut self.place
-            && std::mem::take(&mut self.is_watched_elsewhere)
-            && let Err(why) = receiver.adopt()
-        {
-            self.end.get_or_insert(why);
-        }
-    }
-
-    pub fn hear(&mut self, report: Report, threads: &mut SocketThreads) {
-        match report {
-            Report::Message(message, length) => {
-                self.push(message, length);
-                if !self.may_read_ahead(READ_AHEAD) {
-                    self.recall(threads);
-                }
-            }
-            Report::Lighter(bytes) => self.unconfirmed_bytes -= bytes,
-            Report::Stuck(end) => {
-                self.end = end;
-                self.recall(threads);
-            }
-            Report::Back(receiver) => {
-                if let Place::Returning(held) =
-                    std::mem::replace(&mut self.place, Place::Here(receiver))
-                {
-                    held.iter().for_each(|message| self.sender.queue(message));
-                }
-                self.unconfirmed_bytes = 0;
-            }
-        }
-    }
-
-    pub fn close(self, threads: Option<&mut SocketThreads>) {
-        match (&self.place, threads) {
-            (Place::Lent, Some(threads)) => threads.order(self.id, Order::Close(self.id)),
-            _ => self.sender.close(),
-        }
+    pub fn close(self) {
+        self.sender.close();
     }
 
     /// The few bytes that show a message's length are part of the link's seat. If they counted here,
@@ -322,7 +230,7 @@ impl Link {
     pub fn weight(&self) -> Weight {
         Weight {
             requests: self.queued_bytes + self.expected_bytes,
-            replies: if self.is_here() { self.sender.buffered() } else { self.unconfirmed_bytes },
+            replies: self.sender.buffered(),
         }
     }
 }

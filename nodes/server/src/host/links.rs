@@ -4,21 +4,20 @@
 //! are closed only if they have kept the room for long.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use baton_net::greeting::Peer;
 use baton_net::{Connection, Error, clock};
 use baton_protocol::message::{ToClient, ToShard};
-use baton_protocol::{Holdings, Now, SessionId, ShardId, Tick};
+use baton_protocol::{Holdings, Now, SessionId, Tick};
 use baton_shard::{Effect, Input, LinkId, Shard};
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 
-use super::crowds::{Crowds, Talk};
 use super::link::{Link, Pause, Room, Weight};
 use super::shares::{Chore, Shares};
-use super::sockets::{Report, SocketThreads};
 use crate::memory::Seat;
 
 /// How long one credential's links are read, or written, before the sockets of others are looked at.
@@ -29,9 +28,9 @@ const SHARE: usize = 8;
 const LINGERING: Duration = Duration::from_secs(10);
 /// Such links may hold this part of the room for requests, and of that for replies.
 const LINGERING_SHARE: usize = 4;
-/// Each link takes a system call, and a revocation or a move's notice goes to thousands at once. Beyond
-/// this many, the socket threads make those calls.
-const FLUSHED_HERE_MAX: usize = 64;
+/// Fewer links than this are not worth a thread.
+const LINKS_PER_THREAD: usize = 250;
+const FLUSHING_THREADS_MAX: usize = 6;
 
 pub struct Links {
     all: FxHashMap<LinkId, Entry>,
@@ -44,10 +43,8 @@ pub struct Links {
     arriving: Holdings,
     /// The links that have been given messages since the last flush.
     grown: Vec<LinkId>,
-    shard: ShardId,
-    crowds: Crowds,
-    /// From when they are first needed.
-    threads: Option<SocketThreads>,
+    /// Each thread that flushes has a clone of this.
+    flushers: Arc<()>,
 }
 
 struct Entry {
@@ -58,7 +55,6 @@ struct Entry {
     weight: Weight,
     /// When it last weighed nothing.
     last_empty: Tick,
-    talk: Talk,
 }
 
 impl Entry {
@@ -93,7 +89,7 @@ pub struct Core<'a> {
 }
 
 impl Links {
-    pub fn new(shard: ShardId) -> Links {
+    pub fn new() -> Links {
         let (ring, rung) = mpsc::unbounded_channel();
         Links {
             all: FxHashMap::default(),
@@ -103,9 +99,7 @@ impl Links {
             rung,
             arriving: Holdings::default(),
             grown: Vec::new(),
-            shard,
-            crowds: Crowds::default(),
-            threads: None,
+            flushers: Arc::default(),
         }
     }
 
@@ -118,8 +112,8 @@ impl Links {
         self.made += 1;
         let id = LinkId(self.made);
         let link = Link::new((id, client, credential), connection, self.ring.clone());
-        let (waits_for, weight, last_empty, talk) = Default::default();
-        let mut entry = Entry { link, waits_for, weight, last_empty, talk };
+        let (waits_for, weight, last_empty) = Default::default();
+        let mut entry = Entry { link, waits_for, weight, last_empty };
         self.shares.link(credential);
         entry.enqueue(id, Chore::Visit, &mut self.shares);
         self.all.insert(id, entry);
@@ -138,13 +132,12 @@ impl Links {
         let Some(entry) = self.all.remove(&id) else { return };
         self.arriving.give_back(entry.link.credential, entry.weight.requests);
         self.shares.unlink(entry.link.credential);
-        entry.link.close(self.threads.as_mut());
+        entry.link.close();
     }
 
     /// Each sends what its socket takes at once.
     pub fn close_all(&mut self) {
-        self.all.drain().for_each(|(_, entry)| entry.link.close(self.threads.as_mut()));
-        self.dispatch();
+        self.all.drain().for_each(|(_, entry)| entry.link.close());
     }
 
     /// Whether more than one credential has links.
@@ -166,32 +159,6 @@ impl Links {
             }
         }
         !self.shares.is_idle()
-    }
-
-    /// Takes what the socket threads have read. Returns whether more may be waiting.
-    pub fn take_reports(&mut self, cx: &mut Context, shard: &mut Shard, now: Tick) -> bool {
-        let Some(threads) = &mut self.threads else { return false };
-        let batches = threads.poll_reports(cx);
-        let are_more = threads.may_have_more_than(&batches);
-        for (id, report) in batches.into_iter().flatten() {
-            let Some(entry) = self.all.get_mut(&id) else { continue };
-            if let Report::Back(_) = report {
-                entry.enqueue(id, Chore::Flush, &mut self.shares);
-            }
-            if entry.link.is_here() || !matches!(report, Report::Lighter(_)) {
-                entry.enqueue(id, Chore::Visit, &mut self.shares);
-            }
-            entry.link.hear(report, threads);
-            entry.weigh(id, now, &mut self.arriving, shard);
-            // Only this thread reads with an eye on the room.
-            let credential = entry.link.credential;
-            let has_room = self.arriving.has_room(credential, shard.limits().arriving_bytes);
-            if !has_room && self.crowds.bar(now, credential) {
-                let links = self.all.values_mut().filter(|it| it.link.credential == credential);
-                links.for_each(|it| it.link.recall(threads));
-            }
-        }
-        are_more
     }
 
     fn ask_for_visit(&mut self, id: LinkId) {
@@ -228,11 +195,6 @@ impl Links {
     fn visit_one(&mut self, id: LinkId, now: Now, Core { shard, effects, observe }: &mut Core) {
         let entry = self.all.get_mut(&id).expect("only open links are chosen");
         let (link, limit) = (&mut entry.link, shard.limits().arriving_bytes);
-        self.crowds.hear(now.tick, (id, link.credential), &mut entry.talk);
-        let is_in_a_crowd = self.crowds.has(now.tick, (id, link.credential));
-        if !is_in_a_crowd {
-            link.settle();
-        }
         let pause = link.read(Room {
             for_requests: self.arriving.has_room(link.credential, limit),
             for_replies: shard.has_room_for_replies(link.credential),
@@ -256,25 +218,18 @@ impl Links {
             entry.enqueue(id, Chore::Visit, &mut self.shares);
         } else if pause == Pause::Room {
             entry.enqueue(id, Chore::Admit, &mut self.shares);
-        } else if is_in_a_crowd && let Some(threads) = started(&mut self.threads, self.shard) {
-            link.lend(threads);
-        } else if let Some(threads) = &mut self.threads {
-            link.recall(threads);
         }
         entry.weigh(id, now.tick, &mut self.arriving, shard);
     }
 
     /// Holds the message back until [`Links::flush`]. Now and then, returns how long its request took.
-    pub fn queue(&mut self, id: LinkId, message: ToClient, now: Tick) -> Option<Duration> {
+    pub fn queue(&mut self, id: LinkId, message: &ToClient, now: Tick) -> Option<Duration> {
         let entry = self.all.get_mut(&id)?;
-        let took = entry.link.time(&message, now);
-        if entry.link.is_here() {
-            entry.enqueue(id, Chore::Flush, &mut self.shares);
-        }
-        if entry.link.queue(message, self.threads.as_mut()) && self.grown.last() != Some(&id) {
+        entry.enqueue(id, Chore::Flush, &mut self.shares);
+        if self.grown.last() != Some(&id) {
             self.grown.push(id);
         }
-        took
+        entry.link.queue(message, now)
     }
 
     /// Flushes links for about that long. The rest are weighed, and wait for the next call.
@@ -284,13 +239,10 @@ impl Links {
         while now < until
             && let Some(credential) = self.shares.next(Chore::Flush, |_| true)
         {
-            let are_many = self.shares.count(credential, Chore::Flush) > FLUSHED_HERE_MAX;
+            self.flush_elsewhere(credential, now, shard);
             if let Some(id) = self.pop(credential, Chore::Flush) {
                 let entry = self.all.get_mut(&id).expect("only open links are chosen");
-                match are_many.then(|| started(&mut self.threads, self.shard)).flatten() {
-                    Some(threads) => entry.link.flush_by(threads),
-                    None => entry.link.flush(),
-                }
+                entry.link.flush();
                 entry.weigh(id, now, &mut self.arriving, shard);
             }
             let began = std::mem::replace(&mut now, clock::tick());
@@ -298,16 +250,38 @@ impl Links {
         }
         for id in self.grown.drain(..) {
             if let Some(entry) = self.all.get_mut(&id)
-                && (entry.waits_for[Chore::Flush as usize] || !entry.link.is_here())
+                && entry.waits_for[Chore::Flush as usize]
             {
                 entry.weigh(id, now, &mut self.arriving, shard);
             }
         }
     }
 
-    /// Lets the socket threads have what they have been given since the last call.
-    pub fn dispatch(&mut self) {
-        self.threads.iter_mut().for_each(SocketThreads::dispatch);
+    /// Each link takes a system call, and a revocation or a move's notice goes to thousands at once.
+    fn flush_elsewhere(&mut self, credential: u64, now: Tick, shard: &mut Shard) {
+        let links = self.shares.count(credential, Chore::Flush);
+        let threads = (links / LINKS_PER_THREAD).min(FLUSHING_THREADS_MAX);
+        if threads < 2 || Arc::strong_count(&self.flushers) > 1 {
+            return;
+        }
+        for _ in 0..threads {
+            let (give, given) = std::sync::mpsc::channel::<Vec<_>>();
+            let flusher = self.flushers.clone();
+            let flush = move || {
+                given.into_iter().flatten().for_each(call);
+                drop(flusher);
+            };
+            if std::thread::Builder::new().spawn(flush).is_err() {
+                return;
+            }
+            let flushes = (0..links.div_ceil(threads)).map_while(|_| {
+                let id = self.pop(credential, Chore::Flush)?;
+                let entry = self.all.get_mut(&id)?;
+                entry.weigh(id, now, &mut self.arriving, shard);
+                Some(entry.link.flush_elsewhere())
+            });
+            _ = give.send(flushes.collect());
+        }
     }
 
     /// The links that have held memory for long, as far as together they hold too much of it.
@@ -324,12 +298,8 @@ impl Links {
     }
 }
 
-/// A shard whose machine has no thread to spare does without.
-fn started(threads: &mut Option<SocketThreads>, shard: ShardId) -> Option<&mut SocketThreads> {
-    if threads.is_none() {
-        *threads = SocketThreads::start(shard).ok();
-    }
-    threads.as_mut()
+fn call(work: impl FnOnce()) {
+    work();
 }
 
 /// Each link comes with its credential, its bytes, and how long ago it was empty. Returns those that must

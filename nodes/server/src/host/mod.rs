@@ -1,8 +1,6 @@
 //! A shard on its own thread, as the rest of the server sees it.
 
-mod bell;
 mod canary;
-mod crowds;
 mod driver;
 mod hosting;
 mod link;
@@ -12,7 +10,6 @@ mod patience;
 mod peer;
 mod pending_moves;
 mod shares;
-mod sockets;
 mod stand_ins;
 mod watchdog;
 
