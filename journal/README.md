@@ -22,6 +22,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [The handoff](handoff.md) | A move that waits for no client, and what a review found in it |
 | [Moving under load](moving-under-load.md) | Where a busy subtree's pause goes |
 | [Takeover](takeover.md) | Who takes a dead server's shard; resignation; overload |
+| [A dead server](dead-server.md) | Why a successor still waits out the read lease |
 | [The time bound](time-bound.md) | The timers that made calls late, and that we had blamed on load |
 | [Where a rename's time goes](slow-renames.md) | The queue for Linux's rename lock, and the names that were not worth caching |
 | [A slow failover](slow-failover.md) | The search for one `fsync` of 5.2 s, and a frozen client in a shared dialer |
@@ -41,6 +42,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [The store](store.md) | One small contract on a directory, RADOS and S3 |
 | [A store that says no](full-store.md) | Reserves, ballast and pacing; what a shard can serve without its log |
 | [A frozen store daemon](frozen-store-daemon.md) | Stalling few shards rather than all |
+| [Hedging](hedging.md) | Going round that daemon, and what Ceph leaves no way round |
 | [The client](client.md) | What is in the state machine, and who holds its lock |
 | [FUSE](fuse.md) | The kernel as one more cache under the lease, and its directory locks |
 | [Sync on old kernels](sync-on-old-kernels.md) | One dirty page on the loop device, and the races around it |
@@ -55,6 +57,8 @@ An entry tells what was so when it was written, and older entries use older name
 | [Seen callers](seen-callers.md) | Why a mount demands root and refuses callers from outside, long names only, and the side door |
 | [A gate on reads](read-gate.md) | Holding the calls that ask nothing, in place of invented sizes |
 | [io_uring's position](ring-positions.md) | Which handles use the page cache, and the stall that made that look hopeless |
+| [Cached writes](cached-writes.md) | Hearing of a write before Linux copies it |
+| [Volumes](volumes.md) | Usage, quotas and the scope of a credential |
 | [Security](security.md) | Mutual TLS with no extra step |
 | [Permissions](permissions.md) | Checking modes without knowing who asks, and a signed permit in place of a logged open |
 | [Gateways](gateways.md) | Blocks that cannot be forged, mounts without keys, and telling a failed gateway from a slow store |
@@ -80,6 +84,17 @@ An entry tells what was so when it was written, and older entries use older name
 | [Separate machines](scale.md) | What broke with 4,300 clients on a network |
 | [The options together](second-round-figures.md) | Every run of the night and of everyday work against `cb817b4`, and what is still slow |
 | [The price of the fixes](price-of-the-fixes.md) | The night before and after the mount stopped guessing, with gateways and without |
+| [A request's cost](request-cost.md) | Polling, and serving a call on its caller's core |
+| [Copying trees](copying-trees.md) | The new defaults, and buffered unlinks and renames |
+| [Followed logs](tailed-logs.md) | A commit for each page, and not for each line |
+| [Shown sizes](shown-sizes.md) | A writer's `fstat` without a commit |
+| [The end beside the append](end-beside-the-append.md) | One round less for each sync |
+| [Packs](packs.md) | Whole trees in one reply, and quiet directories from gateways |
+| [Cold mounts](cold-mounts.md) | What to fetch ahead, and what pays for it |
+| [Hot blocks](hot-blocks.md) | Spreading one over all gateways |
+| [Socket threads](socket-threads.md) | Taking sockets off a shard's thread, and why they are back |
+| [Waves of handshakes](handshake-waves.md) | Why thousands of callers kept each other out |
+| [Idle mounts](idle-mounts.md) | What woke them |
 | Earlier figures | Every run [on one machine](figures-on-one-machine.md), [on many](figures-on-many-machines.md), and [of the three failures of scale](figures-of-the-three-failures.md) |
 
 ## Evidence
@@ -93,6 +108,8 @@ An entry tells what was so when it was written, and older entries use older name
 | [The rules, reviewed](review-of-the-rules.md) | Which changed tests were weaker, and which proofs stand |
 | [The rules, checked](check-of-the-rules.md) | Plain use and ordinary faults against the new mount |
 | [The rules, measured](ending-the-bugs-by-rules.md) | What they cost and gained, and what is left |
+| [The fast path, checked](check-of-the-fast-path.md) | Recorded histories, attacks and a review of the changed tests |
+| [The fast path, measured](figures-of-the-fast-path.md) | Every run beside the peers, and each miss |
 | [The runs of the checks](runs-of-the-checks.md) | What each found |
 | [The test runner](test-runner.md) | One scheduler for every test, and what each group costs |
 | [The changes up to format 12](changes-up-to-format-12.md) | What was mended, one bug at a time |
