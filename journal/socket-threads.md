@@ -36,6 +36,8 @@ That fits healthy writers being taken for silent, but we did not find where thei
 A first sampling showed lags of 15 s at the server, which did not recur once sockets were told apart by more than their ports. So the delay is probably inside a process: in a link's queue, a batch that is not dispatched, or a starved client.
 The runs are few, and may only differ by chance. To try again, log each link's longest wait from read to visit, and give the socket threads a watchdog.
 
+Three more runs after their removal had no stale read. But two collapsed, with median waits of 29 and 37 s, and one of those gave `EIO`s. So that collapse is not the threads'. It is not traced either.
+
 ## Listing a busy directory
 Granting every settled name and inode of a directory that is being filled took 7% of the thread, for listers who then opened four files. Such a listing now grants nothing.
 That alone would cost `ls -l` a request for each file, so a client that has looked up 32 names since its last page gets the grants again.
