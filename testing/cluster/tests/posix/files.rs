@@ -123,9 +123,14 @@ print(os.pread(ours, 6, 5000).decode())
 END"#;
     let said = std::thread::scope(|scope| {
         let python = scope.spawn(|| farm.bash(script));
-        eventually("the file is mapped", || farm.cluster.dir().join("mapped").exists());
-        farm.move_and_kill_the_owner();
+        let takeover = scope.spawn(|| {
+            eventually("the file is mapped", || farm.cluster.dir().join("mapped").exists());
+            farm.move_and_kill_the_owner();
+        });
+        let outcome = takeover.join();
+        // Also after a panic, since the scope waits for the script.
         File::create(farm.cluster.dir().join("taken-over")).unwrap();
+        outcome.unwrap();
         python.join().unwrap()
     });
     assert_eq!(said, "old\nnew\nstored\n");
