@@ -49,3 +49,9 @@ We first looked for a deadlock, and found no cycle among the server's locks. Its
 - A cluster's reaper killed whatever its pid files named, if `baton` was in that command line. A process that ends by itself, or that a script kills, leaves its file behind. This machine has 32,768 pids, threads use them up too, and `kill` of a thread's id ends its whole process.
 - `with_buffer_names_an_unpacked_tree_is_seen_at_once_and_survives_its_mount_once_synced` kills its mount and leaves such a file. It ended eleven tests before the failure was reported, which fits the moment at which the server fell silent. The pids were not recorded, so this is the only cause that we know, and not a proven one.
 - The reaper now spares a process that is younger than its pid file (`tests/reaper.rs`). A failed test also says which of its processes still run.
+
+### A test that never ended under Linux 6.1
+On a busy machine, `a_mapping_shows_another_mounts_write_and_its_own_stores_reach_that_mount` ran until its guest was ended. We first suspected a deadlock in take-backs or announced writes, since the cluster's time limit seemed to have passed. Under emulation that limit is an hour.
+- Three loops in one guest passed 12 times. Then all three waited 60 s in vain for the file to be mapped, which comes before the takeover. That panic was captured, and the test waited for its script, which waited for the test. The test now lets the script go, and fails.
+- The three clusters shared only the guest, where each open of a program or library waits for the host. Our `python3` is pyenv's shim, which runs 39 programs and makes 1,374 opens. The interpreter alone makes 113, so `scripts/in-kernel` now puts that first in `PATH`.
+- We have no stacks from that minute. Later samples, of runs that passed, found the shim waiting in `p9_client_rpc`. So a slow host is the likely cause of the wait, and not a proven one.
