@@ -53,3 +53,12 @@ At `d178492d`, whose cores are those of `7c45244a`, 10,000 new seeds passed (1,0
 | K37, W3, W108 | Their proofs have gaps |
 
 The side door waits behind a running sync wherever it is still used, and we have not shown that no sync can be waiting for one of those uses.
+
+## The second pass
+That table is as the first pass left it. L204, K11, L70, W3, W4, W214 and W215 were then fixed as far as Linux allows, and [a second review](review-of-the-rules.md) let the proofs for the rest stand. The speed work began after that.
+Two of the aims are still missed:
+
+- **The mount is larger than it began:** 22,426 lines, against 20,767. [Hearing of cached writes](cached-writes.md), the gates of single files, the offsets of appends and [the queues of cores](request-cost.md) each added a mechanism, and little was deleted for them.
+- **[W217](check-of-the-fast-path.md#w217-a-read-goes-back-after-an-outage) is a wrong answer that can be fixed.** It was found after the last change of code, and comes before any more speed work.
+
+One remainder of K11 rests on a guess from a stack, and that of W90 on an argument that nobody has tried.
