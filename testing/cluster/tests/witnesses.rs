@@ -46,10 +46,14 @@ impl Drop for Stalled {
 
 /// Makes a directory that the store cannot have, and returns its path. A busy machine may keep the
 /// shard from answering early just then, in which case the store is let in and another is made.
-fn mkdir_ahead_of_the_store(cluster: &Cluster, mkdir: impl Fn(&str) + Sync) -> (String, Stalled) {
+fn mkdir_ahead_of_the_store(
+    cluster: &Cluster,
+    mkdir: impl Fn(&str) + Sync,
+) -> (String, [Stalled; 2]) {
     for path in (0..50).map(|number| format!("early{number}")) {
         let stalled = std::thread::scope(|scope| {
-            let stalled = Stalled::of(cluster, "log/0");
+            // The note of the log's end carries the records that are being appended.
+            let stalled = ["log/0", "end"].map(|folder| Stalled::of(cluster, folder));
             let making = scope.spawn(|| mkdir(&path));
             std::thread::sleep(Duration::from_millis(200));
             making.is_finished().then_some(stalled)
