@@ -21,3 +21,7 @@ When two servers of three took no new connections, nobody vouched for them, and 
 When a fault of all new connections ended, checks that had begun before its end could cost one server its shard. So a verdict that rests on what has only just been learnt takes one more check.
 No shard changed hands when all new connections or all large packets were lost for 1 to 4 s, or when one server was cut off for 0.5 s. Nor did any when its link was saturated, or carried only 500 kbit/s.
 At 250 kbit/s two checks failed, and the shard still stayed.
+
+## A farewell that came too soon
+The case failed in one full run, and in one of 32 runs by itself. In both, the server that could not dial had said farewell to one peer only. It could then no longer ask that peer about the other, so nobody vouched for the other, which went on hearing it. It kept its shard, and the rename waited for good.
+One answer now counts for every server that it cannot dial, and a greeting that succeeds forgets that answer.

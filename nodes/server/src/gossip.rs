@@ -62,6 +62,13 @@ struct Hearsay {
 }
 
 impl Checks {
+    /// Whether another server can dial any that we cannot. One such answer must do for all, since
+    /// a server that has had our farewell can be asked about no other.
+    fn is_our_fault(&self) -> bool {
+        let unlinkable = self.unlinkable.lock().clone();
+        unlinkable.into_iter().any(|it| self.of(it).is_vouched_for.load(Relaxed))
+    }
+
     fn of(&self, server: ShardId) -> Arc<Hearsay> {
         self.of.lock().entry(server).or_default().clone()
     }
@@ -163,6 +170,9 @@ async fn greet(us: Arc<Gossiper>, to: ShardId) -> Result<(Connection, u64), Erro
             _ = us.node.dialer.echo_large_packets(server) => false,
             () = overtaken => true,
         };
+    if greeted.is_ok() && !is_lossy {
+        us.checks.of(to).is_vouched_for.store(false, Relaxed);
+    }
     let mut unlinkable = us.checks.unlinkable.lock();
     match greeted {
         Ok(_) if !is_lossy => unlinkable.remove(&to),
@@ -210,7 +220,7 @@ async fn check_new_connections(
             others.for_each(|it| tell(it.shard, Gossip::Unlinkable { from, server }));
             let were_most_linkable = are_most_linkable();
             answered = join_all((0..RECHECKS).map(check)).await.into_iter().flatten().next();
-            ends = are_most_linkable() || hearsay.is_vouched_for.load(Relaxed);
+            ends = are_most_linkable() || us.checks.is_our_fault();
             // A fault of the whole network may have ended since the last check began.
             if answered.is_none() && ends && !(were_most_linkable && are_most_linkable()) {
                 answered = check(0).await;
