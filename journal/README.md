@@ -112,4 +112,5 @@ An entry tells what was so when it was written, and older entries use older name
 | [The fast path, measured](figures-of-the-fast-path.md) | Every run beside the peers, and each miss |
 | [The runs of the checks](runs-of-the-checks.md) | What each found |
 | [The test runner](test-runner.md) | One scheduler for every test, and what each group costs |
+| [Slow starts](slow-starts.md) | Where the time of a start under emulation went |
 | [The changes up to format 12](changes-up-to-format-12.md) | What was mended, one bug at a time |

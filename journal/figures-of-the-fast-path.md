@@ -68,3 +68,27 @@ At `5afbb139`, all of `everyday` with the whole of `/usr/include` did not end wi
 | `fanout --clients 10000`, ms | Not run | 596, 590, 597 | 500: **missed** |
 
 `1ee71a50` still had [the socket threads](socket-threads.md).
+`636a6b8a` has not, and is much slower. These runs were on another machine, and not in turn with those:
+
+| | `636a6b8a` |
+|---|---|
+| Software: requests; ms of the busiest thread; p99 | 3.50, 3.48, 3.49; 0.71, 0.67, 0.69; 119, 106, 103 |
+| Shot: ms of the busiest thread; p99 | 1.84, 1.90, 1.89; 758, 741, 1,073 |
+| Lookups for a CPU-second | 28,600, 29,200, 28,900 |
+| `flush-move`: longest pause | 69, 61, 65 |
+| `fanout --clients 10000` | 9,715, 9,981, 8,517 |
+| `fanout --clients 4300` | 575, 1,094, 576, 962, 1,096, 975 |
+
+So the socket threads should come back once their stale reads are understood. The last row misses its 0.5 s. [It was 156 to 243 ms](ending-the-bugs-by-rules.md) without TLS, witnesses or gateways, and we have not separated those.
+
+## Faults
+The longest task of each strike, in ms, at `636a6b8a`.
+
+| | Measured | Target |
+|---|---|---|
+| A daemon frozen for 20 s | 5,342, 4,861, 5,148, and no takeover | 5,000 by hedging, 1,500 with a log that moves: [missed](hedging.md) |
+| A server killed | 2,233, 2,232, 2,199 | 2,300: met |
+| A server frozen | 2,321, 2,302, 2,341 | 2,300: just missed |
+
+## The night in a volume
+Three nights of 6 s with 100 clients had a p99 of 1,327, 1,360 and 63 ms. Their twins without a volume gave no report, so this compares nothing. The two slow ones are not traced.
