@@ -14,7 +14,8 @@ impl Level {
     pub const FIRST: Level = Level(12);
     pub const L13: Level = Level(13);
     pub const L14: Level = Level(14);
-    pub const NEWEST: Level = Level::L14;
+    pub const L15: Level = Level(15);
+    pub const NEWEST: Level = Level::L15;
 }
 
 impl Default for Level {
