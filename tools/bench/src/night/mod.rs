@@ -260,6 +260,10 @@ impl Workload for Night {
             ("scene", Timing::Scene),
             ("textures", Timing::Textures),
             ("output", Timing::Output),
+            ("create", Timing::Create),
+            ("log_line", Timing::LogLine),
+            ("fsync", Timing::Fsync),
+            ("rename", Timing::Rename),
         ] {
             report.number(&format!("{name}_p50_ms"), timed(timing).ms(0.5));
             report.number(&format!("{name}_p99_ms"), timed(timing).ms(0.99));

@@ -52,13 +52,16 @@ struct Stopwatch {
     calls: u64,
     changes: u64,
     waited: Duration,
+    /// How long the last call took.
+    last: Duration,
 }
 
 impl Stopwatch {
     async fn call<T>(&mut self, call: impl Future<Output = io::Result<T>>) -> io::Result<T> {
         let began = Instant::now();
         let result = call.await;
-        self.waited += began.elapsed();
+        self.last = began.elapsed();
+        self.waited += self.last;
         self.calls += 1;
         result
     }
@@ -187,6 +190,7 @@ impl<F: FileSystem> Render<F> {
         let offset = self.lines * LINE_BYTES;
         let line = log.content.bytes(offset, LINE_BYTES);
         self.watch.change(self.fs.write(file, offset, line)).await.context(log.path.clone())?;
+        self.time(Timing::LogLine, self.watch.last);
         self.lines += 1;
         if is_tailed(self.task.number) {
             self.wrote(Subject::Log { task: self.task.number }, (offset + LINE_BYTES) as u32 + 1);
@@ -297,6 +301,7 @@ impl<F: FileSystem> Render<F> {
         let synced = layer == studio::SYNCED_LAYER;
         let path = if synced { studio::unfinished(&image.path) } else { image.path.clone() };
         let file = self.watch.change(self.fs.open(&path, Open::New)).await?;
+        self.time(Timing::Create, self.watch.last);
         if !synced {
             self.wrote(subject, 1);
         }
@@ -305,13 +310,13 @@ impl<F: FileSystem> Render<F> {
             self.watch.change(self.fs.write(&file, offset, data)).await?;
         }
         if synced {
-            let before = self.watch.waited;
             self.watch.change(self.fs.fsync(&file)).await?;
-            self.time(Timing::Fsync, self.watch.waited - before);
+            self.time(Timing::Fsync, self.watch.last);
         }
         self.watch.call(self.fs.close(file)).await?;
         if synced {
             self.watch.change(self.fs.rename(&path, &image.path)).await?;
+            self.time(Timing::Rename, self.watch.last);
         }
         self.wrote(subject, 2);
         Ok(())

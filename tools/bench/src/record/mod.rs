@@ -68,6 +68,10 @@ pub enum Timing {
     Scene,
     Textures,
     Output,
+    /// Parts of that: one call of each kind.
+    Create,
+    LogLine,
+    Rename,
     Fsync,
     Publish,
     /// A client that has nothing to do with the trouble.
