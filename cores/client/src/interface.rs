@@ -111,6 +111,8 @@ pub struct Stats {
     pub cache_hits: u64,
     pub blocks_fetched: u64,
     pub blocks_uploaded: u64,
+    /// The changes of names and attributes that have returned before any shard had them.
+    pub buffered_changes: u64,
     pub expiries: u64,
     /// How many times some unsynced changes to a file were lost.
     pub lost_writes: u64,

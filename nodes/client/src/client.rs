@@ -1,7 +1,6 @@
 //! The client, and the calls that read names and attributes.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use baton_protocol::{
     AttrChange, Entry, Error as Refusal, Id, Name, NameHash, Op, Outcome, Presumed, SessionId,
@@ -97,8 +96,7 @@ impl Client {
     }
 
     pub fn stats(&self) -> Stats {
-        let blocks_fetched = self.driver().blocks_fetched.load(Relaxed);
-        Stats { blocks_fetched, ..self.driver().with(|core| core.stats()) }
+        self.driver().stats()
     }
 
     /// Never asks a server.

@@ -4,7 +4,7 @@
 //! carries out its effects, so a request reaches the socket from the caller's own thread.
 
 use std::pin::pin;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use baton_client_core::{Answer, Config, Core, Effect, LinkId, Moment, Stale, Ticket};
@@ -20,7 +20,7 @@ use tokio::sync::Notify;
 
 use crate::catch_up::Watched;
 use crate::transfers::UploadQueue;
-use crate::{BlockCache, Error, Host, Options, Result, generation};
+use crate::{BlockCache, Error, Host, Options, Result, Stats, generation};
 
 const BLOCK_CACHE_BYTES: usize = 64 << 20;
 /// A check of the invariants looks at every open file, so a busy client checks only now and then.
@@ -138,6 +138,13 @@ impl Driver {
     pub fn look<T>(&self, look: impl FnOnce(&Core) -> T) -> Result<T> {
         let state = self.state.lock();
         if state.stopped { Err(Error::ShutDown) } else { Ok(look(&state.core)) }
+    }
+
+    pub fn stats(&self) -> Stats {
+        Stats {
+            blocks_fetched: self.blocks_fetched.load(Relaxed),
+            ..self.state.lock().core.stats()
+        }
     }
 
     /// Starts a call at once. The future only waits for its answer, and may be dropped.

@@ -118,9 +118,9 @@ pub async fn conclude(cluster: &Cluster, cold: bool) {
             (_, Told::Nothing) => trace.count("calls: abandoned"),
             (Ask::Sync { .. } | Ask::SyncAll, Told::Done) => trace.count("calls: syncs"),
             (Ask::Read { .. }, Told::Cells(_)) => trace.count("calls: reads"),
-            (Ask::Create { .. }, _) if call.waited_for_nobody() => {
-                trace.count("calls: buffered creates")
-            }
+            (Ask::Create { .. }, _) if call.is_buffered => trace.count("calls: buffered creates"),
+            (Ask::Remove { .. }, _) if call.is_buffered => trace.count("calls: buffered removals"),
+            (Ask::Rename { .. }, _) if call.is_buffered => trace.count("calls: buffered renames"),
             (_, Told::Failed(baton_client::Error::Refused(Error::NoSpace))) => {
                 trace.count("calls: refused for want of room")
             }

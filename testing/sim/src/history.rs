@@ -82,6 +82,8 @@ pub struct Call {
     /// How often the client knew itself to have expired when the call began, or when its handle
     /// was opened.
     pub generation: u64,
+    /// It is a change of a name or of attributes that its client has buffered.
+    pub is_buffered: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -191,10 +193,6 @@ impl Call {
     pub fn succeeded(&self) -> bool {
         !matches!(self.told, Told::Failed(_) | Told::Nothing)
     }
-
-    pub fn waited_for_nobody(&self) -> bool {
-        self.end - self.start < Duration::from_micros(1)
-    }
 }
 
 impl History {
@@ -263,15 +261,7 @@ impl History {
 
     /// Whether a change of a file's name or attributes may have returned before it was durable.
     pub fn may_be_buffered(&self, call: &Call) -> bool {
-        // One that did wait may have waited only to read the attributes back.
-        let fits = match call.ask {
-            Ask::Create { directory: false, .. } | Ask::Utimens { .. } | Ask::Chgrp { .. } => {
-                call.waited_for_nobody() || self.may_have_expired(call.client, call.end)
-            }
-            Ask::Remove { directory: false, .. } | Ask::Rename { .. } => call.waited_for_nobody(),
-            _ => false,
-        };
-        self.names_at_risk && fits && call.succeeded()
+        self.names_at_risk && call.is_buffered && call.succeeded()
     }
 
     /// Whether the client could answer whenever it was asked to flush. If the store says no, the

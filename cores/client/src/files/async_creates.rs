@@ -162,6 +162,7 @@ impl Files {
             && file.may_buffer(session)
             && file.jobs.is_empty();
         if may {
+            session.turn.stats.buffered_changes += 1;
             self.update(session, id, |file, session| {
                 file.buffer.set_attr(session.turn.now, change, at);
                 session.turn.wake_by(flush_time(session, session.turn.now));
@@ -345,6 +346,7 @@ impl File {
 
     pub fn name_is_on_its_way(&mut self, session: &mut Session) {
         self.unregistered += 1;
+        session.turn.stats.buffered_changes += 1;
         self.hold.iter_mut().for_each(|hold| hold.last_write = session.turn.now);
     }
 

@@ -52,7 +52,7 @@ pub(super) fn before(history: &History, time: Duration) -> History {
 /// was shown one may lose its own unsynced writes, as if it had been evicted.
 pub(super) fn survivors(history: &History) -> History {
     let mut survivors = history.clone();
-    survivors.names_at_risk |= history.calls.iter().any(is_buffered_change);
+    survivors.names_at_risk |= history.calls.iter().any(|call| call.is_buffered);
     for (answer, fenced) in history.lost_answers() {
         let cached_until = fenced + stretch_for_drift(history.leases.read);
         survivors.calls.retain(|call| {
@@ -74,17 +74,6 @@ pub(super) fn survivors(history: &History) -> History {
         survivors.troubles.push(trouble);
     }
     survivors
-}
-
-fn is_buffered_change(call: &Call) -> bool {
-    matches!(
-        call.ask,
-        Ask::Create { .. }
-            | Ask::Rename { .. }
-            | Ask::Remove { .. }
-            | Ask::Utimens { .. }
-            | Ask::Chgrp { .. }
-    ) && call.waited_for_nobody()
 }
 
 fn is_answered_by(call: &Call, answer: &EarlyAnswer) -> bool {

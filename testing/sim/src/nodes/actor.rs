@@ -1,7 +1,8 @@
 //! The real client library on a simulated machine, with every call written into the history.
 
-use std::future::Future;
+use std::future::{Future, poll_fn};
 use std::ops::Range;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -105,10 +106,20 @@ impl Actor {
                 start: moment(),
                 end: NEVER,
                 generation,
+                is_buffered: false,
             });
             calls.len() - 1
         };
-        let result = call.await;
+        let mut call = pin!(call);
+        // Nothing else runs while the call is being polled, so what is buffered meanwhile is its own.
+        let watched = poll_fn(|context| {
+            let before = self.client.stats().buffered_changes;
+            let polled = call.as_mut().poll(context);
+            self.cluster.history.borrow_mut().calls[index].is_buffered |=
+                self.client.stats().buffered_changes > before;
+            polled
+        });
+        let result = watched.await;
         let history = &mut *self.cluster.history.borrow_mut();
         if let Err(Error::OutcomeUnknown { is_full }) = result {
             let told = Told::Failed(Error::OutcomeUnknown { is_full });

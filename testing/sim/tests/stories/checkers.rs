@@ -51,6 +51,7 @@ fn history(calls: impl IntoIterator<Item = (usize, Ask, Told)>) -> History {
     let calls = [create(Id::ROOT, "file", file())].into_iter().chain(calls).zip(0u64..);
     let call = |((client, ask, told), at)| Call {
         generation: 0,
+        is_buffered: false,
         client,
         ask,
         told,
@@ -285,7 +286,7 @@ fn after_a_buffered_create(
 ) -> History {
     let (_, ask, told) = create(Id::ROOT, "new", Id::ROOT.file(Ino(3)));
     let mut history = history([(1, ask, told)].into_iter().chain(calls));
-    (history.calls[1].end, history.names_at_risk) = (secs(2) + Duration::from_nanos(1), true);
+    (history.calls[1].is_buffered, history.names_at_risk) = (true, true);
     history.troubles.push(Trouble { victim: Victim::Client(1), during: silence });
     history
 }
