@@ -15,8 +15,10 @@
 
 use bytes::Bytes;
 
+use crate::bulk::{Found, Wanted, WholeFile};
+use crate::inode::weigh_xattrs;
 use crate::message::{Fact, Reply};
-use crate::{Extent, Id, NewInode, Op, Outcome, RENEWALS_MAX, Source, Token};
+use crate::{Extent, Id, Inode, Layout, Name, NewInode, Op, Outcome, RENEWALS_MAX, Source, Token};
 
 /// The most requests in the window of one link.
 pub const IN_FLIGHT_MAX: usize = 128;
@@ -52,6 +54,9 @@ impl Op {
                 weigh_extents(&flush.extents)
                     + flush.attrs.as_ref().map_or(0, |it| xattr(&it.xattr))
             }
+            Op::CreateMany { files, .. } => files.iter().map(WholeFile::weight).sum(),
+            Op::UnlinkMany { names, .. } => weigh_names(names, |it| &it.0),
+            Op::Scan { wanted: Wanted::Named(names), .. } => weigh_names(names, |it| it),
             Op::Rename(rename) => size_of_val(&rename.ancestry[..]),
             Op::RenewHolds { holds, .. } => size_of_val(&holds[..]),
             Op::Trees { roots, .. } => size_of_val(&roots[..]),
@@ -89,8 +94,11 @@ impl Reply {
     /// The memory that its lists and data take.
     pub fn bytes(&self) -> usize {
         let outcome = match &self.outcome {
-            Ok(Outcome::Names { names, .. }) => {
-                names.iter().map(|entry| size_of_val(entry) + entry.0.as_bytes().len()).sum()
+            Ok(Outcome::Names { names, .. }) => weigh_names(names, |it| &it.0),
+            Ok(Outcome::Scanned(scanned)) => {
+                let weigh = |it: &Found| Some(weigh_inode(it.inode.as_ref()?, &it.layout));
+                weigh_names(&scanned.found, |it| &it.name)
+                    + scanned.found.iter().filter_map(weigh).sum::<usize>()
             }
             Ok(Outcome::Pack(pack)) => pack.len(),
             Ok(Outcome::Garbage { blocks, .. }) => size_of_val(&blocks[..]),
@@ -101,10 +109,7 @@ impl Reply {
         };
         let facts = self.facts.iter().map(|fact| match fact {
             Fact::Name { name, .. } => name.as_bytes().len(),
-            Fact::Inode { inode, layout, .. } => {
-                let layout = layout.as_ref().map_or(0, |layout| weigh_extents(&layout.extents));
-                inode.target.len() + weigh_xattrs(&inode.xattrs) + layout
-            }
+            Fact::Inode { inode, layout, .. } => weigh_inode(inode, layout),
             Fact::Listing { listing, .. } => listing.len(),
             Fact::Pack { .. } => 0,
             Fact::Quota { .. } => 0,
@@ -117,14 +122,19 @@ fn if_bulk(bytes: usize) -> usize {
     if bytes > SMALL_BYTES { bytes } else { 0 }
 }
 
+fn weigh_names<T>(items: &[T], name: impl Fn(&T) -> &Name) -> usize {
+    size_of_val(items) + items.iter().map(|it| name(it).as_bytes().len()).sum::<usize>()
+}
+
+fn weigh_inode(inode: &Inode, layout: &Option<Layout>) -> usize {
+    let layout = layout.as_ref().map_or(0, |layout| weigh_extents(&layout.extents));
+    inode.target.len() + weigh_xattrs(&inode.xattrs) + layout
+}
+
 fn weigh_extents(extents: &[Extent]) -> usize {
     let inline = |extent: &Extent| match &extent.source {
         Source::Inline(bytes) => bytes.len(),
         _ => 0,
     };
     size_of_val(extents) + extents.iter().map(inline).sum::<usize>()
-}
-
-fn weigh_xattrs(xattrs: &[(Bytes, Bytes)]) -> usize {
-    size_of_val(xattrs) + xattrs.iter().map(|(name, value)| name.len() + value.len()).sum::<usize>()
 }

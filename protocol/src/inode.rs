@@ -79,6 +79,11 @@ impl Inode {
     }
 }
 
+/// The memory that they take.
+pub(crate) fn weigh_xattrs(xattrs: &[(Bytes, Bytes)]) -> usize {
+    size_of_val(xattrs) + xattrs.iter().map(|(name, value)| name.len() + value.len()).sum::<usize>()
+}
+
 /// The client works out what is inherited (setgid, default ACLs) from the parent that it caches.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NewInode {

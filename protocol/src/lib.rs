@@ -4,6 +4,7 @@
 
 pub mod acl;
 pub mod block;
+pub mod bulk;
 pub mod codec;
 mod error;
 pub mod flow;

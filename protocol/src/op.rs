@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::bulk::{self, Scanned, Wanted, WholeFile};
 use crate::codec::at_most;
 use crate::permission::Permit;
 use crate::volume::{QuotaChange, Volume, VolumeReport};
@@ -269,6 +270,25 @@ pub enum Op {
         name: Name,
     },
 
+    /// `Outcome::Scanned`.
+    Scan {
+        dir: Id,
+        wanted: Wanted,
+        with_layouts: bool,
+    },
+    /// Makes all of them or none.
+    CreateMany {
+        dir: Id,
+        #[serde(deserialize_with = "at_most::<_, _, { bulk::NAMES_MAX }>")]
+        files: Vec<WholeFile>,
+    },
+    /// An `Unlink` of each or of none. They must be files that were born in `dir`.
+    UnlinkMany {
+        dir: Id,
+        #[serde(deserialize_with = "at_most::<_, _, { bulk::NAMES_MAX }>")]
+        names: Vec<(Name, Entry)>,
+    },
+
     /// `Outcome::Volumes`: the volume `id`, or all if that is the root. It counts every change that had
     /// been committed when the request arrived.
     Volumes {
@@ -472,6 +492,7 @@ pub enum Outcome {
         names: Vec<(Name, Entry)>,
         more: bool,
     },
+    Scanned(Scanned),
     Conflict(Option<Lock>),
     /// Those of the blocks that no extent uses or ever can, which may be deleted. But if the search
     /// stopped short, nothing may be deleted yet: ask again about these blocks, from `resume_at`.
@@ -580,6 +601,9 @@ impl Op {
             | Op::AwaitRecall { dir }
             | Op::AwaitBuffered { dir }
             | Op::RecallName { dir, .. }
+            | Op::Scan { dir, .. }
+            | Op::CreateMany { dir, .. }
+            | Op::UnlinkMany { dir, .. }
             | Op::Create { dir, .. }
             | Op::Link { dir, .. }
             | Op::Unlink { dir, .. } => *dir,
@@ -634,6 +658,7 @@ impl Op {
     pub fn changes_names(&self) -> bool {
         use Op::*;
         matches!(self, Create { .. } | Register(_) | Link { .. } | Unlink { .. } | Rename(_))
+            || matches!(self, CreateMany { .. } | UnlinkMany { .. })
             || matches!(self, CreateVolume { .. } | RemoveVolume { .. })
     }
 

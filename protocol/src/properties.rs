@@ -100,6 +100,7 @@ impl Op {
             | Op::ReadDir { .. }
             | Op::Trees { .. }
             | Op::Pack(_)
+            | Op::Scan { .. }
             | Op::TestLock { .. }
             | Op::LeaveLockQueue { .. }
             | Op::AwaitRecall { .. }
@@ -121,7 +122,8 @@ impl Op {
                 read(Needs::Admin, None)
             }
 
-            Op::Create { .. } => change(Needs::Write, None, true, true),
+            Op::Create { .. } | Op::CreateMany { .. } => change(Needs::Write, None, true, true),
+            Op::UnlinkMany { .. } => change(Needs::Write, None, true, false),
             Op::CreateVolume { .. } => change(Needs::Admin, None, false, true),
             Op::SetQuota { .. } | Op::RemoveVolume { .. } => {
                 change(Needs::Admin, None, false, false)

@@ -109,7 +109,7 @@ impl Admitted {
     /// Whether it lists the directory, or must find it empty.
     pub fn needs_all_names_of(&self, dir: Id) -> bool {
         match &self.request.op {
-            Op::ReadDir { dir: listed, .. } => *listed == dir,
+            Op::ReadDir { dir: listed, .. } | Op::Scan { dir: listed, .. } => *listed == dir,
             Op::Unlink { entry, .. } | Op::RemoveVolume { entry, .. } => entry.id == dir,
             Op::Rename(it) => !it.exchange && it.replaced.is_some_and(|entry| entry.id == dir),
             _ => false,

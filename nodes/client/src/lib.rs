@@ -31,6 +31,7 @@
 
 mod admin;
 mod blocks;
+mod bulk;
 mod caller;
 mod catch_up;
 mod client;

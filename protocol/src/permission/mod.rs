@@ -133,6 +133,12 @@ impl Identities {
                 self.meet(Need::Write, target)?;
                 self.may_create(new, target)?;
             }
+            Op::CreateMany { files, .. } => {
+                self.meet(Need::Write, target)?;
+                files.iter().try_for_each(|it| self.may_create(&it.new, target))?;
+            }
+            Op::UnlinkMany { .. } if self.find_sticky(target) => return Err(Error::Denied),
+            Op::UnlinkMany { .. } => self.meet(Need::Write, target)?,
             // Its delegation was given to somebody who could write to the directory.
             Op::Register(create) => self.may_create(&create.new, target)?,
             Op::SetAttr { change, .. } => self.may_change(change, target, writes())?,

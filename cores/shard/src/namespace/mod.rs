@@ -1,6 +1,7 @@
 //! What each operation does to names, inodes and extents, as functions over a [`Draft`].
 //! Nothing here knows of clients, leases, the log or other shards.
 
+mod bulk;
 mod data;
 mod draft;
 mod extents;

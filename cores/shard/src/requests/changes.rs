@@ -219,6 +219,15 @@ impl Handler<'_> {
                 }
                 outcome = Outcome::Created { entry, grant: hold.grant };
             }
+            Op::CreateMany { dir, ref files } => {
+                let numbers = self.cx.state.inos_drawn + 1..;
+                draft.create_many(
+                    dir,
+                    files,
+                    numbers.map(|it| Ino::drawn(self.cx.config.id, it)),
+                )?;
+            }
+            Op::UnlinkMany { dir, ref names } => draft.unlink_many(dir, names)?,
             Op::CreateVolume { ref volume, ref new } => {
                 outcome =
                     Outcome::Created { entry: draft.create_volume(volume, new, ino)?, grant: None };
@@ -493,6 +502,14 @@ impl Handler<'_> {
     }
 
     fn note_new_inode(&mut self, op: &Op, outcome: &Outcome, creator: ClientId) {
+        if let Op::CreateMany { dir, files } = op {
+            self.cx.draw_inos(files.len() as u64);
+            for file in files.iter().filter(|it| it.new.kind == Kind::Directory) {
+                if let Ok(Some((_, entry))) = self.draft().name(*dir, file.name.hashed()) {
+                    self.cache.born(entry.id);
+                }
+            }
+        }
         let (id, grant) = match *outcome {
             Outcome::Created { entry, grant } => (entry.id, grant),
             Outcome::Held { grant, .. } => (op.target(), grant),

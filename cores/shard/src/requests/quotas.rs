@@ -25,7 +25,7 @@ impl Handler<'_> {
         let Some(volume) = id.volume() else { return Ok(None) };
         let (mut needs, mut removed) = (Usage::default(), None);
         match op {
-            Op::Create { .. } => needs = draft.change.growth(),
+            Op::Create { .. } | Op::CreateMany { .. } => needs = draft.change.growth(),
             Op::Flush(flush) => {
                 if self.cx.state.own.orphans.contains_key(&id) {
                     let inodes = [self.draft().inode(id)?, draft.inode(id)?];

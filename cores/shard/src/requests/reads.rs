@@ -176,6 +176,7 @@ impl Handler<'_> {
             Op::GetAttr { id, .. }
             | Op::Layout { id, .. }
             | Op::Lookup { dir: id, .. }
+            | Op::Scan { dir: id, .. }
             | Op::ReadDir { dir: id, .. } => {
                 self.draft().check_reconciled(id, session)?;
                 if !id.is_directory()
@@ -253,6 +254,9 @@ impl Handler<'_> {
             }
             Op::ReadDir { dir, after } => {
                 outcome = read_dir(&mut facts, ownership, dir, after, is_bare)?
+            }
+            Op::Scan { dir, ref wanted, with_layouts } => {
+                outcome = Outcome::Scanned(facts.view.scan_dir(dir, wanted, with_layouts)?)
             }
             Op::RenewHold { id, token } => {
                 outcome =

@@ -1,6 +1,7 @@
 //! The shard core, told as conversations. The simulator covers what these cannot foresee.
 
 mod budget;
+mod bulk;
 mod checkpoints;
 mod crowds;
 mod damage;

@@ -1,0 +1,71 @@
+//! Calls on many names of one directory. Nothing is cached or buffered, and a change is durable when it
+//! returns. After an error, some of its names may have been changed.
+
+use baton_protocol::bulk::{BYTES_MAX, Found, NAMES_MAX, Scanned, Wanted, WholeFile};
+use baton_protocol::{Entry, Id, Name, NameHash, Op, Outcome};
+
+use crate::{Client, Error, Result};
+
+impl Client {
+    /// Each file appears whole or not at all. Fails if a name exists.
+    pub async fn create_many(&self, dir: Id, files: Vec<WholeFile>) -> Result<()> {
+        let mut rest = files.into_iter().peekable();
+        while let Some(first) = rest.next() {
+            let (mut bytes, mut files) = (first.weight(), vec![first]);
+            while let Some(next) =
+                rest.next_if(|it| files.len() < NAMES_MAX && bytes + it.weight() <= BYTES_MAX)
+            {
+                bytes += next.weight();
+                files.push(next);
+            }
+            let op = Op::CreateMany { dir, files };
+            self.check_permission(&op).await?;
+            self.driver().ask(op).await?;
+        }
+        Ok(())
+    }
+
+    /// Only for files that were born in `dir`. Fails with `Raced` unless each name leads to its entry.
+    pub async fn unlink_many(&self, dir: Id, names: &[(Name, Entry)]) -> Result<()> {
+        for names in names.chunks(NAMES_MAX) {
+            let op = Op::UnlinkMany { dir, names: names.into() };
+            self.check_permission(&op).await?;
+            self.driver().ask(op).await?;
+        }
+        Ok(())
+    }
+
+    /// As [`Client::readdir`], with the inodes that are at hand.
+    pub async fn scan(&self, dir: Id, after: NameHash) -> Result<Scanned> {
+        self.ask_to_scan(Op::Scan { dir, wanted: Wanted::After(after), with_layouts: false }).await
+    }
+
+    /// What each of the names leads to, in their order.
+    pub async fn lookup_many(
+        &self,
+        dir: Id,
+        names: &[Name],
+        with_layouts: bool,
+    ) -> Result<Vec<Option<Found>>> {
+        let mut all = Vec::with_capacity(names.len());
+        while let Some(asked) = names[all.len()..].chunks(NAMES_MAX).next() {
+            let op = Op::Scan { dir, wanted: Wanted::Named(asked.into()), with_layouts };
+            let Scanned { found, more } = self.ask_to_scan(op).await?;
+            let mut found = found.into_iter().peekable();
+            for name in asked {
+                if more && found.peek().is_none() {
+                    break;
+                }
+                all.push(found.next_if(|it| it.name == *name));
+            }
+        }
+        Ok(all)
+    }
+
+    pub(crate) async fn ask_to_scan(&self, op: Op) -> Result<Scanned> {
+        match self.driver().ask(op).await?.outcome {
+            Outcome::Scanned(it) if !(it.more && it.found.is_empty()) => Ok(it),
+            _ => Err(Error::BadAnswer),
+        }
+    }
+}
