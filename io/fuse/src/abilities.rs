@@ -15,8 +15,6 @@ pub struct Abilities {
     pub lost_positions: LostPositions,
     /// Writes may go through the page cache, so the kernel is to ask for the file's capabilities before each.
     pub announces_writes: bool,
-    /// Requests come by io_uring, each on the core that made it.
-    pub has_core_queues: bool,
     /// `Notice::Name` spares the working directories and mount points below the name.
     pub expires_names: bool,
     /// The kernel knows `Notice::Prune`.

@@ -34,8 +34,6 @@ pub struct MountOptions {
     pub loose_mappings: bool,
     /// Take it, without a trial, that io_uring loses its position in every handle that is `direct`.
     pub ring_pages: bool,
-    /// Take requests by io_uring, if the kernel offers that.
-    pub core_queues: bool,
     /// Goes into every file handle, so that one of another file system with the same node ids is stale.
     pub generation: u32,
 }

@@ -35,11 +35,9 @@ const SETXATTR_EXT: u32 = 1 << 29;
 
 /// Says that a second word of features follows.
 const INIT_EXT: u32 = 1 << 30;
-/// These three are in the second word.
+/// These two are in the second word.
 const HAS_EXPIRE_ONLY: u32 = 1 << 3;
 const DIRECT_IO_ALLOW_MMAP: u32 = 1 << 4;
-/// It is offered only with the module's parameter `enable_uring`.
-const OVER_IO_URING: u32 = 1 << 9;
 
 /// We refuse to mount without all of these. The write-back cache is left out on purpose:
 /// with it the kernel trusts its own idea of a file's size over ours. So is `ASYNC_DIO`:
@@ -86,13 +84,11 @@ pub(crate) fn shake_hands(
     out.u32(PROTOCOL.0).u32(PROTOCOL.1).u32(read_ahead).u32(wanted | offered & INIT_EXT);
     out.u16(MAX_BACKGROUND).u16(MAX_BACKGROUND / 4 * 3).u32(MAX_TRANSFER);
     out.u32(time_granularity_ns).u16((MAX_TRANSFER / 4096) as u16).zeros(2);
-    let by_rings = if kernel.core_queues.is_some() { OVER_IO_URING } else { 0 };
-    out.u32(second_word & (DIRECT_IO_ALLOW_MMAP | by_rings)).zeros(28);
+    out.u32(second_word & DIRECT_IO_ALLOW_MMAP).zeros(28);
     kernel.send(0, header.id.0, &[&out.0]).map_err(MountError::Handshake)?;
     Ok(Abilities {
         maps_direct_files,
         announces_writes,
-        has_core_queues: second_word & by_rings != 0,
         expires_names: second_word & HAS_EXPIRE_ONLY != 0,
         ..Abilities::default()
     })

@@ -59,12 +59,6 @@ pub(crate) fn detach_real_root(
     std::thread::scope(|scope| {
         let walk = scope.spawn(|| rustix::mount::open_tree(CWD, mountpoint.join(ROOT_NAME), flags));
         while !walk.is_finished() {
-            for it in kernel.core_queues.iter().flat_map(|it| it.take_early()) {
-                answer_walk(
-                    &it.header,
-                    Reply::in_place(kernel.clone(), it.header.id, Some(it.place)),
-                );
-            }
             match rustix::io::read(&kernel.device, &mut *buffer) {
                 Ok(len) => {
                     let Ok(it) = Header::decode(&mut Fields(&buffer[..len])) else { continue };

@@ -9,7 +9,6 @@ use std::sync::{Arc, OnceLock};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
-use crate::core_queues::CoreQueues;
 use crate::couriers::Couriers;
 use crate::wire::Record;
 use crate::{NodeId, hidden_root, sys};
@@ -28,8 +27,6 @@ pub struct Kernel {
     pub(crate) generation: Generation,
     is_unmounted: Arc<AtomicBool>,
     couriers: Arc<OnceLock<Couriers>>,
-    /// If it has these, requests come by them.
-    pub(crate) core_queues: Option<Arc<CoreQueues>>,
 }
 
 /// See [`MountOptions::generation`](crate::MountOptions::generation).
@@ -74,7 +71,6 @@ impl Kernel {
             generation,
             is_unmounted: Arc::default(),
             couriers: Arc::default(),
-            core_queues: None,
         }
     }
 
@@ -168,11 +164,6 @@ impl Kernel {
         let mut device = [PollFd::new(&self.device, PollFlags::IN)];
         poll(&mut device, Some(&Default::default())).is_err()
             || device[0].revents().contains(PollFlags::IN)
-    }
-
-    /// Blocks until the requests that have been made so far have left the cores' queues, if there are any.
-    pub fn wait_for_core_queues(&self) {
-        self.core_queues.iter().for_each(|it| it.wait_for_all());
     }
 
     /// Whether the connection has ended.

@@ -59,9 +59,7 @@ impl Fetches {
             if !now.is_disjoint(&before) && this.is_being_unmounted() {
                 // The kernel refuses their own answers, if those ever come.
                 for request in &now {
-                    let place =
-                        this.kernel.core_queues.as_ref().and_then(|it| it.place_of(*request));
-                    Reply::in_place(this.kernel.clone(), *request, place).error(Errno::IO);
+                    Reply::new(this.kernel.clone(), *request, true).error(Errno::IO);
                 }
             }
             before = now;

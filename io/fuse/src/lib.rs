@@ -10,7 +10,6 @@
 
 mod abilities;
 mod attach;
-mod core_queues;
 mod couriers;
 mod deputy;
 mod drops;
@@ -33,7 +32,6 @@ mod ring_positions;
 mod sentinel;
 mod session;
 mod side_process;
-mod slots;
 mod sys;
 mod unstarted;
 mod watchdog;
@@ -43,7 +41,6 @@ mod write_backs;
 pub use abilities::Abilities;
 pub use attach::{MountError, MountOptions, node_at, resolve_mountpoint, unmount};
 pub use baton_kernel_cache::NodeId;
-pub use core_queues::use_all_cores;
 pub use deputy::{Deputy, Post};
 pub use held_write_backs::PROBED_BYTES;
 pub use hidden_root::ROOT_NAME;

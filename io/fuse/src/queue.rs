@@ -50,9 +50,6 @@ impl Queue {
     /// Blocks, and others must be serving requests. If the kernel no longer has this regular file,
     /// all requests about it have been read.
     pub fn wait_for(&self, file: NodeId) {
-        if self.kernel.core_queues.is_some() {
-            return self.kernel.wait_for_core_queues();
-        }
         let mut echoes = self.echoes();
         let number = echoes.asked + 1;
         if self.kernel.has_unread_requests() && self.kernel.ask_for_echo(file, number).is_ok() {

@@ -5,7 +5,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustix::io::Errno;
 
-use crate::core_queues::Place;
 use crate::wire::Record;
 use crate::{HandleId, Kernel, Lock, NodeId, RequestId, Timespec, hidden_root};
 
@@ -72,8 +71,6 @@ pub struct Reply {
     kernel: Kernel,
     id: RequestId,
     owed: bool,
-    /// `None` if the request came through the device.
-    place: Option<Place>,
     observer: Option<Box<dyn Observer>>,
 }
 
@@ -87,11 +84,7 @@ pub(crate) trait Observer: Send + Sync {
 
 impl Reply {
     pub(crate) fn new(kernel: Kernel, id: RequestId, owed: bool) -> Reply {
-        Reply { kernel, id, owed, place: None, observer: None }
-    }
-
-    pub(crate) fn in_place(kernel: Kernel, id: RequestId, place: Option<Place>) -> Reply {
-        Reply { kernel, id, owed: true, place, observer: None }
+        Reply { kernel, id, owed, observer: None }
     }
 
     pub(crate) fn observe(&mut self, observer: impl Observer + 'static) {
@@ -112,8 +105,6 @@ impl Reply {
         }
         if !std::mem::take(&mut self.owed) {
             return;
-        } else if let Some(place) = self.place.take() {
-            return place.answer(error, self.id, body);
         }
         match self.kernel.send(error, self.id.0, body) {
             // The connection has ended, and every request with it.

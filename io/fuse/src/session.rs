@@ -10,7 +10,6 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
 use crate::attach::{self, MountError, MountOptions};
-use crate::core_queues::{Arrival, CoreQueues};
 use crate::deputy::Table;
 use crate::handshake::{BUFFER, shake_hands};
 use crate::hidden_root::SideDoor;
@@ -233,32 +232,10 @@ impl Session {
             if is_long || backlog > BACKLOG {
                 watch = None;
             }
-            if header.opcode == opcode::INTERRUPT {
-                // The kernel would not repeat one that has overtaken its request.
-                self.kernel.wait_for_core_queues();
-            }
             self.dispatch((header, operation), reply, reading, |it, reply| {
                 handler(it, reply, stamp)
             });
         }
-    }
-
-    /// As [`Session::serve`], for the requests that come by the cores' queues. It returns at once.
-    pub fn serve_core_queues<S>(
-        self: &Arc<Self>,
-        stamp: impl Fn() -> S + Send + Sync + 'static,
-        handler: impl Fn(Request, Reply, S) + Send + Sync + 'static,
-    ) {
-        let (Some(queues), this) = (&self.kernel.core_queues, self.clone()) else { return };
-        queues.hand_to(
-            self.inode_probe(),
-            Box::new(move |Arrival { header, operation, place }| {
-                let reply = Reply::in_place(this.kernel(), header.id, Some(place));
-                this.dispatch((header, operation), reply, None::<(_, ())>, |it, reply| {
-                    handler(it, reply, stamp())
-                });
-            }),
-        );
     }
 
     /// Answers the requests that are this crate's own, and gives any other to `handler`.
@@ -337,26 +314,15 @@ fn connect(
     lost_positions: LostPositions,
 ) -> Result<(Kernel, Abilities), MountError> {
     let refused = |error: Errno| MountError::Refused(error.to_string());
-    // An old kernel's write-backs are counted in the order of the device.
-    let wants_queues = options.core_queues && loop_device.trigger.is_none();
-    let core_queues = wants_queues.then(CoreQueues::prepare).and_then(Result::ok);
     let loop_device = &loop_device.path;
     let in_private = || {
         hidden_root::enter_private_namespace().map_err(refused)?;
         attach::mount(&device, loop_device, mountpoint, options).map_err(refused)?;
         let generation = crate::kernel::Generation(options.generation);
-        let mut kernel = Kernel::new(device, hidden_root::REAL_ROOT, generation);
-        kernel.core_queues = core_queues.map(Arc::new);
+        let kernel = Kernel::new(device, hidden_root::REAL_ROOT, generation);
         let offered = shake_hands(&kernel, |maps_direct_files| {
             lost_positions != LostPositions::Never || !maps_direct_files
         })?;
-        kernel.core_queues.take_if(|_| !offered.has_core_queues);
-        kernel.core_queues.iter().for_each(|it| it.start(&kernel.device));
-        if options.core_queues && !offered.has_core_queues {
-            tracing::warn!(
-                "core_queues has no effect: it takes Linux 6.16, io_uring and fuse.enable_uring=1"
-            );
-        }
         rustix::io::ioctl_fionbio(&kernel.device, true).map_err(MountError::Handshake)?;
         let root = hidden_root::detach_real_root(&kernel, mountpoint, &mut vec![0; BUFFER]);
         Ok::<_, MountError>((root.map_err(refused)?, (kernel, offered)))

@@ -18,7 +18,6 @@ impl<F: FnOnce() + Send + 'static> Unstarted<F> {
     pub fn try_to_start(&self) -> Result<(), Duration> {
         let slot = self.0.clone();
         let work = move || {
-            crate::use_all_cores();
             let work = slot.lock().expect("nothing panics under this lock").take();
             work.into_iter().for_each(|work| work());
         };

@@ -91,7 +91,6 @@ impl Mount {
             futures::future::join(file_system.clone().keep_house(), threads::keep_pools_alive());
         let sweeper = tokio::spawn(chores).abort_handle();
 
-        file_system.serve_core_queues(&session);
         let (ended, readers) = mpsc::channel(READERS);
         for _ in 0..READERS {
             let (session, file_system, ended) =

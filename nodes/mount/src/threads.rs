@@ -62,7 +62,6 @@ impl Pool {
             let groups = baton_fuse::own_control_groups();
             let threads = self.threads_max(tasks_max(Path::new("/sys/fs/cgroup"), &groups));
             pool.max_blocking_threads(threads).thread_name("kernel-call");
-            pool.on_thread_start(baton_fuse::use_all_cores);
             pool.build().expect("it has no drivers, which could fail to start")
         });
         let runtime = Handle::current();

@@ -42,15 +42,6 @@ impl Listener {
     pub async fn until_interrupted(&self) {
         self.interrupt.wait().await;
     }
-
-    /// A core's queue sends no interrupt for a signal that came before we had the request.
-    pub fn look_for_missed_signal(&self, thread: u32) {
-        let status = super::processes::read_about(thread, "status").unwrap_or_default();
-        let field = |name| mask(&status, name).unwrap_or(0);
-        if (field("SigPnd") | field("ShdPnd")) & !field("SigBlk") != 0 {
-            _ = self.interrupt.set(());
-        }
-    }
 }
 
 impl Drop for Listener {

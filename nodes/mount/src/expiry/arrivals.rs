@@ -9,7 +9,7 @@ use baton_fuse::{Caller, InodeProbe, Kernel, Operation, Session};
 
 use super::held_back::{Began, HeldBack};
 use crate::kernel::Caches;
-use crate::threads::{Pool, on_a_new_thread};
+use crate::threads::on_a_new_thread;
 
 const QUEUE_LOOK_EVERY: Duration = Duration::from_millis(1);
 /// No request comes from this thread.
@@ -100,8 +100,6 @@ impl Arrivals {
             return;
         }
         self.held_back.note_all(*caught_up, generation).await;
-        let kernel = self.kernel.clone();
-        _ = Pool::Looks.run(move || kernel.wait_for_core_queues()).await;
         if self.kernel.has_unread_requests() {
             self.send_marker().await;
             while self.kernel.has_unread_requests() && self.marker.load(SeqCst) != NO_THREAD {

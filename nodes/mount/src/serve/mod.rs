@@ -37,7 +37,7 @@ use crate::convert::{Failure, Result};
 use crate::expiry::{Arrivals, Expiry};
 use crate::file_handles::HandleTable;
 use crate::files::Files;
-use crate::kernel::{Caches, LOCK_PATIENCE, REQUESTS};
+use crate::kernel::{Caches, REQUESTS};
 use crate::locks::{Holders, Locks};
 use crate::names::Names;
 use crate::options::Options;
@@ -159,19 +159,6 @@ impl FileSystem {
         )
     }
 
-    /// Has the requests answered that come by the cores' queues, if there are any.
-    pub fn serve_core_queues(self: &Arc<Self>, session: &Arc<Session>) {
-        let (this, arrivals) = (self.clone(), self.arrivals.clone());
-        let runtime = tokio::runtime::Handle::current();
-        session.serve_core_queues(
-            move || arrivals.stamp(),
-            move |request, reply, began| {
-                let _context = runtime.enter();
-                this.take(request, reply, began)
-            },
-        )
-    }
-
     fn take(self: &Arc<Self>, request: Request, reply: Reply, began: Generation) {
         let Request { node, caller, operation } = request;
         let span = tracing::trace_span!("request", id = reply.id().0, node = node.0, caller.thread)
@@ -228,13 +215,6 @@ impl FileSystem {
         let (this, listener, arrived) = (self.clone(), listener.unwrap_or_else(listen), now());
         let waiting = async move {
             let _fetch = fetch;
-            let run_out = async {
-                if this.abilities.has_core_queues {
-                    tokio::time::sleep(LOCK_PATIENCE).await;
-                    listener.look_for_missed_signal(caller.thread);
-                }
-                this.patience.run_out(wait, caller.thread, &listener).await
-            };
             tokio::select! {
                 biased;
                 answer = &mut answer => {
@@ -242,7 +222,7 @@ impl FileSystem {
                     tracing::trace!("waited {:?}", now() - arrived);
                     return this.waits.record(now() - arrived);
                 }
-                () = run_out => {}
+                () = this.patience.run_out(wait, caller.thread, &listener) => {}
             }
             if is_fetch {
                 // The reply unlocks its pages, so drops must no longer go around them.

@@ -138,11 +138,6 @@ pub struct Args {
     /// Only a mount that may not use io_uring itself has to be told
     #[arg(long)]
     ring_pages: bool,
-    // Spares each request the waking of another core. It is off because a program that keeps one core to
-    // itself can then hold the mount up. Turn it on where none has real-time priority. See journal/request-cost.md.
-    /// Serve each call on its caller's core, by io_uring. It takes Linux 6.16, and `fuse.enable_uring=1`
-    #[arg(long)]
-    core_queues: bool,
     /// How long to keep trying if no server answers, such as 0s, 10min or forever. The `_netdev` of a
     /// line in fstab means forever, so that a machine which starts before its servers still mounts
     #[arg(long, env = "BATON_WAIT", value_name = "TIME", value_parser = input::time_or_forever, default_value = "5s")]
@@ -194,7 +189,7 @@ impl Args {
             .hash(&mut digest);
         [self.read_only, self.suid, self.dev, self.noexec, self.direct, self.keyless]
             .hash(&mut digest);
-        [self.sync_close, self.dirsync, self.core_queues].hash(&mut digest);
+        [self.sync_close, self.dirsync].hash(&mut digest);
         (self.loose_mappings, self.ring_pages, &self.name, &self.file_handles).hash(&mut digest);
         (&self.cache_dir, self.cache_size.as_u64(), self.memory_cache.as_u64()).hash(&mut digest);
         format!("{:016x}", digest.finish())
@@ -231,7 +226,6 @@ impl Args {
                 sync: self.sync,
                 loose_mappings: self.loose_mappings,
                 ring_pages: self.ring_pages,
-                core_queues: self.core_queues,
                 ..Default::default()
             },
             client: baton_client::Options {
