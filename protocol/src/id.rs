@@ -81,6 +81,12 @@ pub struct Id {
     len: u8,
 }
 
+impl Default for Id {
+    fn default() -> Id {
+        Id::ROOT
+    }
+}
+
 impl Id {
     pub const ROOT: Id = Id { bytes: [0; CAPACITY], len: 0 };
 

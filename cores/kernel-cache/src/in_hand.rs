@@ -7,10 +7,6 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
-
-use crate::node_id::NodeId;
-
 /// How long a revocation lets a fetch go on reading. It doubles whenever that has not been enough,
 /// so that a busy writer elsewhere cannot starve the fetch.
 const FIRST_PATIENCE: Duration = Duration::from_millis(50);
@@ -46,10 +42,10 @@ struct Request {
     patience: Duration,
 }
 
-/// It is bounded by the requests that the kernel may have under way.
+/// Those of one file. They are bounded by the requests that the kernel may have under way.
 #[derive(Default)]
 pub struct InHand {
-    requests: FxHashMap<NodeId, Vec<Request>>,
+    requests: Vec<Request>,
     last: Turn,
 }
 
@@ -61,33 +57,25 @@ impl InHand {
     }
 
     /// `bytes` are those of whole pages. A fetch goes on to ask for the capability.
-    pub fn arrived(&mut self, node: NodeId, transit: Transit, bytes: Range<u64>) -> Turn {
+    pub fn arrived(&mut self, transit: Transit, bytes: Range<u64>) -> Turn {
         let (name, stage, patience) = (self.now(), Stage::Asking, FIRST_PATIENCE);
         let request = Request { name, transit, bytes, asked: name, stage, patience };
-        self.requests.entry(node).or_default().push(request);
+        self.requests.push(request);
         name
     }
 
-    pub fn answered(&mut self, node: NodeId, name: Turn) {
-        let Some(requests) = self.requests.get_mut(&node) else { return };
-        requests.retain(|it| it.name != name);
-        if requests.is_empty() {
-            self.requests.remove(&node);
-        }
+    pub fn answered(&mut self, name: Turn) {
+        self.requests.retain(|it| it.name != name);
     }
 
-    fn of(&self, node: NodeId) -> impl Iterator<Item = &Request> {
-        self.requests.get(&node).into_iter().flatten()
-    }
-
-    fn of_mut(&mut self, node: NodeId) -> impl Iterator<Item = &mut Request> {
-        self.requests.get_mut(&node).into_iter().flatten()
+    pub fn has(&self, transit: Transit) -> bool {
+        self.requests.iter().any(|it| it.transit == transit)
     }
 
     /// The fetch has the capability, or has had it. Returns false if it must ask again.
-    pub fn begin_reading(&mut self, node: NodeId, name: Turn) -> bool {
+    pub fn begin_reading(&mut self, name: Turn) -> bool {
         let now = self.now();
-        let Some(fetch) = self.of_mut(node).find(|it| it.name == name) else { return true };
+        let Some(fetch) = self.requests.iter_mut().find(|it| it.name == name) else { return true };
         match fetch.stage {
             Stage::Void => (fetch.stage, fetch.asked) = (Stage::Asking, now),
             _ => fetch.stage = Stage::Reading,
@@ -97,15 +85,13 @@ impl InHand {
 
     /// Returns whether the kernel may have what the fetch has read. From then on drops wait for its
     /// pages. Otherwise it must ask again.
-    pub fn end_reading(&mut self, node: NodeId, name: Turn) -> bool {
-        let Some(bytes) = self.of(node).find(|it| it.name == name).map(|it| it.bytes.clone())
-        else {
-            return true;
-        };
-        let may_answer = self.begin_reading(node, name);
+    pub fn end_reading(&mut self, name: Turn) -> bool {
+        let Some(fetch) = self.requests.iter().find(|it| it.name == name) else { return true };
+        let bytes = fetch.bytes.clone();
+        let may_answer = self.begin_reading(name);
         if may_answer {
             // An earlier fetch of these pages has been given up by its caller, and locks nothing.
-            self.requests.get_mut(&node).expect("it is in hand").retain(|it| {
+            self.requests.retain(|it| {
                 let overlaps = it.bytes.start < bytes.end && bytes.start < it.bytes.end;
                 !(it.transit == Transit::Fetch && it.name <= name && overlaps)
             });
@@ -114,14 +100,15 @@ impl InHand {
     }
 
     /// Whether a revocation that `began` then, and has `waited` so long, should let some fetch finish.
-    pub fn is_worth_waiting(&self, node: NodeId, began: Turn, waited: Duration) -> bool {
-        self.of(node)
+    pub fn is_worth_waiting(&self, began: Turn, waited: Duration) -> bool {
+        self.requests
+            .iter()
             .any(|it| it.asked < began && it.stage == Stage::Reading && waited < it.patience)
     }
 
     /// The fetches whose capability the revocation has taken must start again.
-    pub fn void(&mut self, node: NodeId, began: Turn) {
-        for fetch in self.of_mut(node).filter(|it| it.asked < began) {
+    pub fn void(&mut self, began: Turn) {
+        for fetch in self.requests.iter_mut().filter(|it| it.asked < began) {
             if std::mem::replace(&mut fetch.stage, Stage::Void) == Stage::Reading {
                 fetch.patience = fetch.patience.saturating_mul(2);
             }
@@ -129,15 +116,16 @@ impl InHand {
     }
 
     /// Our own mount has changed these bytes, so the fetches that may have read them must start again.
-    pub fn overtake(&mut self, node: NodeId, bytes: &Range<u64>) {
+    pub fn overtake(&mut self, bytes: &Range<u64>) {
         let overlaps = |it: &Request| it.bytes.start < bytes.end && bytes.start < it.bytes.end;
-        let reading = self.of_mut(node).filter(|it| it.stage == Stage::Reading && overlaps(it));
+        let reading =
+            self.requests.iter_mut().filter(|it| it.stage == Stage::Reading && overlaps(it));
         reading.for_each(|fetch| fetch.stage = Stage::Void);
     }
 
     /// All of the file but the pages that these kinds of request have locked.
-    pub fn around(&self, node: NodeId, kinds: &[Transit]) -> Vec<Range<u64>> {
-        let locked = self.of(node).filter(|it| kinds.contains(&it.transit));
+    pub fn around(&self, kinds: &[Transit]) -> Vec<Range<u64>> {
+        let locked = self.requests.iter().filter(|it| kinds.contains(&it.transit));
         let mut locked = Vec::from_iter(locked.map(|it| it.bytes.clone()));
         locked.sort_unstable_by_key(|bytes| bytes.start);
         let (mut free, mut from) = (Vec::new(), 0);
@@ -150,13 +138,8 @@ impl InHand {
     }
 
     /// Whether a fetch or a write-back has a page from this byte on.
-    pub fn has_locked_beyond(&self, node: NodeId, from: u64) -> bool {
-        self.of(node).any(|it| it.transit != Transit::Write && it.bytes.end > from)
-    }
-
-    /// Whether a write-back that arrived before this moment is still in hand.
-    pub fn has_write_back(&self, node: NodeId, before: Turn) -> bool {
-        self.of(node).any(|it| it.transit == Transit::WriteBack && it.name < before)
+    pub fn has_locked_beyond(&self, from: u64) -> bool {
+        self.requests.iter().any(|it| it.transit != Transit::Write && it.bytes.end > from)
     }
 }
 
@@ -164,54 +147,52 @@ impl InHand {
 mod tests {
     use super::*;
 
-    const NODE: NodeId = NodeId(2);
     const FETCHES: &[Transit] = &[Transit::Fetch];
 
     #[test]
     fn a_fetch_that_a_drop_has_gone_around_is_not_answered_with_what_it_has_read() {
         let mut in_hand = InHand::default();
-        let fetch = in_hand.arrived(NODE, Transit::Fetch, 4096..8192);
-        assert!(in_hand.begin_reading(NODE, fetch));
+        let fetch = in_hand.arrived(Transit::Fetch, 4096..8192);
+        assert!(in_hand.begin_reading(fetch));
         let began = in_hand.now();
-        let later = in_hand.arrived(NODE, Transit::Fetch, 0..4096);
-        in_hand.void(NODE, began);
-        assert_eq!(in_hand.around(NODE, FETCHES), [const { 8192..u64::MAX }]);
+        let later = in_hand.arrived(Transit::Fetch, 0..4096);
+        in_hand.void(began);
+        assert_eq!(in_hand.around(FETCHES), [const { 8192..u64::MAX }]);
 
-        assert!(in_hand.begin_reading(NODE, later) && in_hand.end_reading(NODE, later));
-        assert!(!in_hand.end_reading(NODE, fetch));
-        assert_eq!(in_hand.around(NODE, FETCHES), [0..4096, 8192..u64::MAX]);
-        assert!(in_hand.begin_reading(NODE, fetch) && in_hand.end_reading(NODE, fetch));
+        assert!(in_hand.begin_reading(later) && in_hand.end_reading(later));
+        assert!(!in_hand.end_reading(fetch));
+        assert_eq!(in_hand.around(FETCHES), [0..4096, 8192..u64::MAX]);
+        assert!(in_hand.begin_reading(fetch) && in_hand.end_reading(fetch));
     }
 
     #[test]
     fn a_fetch_that_its_own_mount_has_overtaken_reads_again() {
         let mut in_hand = InHand::default();
-        let [ours, other] =
-            [0, 4096].map(|at| in_hand.arrived(NODE, Transit::Fetch, at..at + 4096));
-        assert!(in_hand.begin_reading(NODE, ours) && in_hand.begin_reading(NODE, other));
-        in_hand.overtake(NODE, &(100..101));
-        assert!(!in_hand.end_reading(NODE, ours) && in_hand.end_reading(NODE, other));
-        assert!(in_hand.begin_reading(NODE, ours) && in_hand.end_reading(NODE, ours));
+        let [ours, other] = [0, 4096].map(|at| in_hand.arrived(Transit::Fetch, at..at + 4096));
+        assert!(in_hand.begin_reading(ours) && in_hand.begin_reading(other));
+        in_hand.overtake(&(100..101));
+        assert!(!in_hand.end_reading(ours) && in_hand.end_reading(other));
+        assert!(in_hand.begin_reading(ours) && in_hand.end_reading(ours));
     }
 
     #[test]
     fn a_slow_fetch_is_given_longer_each_time() {
         let mut in_hand = InHand::default();
-        let fetch = in_hand.arrived(NODE, Transit::Fetch, 0..4096);
+        let fetch = in_hand.arrived(Transit::Fetch, 0..4096);
         for is_long_enough in [false, false, true] {
-            assert!(in_hand.begin_reading(NODE, fetch));
+            assert!(in_hand.begin_reading(fetch));
             let began = in_hand.now();
-            assert_eq!(in_hand.is_worth_waiting(NODE, began, 3 * FIRST_PATIENCE), is_long_enough);
-            in_hand.void(NODE, began);
-            assert!(!in_hand.end_reading(NODE, fetch));
+            assert_eq!(in_hand.is_worth_waiting(began, 3 * FIRST_PATIENCE), is_long_enough);
+            in_hand.void(began);
+            assert!(!in_hand.end_reading(fetch));
         }
     }
 
     #[test]
     fn a_fetch_whose_caller_has_died_does_not_shield_the_page_that_another_has_filled() {
         let mut in_hand = InHand::default();
-        let [_, again] = [(); 2].map(|()| in_hand.arrived(NODE, Transit::Fetch, 0..4096));
-        assert!(in_hand.begin_reading(NODE, again) && in_hand.end_reading(NODE, again));
-        assert_eq!(in_hand.around(NODE, FETCHES), [const { 0..u64::MAX }]);
+        let [_, again] = [(); 2].map(|()| in_hand.arrived(Transit::Fetch, 0..4096));
+        assert!(in_hand.begin_reading(again) && in_hand.end_reading(again));
+        assert_eq!(in_hand.around(FETCHES), [const { 0..u64::MAX }]);
     }
 }

@@ -8,18 +8,31 @@ use std::ops::{Range, RangeInclusive};
 use baton_protocol::{Inode, Tick};
 
 use crate::fills::{Fill, Fills};
+use crate::in_hand::{InHand, Transit};
 use crate::size::Size;
 
+/// What can be under way.
+#[derive(Clone, Copy)]
+pub enum Busy {
+    /// A request that keeps the kernel from dropping some page until we answer it.
+    Transfer,
+    /// Until it is answered the kernel writes no page back, and so drops no dirty one.
+    Truncate,
+    /// It may be waiting for one of those.
+    Notice,
+    /// A fetch's wait for the kernel to take in a size. Meanwhile attributes must not wait for all pages to go.
+    Sizing,
+    /// A catch-up for which other mounts may have stopped waiting.
+    Lag,
+}
+
+#[derive(Default)]
 pub struct Pages {
     size: Size,
     /// Open handles that use the page cache, and so perhaps mappings.
     handles: u32,
-    /// Requests under way that keep the kernel from dropping some page until we answer them.
-    transfers: u32,
-    /// Those of them that are truncates.
-    truncates: u32,
-    /// Notices under way, which may be waiting for one of those.
-    notices: u32,
+    busy: [u32; 5],
+    pub in_hand: InHand,
     /// No cached page is older than this. `None` if some may hold bytes of no version at all.
     version: Option<u64>,
     fills: Fills,
@@ -39,10 +52,6 @@ pub struct Pages {
     is_nameless: bool,
     trusted_until: Tick,
     is_being_checked: bool,
-    /// The fetches that may still read again. Their pages are locked, and show nothing yet.
-    fetches: Vec<Range<u64>>,
-    /// How many of them are waiting for the kernel to take in a size.
-    sizing_fetches: u32,
     /// No page is padded at an older end than that of this data version, though some may be stale.
     unpadded_for: Option<u64>,
     /// When the latest catch-up began that has set the size and the pages right.
@@ -55,8 +64,7 @@ pub struct Pages {
     is_copied: bool,
     /// For each catch-up in hand, until when other mounts are sure to wait for it.
     owed: Vec<Tick>,
-    /// Tries to set them right for which other mounts may have stopped waiting, and when the last ended.
-    lags: u32,
+    /// When the last [`Busy::Lag`] ended.
     lagged_until: Tick,
 }
 
@@ -85,31 +93,10 @@ impl Pages {
     pub fn new(inode: &Inode) -> Pages {
         Pages {
             size: Size::new(inode),
-            handles: 0,
-            transfers: 0,
-            truncates: 0,
-            notices: 0,
             version: Some(inode.data_version),
-            fills: Fills::default(),
-            takes_writes: false,
-            written_back_at: None,
-            missed_writes: 0,
-            written: false,
-            expects_stores: false,
             seems_a_hole: is_a_hole(inode),
             is_nameless: inode.nlink == 0,
-            trusted_until: Tick(0),
-            is_being_checked: false,
-            fetches: Vec::new(),
-            sizing_fetches: 0,
-            unpadded_for: None,
-            caught_up_at: Tick(0),
-            fell_behind_at: Tick(0),
-            warned_at: Tick(0),
-            is_copied: false,
-            owed: Vec::new(),
-            lags: 0,
-            lagged_until: Tick(0),
+            ..Pages::default()
         }
     }
 
@@ -132,9 +119,20 @@ impl Pages {
 
     /// A request has arrived after which the kernel will keep these pages. Those of a write are the ones that
     /// it covers whole. Any other was filled before, or else stays without bytes, and is locked until we answer.
-    pub fn start_transfer(&mut self, bytes: Range<u64>) {
+    pub fn will_fill(&mut self, bytes: Range<u64>) {
         self.fills.add(bytes);
-        self.transfers += 1;
+    }
+
+    pub fn start(&mut self, work: Busy) {
+        self.busy[work as usize] += 1;
+    }
+
+    pub fn end(&mut self, work: Busy) {
+        self.busy[work as usize] = self.busy[work as usize].saturating_sub(1);
+    }
+
+    pub fn has(&self, work: Busy) -> bool {
+        self.busy[work as usize] > 0
     }
 
     pub fn written_back(&mut self, now: Tick) {
@@ -159,40 +157,13 @@ impl Pages {
         if self.takes_writes { self.fills.within(&bytes) } else { vec![bytes] }
     }
 
-    /// A truncate has arrived. Until it is answered the kernel writes no page back, and so drops no dirty one.
-    pub fn start_truncate(&mut self) {
-        self.transfers += 1;
-        self.truncates += 1;
-    }
-
-    pub fn end_truncate(&mut self) {
-        self.truncates = self.truncates.saturating_sub(1);
-        self.end_transfer();
-    }
-
     /// Meanwhile the kernel takes in no smaller size, but for the one in the truncate's answer.
     pub fn is_being_truncated(&self) -> bool {
-        self.truncates > 0
-    }
-
-    pub fn end_transfer(&mut self) {
-        self.transfers = self.transfers.saturating_sub(1);
+        self.has(Busy::Truncate)
     }
 
     pub fn has_transfers(&self) -> bool {
-        self.transfers > 0
-    }
-
-    pub fn start_notice(&mut self) {
-        self.notices += 1;
-    }
-
-    pub fn end_notice(&mut self) {
-        self.notices = self.notices.saturating_sub(1);
-    }
-
-    pub fn has_notices(&self) -> bool {
-        self.notices > 0
+        self.has(Busy::Transfer) || self.has(Busy::Truncate)
     }
 
     pub(crate) fn check_invariants(&self) {
@@ -378,56 +349,20 @@ impl Pages {
         self.is_nameless = true;
     }
 
-    pub fn start_lag(&mut self) {
-        self.lags += 1;
-    }
-
     pub fn end_lag(&mut self, now: Tick) {
-        (self.lags, self.lagged_until) = (self.lags.saturating_sub(1), now);
+        self.end(Busy::Lag);
+        self.lagged_until = now;
     }
 
     /// Since when other mounts' changes have returned only after the kernel had their size, if they do now.
     pub fn in_step_since(&self, cover: &Range<Tick>, now: Tick) -> Option<Tick> {
-        (self.lags == 0 && !self.may_be_behind(cover, now))
+        (!self.has(Busy::Lag) && !self.may_be_behind(cover, now))
             .then(|| cover.start.max(self.lagged_until))
     }
 
-    pub fn start_fetch(&mut self, bytes: Range<u64>) {
-        self.fetches.push(bytes);
-    }
-
-    pub fn end_fetch(&mut self, bytes: &Range<u64>) {
-        let at = self.fetches.iter().position(|it| it == bytes);
-        at.into_iter().for_each(|at| _ = self.fetches.swap_remove(at));
-    }
-
+    /// Of those that may still read again. Their pages are locked, and show nothing yet.
     pub fn has_fetches(&self) -> bool {
-        !self.fetches.is_empty()
-    }
-
-    pub fn start_sizing(&mut self) {
-        self.sizing_fetches += 1;
-    }
-
-    pub fn end_sizing(&mut self) {
-        self.sizing_fetches = self.sizing_fetches.saturating_sub(1);
-    }
-
-    /// Meanwhile attributes must not wait for all pages to be dropped.
-    pub fn is_being_sized(&self) -> bool {
-        self.sizing_fetches > 0
-    }
-
-    /// The bytes from this one on, less those of the fetches.
-    pub fn around_fetches(&self, mut from: u64) -> Vec<Range<u64>> {
-        let (mut locked, mut free) = (self.fetches.clone(), Vec::new());
-        locked.sort_unstable_by_key(|bytes| bytes.start);
-        for bytes in locked {
-            free.extend((from < bytes.start).then_some(from..bytes.start));
-            from = from.max(bytes.end);
-        }
-        free.push(from..u64::MAX);
-        free
+        self.in_hand.has(Transit::Fetch)
     }
 
     pub fn start_drop(&self) -> Dropping {
@@ -482,9 +417,9 @@ mod tests {
     #[test]
     fn no_attributes_are_trusted_until_the_kernel_has_taken_in_a_truncate() {
         let (mut pages, longer) = (Pages::new(&version(1)), Inode { size: 100, ..version(2) });
-        pages.start_truncate();
+        pages.start(Busy::Truncate);
         assert!(!pages.told(&longer, Tick(1)));
-        pages.end_truncate();
+        pages.end(Busy::Truncate);
         pages.size().will_be_set(100, 7);
         assert!(!pages.told(&longer, Tick(1)));
         pages.size().heard_from(7);

@@ -19,6 +19,7 @@ use baton_protocol::{Inode, Timestamp};
 /// A race with other calls on the file can defeat a correction or two, but hardly so many.
 const CORRECTIONS_MAX: u8 = 8;
 
+#[derive(Default)]
 pub struct Size {
     at_least: u64,
     at_most: u64,
@@ -105,19 +106,8 @@ impl Size {
             at_most: inode.size,
             lately: (inode.size, inode.size),
             given: [(inode.size, inode.size); 3],
-            looks: 0,
-            told_meanwhile: 0,
-            lengthenings: 0,
-            ends_told: 0,
             newest: (inode.data_version, inode.size),
-            late: None,
-            late_answers: 0,
-            last_mark: 0,
-            pass: None,
-            vain_corrections: 0,
-            locked: 0,
-            own_calls: Vec::new(),
-            late_cut: None,
+            ..Size::default()
         }
     }
 

@@ -17,15 +17,4 @@ pub struct Abilities {
     pub announces_writes: bool,
     /// `Notice::Name` spares the working directories and mount points below the name.
     pub expires_names: bool,
-    /// The kernel knows `Notice::Prune`.
-    pub prunes: bool,
-}
-
-impl Abilities {
-    /// Whether no thread of the machine is outside our pid namespace.
-    pub fn numbers_every_caller() -> bool {
-        /// `PID_NS_INIT_INO` of `<linux/nsfs.h>`.
-        const FIRST: u64 = 0xEFFF_FFFC;
-        rustix::fs::stat("/proc/self/ns/pid").is_ok_and(|namespace| namespace.st_ino == FIRST)
-    }
 }

@@ -7,8 +7,8 @@
 
 use std::os::fd::OwnedFd;
 use std::sync::mpsc::{self, Sender};
-use std::sync::{Mutex, MutexGuard};
 
+use parking_lot::Mutex;
 use rustix::io::Errno;
 
 use crate::sys;
@@ -25,22 +25,18 @@ pub(crate) struct Couriers {
 }
 
 impl Couriers {
-    fn idle(&self) -> MutexGuard<'_, Vec<Sender<Errand>>> {
-        self.idle.lock().expect("nothing panics under this lock")
-    }
-
     /// Blocks until the notice has been written. Without a courier, this thread writes it.
     pub fn send(
         &self,
         device: &OwnedFd,
         write: impl FnOnce(&OwnedFd) -> Result<(), Errno> + Send + 'static,
     ) -> Result<(), Errno> {
-        let idle = self.idle().pop();
+        let idle = self.idle.lock().pop();
         let Some(courier) = idle.or_else(|| hire(device)) else { return write(device) };
         let (tell, told) = mpsc::channel();
         courier.send((Box::new(write), tell)).expect("a courier stays while it can be reached");
         let outcome = told.recv().expect("a courier answers");
-        let mut idle = self.idle();
+        let mut idle = self.idle.lock();
         if idle.len() < IDLE_MAX {
             idle.push(courier);
         }

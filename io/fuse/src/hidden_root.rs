@@ -17,19 +17,17 @@ use std::time::Duration;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::CWD;
 use rustix::io::Errno;
-use rustix::mount::{
-    FsMountFlags, FsOpenFlags, MountAttrFlags, MountPropagationFlags, MoveMountFlags, OpenTreeFlags,
-};
+use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, MoveMountFlags, OpenTreeFlags};
 
 use crate::request::{Header, opcode};
 use crate::wire::Fields;
-use crate::{Attr, Entry, HandleId, Kernel, NodeId, Opened, Operation, Reply, Request, sys};
+use crate::{Attr, Entry, Kernel, NodeId, Opened, Operation, Reply, Request};
 
 /// The name of the real root in the hidden directory. `/proc/self/mountinfo` shows it.
 pub const ROOT_NAME: &str = ".mount-root";
 /// The kernel's number for the real root. No file system may use it for another inode.
 pub(crate) const REAL_ROOT: NodeId = NodeId(u64::MAX - 1);
-const FOR_EVER: Duration = Duration::from_secs(u32::MAX as u64);
+pub(crate) const FOR_EVER: Duration = Duration::from_secs(u32::MAX as u64);
 
 /// Translates a number that the kernel has sent.
 pub(crate) fn from_kernel(number: u64) -> NodeId {
@@ -39,12 +37,6 @@ pub(crate) fn from_kernel(number: u64) -> NodeId {
 /// The number to send to a kernel that knows the file system's root as `root`.
 pub(crate) fn for_kernel(node: NodeId, root: NodeId) -> u64 {
     if node == NodeId::ROOT { root.0 } else { node.0 }
-}
-
-/// Moves the calling thread, for good, into a mount namespace that shares no mounts with any other.
-pub(crate) fn enter_private_namespace() -> Result<(), Errno> {
-    sys::unshare_mounts()?;
-    rustix::mount::mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)
 }
 
 /// Returns a mount of the real root that is attached nowhere. The hidden directory must be mounted
@@ -144,12 +136,7 @@ pub(crate) fn answer(request: Request, reply: Reply) {
         Operation::GetAttr { .. } => reply.attr(&made_up(), FOR_EVER),
         Operation::ReleaseDir { .. } => reply.done(),
         _ if !request.caller.is_the_mount() => reply.error(Errno::STALE),
-        Operation::OpenDir => reply.opened(&Opened {
-            handle: HandleId(0),
-            direct: false,
-            keep_pages: false,
-            flush_on_close: false,
-        }),
+        Operation::OpenDir => reply.opened(&Opened::default()),
         Operation::Lookup { .. } => reply.error(Errno::NOENT),
         _ => reply.error(Errno::NODATA),
     }

@@ -9,25 +9,27 @@ use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rustix::fs::{AtFlags, Mode, OFlags, RawDir, SeekFrom, StatxFlags, statx};
+use rustix::fs::{AtFlags, Mode, OFlags, RawDir, SeekFrom, Statx, StatxFlags, statx};
 use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use crate::attach::device_of;
-use crate::held_write_backs::Probers;
 use crate::hidden_root::SideDoor;
-use crate::kernel::{Generation, Kernel};
-use crate::{NodeId, Timespec, hidden_root, sys};
+use crate::kernel::Generation;
+use crate::probers::Probers;
+use crate::{NodeId, hidden_root, sys};
 
 /// An extended attribute that no file has, and that [`Visited::pass_lock`] asks to remove.
 pub(crate) const LOCK_XATTR: &str = "system.fuse_lock";
+/// One look for write-backs covers so many bytes. Its buffer is never filled.
+pub const PROBED_BYTES: u64 = 64 << 20;
 
 #[derive(Clone)]
 pub struct InodeProbe {
-    mountpoint: PathBuf,
-    device: (u32, u32),
-    side_door: SideDoor,
-    generation: Generation,
+    pub(crate) mountpoint: PathBuf,
+    pub device: (u32, u32),
+    pub(crate) side_door: SideDoor,
+    pub(crate) generation: Generation,
     pub(crate) probers: Arc<Probers>,
 }
 
@@ -35,20 +37,6 @@ pub struct InodeProbe {
 pub struct Visited(pub(crate) OwnedFd);
 
 impl InodeProbe {
-    pub(crate) fn new(
-        (mountpoint, device): (PathBuf, (u32, u32)),
-        side_door: SideDoor,
-        kernel: &Kernel,
-    ) -> InodeProbe {
-        InodeProbe {
-            mountpoint,
-            device,
-            side_door,
-            generation: kernel.generation,
-            probers: Arc::default(),
-        }
-    }
-
     /// The kernel expires the name of what is visited.
     pub fn visit(&self, node: NodeId) -> Result<Visited, Errno> {
         let handle =
@@ -58,18 +46,32 @@ impl InodeProbe {
 
     /// Reaches a directory by its path, which leaves its name as it is.
     pub fn walk_to(&self, dir: NodeId, path: &Path) -> Result<Visited, Errno> {
-        Visited::directory(dir, self.device, path)
+        let flags = OFlags::DIRECTORY | OFlags::PATH | OFlags::CLOEXEC;
+        self.if_it_is(dir, rustix::fs::open(path, flags, Mode::empty())?)
     }
 
-    /// The kernel passes on every `statfs`, so this returns once a request has gone through its queue.
-    pub fn send_a_request(&self) -> Result<(), Errno> {
-        rustix::fs::fstatfs(self.side_door.open()?).map(drop)
+    fn if_it_is(&self, node: NodeId, reached: OwnedFd) -> Result<Visited, Errno> {
+        let found =
+            statx(&reached, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::INO)?;
+        let is_right = (device_of(&reached, "")?, found.stx_ino) == (self.device, node.ino().0);
+        is_right.then_some(Visited(reached)).ok_or(Errno::NOENT)
     }
 
-    /// Returns once the file's write-backs in [`PROBED_BYTES`](crate::PROBED_BYTES) from each of `starts` have been answered.
+    /// The kernel passes on every `statfs`. Returns whether one has gone through its queue.
+    pub fn send_a_request(&self) -> bool {
+        self.side_door.open().and_then(rustix::fs::fstatfs).is_err_and(|it| it == Errno::NODATA)
+    }
+
+    /// Returns once the file's write-backs in [`PROBED_BYTES`] from each of `starts` have been answered.
+    ///
+    /// Before Linux 6.16 a page whose write-back is held back counts as clean. But a read past the page cache
+    /// waits for the write-backs in its range if there are any, and takes no lock if there are none.
     pub fn wait_for_write_backs(&self, file: NodeId, starts: &[u64]) -> Result<(), Errno> {
         let root = self.open_attached_root().map_or_else(|| self.open_root(), Ok)?;
-        self.probers.read(&root, (file, self.generation.of(file)), starts)
+        let open = || sys::open_node(&root, (file.0, self.generation.of(file)), OFlags::RDONLY);
+        let file = self.probers.probe(Some(file), open)?;
+        let mut buffer = Box::<[u8]>::new_uninit_slice(PROBED_BYTES as usize);
+        starts.iter().try_for_each(|at| rustix::io::pread(&file, &mut *buffer, *at).map(drop))
     }
 
     /// Sets the offset of another process's descriptor, if that still leads to this file.
@@ -82,8 +84,7 @@ impl InodeProbe {
         let process =
             pidfd_open(Pid::from_raw(process as i32).ok_or(Errno::SRCH)?, PidfdFlags::empty())?;
         let copy = pidfd_getfd(process, descriptor, PidfdGetfdFlags::empty())?;
-        let Visited(copy) = Visited::if_it_is(copy, (self.device, file.ino().0))?;
-        rustix::fs::seek(copy, SeekFrom::Start(offset)).map(drop)
+        rustix::fs::seek(self.if_it_is(file, copy)?.0, SeekFrom::Start(offset)).map(drop)
     }
 
     /// Any directory of the file system will do. The side door is the slower way to one.
@@ -131,56 +132,14 @@ fn mountpoints(mounts: &[u8], (major, minor): (u32, u32)) -> impl Iterator<Item 
 }
 
 impl Visited {
-    /// Fails unless the path leads to this directory of that device.
-    pub fn directory(dir: NodeId, device: (u32, u32), path: &Path) -> Result<Visited, Errno> {
-        Visited::at(path, OFlags::DIRECTORY, (device, dir.ino().0))
-    }
-
-    fn at(path: &Path, flags: OFlags, wanted: ((u32, u32), u64)) -> Result<Visited, Errno> {
-        let reached =
-            rustix::fs::open(path, flags | OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
-        Visited::if_it_is(reached, wanted)
-    }
-
-    fn if_it_is(reached: OwnedFd, wanted: ((u32, u32), u64)) -> Result<Visited, Errno> {
-        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-        let ino = statx(&reached, "", flags, StatxFlags::INO)?.stx_ino;
-        let is_right = (device_of(&reached, "")?, ino) == wanted;
-        is_right.then_some(Visited(reached)).ok_or(Errno::NOENT)
-    }
-
-    /// Where the kernel ends a read.
-    pub fn believed_size(&self) -> Result<u64, Errno> {
-        self.size(AtFlags::STATX_DONT_SYNC)
-    }
-
-    /// The atime in the last attributes that the kernel has taken in.
-    pub fn believed_atime(&self) -> Result<Timespec, Errno> {
-        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-        let atime = statx(&self.0, "", flags, StatxFlags::ATIME)?.stx_atime;
-        Ok(Timespec { seconds: atime.tv_sec, nanos: atime.tv_nsec })
-    }
-
-    /// The user and the group by which the kernel tests ownership.
-    pub fn believed_owner(&self) -> Result<(u32, u32), Errno> {
-        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-        let believed = statx(&self.0, "", flags, StatxFlags::UID | StatxFlags::GID)?;
-        Ok((believed.stx_uid, believed.stx_gid))
-    }
-
-    /// Makes the kernel ask us. Returns whether it then has the mode and the owner of our answer.
-    pub fn takes_in_its_rules(&self) -> Result<bool, Errno> {
-        let rules = |how| {
-            let wanted = StatxFlags::MODE | StatxFlags::UID | StatxFlags::GID;
-            statx(&self.0, "", AtFlags::EMPTY_PATH | how, wanted)
-                .map(|it| (it.stx_mode, it.stx_uid, it.stx_gid))
-        };
-        Ok(rules(AtFlags::STATX_FORCE_SYNC)? == rules(AtFlags::STATX_DONT_SYNC)?)
+    /// The last attributes that the kernel has taken in: where it ends a read, and by whom it tests ownership.
+    pub fn believed(&self) -> Result<Statx, Errno> {
+        statx(&self.0, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::BASIC_STATS)
     }
 
     /// Makes the kernel ask us. Returns our answer, which it may have ignored.
-    pub fn true_size(&self) -> Result<u64, Errno> {
-        self.size(AtFlags::STATX_FORCE_SYNC)
+    pub fn ask(&self) -> Result<Statx, Errno> {
+        statx(&self.0, "", AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC, StatxFlags::BASIC_STATS)
     }
 
     /// Returns once the kernel has given us the inode's lock. Every call that had it before has then
@@ -191,10 +150,6 @@ impl Visited {
             Ok(()) | Err(Errno::NODATA) => Ok(()),
             Err(error) => Err(error),
         }
-    }
-
-    fn size(&self, how: AtFlags) -> Result<u64, Errno> {
-        Ok(statx(&self.0, "", AtFlags::EMPTY_PATH | how, StatxFlags::SIZE)?.stx_size)
     }
 
     /// Lists about `limit` names of this directory, so that the kernel renews their attributes.

@@ -3,8 +3,8 @@
 use std::io::IoSlice;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Arc, OnceLock};
 
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
@@ -18,6 +18,7 @@ pub const ALL_PAGES: Range<u64> = 0..u64::MAX;
 
 const INVAL_INODE: i32 = 2;
 const INVAL_ENTRY: i32 = 3;
+const STORE: i32 = 4;
 
 #[derive(Clone)]
 pub struct Kernel {
@@ -26,7 +27,8 @@ pub struct Kernel {
     pub(crate) root: NodeId,
     pub(crate) generation: Generation,
     is_unmounted: Arc<AtomicBool>,
-    couriers: Arc<OnceLock<Couriers>>,
+    /// If there are these, the notices that can block go by them.
+    pub(crate) couriers: Option<Arc<Couriers>>,
 }
 
 /// See [`MountOptions::generation`](crate::MountOptions::generation).
@@ -59,24 +61,14 @@ pub enum Notice<'a> {
     Name(NodeId, &'a [u8]),
     /// As `Name`, but drop it outright.
     NameGone(NodeId, &'a [u8]),
-    /// Let go of those of these inodes that are not in use. It takes `Abilities::prunes`.
+    /// Let go of those of these inodes that are not in use. An old kernel refuses it.
     Prune(&'a [NodeId]),
 }
 
 impl Kernel {
     pub(crate) fn new(device: OwnedFd, root: NodeId, generation: Generation) -> Kernel {
-        Kernel {
-            device: Arc::new(device),
-            root,
-            generation,
-            is_unmounted: Arc::default(),
-            couriers: Arc::default(),
-        }
-    }
-
-    /// From now on, the notices that can block go by [`Couriers`].
-    pub(crate) fn use_couriers(&self) {
-        self.couriers.get_or_init(Couriers::default);
+        let (is_unmounted, couriers) = Default::default();
+        Kernel { device: Arc::new(device), root, generation, is_unmounted, couriers }
     }
 
     /// Whether the kernel has said that the last user of the file system has gone. The end of the
@@ -105,38 +97,41 @@ impl Kernel {
         const EXPIRE_ONLY: u32 = 1 << 0;
         const NO_PAGES: u64 = -1i64 as u64;
 
-        let mut out = Record::new();
+        let (mut out, number) = (Record::new(), |node| hidden_root::for_kernel(node, self.root));
         let (code, out) = match notice {
-            Notice::Attributes(node) => (
-                INVAL_INODE,
-                out.u64(hidden_root::for_kernel(node, self.root)).u64(NO_PAGES).zeros(8),
-            ),
-            Notice::Pages(node, Range { start, end }) => (
-                INVAL_INODE,
-                out.u64(hidden_root::for_kernel(node, self.root)).u64(start).u64(end - start),
-            ),
+            Notice::Attributes(node) => (INVAL_INODE, out.u64(number(node)).u64(NO_PAGES).zeros(8)),
+            Notice::Pages(node, Range { start, end }) => {
+                (INVAL_INODE, out.u64(number(node)).u64(start).u64(end - start))
+            }
             Notice::Prune(nodes) => {
                 let head = out.u32(nodes.len() as u32).zeros(12);
                 (PRUNE, nodes.iter().fold(head, |out, node| out.u64(node.0)))
             }
-            Notice::AtLeast(node, size) => return self.lengthen(node, size),
+            // The only notice that sets a size is one that stores bytes, and any byte of ours might land
+            // on a newer one. But the kernel sets the size first, so we offer a byte that it cannot read.
+            Notice::AtLeast(node, size) => (STORE, out.u64(node.0).u64(size - 1).u32(1).zeros(4)),
             Notice::Name(dir, name) | Notice::NameGone(dir, name) => {
                 let flags = if matches!(notice, Notice::Name(..)) { EXPIRE_ONLY } else { 0 };
-                out.u64(hidden_root::for_kernel(dir, self.root)).u32(name.len() as u32).u32(flags);
+                out.u64(number(dir)).u32(name.len() as u32).u32(flags);
                 (INVAL_ENTRY, out.bytes(name).zeros(1))
             }
         };
-        let bytes = [&header(code, 0, out.0.len())[..], &out.0].concat();
+        let bytes =
+            [&header(code, 0, out.0.len() + usize::from(code == STORE))[..], &out.0].concat();
         let write = move |device: &OwnedFd| {
             prelude();
-            rustix::io::write(device, &bytes).map(drop)
+            match code {
+                STORE => sys::write_with_unreadable_byte(device, &bytes),
+                _ => rustix::io::write(device, &bytes).map(drop),
+            }
         };
-        let sent = match self.couriers.get().filter(|_| !matches!(notice, Notice::Attributes(_))) {
+        let sent = match self.couriers.as_ref().filter(|_| !matches!(notice, Notice::Attributes(_)))
+        {
             Some(it) => it.send(&self.device, write),
             None => write(&self.device),
         };
         match sent {
-            Ok(()) => true,
+            Ok(()) | Err(Errno::FAULT) => true,
             Err(Errno::NOENT | Errno::NOTDIR | Errno::NODEV) => false,
             Err(error) => {
                 tracing::debug!(%error, ?notice, "the kernel refused a notice");
@@ -153,10 +148,10 @@ impl Kernel {
         notice
     }
 
-    /// The answer with which this request fails as it would once the connection has ended.
-    pub(crate) fn refusal_of(request: &[u8]) -> [u8; 16] {
+    /// The answer with which this request fails.
+    pub(crate) fn refusal_of(request: &[u8], error: Errno) -> [u8; 16] {
         let id = request[8..].first_chunk().map_or(0, |id| u64::from_ne_bytes(*id));
-        header(-Errno::NOTCONN.raw_os_error(), id, 0)
+        header(-error.raw_os_error(), id, 0)
     }
 
     /// Whether the device has a request that no thread has read yet.
@@ -182,20 +177,6 @@ impl Kernel {
     pub(crate) fn ask_for_echo(&self, file: NodeId, number: u64) -> Result<(), Errno> {
         const RETRIEVE: i32 = 5;
         self.send(RETRIEVE, 0, &[&Record::new().u64(number).u64(file.0).zeros(16).0])
-    }
-
-    /// The only notice that sets a size is one that stores bytes, and any byte of ours might land
-    /// on a newer one. But the kernel sets the size first, so we offer a byte that it cannot read.
-    fn lengthen(&self, node: NodeId, size: u64) -> bool {
-        const STORE: i32 = 4;
-        let mut notice = Record::new();
-        notice.bytes(&header(STORE, 0, 24 + 1)).u64(node.0).u64(size - 1).u32(1).zeros(4);
-        let write = move |device: &OwnedFd| sys::write_with_unreadable_byte(device, &notice.0);
-        let sent = match self.couriers.get() {
-            Some(it) => it.send(&self.device, write),
-            None => write(&self.device),
-        };
-        sent == Err(Errno::FAULT)
     }
 
     pub(crate) fn send(&self, code: i32, id: u64, body: &[impl AsRef<[u8]>]) -> Result<(), Errno> {

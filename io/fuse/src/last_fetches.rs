@@ -5,10 +5,10 @@
 //! pages, whatever sends another stands still, and that may be what would have answered the fetch.
 
 use std::collections::HashSet;
-use std::path::Path;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak, mpsc};
+use std::sync::{Arc, Weak, mpsc};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rustix::io::Errno;
 
 use crate::{Kernel, NodeId, Notice, Reply, RequestId};
@@ -29,7 +29,7 @@ pub struct Fetch(Arc<Fetches>, RequestId);
 
 impl Drop for Fetch {
     fn drop(&mut self) {
-        self.0.in_hand().remove(&self.1);
+        self.0.in_hand.lock().remove(&self.1);
     }
 }
 
@@ -44,18 +44,14 @@ impl Fetches {
     }
 
     pub fn begin(self: &Arc<Self>, request: RequestId) -> Fetch {
-        self.in_hand().insert(request);
+        self.in_hand.lock().insert(request);
         Fetch(self.clone(), request)
-    }
-
-    fn in_hand(&self) -> MutexGuard<'_, HashSet<RequestId>> {
-        self.in_hand.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn keep_watch(this: &Weak<Fetches>) {
         let mut before = HashSet::new();
         while let Some(this) = this.upgrade() {
-            let now = this.in_hand().clone();
+            let now = this.in_hand.lock().clone();
             if !now.is_disjoint(&before) && this.is_being_unmounted() {
                 // The kernel refuses their own answers, if those ever come.
                 for request in &now {
@@ -71,12 +67,12 @@ impl Fetches {
     fn is_being_unmounted(&self) -> bool {
         let (kernel, (says, hears)) = (self.kernel.clone(), mpsc::channel());
         let notify = move || {
-            _ = says.send(std::fs::read_link("/proc/thread-self"));
+            _ = says.send(crate::this_thread());
             kernel.notify(Notice::Attributes(NO_NODE));
         };
         _ = std::thread::Builder::new().spawn(notify);
-        let Ok(Ok(thread)) = hears.recv() else { return false };
-        let status = Path::new("/proc").join(thread).join("status");
+        let Ok(thread) = hears.recv() else { return false };
+        let status = format!("/proc/{thread}/status");
         (0..LOOKS_AT_A_NOTICE).all(|_| {
             std::thread::sleep(LOOK_EVERY / LOOKS_AT_A_NOTICE);
             std::fs::read_to_string(&status).is_ok_and(|it| it.contains("State:\tD"))

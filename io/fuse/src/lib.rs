@@ -1,6 +1,6 @@
 //! The kernel edge: a thin layer over `/dev/fuse`, written from `<linux/fuse.h>`.
 //!
-//! It takes only [`NodeId`] from batonfs, and has no runtime.
+//! It takes only a few plain types from batonfs, and has no runtime.
 //! [`Session::mount`] attaches a file system,
 //! threads call [`Session::serve`] to receive typed [`Request`]s, and each [`Reply`] may be sent
 //! later from any thread. [`Kernel`] tells the kernel to forget what it has cached, and
@@ -14,7 +14,6 @@ mod couriers;
 mod deputy;
 mod drops;
 mod handshake;
-mod held_write_backs;
 mod hidden_root;
 mod inode_probe;
 mod kernel;
@@ -22,6 +21,7 @@ mod last_fetches;
 mod loop_device;
 mod own_file;
 mod polling;
+mod probers;
 mod queue;
 mod read_gate;
 mod reply;
@@ -42,42 +42,29 @@ pub use abilities::Abilities;
 pub use attach::{MountError, MountOptions, node_at, resolve_mountpoint, unmount};
 pub use baton_kernel_cache::NodeId;
 pub use deputy::{Deputy, Post};
-pub use held_write_backs::PROBED_BYTES;
 pub use hidden_root::ROOT_NAME;
-pub use inode_probe::{InodeProbe, Visited};
+pub use inode_probe::{InodeProbe, PROBED_BYTES, Visited};
 pub use kernel::{ALL_PAGES, Kernel, Notice};
 pub use last_fetches::{Fetch, Fetches};
 pub use loop_device::Label;
 pub use queue::Queue;
 pub use read_gate::{Gates, HeldRead, ReadGate};
 pub use reply::{Attr, Entry, Listing, Opened, Reply, Space};
-pub use request::{
-    Caller, Lock, LockKind, LockRequest, Operation, Request, SetAttr, SetTime, WriteSource,
-};
+pub use request::{Caller, LockRequest, Operation, Request, SetAttr, SetTime, WriteSource};
 pub use requirements::check_requirements;
 pub use restart::on_the_way_out;
 pub use ring_positions::LostPositions;
 pub use rustix::io::Errno;
 pub use rustix::param::page_size;
 pub use session::{REQUEST_COUNT_XATTR, Session};
-pub use sys::apart;
-pub use sys::memory_file;
-pub use sys::own_control_groups;
-pub use sys::page_out;
+pub use sys::{apart, memory_file, own_control_groups, page_out, this_thread};
 pub use unstarted::Unstarted;
 pub use write_backs::WriteBacks;
 
 /// The number by which the kernel names an open file or directory.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct HandleId(pub u64);
 
 /// The number by which the kernel names a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct RequestId(pub u64);
-
-/// A time as `stat` reports it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Timespec {
-    pub seconds: i64,
-    pub nanos: u32,
-}

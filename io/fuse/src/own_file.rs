@@ -4,20 +4,19 @@ use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::Path;
-use std::time::Duration;
 
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_set_string};
 
 use crate::handshake::{BUFFER, shake_hands};
+use crate::hidden_root::FOR_EVER;
 use crate::request::{Header, OWN_FILE};
 use crate::wire::Fields;
 use crate::{Attr, Entry, HandleId, Kernel, NodeId, Opened, Operation, Reply, sys};
 
 /// Two pages, on any machine.
 pub(crate) const SIZE: u64 = 128 << 10;
-const FOR_EVER: Duration = Duration::from_secs(u32::MAX as u64);
 
 /// Never answers `ENOSYS`, after which the kernel would spare a whole mount that kind of request.
 pub(crate) fn answer(operation: &Operation, reply: Reply, direct: bool) {
@@ -31,10 +30,7 @@ pub(crate) fn answer(operation: &Operation, reply: Reply, direct: bool) {
             attr_timeout: FOR_EVER,
         }),
         Operation::GetAttr { .. } => reply.attr(&attr, FOR_EVER),
-        Operation::Open { .. } => {
-            let handle = HandleId(u64::MAX);
-            reply.opened(&Opened { handle, direct, keep_pages: true, flush_on_close: false })
-        }
+        Operation::Open { .. } => reply.opened(&Opened { direct, ..Opened::file(HandleId(!0)) }),
         Operation::Read { size, .. } => reply.data(&vec![0; *size as usize]),
         Operation::Write { data, .. } => reply.count(data.len() as u32),
         Operation::Flush { .. }

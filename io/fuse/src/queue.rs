@@ -3,13 +3,16 @@
 //! Nobody waits for the answer to a release, so a program can be well past its last `close` of a
 //! file before we have heard of it. An echo joins the end of the queue, and so comes after that.
 
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, RwLock, RwLockReadGuard};
+use std::sync::Arc;
+
+use parking_lot::{Condvar, Mutex, RwLock};
 
 use crate::{Kernel, NodeId};
 
 pub struct Queue {
     kernel: Kernel,
-    handing: RwLock<()>,
+    /// Must be shared from before a request is read until it has been handed on.
+    pub(crate) handing: RwLock<()>,
     echoes: Mutex<Echoes>,
     echoed: Condvar,
 }
@@ -27,17 +30,8 @@ impl Queue {
         Arc::new(Queue { kernel, handing, echoes, echoed })
     }
 
-    fn echoes(&self) -> MutexGuard<'_, Echoes> {
-        self.echoes.lock().expect("nothing panics under this lock")
-    }
-
-    /// Must be held from before a request is read until it has been handed on.
-    pub(crate) fn begin_handing(&self) -> RwLockReadGuard<'_, ()> {
-        self.handing.read().expect("nothing panics under this lock")
-    }
-
     pub(crate) fn hear_echo(&self, number: u64) {
-        let mut echoes = self.echoes();
+        let mut echoes = self.echoes.lock();
         echoes.heard = echoes.heard.max(number);
         self.echoed.notify_all();
     }
@@ -47,17 +41,17 @@ impl Queue {
         self.hear_echo(u64::MAX);
     }
 
-    /// Blocks, and others must be serving requests. If the kernel no longer has this regular file,
-    /// all requests about it have been read.
-    pub fn wait_for(&self, file: NodeId) {
-        let mut echoes = self.echoes();
+    /// Blocks, and others must be serving requests. The echo is that of any of these regular files. If the
+    /// kernel has none of them any more, all requests about them have been read.
+    pub fn wait_for(&self, files: &[NodeId]) {
+        let mut echoes = self.echoes.lock();
         let number = echoes.asked + 1;
-        if self.kernel.has_unread_requests() && self.kernel.ask_for_echo(file, number).is_ok() {
+        let is_asked = |file: &NodeId| self.kernel.ask_for_echo(*file, number).is_ok();
+        if self.kernel.has_unread_requests() && files.iter().any(is_asked) {
             echoes.asked = number;
-            drop(self.echoed.wait_while(echoes, |echoes| echoes.heard < number));
-        } else {
-            drop(echoes);
+            self.echoed.wait_while(&mut echoes, |echoes| echoes.heard < number);
         }
+        drop(echoes);
         drop(self.handing.write());
     }
 }

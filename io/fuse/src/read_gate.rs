@@ -15,10 +15,9 @@
 use std::collections::HashMap;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use libc::{FAN_MARK_ADD, FAN_MARK_FILESYSTEM, FAN_MARK_FLUSH, FAN_MARK_MOUNT};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -27,13 +26,9 @@ use rustix::io::Errno;
 use rustix::path::Arg;
 
 use crate::kernel::Generation;
-use crate::request::Header;
-use crate::{
-    Attr, HandleId, Kernel, NodeId, Notice, Opened, Operation, Reply, restart, side_process, sys,
-};
+use crate::probers::Probers;
+use crate::{NodeId, restart, side_process, sys};
 
-/// Of the files that the kernel opens for the keeper.
-const HANDLE: HandleId = HandleId(u64::MAX - 1);
 /// How often the keeper looks for reads that have been answered, and its heir whether the file system has gone.
 const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
 /// How often a keeper with no waiting reads looks whether it is still needed.
@@ -63,8 +58,6 @@ pub(crate) struct Groups {
 
 pub struct ReadGate {
     groups: Groups,
-    /// The keeper's thread.
-    keeper: Arc<AtomicU32>,
     answered: OnceLock<Sender<RawFd>>,
 }
 
@@ -80,7 +73,7 @@ impl ReadGate {
         let most_waiting = &sys::shared_words(1)?[0];
         let descriptors = [sys::fanotify_group()?, sys::fanotify_group()?];
         let groups = Groups { descriptors, most_waiting };
-        Ok(ReadGate { groups, keeper: Arc::default(), answered: Default::default() })
+        Ok(ReadGate { groups, answered: Default::default() })
     }
 
     pub(crate) fn groups(&self) -> io::Result<Groups> {
@@ -91,14 +84,15 @@ impl ReadGate {
     pub(crate) fn put_up(
         &self,
         (hidden_root, generation): (OwnedFd, Generation),
+        probers: Arc<Probers>,
         judge: impl FnMut(HeldRead, Gates) -> bool + Send + 'static,
     ) -> io::Result<()> {
-        let (keeper, (answered, names)) = (self.keeper.clone(), mpsc::channel());
+        let (answered, names) = mpsc::channel();
         self.answered.set(answered).expect("a gate is put up once");
         let Groups { descriptors, most_waiting } = self.groups()?;
         sys::with_only_these(descriptors, move |descriptors| {
-            keeper.store(rustix::thread::gettid().as_raw_pid() as u32, SeqCst);
-            keep(&Groups { descriptors, most_waiting }, generation, &names, judge)
+            let groups = Groups { descriptors, most_waiting };
+            probers.probe(None, || keep(&groups, generation, &names, judge))
         })?;
         let how = FAN_MARK_ADD | FAN_MARK_FILESYSTEM;
         Ok(sys::mark_reads(self.groups.descriptors[0].as_fd(), how, hidden_root.as_fd(), c".")?)
@@ -125,38 +119,7 @@ impl ReadGate {
 
     /// Has the call begin again, or else fail with `EPERM`. It must have done nothing yet. This waits until its thread has run.
     pub fn send_back(&self, read: HeldRead) {
-        restart::fail_and_restart(read.thread, || self.answer(read, Err(Errno::PERM)));
-    }
-
-    /// Answers the request if it is the keeper's, who must never wait for the cluster.
-    pub(crate) fn serve(
-        &self,
-        kernel: &Kernel,
-        header: &Header,
-        operation: &Operation,
-        reply: Reply,
-    ) -> Option<Reply> {
-        let (node, thread) = (header.node, header.caller.thread);
-        match *operation {
-            Operation::Flush { handle: HANDLE, .. } | Operation::Release { handle: HANDLE } => {
-                reply.done()
-            }
-            _ if thread == 0 || thread != self.keeper.load(SeqCst) || node == NodeId::ROOT => {
-                return Some(reply);
-            }
-            Operation::Open { .. } => {
-                let (direct, keep_pages) = (true, true);
-                reply.opened(&Opened { handle: HANDLE, direct, keep_pages, flush_on_close: false })
-            }
-            // A mark takes a check of permissions. The notice has the kernel ignore these attributes.
-            Operation::GetAttr { .. } if kernel.notify(Notice::Attributes(node)) => {
-                let attr = Attr { ino: node.ino().0, mode: libc::S_IFREG, ..Attr::default() };
-                reply.attr(&attr, Duration::ZERO)
-            }
-            // Refused its ACL, that check goes by root's powers, and the kernel keeps nothing.
-            _ => reply.error(Errno::ACCESS),
-        }
-        None
+        restart::fail_with(read.thread, restart::AGAIN, || self.answer(read, Err(Errno::PERM)));
     }
 }
 

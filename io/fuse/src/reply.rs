@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use baton_protocol::{Lock, LockMode, Timestamp};
 use bytes::Bytes;
 use rustix::io::Errno;
 
-use crate::wire::Record;
-use crate::{HandleId, Kernel, Lock, NodeId, RequestId, Timespec, hidden_root};
+use crate::wire::{NANOS, Record};
+use crate::{HandleId, Kernel, NodeId, RequestId, hidden_root};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Attr {
@@ -14,9 +15,9 @@ pub struct Attr {
     pub size: u64,
     /// In units of 512 bytes.
     pub blocks: u64,
-    pub atime: Timespec,
-    pub mtime: Timespec,
-    pub ctime: Timespec,
+    pub atime: Timestamp,
+    pub mtime: Timestamp,
+    pub ctime: Timestamp,
     /// Type and permissions.
     pub mode: u32,
     pub nlink: u32,
@@ -43,7 +44,7 @@ impl Entry {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Opened {
     pub handle: HandleId,
     /// Reads and writes bypass the page cache.
@@ -52,6 +53,13 @@ pub struct Opened {
     pub keep_pages: bool,
     /// `close` sends a `Flush` and waits for it.
     pub flush_on_close: bool,
+}
+
+impl Opened {
+    /// We drop stale pages ourselves: the kernel would do it too late for a concurrent open.
+    pub fn file(handle: HandleId) -> Opened {
+        Opened { handle, keep_pages: true, ..Opened::default() }
+    }
 }
 
 /// The answer to `statfs`.
@@ -95,17 +103,12 @@ impl Reply {
         self.id
     }
 
-    fn send(&mut self, error: i32, body: &[impl AsRef<[u8]>]) {
-        if let Some(observer) = &self.observer {
-            observer.answered(if error == 0 {
-                Ok(())
-            } else {
-                Err(Errno::from_raw_os_error(-error))
-            });
-        }
+    fn send(&mut self, outcome: Result<(), Errno>, body: &[impl AsRef<[u8]>]) {
+        self.observer.iter().for_each(|it| it.answered(outcome));
         if !std::mem::take(&mut self.owed) {
             return;
         }
+        let error = outcome.err().map_or(0, |it| -it.raw_os_error());
         match self.kernel.send(error, self.id.0, body) {
             // The connection has ended, and every request with it.
             Ok(()) | Err(Errno::NOENT | Errno::NODEV) => {}
@@ -118,7 +121,7 @@ impl Reply {
     }
 
     pub fn error(mut self, error: Errno) {
-        self.send(-error.raw_os_error(), &[b""]);
+        self.send(Err(error), &[b""]);
     }
 
     /// The one answer that an interrupt takes. The kernel then sends it again, unless its request has
@@ -133,13 +136,13 @@ impl Reply {
     }
 
     pub fn data(mut self, data: &[u8]) {
-        self.send(0, &[data]);
+        self.send(Ok(()), &[data]);
     }
 
     /// Saves joining them first, if they are few enough for one `writev`.
     pub fn pieces(mut self, pieces: &[Bytes]) {
         if pieces.len() < libc::UIO_MAXIOV as usize {
-            self.send(0, pieces)
+            self.send(Ok(()), pieces)
         } else {
             self.data(&pieces.concat())
         }
@@ -174,12 +177,28 @@ impl Reply {
         self.record(|out| out.u32(bytes).zeros(4));
     }
 
+    /// An extended attribute or a list of them, for a caller with this much room.
+    pub fn xattr(self, value: &[u8], room: u32) {
+        match room as usize {
+            0 => self.count(value.len() as u32),
+            room if room < value.len() => self.error(Errno::RANGE),
+            _ => self.data(value),
+        }
+    }
+
     pub fn offset(self, offset: u64) {
         self.record(|out| out.u64(offset));
     }
 
-    pub fn lock(self, lock: &Lock) {
-        self.record(|out| out.u64(lock.first).u64(lock.last).u32(lock.kind as u32).u32(lock.pid));
+    /// The answer to `F_GETLK`.
+    pub fn conflict(self, lock: Option<Lock>) {
+        let kind = match lock.map(|it| it.mode) {
+            Some(LockMode::Shared) => libc::F_RDLCK,
+            Some(LockMode::Exclusive) => libc::F_WRLCK,
+            Some(LockMode::Unlock) | None => libc::F_UNLCK,
+        };
+        let (first, last, pid) = lock.map_or((0, 0, 0), |it| (it.first, it.last, it.pid));
+        self.record(|out| out.u64(first).u64(last.min(i64::MAX as u64)).u32(kind as u32).u32(pid));
     }
 
     pub fn listing(self, listing: &Listing) {
@@ -205,7 +224,7 @@ impl Reply {
 impl Drop for Reply {
     fn drop(&mut self) {
         if self.owed {
-            self.send(-libc::EIO, &[b""]);
+            self.send(Err(Errno::IO), &[b""]);
         }
     }
 }
@@ -256,10 +275,10 @@ impl Listing {
 
 impl Record {
     fn attr(&mut self, attr: &Attr) -> &mut Self {
-        let Attr { atime, mtime, ctime, .. } = attr;
+        let times = [attr.atime.0, attr.mtime.0, attr.ctime.0];
         self.u64(attr.ino).u64(attr.size).u64(attr.blocks);
-        self.u64(atime.seconds as u64).u64(mtime.seconds as u64).u64(ctime.seconds as u64);
-        self.u32(atime.nanos).u32(mtime.nanos).u32(ctime.nanos);
+        times.iter().for_each(|it| _ = self.u64(it.div_euclid(NANOS) as u64));
+        times.iter().for_each(|it| _ = self.u32(it.rem_euclid(NANOS) as u32));
         self.u32(attr.mode).u32(attr.nlink).u32(attr.uid).u32(attr.gid).u32(attr.rdev);
         self.u32(attr.block_size).zeros(4)
     }

@@ -1,10 +1,11 @@
 //! What the kernel asks, decoded.
 
+use baton_protocol::{Lock, LockKind, LockMode, Timestamp};
 use bytes::Bytes;
 use rustix::io::Errno;
 
-use crate::wire::Fields;
-use crate::{HandleId, NodeId, RequestId, Timespec, hidden_root};
+use crate::wire::{Fields, NANOS};
+use crate::{HandleId, NodeId, RequestId, hidden_root};
 
 /// The number of a file that this crate serves itself. No file system may use it for an inode.
 pub(crate) const OWN_FILE: NodeId = NodeId(u64::MAX - 2);
@@ -199,32 +200,13 @@ pub struct SetAttr {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum SetTime {
     Now,
-    To(Timespec),
+    To(Timestamp),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct LockRequest {
     pub handle: HandleId,
-    pub owner: u64,
-    /// From `flock`, not `fcntl`.
-    pub is_flock: bool,
     pub lock: Lock,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Lock {
-    pub kind: LockKind,
-    pub first: u64,
-    /// Inclusive; `i64::MAX` stands for the end of the file, however it grows.
-    pub last: u64,
-    pub pid: u32,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum LockKind {
-    Shared = libc::F_RDLCK as isize,
-    Exclusive = libc::F_WRLCK as isize,
-    Unlocked = libc::F_UNLCK as isize,
 }
 
 pub(crate) struct Header {
@@ -298,6 +280,12 @@ pub(crate) mod opcode {
 }
 
 impl Operation {
+    pub fn changes_names(&self) -> bool {
+        use Operation::*;
+        matches!(self, Make { .. } | Symlink { .. } | Create { .. } | Link { .. })
+            || matches!(self, Rename { .. } | Unlink { .. } | RemoveDir { .. })
+    }
+
     /// Fails with `ENOSYS` for what we do not offer, after which the kernel stops asking.
     pub(crate) fn decode(header: &Header, f: &mut Fields) -> Result<Operation, Errno> {
         use Operation::*;
@@ -436,6 +424,10 @@ fn handle(fields: &mut Fields) -> Result<HandleId, Errno> {
     fields.u64().map(HandleId)
 }
 
+fn timestamp(seconds: i64, nanos: u32) -> Timestamp {
+    Timestamp(seconds.saturating_mul(NANOS).saturating_add(nanos.into()))
+}
+
 impl SetAttr {
     fn decode(f: &mut Fields) -> Result<SetAttr, Errno> {
         const MODE: u32 = 1 << 0;
@@ -452,7 +444,7 @@ impl SetAttr {
         let valid = f.u32()?;
         let has = |bit: u32| valid & bit != 0;
         let time = |given, now, seconds: u64, nanos| {
-            let to = SetTime::To(Timespec { seconds: seconds as i64, nanos });
+            let to = SetTime::To(timestamp(seconds as i64, nanos));
             has(given).then_some(if has(now) { SetTime::Now } else { to })
         };
         let handle = has(FH).then_some(handle(f.skip(4)?)?);
@@ -475,14 +467,15 @@ impl LockRequest {
     fn decode(f: &mut Fields) -> Result<LockRequest, Errno> {
         const FLOCK: u32 = 1 << 0;
         let (handle, owner, first, last) = (handle(f)?, f.u64()?, f.u64()?, f.u64()?);
-        let kind = match f.u32()? as i32 {
-            libc::F_RDLCK => LockKind::Shared,
-            libc::F_WRLCK => LockKind::Exclusive,
-            libc::F_UNLCK => LockKind::Unlocked,
+        let mode = match f.u32()? as i32 {
+            libc::F_RDLCK => LockMode::Shared,
+            libc::F_WRLCK => LockMode::Exclusive,
+            libc::F_UNLCK => LockMode::Unlock,
             _ => return Err(Errno::INVAL),
         };
-        let lock = Lock { kind, first, last, pid: f.u32()? };
-        Ok(LockRequest { handle, owner, lock, is_flock: f.u32()? & FLOCK != 0 })
+        let pid = f.u32()?;
+        let kind = if f.u32()? & FLOCK != 0 { LockKind::Flock } else { LockKind::Range };
+        Ok(LockRequest { handle, lock: Lock { kind, mode, owner, pid, first, last } })
     }
 }
 
@@ -511,5 +504,11 @@ mod tests {
     #[test]
     fn an_operation_from_a_newer_kernel_is_declined() {
         assert_eq!(decode(999, &[]), Err(Errno::NOSYS));
+    }
+
+    #[test]
+    fn a_time_before_1970_survives_and_one_beyond_our_range_is_clamped() {
+        assert_eq!(timestamp(-5, 1), Timestamp(-4_999_999_999));
+        assert_eq!(timestamp(i64::MAX, 7), Timestamp(i64::MAX));
     }
 }

@@ -9,17 +9,12 @@ use libc::{
 };
 
 /// `ERESTARTNOINTR` of the kernel's own `<linux/errno.h>`.
-const AGAIN: c_long = -513;
+pub const AGAIN: c_long = -513;
 /// The place of `rax` in `struct user_regs_struct`.
 const RESULT: usize = 10 * 8;
 
-/// The thread must be asleep in a call that has done nothing yet, and that `fail` ends with `EPERM`. That error
-/// stands if the thread has another tracer or is the kernel's own, and on other processors than x86-64.
-pub fn fail_and_restart(thread: u32, fail: impl FnOnce()) {
-    fail_with(thread, AGAIN, fail)
-}
-
-/// The same, but the call has this result.
+/// The thread must be asleep in a call that has done nothing yet, and that `fail` ends with `EPERM`. It gets this result
+/// instead. That error stands if the thread has another tracer or is the kernel's own, and on other processors than x86-64.
 pub fn fail_with(thread: u32, result: c_long, fail: impl FnOnce()) {
     if !cfg!(target_arch = "x86_64") {
         return fail();

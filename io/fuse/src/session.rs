@@ -21,8 +21,8 @@ use crate::ring_positions::{LostPositions, find_lost_positions};
 use crate::sentinel::Sentinel;
 use crate::wire::Fields;
 use crate::{
-    Abilities, Caller, Deputy, Gates, HeldRead, InodeProbe, Kernel, NodeId, Notice, Operation,
-    Queue, ReadGate, Reply, Request, WriteBacks, check_requirements, hidden_root, watchdog,
+    Abilities, Caller, Deputy, Gates, HeldRead, InodeProbe, Kernel, NodeId, Operation, Queue,
+    ReadGate, Reply, Request, WriteBacks, check_requirements, hidden_root, probers, sys, watchdog,
 };
 
 /// There is work for two after this many requests without a pause, or with a read this long.
@@ -33,19 +33,17 @@ const LONG_READ: u32 = 256 << 10;
 pub const REQUEST_COUNT_XATTR: &str = "fuse.requests";
 
 pub struct Session {
-    kernel: Kernel,
-    abilities: Abilities,
+    pub kernel: Kernel,
+    pub abilities: Abilities,
     /// Only where the kernel sends no request for a sync.
     sentinel: Option<Arc<Sentinel>>,
-    /// There too.
-    write_backs: Option<Arc<WriteBacks>>,
-    inode_probe: InodeProbe,
-    side_door: SideDoor,
+    /// There too, since any other waits for them by itself.
+    pub write_backs: Option<Arc<WriteBacks>>,
+    pub inode_probe: InodeProbe,
     /// What the watchdog and the deputy know of the files.
     table: Table,
-    read_gate: Arc<ReadGate>,
-    queue: Arc<Queue>,
-    device: (u32, u32),
+    pub read_gate: Arc<ReadGate>,
+    pub queue: Arc<Queue>,
     requests: AtomicU64,
     /// Held by the one thread that waits for the next request.
     watch: Mutex<()>,
@@ -72,9 +70,12 @@ impl Session {
             let table = Table::new()?;
             watchdog::start(&kernel, device, read_gate.groups()?, table)?;
             Deputy::start(&kernel, read_gate.groups()?, table)?;
-            Ok((device, side_door, table))
+            attach::raise_read_ahead(device);
+            let (mountpoint, generation, probers) =
+                (mountpoint.clone(), kernel.generation, Arc::default());
+            Ok((InodeProbe { mountpoint, device, side_door, generation, probers }, table))
         };
-        let (device, side_door, table) = match equip() {
+        let (inode_probe, table) = match equip() {
             Ok(equipment) => equipment,
             Err(error) => {
                 // The connection must end first, or the unmount would wait for its answers.
@@ -83,31 +84,25 @@ impl Session {
                 return Err(MountError::Refused(error.to_string()));
             }
         };
-        attach::raise_read_ahead(device);
-        let inode_probe = InodeProbe::new((mountpoint.clone(), device), side_door.clone(), &kernel);
         let abilities = Abilities {
-            prunes: kernel.notify(Notice::Prune(&[])),
             refuses_stores: !offered.maps_direct_files && !options.loose_mappings,
             lost_positions,
             ..offered
         };
-        let write_backs = loop_device.trigger.as_ref().map(|_| WriteBacks::new(kernel.clone()));
-        let sentinel =
-            loop_device.trigger.zip(write_backs.clone()).map(|(trigger, write_backs)| {
-                kernel.use_couriers();
-                let (kernel, probe) = (kernel.clone(), inode_probe.clone());
-                Sentinel::post(loop_device.file, trigger, kernel, probe, write_backs)
-            });
+        let (queue, trigger) = (Queue::new(kernel.clone()), loop_device.trigger);
+        let write_backs = trigger.as_ref().map(|_| WriteBacks::new(kernel.clone(), queue.clone()));
+        let sentinel = trigger.zip(write_backs.clone()).map(|(trigger, write_backs)| {
+            let (kernel, probe) = (kernel.clone(), inode_probe.clone());
+            Sentinel::post(loop_device.file, trigger, kernel, probe, write_backs)
+        });
         let (requests, watch) = Default::default();
         Ok(Session {
-            queue: Queue::new(kernel.clone()),
-            device,
+            queue,
             kernel,
             abilities,
             sentinel,
             write_backs,
             inode_probe,
-            side_door,
             table,
             read_gate,
             requests,
@@ -115,17 +110,9 @@ impl Session {
         })
     }
 
-    pub fn kernel(&self) -> Kernel {
-        self.kernel.clone()
-    }
-
     /// The way to give the deputy its plans. Only one may be used.
     pub fn deputy(&self) -> Deputy {
         Deputy::of(self.table)
-    }
-
-    pub fn read_gate(&self) -> Arc<ReadGate> {
-        self.read_gate.clone()
     }
 
     /// Puts the [`ReadGate`] up, shut. No file may be open yet: a recent kernel decides at `open` whether its reads ask.
@@ -137,16 +124,8 @@ impl Session {
         &self,
         judge: impl FnMut(HeldRead, Gates) -> bool + Send + 'static,
     ) -> std::io::Result<()> {
-        self.read_gate.put_up((self.side_door.open()?, self.kernel.generation), judge)
-    }
-
-    pub fn queue(&self) -> Arc<Queue> {
-        self.queue.clone()
-    }
-
-    /// The number that `stat` gives for the mount's files.
-    pub fn device(&self) -> (u32, u32) {
-        self.device
+        let InodeProbe { side_door, generation, probers, .. } = &self.inode_probe;
+        self.read_gate.put_up((side_door.open()?, *generation), probers.clone(), judge)
     }
 
     /// Unmounts what is at this path, but only if that is this mount. It may have been detached, and
@@ -154,21 +133,8 @@ impl Session {
     pub fn unmount(&self, mountpoint: &Path) -> std::io::Result<()> {
         let device = attach::device_of(rustix::fs::CWD, mountpoint).ok();
         // Once the connection has ended, another mount may have got our number.
-        let is_ours = device == Some(self.device) && !self.kernel.has_ended();
+        let is_ours = device == Some(self.inode_probe.device) && !self.kernel.has_ended();
         if is_ours { attach::unmount(mountpoint) } else { Ok(()) }
-    }
-
-    pub fn inode_probe(&self) -> InodeProbe {
-        self.inode_probe.clone()
-    }
-
-    /// `None` if the kernel is known to wait for them by itself.
-    pub fn write_backs(&self) -> Option<Arc<WriteBacks>> {
-        self.write_backs.clone()
-    }
-
-    pub fn abilities(&self) -> Abilities {
-        self.abilities
     }
 
     /// Hands requests to `handler` until the file system is unmounted. Several threads may serve
@@ -191,19 +157,15 @@ impl Session {
             let stamp = stamp();
             if let Some(reply) = sentinel.and_then(Sentinel::take_sync) {
                 let caller = Caller { uid: 0, gid: 0, thread: 0 };
-                handler(
-                    Request { node: NodeId::ROOT, caller, operation: Operation::SyncFs },
-                    reply,
-                    stamp,
-                );
+                let operation = Operation::SyncFs;
+                handler(Request { node: NodeId::ROOT, caller, operation }, reply, stamp);
                 continue;
             }
-            let handing = self.queue.begin_handing();
-            let reading = self.write_backs.as_ref().map(|it| (it, it.begin_reading()));
+            let handing = self.queue.handing.read();
             let len = match rustix::io::read(&self.kernel.device, &mut buffer) {
                 Ok(len) => len,
                 Err(Errno::AGAIN) => {
-                    drop((reading, handing));
+                    drop(handing);
                     watch.get_or_insert_with(|| self.watch.lock());
                     if !polling.goes_on(Instant::now()) {
                         self.wait_for_work();
@@ -214,7 +176,7 @@ impl Session {
                 // `ENOENT`: the request was withdrawn while we read it.
                 Err(Errno::INTR | Errno::NOENT) => continue,
                 Err(Errno::NODEV) => {
-                    drop((reading, handing));
+                    drop(handing);
                     self.queue.end();
                     self.write_backs.iter().for_each(|it| it.end());
                     sentinel.into_iter().for_each(Sentinel::stand_down);
@@ -225,74 +187,57 @@ impl Session {
             polling.end(Instant::now());
             let mut fields = Fields(&buffer[..len]);
             let header = Header::decode(&mut fields)?;
-            let reply = Reply::new(self.kernel(), header.id, header.takes_a_reply());
+            let reply = Reply::new(self.kernel.clone(), header.id, header.takes_a_reply());
             let operation = Operation::decode(&header, &mut fields);
             backlog += 1;
             let is_long = matches!(operation, Ok(Operation::Read { size: LONG_READ.., .. }));
             if is_long || backlog > BACKLOG {
                 watch = None;
             }
-            self.dispatch((header, operation), reply, reading, |it, reply| {
-                handler(it, reply, stamp)
-            });
+            if header.opcode == opcode::DESTROY {
+                self.kernel.note_unmount();
+            } else if header.opcode == opcode::NOTIFY_REPLY {
+                self.queue.hear_echo(header.id.0);
+            }
+            match operation {
+                Ok(it) => self.dispatch(header, it, reply, |it, reply| handler(it, reply, stamp)),
+                Err(error) => reply.error(error),
+            }
         }
     }
 
     /// Answers the requests that are this crate's own, and gives any other to `handler`.
     fn dispatch(
         &self,
-        (mut header, operation): (Header, Result<Operation, Errno>),
+        Header { node, caller, .. }: Header,
+        operation: Operation,
         mut reply: Reply,
-        reading: Option<(&Arc<WriteBacks>, impl Sized)>,
         handler: impl FnOnce(Request, Reply),
     ) {
-        let sentinel = self.sentinel.as_deref();
+        use Operation::*;
         let requests = self.requests.fetch_add(1, Ordering::Relaxed);
-        let is_hidden = header.node == NodeId::ROOT;
-        header.node = hidden_root::from_kernel(header.node.0);
-        if let Ok(operation) = &operation {
-            let Some(left) = self.read_gate.serve(&self.kernel, &header, operation, reply) else {
-                return;
-            };
-            reply = left;
+        let is_hidden = node == NodeId::ROOT && !matches!(operation, SyncFs | StatFs);
+        let request = Request { node: hidden_root::from_kernel(node.0), caller, operation };
+        if self.inode_probe.probers.have_made(&request) {
+            return probers::answer(&self.kernel, request, reply);
         }
-        if let (Ok(operation), Some(_)) = (&operation, &self.write_backs) {
-            let left = self.inode_probe.probers.serve(&self.kernel, (&header, operation), reply);
-            let Some(left) = left else { return };
-            reply = left;
-        }
-        if header.opcode == opcode::DESTROY {
-            self.kernel.note_unmount();
-        } else if header.opcode == opcode::NOTIFY_REPLY {
-            self.queue.hear_echo(header.id.0);
-        }
-        if let Some((write_backs, _reading)) = reading {
-            write_backs.note(&header, operation.as_ref().ok(), &mut reply);
-        }
-
-        match operation {
-            Ok(operation)
-                if is_hidden && !matches!(operation, Operation::SyncFs | Operation::StatFs) =>
-            {
-                let request = Request { node: header.node, caller: header.caller, operation };
-                hidden_root::answer(request, reply);
-            }
-            Ok(operation) if header.node == OWN_FILE && header.takes_a_reply() => match sentinel {
-                Some(sentinel) => sentinel.answer_for_own_file(&operation, reply),
+        self.write_backs.iter().for_each(|it| it.note(&request, &mut reply));
+        match &request.operation {
+            _ if is_hidden => hidden_root::answer(request, reply),
+            Forget(_) => handler(request, reply),
+            operation if node == OWN_FILE => match &self.sentinel {
+                Some(sentinel) => sentinel.answer_for_own_file(operation, reply),
                 None => reply.error(Errno::STALE),
             },
-            Ok(Operation::GetXattr { name, size })
-                if header.node == NodeId::ROOT && name == REQUEST_COUNT_XATTR =>
+            GetXattr { name, size }
+                if request.node == NodeId::ROOT && name == REQUEST_COUNT_XATTR =>
             {
-                reply_with_count(reply, requests, size);
+                // A fixed width still fits a buffer that was sized by an earlier call.
+                reply.xattr(format!("{requests:020}").as_bytes(), *size)
             }
-            Ok(Operation::RemoveXattr { name }) if name == LOCK_XATTR => {
-                reply.error(Errno::NODATA);
-            }
-            Ok(operation) => {
-                handler(Request { node: header.node, caller: header.caller, operation }, reply)
-            }
-            Err(error) => reply.error(error),
+            RemoveXattr { name } if name == LOCK_XATTR => reply.error(Errno::NODATA),
+            StatFs if node == NodeId::ROOT && caller.is_the_mount() => reply.error(Errno::NODATA),
+            _ => handler(request, reply),
         }
     }
 
@@ -314,12 +259,13 @@ fn connect(
     lost_positions: LostPositions,
 ) -> Result<(Kernel, Abilities), MountError> {
     let refused = |error: Errno| MountError::Refused(error.to_string());
-    let loop_device = &loop_device.path;
+    let (is_old, loop_device) = (loop_device.trigger.is_some(), &loop_device.path);
     let in_private = || {
-        hidden_root::enter_private_namespace().map_err(refused)?;
+        sys::enter_private_namespace().map_err(refused)?;
         attach::mount(&device, loop_device, mountpoint, options).map_err(refused)?;
         let generation = crate::kernel::Generation(options.generation);
-        let kernel = Kernel::new(device, hidden_root::REAL_ROOT, generation);
+        let mut kernel = Kernel::new(device, hidden_root::REAL_ROOT, generation);
+        kernel.couriers = is_old.then(Arc::default);
         let offered = shake_hands(&kernel, |maps_direct_files| {
             lost_positions != LostPositions::Never || !maps_direct_files
         })?;
@@ -331,14 +277,4 @@ fn connect(
     let (root, connection) = connected.expect("mounting does not panic")?;
     // On failure the connection must end first, or dropping `root` would wait for its answers.
     hidden_root::attach(&root, mountpoint).map(|()| connection).map_err(refused)
-}
-
-/// The count has a fixed width, so that it still fits a buffer that was sized by an earlier call.
-fn reply_with_count(reply: Reply, count: u64, room: u32) {
-    let text = format!("{count:020}");
-    match room as usize {
-        0 => reply.count(text.len() as u32),
-        room if room < text.len() => reply.error(Errno::RANGE),
-        _ => reply.data(text.as_bytes()),
-    }
 }

@@ -10,7 +10,7 @@ use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
 
 use rustix::fs::{Mode, OFlags};
-use rustix::mount::{MountPropagationFlags, UnmountFlags};
+use rustix::mount::UnmountFlags;
 use rustix::process::{Pid, Signal, WaitOptions, WaitStatus, getpid, getppid};
 
 use crate::sys;
@@ -78,8 +78,7 @@ pub fn keep_running<const N: usize>(
 
 /// For a process that waits for the file system to go, which its mount namespace would keep alive. It leaves no path to anything.
 pub fn let_go_of_all_mounts() -> rustix::io::Result<()> {
-    sys::unshare_mounts()?;
-    rustix::mount::mount_change(c"/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)?;
+    sys::enter_private_namespace()?;
     rustix::mount::unmount(c"/", UnmountFlags::DETACH)
 }
 

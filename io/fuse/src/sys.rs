@@ -2,6 +2,7 @@
 //! descriptors, whose a thread is, a write that faults, and fanotify.
 #![allow(unsafe_code)]
 
+use linux_raw_sys::loop_device::{self, LOOP_CONFIGURE, LOOP_CTL_GET_FREE, loop_config};
 use std::ffi::CStr;
 use std::fs::File;
 use std::io;
@@ -11,24 +12,18 @@ use std::sync::atomic::AtomicU64;
 
 use rustix::fs::{CWD, FileType, MemfdFlags, Mode, OFlags};
 use rustix::io::Errno;
+use rustix::mount::MountPropagationFlags;
 use rustix::process::{Pid, WaitOptions};
-
-/// `struct loop_config` of `<linux/loop.h>`, with the fields that stay zero run together.
-#[repr(C)]
-struct LoopConfig {
-    backing: u32,
-    block_size: u32,
-    before_limit: [u64; 4],
-    size_limit: u64,
-    before_flags: [u32; 3],
-    flags: u32,
-    after_flags: [u32; 60],
-}
 
 /// Whether the thread is one of this process's. It needs no `/proc`.
 pub fn is_our_thread(thread: u32) -> bool {
     // SAFETY: it takes no pointer, and signal zero is only checked, never sent.
     unsafe { libc::syscall(libc::SYS_tgkill, std::process::id(), thread, 0) == 0 }
+}
+
+/// The number by which this thread's requests come.
+pub fn this_thread() -> u32 {
+    rustix::thread::gettid().as_raw_pid() as u32
 }
 
 /// An empty file that lives in memory.
@@ -38,32 +33,22 @@ pub fn memory_file() -> io::Result<File> {
 
 /// Makes a loop device, which lasts until its last user closes it.
 pub fn loop_device(backing: &File, size_limit: u64) -> io::Result<(PathBuf, File)> {
-    const LOOP_CONFIGURE: libc::Ioctl = 0x4C0A;
-    const LOOP_CTL_GET_FREE: libc::Ioctl = 0x4C82;
-    const AUTOCLEAR: u32 = 4;
     const ATTEMPTS: usize = 100;
-    const { assert!(size_of::<LoopConfig>() == 304) };
-
-    let config = LoopConfig {
-        backing: backing.as_raw_fd() as u32,
-        block_size: 0,
-        before_limit: [0; 4],
-        size_limit,
-        before_flags: [0; 3],
-        flags: AUTOCLEAR,
-        after_flags: [0; 60],
-    };
+    // SAFETY: it is plain data.
+    let mut config: loop_config = unsafe { std::mem::zeroed() };
+    (config.fd, config.info.lo_sizelimit) = (backing.as_raw_fd() as u32, size_limit);
+    config.info.lo_flags = loop_device::LO_FLAGS_AUTOCLEAR as u32;
     let control = File::open("/dev/loop-control")?;
     for _ in 0..ATTEMPTS {
         // SAFETY: this request takes no argument.
-        let number = unsafe { libc::ioctl(control.as_raw_fd(), LOOP_CTL_GET_FREE) };
+        let number = unsafe { libc::ioctl(control.as_raw_fd(), LOOP_CTL_GET_FREE as _) };
         if number < 0 {
             return Err(io::Error::last_os_error());
         }
         let path = loop_node(number)?;
         let configured = File::options().read(true).write(true).open(&path).and_then(|device| {
             // SAFETY: the kernel reads one `loop_config`, which outlives the call.
-            let status = unsafe { libc::ioctl(device.as_raw_fd(), LOOP_CONFIGURE, &config) };
+            let status = unsafe { libc::ioctl(device.as_raw_fd(), LOOP_CONFIGURE as _, &config) };
             if status == 0 { Ok(device) } else { Err(io::Error::last_os_error()) }
         });
         match configured {
@@ -133,13 +118,11 @@ pub fn node_of(path: &CStr) -> Result<u64, Errno> {
     }
 }
 
-/// Gives the calling thread a copy of its mount namespace.
-pub fn unshare_mounts() -> Result<(), Errno> {
+/// Moves the calling thread, for good, into a mount namespace that shares no mounts with any other.
+pub fn enter_private_namespace() -> Result<(), Errno> {
     // SAFETY: the table of descriptors stays shared, so every thread's descriptors remain valid.
-    match unsafe { libc::unshare(libc::CLONE_NEWNS) } {
-        -1 => Err(last_errno()),
-        _ => Ok(()),
-    }
+    unsafe { rustix::thread::unshare_unsafe(rustix::thread::UnshareFlags::NEWNS)? };
+    rustix::mount::mount_change(c"/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)
 }
 
 /// Starts a thread whose table of descriptors is its own, and has only this one and the standard

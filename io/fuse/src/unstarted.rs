@@ -1,7 +1,9 @@
 //! Starting a thread when the machine, or our control group, may have none to spare.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
+
+use parking_lot::Mutex;
 
 /// Work for a new thread. Unlike `std::thread::spawn`, this neither panics nor loses it if none starts.
 pub struct Unstarted<F>(Arc<Mutex<Option<F>>>);
@@ -17,10 +19,7 @@ impl<F: FnOnce() + Send + 'static> Unstarted<F> {
     /// If no thread starts, it says when to try again.
     pub fn try_to_start(&self) -> Result<(), Duration> {
         let slot = self.0.clone();
-        let work = move || {
-            let work = slot.lock().expect("nothing panics under this lock").take();
-            work.into_iter().for_each(|work| work());
-        };
+        let work = move || slot.lock().take().into_iter().for_each(|work| work());
         std::thread::Builder::new().spawn(work).map(drop).map_err(|_| Self::PAUSE)
     }
 

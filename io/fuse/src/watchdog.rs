@@ -27,7 +27,7 @@ use crate::handshake::BUFFER;
 use crate::kernel::has_ended;
 use crate::read_gate::{self, Groups};
 use crate::side_process::{self, peek};
-use crate::{Abilities, Kernel, Notice, sys};
+use crate::{Kernel, Notice, sys};
 
 const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
 
@@ -80,7 +80,7 @@ fn is_dumping_core(status: &CStr) -> bool {
 fn refuse_a_request(connection: BorrowedFd, request: &mut [u8]) {
     _ = poll(&mut [PollFd::new(&connection, PollFlags::IN)], Some(&LOOK_EVERY));
     match rustix::io::read(connection, &mut *request) {
-        Ok(_) => _ = rustix::io::write(connection, &Kernel::refusal_of(request)),
+        Ok(_) => _ = rustix::io::write(connection, &Kernel::refusal_of(request, Errno::NOTCONN)),
         // The connection has ended, and no longer lets us sleep.
         Err(Errno::NODEV) => _ = poll(&mut [], Some(&LOOK_EVERY)),
         Err(_) => {}
@@ -90,8 +90,11 @@ fn refuse_a_request(connection: BorrowedFd, request: &mut [u8]) {
 /// A pid namespace ends with its first process, which is this one or may be waiting for it. An old
 /// kernel takes notices after the abort too, so nothing is lost there if the watchdog does live on.
 fn must_abort_first(kernel: &Kernel) -> bool {
+    /// `PID_NS_INIT_INO` of `<linux/nsfs.h>`.
+    const FIRST: u64 = 0xEFFF_FFFC;
     let is_old = !kernel.notify(Notice::Prune(&[]));
-    std::process::id() == 1 || is_old && !Abilities::numbers_every_caller()
+    std::process::id() == 1
+        || is_old && !rustix::fs::stat("/proc/self/ns/pid").is_ok_and(|it| it.st_ino == FIRST)
 }
 
 fn open_abort_switch(connection: u32) -> Result<OwnedFd, Errno> {

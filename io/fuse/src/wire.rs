@@ -3,6 +3,8 @@
 use bytes::{Buf, Bytes};
 use rustix::io::Errno;
 
+pub const NANOS: i64 = 1_000_000_000;
+
 /// Reads a request. Every method fails with `EINVAL` if the request ends too soon.
 pub struct Fields<'a>(pub &'a [u8]);
 

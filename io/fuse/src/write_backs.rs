@@ -9,23 +9,23 @@
 //! 4. chained to an earlier write-back of the same page, until that is answered.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, RwLock, RwLockReadGuard};
 use std::time::{Duration, Instant};
 
+use parking_lot::{Condvar, Mutex};
 use rustix::io::Errno;
 
 use crate::handshake::MAX_BACKGROUND;
 use crate::reply::Observer;
-use crate::request::{Header, opcode};
 use crate::unstarted::Unstarted;
-use crate::{HandleId, Kernel, NodeId, Operation, Reply, WriteSource};
+use crate::{HandleId, Kernel, NodeId, Operation, Queue, Reply, Request, WriteSource};
 
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
 
 pub struct WriteBacks {
     kernel: Kernel,
-    reading: RwLock<()>,
+    queue: Arc<Queue>,
     state: Mutex<State>,
     changed: Condvar,
 }
@@ -40,9 +40,6 @@ struct State {
     answered: u64,
     /// Each is known by the value of `taken` when it came.
     unanswered: BTreeMap<u64, (NodeId, Role)>,
-    /// Echoes come in the order in which they were asked for.
-    echoes_asked: u64,
-    echoes: u64,
     has_ended: bool,
 }
 
@@ -63,85 +60,44 @@ impl State {
 }
 
 impl WriteBacks {
-    pub(crate) fn new(kernel: Kernel) -> Arc<WriteBacks> {
-        let (reading, state, changed) = Default::default();
-        Arc::new(WriteBacks { kernel, reading, state, changed })
+    pub(crate) fn new(kernel: Kernel, queue: Arc<Queue>) -> Arc<WriteBacks> {
+        Arc::new(WriteBacks { kernel, queue, state: Mutex::default(), changed: Condvar::new() })
     }
 
-    fn state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().expect("nothing panics under this lock")
-    }
-
-    /// Must be held from before a request is read until it has been noted.
-    pub(crate) fn begin_reading(&self) -> RwLockReadGuard<'_, ()> {
-        self.reading.read().expect("nothing panics under this lock")
-    }
-
-    pub(crate) fn note(
-        self: &Arc<Self>,
-        header: &Header,
-        operation: Option<&Operation>,
-        reply: &mut Reply,
-    ) {
+    pub(crate) fn note(self: &Arc<Self>, request: &Request, reply: &mut Reply) {
         use Operation::*;
-        let mut take = |role: Option<(NodeId, Role)>| self.take(role, reply);
-        match operation {
-            Some(Open { flags } | Create { flags, .. })
-                if flags & libc::O_ACCMODE == libc::O_RDWR =>
-            {
-                reply.observe(Opening { all: self.clone(), node: header.node })
+        let (node, mut state) = (request.node, self.state.lock());
+        let held = |file| Some((file, Role::OtherHolder));
+        let role = match &request.operation {
+            Open { flags } | Create { flags, .. } if flags & libc::O_ACCMODE == libc::O_RDWR => {
+                return reply.observe(Opening { all: self.clone(), node });
             }
-            Some(Release { handle }) => {
-                self.state().mappable.remove(handle);
-                take(None)
-            }
-            Some(Read { .. } | ReleaseDir { .. }) => take(None),
-            Some(Write { source: WriteSource::Mapping, .. }) => {
-                take(Some((header.node, Role::WriteBack)))
-            }
-            Some(SetAttr(change)) if change.size.is_some() => {
-                take(Some((header.node, Role::Truncate)))
-            }
-            Some(
-                Write { .. }
-                | SetAttr(_)
-                | SetXattr { .. }
-                | RemoveXattr { .. }
-                | Fallocate { .. }
-                | Seek { .. }
-                | Fsync { .. },
-            ) => take(Some((header.node, Role::OtherHolder))),
-            Some(Link { target, .. }) => take(Some((*target, Role::OtherHolder))),
-            Some(CopyRange { to, .. }) => {
-                let file = self.state().mappable.get(to).copied();
-                take(file.map(|file| (file, Role::OtherHolder)))
-            }
-            _ if header.opcode == opcode::NOTIFY_REPLY && header.id.0 == 0 => {
-                self.state().echoes += 1;
-                self.changed.notify_all();
-            }
-            _ => {}
-        }
-    }
-
-    fn take(self: &Arc<Self>, role: Option<(NodeId, Role)>, reply: &mut Reply) {
-        let mut state = self.state();
+            Release { handle } => state.mappable.remove(handle).and(None),
+            Read { .. } | ReleaseDir { .. } => None,
+            Write { source: WriteSource::Mapping, .. } => Some((node, Role::WriteBack)),
+            SetAttr(change) if change.size.is_some() => Some((node, Role::Truncate)),
+            Write { .. } | SetAttr(_) | SetXattr { .. } | RemoveXattr { .. } => held(node),
+            Fallocate { .. } | Seek { .. } | Fsync { .. } => held(node),
+            Link { target, .. } => held(*target),
+            CopyRange { to, .. } => state.mappable.get(to).copied().and_then(held),
+            _ => return,
+        };
         let number = state.taken;
         state.taken += 1;
         state.unanswered.extend(role.map(|role| (number, role)));
         reply.observe(InHand { all: self.clone(), number });
     }
 
-    /// The connection has ended, so no echo will come.
+    /// The connection has ended, and every write-back with it.
     pub(crate) fn end(&self) {
-        self.state().has_ended = true;
+        self.state.lock().has_ended = true;
         self.changed.notify_all();
     }
 
     pub(crate) fn wait_for_all(&self) -> Result<(), Errno> {
-        let files: BTreeSet<NodeId> = self.state().mappable.values().copied().collect();
+        let files: BTreeSet<NodeId> = self.state.lock().mappable.values().copied().collect();
         files.iter().for_each(|file| self.kernel.pass_through_lock(*file));
-        self.wait_for(&files)
+        self.wait_for(&Vec::from_iter(files))
     }
 
     /// Blocks until the kernel has let go of the write-backs that it is now holding back for this file.
@@ -150,7 +106,7 @@ impl WriteBacks {
     /// hold: a rename does not say which inodes it has locked. So if the holder stays unknown for
     /// `patience` this fails with `ESTALE`, after which the kernel unlocks them, and makes its call again.
     pub fn wait_for_release(&self, file: NodeId, patience: Duration) -> Result<(), Errno> {
-        if self.state().has(file, Role::OtherHolder) {
+        if self.state.lock().has(file, Role::OtherHolder) {
             return Ok(());
         }
         let (kernel, (passing, passed)) = (self.kernel.clone(), mpsc::channel::<()>());
@@ -161,7 +117,7 @@ impl WriteBacks {
         .start();
         let mut explained_at = Instant::now();
         while passed.recv_timeout(LOOK_AGAIN) == Err(RecvTimeoutError::Timeout) {
-            let state = self.state();
+            let state = self.state.lock();
             if state.has(file, Role::OtherHolder) {
                 break;
             } else if state.has(file, Role::Truncate) || state.has(file, Role::WriteBack) {
@@ -174,7 +130,7 @@ impl WriteBacks {
     }
 
     /// Blocks, and others must be serving requests. It takes no lock, and so misses what is held back.
-    pub fn wait_for(&self, files: &BTreeSet<NodeId>) -> Result<(), Errno> {
+    pub fn wait_for(&self, files: &[NodeId]) -> Result<(), Errno> {
         // The second round is for those that were chained to one of the first.
         for _ in 0..2 {
             while !self.empty_the_queue(files)? {
@@ -186,30 +142,17 @@ impl WriteBacks {
 
     /// Waits for the write-backs that are in the kernel's queue or in our hands. Returns false if
     /// so many requests were under way that the kernel may have held others back.
-    fn empty_the_queue(&self, files: &BTreeSet<NodeId>) -> Result<bool, Errno> {
-        let mut state = self.state();
-        let mut asks = files.iter().map(|file| self.kernel.ask_for_echo(*file, 0));
-        match asks.find(|it| *it != Err(Errno::NOENT)) {
-            Some(asked) => asked?,
-            // The kernel has none of the files any more, and so none of their pages.
-            None => return Ok(true),
-        }
-        state.echoes_asked += 1;
-        let State { answered, echoes_asked, .. } = *state;
-        drop(state);
-        self.wait_until(|state| state.echoes >= echoes_asked)?;
-        drop(self.reading.write());
-        let taken = self.state().taken;
-        self.wait_until(|state| {
+    fn empty_the_queue(&self, files: &[NodeId]) -> Result<bool, Errno> {
+        let answered = self.state.lock().answered;
+        self.queue.wait_for(files);
+        let mut state = self.state.lock();
+        let taken = state.taken;
+        self.changed.wait_while(&mut state, |state| {
             let mut earlier = state.unanswered.range(..taken);
-            !earlier.any(|(_, (file, role))| *role == Role::WriteBack && files.contains(file))
-        })?;
-        Ok(taken - answered < MAX_BACKGROUND.into())
-    }
-
-    fn wait_until(&self, is_so: impl Fn(&State) -> bool) -> Result<(), Errno> {
-        let state = self.changed.wait_while(self.state(), |it| !it.has_ended && !is_so(it));
-        if state.is_ok_and(|state| is_so(&state)) { Ok(()) } else { Err(Errno::NOTCONN) }
+            let is_awaited = |(file, role): &_| *role == Role::WriteBack && files.contains(file);
+            !state.has_ended && earlier.any(|it| is_awaited(it.1))
+        });
+        (!state.has_ended).then_some(taken - answered < MAX_BACKGROUND.into()).ok_or(Errno::NOTCONN)
     }
 }
 
@@ -220,7 +163,7 @@ struct Opening {
 
 impl Observer for Opening {
     fn opened(&self, handle: HandleId, created: Option<NodeId>) {
-        self.all.state().mappable.insert(handle, created.unwrap_or(self.node));
+        self.all.state.lock().mappable.insert(handle, created.unwrap_or(self.node));
     }
 }
 
@@ -233,7 +176,7 @@ impl Observer for InHand {}
 
 impl Drop for InHand {
     fn drop(&mut self) {
-        let mut state = self.all.state();
+        let mut state = self.all.state.lock();
         state.answered += 1;
         if let Some((_, Role::WriteBack)) = state.unanswered.remove(&self.number) {
             self.all.changed.notify_all();

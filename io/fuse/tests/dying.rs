@@ -28,7 +28,7 @@ fn mount_and_die(at: &Path) {
         Operation::Lookup { .. } => reply.entry(&Entry::absent(Duration::ZERO)),
         Operation::GetAttr { .. } => reply.attr(&root, Duration::ZERO),
         Operation::Make { .. } => {
-            let kernel = session.kernel();
+            let kernel = session.kernel.clone();
             std::thread::spawn(move || kernel.notify(Notice::Name(NodeId::ROOT, b"dir")));
             std::thread::sleep(Duration::from_millis(500));
             kill_process(getpid(), Signal::KILL).unwrap();

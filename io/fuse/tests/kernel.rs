@@ -26,7 +26,6 @@ struct OneFile {
     dir: tempfile::TempDir,
     state: Arc<Mutex<State>>,
     kernel: Kernel,
-    abilities: Abilities,
 }
 
 impl OneFile {
@@ -35,7 +34,7 @@ impl OneFile {
         let options = MountOptions { name: "test", ..MountOptions::default() };
         let session = Session::mount(dir.path(), &options).unwrap();
         let state = Arc::new(Mutex::new(State { content, ..State::default() }));
-        let (kernel, abilities) = (session.kernel(), session.abilities());
+        let kernel = session.kernel.clone();
         let shared = state.clone();
         std::thread::spawn(move || {
             session.serve(
@@ -43,7 +42,7 @@ impl OneFile {
                 |request, reply, ()| answer(&mut shared.lock().unwrap(), request, reply),
             )
         });
-        OneFile { dir, state, kernel, abilities }
+        OneFile { dir, state, kernel }
     }
 
     fn file(&self) -> PathBuf {
@@ -146,8 +145,9 @@ fn a_notice_for_any_name_waits_for_a_lookup_of_one_that_the_kernel_does_not_have
 fn unused_inodes_are_forgotten_when_pruned() {
     let mount = OneFile::mount(Some("text"));
     let in_use = File::open(mount.file()).unwrap();
-    assert_eq!(mount.kernel.notify(Notice::Prune(&[FILE])), mount.abilities.prunes);
-    if !mount.abilities.prunes {
+    let prunes = mount.kernel.notify(Notice::Prune(&[]));
+    assert_eq!(mount.kernel.notify(Notice::Prune(&[FILE])), prunes);
+    if !prunes {
         return eprintln!("this kernel cannot prune");
     }
     assert_eq!((text(&in_use), mount.state().forgets), ("text".into(), 0));

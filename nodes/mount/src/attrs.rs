@@ -8,7 +8,7 @@ use baton_protocol::acl::{self, Acl};
 use baton_protocol::{AttrChange, Error as Refusal, Id, Inode, XattrMode};
 use bytes::Bytes;
 
-use crate::caller::{self, Credentials};
+use crate::caller::{self, Powers};
 use crate::convert::{self, Result};
 use crate::kernel::Caches;
 use crate::owners::Standing;
@@ -112,7 +112,8 @@ impl Attrs {
         if mode & SETID != 0
             && (asked.drop_setid || is_empty && is_idle_chown(caller, &inode).await?)
         {
-            let less = Credentials::of(caller).without_setid(mode, inode.gid);
+            let powers = Powers::of(caller);
+            let less = powers.without_setid(mode, inode.gid, powers.keeps_setid());
             if change.mode.is_none() && less != mode {
                 change.presumed.keep_mode(MODE, &inode);
             }
@@ -174,15 +175,14 @@ impl Attrs {
     /// the caller is privileged. The kernel says that only of a `write`.
     pub async fn drop_setid(&self, id: Id, caller: Caller, is_unprivileged: bool) -> Result<()> {
         let draft = |inode: &Inode| {
-            if inode.mode & SETID == 0 {
+            let powers = Powers::of(caller);
+            if inode.mode & SETID == 0 || !is_unprivileged && powers.keeps_setid() {
                 return Ok(None);
             }
-            let mut credentials = Credentials::of(caller);
-            credentials.keeps_setid &= !is_unprivileged;
-            let mode = credentials.without_setid(inode.mode, inode.gid);
+            let mode = powers.without_setid(inode.mode, inode.gid, false);
             let mut change = AttrChange { mode: Some(mode), ..AttrChange::default() };
             change.presumed.keep_mode(MODE, inode);
-            Ok((mode != inode.mode && !credentials.keeps_setid).then_some(change))
+            Ok((mode != inode.mode).then_some(change))
         };
         self.change(id, draft).await
     }

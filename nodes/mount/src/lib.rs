@@ -50,8 +50,6 @@ use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
 pub use crate::file_handles::HandleTable;
-use crate::files::Files;
-use crate::locks::Holders;
 pub use crate::options::Options;
 use crate::serve::FileSystem;
 use crate::threads::Pool;
@@ -62,12 +60,9 @@ const READERS: usize = 4;
 pub struct Mount {
     mountpoint: PathBuf,
     session: Arc<Session>,
-    client: Client,
-    files: Arc<Files>,
-    holders: Arc<Holders>,
+    file_system: Arc<FileSystem>,
     readers: mpsc::Receiver<io::Result<()>>,
     chores: Vec<AbortHandle>,
-    waits: Arc<Recorder>,
 }
 
 impl Mount {
@@ -82,11 +77,11 @@ impl Mount {
         let session = Arc::new(Session::mount(at, &options.kernel)?);
         let name = options.client.name.clone();
         let file_system = FileSystem::new(host.clone(), &session, at, options);
-        if let Err(error) = file_system.files().put_up_read_gate(&session) {
+        if let Err(error) = file_system.files.put_up_read_gate(&session) {
             _ = session.unmount(at);
             return Err(MountError::NoReadGate(error));
         }
-        file_system.client().dial_early();
+        file_system.client.dial_early();
         let chores =
             futures::future::join(file_system.clone().keep_house(), threads::keep_pools_alive());
         let sweeper = tokio::spawn(chores).abort_handle();
@@ -102,19 +97,16 @@ impl Mount {
             };
             std::thread::Builder::new().name("fuse".into()).spawn(read).expect("threads can start");
         }
-        tracing::info!(abilities = ?session.abilities(), "tried the kernel");
-        let chosen = file_system.choose_naming(session.abilities());
+        tracing::info!(abilities = ?session.abilities, "tried the kernel");
+        let chosen = file_system.caches.choose_naming(session.abilities.expires_names);
         let reminder = chosen.err().map(|why| report_uncached_names(host, name, why));
         let reminder = reminder.map(|it| tokio::spawn(it).abort_handle());
         Ok(Mount {
             mountpoint: at.into(),
             session,
-            client: file_system.client().clone(),
-            files: file_system.files().clone(),
-            holders: file_system.holders().clone(),
+            file_system,
             readers,
             chores: reminder.into_iter().chain([sweeper]).collect(),
-            waits: file_system.waits(),
         })
     }
 
@@ -124,12 +116,12 @@ impl Mount {
     }
 
     pub fn client(&self) -> &Client {
-        &self.client
+        &self.file_system.client
     }
 
     /// Of the kernel's requests that the cache could not answer.
     pub fn waits(&self) -> Arc<Recorder> {
-        self.waits.clone()
+        self.file_system.waits.clone()
     }
 
     /// Returns once the file system has been unmounted, by anybody, and its last file closed.
@@ -140,19 +132,19 @@ impl Mount {
     /// Takes the mount out of the namespace, if it is still in its place. Files that are open go on working.
     pub async fn unmount(&self) -> io::Result<()> {
         let (session, mountpoint) = (self.session.clone(), self.mountpoint.clone());
-        Pool::Requests.run(move || session.unmount(&mountpoint)).await?
+        Pool::Requests.run(move || session.unmount(&mountpoint)).await
     }
 
     /// Flushes everything and ends the session. Fails if any file lacks a lost write.
     pub async fn shutdown(self) -> baton_client::Result<()> {
-        if self.session.kernel().is_aborted() {
-            let device = self.session.device();
-            _ = Pool::Callers.run(move || caller::mappers::drop_pages(device)).await;
+        if self.session.kernel.is_aborted() {
+            let device = self.session.inode_probe.device;
+            Pool::Callers.run(move || caller::mappers::drop_pages(device)).await;
         }
-        self.files.collect_all_stores().await;
+        self.file_system.files.collect_all_stores().await;
         self.chores.iter().for_each(AbortHandle::abort);
-        self.holders.end();
-        self.client.shutdown().await
+        self.file_system.locks.holders.end();
+        self.file_system.client.shutdown().await
     }
 }
 

@@ -10,13 +10,19 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use baton_fuse::Unstarted;
-use futures::future::join_all;
+use futures::future::{FutureExt, Map, join_all};
 use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::task::JoinHandle;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 /// Well within the ten seconds after which a pool's idle thread ends.
 const NUDGE: Duration = Duration::from_secs(3);
+/// One lapse can drop the pages of every open file. So drops take turns, and only one that waits costs another thread.
+static DROPS: Semaphore = Semaphore::const_new(16);
+const DROP_TAKES: Duration = Duration::from_millis(5);
+
+pub type Outcome<T> = Map<oneshot::Receiver<T>, fn(Result<T, oneshot::error::RecvError>) -> T>;
 
 #[derive(Clone, Copy)]
 pub enum Pool {
@@ -36,6 +42,8 @@ pub enum Pool {
     Looks,
     /// Reads a caller's memory, which may be a mapping of one of our files.
     Callers,
+    /// A new thread, for a call that those of any pool may all be waiting for.
+    Own,
 }
 
 impl Pool {
@@ -43,19 +51,33 @@ impl Pool {
     /// All pools together stay well within `tasks_max`, which leaves room for threads outside them.
     fn threads_max(self, tasks_max: Option<usize>) -> usize {
         let (wanted, share) = match self {
-            Pool::Pages => (2048, 8),
+            Pool::Pages | Pool::Own => (2048, 8),
             Pool::Locks | Pool::Requests | Pool::Looks | Pool::Callers => (512, 8),
             Pool::Cuts | Pool::SizesForFetches | Pool::DropsForFetches => (512, 24),
         };
         tasks_max.map_or(wanted, |tasks| (tasks / share).clamp(1, wanted))
     }
 
-    /// The call goes on if the handle is dropped.
+    /// The call goes on if the future is dropped.
+    pub fn run<T: Send + 'static>(self, call: impl FnOnce() -> T + Send + 'static) -> Outcome<T> {
+        let (runtime, (says, outcome)) = (Handle::current(), oneshot::channel());
+        let call = move || {
+            let _context = runtime.enter();
+            _ = says.send(call());
+        };
+        match self {
+            Pool::Own => on_a_new_thread(call),
+            Pool::Pages => drop(tokio::spawn(async move {
+                let _turn = DROPS.acquire().await;
+                timeout(DROP_TAKES, self.start(call)).await
+            })),
+            _ => drop(self.start(call)),
+        }
+        outcome.map(|it| it.expect("no call panics"))
+    }
+
     #[allow(clippy::disallowed_methods, reason = "this is what stands in for them")]
-    pub fn run<T: Send + 'static>(
-        self,
-        call: impl FnOnce() -> T + Send + 'static,
-    ) -> JoinHandle<T> {
+    fn start(self, call: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
         static POOLS: [OnceLock<Runtime>; 8] = [const { OnceLock::new() }; 8];
         let pool = POOLS[self as usize].get_or_init(|| {
             let mut pool = Builder::new_current_thread();
@@ -64,11 +86,7 @@ impl Pool {
             pool.max_blocking_threads(threads).thread_name("kernel-call");
             pool.build().expect("it has no drivers, which could fail to start")
         });
-        let runtime = Handle::current();
-        pool.spawn_blocking(move || {
-            let _context = runtime.enter();
-            call()
-        })
+        pool.spawn_blocking(call)
     }
 }
 
@@ -82,7 +100,8 @@ pub fn keep_pools_alive() -> impl Future<Output = Vec<()>> {
 
 #[allow(clippy::disallowed_methods, reason = "this call waits for nothing")]
 fn keep_alive(pool: Option<Pool>) -> impl Future<Output = ()> {
-    let nudge = move || pool.map_or_else(|| tokio::task::spawn_blocking(|| ()), |it| it.run(|| ()));
+    let nudge =
+        move || pool.map_or_else(|| tokio::task::spawn_blocking(|| ()), |it| it.start(|| ()));
     let mut last = nudge();
     async move {
         loop {
@@ -94,7 +113,7 @@ fn keep_alive(pool: Option<Pool>) -> impl Future<Output = ()> {
 }
 
 /// If no thread can be started just now, the work waits for one.
-pub fn on_a_new_thread(work: impl FnOnce() + Send + 'static) {
+fn on_a_new_thread(work: impl FnOnce() + Send + 'static) {
     let work = Unstarted::new(work);
     if work.try_to_start().is_err() {
         tokio::spawn(async move {
@@ -102,6 +121,13 @@ pub fn on_a_new_thread(work: impl FnOnce() + Send + 'static) {
                 sleep(pause).await;
             }
         });
+    }
+}
+
+/// Returns once `is_so` holds, which is asked again after each `change`.
+pub async fn until(change: &Notify, mut is_so: impl FnMut() -> bool) {
+    while let (changed, false) = (change.notified(), is_so()) {
+        changed.await;
     }
 }
 
@@ -145,9 +171,9 @@ mod tests {
 
         tokio::task::spawn_blocking(|| ()).await.unwrap();
         for pool in [Pool::Locks, Pool::Requests, Pool::Looks, Pool::Callers] {
-            pool.run(|| ()).await.unwrap();
+            pool.run(|| ()).await;
         }
         drop(locked);
-        futures::future::try_join_all(drops).await.unwrap();
+        futures::future::join_all(drops).await;
     }
 }

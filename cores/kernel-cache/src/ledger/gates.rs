@@ -203,8 +203,8 @@ impl Ledger {
     }
 
     /// The path by which the kernel last found the inode. It may have been renamed since.
-    pub fn last_path(&self, node: NodeId) -> Option<Vec<Name>> {
-        let (dir, name) = self.nodes.get(&node)?.found_by.clone()?;
+    pub fn last_path(&self, id: Id) -> Option<Vec<Name>> {
+        let (dir, name) = self.nodes.get(&self.node(id)?)?.found_by.clone()?;
         Some(self.path(dir)?.into_iter().chain([name]).collect())
     }
 

@@ -55,6 +55,7 @@ pub struct RequestContext {
     revocations_before: u64,
 }
 
+#[derive(Default)]
 struct Node {
     id: Id,
     kind: Kind,
@@ -109,31 +110,10 @@ impl Node {
         Node {
             id: entry.id,
             kind: entry.kind,
-            found_by: None,
-            found_in: None,
-            revoked_name: None,
-            is_dead: false,
-            remains: None,
-            used_at: None,
-            lookups: 0,
-            stand_ins: 0,
-            keeps: None,
-            attrs_until: Tick(0),
-            introduced_until: Tick(0),
-            revoked_attrs_until: Tick(0),
             acl: acl::xattr(inode, acl::ACCESS).cloned(),
             ownership: (inode.mode, inode.uid, inode.gid),
-            has_changed_hands: false,
-            has_changed_modes: false,
-            is_unleased: false,
-            attrs_withheld: 0,
-            may_have_attrs: false,
-            changes_elsewhere: 0,
-            unrest: Unrest::default(),
-            gate: None,
-            renewal: None,
             pages: Pages::new(inode),
-            users: Users::default(),
+            ..Node::default()
         }
     }
 
@@ -155,6 +135,7 @@ impl Node {
     }
 }
 
+#[derive(Default)]
 pub struct Ledger {
     places: Places,
     /// The renames that the kernel has asked for, and that we have yet to answer.
@@ -172,7 +153,7 @@ pub struct Ledger {
     /// The nodes of each file that has any but the usual one. Its names lead to the last.
     twins: FxHashMap<Ino, Vec<NodeId>>,
     generation: Generation,
-    last_stand_in: NodeId,
+    stand_ins_made: u64,
     live: Live,
     revocations: u64,
     /// The latest revocations, newest first.
@@ -183,38 +164,10 @@ pub struct Ledger {
     by_age: VecDeque<NodeId>,
 }
 
-impl Default for Ledger {
-    fn default() -> Ledger {
-        Ledger::new()
-    }
-}
-
 impl Ledger {
-    pub fn new() -> Ledger {
-        Ledger::rooted_at(Id::ROOT)
-    }
-
     /// For a mount that shows only what is in this directory.
     pub fn rooted_at(id: Id) -> Ledger {
-        let mut ledger = Ledger {
-            places: Places::default(),
-            renames: Vec::new(),
-            calls: FxHashMap::default(),
-            linked: FxHashSet::default(),
-            unlinks: Vec::new(),
-            errands: Errands::default(),
-            nodes: FxHashMap::default(),
-            by_id: FxHashMap::default(),
-            twins: FxHashMap::default(),
-            generation: Generation(0),
-            last_stand_in: NodeId(STAND_INS),
-            live: Live::default(),
-            revocations: 0,
-            recent: VecDeque::new(),
-            naming: Naming::default(),
-            last_doubt: Doubt::default(),
-            by_age: VecDeque::new(),
-        };
+        let mut ledger = Ledger::default();
         ledger.remember(Entry { id, ..Entry::ROOT }, &Inode::default());
         ledger
     }
@@ -295,10 +248,10 @@ impl Ledger {
         let real = self.node_for(entry.ino);
         self.list_twin(real, true);
         self.book(real, entry, inode).stand_ins += 1;
-        self.last_stand_in.0 += 1;
+        self.stand_ins_made += 1;
         let node = Node { lookups: 1, keeps: Some(real), ..Node::new(entry, inode) };
-        self.nodes.insert(self.last_stand_in, node);
-        self.last_stand_in
+        self.nodes.insert(NodeId(STAND_INS + self.stand_ins_made), node);
+        NodeId(STAND_INS + self.stand_ins_made)
     }
 
     pub fn is_stand_in(node: NodeId) -> bool {

@@ -11,7 +11,7 @@ const NOW: Tick = Tick(1_000_000_000);
 const ROOT: NodeId = NodeId::ROOT;
 
 fn ledger(naming: Naming) -> Ledger {
-    let mut ledger = Ledger::new();
+    let mut ledger = Ledger::rooted_at(baton_protocol::Id::ROOT);
     ledger.set_naming(naming);
     ledger
 }
@@ -183,7 +183,7 @@ fn a_revoked_long_name_shuts_its_gate_until_it_is_dropped_and_no_other_name_is()
 
 #[test]
 fn a_kernel_that_forgets_the_surplus_keeps_the_ledger_bounded() {
-    let mut ledger = Ledger::new();
+    let mut ledger = Ledger::rooted_at(baton_protocol::Id::ROOT);
     for ino in (2..100_000).map(Ino) {
         ledger.remember(Entry { id: Id::ROOT.file(ino), ino, kind: Kind::File }, &Inode::default());
         ledger.surplus(100, 10).into_iter().for_each(|node| ledger.forget(node, 1));

@@ -183,7 +183,7 @@ mod tests {
 
     /// A ledger in its second generation, and a node that was opened in the first.
     fn expired() -> (Ledger, NodeId) {
-        let mut ledger = Ledger::new();
+        let mut ledger = Ledger::rooted_at(baton_protocol::Id::ROOT);
         let old = look_up(&mut ledger);
         assert!(ledger.admit(old, Some(Generation(0))));
         ledger.expire(Generation(1));
@@ -238,7 +238,7 @@ mod tests {
         for node in [old, new] {
             assert!(timeout(&mut ledger, node).is_zero());
             ledger.opened(node);
-            ledger.pages(node).unwrap().start_transfer(0..4096);
+            ledger.pages(node).unwrap().will_fill(0..4096);
         }
         let recall = ledger.revoke(vec![Stale::Inode(file().id)], NOW);
         assert!(recall.pages.contains(&old) && recall.pages.contains(&new));

@@ -26,6 +26,7 @@ const SHED_AT_ONCE: u64 = 4096;
 #[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
 pub struct Serial(u64);
 
+#[derive(Default)]
 pub struct Originals {
     files: FxHashMap<NodeId, File>,
     /// In pages. Three quarters are for pages that the kernel may have, and the rest for `dropped`.
@@ -125,15 +126,8 @@ impl Originals {
     /// Keeps about `least` bytes of originals while files are read straight through, and up to `most`
     /// for those that are used again. Each file whose pages cannot be dropped just now may have as much on top.
     pub fn new(least: u64, most: u64) -> Originals {
-        Originals {
-            files: FxHashMap::default(),
-            budget: (least / PAGE).max(16),
-            spare: most.saturating_sub(least) / PAGE,
-            cached_pages: 0,
-            dropped: VecDeque::new(),
-            dropped_pages: 0,
-            last: Serial(0),
-        }
+        let (budget, spare) = ((least / PAGE).max(16), most.saturating_sub(least) / PAGE);
+        Originals { budget, spare, ..Originals::default() }
     }
 
     /// A handle has been opened for reading and writing. Returns whether all of the file's pages

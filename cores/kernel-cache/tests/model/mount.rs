@@ -139,7 +139,7 @@ impl Driver for Mount {
 }
 
 pub fn new_ledger(naming: Naming) -> Ledger {
-    let mut ledger = Ledger::new();
+    let mut ledger = Ledger::rooted_at(baton_protocol::Id::ROOT);
     ledger.remember(cluster::entry(DIRS[1]), &Inode::default());
     ledger.set_naming(naming);
     ledger

@@ -16,7 +16,7 @@ use rustix::process::{getpid, getppid};
 use super::trigger::{BLOCK, page_after};
 use crate::handshake::BUFFER;
 use crate::request::opcode;
-use crate::side_process;
+use crate::{Kernel, side_process};
 
 /// How often it looks whether we have died, and whether the mount has gone. A sync waits meanwhile.
 const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
@@ -58,7 +58,7 @@ fn fail_next_request(
     buffer: &mut [u8],
 ) -> Result<(), Errno> {
     // The places of fields in `fuse_in_header`, and in the `fuse_write_in` that follows it.
-    let (kind, id, offset) = (4..8, 8..16, 48);
+    let (kind, offset) = (4..8, 48);
     let _ = poll(&mut [PollFd::new(&backing, PollFlags::IN)], Some(&LOOK_EVERY));
     match rustix::io::read(backing, &mut *buffer) {
         Err(Errno::AGAIN | Errno::INTR | Errno::NOENT) => return Ok(()),
@@ -67,11 +67,7 @@ fn fail_next_request(
     if buffer[kind] == opcode::WRITE.to_ne_bytes() {
         arm(device, buffer[offset..].first_chunk().copied().map(u64::from_ne_bytes));
     }
-    let mut reply = [0; 16];
-    reply[..4].copy_from_slice(&16u32.to_ne_bytes());
-    reply[4..8].copy_from_slice(&(-libc::EIO).to_ne_bytes());
-    reply[8..].copy_from_slice(&buffer[id]);
     // Some requests take no reply.
-    let _ = rustix::io::write(backing, &reply);
+    let _ = rustix::io::write(backing, &Kernel::refusal_of(buffer, Errno::IO));
     Ok(())
 }

@@ -13,10 +13,11 @@ mod trigger;
 
 use std::fs::File;
 use std::os::fd::OwnedFd;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::mpsc::{self, Sender};
-use std::sync::{Arc, Mutex, MutexGuard};
 
+use parking_lot::Mutex;
 use rustix::event::{EventfdFlags, eventfd};
 use rustix::fs::OFlags;
 use rustix::io::Errno;
@@ -78,10 +79,6 @@ impl Sentinel {
         sentinel
     }
 
-    fn state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().expect("nothing panics under this lock")
-    }
-
     fn handle(&self, firing: Firing) {
         if self.kernel.is_unmounted() {
             return firing.end(Ok(()));
@@ -102,7 +99,7 @@ impl Sentinel {
     /// Has a serving thread pass a `SyncFs` to the file system, and waits for the answer.
     fn sync(&self) -> Result<(), Errno> {
         let (tell, outcome) = mpsc::channel();
-        let mut state = self.state();
+        let mut state = self.state.lock();
         // The kernel numbers its requests evenly. The last sync may not be over, though it is answered.
         state.syncs += 1;
         let mut reply = Reply::new(self.kernel.clone(), RequestId(2 * state.syncs + 1), false);
@@ -119,15 +116,15 @@ impl Sentinel {
     /// error there is a failed write-back, so we make one, in a file that has no name.
     fn record(&self, error: Errno, root: &OwnedFd) -> Result<(), Errno> {
         let file = File::from(sys::open_node(root, (OWN_FILE.0, 0), OFlags::RDWR)?);
-        self.state().error = Some(error);
+        self.state.lock().error = Some(error);
         sys::store_through_a_mapping(&file)?;
         let _ = file.sync_data();
-        if self.state().error.take().is_none() { Ok(()) } else { Err(Errno::IO) }
+        if self.state.lock().error.take().is_none() { Ok(()) } else { Err(Errno::IO) }
     }
 
     pub fn answer_for_own_file(&self, operation: &Operation, reply: Reply) {
         let is_write = matches!(operation, Operation::Write { .. });
-        let error = self.state().error.take_if(|_| is_write);
+        let error = self.state.lock().error.take_if(|_| is_write);
         match error {
             Some(error) => reply.error(error),
             None => own_file::answer(operation, reply, false),
@@ -143,7 +140,7 @@ impl Sentinel {
         if !self.has_sync.load(SeqCst) {
             return None;
         }
-        let mut state = self.state();
+        let mut state = self.state.lock();
         self.has_sync.store(false, SeqCst);
         let _ = rustix::io::read(&self.bell, &mut [0; 8]);
         state.sync.take()
@@ -151,7 +148,7 @@ impl Sentinel {
 
     /// The connection has ended. If it was aborted, the trigger stays armed, and syncs fail.
     pub fn stand_down(&self) {
-        let mut state = self.state();
+        let mut state = self.state.lock();
         (state.has_ended, state.sync) = (true, None);
         drop(state);
         // Otherwise the kernel might write the page after we have gone, and log an I/O error.

@@ -1,16 +1,16 @@
-//! Where in its memory a thread wants the bytes of a read.
+//! Where in its memory a thread has the bytes of a read or a write.
 
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use super::{SystemCall, words_in};
+use super::SystemCall;
 
 /// As the descriptor's offset.
 const HERE: u64 = u64::MAX;
 /// No more of an `io_submit` are looked at. Linux allows no more by default.
-const SUBMITTED_MAX: u64 = 65536;
+pub const SUBMITTED_MAX: u64 = 65536;
 
 /// It is for the file's bytes from `at` on.
 pub struct Buffer {
@@ -28,7 +28,7 @@ enum Kind {
 }
 
 #[derive(Clone, Copy)]
-pub struct ReadCall {
+pub struct IoCall {
     kind: Kind,
     /// The size of the caller's pointers.
     word: usize,
@@ -38,23 +38,34 @@ pub struct ReadCall {
     offset: u64,
 }
 
-impl ReadCall {
-    pub fn of(SystemCall { number, arguments, word }: SystemCall) -> Option<ReadCall> {
-        let [descriptor, mut address, mut count, offset, ..] = arguments;
-        let (kind, word, offset) = match number {
-            libc::SYS_read => (Kind::Plain, word, HERE),
-            libc::SYS_readv => (Kind::Vector, word, HERE),
-            libc::SYS_pread64 => (Kind::Plain, word, offset),
-            libc::SYS_preadv | libc::SYS_preadv2 => (Kind::Vector, word, offset),
-            libc::SYS_io_submit => (Kind::Submit, word, 0),
+impl IoCall {
+    /// `None` unless it is one.
+    pub fn read(call: SystemCall) -> Option<IoCall> {
+        match call.number {
             // The `read` for 32 bits, if a 64-bit program makes it. Its own `close` reads no file.
-            3 if cfg!(target_arch = "x86_64") => (Kind::Plain, 4, HERE),
+            3 if cfg!(target_arch = "x86_64") => {
+                IoCall::of(SystemCall { number: libc::SYS_read, word: 4, ..call })
+            }
+            number => IoCall::of(call).filter(|_| !super::WRITES.contains(&number)),
+        }
+    }
+
+    pub fn of(SystemCall { number, arguments, word }: SystemCall) -> Option<IoCall> {
+        use libc::*;
+        let [descriptor, mut address, mut count, offset, ..] = arguments;
+        #[allow(non_upper_case_globals)]
+        let (kind, offset) = match number {
+            SYS_read | SYS_write => (Kind::Plain, HERE),
+            SYS_readv | SYS_writev => (Kind::Vector, HERE),
+            SYS_pread64 | SYS_pwrite64 => (Kind::Plain, offset),
+            SYS_preadv | SYS_preadv2 | SYS_pwritev | SYS_pwritev2 => (Kind::Vector, offset),
+            SYS_io_submit => (Kind::Submit, 0),
             _ => return None,
         };
         if let Kind::Submit = kind {
             (address, count) = (count, address);
         }
-        Some(ReadCall { kind, word, descriptor: descriptor as i32, address, count, offset })
+        Some(IoCall { kind, word, descriptor: descriptor as i32, address, count, offset })
     }
 
     /// The buffers of each of the call's reads that takes in this byte of the file `ino` of our `device`.
@@ -78,25 +89,22 @@ impl ReadCall {
             let link = format!("/proc/{thread}/fd/{}", read.descriptor);
             (baton_fuse::node_at(Path::new(&link), device) != Ok(None)).then_some(buffers)
         };
-        Ok(self
-            .words(memory, self.count.min(SUBMITTED_MAX))?
-            .into_iter()
-            .filter_map(read)
-            .collect())
+        let blocks = words_at(memory, self.address, self.count.min(SUBMITTED_MAX), self.word)?;
+        Ok(blocks.into_iter().filter_map(read).collect())
     }
 
     /// The `struct iocb` at this address, if it is a read.
-    fn submitted(self, memory: &File, address: u64) -> Option<ReadCall> {
+    fn submitted(self, memory: &File, address: u64) -> Option<IoCall> {
         const PREAD: u16 = 0;
         const PREADV: u16 = 7;
-        let block = ReadCall { address, word: 8, ..self }.words(memory, 6).ok()?;
+        let block = words_at(memory, address, 6, 8).ok()?;
         let kind = match block[2] as u16 {
             PREAD => Kind::Plain,
             PREADV => Kind::Vector,
             _ => return None,
         };
         let (descriptor, address) = ((block[2] >> 32) as i32, block[3]);
-        Some(ReadCall { kind, descriptor, address, count: block[4], offset: block[5], ..self })
+        Some(IoCall { kind, descriptor, address, count: block[4], offset: block[5], ..self })
     }
 
     /// Where in the file the read began, if it is one of that file. A descriptor's offset moves only
@@ -111,9 +119,10 @@ impl ReadCall {
         }
     }
 
-    fn buffers(self, memory: &File, mut at: u64) -> io::Result<Vec<Buffer>> {
+    pub fn buffers(self, memory: &File, mut at: u64) -> io::Result<Vec<Buffer>> {
+        let count = self.count.min(libc::UIO_MAXIOV as u64);
         let words = match self.kind {
-            Kind::Vector => self.words(memory, 2 * self.count.min(libc::UIO_MAXIOV as u64))?,
+            Kind::Vector => words_at(memory, self.address, 2 * count, self.word)?,
             _ => vec![self.address, self.count],
         };
         let buffer = |&[address, len]: &[u64; 2]| {
@@ -122,11 +131,11 @@ impl ReadCall {
         };
         Ok(words.as_chunks().0.iter().map(buffer).collect())
     }
+}
 
-    /// So many from the call's address on.
-    fn words(self, memory: &File, count: u64) -> io::Result<Vec<u64>> {
-        let mut bytes = vec![0; count as usize * self.word];
-        memory.read_exact_at(&mut bytes, self.address)?;
-        Ok(words_in(&bytes, self.word))
-    }
+pub fn words_at(memory: &File, address: u64, count: u64, word: usize) -> io::Result<Vec<u64>> {
+    let mut bytes = vec![0; count as usize * word];
+    memory.read_exact_at(&mut bytes, address)?;
+    let value = |bytes: &[u8]| bytes.iter().rfold(0, |value, byte| value << 8 | u64::from(*byte));
+    Ok(bytes.chunks(word).map(value).collect())
 }

@@ -1,6 +1,6 @@
 //! The mappings that any process has of a mount's files.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
@@ -9,41 +9,52 @@ use baton_fuse::{NodeId, node_at, page_out, page_size};
 use rustix::fs::{Advice, AtFlags, CWD, StatxFlags, fadvise, statx};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
-use super::processes::{all, numbers, read_about};
+use super::processes::{all, can_write, numbers, read_about};
 
-struct Mapping {
-    addresses: Range<u64>,
-    ino: u64,
-    /// It leads to the file, and its own mode tells how that was opened.
-    link: PathBuf,
+/// One line of `/proc/PID/maps`.
+pub(super) struct Mapping {
+    pub addresses: Range<u64>,
+    pub is_readable: bool,
+    pub is_writable: bool,
+    pub is_shared: bool,
+    pub offset: u64,
+    device: (u32, u32),
+    pub ino: u64,
 }
 
-/// The process's mappings of files on this device.
-fn mappings_of(process: u32, (major, minor): (u32, u32)) -> Vec<Mapping> {
-    // Its first thread may have ended, and then shows none.
-    let maps = |thread| Some((thread, read_about(thread, "maps").filter(|it| !it.is_empty())?));
-    let (thread, maps) =
-        numbers(format!("/proc/{process}/task")).find_map(maps).unwrap_or_default();
-    let device = format!("{major:02x}:{minor:02x}");
+pub(super) fn mappings(thread: u32) -> std::io::Result<Vec<Mapping>> {
     let parse = |line: &str| {
-        let mut words = line.split(' ');
-        let (start, end) = words.next()?.split_once('-')?;
-        words.nth(2).filter(|it| *it == device)?;
-        let (start, end) =
-            (u64::from_str_radix(start, 16).ok()?, u64::from_str_radix(end, 16).ok()?);
-        let link = format!("/proc/{thread}/map_files/{start:x}-{end:x}").into();
-        Some(Mapping { addresses: start..end, ino: words.next()?.parse().ok()?, link })
+        let (mut words, hex) = (line.split([' ', ':']), |it| u64::from_str_radix(it, 16).ok());
+        let ((start, end), access) = (words.next()?.split_once('-')?, words.next()?);
+        Some(Mapping {
+            addresses: hex(start)?..hex(end)?,
+            is_readable: access.contains('r'),
+            is_writable: access.contains('w'),
+            is_shared: access.contains('s'),
+            offset: hex(words.next()?)?,
+            device: (hex(words.next()?)? as u32, hex(words.next()?)? as u32),
+            ino: words.next()?.parse().ok()?,
+        })
     };
-    maps.lines().filter_map(parse).collect()
+    let maps = read_about(thread, "maps").ok_or(std::io::ErrorKind::NotFound)?;
+    Ok(maps.lines().filter_map(parse).collect())
+}
+
+/// The process's mappings of files on this device, each with the link that leads to its file.
+fn mappings_of(process: u32, device: (u32, u32)) -> impl Iterator<Item = (Mapping, PathBuf)> {
+    // Its first thread may have ended, and then shows none.
+    let maps = |thread| Some((thread, mappings(thread).ok().filter(|it| !it.is_empty())?));
+    let (thread, all) = numbers(format!("/proc/{process}/task")).find_map(maps).unwrap_or_default();
+    all.into_iter().filter(move |it| it.device == device).map(move |it| {
+        let Range { start, end } = it.addresses;
+        (it, format!("/proc/{thread}/map_files/{start:x}-{end:x}").into())
+    })
 }
 
 /// Whether some process has mapped this file through a descriptor that could write.
 pub fn any_may_store(device: (u32, u32), node: NodeId) -> bool {
-    all().flat_map(|it| mappings_of(it, device)).any(|Mapping { ino, link, .. }| {
-        ino == node.ino().0
-            && fs::symlink_metadata(&link).is_ok_and(|it| !it.permissions().readonly())
-            && node_at(&link, device) == Ok(Some(node))
-    })
+    let mut mappings = all().flat_map(|it| mappings_of(it, device));
+    mappings.any(|(it, link)| it.ino == node.ino().0 && can_write(&link, device, node))
 }
 
 /// For a mount whose connection has been aborted: drops the pages that processes can still reach. Linux keeps
@@ -54,7 +65,7 @@ pub fn drop_pages(device: (u32, u32)) {
 
 fn drop_pages_of(process: u32, device: (u32, u32)) -> Option<()> {
     let handle = pidfd_open(Pid::from_raw(process as i32)?, PidfdFlags::empty()).ok()?;
-    for Mapping { addresses, link, .. } in mappings_of(process, device) {
+    for (Mapping { addresses, .. }, link) in mappings_of(process, device) {
         let memory = File::open(format!("/proc/{process}/mem")).ok()?;
         let stat = statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE);
         let pages = stat.map_or(0, |it| it.stx_size as usize).div_ceil(page_size());

@@ -1,6 +1,6 @@
 //! The parts of a caller's memory that are shared mappings of files.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -9,8 +9,9 @@ use std::time::{Duration, Instant};
 use baton_fuse::{Errno, page_size};
 use bytes::Bytes;
 
-use super::buffers::{Buffer, ReadCall};
-use super::processes::{call_of, numbers, read_about};
+use super::buffers::{Buffer, IoCall};
+use super::mappers::{Mapping, mappings};
+use super::processes::{call_of, numbers};
 use super::{SystemCall, is_dying, parse_call, system_call};
 use crate::threads::Pool;
 
@@ -19,43 +20,18 @@ const STORING_ATTEMPTS: usize = 100;
 /// A thread that is killed waits longer than this before it is let go.
 const LOOK_FOR_DEATH: Duration = Duration::from_millis(10);
 
-/// One line of `/proc/PID/maps`, of a shared mapping.
-struct Mapping {
-    addresses: Range<u64>,
-    is_writable: bool,
-    offset: u64,
-    ino: u64,
+/// Whether the thread itself may read all of these buffers, each an address and a length. Through `/proc`
+/// we can read protected pages too.
+pub(super) fn can_read(thread: u32, buffers: &[Buffer]) -> bool {
+    let has_a_buffer = |Range { start, end }| {
+        buffers.iter().any(|it| it.address.max(start) < it.address.saturating_add(it.len).min(end))
+    };
+    mappings(thread)
+        .is_ok_and(|all| !all.into_iter().any(|it| !it.is_readable && has_a_buffer(it.addresses)))
 }
 
 fn shared_mappings(thread: u32) -> io::Result<Vec<Mapping>> {
-    let parse = |line: &str| {
-        let hex = |word| u64::from_str_radix(word, 16).ok();
-        let mut words = line.split(' ');
-        let (start, end) = words.next()?.split_once('-')?;
-        let access = words.next().filter(|it| it.ends_with('s'))?;
-        Some(Mapping {
-            addresses: hex(start)?..hex(end)?,
-            is_writable: access.contains('w'),
-            offset: hex(words.next()?)?,
-            ino: words.nth(1)?.parse().ok()?,
-        })
-    };
-    let maps = fs::read(format!("/proc/{thread}/maps"))?;
-    Ok(String::from_utf8_lossy(&maps).lines().filter_map(parse).collect())
-}
-
-/// Whether the thread itself may read all of these buffers, each an address and a length. Through `/proc`
-/// we can read protected pages too.
-pub(super) fn can_read(thread: u32, buffers: &[[u64; 2]]) -> bool {
-    let protected = |line: &str| {
-        let (addresses, access) = line.split_once(' ')?;
-        let (start, end) = addresses.split_once('-').filter(|_| !access.starts_with('r'))?;
-        Some(u64::from_str_radix(start, 16).ok()?..u64::from_str_radix(end, 16).ok()?)
-    };
-    let has_a_buffer = |pages: Range<u64>| {
-        buffers.iter().any(|&[at, len]| at.max(pages.start) < at.saturating_add(len).min(pages.end))
-    };
-    read_about(thread, "maps").is_some_and(|it| !it.lines().filter_map(protected).any(has_a_buffer))
+    Ok(mappings(thread)?.into_iter().filter(|it| it.is_shared).collect())
 }
 
 /// Whether the thread is known to be in a call that has written back all pages of this file.
@@ -64,14 +40,12 @@ pub async fn syncs_all_of(thread: u32, ino: u64, size: u64) -> bool {
         Some(SystemCall { number: libc::SYS_fsync | libc::SYS_fdatasync, .. }) => true,
         Some(SystemCall { number: libc::SYS_msync, arguments: [start, len, ..], .. }) => {
             let mappings = Pool::Callers.run(move || shared_mappings(thread)).await;
-            mappings.into_iter().flatten().flatten().any(
-                |Mapping { addresses, offset, ino: of, .. }| {
-                    let end = addresses.start.saturating_add(size);
-                    (of, offset) == (ino, 0)
-                        && (start <= addresses.start && end <= addresses.end)
-                        && end <= start.saturating_add(len)
-                },
-            )
+            mappings.into_iter().flatten().any(|Mapping { addresses, offset, ino: of, .. }| {
+                let end = addresses.start.saturating_add(size);
+                (of, offset) == (ino, 0)
+                    && (start <= addresses.start && end <= addresses.end)
+                    && end <= start.saturating_add(len)
+            })
         }
         _ => false,
     }
@@ -85,7 +59,7 @@ pub async fn writes_from_mapping_of(thread: u32, ino: u64) -> bool {
         let has_buffer = |it: &Mapping| it.ino == ino && it.addresses.contains(&call.arguments[1]);
         Some(is_plain && shared_mappings(thread).ok()?.iter().any(has_buffer))
     };
-    matches!(Pool::Callers.run(look).await, Ok(Some(true)))
+    Pool::Callers.run(look).await == Some(true)
 }
 
 /// The memory of a thread that is waiting for a read.
@@ -98,8 +72,8 @@ pub struct Reader {
 impl Reader {
     /// The inode numbers of the files that the thread can store into.
     pub async fn mapped_for_writing(thread: u32) -> Result<Vec<u64>, Errno> {
-        let mappings = Pool::Callers.run(move || shared_mappings(thread).ok()).await;
-        let mappings = mappings.ok().flatten().ok_or(Errno::IO)?;
+        let mappings =
+            Pool::Callers.run(move || shared_mappings(thread)).await.or(Err(Errno::IO))?;
         Ok(mappings.iter().filter(|it| it.is_writable).map(|it| it.ino).collect())
     }
 
@@ -119,7 +93,7 @@ impl Reader {
         mapped: Vec<u64>,
     ) -> io::Result<()> {
         let thread = self.thread;
-        let Some(call) = system_call(thread).await.and_then(ReadCall::of) else { return Ok(()) };
+        let Some(call) = system_call(thread).await.and_then(IoCall::read) else { return Ok(()) };
         let pieces = pieces.to_vec();
         let store = move || {
             let mut mappings = shared_mappings(thread)?;
@@ -151,7 +125,7 @@ impl Reader {
             }
             Ok(())
         };
-        Pool::Callers.run(store).await?
+        Pool::Callers.run(store).await
     }
 
     fn memory(&self) -> io::Result<&File> {

@@ -14,22 +14,19 @@ mod signals;
 pub mod stacks;
 mod writers;
 
-use std::cell::Cell;
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use baton_fuse::Caller;
-use baton_protocol::Inode;
-use baton_protocol::acl::{self, SETGID, SETUID};
 
 pub use self::memory::{Reader, syncs_all_of, writes_from_mapping_of};
 pub use self::powers::{Power, Powers, links_are_protected};
 pub use self::signals::{Listener, Signals, is_dying};
-pub use self::writers::{Appending, WholeWrite, Writer};
+pub use self::writers::{Appending, Writer};
 
 /// A thread that has a processor is asleep before we have looked so often.
 const QUICK_TRIES: u32 = 64;
+const WRITES: [i64; 5] =
+    [libc::SYS_write, libc::SYS_pwrite64, libc::SYS_writev, libc::SYS_pwritev, libc::SYS_pwritev2];
 
 /// The system call in which a thread is waiting for us, as a 64-bit program would make it.
 #[derive(Clone, Copy, PartialEq)]
@@ -42,31 +39,15 @@ pub struct SystemCall {
 
 /// The thread must be waiting for our answer, so that it is sure to fall asleep.
 pub async fn system_call(thread: u32) -> Option<SystemCall> {
-    let read = || read_call(thread);
     // We may have read the thread's request before it has gone to sleep.
-    let mut call = read()?;
-    for tries in 0.. {
-        if !call.starts_with("running") {
-            break;
-        } else if tries >= QUICK_TRIES {
-            tokio::time::sleep(Duration::from_millis(1)).await;
+    let mut quick_tries = 0..QUICK_TRIES;
+    loop {
+        match processes::call_of(thread) {
+            Some(call) => return parse_call(thread, &call),
+            None if quick_tries.next().is_some() => {}
+            None => tokio::time::sleep(Duration::from_millis(1)).await,
         }
-        call = read()?;
     }
-    parse_call(thread, &call)
-}
-
-/// A thread that writes is asked again and again, so its file stays open. That fails once it has ended.
-fn read_call(thread: u32) -> Option<String> {
-    thread_local!(static LAST: Cell<Option<(u32, File)>> = const { Cell::new(None) });
-    let read = |file: File| {
-        let mut line = [0; 256];
-        let len = file.read_at(&mut line, 0).ok()?;
-        LAST.set(Some((thread, file)));
-        Some(String::from_utf8_lossy(&line[..len]).into_owned())
-    };
-    let again = LAST.take().filter(|it| it.0 == thread).and_then(|it| read(it.1));
-    again.or_else(|| read(File::open(format!("/proc/{thread}/syscall")).ok()?))
 }
 
 fn parse_call(thread: u32, call: &str) -> Option<SystemCall> {
@@ -118,8 +99,6 @@ fn may_be_a_stat(call: SystemCall) -> bool {
 
 /// Whether the thread is known to be in a call that writes a file from its memory.
 pub async fn writes(thread: u32) -> bool {
-    use libc::{SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_write, SYS_writev};
-    const WRITES: [i64; 5] = [SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2];
     system_call(thread).await.is_some_and(|call| WRITES.contains(&call.number))
 }
 
@@ -181,61 +160,4 @@ pub async fn acts_as_owner(thread: u32) -> bool {
         libc::SYS_chmod | libc::SYS_chown | libc::SYS_lchown | libc::SYS_link => true,
         _ => false,
     })
-}
-
-fn bytes_at(memory: &File, address: u64, len: u64) -> Option<Vec<u8>> {
-    let mut bytes = vec![0; len as usize];
-    memory.read_exact_at(&mut bytes, address).ok().map(|()| bytes)
-}
-
-fn words_in(bytes: &[u8], word: usize) -> Vec<u64> {
-    let value = |bytes: &[u8]| bytes.iter().rfold(0, |value, byte| value << 8 | u64::from(*byte));
-    bytes.chunks(word).map(value).collect()
-}
-
-/// What decides whether the caller may open a file, and whether a change costs it setuid and setgid.
-pub struct Credentials {
-    uid: u32,
-    groups: Vec<u32>,
-    /// We could read all of its groups, and not just the first.
-    has_no_other_groups: bool,
-    /// It has `CAP_DAC_OVERRIDE`.
-    overrides_modes: bool,
-    /// It has `CAP_FSETID`.
-    pub keeps_setid: bool,
-}
-
-impl Credentials {
-    pub fn of(caller: Caller) -> Credentials {
-        const CAP_DAC_OVERRIDE: u64 = 1 << 1;
-        const CAP_FSETID: u64 = 1 << 4;
-        let status = processes::read_about(caller.thread, "status").unwrap_or_default();
-        let field = |name| status.lines().find_map(|line| line.strip_prefix(name));
-        let others = field("Groups:").unwrap_or_default().split_whitespace();
-        let capabilities = field("CapEff:").and_then(|it| u64::from_str_radix(it.trim(), 16).ok());
-        Credentials {
-            uid: caller.uid,
-            has_no_other_groups: field("Groups:").is_some(),
-            overrides_modes: caller.uid == 0
-                && capabilities.is_some_and(|it| it & CAP_DAC_OVERRIDE != 0),
-            groups: others.filter_map(|group| group.parse().ok()).chain([caller.gid]).collect(),
-            // Anybody has every capability in a user namespace of their own, and those do not count.
-            keeps_setid: caller.uid == 0 && capabilities.is_none_or(|it| it & CAP_FSETID != 0),
-        }
-    }
-
-    /// True only if the kernel is sure to grant these permissions, which are bits of `rwx`.
-    pub fn surely_has(&self, wanted: u16, inode: &Inode) -> bool {
-        let is_in = |group| match self.groups.contains(&group) {
-            false if !self.has_no_other_groups => None,
-            is_in => Some(is_in),
-        };
-        self.overrides_modes || acl::surely_grants(inode, (self.uid, is_in), wanted)
-    }
-
-    /// Setgid without group execute grants nothing, so it stays if the caller could have set it.
-    pub fn without_setid(&self, mode: u16, group: u32) -> u16 {
-        let stays = mode & 0o010 == 0 && (self.keeps_setid || self.groups.contains(&group));
-        mode & !SETUID & if stays { !0 } else { !SETGID }
-    }
 }

@@ -36,13 +36,13 @@ impl Powers {
         let Caller { uid, thread, .. } = self.caller;
         let look = || {
             let status = super::processes::read_about(thread, "status")?;
-            let field = |name| status.lines().find_map(|line| line.strip_prefix(name));
+            let field = |name| super::processes::entry(&status, name);
             let numbers =
                 |name| Some(field(name)?.split_whitespace().filter_map(|it| it.parse().ok()));
             // The last is the one that counts for files.
-            numbers("Uid:")?.next_back().filter(|it| *it == uid)?;
-            let capabilities = u64::from_str_radix(field("CapEff:")?.trim(), 16).ok()?;
-            Some(Seen { groups: numbers("Groups:")?.collect(), capabilities })
+            numbers("Uid")?.next_back().filter(|it| *it == uid)?;
+            let capabilities = u64::from_str_radix(field("CapEff")?, 16).ok()?;
+            Some(Seen { groups: numbers("Groups")?.collect(), capabilities })
         };
         self.seen.get_or_init(look).as_ref()
     }
@@ -84,6 +84,24 @@ impl Powers {
             acl::surely_grants(inode, (self.caller.uid, is_in), wanted)
         };
         grants(false) || grants(true) || self.has(Power::OverrideModes, inode)
+    }
+
+    /// True only if the kernel is sure to grant them.
+    pub fn surely_has(&self, wanted: u16, inode: &Inode) -> bool {
+        acl::surely_grants(inode, (self.user(), |group| self.is_in(group)), wanted)
+            || self.user() == 0 && self.seen().is_some() && self.has(Power::OverrideModes, inode)
+    }
+
+    /// Whether its changes of a file's bytes leave setuid and setgid. That takes the machine's own root.
+    pub fn keeps_setid(&self) -> bool {
+        self.user() == 0
+            && self.seen().is_none_or(|it| it.capabilities >> Power::KeepSetid as u8 & 1 == 1)
+    }
+
+    /// Setgid without group execute grants nothing, so it stays if the caller could have set it.
+    pub fn without_setid(&self, mode: u16, group: u32, is_privileged: bool) -> u16 {
+        let stays = mode & 0o010 == 0 && (is_privileged || self.is_in(group) == Some(true));
+        mode & !acl::SETUID & if stays { !0 } else { !acl::SETGID }
     }
 }
 

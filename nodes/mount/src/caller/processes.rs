@@ -1,8 +1,10 @@
 //! The process behind a thread, its ancestors and their descriptors, the working directories, and the threads
 //! that are held up.
 
-use std::fs;
+use std::cell::Cell;
+use std::fs::{self, File};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use baton_fuse::{Errno, NodeId};
@@ -32,7 +34,7 @@ impl Moment {
 pub struct Process {
     pub id: u32,
     /// Its first thread may have ended, and then shows no descriptors.
-    thread: u32,
+    pub thread: u32,
     pub started: Moment,
 }
 
@@ -42,9 +44,13 @@ pub(super) fn field(stat: &str, number: usize) -> Option<&str> {
     stat.rsplit_once(") ")?.1.split(' ').nth(number - 3)
 }
 
+/// A line of a thread's `status`.
+pub(super) fn entry<'a>(status: &'a str, name: &str) -> Option<&'a str> {
+    status.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(":\t"))
+}
+
 pub fn process_of(thread: u32) -> Option<u32> {
-    let status = read_about(thread, "status")?;
-    status.lines().find_map(|line| line.strip_prefix("Tgid:")?.trim().parse().ok())
+    entry(&read_about(thread, "status")?, "Tgid")?.parse().ok()
 }
 
 /// The thread's process, its parent, and so on. It is empty if we cannot see the thread.
@@ -60,13 +66,6 @@ pub fn lineage(thread: u32) -> Vec<Process> {
     all.map(|(process, _)| process).take(ANCESTORS_MAX).collect()
 }
 
-impl Process {
-    /// `None` if we may not look.
-    pub fn descriptors(&self) -> Option<Descriptors> {
-        Descriptors::of(self.thread)
-    }
-}
-
 /// A thread's descriptors, by the inode numbers of their files.
 pub struct Descriptors {
     thread: u32,
@@ -74,6 +73,7 @@ pub struct Descriptors {
 }
 
 impl Descriptors {
+    /// `None` if we may not look.
     pub fn of(thread: u32) -> Option<Descriptors> {
         let mut by_ino = FxHashMap::<u64, Vec<u32>>::default();
         for entry in fs::read_dir(format!("/proc/{thread}/fdinfo")).ok()?.flatten() {
@@ -128,10 +128,10 @@ pub fn files_on(device: (u32, u32), process: u32) -> impl Iterator<Item = NodeId
 }
 
 /// Opens the file that the process has made with `memfd_create` under this name.
-pub fn memory_file_of(process: u32, name: &str) -> Option<fs::File> {
+pub fn memory_file_of(process: u32, name: &str) -> Option<File> {
     let shown = PathBuf::from(format!("/memfd:{name} (deleted)"));
     let link = links_of(process).find(|it| fs::read_link(it).is_ok_and(|it| it == shown))?;
-    fs::File::open(link).ok()
+    File::open(link).ok()
 }
 
 pub fn all() -> impl Iterator<Item = u32> {
@@ -146,13 +146,14 @@ pub fn any_runs(device: (u32, u32), node: NodeId) -> bool {
 
 /// Whether some process has this file open for writing.
 pub fn any_writes(device: (u32, u32), node: NodeId) -> bool {
-    // A link's own mode tells how its descriptor was opened.
-    let can_write =
-        |link: &PathBuf| fs::symlink_metadata(link).is_ok_and(|it| !it.permissions().readonly());
-    all().filter_map(Descriptors::of).any(|descriptors| {
-        let mut links = descriptors.links_to(node).filter(can_write);
-        links.any(|link| baton_fuse::node_at(&link, device) == Ok(Some(node)))
-    })
+    let mut tables = all().filter_map(Descriptors::of);
+    tables.any(|it| it.links_to(node).any(|link| can_write(&link, device, node)))
+}
+
+/// A link's own mode tells how its file was opened.
+pub(super) fn can_write(link: &Path, device: (u32, u32), node: NodeId) -> bool {
+    fs::symlink_metadata(link).is_ok_and(|it| !it.permissions().readonly())
+        && baton_fuse::node_at(link, device) == Ok(Some(node))
 }
 
 /// The processes or the threads that this directory lists.
@@ -236,7 +237,7 @@ pub(super) fn read_about(thread: u32, file: &str) -> Option<String> {
 
 /// Unlike `stat`, what this reads waits for no `execve`.
 pub fn activity(thread: u32) -> Option<Activity> {
-    Some(match read_about(thread, "status")?.split_once("\nState:\t")?.1.chars().next()? {
+    Some(match entry(&read_about(thread, "status")?, "State")?.chars().next()? {
         'R' => Activity::Runnable,
         'D' => Activity::HeldUp,
         _ => Activity::Asleep,
@@ -247,24 +248,19 @@ pub fn start_of(thread: u32) -> Option<Moment> {
     Some(Moment(field(&read_about(thread, "stat")?, STARTED)?.parse().ok()?))
 }
 
-/// A thread of ours that may not share our descriptors.
-pub struct NamedThread(Option<PathBuf>);
-
-impl NamedThread {
-    pub fn this() -> NamedThread {
-        NamedThread(fs::read_link("/proc/thread-self").ok())
-    }
-
-    /// Whether it sleeps as it does when it waits for a lock in the kernel. `None` if we cannot see it.
-    pub fn is_held_up(&self) -> Option<bool> {
-        let stat = Path::new("/proc").join(self.0.as_ref()?).join("stat");
-        Some(fs::read_to_string(stat).is_ok_and(|it| field(&it, STATE) == Some("D")))
-    }
-}
-
 /// What tells one of a thread's system calls from most others: its number, its arguments, and where
 /// it was made. It is empty if we may not look, and `None` while the thread runs.
 pub fn call_of(thread: u32) -> Option<String> {
-    let call = fs::read_to_string(format!("/proc/{thread}/syscall")).unwrap_or_default();
+    // A thread that writes is asked again and again, so its file stays open. That fails once it has ended.
+    thread_local!(static LAST: Cell<Option<(u32, File)>> = const { Cell::new(None) });
+    let read = |file: File| {
+        let mut line = [0; 256];
+        let len = file.read_at(&mut line, 0).ok()?;
+        LAST.set(Some((thread, file)));
+        Some(String::from_utf8_lossy(&line[..len]).into_owned())
+    };
+    let again = LAST.take().filter(|it| it.0 == thread).and_then(|it| read(it.1));
+    let anew = || read(File::open(format!("/proc/{thread}/syscall")).ok()?);
+    let call = again.or_else(anew).unwrap_or_default();
     (!call.starts_with("running")).then_some(call)
 }

@@ -67,16 +67,11 @@ pub fn is_dying(thread: u32) -> Option<bool> {
 /// handler. The thread dies of it before its call returns, unless a debugger steps in.
 fn has_fatal_signal(status: &str) -> Option<bool> {
     use libc::{SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH};
-    let field = |name| mask(status, name);
+    let field = |name| u64::from_str_radix(super::processes::entry(status, name)?, 16).ok();
     let harmless = [SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH];
     let harmless = harmless.into_iter().fold(0, |all, signal| all | 1 << (signal - 1));
     let survived = harmless | field("SigBlk")? | field("SigIgn")? | field("SigCgt")?;
     Some((field("SigPnd")? | field("ShdPnd")?) & !survived != 0 && field("TracerPid")? == 0)
-}
-
-fn mask(status: &str, name: &str) -> Option<u64> {
-    let value = status.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(":\t"));
-    u64::from_str_radix(value?, 16).ok()
 }
 
 #[cfg(test)]

@@ -4,18 +4,18 @@
 //! whatever a ring shows may be of another call.
 
 use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use baton_fuse::Errno;
 use bytes::Bytes;
 
-use super::{SystemCall, bytes_at, memory, processes, stacks, system_call, words_in};
+use super::buffers::{IoCall, SUBMITTED_MAX, words_at};
+use super::{SystemCall, WRITES, memory, processes, stacks, system_call};
 use crate::threads::Pool;
 
 /// For a look into a caller's memory.
 const MEMORY_PATIENCE: Duration = Duration::from_secs(10);
-/// Linux takes no more in one `io_submit` by default.
-const SUBMITTED_MAX: u64 = 1 << 16;
 
 /// A thread that is waiting for our answer to a piece of its write.
 #[derive(Clone, Copy)]
@@ -31,13 +31,6 @@ pub enum Appending {
     AsOpened,
     Overridden(bool),
     Unknown,
-}
-
-pub enum WholeWrite {
-    /// All that the call writes, which begins with the piece.
-    Bytes(Bytes),
-    /// It has too many bytes, or Linux will stop short of some, or they cannot be found.
-    InPieces,
 }
 
 impl Appending {
@@ -80,17 +73,18 @@ impl Writer {
     }
 
     /// All that is being written, if the call begins with `piece` and has no more than `at_most`.
+    /// `None` too if Linux will stop short of some bytes, or they cannot be found.
     ///
     /// The caller's memory may be a mapping of the very page that the kernel has locked for this write,
     /// and then cannot be read until we answer. That gives `EINTR`, since nothing has been written.
-    pub async fn whole(self, piece: (u64, Bytes), at_most: u64) -> Result<WholeWrite, Errno> {
-        let Some(call) = self.call else { return Ok(WholeWrite::InPieces) };
+    pub async fn whole(self, piece: (u64, Bytes), at_most: u64) -> Result<Option<Bytes>, Errno> {
+        let Some(call) = self.call else { return Ok(None) };
         let is_plain = matches!(call.number, libc::SYS_write | libc::SYS_pwrite64);
         if is_plain && call.arguments[2] == piece.1.len() as u64 {
-            return Ok(WholeWrite::Bytes(piece.1));
+            return Ok(Some(piece.1));
         }
         let read = move |memory: &File| all_bytes((self.thread, memory), call, piece, at_most);
-        Ok(self.look(read).await?.map_or(WholeWrite::InPieces, WholeWrite::Bytes))
+        self.look(read).await
     }
 
     async fn look<T: Send + 'static>(
@@ -99,7 +93,7 @@ impl Writer {
     ) -> Result<Option<T>, Errno> {
         let look = move || look(&File::open(format!("/proc/{}/mem", self.thread)).ok()?);
         let found = tokio::time::timeout(MEMORY_PATIENCE, Pool::Callers.run(look)).await;
-        Ok(found.map_err(|_| Errno::INTR)?.ok().flatten())
+        found.map_err(|_| Errno::INTR)
     }
 }
 
@@ -111,10 +105,10 @@ fn of_all_submitted(memory: &File, call: SystemCall) -> Option<Appending> {
     let [_, count, list, ..] = call.arguments;
     let count = Some(count).filter(|it| *it <= SUBMITTED_MAX)?;
     let of_a_write = |address: u64| {
-        let block = words_in(&bytes_at(memory, address, 24)?, 8);
+        let block = words_at(memory, address, 3, 8).ok()?;
         matches!(block[2] as u16, PWRITE | PWRITEV).then(|| Appending::by(block[1] >> 32))
     };
-    let list = words_in(&bytes_at(memory, list, count * call.word as u64)?, call.word);
+    let list = words_at(memory, list, count, call.word).ok()?;
     let mut writes = list.into_iter().filter_map(of_a_write);
     writes.next().filter(|first| writes.all(|it| it == *first))
 }
@@ -125,15 +119,9 @@ fn all_bytes(
     (offset, piece): (u64, Bytes),
     at_most: u64,
 ) -> Option<Bytes> {
-    let [_, address, count, ..] = call.arguments;
-    let buffers = match call.number {
-        libc::SYS_write | libc::SYS_pwrite64 => vec![[address, count]],
-        libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => {
-            vector_at(memory, (address, count), call.word)?
-        }
-        _ => return None,
-    };
-    let len = buffers.iter().try_fold(0u64, |sum, [_, len]| sum.checked_add(*len))?;
+    let call = IoCall::of(call).filter(|_| WRITES.contains(&call.number))?;
+    let buffers = call.buffers(memory, 0).ok()?;
+    let len = buffers.iter().try_fold(0u64, |sum, it| sum.checked_add(it.len))?;
     if len == piece.len() as u64 {
         return Some(piece);
     } else if len > at_most
@@ -142,8 +130,10 @@ fn all_bytes(
     {
         return None;
     }
-    let read = |&[address, len]: &[u64; 2]| bytes_at(memory, address, len);
-    let data = buffers.iter().map(read).collect::<Option<Vec<_>>>()?.concat();
+    let mut data = vec![0; len as usize];
+    for it in buffers {
+        memory.read_exact_at(&mut data[it.at as usize..][..it.len as usize], it.address).ok()?;
+    }
     data.starts_with(&piece).then(|| data.into())
 }
 
@@ -155,11 +145,4 @@ fn file_size_limit(thread: u32) -> Option<u64> {
         "unlimited" => Some(u64::MAX),
         limit => limit.parse().ok(),
     }
-}
-
-/// The address and the length of each buffer.
-fn vector_at(memory: &File, (address, count): (u64, u64), word: usize) -> Option<Vec<[u64; 2]>> {
-    let count = Some(count).filter(|it| *it <= libc::UIO_MAXIOV as u64)?;
-    let words = words_in(&bytes_at(memory, address, 2 * count * word as u64)?, word);
-    Some(words.as_chunks().0.to_vec())
 }

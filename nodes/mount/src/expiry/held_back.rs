@@ -91,7 +91,7 @@ impl HeldBack {
                 this.note(thread, None);
             }
         };
-        let _ = Pool::Looks.run(|| processes::in_haste(note)).await;
+        Pool::Looks.run(|| processes::in_haste(note)).await;
         tokio::spawn(look.watch());
     }
 
@@ -131,7 +131,7 @@ impl HeldBack {
         call_of(thread).into_iter().for_each(|call| look.note_call(thread, call));
     }
 
-    /// The thread's call is over, or is about to fail.
+    /// The thread's call is over, or is about to fail. So its next is a new one, however like this it is.
     pub fn end(&self, thread: u32) {
         let Some(look) = self.look.lock().clone() else { return };
         look.notes.lock().entry(thread).and_modify(|note| *note = Note::Past);
@@ -150,7 +150,7 @@ impl Look {
         if activity == Activity::HeldUp {
             // This can wait for an `execve`, which may be waiting for the end of the look.
             let this = self.clone();
-            Pool::Callers.run(move || call_of(thread).map(|call| this.note_call(thread, call)));
+            drop(Pool::Callers.run(move || call_of(thread).map(|it| this.note_call(thread, it))));
         }
     }
 
@@ -172,7 +172,7 @@ impl Look {
             let look = look.upgrade().filter(|it| it.notes.lock().values().any(is_held_up));
             let Some(look) = look else { return };
             let review = move || processes::in_haste(|| look.review(is_between_calls));
-            let _ = Pool::Callers.run(review).await;
+            Pool::Callers.run(review).await;
         }
     }
 
@@ -210,7 +210,6 @@ fn is_a_call_by_itself(operation: &Operation) -> bool {
 fn is_by_path(operation: &Operation) -> bool {
     use Operation::*;
     matches!(operation, Lookup { .. } | GetAttr { handle: None } | GetXattr { .. } | ReadLink)
-        || matches!(operation, Open { .. } | Create { .. } | Make { .. } | Symlink { .. })
-        || matches!(operation, Link { .. } | Rename { .. } | Unlink { .. } | RemoveDir { .. })
-        || matches!(operation, SetAttr(_) | SetXattr { .. } | RemoveXattr { .. })
+        || operation.changes_names()
+        || matches!(operation, Open { .. } | SetAttr(_) | SetXattr { .. } | RemoveXattr { .. })
 }

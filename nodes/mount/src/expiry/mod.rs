@@ -105,7 +105,7 @@ impl Expiry {
         };
         if changed.is_some_and(|node| self.caches.ledger().is_old(node)) {
             self.catch_up().await;
-            self.arrivals.failed(thread);
+            self.arrivals.held_back.end(thread);
             return Err(Error::Lost.into());
         }
         Ok(Admitted { node, thread, began, arrived: now(), stake })
@@ -121,7 +121,7 @@ impl Expiry {
             _ if !self.has_outlived_its_generation(&request).await => None,
             Stake::Lookup | Stake::Step if caller::only_looks(request.thread).await => {
                 self.catch_up().await;
-                self.arrivals.goes_on(request.thread);
+                self.arrivals.held_back.note_call(request.thread);
                 None
             }
             Stake::Lookup => Some(Errno::NOMEM),
@@ -137,7 +137,7 @@ impl Expiry {
             self.catch_up().await;
             // These are followed by a change even so.
             if !matches!(request.stake, Stake::CapabilityCheck | Stake::Fill) {
-                self.arrivals.failed(request.thread);
+                self.arrivals.held_back.end(request.thread);
             }
         }
         refusal.map_or(answer, |errno| Err(errno.into()))

@@ -26,7 +26,7 @@ use super::{Files, OpenFile, Piece};
 use crate::caller::{self, stacks, stacks::Writing};
 use crate::convert::{Failure, Result};
 use crate::kernel::LOCK_PATIENCE;
-use crate::threads::Pool;
+use crate::threads::{Pool, until};
 
 const FIRST_LOOK: Duration = Duration::from_millis(1);
 /// A fetch fails once a write has waited for its buffer for so many read leases. Two writes that copy
@@ -75,13 +75,7 @@ impl CachedWrites {
     }
 
     async fn until(&self, test: impl Fn(&RunningWrites) -> bool) {
-        loop {
-            let changed = self.changed.notified();
-            if test(&self.running.lock()) {
-                return;
-            }
-            changed.await;
-        }
+        until(&self.changed, || test(&self.running.lock())).await
     }
 }
 
@@ -241,10 +235,10 @@ impl Files {
                         || caller::writes_from_mapping_of(thread, node.ino().0).await
                 }
                 None if now() - began < FIRST_LOOK => false,
-                None => match Pool::Callers.run(move || stacks::has_left_its_write(thread)).await {
-                    Ok(true) => return Ok(()),
-                    _ => false,
-                },
+                None if Pool::Callers.run(move || stacks::has_left_its_write(thread)).await => {
+                    return Ok(());
+                }
+                None => false,
             };
             if is_blocked && pages.end - pages.start > page_size() as u64 {
                 // The kernel unlocks the pages of a readahead that fails, and asks for the one that it needs.
@@ -252,8 +246,8 @@ impl Files {
             } else if is_blocked {
                 // A write copies in order, so it has not reached the last page that is locked.
                 let queue = self.cached_writes.queue.clone();
-                _ = Pool::Looks.run(move || queue.wait_for(node)).await;
-                if !self.revocations.has_locked_beyond(node, pages.end)
+                Pool::Looks.run(move || queue.wait_for(&[node])).await;
+                if !self.caches.pages(node, |it| it.in_hand.has_locked_beyond(pages.end))
                     && stacks::writing(thread) == writing
                 {
                     return Ok(());

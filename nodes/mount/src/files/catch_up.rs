@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_fuse::{ALL_PAGES, NodeId};
-use baton_kernel_cache::Pages;
+use baton_kernel_cache::{Busy, Pages};
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Inode, Kind, Tick};
 use futures::future::select;
@@ -23,18 +23,6 @@ use crate::kernel::LOCK_PATIENCE;
 /// How often a catch-up looks whether a fetch is holding it up.
 const FETCH_LOOK_EVERY: Duration = Duration::from_millis(10);
 
-/// While this lasts, no renewal of the file's cover keeps the gate open.
-struct Owed(Arc<Files>, Vec<NodeId>, Tick);
-
-impl Drop for Owed {
-    fn drop(&mut self) {
-        for &node in &self.1 {
-            self.0.caches.pages(node, |pages| pages.end_catch_up(self.2));
-            self.0.plan(node, None);
-        }
-    }
-}
-
 impl Files {
     /// The catch-up is owed from this call on, however late the future is polled.
     pub fn catch_up_all_nodes(self: &Arc<Self>, id: Id) -> impl Future<Output = ()> + use<> {
@@ -42,16 +30,21 @@ impl Files {
         // Whoever opens a file sets it right.
         let until = until.unwrap_or(Tick(u64::MAX));
         nodes.iter().for_each(|it| self.caches.pages(*it, |pages| pages.owe_catch_up(until)));
-        let owed = Owed(self.clone(), nodes, until);
+        // While this lasts, no renewal of the file's cover keeps the gate open.
+        let owing = scopeguard::guard(self.clone(), move |this| {
+            for node in nodes {
+                this.caches.pages(node, |pages| pages.end_catch_up(until));
+                this.plan(node, None);
+            }
+        });
+        let this = self.clone();
+        let catch_up = async move {
+            for node in owing.nodes_of(id) {
+                owing.catch_up(node, id).await;
+            }
+        };
         async move {
-            let this = owed.0.clone();
-            let catch_up = async move {
-                let owed = owed;
-                for node in owed.0.nodes_of(id) {
-                    owed.0.catch_up(node, id).await;
-                }
-            };
-            select(tokio::spawn(catch_up), pin!(this.shut_out_behind_a_truncate(id))).await;
+            _ = select(tokio::spawn(catch_up), pin!(this.shut_out_behind_a_truncate(id))).await
         }
     }
 
@@ -69,14 +62,12 @@ impl Files {
         for &node in &nodes {
             self.caches.pages(node, |pages| pages.warned(now()));
             self.plan(node, None);
-            self.revocations.overtake_fetches(node, &ALL_PAGES);
+            self.caches.overtake_fetches(node, &ALL_PAGES);
         }
         for node in nodes {
-            match self
-                .caches
-                .pages(node, |it| (it.has_fetches(), !it.is_empty() || it.has_transfers()))
-            {
-                (true, _) => self.revocations.drop_around_fetches(node, ALL_PAGES).await,
+            let look = |it: &mut Pages| (it.has_fetches(), !it.is_empty() || it.has_transfers());
+            match self.caches.pages(node, look) {
+                (true, _) => self.caches.drop_around_fetches(node, ALL_PAGES).await,
                 (false, true) => self.caches.drop_pages(node, None).await,
                 (false, false) => {}
             }
@@ -98,11 +89,11 @@ impl Files {
             sleep(LOCK_PATIENCE).await;
         }
         for node in self.nodes_of(id) {
-            self.caches.pages(node, Pages::start_lag);
+            self.caches.pages(node, |pages| pages.start(Busy::Lag));
             self.fall_behind(node);
             self.caches.pages(node, |pages| pages.end_lag(now()));
-            self.revocations.overtake_fetches(node, &ALL_PAGES);
-            self.revocations.drop_around_fetches(node, ALL_PAGES).await;
+            self.caches.overtake_fetches(node, &ALL_PAGES);
+            self.caches.drop_around_fetches(node, ALL_PAGES).await;
         }
     }
 
@@ -110,7 +101,7 @@ impl Files {
         let mut shown = pin!(self.show_latest(node, id, false));
         // Another mount waits for this only for a read lease.
         if timeout(self.read_lease / 2, &mut shown).await.is_err() {
-            self.caches.pages(node, Pages::start_lag);
+            self.caches.pages(node, |pages| pages.start(Busy::Lag));
             _ = shown.await;
             self.caches.pages(node, |pages| pages.end_lag(now()));
         }
@@ -163,15 +154,15 @@ impl Files {
                 passes_any || self.borrows_pages(node) && self.client.lent_until(id).is_none();
             self.caches.pages(node, |it| {
                 let has_write = it.takes_writes() && it.has_transfers() && !it.has_fetches();
-                it.has_notices() && (has_write || passes_fetches && it.has_fetches())
+                it.has(Busy::Notice) && (has_write || passes_fetches && it.has_fetches())
             })
         };
         sleep(FETCH_LOOK_EVERY).await;
         while !(is_held_up() && self.caches.needs_no_cut(node, inode).await) {
             sleep(FETCH_LOOK_EVERY).await;
         }
-        self.revocations.overtake_fetches(node, &ALL_PAGES);
-        self.revocations.drop_around_fetches(node, ALL_PAGES).await;
+        self.caches.overtake_fetches(node, &ALL_PAGES);
+        self.caches.drop_around_fetches(node, ALL_PAGES).await;
         if !self.caches.lengthen_past_fetches(node, inode).await {
             std::future::pending().await
         }

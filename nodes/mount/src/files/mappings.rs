@@ -18,7 +18,7 @@ use tokio::time::timeout;
 use super::revocations::Revocations;
 use crate::convert::Result;
 use crate::kernel::{Caches, LOCK_PATIENCE};
-use crate::threads::Pool;
+use crate::threads::{Pool, until};
 
 /// What originals get before any page has been needed again. A quarter of it is how far fetches may
 /// run ahead of a write-back that is on its way to us.
@@ -136,13 +136,7 @@ impl Mappings {
     }
 
     async fn until_there_is_room(&self, node: NodeId, bytes: &Range<u64>) {
-        loop {
-            let changed = self.shedding.notified();
-            if self.originals.lock().has_room(node, bytes) {
-                return;
-            }
-            changed.await;
-        }
+        until(&self.shedding, || self.originals.lock().has_room(node, bytes)).await
     }
 
     fn shed(self: &Arc<Self>) {
@@ -194,7 +188,7 @@ impl Mappings {
         self.originals.lock().overwritten(node, changed.clone(), began);
         drop(turn);
         if has_pages {
-            self.caches.drop_some_pages(node, vec![changed.clone()]).await;
+            self.caches.drop_from(Pool::Pages, node, vec![changed.clone()]).await;
         }
         Ok(changed)
     }

@@ -47,9 +47,9 @@ use std::time::Duration;
 use baton_client::{Access, Client, File, Generation};
 use baton_fuse::{Abilities, Caller, HandleId, NodeId, Opened, Operation, Session, WriteSource};
 use baton_kernel_cache::duties::Driver;
-use baton_kernel_cache::{Ledger, Pages, Recall};
+use baton_kernel_cache::{Ledger, Pages, Recall, Size};
+use baton_protocol::Id;
 use baton_protocol::permission::Need;
-use baton_protocol::{Id, Leases};
 use futures::future::join_all;
 
 use self::cached_writes::CachedWrites;
@@ -64,7 +64,8 @@ pub use self::writes::Piece;
 use crate::attrs::Attrs;
 use crate::convert::Result;
 use crate::handles::Handles;
-use crate::kernel::{Caches, LOCK_PATIENCE, Transfer};
+use crate::kernel::{Caches, LOCK_PATIENCE};
+use crate::options::Options;
 
 pub struct Files {
     client: Client,
@@ -87,27 +88,25 @@ impl Files {
     pub fn new(
         client: Client,
         caches: Arc<Caches>,
-        attrs: Attrs,
-        sync_close: bool,
         session: &Session,
-        mapped_bytes: u64,
-        Leases { read: read_lease, .. }: Leases,
-    ) -> Files {
-        Files {
-            deadlines: Deadlines::new(session.deputy(), session.read_gate(), read_lease),
-            mappings: Mappings::new(caches.clone(), mapped_bytes),
+        options: &Options,
+        read_lease: Duration,
+    ) -> Arc<Files> {
+        Arc::new(Files {
+            deadlines: Deadlines::new(session.deputy(), session.read_gate.clone(), read_lease),
+            mappings: Mappings::new(caches.clone(), options.mapped_bytes),
             revocations: Revocations::new(caches.clone()),
             erasures: Erasures::new(caches.clone()),
+            attrs: Attrs::new(client.clone(), caches.clone()),
             client,
             caches,
-            attrs,
             handles: Handles::new(),
-            cached_writes: CachedWrites::new(session.queue()),
+            cached_writes: CachedWrites::new(session.queue.clone()),
             ring_readers: RingReaders::default(),
             read_lease,
-            sync_close,
-            abilities: session.abilities(),
-        }
+            sync_close: options.sync_close,
+            abilities: session.abilities,
+        })
     }
 
     /// For a request through the handle, which shows that its creation is over.
@@ -148,10 +147,9 @@ impl Files {
         // Any `close` ends its process's locks, and our own threads take none.
         let (direct, flush_on_close) =
             (file.is_direct, !Caller { uid: 0, gid: 0, thread }.is_the_mount());
-        // We drop stale pages ourselves: the kernel would do it too late for a concurrent open.
         let (node, handle) = (file.node, self.handles.insert(file.node, file));
         self.note_handles(node);
-        Ok(Opened { handle, direct, keep_pages: true, flush_on_close })
+        Ok(Opened { direct, flush_on_close, ..Opened::file(handle) })
     }
 
     /// Whether `test` holds for any of the node's open files.
@@ -276,7 +274,7 @@ impl Files {
         node: NodeId,
         caller: Caller,
         operation: &Operation,
-    ) -> Option<Transfer<'_>> {
+    ) -> Option<impl Sized + use<'_>> {
         use Operation::*;
         let with_the_lock = |node, at| {
             self.caches.hear_of_size(node, |it| it.heard_with_the_lock(at));
@@ -284,7 +282,8 @@ impl Files {
             if !matches!(operation, Write { source: WriteSource::Pages, .. }) {
                 self.end_other_writes(node);
             }
-            Some(Transfer::locked(&self.caches, node))
+            self.caches.hear_of_size(node, Size::start_locked);
+            Some(scopeguard::guard((), move |()| self.caches.size(node, Size::end_locked)))
         };
         match *operation {
             Write { source: WriteSource::Mapping, .. } => None,

@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 
 use super::Piece;
 use crate::caller::{Writer, processes};
-use crate::threads::on_a_new_thread;
+use crate::threads::Pool;
 
 /// Each thread that is yet to set it has a reference.
 #[derive(Default)]
@@ -41,13 +41,13 @@ impl TrueOffset {
             return;
         }
         let (this, probe, (says, is_traced)) = (self.clone(), probe.clone(), oneshot::channel());
-        on_a_new_thread(move || {
+        drop(Pool::Own.run(move || {
             let set = move || {
                 let _setting = this.setting.lock();
                 _ = apart(|| probe.set_offset(descriptor, node, this.end.load(SeqCst)));
             };
             on_the_way_out(thread, || _ = says.send(()), set)
-        });
+        }));
         _ = is_traced.await;
     }
 }

@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use super::open_file::Made;
 use super::truncate::CORRECTION_PATIENCE;
 use super::{Files, OpenFile, Piece};
-use crate::caller::{Appending, WholeWrite, Writer};
+use crate::caller::{Appending, Writer};
 use crate::convert::Result;
 
 /// An append of up to this much is made at its first piece.
@@ -121,10 +121,8 @@ impl Files {
             return Ok(plan);
         }
         let at_most = if before.is_none() { WHOLE_APPEND_MAX } else { 0 };
-        Ok(match writer.whole((piece.offset, piece.data.clone()), at_most).await? {
-            WholeWrite::Bytes(data) => Plan { data, may_go_on: false, ..plan },
-            WholeWrite::InPieces => plan,
-        })
+        let whole = writer.whole((piece.offset, piece.data.clone()), at_most).await?;
+        Ok(Plan { may_go_on: whole.is_none(), data: whole.unwrap_or(plan.data), ..plan })
     }
 
     /// Returns where the piece has landed.

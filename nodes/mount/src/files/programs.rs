@@ -18,11 +18,10 @@ impl Files {
             return Ok(());
         }
         // The release of a handle comes some time after its `close`.
-        let device = self.caches.device();
+        let device = self.caches.device;
         let look =
             move || processes::any_writes(device, node) || mappers::any_may_store(device, node);
-        let is_written = Pool::Callers.run(look).await;
-        if is_written.unwrap_or(true) { Err(Errno::TXTBSY.into()) } else { Ok(()) }
+        if Pool::Callers.run(look).await { Err(Errno::TXTBSY.into()) } else { Ok(()) }
     }
 
     pub(super) async fn refuse_if_running(&self, node: NodeId) -> Result<()> {
@@ -30,8 +29,8 @@ impl Files {
             return Ok(());
         }
         // The handle may be that of an interpreter, and its release comes some time after its process has ended.
-        let device = self.caches.device();
+        let device = self.caches.device;
         let is_running = Pool::Callers.run(move || processes::any_runs(device, node)).await;
-        if is_running.unwrap_or(true) { Err(Errno::TXTBSY.into()) } else { Ok(()) }
+        if is_running { Err(Errno::TXTBSY.into()) } else { Ok(()) }
     }
 }

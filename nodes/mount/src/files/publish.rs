@@ -43,7 +43,7 @@ impl Files {
     /// As `fsync`, for a caller that has the file's lock.
     pub(super) async fn sync_with_stores(&self, open: &OpenFile) -> Result<()> {
         if self.has_stores(open.node) {
-            self.revocations.drop_around_fetches(open.node, ALL_PAGES).await;
+            self.caches.drop_around_fetches(open.node, ALL_PAGES).await;
         }
         self.collect_stores_of_twins(open.node).await?;
         Ok(open.file.sync().await?)
@@ -58,7 +58,7 @@ impl Files {
     pub(super) async fn follow_stores(&self, node: NodeId) {
         if self.has_stores(node) {
             self.caches.drop_pages(node, None).await;
-            self.caches.until_written_back(node).await;
+            self.caches.until_written_back(crate::threads::Pool::Pages, node).await;
         }
     }
 
@@ -68,7 +68,7 @@ impl Files {
         let collect = async |node| loop {
             // A fetch may be waiting for the side door, which this sync keeps shut.
             if timeout(LOCK_PATIENCE, self.caches.drop_pages(node, None)).await.is_err() {
-                self.revocations.drop_around_fetches(node, ALL_PAGES).await;
+                self.caches.drop_around_fetches(node, ALL_PAGES).await;
             }
             match self.caches.until_collected(node).await {
                 // A sync holds no file's lock, so whoever has it will let go.

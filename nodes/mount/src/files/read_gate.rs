@@ -81,11 +81,11 @@ impl Files {
         };
         self.deadlines.rule.lock().answer(read.node, read.thread);
         let gate = self.deadlines.gate.clone();
-        Pool::Requests.run(move || match outcome {
+        drop(Pool::Requests.run(move || match outcome {
             Ok(Admission::Again) => gate.send_back(read),
             Ok(Admission::Fail(error)) => gate.fail_call(read, error),
             outcome => gate.answer(read, outcome.map(drop)),
-        });
+        }));
     }
 
     async fn admit(

@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use super::{Files, OpenFile};
 use crate::caller::{self, Reader, stacks};
 use crate::convert::Result;
-use crate::kernel::{Fetching, LOCK_PATIENCE, Transfer};
+use crate::kernel::{Fetching, LOCK_PATIENCE};
 use crate::threads::Pool;
 
 /// These take no lock.
@@ -64,9 +64,9 @@ impl Files {
             return Err(Errno::AGAIN.into());
         }
         self.refuse_loose_mapping(node, caller).await?;
-        let _transfer = Transfer::start(&self.caches, node, asked.clone());
-        let mut fetching = Fetching::start(&self.caches, node, asked.clone());
-        let held = self.revocations.hold(node, Transit::Fetch, asked.clone());
+        let turn = self.caches.transfer((node, Transit::Fetch), asked.clone(), asked.clone());
+        let (mut fetching, mut has_shown_size) =
+            (Fetching::start(&self.caches, node, asked.clone()), false);
         self.follow_cached_writes((node, caller), &asked, true).await?;
         let fetch = self.mappings.begin_fetch(node, asked.clone(), caller.thread).await;
         loop {
@@ -79,13 +79,14 @@ impl Files {
                 }
                 open.file.check_room_for_stores()?;
             }
-            if !held.begin_reading() {
+            if !self.caches.ledger().pages(node).is_none_or(|it| it.in_hand.begin_reading(*turn)) {
                 continue;
             }
-            let began_at = fetching.begin_reading();
+            let began_at = self.caches.size(node, |size| size.newest_version());
             let pieces = open.file.read_pieces(offset, len).await?;
             // A fault passes no gate, and its thread's next may lie beyond the size that the kernel has.
-            if !fetching.has_shown_size() && self.is_in_doubt(open) {
+            if !has_shown_size && self.is_in_doubt(open) {
+                has_shown_size = true;
                 fetching.show_size(&open.file.attr().await?.value).await;
             }
             let end = offset + pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
@@ -95,8 +96,7 @@ impl Files {
                     fetching.shorten(end, self.erasures.is_zeroing(node, &asked)).await?;
                 }
             } else if self.prepare_for_stores(&fetching, (node, began_at), offset..end).await?
-                && fetching.settle(began_at, end)
-                && held.end_reading()
+                && fetching.settle(*turn, began_at, end)
             {
                 self.mappings.end_fetch(fetch, &pieces);
                 self.set_deadline(open);
@@ -185,7 +185,7 @@ impl Files {
         let pieces = open.file.read_pieces(offset, len).await?;
         if let Some(reader) = reader {
             let place = (open.node.ino().0, offset);
-            let stored = reader.store_what_is_read(self.caches.device(), place, &pieces, mapped);
+            let stored = reader.store_what_is_read(self.caches.device, place, &pieces, mapped);
             stored.await.map_err(|_| Errno::IO)?;
         }
         Ok(pieces)

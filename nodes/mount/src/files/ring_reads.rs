@@ -64,7 +64,7 @@ impl Files {
 
     async fn have_no_stores_since(&self, nodes: &[NodeId], since: Tick) -> bool {
         for &node in nodes.iter().filter(|it| self.caches.may_have_stores(**it)) {
-            self.revocations.drop_around_fetches(node, ALL_PAGES).await;
+            self.caches.drop_around_fetches(node, ALL_PAGES).await;
             if self.caches.until_collected(node).await.is_err() {
                 return false;
             }

@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use baton_client::{Attr, Leased};
 use baton_fuse::{Caller, Errno, NodeId, SetAttr};
-use baton_kernel_cache::Pages;
+use baton_kernel_cache::{Busy, Pages};
 use baton_protocol::Id;
 use tokio::time::timeout;
 
 use super::Files;
 use crate::caller;
 use crate::convert::Result;
-use crate::kernel::{LOCK_PATIENCE, Transfer};
+use crate::kernel::LOCK_PATIENCE;
 
 pub(super) const CORRECTION_PATIENCE: Duration = Duration::from_millis(250);
 const RAISING_ATTEMPTS: usize = 64;
@@ -39,7 +39,7 @@ impl Files {
         if asked.handle.is_none() {
             self.refuse_if_running(node).await?;
         }
-        let _transfer = Transfer::truncate(&self.caches, node);
+        let _transfer = self.caches.busy(node, Busy::Truncate);
         let truncate = async {
             if asked.handle.is_some()
                 && self.caches.size(node, |believed| believed.may_be_believed(size))
@@ -64,7 +64,7 @@ impl Files {
         if size == 0 {
             return;
         }
-        self.revocations.overtake_fetches(node, &(size..size + 1));
+        self.caches.overtake_fetches(node, &(size..size + 1));
         let is_cut = |it: &mut Pages| it.may_be_mapped() && it.size().may_seem_longer_than(size);
         if self.caches.pages(node, is_cut) {
             let may_need_the_answer = || {
@@ -77,7 +77,7 @@ impl Files {
 
     /// Answers a truncate to no bytes without making it, and fails unless the file is empty anyway.
     pub async fn truncate_nothing(&self, (node, id): (NodeId, Id)) -> Result<Leased<Attr>> {
-        let _transfer = Transfer::truncate(&self.caches, node);
+        let _transfer = self.caches.busy(node, Busy::Truncate);
         let look = async {
             let attr = self.client.getattr_for_reading(id).await?;
             if attr.value.size == 0 { Ok(attr) } else { Err(Errno::IO.into()) }

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_fuse::{ALL_PAGES, Caller, Errno, NodeId, page_size};
+use baton_fuse::{Caller, Errno, NodeId, page_size};
 use baton_kernel_cache::{Size, Transit};
 use baton_net::clock::tick as now;
 use baton_protocol::FILE_SIZE_MAX;
@@ -16,7 +16,6 @@ use super::erasures::Eraser;
 use super::placing::Plan;
 use super::{Files, OpenFile};
 use crate::convert::Result;
-use crate::kernel::Transfer;
 
 /// The most that one `copy_file_range` copies. Callers loop.
 const COPY_MAX: u64 = 4 << 20;
@@ -55,16 +54,15 @@ impl Files {
         // If a write with `O_DIRECT` falls short, its rest goes through the page cache.
         let announced = (!open.is_direct).then(|| self.cached_writes.arrived(node, &piece));
         let cached = announced.as_ref().filter(|_| piece.is_cached);
-        let _transfer =
-            piece.is_cached.then(|| Transfer::start(&self.caches, node, piece.whole_pages()));
-        let _held =
-            piece.is_cached.then(|| self.revocations.hold(node, Transit::Write, piece.last_page()));
+        let (filled, mut lent) = (piece.whole_pages(), None);
+        let transfer =
+            || self.caches.transfer((node, Transit::Write), filled.clone(), piece.last_page());
+        let _transfer = piece.is_cached.then(transfer);
         let plan = self.plan_piece(open, &piece).await;
         let is_last = !plan.as_ref().is_ok_and(|it| it.may_go_on);
         let has_its_place = plan.as_ref().is_ok_and(Plan::is_at_its_offset);
         let changing = self.caches.writing(node).await;
         // The pages that it has filled can be stored into, and so need the right to buffer.
-        let (filled, mut lent) = (piece.whole_pages(), None);
         let landed = {
             let write = pin!(async {
                 if piece.is_cached && !filled.is_empty() {
@@ -92,7 +90,7 @@ impl Files {
             }
         };
         if lent.is_some() && open.file.is_taking_pages_back() {
-            self.revocations.drop_around_fetches(node, filled).await;
+            self.caches.drop_around_fetches(node, filled).await;
         }
         drop(lent);
         if is_last || landed.is_err() {
@@ -124,7 +122,7 @@ impl Files {
             self.prepare_to_fail(node, piece.bytes()).await;
         }
         finished?;
-        let (file, has_more) = ((self.caches.inode_probe(), node), open.expects_more_pieces());
+        let (file, has_more) = ((&self.caches.inode_probe, node), open.expects_more_pieces());
         open.true_offset.follow(file, (&piece, landed.end), has_more).await;
         Ok(())
     }
@@ -139,10 +137,10 @@ impl Files {
     /// must not pass for stores, and those that they may have replaced are lost.
     pub async fn unwrite(&self, open: &OpenFile, caller: Caller, bytes: (u64, &[u8])) {
         let (node, to) = (open.node, (&open.file, &*self.revocations));
-        let _transfer =
-            Transfer::start(&self.caches, node, bytes.0..bytes.0 + bytes.1.len() as u64);
+        let written = bytes.0..bytes.0 + bytes.1.len() as u64;
+        let _transfer = self.caches.transfer((node, Transit::Write), written.clone(), 0..0);
         if self.caches.may_have_stores(node) && self.may_be_stored_into(node) {
-            open.file.lost(bytes.0..bytes.0 + bytes.1.len() as u64, &baton_client::Error::Lost);
+            open.file.lost(written, &baton_client::Error::Lost);
         }
         let refusal = async { Result::<()>::Err(Errno::IO.into()) };
         _ = self.mappings.write_through((node, caller.thread), to, bytes, refusal).await;
@@ -158,7 +156,7 @@ impl Files {
         let (client, id) = (self.client.clone(), open.file.id());
         let correcting = tokio::spawn(async move {
             if has_pages {
-                caches.drop_some_pages(node, vec![ALL_PAGES]).await;
+                caches.drop_pages(node, None).await;
             }
             if let Ok(attr) = client.getattr(id).await {
                 caches.show_new_bytes(node, &attr.value).await;
@@ -172,9 +170,8 @@ impl Files {
 
     pub async fn write_back(&self, open: &OpenFile, (offset, pages): (u64, &Bytes)) -> Result<()> {
         let bytes = offset..offset + pages.len() as u64;
-        let _transfer = Transfer::start(&self.caches, open.node, bytes.clone());
+        let _transfer = self.caches.transfer((open.node, Transit::WriteBack), bytes.clone(), bytes);
         self.caches.pages(open.node, |pages| pages.written_back(now()));
-        let _held = self.revocations.hold(open.node, Transit::WriteBack, bytes);
         // No writers of different generations share a node, so the handle is as old as the mapping.
         let outcome = self.mappings.write_back(open.node, &open.file, (offset, pages)).await;
         if open.file.check_room_for_stores().is_err() {
@@ -230,7 +227,7 @@ impl Files {
             erased.await;
             // The zeros may have replaced a store that is in the file already.
             if this.caches.pages(node, |pages| pages.may_be_mapped()) {
-                this.revocations.drop_around_fetches(node, bytes).await;
+                this.caches.drop_around_fetches(node, bytes).await;
             }
         };
         self.keep_others_out(open, ended).await?;

@@ -10,7 +10,7 @@ use baton_protocol::{Name, Tick};
 use tokio::time::timeout;
 
 use super::Caches;
-use crate::threads::Pool;
+use crate::threads::{self, Pool};
 
 /// A notice for a name that nobody uses only waits for the lock.
 const NO_NAME: &[u8] = b".baton-no-name";
@@ -25,13 +25,7 @@ impl Driver for Caches {
     }
 
     async fn wait(&self, until: Tick, is_over: impl Fn(&Ledger) -> bool) {
-        while now() < until {
-            let woken = self.woken.notified();
-            if is_over(&self.ledger()) {
-                return;
-            }
-            let _ = timeout(until - now(), woken).await;
-        }
+        _ = timeout(until - now(), threads::until(&self.woken, || is_over(&self.ledger()))).await;
     }
 
     fn wake(&self) {
@@ -49,15 +43,11 @@ impl Driver for Caches {
 
     async fn expire_names(&self, dir: NodeId, names: Vec<Name>) {
         let kernel = self.kernel.clone();
-        let _ = Pool::Locks
-            .run(move || {
-                for name in
-                    names.iter().map(Name::as_bytes).chain(names.is_empty().then_some(NO_NAME))
-                {
-                    kernel.notify(Notice::Name(dir, name));
-                }
-            })
-            .await;
+        let expire = move || {
+            let all = names.iter().map(Name::as_bytes).chain(names.is_empty().then_some(NO_NAME));
+            all.for_each(|name| _ = kernel.notify(Notice::Name(dir, name)))
+        };
+        Pool::Locks.run(expire).await
     }
 
     async fn pass_lock(&self, dir: NodeId) {
@@ -72,8 +62,7 @@ impl Driver for Caches {
     async fn drop_name(&self, dir: NodeId, name: Name) {
         self.ledger().refuse_name(&(dir, name.clone()));
         let kernel = self.kernel.clone();
-        let _ =
-            Pool::Locks.run(move || kernel.notify(Notice::NameGone(dir, name.as_bytes()))).await;
+        Pool::Locks.run(move || kernel.notify(Notice::NameGone(dir, name.as_bytes()))).await;
     }
 
     async fn run(&self, errand: Errand) -> bool {

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_fuse::{Errno, NodeId, Visited, apart};
+use baton_fuse::{Errno, NodeId, Visited, apart, this_thread};
 use baton_kernel_cache::{Errand, Place};
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -16,11 +16,6 @@ use crate::caller::stacks;
 use crate::threads::Pool;
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
-
-/// The number by which our own thread's requests come.
-pub(super) fn this_thread() -> u32 {
-    rustix::thread::gettid().as_raw_pid() as u32
-}
 
 impl Caches {
     /// Returns whether the errand did what it was for.
@@ -47,14 +42,15 @@ impl Caches {
             let trusts_no_name = self.ledger().errands().trusts_no_name(thread);
             trusts_no_name && stacks::waits_to_look_up(thread)
         };
-        while is_expiry && !call.is_finished() {
-            if let Ok(outcome) = timeout(LOOK_EVERY, &mut call).await {
-                return outcome.unwrap_or(false);
-            } else if running.lock().is_some_and(has_dropped) {
-                return true;
+        if !is_expiry {
+            return call.await;
+        }
+        loop {
+            match timeout(LOOK_EVERY, &mut call).await {
+                Err(_) if !running.lock().is_some_and(has_dropped) => {}
+                outcome => return outcome.unwrap_or(true),
             }
         }
-        call.await.unwrap_or(false)
     }
 
     fn make_call(&self, errand: &Errand) -> Result<(), Errno> {
@@ -86,13 +82,13 @@ impl Caches {
                 self.ledger().errands().was_answered(thread).then_some(()).ok_or(Errno::AGAIN)
             }
             Errand::Carry { from, to, ref name, .. } => {
-                let (from, to) = (self.visit_node(from)?, self.visit_node(to)?);
+                let (from, to) = (self.inode_probe.visit(from)?, self.inode_probe.visit(to)?);
                 self.ledger().errands().arrive(thread, errand.clone());
                 from.rename_into(&to, name.as_bytes())
             }
             Errand::Pass(dir) => {
                 self.ledger().errands().arrive(thread, errand.clone());
-                self.visit_node(dir)?.pass_lock()
+                self.inode_probe.visit(dir)?.pass_lock()
             }
         }
     }
@@ -110,12 +106,8 @@ impl Caches {
     /// Has the kernel find the name, as it would for any program.
     pub async fn look_up(self: &Arc<Self>, (dir, name): Place) -> Result<(), Errno> {
         let caches = self.clone();
-        let call = move || caches.visit_node(dir)?.look_up(name.as_bytes());
-        Pool::Requests.run(|| apart(call)).await.unwrap_or(Err(Errno::IO))
-    }
-
-    pub(super) fn visit_node(&self, node: NodeId) -> Result<Visited, Errno> {
-        self.reach(node, false)
+        let call = move || caches.inode_probe.visit(dir)?.look_up(name.as_bytes());
+        Pool::Requests.run(|| apart(call)).await
     }
 
     /// A file handle waits for nothing, but costs the directory its name's timeout. A path does not.

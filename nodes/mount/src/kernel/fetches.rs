@@ -8,14 +8,14 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use baton_fuse::{Errno, NodeId, page_size};
-use baton_kernel_cache::{Late, Pages};
+use baton_fuse::{ALL_PAGES, Errno, NodeId, page_size};
+use baton_kernel_cache::{Busy, Late, Pages, Transit, Turn};
 use baton_protocol::Inode;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use super::size::{CUT_LOOK_EVERY, MARK_LOOK_EVERY, MARK_PATIENCE};
-use super::{Caches, LOCK_PATIENCE, Transfer};
+use super::{Caches, LOCK_PATIENCE};
 use crate::convert::Result;
 use crate::threads::Pool;
 
@@ -30,8 +30,6 @@ pub struct Fetching<'a> {
     node: NodeId,
     bytes: Range<u64>,
     began: Instant,
-    is_settled: bool,
-    has_shown_size: bool,
     corrections: u32,
     /// The last try to shorten the file.
     shortening: Option<JoinHandle<bool>>,
@@ -43,30 +41,16 @@ pub struct Fetching<'a> {
 
 impl<'a> Fetching<'a> {
     pub fn start(caches: &'a Arc<Caches>, node: NodeId, bytes: Range<u64>) -> Fetching<'a> {
-        caches.pages(node, |pages| pages.start_fetch(bytes.clone()));
         Fetching {
             caches,
             node,
             bytes,
             began: Instant::now(),
-            is_settled: false,
-            has_shown_size: false,
             corrections: 0,
             shortening: None,
             behind: None,
             harmless_below: 0,
         }
-    }
-
-    /// Returns a data version that is no newer than what will be read.
-    pub fn begin_reading(&mut self) -> u64 {
-        let was_settled = std::mem::take(&mut self.is_settled);
-        self.caches.pages(self.node, |pages| {
-            if was_settled {
-                pages.start_fetch(self.bytes.clone());
-            }
-            pages.size().newest_version()
-        })
     }
 
     /// Fails if a cut may put zeros over these bytes while the kernel shows them, or throw stores away.
@@ -85,7 +69,7 @@ impl<'a> Fetching<'a> {
             if cut.is_none() && !is_overrun {
                 break;
             }
-            let _sizing = Transfer::sizing(caches, node);
+            let _sizing = caches.busy(node, Busy::Sizing);
             caches.follow_late_cut(node);
             if !is_overrun
                 && caches.believed_size(node).await.is_some_and(|believed| Some(believed) <= cut)
@@ -110,18 +94,13 @@ impl<'a> Fetching<'a> {
         is_waiting() && timeout(CUT_PATIENCE, self.caches.until_cut(self.node, end)).await.is_err()
     }
 
-    pub fn has_shown_size(&self) -> bool {
-        self.has_shown_size
-    }
-
     /// Raises the kernel's size to this inode's, unless a cut that is waiting for the fetch keeps it down.
     pub async fn show_size(&mut self, inode: &Inode) {
         let Fetching { caches, node, .. } = *self;
-        self.has_shown_size = true;
         caches.size(node, |size| size.rely_on(inode));
         let is_short = caches.size(node, |size| size.may_seem_shorter_than(inode.size));
         if is_short && !self.holds_up_a_cut(inode.size).await {
-            caches.drop_around_fetches_from(Pool::DropsForFetches, node, 0).await;
+            caches.drop_any_around_fetches(Pool::DropsForFetches, node).await;
             let Inode { data_version, size, .. } = *inode;
             caches.let_mappings_reach(Pool::SizesForFetches, node, data_version, size).await;
         }
@@ -134,7 +113,7 @@ impl<'a> Fetching<'a> {
         if end == self.bytes.end || !is_in_doubt {
             return Ok(false);
         }
-        let _sizing = Transfer::sizing(caches, node);
+        let _sizing = caches.busy(node, Busy::Sizing);
         Ok(caches.believed_size(node).await.ok_or(Errno::IO)? > end)
     }
 
@@ -148,7 +127,7 @@ impl<'a> Fetching<'a> {
             return Err(Errno::IO.into());
         }
         let (caches, node) = (self.caches.clone(), self.node);
-        let _sizing = Transfer::sizing(self.caches, node);
+        let _sizing = self.caches.busy(node, Busy::Sizing);
         let change = caches.size(node, |size| size.unfinished_change());
         let earlier = self.behind.filter(|(it, _)| Some(*it) == change);
         self.behind = earlier.or_else(|| change.map(|it| (it, Instant::now())));
@@ -166,30 +145,32 @@ impl<'a> Fetching<'a> {
             let shorten = move |caches: &Caches| caches.shorten(node, Pages::is_being_truncated);
             let shortening = async move {
                 // However long it waits for its turn, its answer must go around our pages.
-                let _sizing = Transfer::sizing(&caches, node);
+                let _sizing = caches.busy(node, Busy::Sizing);
                 caches.notify_from(Pool::SizesForFetches, node, shorten).await
             };
             self.shortening = Some(tokio::spawn(shortening));
         }
-        self.watch_for(|believed| believed <= end).await.map(drop)
+        let until = Instant::now() + LOCK_PATIENCE;
+        while self.caches.believed_size(node).await.ok_or(Errno::IO)? > end
+            && Instant::now() < until
+        {
+            sleep(MARK_LOOK_EVERY).await;
+        }
+        Ok(())
     }
 
     /// Waits until no late answer can cut the file short of this, and so throw stores away.
     pub async fn until_no_answer_cuts(&self, end: u64) -> Result<()> {
         let (caches, node) = (self.caches, self.node);
-        if !caches.size(node, |size| size.may_fall_below(end)) {
-            return Ok(());
-        }
-        if !caches.outwait_late_answer(node, end).await {
-            return Err(Errno::IO.into());
-        }
-        Ok(())
+        let may_cut = caches.size(node, |size| size.may_fall_below(end));
+        let is_safe = !may_cut || caches.outwait_late_answer(node, end).await;
+        if is_safe { Ok(()) } else { Err(Errno::IO.into()) }
     }
 
     /// Returns whether the bytes up to `end`, which are no older than this data version, may be sent.
     /// If so, nothing may be waited for before they are.
-    pub fn settle(&mut self, data_version: u64, end: u64) -> bool {
-        self.is_settled = self.caches.ledger().pages(self.node).is_none_or(|pages| {
+    pub fn settle(&self, turn: Turn, data_version: u64, end: u64) -> bool {
+        self.caches.ledger().pages(self.node).is_none_or(|pages| {
             let size = pages.size();
             let is_overrun =
                 size.overrun_cut_below(end).is_some_and(|cut| cut >= self.harmless_below);
@@ -203,10 +184,8 @@ impl<'a> Fetching<'a> {
                     return false;
                 }
             }
-            pages.end_fetch(&self.bytes);
-            true
-        });
-        self.is_settled
+            pages.in_hand.end_reading(turn)
+        })
     }
 
     fn count_correction(&mut self) -> Result<()> {
@@ -217,54 +196,50 @@ impl<'a> Fetching<'a> {
         }
         Ok(())
     }
-
-    /// Returns whether the kernel's size has passed the test within a moment.
-    async fn watch_for(&self, test: impl Fn(u64) -> bool) -> Result<bool> {
-        let began = Instant::now();
-        while !test(self.caches.believed_size(self.node).await.ok_or(Errno::IO)?) {
-            if began.elapsed() > LOCK_PATIENCE {
-                return Ok(false);
-            }
-            sleep(MARK_LOOK_EVERY).await;
-        }
-        Ok(true)
-    }
-}
-
-impl Drop for Fetching<'_> {
-    fn drop(&mut self) {
-        if !self.is_settled {
-            self.caches.pages(self.node, |pages| pages.end_fetch(&self.bytes));
-        }
-    }
 }
 
 impl Caches {
-    /// Drops the pages from this byte on, but for those that fetches have yet to fill.
-    pub async fn drop_around_fetches(self: &Arc<Self>, node: NodeId, from: u64) {
-        self.drop_around_fetches_from(Pool::Pages, node, from).await
+    /// See [`InHand::overtake`](baton_kernel_cache::InHand::overtake).
+    pub fn overtake_fetches(&self, node: NodeId, bytes: &Range<u64>) {
+        self.pages(node, |pages| pages.in_hand.overtake(bytes));
     }
 
-    pub(super) async fn drop_around_fetches_from(
-        self: &Arc<Self>,
-        pool: Pool,
-        node: NodeId,
-        from: u64,
-    ) {
-        let if_any = |pages: &mut Pages| {
-            (!pages.is_empty() || pages.has_fetches()).then(|| pages.around_fetches(from))
-        };
-        if let Some(mut ranges) = self.pages(node, if_any) {
-            let mut dropping = Box::pin(self.drop_from(pool, node, ranges.clone()));
-            while timeout(LOCK_PATIENCE, &mut dropping).await.is_err() {
-                let free = self.pages(node, |pages| pages.around_fetches(from));
-                let is_free =
-                    |it: &Range<u64>| free.iter().any(|f| f.start <= it.start && it.end <= f.end);
-                // It may be waiting for a page that has been locked since it began.
-                if !ranges.iter().all(is_free) {
-                    (dropping, ranges) = (Box::pin(self.drop_from(pool, node, free.clone())), free);
-                }
-            }
+    /// Drops the pages, if there are any, but for those that fetches have yet to fill.
+    pub async fn drop_any_around_fetches(self: &Arc<Self>, pool: Pool, node: NodeId) {
+        if self.pages(node, |pages| !pages.is_empty() || pages.has_fetches()) {
+            let free = |_| self.around(node, &[Transit::Fetch], &ALL_PAGES);
+            drop_around(free, |ranges| self.drop_from(pool, node, ranges)).await
+        }
+    }
+
+    /// The same for these pages, and waits for their write-backs. Whatever a take-back may be waiting for must
+    /// drop pages in this way, since a fetch may be waiting for that take-back, and a pool's threads for the fetch.
+    pub async fn drop_around_fetches(self: &Arc<Self>, node: NodeId, pages: Range<u64>) {
+        let free = |_| self.around(node, &[Transit::Fetch], &pages);
+        drop_around(free, |ranges| self.drop_from(Pool::Own, node, ranges)).await;
+        self.until_written_back(Pool::Own, node).await
+    }
+
+    /// These bytes, less the pages that these kinds of request have locked.
+    pub fn around(&self, node: NodeId, kinds: &[Transit], bytes: &Range<u64>) -> Vec<Range<u64>> {
+        let free = self.pages(node, |pages| pages.in_hand.around(kinds)).into_iter();
+        let free = free.map(|it| it.start.max(bytes.start)..it.end.min(bytes.end));
+        free.filter(|it| !it.is_empty()).collect()
+    }
+}
+
+/// Drops what is `free` after so long a time. It begins again if a page has been locked since, at which it may be waiting.
+pub async fn drop_around<F: Future<Output = ()>>(
+    mut free: impl FnMut(Duration) -> Vec<Range<u64>>,
+    drop: impl Fn(Vec<Range<u64>>) -> F,
+) {
+    let (began, mut ranges) = (Instant::now(), free(Duration::ZERO));
+    let mut dropping = Box::pin(drop(ranges.clone()));
+    let next_look = || began.elapsed().clamp(CUT_LOOK_EVERY, LOCK_PATIENCE);
+    while timeout(next_look(), &mut dropping).await.is_err() {
+        let free = free(began.elapsed());
+        if !ranges.iter().all(|it| free.iter().any(|f| f.start <= it.start && it.end <= f.end)) {
+            (dropping, ranges) = (Box::pin(drop(free.clone())), free);
         }
     }
 }

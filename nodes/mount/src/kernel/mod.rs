@@ -7,8 +7,8 @@
 mod driver;
 mod errands;
 mod fetches;
+mod ownership;
 mod pages;
-mod root;
 mod size;
 mod trial;
 
@@ -17,7 +17,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use baton_client::Client;
-use baton_fuse::{Errno, InodeProbe, Kernel, NodeId, Notice, Session, WriteBacks, apart};
+use baton_fuse::{Errno, InodeProbe, Kernel, NodeId, Notice, Session, WriteBacks};
 use baton_kernel_cache::duties;
 use baton_kernel_cache::{Ledger, MARGIN, Recall};
 use baton_net::activity::Activity;
@@ -29,8 +29,7 @@ use rustc_hash::FxHashSet;
 use tokio::sync::{Notify, OnceCell};
 use tokio::time::timeout;
 
-pub use self::fetches::Fetching;
-pub use self::pages::Transfer;
+pub use self::fetches::{Fetching, drop_around};
 use self::pages::Try;
 use self::trial::Trial;
 use crate::convert::Result;
@@ -41,8 +40,6 @@ pub const LOCK_PATIENCE: Duration = Duration::from_millis(50);
 /// How long we wait for a file's lock while none of its requests shows what the holder is waiting for.
 pub const UNKNOWN_HOLDER_PATIENCE: Duration = Duration::from_secs(2);
 const SLOW_RECALL: Duration = Duration::from_secs(1);
-/// Each fails only if something else touches the inode at that very time.
-const OWNER_ATTEMPTS: usize = 16;
 pub const SWEEP_EVERY: Duration = Duration::from_millis(50);
 /// The kernel is asked to keep no more inodes than this, and sheds so many at a time.
 const INODES_MAX: usize = 500_000;
@@ -54,14 +51,14 @@ pub static REQUESTS: Activity = Activity::none();
 pub struct Caches {
     this: Weak<Caches>,
     mountpoint: PathBuf,
-    device: (u32, u32),
-    kernel: Kernel,
-    inode_probe: InodeProbe,
+    pub device: (u32, u32),
+    pub kernel: Kernel,
+    pub inode_probe: InodeProbe,
     write_backs: Option<Arc<WriteBacks>>,
     ledger: Mutex<Ledger>,
     /// Notified whenever a chore has got further.
     woken: Notify,
-    trial: Trial,
+    pub trial: Trial,
     root_is_shown: OnceCell<()>,
     /// Notified whenever the kernel is known to have taken in an answer that set a size.
     settled: Notify,
@@ -69,24 +66,15 @@ pub struct Caches {
     tries: Mutex<FxHashSet<(NodeId, Try)>>,
 }
 
-/// While this lasts, the kernel asks us for the node's attributes each time.
-pub struct Changing<'a>(&'a Caches, NodeId);
-
-impl Drop for Changing<'_> {
-    fn drop(&mut self) {
-        self.0.ledger().attrs_changed(self.1);
-    }
-}
-
 impl Caches {
     pub fn new(session: &Session, mountpoint: PathBuf, root: Id) -> Arc<Caches> {
         Arc::new_cyclic(|this| Caches {
             this: this.clone(),
             mountpoint,
-            device: session.device(),
-            kernel: session.kernel(),
-            inode_probe: session.inode_probe(),
-            write_backs: session.write_backs(),
+            device: session.inode_probe.device,
+            kernel: session.kernel.clone(),
+            inode_probe: session.inode_probe.clone(),
+            write_backs: session.write_backs.clone(),
             ledger: Mutex::new(Ledger::rooted_at(root)),
             woken: Notify::new(),
             trial: Trial::default(),
@@ -98,14 +86,6 @@ impl Caches {
 
     pub fn ledger(&self) -> MutexGuard<'_, Ledger> {
         self.ledger.lock()
-    }
-
-    pub fn device(&self) -> (u32, u32) {
-        self.device
-    }
-
-    pub fn trial(&self) -> &Trial {
-        &self.trial
     }
 
     pub fn id(&self, node: NodeId) -> Result<Id> {
@@ -124,32 +104,14 @@ impl Caches {
         }
     }
 
-    /// The kernel tests ownership without asking us, and would refuse a file's new owner. No notice
-    /// changes what it remembers, so we have it ask until we see that it has listened.
-    pub async fn show_owner(self: &Arc<Self>, node: NodeId, inode: &Inode) {
-        if self.ledger().knows_the_owner(node, inode) {
-            return;
-        }
-        let (caches, owner) = (self.clone(), (inode.uid, inode.gid));
-        let show = move || {
-            let file = caches.visit_node(node).ok()?;
-            for _ in 0..OWNER_ATTEMPTS {
-                file.believed_owner().ok().filter(|believed| *believed != owner)?;
-                caches.own_call(node, || file.true_size()).ok()?;
-            }
-            Some(())
-        };
-        let _ = Pool::Requests.run(|| apart(show)).await;
-    }
-
     /// Nobody revokes our own change from us, and others may see it before the kernel hears that
-    /// it is made. So the kernel forgets the old attributes first.
-    pub async fn changing(self: &Arc<Self>, node: NodeId) -> Changing<'_> {
+    /// it is made. So the kernel forgets the old attributes first, and asks each time while the result lasts.
+    pub async fn changing(self: &Arc<Self>, node: NodeId) -> impl Sized {
         self.begin_change(node, Ledger::attrs_changing).await
     }
 
     /// The same for a write.
-    pub async fn writing(self: &Arc<Self>, node: NodeId) -> Changing<'_> {
+    pub async fn writing(self: &Arc<Self>, node: NodeId) -> impl Sized {
         self.begin_change(node, Ledger::bytes_changing).await
     }
 
@@ -157,9 +119,9 @@ impl Caches {
         self: &Arc<Self>,
         node: NodeId,
         begin: fn(&mut Ledger, NodeId) -> Recall,
-    ) -> Changing<'_> {
+    ) -> impl Sized {
         let recall = begin(&mut self.ledger(), node);
-        let changing = Changing(self, node);
+        let changing = scopeguard::guard((), move |()| self.ledger().attrs_changed(node));
         if !recall.attrs.is_empty() {
             self.recall(recall).await;
             self.ledger().attrs_recalled(node);
@@ -193,7 +155,7 @@ impl Caches {
             let surplus = self.ledger().surplus(INODES_MAX, PRUNED_AT_ONCE);
             if !surplus.is_empty() {
                 let kernel = self.kernel.clone();
-                let _ = Pool::Locks.run(move || kernel.notify(Notice::Prune(&surplus))).await;
+                Pool::Locks.run(move || kernel.notify(Notice::Prune(&surplus))).await;
             }
         }
     }
@@ -209,7 +171,7 @@ impl Caches {
             let (caches, at_once) = (&caches, Duration::ZERO);
             let drops = held_up.into_iter().map(|node| async move {
                 caches.try_to_drop_pages(node, at_once).await;
-                caches.drop_around_fetches(node, 0).await;
+                caches.drop_any_around_fetches(Pool::Pages, node).await;
             });
             futures::join!(caches.recall(recall), join_all(drops));
         });

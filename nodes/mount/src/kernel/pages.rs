@@ -1,60 +1,28 @@
 //! Keeps the pages that the kernel has of a file from going stale.
 
-use std::ops::Range;
+use std::ops::{Deref, Range};
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use baton_client::{Client, Stale};
-use baton_fuse::{ALL_PAGES, Errno, InodeProbe, NodeId, Notice, apart};
-use baton_kernel_cache::{MARGIN, Pages, Size};
+use baton_fuse::{ALL_PAGES, Errno, NodeId, Notice, apart, this_thread};
+use baton_kernel_cache::{Busy, MARGIN, Pages, Transit, Turn};
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Inode};
 use futures::FutureExt;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use super::{Caches, LOCK_PATIENCE, UNKNOWN_HOLDER_PATIENCE};
-use crate::caller::processes::NamedThread;
+use crate::caller::processes::{Activity, activity};
 use crate::convert::Result;
-use crate::threads::{Pool, on_a_new_thread};
+use crate::threads::Pool;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Try {
     Drop,
     Collect,
-}
-
-/// A request during which the kernel cannot drop pages that it will then keep, or must keep its size.
-pub struct Transfer<'a>(&'a Caches, NodeId, fn(&mut Pages));
-
-impl<'a> Transfer<'a> {
-    pub fn start(caches: &'a Caches, node: NodeId, bytes: Range<u64>) -> Transfer<'a> {
-        caches.pages(node, |pages| pages.start_transfer(bytes));
-        Transfer(caches, node, Pages::end_transfer)
-    }
-
-    pub fn truncate(caches: &'a Caches, node: NodeId) -> Transfer<'a> {
-        caches.pages(node, Pages::start_truncate);
-        Transfer(caches, node, Pages::end_truncate)
-    }
-
-    pub(super) fn sizing(caches: &'a Caches, node: NodeId) -> Transfer<'a> {
-        caches.pages(node, Pages::start_sizing);
-        Transfer(caches, node, Pages::end_sizing)
-    }
-
-    /// A request for which the kernel holds the inode's lock.
-    pub fn locked(caches: &'a Caches, node: NodeId) -> Transfer<'a> {
-        caches.hear_of_size(node, Size::start_locked);
-        Transfer(caches, node, |pages| pages.size().end_locked())
-    }
-}
-
-impl Drop for Transfer<'_> {
-    fn drop(&mut self) {
-        self.0.pages(self.1, self.2);
-    }
 }
 
 impl Caches {
@@ -66,6 +34,30 @@ impl Caches {
     /// A node that the kernel has forgotten has no pages to act on.
     pub fn pages<T: Default>(&self, node: NodeId, act: impl FnOnce(&mut Pages) -> T) -> T {
         self.ledger().pages(node).map(act).unwrap_or_default()
+    }
+
+    /// The work counts as under way while the result lasts.
+    pub fn busy(&self, node: NodeId, work: Busy) -> impl Sized {
+        self.pages(node, |pages| pages.start(work));
+        scopeguard::guard((), move |()| self.pages(node, |pages| pages.end(work)))
+    }
+
+    /// The same for a request that `fills` some pages, and has some `locked`.
+    pub fn transfer(
+        &self,
+        (node, transit): (NodeId, Transit),
+        fills: Range<u64>,
+        locked: Range<u64>,
+    ) -> impl Deref<Target = Turn> {
+        let busy = self.busy(node, Busy::Transfer);
+        let turn = self.pages(node, |pages| {
+            pages.will_fill(fills);
+            pages.in_hand.arrived(transit, locked)
+        });
+        scopeguard::guard(turn, move |turn| {
+            self.pages(node, |pages| pages.in_hand.answered(turn));
+            drop(busy)
+        })
     }
 
     /// Drops these pages, and the attributes. `prelude` runs on the thread that may then wait for a page.
@@ -86,15 +78,6 @@ impl Caches {
     }
 
     /// Sends notices that may wait for one of the node's pages. They go on if the future is dropped.
-    pub(super) async fn notify_of_pages<T: Default + Send + 'static>(
-        self: &Arc<Self>,
-        node: NodeId,
-        send: impl FnOnce(&Caches) -> T + Send + 'static,
-    ) -> T {
-        self.notify_from(Pool::Pages, node, send).await
-    }
-
-    /// The same, for those that the threads of [`Pool::Pages`] may be waiting for, or that may wait for those.
     pub(super) async fn notify_from<T: Default + Send + 'static>(
         self: &Arc<Self>,
         pool: Pool,
@@ -103,22 +86,22 @@ impl Caches {
     ) -> T {
         let caches = self.clone();
         let notify = move || {
-            caches.pages(node, Pages::start_notice);
-            let outcome = send(&caches);
-            caches.pages(node, Pages::end_notice);
-            outcome
+            let _notice = caches.busy(node, Busy::Notice);
+            send(&caches)
         };
-        pool.run(notify).await.unwrap_or_default()
+        pool.run(notify).await
     }
 
     /// `version`, if given, is a data version that was current before this call.
     pub async fn drop_pages(self: &Arc<Self>, node: NodeId, version: Option<u64>) {
-        let drop = move |caches: &Caches| {
-            let dropping = caches.pages(node, |pages| pages.start_drop());
-            caches.send_drop(node, ALL_PAGES, || {});
-            caches.pages(node, |pages| pages.end_drop(dropping, version));
-        };
-        self.notify_of_pages(node, drop).await;
+        self.notify_from(Pool::Pages, node, move |it| it.send_drops(node, vec![ALL_PAGES], version))
+            .await
+    }
+
+    fn send_drops(&self, node: NodeId, ranges: Vec<Range<u64>>, version: Option<u64>) {
+        let of_all = (ranges == [ALL_PAGES]).then(|| self.pages(node, |it| it.start_drop()));
+        ranges.into_iter().for_each(|range| self.send_drop(node, range, || {}));
+        of_all.into_iter().for_each(|it| self.pages(node, |pages| pages.end_drop(it, version)));
     }
 
     /// Whether something that was stored into the node's mappings may not be in the file yet. Under
@@ -130,9 +113,9 @@ impl Caches {
 
     /// Waits for the write-backs that an old kernel had begun by itself, as its drop of their pages
     /// does not. It misses those that the holder of the file's lock is holding back.
-    pub async fn until_written_back(&self, node: NodeId) {
+    pub async fn until_written_back(&self, pool: Pool, node: NodeId) {
         if let Some(write_backs) = self.write_backs.clone() {
-            let _ = Pool::Pages.run(move || write_backs.wait_for(&[node].into())).await;
+            _ = pool.run(move || write_backs.wait_for(&[node])).await;
         }
     }
 
@@ -148,9 +131,9 @@ impl Caches {
         let mut released = Ok(());
         if let Some(write_backs) = self.write_backs.clone() {
             let wait = move || write_backs.wait_for_release(node, UNKNOWN_HOLDER_PATIENCE);
-            released = Pool::Pages.run(wait).await.unwrap_or(Err(Errno::IO));
+            released = Pool::Pages.run(wait).await;
         }
-        self.until_written_back(node).await;
+        self.until_written_back(Pool::Pages, node).await;
         Ok(released?)
     }
 
@@ -184,17 +167,8 @@ impl Caches {
         matches!(timeout(patience, working).await, Ok(Ok(true)))
     }
 
-    pub async fn drop_some_pages(self: &Arc<Self>, node: NodeId, ranges: Vec<Range<u64>>) {
-        self.drop_from(Pool::Pages, node, ranges).await
-    }
-
     pub async fn drop_from(self: &Arc<Self>, pool: Pool, node: NodeId, ranges: Vec<Range<u64>>) {
-        let drop = move |caches: &Caches| {
-            for range in ranges {
-                caches.send_drop(node, range, || {});
-            }
-        };
-        self.notify_from(pool, node, drop).await;
+        self.notify_from(pool, node, move |it| it.send_drops(node, ranges, None)).await
     }
 
     /// Drops the page of this byte, for a request whose own answer that `may_need`. Returns false if the
@@ -204,44 +178,17 @@ impl Caches {
         (node, at): (NodeId, u64),
         may_need: impl Fn() -> bool,
     ) -> bool {
-        let (caches, (says, mut is_done)) = (self.clone(), oneshot::channel());
-        let sender = Arc::new(OnceLock::new());
+        let (caches, sender) = (self.clone(), Arc::new(OnceLock::new()));
         let its_sender = sender.clone();
-        // The pool's threads may all be waiting for that answer.
-        on_a_new_thread(move || {
-            let introduce = move || _ = its_sender.set(NamedThread::this());
-            caches.send_drop(node, at..at + 1, introduce);
-            _ = says.send(());
-        });
+        let introduce = move || _ = its_sender.set(this_thread());
+        // A pool's threads may all be waiting for that answer.
+        let mut is_done = Pool::Own.run(move || caches.send_drop(node, at..at + 1, introduce));
         while timeout(LOCK_PATIENCE, &mut is_done).await.is_err() {
-            if may_need() && sender.get().is_some_and(|it| it.is_held_up() != Some(false)) {
+            if may_need() && sender.get().and_then(|it| activity(*it)) == Some(Activity::HeldUp) {
                 return false;
             }
         }
         true
-    }
-
-    /// Drops these pages and waits for their write-backs. The pool's threads may all be waiting for
-    /// pages whose fetches, through another mount, are waiting for this.
-    pub fn drop_pages_by_own_thread(
-        self: &Arc<Self>,
-        node: NodeId,
-        ranges: Vec<Range<u64>>,
-    ) -> oneshot::Receiver<()> {
-        let (caches, (says, is_done)) = (self.clone(), oneshot::channel());
-        on_a_new_thread(move || {
-            caches.pages(node, Pages::start_notice);
-            let dropping =
-                (ranges == [ALL_PAGES]).then(|| caches.pages(node, |it| it.start_drop()));
-            ranges.into_iter().for_each(|range| caches.send_drop(node, range, || {}));
-            dropping
-                .into_iter()
-                .for_each(|it| caches.pages(node, |pages| pages.end_drop(it, None)));
-            caches.pages(node, Pages::end_notice);
-            caches.write_backs.iter().for_each(|it| _ = it.wait_for(&[node].into()));
-            _ = says.send(());
-        });
-        is_done
     }
 
     /// Waits for the write-backs that an old kernel is holding back for a truncate, an `fsync` or a
@@ -256,15 +203,11 @@ impl Caches {
         patience: Duration,
     ) -> bool {
         let Some(write_backs) = self.write_backs.clone() else { return true };
-        let (caches, (says, is_done)) = (self.clone(), oneshot::channel());
-        on_a_new_thread(move || {
-            caches.pages(node, Pages::start_notice);
+        let wait = move |_: &Caches| {
             let released = write_backs.wait_for_release(node, patience);
-            let written_back = write_backs.wait_for(&[node].into());
-            caches.pages(node, Pages::end_notice);
-            _ = says.send(released.and(written_back).is_ok());
-        });
-        is_done.await == Ok(true)
+            released.and(write_backs.wait_for(&[node])).is_ok()
+        };
+        self.notify_from(Pool::Own, node, wait).await
     }
 
     /// Waits for the write-backs in [`PROBED_BYTES`](baton_fuse::PROBED_BYTES) from each of `starts`, and for the file's lock
@@ -273,21 +216,17 @@ impl Caches {
         let (is_done, mut pause) = (Arc::new(Notify::new()), LOCK_PATIENCE);
         loop {
             let (probe, starts, says) = (self.inode_probe.clone(), starts(), is_done.clone());
-            on_a_new_thread(move || {
+            drop(Pool::Own.run(move || {
                 let probe = || probe.wait_for_write_backs(node, &starts);
                 if starts.is_empty() || matches!(apart(probe), Ok(()) | Err(Errno::NOTCONN)) {
                     says.notify_one();
                 }
-            });
+            }));
             if timeout(pause, is_done.notified()).await.is_ok() {
                 return;
             }
             pause += pause / 4;
         }
-    }
-
-    pub fn inode_probe(&self) -> &InodeProbe {
-        &self.inode_probe
     }
 
     /// The kernel pads a file's last page with zeros, and on hearing of a greater size believes the
@@ -299,13 +238,13 @@ impl Caches {
         if is_open && !is_own_call {
             self.forestall_cut(node, inode).await;
         }
-        match self.pages(node, |pages| (pages.would_show_padding(inode), pages.is_being_sized())) {
+        match self.pages(node, |pages| (pages.would_show_padding(inode), pages.has(Busy::Sizing))) {
             (true, false) => self.drop_pages(node, Some(inode.data_version)).await,
             // A fetch may be waiting for these very attributes.
             (true, true) => {
                 self.size(node, |size| size.rely_on(inode));
                 let dropping = self.pages(node, |pages| pages.start_drop());
-                self.drop_around_fetches_from(Pool::DropsForFetches, node, 0).await;
+                self.drop_any_around_fetches(Pool::DropsForFetches, node).await;
                 self.pages(node, |pages| pages.unpadded(dropping, inode));
             }
             (false, _) => {}
@@ -336,7 +275,7 @@ impl Caches {
             // It stops at the first page that a waiting fetch has locked.
             while timeout(LOCK_PATIENCE, &mut dropped).await.is_err() {
                 if self.pages(node, |pages| pages.has_fetches()) {
-                    self.drop_around_fetches(node, 0).await;
+                    self.drop_any_around_fetches(Pool::Pages, node).await;
                     dropped.await;
                     break;
                 }

@@ -4,17 +4,16 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use baton_fuse::{Errno, NodeId, Notice, Visited, apart};
+use baton_fuse::{Errno, NodeId, Notice, Visited, apart, this_thread};
 use baton_kernel_cache::{Pages, Size};
 use baton_protocol::Inode;
 use futures::future::select;
+use rustix::fs::StatxTimestamp;
 use tokio::time::{sleep, timeout};
 
-use super::errands::this_thread;
 use super::{Caches, LOCK_PATIENCE};
 use crate::caller::stacks;
-use crate::convert;
-use crate::threads::Pool;
+use crate::threads::{Pool, until};
 
 /// Each fails only if something else touches the inode at that very time.
 const SHORTENING_ATTEMPTS: usize = 1000;
@@ -66,11 +65,11 @@ impl Caches {
     fn pass_lock(self: &Arc<Self>, node: NodeId) {
         if self.size(node, Size::start_pass) {
             let caches = self.clone();
-            Pool::Locks.run(move || {
+            drop(Pool::Locks.run(move || {
                 let passed = caches.visit(node, |it| it.pass_lock()).is_ok();
                 caches.size(node, |size| size.end_pass(passed));
                 caches.settled.notify_waiters();
-            });
+            }));
         }
     }
 
@@ -84,16 +83,8 @@ impl Caches {
         if patience.is_zero() {
             return;
         }
-        let passed = async {
-            loop {
-                let settled = self.settled.notified();
-                if !self.size(node, |size| size.is_passing()) {
-                    return;
-                }
-                settled.await;
-            }
-        };
-        let _ = timeout(patience, passed).await;
+        _ = timeout(patience, until(&self.settled, || !self.size(node, |it| it.is_passing())))
+            .await;
     }
 
     /// As `rule_out_old_sizes`, for a caller for whom the lock's holder may be waiting, through another
@@ -103,11 +94,8 @@ impl Caches {
             // A pass that is under way may have begun before the size was set.
             for _ in 0..2 {
                 self.rule_out_old_sizes(node, Duration::ZERO).await;
-                let mut settled = self.settled.notified();
-                while self.size(node, |size| size.is_passing() && !size.is_locked_for_us()) {
-                    settled.await;
-                    settled = self.settled.notified();
-                }
+                let is_over = |it: &mut Size| !it.is_passing() || it.is_locked_for_us();
+                until(&self.settled, || self.size(node, is_over)).await;
             }
         };
         let _ = timeout(patience, passed).await;
@@ -119,9 +107,10 @@ impl Caches {
         let Some((answer, mark)) = self.size(node, |size| size.marked()) else { return };
         let caches = self.clone();
         let look = move || {
+            let atime = |it: StatxTimestamp| it.tv_sec as i128 * 1_000_000_000 + it.tv_nsec as i128;
             let file = caches.inode_probe.visit(node).ok()?;
             let began = Instant::now();
-            while file.believed_atime().ok()? != convert::timespec(mark) {
+            while atime(file.believed().ok()?.stx_atime) != i128::from(mark.0) {
                 let is_awaited =
                     |it: &mut Size| it.marked() == Some((answer, mark)) && !it.is_overdue();
                 if !caches.size(node, is_awaited) || began.elapsed() > MARK_PATIENCE {
@@ -131,7 +120,7 @@ impl Caches {
             }
             Some(true)
         };
-        let was_found = Pool::Looks.run(|| apart(look)).await.ok().flatten();
+        let was_found = Pool::Looks.run(|| apart(look)).await;
         match was_found {
             Some(false) => self.size(node, |size| size.missed_mark(answer)),
             _ => self.hear_of_size(node, |size| size.looked_for(answer, was_found.is_some())),
@@ -251,7 +240,7 @@ impl Caches {
             && self.lengthen_past_fetches(node, inode).await;
         if !is_done && self.size(node, |size| size.may_seem_shorter_than(inode.size)) {
             let wanted = (inode.data_version, inode.size);
-            self.notify_of_pages(node, move |caches| caches.lengthen(node, wanted)).await;
+            self.notify_from(Pool::Pages, node, move |it| it.lengthen(node, wanted)).await;
         }
     }
 
@@ -277,14 +266,15 @@ impl Caches {
         };
         tokio::select! {
             biased;
-            () = self.notify_of_pages(node, move |caches| caches.lengthen(node, wanted)) => true,
+            () = self.notify_from(Pool::Pages, node, move |it| it.lengthen(node, wanted)) => true,
             seen = is_seen => seen.is_some(),
         }
     }
 
     /// Makes the kernel believe a greater size than this, whatever the file's is, until it next asks.
     pub async fn overshoot(self: &Arc<Self>, node: NodeId, size: u64) {
-        self.notify_of_pages(node, move |caches| caches.lengthen(node, (u64::MAX, size + 1))).await;
+        self.notify_from(Pool::Pages, node, move |it| it.lengthen(node, (u64::MAX, size + 1)))
+            .await;
         // The last page is padded with zeros. If it is dirty, it stays until the caller has answered.
         self.try_to_drop_pages(node, Duration::ZERO).await;
     }
@@ -326,7 +316,8 @@ impl Caches {
     /// Where the kernel ends a read. This waits for no page, so the caller may have some locked.
     pub(super) async fn believed_size(self: &Arc<Self>, node: NodeId) -> Option<u64> {
         let caches = self.clone();
-        Pool::Looks.run(move || caches.visit(node, |it| it.believed_size())).await.ok()?.ok()
+        let look = move || Some(caches.visit(node, |it| it.believed()).ok()?.stx_size);
+        Pool::Looks.run(look).await
     }
 
     pub(super) fn lengthen(&self, node: NodeId, (data_version, wanted): (u64, u64)) {
@@ -427,10 +418,10 @@ impl Caches {
     pub(super) fn shorten(&self, node: NodeId, gives_way: fn(&Pages) -> bool) -> bool {
         self.size(node, Size::start_look);
         let seen = self.visit(node, |file| {
-            let true_size = || self.own_call(node, || file.true_size());
+            let true_size = || self.own_call(node, || file.ask().map(|it| it.stx_size));
             let mut size = true_size()?;
             for _ in 0..SHORTENING_ATTEMPTS {
-                let believed = file.believed_size()?;
+                let believed = file.believed()?.stx_size;
                 if believed > size {
                     size = true_size()?;
                 }

@@ -7,13 +7,12 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
-use baton_fuse::{Errno, NodeId, Notice};
+use baton_fuse::{Errno, NodeId, Notice, this_thread};
 use baton_kernel_cache::Naming;
 use baton_kernel_cache::duties::Position;
 use parking_lot::Mutex;
 
 use super::Caches;
-use super::errands::this_thread;
 use crate::caller::stacks;
 
 const NAME: &str = ".baton-trial";
@@ -108,8 +107,9 @@ impl Caches {
     fn stacks_show_who_has_the_lock(&self) -> bool {
         self.ledger().attrs_changing(NodeId::ROOT);
         self.forget_attrs(NodeId::ROOT);
-        let (outcome, requests) =
-            self.trial.watch(|| self.visit_node(NodeId::ROOT)?.make_directory(NAME.as_bytes()));
+        let (outcome, requests) = self
+            .trial
+            .watch(|| self.inode_probe.visit(NodeId::ROOT)?.make_directory(NAME.as_bytes()));
         self.ledger().attrs_changed(NodeId::ROOT);
         match requests[..] {
             [.., Some(Position::Walking), None, Some(Position::Elsewhere)] => true,
@@ -122,7 +122,7 @@ impl Caches {
     /// Without that, an expiry would hold up paths for as long as its directory is locked.
     fn stacks_show_who_waits(&self) -> bool {
         self.trial.shows_waits.store(false, SeqCst);
-        let _ = self.trial.watch(|| self.visit_node(NodeId::ROOT)?.look_up(NAME.as_bytes()));
+        let _ = self.trial.watch(|| self.inode_probe.visit(NodeId::ROOT)?.look_up(NAME.as_bytes()));
         self.trial.shows_waits.load(SeqCst)
     }
 
@@ -131,7 +131,7 @@ impl Caches {
         // If memory is short, the kernel may have let go of the name by itself.
         (0..3).any(|_| {
             let (_, requests) =
-                self.trial.watch(|| self.visit_node(NodeId::ROOT)?.look_up(NAME.as_bytes()));
+                self.trial.watch(|| self.inode_probe.visit(NodeId::ROOT)?.look_up(NAME.as_bytes()));
             !requests.contains(&None)
                 || self.kernel.notify(Notice::Name(NodeId::ROOT, NAME.as_bytes()))
         })

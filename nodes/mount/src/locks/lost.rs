@@ -31,19 +31,12 @@ const LEFT_LOOK_EVERY: Duration = Duration::from_secs(2);
 /// What one owner holds of one file, or believes that it does.
 #[derive(Clone)]
 struct Held {
-    kind: LockKind,
-    /// It is known to belong to a process, and not to an open file description.
-    is_private: bool,
+    entry: Entry,
     ranges: Vec<RangeInclusive<u64>>,
-    device: Option<(u32, u32)>,
-    node: NodeId,
+    device: (u32, u32),
     /// The owner, and the handle through which it last locked. `None` if that was on an earlier mount.
     taken_by: Option<(u64, HandleId)>,
     slot: Option<Slot>,
-    /// Of whoever last took a lock.
-    process: u32,
-    /// When it took its first lock.
-    since: Moment,
 }
 
 /// The files whose lost locks matter to a request.
@@ -66,7 +59,7 @@ impl Of {
 
 /// The locks that programs have been granted, and have not given up. Open files bound their number.
 pub struct Holders {
-    device: Option<(u32, u32)>,
+    device: (u32, u32),
     state: Mutex<State>,
 }
 
@@ -83,16 +76,16 @@ struct State {
 }
 
 impl Holders {
-    pub fn new(device: Option<(u32, u32)>) -> Arc<Holders> {
+    pub fn new(device: (u32, u32)) -> Arc<Holders> {
         let ((held, lost, register, earlier), since) = (Default::default(), Moment::now());
         let state = State { generation: Generation(0), held, lost, since, register, earlier };
         Arc::new(Holders { device, state: Mutex::new(state) })
     }
 
     /// Takes over the locks of the earlier mounts at this path as lost ones, each mount's once it has
-    /// ended, and has ours written down for the next. It takes a `/proc` that has our callers.
+    /// ended, and has ours written down for the next.
     pub fn follow_others_at(self: &Arc<Self>, mountpoint: &Path) {
-        let Some(register) = self.device.map(|it| Register::new(it, mountpoint)) else { return };
+        let register = Register::new(self.device, mountpoint);
         let earlier = Vec::from_iter(register.left_by_others().into_iter().map(Arc::new));
         let state = &mut *self.state.lock();
         (state.register, state.earlier) = (Some(register), earlier.clone());
@@ -103,7 +96,7 @@ impl Holders {
                 let state = &mut *this.state.lock();
                 state.earlier.retain(|it| !Arc::ptr_eq(it, &left));
                 state.lost.retain(|_, all| {
-                    all.retain(|it| it.taken_by.is_some() || it.device != Some(left.device));
+                    all.retain(|it| it.taken_by.is_some() || it.device != left.device);
                     !all.is_empty()
                 });
                 left.clear();
@@ -142,20 +135,19 @@ impl Holders {
         let files = if generation == state.generation { &mut state.held } else { &mut state.lost };
         let (before, kind) = (files.get(&id.serial()), lock.kind);
         let before = before.and_then(|all| all.iter().find(|it| it.is_of(lock)));
-        let (since, slot) = before.as_ref().map_or((now, None), |it| (it.since, it.slot));
+        let (since, slot) = before.as_ref().map_or((now, None), |it| (it.entry.since, it.slot));
         let mut ranges = before.map_or(Vec::new(), |it| without(&it.ranges, lock));
         let span = |(first, last): (u64, u64), it: &RangeInclusive<u64>| {
             (first.min(*it.start()), last.max(*it.end()))
         };
         let (first, last) = ranges.iter().fold((lock.first, lock.last), span);
         ranges.push(lock.first..=lock.last);
-        let process = lock.pid;
+        let (process, taken_by) = (lock.pid, (lock.owner, handle));
         let entry = Entry { node, kind, is_private, bytes: first..=last, process, since };
         let slot = state.register.as_mut().map(|it| it.enter(slot, &entry)).transpose()?;
-        let (device, taken_by) = (self.device, Some((lock.owner, handle)));
         let all = files.entry(id.serial()).or_default();
         all.retain(|it| !it.is_of(lock));
-        all.push(Held { kind, is_private, ranges, device, node, taken_by, slot, process, since });
+        all.push(Held { entry, ranges, device: self.device, taken_by: Some(taken_by), slot });
         Ok(())
     }
 
@@ -172,7 +164,7 @@ impl Holders {
     /// `is_ended` is given each kind of lock with its owner, and the handle through which it was taken.
     pub(super) fn closed(&self, id: Id, is_ended: impl Fn(LockKind, u64, HandleId) -> bool) {
         self.retain(id, |held| {
-            !held.taken_by.is_some_and(|(owner, handle)| is_ended(held.kind, owner, handle))
+            !held.taken_by.is_some_and(|(owner, handle)| is_ended(held.entry.kind, owner, handle))
         });
     }
 
@@ -209,7 +201,7 @@ impl Holders {
         let lineage = processes::lineage(caller.thread);
         if lineage.is_empty() {
             // Nothing shows that it does not.
-            return self.state.lock().all_lost(of).next().map(|it| it.node);
+            return self.state.lock().all_lost(of).next().map(|it| it.entry.node);
         }
         let (since, mut takers) = (self.state.lock().since, Takers::default());
         for (at, process) in lineage.iter().enumerate() {
@@ -218,19 +210,19 @@ impl Holders {
             if !is_concerned(since) {
                 continue;
             }
-            let open = process.descriptors().filter(|_| self.device.is_some());
+            let open = Descriptors::of(process.thread);
             for (held, anew) in self.perhaps_of(process, open.as_ref(), of) {
-                let is_holder = |process: &Process| process.id == held.process;
+                let is_holder = |process: &Process| process.id == held.entry.process;
                 // A `flock` outlives the process that took it, in those that share its descriptor. So does
                 // the lock of an open file description, which any is taken for unless we saw its call.
-                if is_concerned(held.since)
+                if is_concerned(held.entry.since)
                     && !lineage[..=at].iter().any(|it| anew.contains(&it.id))
                     && held.is_open_in(open.as_ref()).unwrap_or(is_holder(process))
-                    && (held.kind == LockKind::Flock
+                    && (held.entry.kind == LockKind::Flock
                         || lineage.iter().any(is_holder)
-                        || !held.is_private && held.has_outlived_its_taker(&mut takers))
+                        || !held.entry.is_private && held.has_outlived_its_taker(&mut takers))
                 {
-                    return Some(held.node);
+                    return Some(held.entry.node);
                 }
             }
         }
@@ -248,7 +240,7 @@ impl Holders {
         let state = self.state.lock();
         let with_successors = |it: &Held| (it.clone(), state.successors(it));
         let Some(open) = open else {
-            let taken = state.all_lost(of).filter(|it| it.process == process.id);
+            let taken = state.all_lost(of).filter(|it| it.entry.process == process.id);
             return taken.map(with_successors).collect();
         };
         let lost = open.inos().filter(|ino| of.covers(*ino)).filter_map(|it| state.lost.get(&it));
@@ -260,12 +252,11 @@ impl State {
     fn take_over_from_ended_mounts(&mut self) {
         for left in self.earlier.extract_if(.., |it| it.has_ended() && !it.needs_a_search()) {
             for entry in left.entries().to_vec() {
-                let Entry { node, kind, is_private, bytes, process, since } = entry;
-                let (ranges, device, taken_by, slot) = (vec![bytes], Some(left.device), None, None);
-                let held =
-                    Held { kind, is_private, ranges, device, node, taken_by, slot, process, since };
-                self.lost.entry(node.ino().0).or_default().push(held);
-                self.since = self.since.min(since);
+                self.since = self.since.min(entry.since);
+                let (all, ranges) =
+                    (self.lost.entry(entry.node.ino().0), vec![entry.bytes.clone()]);
+                let held = Held { entry, ranges, device: left.device, taken_by: None, slot: None };
+                all.or_default().push(held);
             }
         }
     }
@@ -275,8 +266,8 @@ impl State {
     }
 
     fn successors(&self, lost: &Held) -> Vec<u32> {
-        let all = self.held.get(&lost.node.ino().0).into_iter().flatten();
-        all.filter(|it| it.overlaps(lost)).map(|it| it.process).collect()
+        let all = self.held.get(&lost.entry.node.ino().0).into_iter().flatten();
+        all.filter(|it| it.overlaps(lost)).map(|it| it.entry.process).collect()
     }
 }
 
@@ -324,8 +315,7 @@ impl Locks {
             Write { source: WriteSource::Mapping, .. } => return Ok(()),
             Write { .. } | Fallocate { .. } => Of::Only(id),
             CopyRange { to, .. } => Of::Only(self.files.get(*to)?.file.id()),
-            Make { .. } | Symlink { .. } | Create { .. } | Link { .. } | Rename { .. } => Of::All,
-            Unlink { .. } | RemoveDir { .. } => Of::All,
+            _ if operation.changes_names() => Of::All,
             SetAttr(_) | SetXattr { .. } | RemoveXattr { .. } => Of::All,
             _ => return Ok(()),
         };
@@ -355,15 +345,13 @@ impl Locks {
         while let Some(left) =
             self.holders.ended_mount_to_search().filter(|_| !caller.is_the_mount())
         {
-            if Pool::Looks.run(move || _ = left.entries()).await.is_err() {
-                return Some(NodeId::ROOT);
-            }
+            Pool::Looks.run(move || _ = left.entries()).await;
         }
         if !self.holders.has_lost(of) || caller.is_the_mount() {
             return None;
         }
         let holders = self.holders.clone();
-        Pool::Looks.run(move || holders.relied_on(caller, of)).await.unwrap_or(Some(NodeId::ROOT))
+        Pool::Looks.run(move || holders.relied_on(caller, of)).await
     }
 }
 
@@ -379,16 +367,17 @@ impl Held {
     }
 
     fn is_of(&self, lock: Lock) -> bool {
-        self.kind == lock.kind && self.taken_by.is_some_and(|(owner, _)| owner == lock.owner)
+        self.entry.kind == lock.kind && self.taken_by.is_some_and(|(owner, _)| owner == lock.owner)
     }
 
     fn is_open_in(&self, descriptors: Option<&Descriptors>) -> Option<bool> {
-        descriptors?.has(self.device?, self.node)
+        descriptors?.has(self.device, self.entry.node)
     }
 
     fn has_outlived_its_taker(&self, takers: &mut Takers) -> bool {
-        let look = || processes::lineage(self.process).first().map(Process::descriptors);
-        let taker = takers.entry(self.process).or_insert_with(look);
+        let look =
+            || processes::lineage(self.entry.process).first().map(|it| Descriptors::of(it.thread));
+        let taker = takers.entry(self.entry.process).or_insert_with(look);
         taker.as_ref().is_none_or(|open| self.is_open_in(open.as_ref()) == Some(false))
     }
 }
@@ -401,7 +390,7 @@ mod tests {
 
     #[test]
     fn only_what_was_held_at_the_expiry_is_lost_and_only_until_it_is_given_up() {
-        let (holders, id) = (Holders::new(None), Id::ROOT.file(Ino(2)));
+        let (holders, id) = (Holders::new((7, 0)), Id::ROOT.file(Ino(2)));
         let (kind, mode) = (LockKind::Range, LockMode::Exclusive);
         let lock = |owner, first, last| Lock { kind, mode, owner, pid: 1, first, last };
         let file = (id, NodeId(2), HandleId(1));

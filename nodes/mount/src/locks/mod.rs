@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 
 pub use self::lost::Holders;
 use crate::caller::{self, Listener};
-use crate::convert::{self, Failure, Result};
+use crate::convert::{Failure, Result};
 use crate::files::{Files, OpenFile};
 use crate::threads::Pool;
 
@@ -36,7 +36,7 @@ pub struct Locks {
     queue: Arc<Queue>,
     files: Arc<Files>,
     owners: Mutex<FxHashMap<Id, Owners>>,
-    holders: Arc<Holders>,
+    pub holders: Arc<Holders>,
 }
 
 impl Locks {
@@ -49,18 +49,14 @@ impl Locks {
         Locks { client, queue, files, owners: Mutex::default(), holders }
     }
 
-    pub fn holders(&self) -> &Arc<Holders> {
-        &self.holders
-    }
-
-    pub async fn test_lock(&self, request: LockRequest) -> Result<baton_fuse::Lock> {
-        let (open, lock) = (self.files.get(request.handle)?, convert::lock(&request));
+    pub async fn test_lock(&self, request: LockRequest) -> Result<Option<Lock>> {
+        let (open, lock) = (self.files.get(request.handle)?, request.lock);
         let mut conflict = open.file.test_lock(lock).await?;
         if conflict.is_some() {
             self.let_everybody_release(open.file.id()).await;
             conflict = open.file.test_lock(lock).await?;
         }
-        Ok(convert::conflict(conflict))
+        Ok(conflict)
     }
 
     pub async fn set_lock(
@@ -77,7 +73,7 @@ impl Locks {
             }
             outcome => outcome?,
         }
-        if convert::lock(&request).mode != LockMode::Unlock && open.uses_pages() {
+        if request.lock.mode != LockMode::Unlock && open.uses_pages() {
             // The last holder need not have synced what it wrote.
             self.files.catch_up(open.node, open.file.id()).await;
         }
@@ -103,7 +99,7 @@ impl Locks {
 
     async fn hear_of_releases(&self, nodes: Vec<NodeId>) {
         let queue = self.queue.clone();
-        let _ = Pool::Looks.run(move || nodes.into_iter().for_each(|it| queue.wait_for(it))).await;
+        Pool::Looks.run(move || queue.wait_for(&nodes)).await;
     }
 
     /// Waits for the lock if `waiting` is given, until that hears of a signal.
@@ -113,7 +109,7 @@ impl Locks {
         (caller, request): (Caller, LockRequest),
         waiting: Option<&Listener>,
     ) -> Result<()> {
-        let (id, lock) = (open.file.id(), convert::lock(&request));
+        let (id, lock) = (open.file.id(), request.lock);
         if lock.mode == LockMode::Unlock {
             self.holders.unlocked(id, lock);
             return Ok(open.file.lock(lock, false).await?);

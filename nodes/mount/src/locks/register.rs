@@ -38,7 +38,9 @@ pub struct Entry {
     pub is_private: bool,
     /// From the first that it has locked to the last.
     pub bytes: RangeInclusive<u64>,
+    /// Of whoever last took a lock.
     pub process: u32,
+    /// When it took its first.
     pub since: Moment,
 }
 

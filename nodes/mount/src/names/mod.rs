@@ -20,7 +20,7 @@ use tokio::time::timeout;
 pub use self::found::{Listed, LookedUp, enter};
 use self::listing::OpenDirectory;
 use self::moves::Watch;
-use crate::caller::{self, Credentials};
+use crate::caller::{self, Powers};
 use crate::convert::{Failure, Result};
 use crate::files::{Files, OpenFile};
 use crate::handles::Handles;
@@ -63,8 +63,8 @@ impl Names {
         is_reading: bool,
     ) -> Result<Leased<Attr>> {
         let (caches, id) = (&*self.caches, context.id);
-        if caches.trial().is_on(context.thread) {
-            caches.trial().asked_for_attrs();
+        if caches.trial.is_on(context.thread) {
+            caches.trial.asked_for_attrs();
             return Ok(self.to_be_ignored(context.node).ok_or(Errno::STALE)?);
         } else if caches.ledger().errands().passes(context.thread) {
             return Ok(self.to_be_ignored(context.node).ok_or(Errno::STALE)?);
@@ -158,8 +158,8 @@ impl Names {
         caller: Caller,
         name: Name,
     ) -> Result<LookedUp> {
-        if self.caches.trial().is_on(dir.thread) {
-            self.caches.trial().asked_for_name();
+        if self.caches.trial.is_on(dir.thread) {
+            self.caches.trial.asked_for_name();
             return Err(Errno::NOENT.into());
         } else if let Some(node) = duties::find_for_errand(&*self.caches, dir, &name) {
             return Ok(LookedUp::Again(node.ok_or(Errno::NOENT)?));
@@ -270,7 +270,7 @@ impl Names {
         new: NewInode,
         umask: u32,
     ) -> Result<Found> {
-        if self.caches.trial().is_on(context.thread) {
+        if self.caches.trial.is_on(context.thread) {
             return Err(Errno::PERM.into());
         }
         loop {
@@ -324,7 +324,7 @@ impl Names {
         let reads = flags & libc::O_ACCMODE != libc::O_WRONLY;
         let writes = flags & (libc::O_ACCMODE | libc::O_TRUNC) != 0;
         let wanted = u16::from(reads) << 2 | u16::from(writes) << 1;
-        let is_allowed = Credentials::of(caller).surely_has(wanted, inode)
+        let is_allowed = Powers::of(caller).surely_has(wanted, inode)
             && (flags & libc::O_NOATIME == 0 || caller.uid == inode.uid);
         let has_setid = inode.mode & (acl::SETUID | acl::SETGID) != 0;
         let node = self.caches.node_for(inode);

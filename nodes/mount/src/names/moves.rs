@@ -309,17 +309,17 @@ impl Names {
             let has_directories = caches.ledger().has_directories();
             if has_directories { processes::threads_that_work_apart() } else { Vec::new() }
         };
-        Pool::Requests.run(look).await.unwrap_or_default()
+        Pool::Requests.run(look).await
     }
 
     async fn working_directories(&self, threads: Vec<u32>) -> Vec<NodeId> {
         if !self.caches.ledger().has_directories() {
             return Vec::new();
         }
-        let (caches, device) = (self.caches.clone(), self.caches.device());
+        let (caches, device) = (self.caches.clone(), self.caches.device);
         let are_ours = move |names: &FxHashSet<Name>| caches.ledger().directories_called(names);
         let search = move || processes::working_directories(device, threads, are_ours);
-        let found = Pool::Requests.run(search).await.unwrap_or_default();
+        let found = Pool::Requests.run(search).await;
         // A revalidation of an old name can drop a directory that has got its new one since.
         for (dir, _) in found.iter().filter(|(_, has_lost_its_name)| *has_lost_its_name) {
             let mut ledger = self.caches.ledger();

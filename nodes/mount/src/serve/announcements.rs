@@ -6,7 +6,7 @@ use baton_protocol::FILE_CAPABILITIES;
 use baton_protocol::acl::{SETGID, SETUID};
 
 use super::FileSystem;
-use crate::caller::{Credentials, stacks};
+use crate::caller::{Powers, stacks};
 use crate::convert::Result;
 use crate::files::InHand;
 
@@ -70,5 +70,5 @@ impl FileSystem {
 pub fn drops_setid(change: &SetAttr, caller: Caller) -> bool {
     change.uid.is_some()
         || change.gid.is_some()
-        || change.size.is_some() && !Credentials::of(caller).keeps_setid
+        || change.size.is_some() && !Powers::of(caller).keeps_setid()
 }

@@ -10,17 +10,19 @@ use baton_fuse::{self as fuse, Caller, Errno, NodeId, Opened, Reply};
 use baton_kernel_cache::duties::Driver;
 use baton_kernel_cache::{Found, Occasion, RequestContext};
 use baton_net::clock::tick as now;
-use baton_protocol::{Entry, Inode, Name};
+use baton_protocol::{Entry, Inode};
 use bytes::Bytes;
 
 use super::FileSystem;
-use crate::convert::{self, Result};
+use crate::convert;
 use crate::files::OpenFile;
 use crate::names::{Listed, LookedUp, enter};
 
 pub enum Answer {
     Done,
     Data(Bytes),
+    /// With the caller's room for it.
+    Xattr(Bytes, u32),
     Pieces(Vec<Bytes>),
     Count(usize),
     /// The kernel will make the node at least this long. `fallocate` takes no count.
@@ -30,21 +32,16 @@ pub enum Answer {
         count: Option<usize>,
     },
     Offset(u64),
-    Lock(fuse::Lock),
+    Conflict(Option<baton_protocol::Lock>),
     Space(fuse::Space),
     Attr(Leased<Attr>),
     /// For a read, a seek or a call of our own. The kernel must take the size in, and shows nobody the rest.
     Size(Leased<Attr>),
     /// From `setattr`.
     Changed(Leased<Attr>),
-    Absent(Leased<Name>),
-    Found(Found),
-    /// The same under a node of its own, for a rename.
-    Double(Found),
+    LookedUp(LookedUp),
     /// What a file handle leads to.
     Nameless(Entry, Leased<Attr>),
-    /// A node that the kernel has, in answer to an errand.
-    Again(NodeId),
     /// A new name, for a new inode or an old one.
     Made(Found),
     Created(Found, OpenFile),
@@ -53,34 +50,14 @@ pub enum Answer {
     Listing(Listed),
 }
 
-impl From<LookedUp> for Answer {
-    fn from(outcome: LookedUp) -> Answer {
-        match outcome {
-            LookedUp::Absent(name) => Answer::Absent(name),
-            LookedUp::Found(found) => Answer::Found(found),
-            LookedUp::Double(found) => Answer::Double(found),
-            LookedUp::Again(node) => Answer::Again(node),
-        }
-    }
-}
-
 impl Answer {
-    /// An extended attribute or a list of them, for a caller with this much room.
-    pub fn fitted(value: Bytes, room: u32) -> Result<Answer> {
-        match room as usize {
-            0 => Ok(Answer::Count(value.len())),
-            room if room < value.len() => Err(Errno::RANGE.into()),
-            _ => Ok(Answer::Data(value)),
-        }
-    }
-
     /// Visits the inodes that the kernel will know after this answer.
     fn for_each_entry(&self, mut visit: impl FnMut(&Entry)) {
         match self {
             Answer::Nameless(entry, _) => visit(entry),
-            Answer::Found(found) | Answer::Made(found) | Answer::Created(found, _) => {
-                visit(&found.entry.value)
-            }
+            Answer::LookedUp(LookedUp::Found(found))
+            | Answer::Made(found)
+            | Answer::Created(found, _) => visit(&found.entry.value),
             Answer::Listing(listed) => listed.names.iter().for_each(|(_, entry, _)| visit(entry)),
             _ => {}
         }
@@ -108,7 +85,7 @@ impl FileSystem {
             Answer::Attr(attr) | Answer::Nameless(_, attr) => {
                 caches.keep_link_count(context.node, &attr.value)
             }
-            Answer::Found(Found { attr, .. }) => {
+            Answer::LookedUp(LookedUp::Found(Found { attr, .. })) => {
                 caches.keep_link_count(caches.node_for(&attr.value), &attr.value)
             }
             _ => {}
@@ -116,6 +93,7 @@ impl FileSystem {
         match answer {
             Answer::Done => reply.done(),
             Answer::Data(data) => reply.data(&data),
+            Answer::Xattr(value, room) => reply.xattr(&value, room),
             Answer::Pieces(pieces) => reply.pieces(&pieces),
             Answer::Count(count) => reply.count(count as u32),
             Answer::Wrote { node, end, count } => {
@@ -127,7 +105,7 @@ impl FileSystem {
                 }
             }
             Answer::Offset(offset) => reply.offset(offset),
-            Answer::Lock(lock) => reply.lock(&lock),
+            Answer::Conflict(lock) => reply.conflict(lock),
             Answer::Space(space) => reply.space(&space),
             Answer::Attr(Leased { value, valid_for }) => {
                 let about = (context.node, &*value);
@@ -153,12 +131,14 @@ impl FileSystem {
                 self.files.note_own_size(context.node);
                 reply.attr(&convert::attr(&attr.value), Duration::ZERO);
             }
-            Answer::Absent(name) => {
+            Answer::LookedUp(LookedUp::Absent(name)) => {
                 let timeout = caches.ledger().tell_absent(context, &name, now());
                 reply.entry(&fuse::Entry::absent(timeout));
             }
-            Answer::Found(found) => self.send_entry(context, (Occasion::Lookup, &found), reply),
-            Answer::Double(Found { name, entry, attr }) => {
+            Answer::LookedUp(LookedUp::Found(found)) => {
+                self.send_entry(context, (Occasion::Lookup, &found), reply)
+            }
+            Answer::LookedUp(LookedUp::Double(Found { name, entry, attr })) => {
                 let asked = (context.thread, (context.node, name));
                 let node = caches.ledger().tell_double(asked, entry.value, &attr.value);
                 reply.entry(&uncached(node, &attr.value));
@@ -172,7 +152,7 @@ impl FileSystem {
                 drop(ledger);
                 reply.entry(&uncached(node, &attr.value));
             }
-            Answer::Again(node) => {
+            Answer::LookedUp(LookedUp::Again(node)) => {
                 let inode = caches.ledger().tell_again(node);
                 match inode {
                     Some(inode) => reply.entry(&uncached(node, &inode)),
@@ -213,12 +193,7 @@ impl FileSystem {
             }
             Answer::Directory(opener) => {
                 let handle = self.names.open_dir(context.node, opener);
-                reply.opened(&Opened {
-                    handle,
-                    direct: false,
-                    keep_pages: false,
-                    flush_on_close: false,
-                });
+                reply.opened(&Opened { handle, ..Opened::default() });
             }
             Answer::Listing(listed) => {
                 let listing = listed.enter(&mut caches.ledger(), context, now());

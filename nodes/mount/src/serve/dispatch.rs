@@ -65,7 +65,7 @@ impl FileSystem {
                 outsiders::show(names.lookup(&context, caller, name(it)?).await?)
             }
             Lookup { name: it } => {
-                names.lookup(&context, caller, name(it)?).await.map(Answer::from)
+                names.lookup(&context, caller, name(it)?).await.map(Answer::LookedUp)
             }
             Make { name: it, mode, umask, rdev } => names
                 .make((&context, caller), name(it)?, new(mode, rdev), umask)
@@ -125,9 +125,9 @@ impl FileSystem {
             ReadLink => Ok(Answer::Data(client.getattr(id).await?.value.target.clone())),
             GetXattr { name, size } => {
                 client.check_access(id, Need::Read).await?;
-                Answer::fitted(attrs.get_xattr(id, &name).await?, size)
+                Ok(Answer::Xattr(attrs.get_xattr(id, &name).await?, size))
             }
-            ListXattr { size } => Answer::fitted(attrs.list_xattrs(id, caller).await?, size),
+            ListXattr { size } => Ok(Answer::Xattr(attrs.list_xattrs(id, caller).await?, size)),
             SetXattr { name, value, flags, drop_setgid } => done(
                 Box::pin(attrs.set_xattr((node, id), caller, (name, value), flags, drop_setgid))
                     .await,
@@ -193,7 +193,7 @@ impl FileSystem {
                 Ok(Answer::Done)
             }
 
-            TestLock(lock) => locks.test_lock(lock).await.map(Answer::Lock),
+            TestLock(lock) => locks.test_lock(lock).await.map(Answer::Conflict),
             SetLock { request, .. } => done(locks.set_lock(caller, request, listener).await),
             Forget(_) | Interrupt(_) => unreachable!("these take no answer"),
         }

@@ -15,7 +15,6 @@ use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
-use std::time::Duration;
 
 use baton_client::{Client, Generation, Host};
 use baton_fuse::{
@@ -29,7 +28,7 @@ use tracing::Instrument;
 
 use self::announcements::Announcement;
 use self::answer::Answer;
-use self::patience::{Patience, Wait};
+use self::patience::Wait;
 use self::upper_cache::KernelCache;
 use crate::attrs::Attrs;
 use crate::caller::{Listener, Signals};
@@ -48,20 +47,19 @@ const FACTS_FOR_LONG_NAMES: usize = 1_000_000;
 
 /// The mount's components. Only this module knows them all.
 pub struct FileSystem {
-    client: Client,
-    caches: Arc<Caches>,
+    pub client: Client,
+    pub caches: Arc<Caches>,
     attrs: Attrs,
-    files: Arc<Files>,
-    locks: Locks,
+    pub files: Arc<Files>,
+    pub locks: Locks,
     names: Arc<Names>,
     arrivals: Arc<Arrivals>,
     expiry: Expiry,
     signals: Arc<Signals>,
     fetches: Arc<Fetches>,
-    patience: Patience,
     handle_table: Option<Arc<HandleTable>>,
-    waits: Arc<Recorder>,
-    read_lease: Duration,
+    pub waits: Arc<Recorder>,
+    leases: baton_protocol::Leases,
     abilities: Abilities,
     squash: Option<Squash>,
 }
@@ -76,42 +74,31 @@ impl FileSystem {
     ) -> Arc<FileSystem> {
         let root = options.client.top.as_ref().map_or(baton_protocol::Id::ROOT, |top| top.id);
         let caches = Caches::new(session, mountpoint.into(), root);
-        let holders = Holders::new(Some(session.device()));
+        let holders = Holders::new(caches.device);
         holders.follow_others_at(mountpoint);
-        let arrivals = Arrivals::new(session, caches.clone());
-        let kernel_cache =
-            Arc::new(KernelCache::new(caches.clone(), arrivals.clone(), holders.clone()));
+        let arrivals = Arrivals::new(caches.clone());
+        let kernel_cache = Arc::<KernelCache>::default();
         options.client.upper_cache = Some(kernel_cache.clone());
         options.client.cached_facts = options.client.cached_facts.max(FACTS_FOR_LONG_NAMES);
         let leases = host.leases();
-        let client = Client::new(host, options.client);
-        let attrs = Attrs::new(client.clone(), caches.clone());
-        let files = Arc::new(Files::new(
-            client.clone(),
-            caches.clone(),
-            attrs.clone(),
-            options.sync_close,
-            session,
-            options.mapped_bytes,
-            leases,
-        ));
+        let client = Client::new(host, options.client.clone());
+        let files = Files::new(client.clone(), caches.clone(), session, &options, leases.read);
         let names = Arc::new(Names::new(client.clone(), caches.clone(), files.clone()));
+        let handle_table =
+            options.handle_table.or_else(|| HandleTable::in_memory().ok().map(Arc::new));
         let file_system = Arc::new(FileSystem {
-            locks: Locks::new(client.clone(), session.queue(), files.clone(), holders),
+            locks: Locks::new(client.clone(), session.queue.clone(), files.clone(), holders),
             expiry: Expiry::new(client.clone(), caches.clone(), arrivals.clone(), files.clone()),
             signals: Arc::default(),
-            fetches: Fetches::watch(session.kernel()),
-            patience: Patience::new(client.clone(), leases),
-            handle_table: options
-                .handle_table
-                .or_else(|| HandleTable::in_memory().ok().map(Arc::new)),
+            fetches: Fetches::watch(session.kernel.clone()),
+            handle_table,
             waits: Arc::default(),
-            read_lease: leases.read,
-            abilities: session.abilities(),
+            leases,
+            abilities: session.abilities,
             squash: Squash::new(client.clone(), caches.clone()),
+            attrs: Attrs::new(client.clone(), caches.clone()),
             client,
             caches,
-            attrs,
             files,
             names,
             arrivals,
@@ -120,33 +107,12 @@ impl FileSystem {
         file_system
     }
 
-    pub fn files(&self) -> &Arc<Files> {
-        &self.files
-    }
-
-    pub fn holders(&self) -> &Arc<Holders> {
-        self.locks.holders()
-    }
-
-    pub fn client(&self) -> &Client {
-        &self.client
-    }
-
-    pub fn waits(&self) -> Arc<Recorder> {
-        self.waits.clone()
-    }
-
-    /// Tries the kernel, and says why if it can be given no names. It blocks, and others must be serving.
-    pub fn choose_naming(&self, abilities: Abilities) -> std::result::Result<(), &'static str> {
-        self.caches.choose_naming(abilities.expires_names)
-    }
-
     /// Does the work that no request asks for. Never returns.
     pub async fn keep_house(self: Arc<Self>) {
         let sweep = self.caches.clone().sweep(self.client.clone());
         let shed = self.caches.clone().shed();
-        let owners = self.names.watch_owners(self.read_lease);
-        let places = self.names.watch_places(self.read_lease);
+        let owners = self.names.watch_owners(self.leases.read);
+        let places = self.names.watch_places(self.leases.read);
         let deadlines = self.files.keep_deadlines();
         tokio::join!(sweep, deadlines, owners, places, shed, self.client.log_losses());
     }
@@ -161,8 +127,8 @@ impl FileSystem {
 
     fn take(self: &Arc<Self>, request: Request, reply: Reply, began: Generation) {
         let Request { node, caller, operation } = request;
-        let span = tracing::trace_span!("request", id = reply.id().0, node = node.0, caller.thread)
-            .entered();
+        let id = reply.id().0;
+        let span = tracing::trace_span!("request", id, node = node.0, caller.thread).entered();
         match &operation {
             Operation::Write { offset, data, .. } => {
                 tracing::trace!("Write {} at {offset}", data.len())
@@ -170,7 +136,7 @@ impl FileSystem {
             _ => tracing::trace!("{operation:?}"),
         }
         REQUESTS.note(now());
-        self.arrivals.note(caller.thread);
+        self.arrivals.held_back.remember(caller.thread);
         let node = match operation {
             Operation::Forget(forgotten) => {
                 return forgotten.into_iter().for_each(|(node, count)| self.forget(node, count));
@@ -222,7 +188,7 @@ impl FileSystem {
                     tracing::trace!("waited {:?}", now() - arrived);
                     return this.waits.record(now() - arrived);
                 }
-                () = this.patience.run_out(wait, caller.thread, &listener) => {}
+                () = this.run_out_of_patience(wait, caller.thread, &listener) => {}
             }
             if is_fetch {
                 // The reply unlocks its pages, so drops must no longer go around them.

@@ -4,7 +4,7 @@
 //! answers from its caches is under a lease, and so is right for them too.
 
 use baton_client::Leased;
-use baton_fuse::{Caller, Errno, LockKind, Operation, WriteSource};
+use baton_fuse::{Caller, Errno, Operation, WriteSource};
 use baton_kernel_cache::Found;
 
 use super::answer::Answer;
@@ -19,7 +19,7 @@ pub fn is_refused(caller: Caller, operation: &Operation) -> bool {
             // Others may be waiting for the same pages.
             Read { fills_pages, .. } => !fills_pages,
             Write { source, .. } => *source != WriteSource::Mapping,
-            SetLock { request, .. } => request.lock.kind != LockKind::Unlocked,
+            SetLock { request, .. } => request.lock.mode != baton_protocol::LockMode::Unlock,
             Flush { .. } | Release { .. } | ReleaseDir { .. } => false,
             Fsync { .. } | FsyncDir | SyncFs => false,
             // It is left to `show`.
@@ -36,5 +36,5 @@ pub fn show(looked_up: LookedUp) -> Result<Answer> {
         return Err(Errno::ACCESS.into());
     };
     let (entry, attr) = (Leased::uncached(entry.value), Leased::uncached(attr.value));
-    Ok(Answer::Found(Found { name, entry, attr }))
+    Ok(Answer::LookedUp(LookedUp::Found(Found { name, entry, attr })))
 }

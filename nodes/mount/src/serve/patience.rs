@@ -5,12 +5,11 @@
 
 use std::time::Duration;
 
-use baton_client::Client;
 use baton_fuse::{Errno, Operation};
 use baton_net::clock::tick as now;
-use baton_protocol::Leases;
 use tokio::time::sleep;
 
+use super::FileSystem;
 use crate::caller::{self, Listener};
 
 /// How often we look at a thread that has had a signal. A later one sends no second interrupt.
@@ -42,11 +41,8 @@ impl Wait {
             Flush { .. } => Wait::Close,
             Fsync { .. } | FsyncDir | SyncFs => Wait::Sync,
             Write { .. } | Fallocate { .. } | CopyRange { .. } | SetAttr(_) => Wait::Write,
-            Make { .. } | Symlink { .. } | Create { .. } | Link { .. } | Rename { .. } => {
-                Wait::Change
-            }
-            Unlink { .. } | RemoveDir { .. } | SetXattr { .. } | RemoveXattr { .. } => Wait::Change,
-            SetLock { .. } => Wait::Change,
+            SetXattr { .. } | RemoveXattr { .. } | SetLock { .. } => Wait::Change,
+            _ if operation.changes_names() => Wait::Change,
             _ => Wait::Answer,
         }
     }
@@ -63,18 +59,9 @@ impl Wait {
     }
 }
 
-pub struct Patience {
-    client: Client,
-    leases: Leases,
-}
-
-impl Patience {
-    pub fn new(client: Client, leases: Leases) -> Patience {
-        Patience { client, leases }
-    }
-
+impl FileSystem {
     /// Returns once the thread should wait no longer, which for most is never.
-    pub async fn run_out(&self, wait: Wait, thread: u32, listener: &Listener) {
+    pub(super) async fn run_out_of_patience(&self, wait: Wait, thread: u32, listener: &Listener) {
         let (began, one_fault) = (now(), self.leases.read + BEYOND_THE_READ_LEASE);
         let bound = began + one_fault + self.leases.write;
         if wait == Wait::Close {

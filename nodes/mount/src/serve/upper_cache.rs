@@ -5,91 +5,82 @@ use std::sync::{Arc, OnceLock, Weak};
 use baton_client::{Attr, Error, Generation, Stale, UpperCache};
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Name};
-use futures::future::{BoxFuture, OptionFuture};
+use futures::future::{BoxFuture, FutureExt, OptionFuture};
 
 use super::FileSystem;
-use crate::expiry::Arrivals;
-use crate::kernel::Caches;
-use crate::locks::Holders;
 
 /// What the client calls when it loses a capability or expires, and when another client has changed a file.
-pub struct KernelCache {
-    caches: Arc<Caches>,
-    arrivals: Arc<Arrivals>,
-    holders: Arc<Holders>,
-    file_system: OnceLock<Weak<FileSystem>>,
-}
+#[derive(Default)]
+pub struct KernelCache(OnceLock<Weak<FileSystem>>);
 
 impl KernelCache {
-    pub fn new(caches: Arc<Caches>, arrivals: Arc<Arrivals>, holders: Arc<Holders>) -> KernelCache {
-        KernelCache { caches, arrivals, holders, file_system: OnceLock::new() }
+    /// Until then no request may be served.
+    pub fn serve(&self, file_system: &Arc<FileSystem>) {
+        self.0.get_or_init(|| Arc::downgrade(file_system));
     }
 
-    pub fn serve(&self, file_system: &Arc<FileSystem>) {
-        self.file_system.get_or_init(|| Arc::downgrade(file_system));
+    fn with<T>(&self, act: impl FnOnce(&Arc<FileSystem>) -> T) -> Option<T> {
+        let file_system = self.0.get()?.upgrade()?;
+        let outcome = act(&file_system);
+        // To drop it would call back into the client, which may be locked.
+        Arc::into_inner(file_system).map(|last| tokio::spawn(async { drop(last) }));
+        Some(outcome)
+    }
+
+    fn begin<F: Future<Output = ()> + Send + 'static>(
+        &self,
+        work: impl FnOnce(Arc<FileSystem>) -> F,
+    ) -> BoxFuture<'static, ()> {
+        OptionFuture::from(self.with(|it| work(it.clone()))).map(drop).boxed()
     }
 }
 
 impl UpperCache for KernelCache {
     fn forget(&self, stale: Vec<Stale>) -> BoxFuture<'static, ()> {
-        let caches = self.caches.clone();
-        let file_system = self.file_system.get().and_then(Weak::upgrade);
-        file_system.iter().for_each(|it| it.names.hear_of_revocations(&stale));
-        let mut recall = caches.ledger().revoke(stale.clone(), now());
-        let mappings = file_system.as_ref().map(|it| it.files.revoke_mappings(&mut recall));
-        Box::pin(async move {
-            // To drop it would call back into the client, which only the future may do.
-            drop(file_system);
-            futures::join!(caches.recall(recall), OptionFuture::from(mappings));
+        self.begin(|it| {
+            it.names.hear_of_revocations(&stale);
+            let mut recall = it.caches.ledger().revoke(stale, now());
+            let mappings = it.files.revoke_mappings(&mut recall);
+            async move { _ = futures::join!(it.caches.recall(recall), mappings) }
         })
     }
 
     fn take_pages_back(&self, id: Id) -> BoxFuture<'static, ()> {
-        let file_system = self.file_system.get().and_then(Weak::upgrade);
-        let dropping = file_system.as_ref().map(|it| it.files.take_pages_back(id));
-        Box::pin(async move {
-            drop(file_system);
-            OptionFuture::from(dropping).await;
-        })
+        self.begin(|it| it.files.take_pages_back(id))
     }
 
     fn last_path(&self, id: Id) -> Option<Vec<Name>> {
-        let ledger = self.caches.ledger();
-        ledger.last_path(ledger.node(id)?)
+        self.with(|it| it.caches.ledger().last_path(id))?
     }
 
     fn remains(&self, dir: Id) -> Option<Attr> {
-        self.caches.ledger().remains(dir)
+        self.with(|it| it.caches.ledger().remains(dir))?
     }
 
     fn expired(&self, generation: Generation) {
-        self.holders.expired(generation);
-        self.arrivals.expired(generation);
+        self.with(|it| {
+            it.locks.holders.expired(generation);
+            it.arrivals.expired(generation);
+        });
     }
 
     fn catch_up(&self, id: Id) -> BoxFuture<'static, ()> {
-        let file_system = self.file_system.get().and_then(Weak::upgrade);
-        let file_system = file_system.filter(|_| self.caches.ledger().node(id).is_some());
-        Box::pin(async move {
-            if let Some(file_system) = file_system {
-                let files = file_system.files.catch_up_all_nodes(id);
-                file_system.locks.finish_releases(id).await;
-                file_system.names.catch_up(id, file_system.read_lease).await;
+        self.begin(|it| async move {
+            if it.caches.ledger().node(id).is_some() {
+                let files = it.files.catch_up_all_nodes(id);
+                it.locks.finish_releases(id).await;
+                it.names.catch_up(id, it.leases.read).await;
                 files.await;
             }
         })
     }
 
     fn heed_warning(&self, id: Id) -> BoxFuture<'static, ()> {
-        let file_system = self.file_system.get().and_then(Weak::upgrade);
-        Box::pin(async move {
-            OptionFuture::from(file_system.as_ref().map(|it| it.files.heed_warning(id))).await;
-        })
+        self.begin(|it| async move { it.files.heed_warning(id).await })
     }
 
     fn kept_elsewhere(&self, id: Id, _why: &Error) -> bool {
-        let file_system = self.file_system.get().and_then(Weak::upgrade);
-        file_system.inspect(|it| it.files.hear_of_kept_writes(id));
+        self.with(|it| it.files.hear_of_kept_writes(id));
         false
     }
 }
