@@ -19,6 +19,7 @@ mod attacks;
 mod binary;
 mod clients;
 mod load;
+pub mod tree;
 
 use std::fs;
 use std::os::unix::process::CommandExt;

@@ -36,6 +36,7 @@ mod server;
 mod status;
 mod target;
 mod top;
+mod trees;
 mod up;
 mod upgrade;
 mod volume;
@@ -62,6 +63,9 @@ enum Command {
     Mount(mount::Args),
     Credential(credential::Args),
     Volume(volume::Args),
+    Import(trees::import::Args),
+    Rm(trees::rm::Args),
+    Du(trees::du::Args),
     Status(status::Args),
     Where(locate::Args),
     Move(relocate::Args),
@@ -97,6 +101,9 @@ impl Command {
             Command::Mount(args) => mount::run(args).await,
             Command::Credential(args) => credential::run(args).await,
             Command::Volume(args) => volume::run(args).await,
+            Command::Import(args) => trees::import::run(args).await,
+            Command::Rm(args) => trees::rm::run(args).await,
+            Command::Du(args) => trees::du::run(args).await,
             Command::Status(args) => status::run(args).await,
             Command::Where(args) => locate::run(args).await,
             Command::Move(args) => relocate::run(args).await,
@@ -126,7 +133,7 @@ impl Command {
     fn workers(&self) -> usize {
         match self {
             Command::Server(_) | Command::Mount(_) => 4,
-            Command::Bench(_) | Command::Gateway(_) => 16,
+            Command::Bench(_) | Command::Gateway(_) | Command::Import(_) => 16,
             _ => 2,
         }
     }

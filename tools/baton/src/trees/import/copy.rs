@@ -1,0 +1,378 @@
+//! Walks the source, and decides what each name needs.
+
+use std::os::fd::OwnedFd;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use baton_client::{Access, Client};
+use baton_protocol::bulk::{DATA_MAX, Found, NAMES_MAX, WholeFile};
+use baton_protocol::{Entry, Extent, Kind, Name};
+use parking_lot::Mutex;
+use serde::Serialize;
+
+use super::large::{Copier, MARK, is_unfinished, progress_of};
+use super::source::{self, Attrs, Item, blocking};
+use crate::output::bytes;
+use crate::trees::faults::Faults;
+use crate::trees::jobs::Work;
+use crate::trees::place::inside;
+use crate::trees::seen::Seen;
+
+const LISTED_AT_ONCE: usize = 4 * NAMES_MAX;
+/// The names of one file take turns. So do those of files whose numbers differ by a multiple of this.
+const TURNS: u64 = 4093;
+const DIFFERS: &str = "a file that differs from it is there already; --replace replaces such files";
+
+#[derive(Clone, clap::Args)]
+pub struct Rules {
+    /// Replace the files that are there already and differ. Otherwise they stay, and are reported
+    #[arg(long, visible_alias = "overwrite")]
+    replace: bool,
+    /// Compare the bytes of the files that are there already, and not only their sizes and times
+    #[arg(long, short)]
+    checksum: bool,
+    /// Leave out whatever has this name, such as .snapshot or '*.tmp'. It can be given many times
+    #[arg(long, value_name = "PATTERN", value_parser = pattern)]
+    exclude: Vec<glob::Pattern>,
+    /// Leave out the other file systems that are mounted below the directory
+    #[arg(long, short = 'x')]
+    one_file_system: bool,
+    /// Do not read the files of over 16 KiB back. That halves the traffic
+    #[arg(long)]
+    no_verify: bool,
+}
+
+fn pattern(text: &str) -> Result<glob::Pattern> {
+    let text = text.trim_end_matches('/');
+    ensure!(!text.contains('/'), "a pattern is matched against each name, and so has no slash");
+    Ok(glob::Pattern::new(text)?)
+}
+
+#[derive(Clone, Copy, Default, Serialize)]
+pub struct Counts {
+    /// All that were made or changed, but directories and further names.
+    pub files: u64,
+    pub directories: u64,
+    pub hard_links: u64,
+    pub unchanged: u64,
+    /// How many have attributes that were left out.
+    pub foreign_attributes: u64,
+}
+
+pub struct Import {
+    pub copier: Copier,
+    pub counts: Mutex<Counts>,
+    pub faults: Faults,
+    client: Client,
+    rules: Rules,
+    device: u64,
+    /// The copy of each file that has several names.
+    copies: Seen,
+    turns: Vec<tokio::sync::Mutex<()>>,
+}
+
+/// A directory and its copy. Each job in it has a reference, and the last one sets the copy's times.
+pub struct Dir {
+    source: Arc<OwnedFd>,
+    path: Box<Path>,
+    attrs: Attrs,
+    copy: Entry,
+    /// This import has made the copy.
+    is_new: bool,
+}
+
+pub enum Step {
+    List(rustix::fs::Dir),
+    /// Does what can be done for many names at once.
+    Batch(Vec<Name>),
+    /// Does all that one name needs, given what it leads to in the copy.
+    One(Box<(Item, Option<Found>)>),
+    /// The same after a batch has failed, when it is not known what the name leads to.
+    Again(Box<Item>),
+    /// A subdirectory that a batch has made.
+    Enter(Box<Item>, Entry),
+}
+
+type Job = (Arc<Dir>, Step);
+
+pub fn listing(
+    (source, path, attrs): (OwnedFd, Box<Path>, Attrs),
+    copy: Entry,
+    is_new: bool,
+) -> Result<Job> {
+    let step = Step::List(rustix::fs::Dir::new(source.try_clone()?)?);
+    Ok((Arc::new(Dir { source: source.into(), path, attrs, copy, is_new }), step))
+}
+
+fn jobs_in(dir: &Arc<Dir>, steps: Vec<Step>) -> Vec<Job> {
+    steps.into_iter().map(|step| (dir.clone(), step)).collect()
+}
+
+impl Work for Import {
+    type Job = Job;
+
+    async fn work(&self, (dir, step): Job) -> Result<Vec<Job>> {
+        let (name, more) = match step {
+            Step::List(listing) => (None, self.list(listing).await.map(|it| jobs_in(&dir, it))),
+            Step::Batch(names) => (None, self.batch(&dir, names).await.map(|it| jobs_in(&dir, it))),
+            Step::One(it) => (Some(it.0.name.clone()), Box::pin(self.one(&dir, it.0, it.1)).await),
+            Step::Again(item) => (Some(item.name.clone()), Box::pin(self.again(&dir, *item)).await),
+            Step::Enter(it, copy) => (Some(it.name.clone()), enter(&dir, *it, copy, true).await),
+        };
+        let path = || name.map_or(dir.path.clone(), |it| inside(&dir.path, &it));
+        let more = self.faults.judge(path, more)?;
+        if let Some(dir) = Arc::into_inner(dir) {
+            let finished = Box::pin(self.finish(&dir)).await;
+            self.faults.judge(|| dir.path, finished)?;
+        }
+        Ok(more.unwrap_or_default())
+    }
+
+    fn progress(&self) -> (u64, String) {
+        let Counts { files, hard_links, unchanged, .. } = *self.counts.lock();
+        let stored = bytes(self.copier.bytes.load(Relaxed));
+        (files + hard_links, format!("files imported, with {stored}; {unchanged} were there"))
+    }
+}
+
+async fn enter(dir: &Dir, item: Item, copy: Entry, is_new: bool) -> Result<Vec<Job>> {
+    let (above, path) = (dir.source.clone(), inside(&dir.path, &item.name));
+    let open = move || listing((item.open(&above)?.into(), path, item.attrs), copy, is_new);
+    Ok(vec![blocking(open).await?])
+}
+
+impl Import {
+    pub fn new(client: Client, rules: Rules, top: &Attrs) -> Import {
+        let (counts, faults, copies) = Default::default();
+        let copier = Copier::new(client.clone(), !rules.no_verify);
+        let turns = (0..TURNS).map(|_| Default::default()).collect();
+        Import { copier, counts, faults, client, rules, device: top.version.device, copies, turns }
+    }
+
+    async fn list(&self, mut listing: rustix::fs::Dir) -> Result<Vec<Step>> {
+        let read = move || Ok((source::next_names(&mut listing, LISTED_AT_ONCE)?, listing));
+        let (mut names, listing) = blocking(read).await?;
+        let rest = (names.len() == LISTED_AT_ONCE).then_some(Step::List(listing));
+        names.retain(|name| !self.rules.exclude.iter().any(|it| it.matches(&name.to_string())));
+        Ok(rest
+            .into_iter()
+            .chain(names.chunks(NAMES_MAX).map(|it| Step::Batch(it.into())))
+            .collect())
+    }
+
+    async fn batch(&self, dir: &Dir, names: Vec<Name>) -> Result<Vec<Step>> {
+        let there = match dir.is_new {
+            true => vec![None; names.len()],
+            false => self.client.lookup_many(dir.copy.id, &names, false).await?,
+        };
+        let _room = self.copier.room((names.len() * DATA_MAX) as u64).await?;
+        let source = dir.source.clone();
+        let read = move |name: &Name, is_there: bool| {
+            let item = Item { name: name.clone(), attrs: Attrs::read(&source, Some(name))? };
+            let is_marked = item.attrs.new.xattrs.iter().any(|it| it.0 == MARK);
+            ensure!(!is_marked, "it is itself an unfinished copy");
+            let is_simple = !is_there && item.attrs.is_small() && !item.attrs.has_other_names;
+            Ok((is_simple.then(|| item.read_whole(&source)).transpose()?, item))
+        };
+        let all = names.into_iter().zip(there).map(move |it| (read(&it.0, it.1.is_some()), it));
+        let (mut steps, mut items, mut files) = (Vec::new(), Vec::new(), Vec::new());
+        for (read, (name, there)) in blocking(|| Ok(Vec::from_iter(all))).await? {
+            let Some((whole, item)) = self.faults.judge(|| inside(&dir.path, &name), read)? else {
+                continue;
+            };
+            if self.rules.one_file_system && item.attrs.version.device != self.device {
+                continue;
+            }
+            self.counts.lock().foreign_attributes += u64::from(item.attrs.has_foreign_xattrs);
+            let inode = there.as_ref().and_then(|it| it.inode.as_ref());
+            if let Some(whole) = whole {
+                items.push(item);
+                files.push(whole);
+            } else if inode.is_some_and(|it| item.attrs.matches(it))
+                && !(self.rules.checksum || item.attrs.has_other_names)
+            {
+                self.counts.lock().unchanged += 1;
+            } else {
+                steps.push(Step::One(Box::new((item, there))));
+            }
+        }
+        let Ok(made) = self.make(dir, &items, files).await else {
+            steps.extend(items.into_iter().map(|it| Step::Again(Box::new(it))));
+            return Ok(steps);
+        };
+        for (item, made) in items.into_iter().zip(made) {
+            let copy = self.faults.judge(|| inside(&dir.path, &item.name), made)?;
+            let copy = copy.filter(|it| it.kind == Kind::Directory);
+            steps.extend(copy.map(|it| Step::Enter(Box::new(item), it)));
+        }
+        Ok(steps)
+    }
+
+    /// Makes small files, reads them back, and returns a verdict on each.
+    async fn make(
+        &self,
+        dir: &Dir,
+        items: &[Item],
+        files: Vec<WholeFile>,
+    ) -> Result<Vec<Result<Entry>>> {
+        let (names, data): (Vec<_>, Vec<_>) =
+            files.iter().map(|it| (it.name.clone(), it.data.clone())).unzip();
+        self.client.create_many(dir.copy.id, files).await?;
+        let (copies, mut verdicts) =
+            (self.client.lookup_many(dir.copy.id, &names, true).await?, Vec::new());
+        for ((item, data), copy) in items.iter().zip(data).zip(copies) {
+            let verdict = self.verify(&item.attrs, data, copy).await;
+            if verdict.is_ok() {
+                self.copier.bytes.fetch_add(item.attrs.len(), Relaxed);
+                let Counts { files, directories, .. } = &mut *self.counts.lock();
+                *if item.attrs.new.kind == Kind::Directory { directories } else { files } += 1;
+            }
+            verdicts.push(verdict);
+        }
+        Ok(verdicts)
+    }
+
+    /// A directory's attributes are checked when it is finished.
+    async fn verify(
+        &self,
+        source: &Attrs,
+        data: bytes::Bytes,
+        copy: Option<Found>,
+    ) -> Result<Entry> {
+        let copy = copy.context("somebody has removed its copy")?;
+        if [copy.entry.kind, source.new.kind] == [Kind::Directory; 2] {
+            return Ok(copy.entry);
+        }
+        let is_inline =
+            |it: &baton_protocol::Layout| it.extents == [Extent::inline(0, data.clone())];
+        let is_right = source.matches(&self.inode_of(&copy).await?)
+            && (data.is_empty()
+                || copy.layout.as_ref().is_some_and(is_inline)
+                || Box::pin(self.client.open(copy.entry.id, Access::Read).read(0, data.len()))
+                    .await?
+                    == data);
+        is_right.then_some(copy.entry).ok_or_else(|| anyhow!("its copy reads back differently"))
+    }
+
+    async fn inode_of(&self, found: &Found) -> Result<baton_protocol::Inode> {
+        match &found.inode {
+            Some(inode) => Ok(inode.clone()),
+            None => {
+                Ok(Arc::unwrap_or_clone(Box::pin(self.client.stat(found.entry.id)).await?.value))
+            }
+        }
+    }
+
+    async fn again(&self, dir: &Dir, item: Item) -> Result<Vec<Job>> {
+        let name = std::slice::from_ref(&item.name);
+        let there = self.client.lookup_many(dir.copy.id, name, false).await?.pop().flatten();
+        self.one(dir, item, there).await
+    }
+
+    async fn one(&self, dir: &Dir, item: Item, there: Option<Found>) -> Result<Vec<Job>> {
+        let version = item.attrs.version;
+        if item.attrs.new.kind == Kind::Directory {
+            let copy = match there {
+                Some(Found { entry: it @ Entry { kind: Kind::Directory, .. }, .. }) => it,
+                _ => self.place(dir, &item, there, None).await?,
+            };
+            return enter(dir, item, copy, false).await;
+        } else if item.attrs.has_other_names {
+            let _turn = self.turns[(version.ino % TURNS) as usize].lock().await;
+            let earlier = self.copies.get(&version)?;
+            let copy = self.place(dir, &item, there, earlier).await?;
+            if earlier.is_none() {
+                self.copies.insert(&version, copy)?;
+            }
+        } else {
+            self.place(dir, &item, there, None).await?;
+        }
+        Ok(Vec::new())
+    }
+
+    /// Makes the name lead to a copy: to the `earlier` one, if another name of the file has been imported.
+    async fn place(
+        &self,
+        dir: &Dir,
+        item: &Item,
+        there: Option<Found>,
+        earlier: Option<Entry>,
+    ) -> Result<Entry> {
+        let attrs = &item.attrs;
+        let Some(there) = there else { return self.copy(dir, item, earlier, false).await };
+        let (entry, old) = (there.entry, self.inode_of(&there).await?);
+        ensure!(
+            entry.kind != Kind::Directory,
+            "a directory is in its place; `baton rm` removes one"
+        );
+        let mut is_same = attrs.looks_like(&old) && !is_unfinished(&old);
+        if is_same && self.rules.checksum && attrs.len() > 0 && earlier != Some(entry) {
+            let source = Copier::open(&dir.source, item).await?;
+            is_same = self.copier.is_equal((&source, attrs), entry.id).await?;
+        }
+        let is_right = is_same && attrs.matches(&old);
+        ensure!(is_right || is_unfinished(&old) || self.rules.replace, DIFFERS);
+        if earlier.is_some_and(|it| it != entry) {
+            return self.copy(dir, item, earlier, true).await;
+        } else if is_right {
+            self.counts.lock().unchanged += 1;
+            return Ok(entry);
+        } else if is_same {
+            self.copier.give_attrs(entry.id, &old, attrs).await?;
+        } else if let Some(done) = progress_of(&old, attrs) {
+            let source = Copier::open(&dir.source, item).await?;
+            let copy = self.client.open(entry.id, Access::Write);
+            self.copier.finish((&source, attrs), copy, done).await?;
+        } else {
+            return self.copy(dir, item, None, true).await;
+        }
+        self.counts.lock().files += 1;
+        Ok(entry)
+    }
+
+    /// What is in the way goes only once the source has been opened.
+    async fn copy(
+        &self,
+        dir: &Dir,
+        item: &Item,
+        earlier: Option<Entry>,
+        is_taken: bool,
+    ) -> Result<Entry> {
+        let make_way = async {
+            if is_taken { self.client.unlink(dir.copy.id, &item.name).await } else { Ok(()) }
+        };
+        if let Some(copy) = earlier {
+            make_way.await?;
+            self.client.link(dir.copy.id, &item.name, copy).await?;
+            self.counts.lock().hard_links += 1;
+            Ok(copy)
+        } else if item.attrs.is_small() {
+            let (source, read) = (dir.source.clone(), item.clone());
+            let whole = blocking(move || read.read_whole(&source)).await?;
+            make_way.await?;
+            self.make(dir, std::slice::from_ref(item), vec![whole]).await?.remove(0)
+        } else {
+            let source = Copier::open(&dir.source, item).await?;
+            make_way.await?;
+            let (entry, copy) = self.copier.begin(dir.copy.id, item).await?;
+            self.copier.finish((&source, &item.attrs), copy, 0).await?;
+            self.counts.lock().files += 1;
+            Ok(entry)
+        }
+    }
+
+    async fn finish(&self, Dir { attrs, copy, is_new, .. }: &Dir) -> Result<()> {
+        if *is_new {
+            let born = attrs.new.born(copy.ino, copy.id, attrs.ctime);
+            return self.copier.give_attrs(copy.id, &born, attrs).await;
+        }
+        let old = self.client.stat(copy.id).await?.value;
+        if attrs.matches(&old) {
+            Ok(())
+        } else {
+            self.copier.give_attrs(copy.id, &old, attrs).await
+        }
+    }
+}

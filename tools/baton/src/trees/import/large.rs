@@ -1,0 +1,203 @@
+//! Copies a file that is too large to be born whole.
+//!
+//! Until all of it is stored and verified, the copy has mode 0 and a **mark**: an extended attribute that says
+//! which version of its source it has, and how far. So a later import knows that it is unfinished, and goes on.
+
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use anyhow::{Result, ensure};
+use baton_client::{Access, Client, File};
+use baton_protocol::{AttrChange, Entry, Id, Inode, Kind, WINDOW, XattrMode, acl};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use super::source::{self, Attrs, Item, blocking};
+
+pub const MARK: &[u8] = b"user.baton.import";
+/// The copy is synced, verified and marked after this many pieces, of up to a window each.
+const STRETCH: usize = 256;
+const READS_AT_ONCE: usize = 8;
+/// For data that has been read and is not yet with the client, or is being compared.
+const MEMORY: usize = 128 << 20;
+
+pub struct Copier {
+    pub client: Client,
+    /// Stored so far.
+    pub bytes: AtomicU64,
+    reads_back: bool,
+    memory: Semaphore,
+}
+
+struct Piece {
+    offset: u64,
+    len: usize,
+    hash: blake3::Hash,
+}
+
+pub fn is_unfinished(copy: &Inode) -> bool {
+    copy.kind == Kind::File && acl::xattr(copy, MARK).is_some()
+}
+
+/// How much of the source an unfinished copy has, unless it is of another version.
+pub fn progress_of(copy: &Inode, source: &Attrs) -> Option<u64> {
+    let mark = std::str::from_utf8(acl::xattr(copy, MARK)?).ok()?;
+    mark.strip_prefix(&version_of(source))?.parse().ok().filter(|it| *it <= copy.size)
+}
+
+/// Devices may have other numbers when the source is mounted again.
+fn version_of(Attrs { version, ctime, .. }: &Attrs) -> String {
+    format!(
+        "ino={} size={} mtime={} ctime={} done=",
+        version.ino, version.size, version.mtime.0, ctime.0
+    )
+}
+
+fn mark(source: &Attrs, done: u64) -> Bytes {
+    format!("{}{done}", version_of(source)).into()
+}
+
+impl Copier {
+    pub fn new(client: Client, reads_back: bool) -> Copier {
+        Copier { client, reads_back, bytes: 0.into(), memory: Semaphore::new(MEMORY) }
+    }
+
+    /// For a window at most.
+    pub async fn room(&self, bytes: u64) -> Result<SemaphorePermit<'_>> {
+        Ok(self.memory.acquire_many(bytes.min(WINDOW) as u32).await?)
+    }
+
+    pub async fn open(dir: &Arc<OwnedFd>, item: &Item) -> Result<Arc<std::fs::File>> {
+        let (dir, item) = (dir.clone(), item.clone());
+        blocking(move || item.open(&dir).map(Arc::new)).await
+    }
+
+    pub async fn begin(&self, dir: Id, Item { name, attrs }: &Item) -> Result<(Entry, File)> {
+        let mut new = attrs.new.clone();
+        new.mode = 0;
+        new.xattrs.push((MARK.into(), mark(attrs, 0)));
+        let (created, file) = self.client.create_open(dir, name, new).await?;
+        Ok((created.entry.value, file))
+    }
+
+    /// Copies the data from `offset` on, and then the attributes.
+    pub async fn finish(
+        &self,
+        (source, attrs): (&Arc<std::fs::File>, &Attrs),
+        copy: File,
+        mut offset: u64,
+    ) -> Result<()> {
+        let mut pieces = Vec::new();
+        while let Some((piece, data, room)) = self.next_piece((source, attrs), offset).await? {
+            copy.write(piece.offset, data).await?;
+            drop(room);
+            self.bytes.fetch_add(piece.len as u64, Relaxed);
+            offset = piece.offset + piece.len as u64;
+            pieces.push(piece);
+            if pieces.len() == STRETCH {
+                self.verify(&copy, std::mem::take(&mut pieces)).await?;
+                let xattr = Some((MARK.into(), Some(mark(attrs, offset)), XattrMode::Any));
+                copy.setattr(AttrChange { xattr, ..AttrChange::default() }).await?;
+            }
+        }
+        self.verify(&copy, pieces).await?;
+        let inode = copy.attr().await?.value;
+        self.give_attrs(copy.id(), &inode, attrs).await
+    }
+
+    async fn next_piece(
+        &self,
+        (source, attrs): (&Arc<std::fs::File>, &Attrs),
+        offset: u64,
+    ) -> Result<Option<(Piece, Bytes, SemaphorePermit<'_>)>> {
+        if offset >= attrs.len() {
+            return Ok(None);
+        }
+        let room = self.room(attrs.len() - offset).await?;
+        let (source, version) = (source.clone(), attrs.version);
+        let describe = |(offset, data): (u64, Bytes)| {
+            (Piece { offset, len: data.len(), hash: blake3::hash(&data) }, data)
+        };
+        let read = blocking(move || Ok(source::next_data(&source, offset, version)?.map(describe)));
+        Ok(read.await?.map(|(piece, data)| (piece, data, room)))
+    }
+
+    async fn verify(&self, copy: &File, pieces: Vec<Piece>) -> Result<()> {
+        copy.sync().await?;
+        let check = |piece| async move {
+            ensure!(self.has(copy, &piece).await?, "its copy reads back differently");
+            Ok(())
+        };
+        let checks = futures::stream::iter(if self.reads_back { pieces } else { Vec::new() });
+        checks.map(check).buffer_unordered(READS_AT_ONCE).try_collect().await
+    }
+
+    async fn has(&self, copy: &File, piece: &Piece) -> Result<bool> {
+        let (_room, mut hasher) = (self.room(piece.len as u64).await?, blake3::Hasher::new());
+        copy.read_pieces(piece.offset, piece.len)
+            .await?
+            .iter()
+            .for_each(|it| _ = hasher.update(it));
+        Ok(hasher.finalize() == piece.hash)
+    }
+
+    /// Compares every byte of two files of one size.
+    pub async fn is_equal(&self, source: (&Arc<std::fs::File>, &Attrs), copy: Id) -> Result<bool> {
+        let (copy, mut offset) = (self.client.open(copy, Access::Read), 0);
+        loop {
+            let piece = self.next_piece(source, offset).await?.map(|(piece, ..)| piece);
+            let hole_ends = piece.as_ref().map_or(source.1.len(), |it| it.offset);
+            while offset < hole_ends {
+                offset = match copy.seek_data(offset).await {
+                    Err(baton_client::Error::NoData) => hole_ends,
+                    found => found?.min(hole_ends),
+                };
+                let len = WINDOW.min(hole_ends - offset) as usize;
+                let zeros = Piece { offset, len, hash: blake3::hash(&vec![0; len]) };
+                if !self.has(&copy, &zeros).await? {
+                    return Ok(false);
+                }
+                offset += len as u64;
+            }
+            match piece {
+                None => return Ok(true),
+                Some(piece) if self.has(&copy, &piece).await? => offset += piece.len as u64,
+                Some(_) => return Ok(false),
+            }
+        }
+    }
+
+    /// Gives a copy, which is now as `old` says, the attributes of its source, and checks that it has them.
+    /// The last step does all that makes a file finished.
+    pub async fn give_attrs(&self, id: Id, old: &Inode, source: &Attrs) -> Result<()> {
+        let new = &source.new;
+        let missing = new.xattrs.iter().filter(|it| !old.xattrs.contains(it));
+        let extra = old.xattrs.iter().filter(|(name, _)| new.xattrs.iter().all(|it| it.0 != name));
+        let mut xattrs = Vec::from_iter(extra.map(|it| (it.0.clone(), None, XattrMode::Any)));
+        xattrs.extend(missing.cloned().map(|(name, value)| (name, Some(value), XattrMode::Any)));
+        xattrs.sort_by_key(|it| it.0 == MARK);
+        let last = AttrChange {
+            mode: Some(new.mode),
+            uid: Some(new.uid).filter(|it| *it != old.uid),
+            gid: Some(new.gid).filter(|it| *it != old.gid),
+            size: Some(source.len()).filter(|it| new.kind == Kind::File && *it != old.size),
+            atime: Some(source.atime),
+            mtime: Some(source.version.mtime),
+            xattr: xattrs.pop(),
+            ..AttrChange::default()
+        };
+        for xattr in xattrs {
+            self.client
+                .setattr(id, AttrChange { xattr: Some(xattr), ..Default::default() })
+                .await?;
+        }
+        let now = self.client.setattr(id, last).await?;
+        ensure!(
+            now.is_some_and(|it| source.matches(&it.value)),
+            "its copy does not have its attributes"
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,120 @@
+//! `baton import`.
+//!
+//! It keeps no record of its own. A small file is born whole, and a large one is marked until it is finished,
+//! so the copy itself says what is left to do.
+
+mod copy;
+mod large;
+mod source;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use rustix::fs::{Mode, OFlags};
+use serde::Serialize;
+
+use self::copy::{Counts, Import, Rules};
+use self::source::Attrs;
+use super::faults;
+use super::jobs::Jobs;
+use super::place::Place;
+use crate::mounts;
+use crate::output::{Output, bytes, count};
+use crate::target::Target;
+
+/// Copy a local or NFS tree in, with owners, modes, times, links, ACLs and attributes, and verify it
+///
+/// Run it again to go on after an interruption, or to bring in what is new. It removes nothing that the
+/// source lacks.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  baton import /filer/shows/moana /moana --exclude .snapshot")]
+pub struct Args {
+    /// A directory of this machine
+    directory: PathBuf,
+    /// What becomes its copy: from the file system's root, or inside one of this machine's mounts
+    path: String,
+    #[command(flatten)]
+    rules: Rules,
+    #[command(flatten)]
+    jobs: Jobs,
+    #[command(flatten)]
+    target: Target,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    counts: Counts,
+    bytes: u64,
+    seconds: f64,
+    #[serde(flatten)]
+    faults: faults::Report,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let source =
+        rustix::fs::open(&args.directory, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty());
+    let source = source.with_context(|| {
+        format!(
+            "cannot read {}, which must be a directory of this machine",
+            args.directory.display()
+        )
+    })?;
+    let place = Place::find(&args.target, &args.path, true).await?;
+    let began = Instant::now();
+    // Only the client's end makes sure that all is durable.
+    let import = place.leave(copy_tree(source, &place, &args).await).await?;
+    let (counts, seconds) = (*import.counts.lock(), began.elapsed().as_secs_f64());
+    let (stored, faults) = (import.copier.bytes.load(Relaxed), import.faults.report());
+    args.output.print(&Report { counts, bytes: stored, seconds, faults }, || {
+        let files = count(counts.files + counts.hard_links, "file", "files");
+        let directories = count(counts.directories, "directory", "directories");
+        let made = format!("Imported {files} and {directories}, with {},", bytes(stored));
+        match counts.unchanged {
+            0 => format!("{made} in {seconds:.1} s."),
+            more => format!(
+                "{made} in {seconds:.1} s. {} there already.",
+                count(more, "file was", "files were")
+            ),
+        }
+    });
+    if counts.foreign_attributes > 0 {
+        complain!(
+            "baton: {} attributes that were left out, such as NFSv4 ACLs; only POSIX ACLs work here",
+            count(counts.foreign_attributes, "name has", "names have")
+        );
+    }
+    import.faults.verdict("imported")
+}
+
+async fn copy_tree(
+    source: std::os::fd::OwnedFd,
+    place: &Place,
+    args: &Args,
+) -> Result<Arc<Import>> {
+    let is_ours = |id| id == place.dialer.cluster().identity.id;
+    let within = mounts::find(&args.directory.canonicalize()?)
+        .filter(|it| it.mount.file_system().is_none_or(is_ours));
+    ensure!(
+        !within.is_some_and(|it| place.path.starts_with(it.path)),
+        "{} is inside what is imported; choose a place outside it",
+        place.path.display()
+    );
+    let attrs = Attrs::read(&source, None).with_context(|| args.directory.display().to_string())?;
+    let import = Arc::new(Import::new(place.client.clone(), args.rules.clone(), &attrs));
+    let top = match (&place.named, place.entry) {
+        (Some((dir, name)), None) => {
+            let made = place.client.create(*dir, name, attrs.new.clone()).await;
+            import.counts.lock().directories += 1;
+            made.with_context(|| format!("cannot make {}", place.path.display()))?.entry.value
+        }
+        _ => place.directory()?,
+    };
+    let first = copy::listing((source, (*args.directory).into(), attrs), top, false)?;
+    args.jobs.run(&import, first).await.map(|()| import)
+}

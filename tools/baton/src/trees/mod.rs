@@ -1,0 +1,9 @@
+//! The commands that work on a whole tree, without a mount and with many requests at once.
+
+pub mod du;
+mod faults;
+pub mod import;
+mod jobs;
+mod place;
+pub mod rm;
+mod seen;
