@@ -48,6 +48,11 @@ fn a_store_of_level_13_is_read_whole_before_and_after_its_upgrade() {
     is_read_whole_before_and_after_its_upgrade(Level::L13);
 }
 
+#[test]
+fn a_store_of_level_14_is_read_whole_before_and_after_its_upgrade() {
+    is_read_whole_before_and_after_its_upgrade(Level::L14);
+}
+
 fn is_read_whole_before_and_after_its_upgrade(level: Level) {
     let cluster = Cluster::builder().prepare();
     output("tar", &["-xzf", &format!("{level}.tar.gz"), "-C", cluster.dir().to_str().unwrap()]);
@@ -63,7 +68,14 @@ fn is_read_whole_before_and_after_its_upgrade(level: Level) {
     // What this release has made of it must last too.
     fs::File::open(root.join("paged/held")).unwrap().lock().unwrap();
     assert_eq!((cluster.status().level, highest_level(&cluster)), (level, level));
-    assert!(refusal(cluster.command(&["volume", "create", "/moana"])).contains("baton upgrade"));
+    if level < Level::L14 {
+        assert!(
+            refusal(cluster.command(&["volume", "create", "/moana"])).contains("baton upgrade")
+        );
+    } else {
+        let volume = &cluster.json(&["volume", "list"])["volumes"][0];
+        assert!(volume["name"] == "volume" && volume["files"].as_u64() > Some(30), "{volume}");
+    }
     cluster.kill("server-3");
     let why = refusal(cluster.command(&["upgrade"]));
     assert!(why.contains("server-3 does not answer"), "{why}");

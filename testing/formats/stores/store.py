@@ -6,7 +6,7 @@
 
 The store is left as by a power cut in an outage. Shard 0 has an undelivered move to shard 1 and an
 undecided rename into shard 2, whose last changes are only in a deposit. Every shard has a log tail,
-and shard 3 a checkpoint with holds, a lock and an orphan.
+and shard 3 a checkpoint with holds, a lock and an orphan. From level 14 on there is a volume.
 """
 
 import fcntl
@@ -97,6 +97,7 @@ def make(binary: str, level: str, top: Path) -> None:
         run(binary, "balancer", "off")
         for name in ["paged", "from", "to", "moving", "logged"]:
             (root / name).mkdir()
+        run(binary, "volume", "create", "/volume", "--quota=1GiB", "--files=1000")
         run(binary, "pin", "/paged", "--to", "server-3")
         run(binary, "move", "/to", "--to", "server-2")
         # These stay open until the mount is dead.
@@ -105,7 +106,7 @@ def make(binary: str, level: str, top: Path) -> None:
         (root / "paged/gone").unlink()
         fill(root / "paged", 1500)
         wait_until(lambda: any(store.glob("leaf/*")) and any(store.glob("snap/3/*")))
-        for name in ["logged", "moving"]:
+        for name in ["logged", "moving", "volume"]:
             fill(root / name, 3)
         (root / "from/renamed").write_text("renamed")
         os.link(root / "paged/inline", root / "logged/across")
