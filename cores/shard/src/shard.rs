@@ -442,7 +442,11 @@ impl Shard {
             }
             Purpose::WriteLeaf(home) => self.write_back.leaf_written(&mut self.cx, home),
             Purpose::CreateHead(home) => {
-                self.write_back.head_created(&mut self.cx, &mut self.cache, home, answer)
+                self.write_back.head_created(&mut self.cx, &mut self.cache, home, answer);
+                if !self.cx.state.own.dirty.is_all_dirty(home) {
+                    self.cx.waiting.wake(Wait::Log);
+                    self.write_back_some();
+                }
             }
             Purpose::WriteHead(home) => {
                 self.write_back.head_written(&mut self.cx, &mut self.cache, home, answer);

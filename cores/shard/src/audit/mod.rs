@@ -11,9 +11,7 @@ use baton_protocol::{Entry, Extent, Id, Ino, Inode, Name};
 
 pub use self::inventory::Inventory;
 pub use self::leftovers::{Leftovers, Suspects};
-use crate::format::{
-    BOTH_OLDER, Checkpoint, Claim, Head, Key, Page, PageId, head_anchor_key, open, writes_in_anchor,
-};
+use crate::format::{Checkpoint, Claim, Head, Key, PageId, StoredPage, head_anchor_key, open};
 use crate::log::Record;
 use crate::state::State;
 
@@ -29,16 +27,18 @@ pub fn inodes_in(key: &str, object: &[u8]) -> Result<Vec<(Id, Ino)>, Damaged> {
     let (kind, rest) = key.split_once('/').ok_or(Damaged::Malformed)?;
     let page = match kind {
         "dir" => open::<Head>(key, object)?.page,
-        "leaf" => open::<Page>(key, object)?,
-        "log" if key.ends_with(LOG_PROBE) => Page::default(),
-        "log" => open::<Record>(key, object).map(|_| Page::default())?,
-        "snap" if Checkpoint::is_part(key) => unseal_bytes(key, object).map(|_| Page::default())?,
-        "snap" => open::<State>(key, object).map(|_| Page::default())?,
-        _ => open::<Claim>(key, object).map(|_| Page::default())?,
+        "leaf" => open::<StoredPage>(key, object)?,
+        "log" if key.ends_with(LOG_PROBE) => StoredPage::default(),
+        "log" => open::<Record>(key, object).map(|_| StoredPage::default())?,
+        "snap" if Checkpoint::is_part(key) => {
+            unseal_bytes(key, object).map(|_| StoredPage::default())?
+        }
+        "snap" => open::<State>(key, object).map(|_| StoredPage::default())?,
+        _ => open::<Claim>(key, object).map(|_| StoredPage::default())?,
     };
     let home = rest.split('.').next().and_then(|home| home.parse::<Id>().ok());
     let mut inodes = Vec::new();
-    for (key, value) in page.from(Key::Directory) {
+    for (key, value) in page.entries()? {
         let home = home.ok_or(Damaged::Malformed)?;
         match key {
             Key::Directory => inodes.push((home, Inode::load(value)?.ino)),
@@ -67,10 +67,10 @@ pub fn lack_in_head(dir: Id, [anchor, head]: [Option<&[u8]>; 2], writes: u64) ->
     if head.is_blank() {
         return Some("it is blank".into());
     }
-    match anchor.and_then(|anchor| writes_in_anchor(dir, anchor))? {
+    match head.anchored(dir, anchor)? {
         anchored if head.writes < anchored => {
             Some(format!("it is older than {} says", head_anchor_key(dir)))
         }
-        _ => (head.writes < writes).then(|| BOTH_OLDER.into()),
+        _ => (head.writes < writes).then(|| head.why_older().into()),
     }
 }

@@ -1,15 +1,21 @@
 //! All that a shard stores, as `testing/formats` has pinned it.
 
+use std::collections::BTreeMap;
+
 use baton_formats::{Format, hex};
 use baton_protocol::codec::{encode, seal};
+use baton_protocol::stored::Value;
 use baton_protocol::witness::Deposit;
 use baton_protocol::{
-    BlockId, Entry, Extent, Id, Ino, Inode, Name, NameHash, SessionId, ShardId, Token, block,
-    stored,
+    BlockId, Entry, Extent, Id, Ino, Inode, Level, Name, NameHash, NewInode, SessionId, ShardId,
+    Timestamp, Token, block, stored,
 };
 use bytes::Bytes;
 
-use crate::format::{Checkpoint, Claim, Head, Key, Layer, LeafId, Page, PageId, head_anchor_key};
+use crate::format::{
+    Checkpoint, Claim, Head, Key, Layer, LeafId, Page, PageId, SectionHeader, StoredPage,
+    head_anchor_key,
+};
 use crate::log::{EndNote, Note, Record, anchor_key, end_key, record_key};
 use crate::namespace::DirAllocator;
 use crate::state::{Completion, Edit, State, Step, Table};
@@ -34,7 +40,8 @@ fn what_a_shard_stores_is_frozen() {
         .root::<EndNote>("end that carries records")
         .root::<Deposit>("deposit")
         .root_with_bytes::<Head>("head", EMPTY_PAGE)
-        .root_with_bytes::<Page>("leaf", EMPTY_PAGE);
+        .root::<SectionHeader>("section of a packed page")
+        .root_with_bytes::<StoredPage>("leaf", EMPTY_PAGE);
 
     let (shard, dir) = (ShardId(23), Id::ROOT.subdirectory(300, Ino::drawn(ShardId(1), 2)));
     let file = dir.file(Ino::drawn(shard, 7));
@@ -72,10 +79,26 @@ fn what_a_shard_stores_is_frozen() {
     types
         .fact("keys", keys.join(" "))
         .fact("page", hex(&encode(&page)))
+        .fact("packed page", hex(&encode(&packed_page(dir))))
         .fact("seal", hex(&seal("anchor/i", &300u64)))
         .fact("volume", hex(&encode(&(volume, Key::child(volume)))))
         .fact("rules", hex(&encode(&rules)))
         .fact("hash of a block", hex(&hash.0))
         .fact("hash of that block's object", hex(&block::encode(&[object]).1.0))
         .assert_pinned("shard");
+}
+
+/// It has every kind of row. Its text is too short to be compressed, which no two versions of Zstandard need do alike.
+fn packed_page(dir: Id) -> StoredPage {
+    let mut entries = BTreeMap::from([(Key::child(dir), 7u64.store())]);
+    for (name, ino) in [("a", 1029), ("b", 2053), ("c", 5125)].map(|(a, b)| (a, Ino(b))) {
+        let (name, id) = (Name::new(name).unwrap(), dir.file(ino));
+        let inode = NewInode::default().born(ino, dir, Timestamp((1 << 60) + ino.0 as i64));
+        entries
+            .insert(Key::Name(name.hashed()), (name, Entry { id, ino, kind: inode.kind }).store());
+        entries.insert(Key::inode(id), inode.store());
+        entries.insert(Key::extent(id, Layer::BASE, 1), Extent::inline(0, "x".into()).store());
+    }
+    let entries = Vec::from_iter(entries.iter().map(|(key, value)| (*key, &value[..])));
+    StoredPage::of(&entries, Level::L15, 0)
 }

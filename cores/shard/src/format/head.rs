@@ -14,8 +14,8 @@ use baton_protocol::stored::Value;
 use baton_protocol::{Id, Ino, Inode, Kind, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::page::{Key, Page};
-use super::{Stored, are_counts};
+use super::page::Key;
+use super::{Stored, StoredPage, are_counts};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LeafId {
@@ -65,7 +65,7 @@ pub struct Head {
     /// It has once been found without its anchor, so it may stem from an older version.
     pub may_have_gone_back: bool,
     /// All the keys, unless there are leaves.
-    pub page: Page,
+    pub page: StoredPage,
     /// The leaves, each with the least key that belongs to it. The first leaf also takes all the
     /// keys below.
     pub leaves: Vec<(Key, LeafId)>,
@@ -76,6 +76,25 @@ impl Head {
     /// the directory than a missing head does.
     pub fn is_blank(&self) -> bool {
         self.page.bytes() == 0 && self.leaves.is_empty()
+    }
+
+    /// Whether it was created with its keys, and has not been written since. It then has no anchor.
+    pub fn is_created_whole(&self) -> bool {
+        self.writes == 0 && self.attempt > 0 && !self.is_blank()
+    }
+
+    /// What its anchor says, given the object under the anchor's key. `None` means that an operator
+    /// makes do with this head, however old it is.
+    pub fn anchored(&self, home: Id, anchor: Option<&[u8]>) -> Option<u64> {
+        anchor.map_or(self.is_created_whole().then_some(0), |it| writes_in_anchor(home, it))
+    }
+
+    /// What is wrong with it if it has had fewer writes than its shard knows of.
+    pub fn why_older(&self) -> &'static str {
+        match self.is_created_whole() {
+            true => "it is older than it has been, and from before it had an anchor",
+            false => "it is older than it has been, and so is its anchor",
+        }
     }
 
     /// The keys that belong to the leaf at this position, or to the head if it has no leaves.
@@ -90,14 +109,12 @@ impl Head {
     }
 }
 
-pub const BOTH_OLDER: &str = "it is older than it has been, and so is its anchor";
-
 pub fn head_anchor_key(home: Id) -> String {
     format!("anchor/{home}")
 }
 
 /// How often an anchor says that its head has been written, unless it is damaged.
-pub fn writes_in_anchor(home: Id, anchor: &[u8]) -> Option<u64> {
+fn writes_in_anchor(home: Id, anchor: &[u8]) -> Option<u64> {
     unseal(&head_anchor_key(home), anchor).ok().filter(|writes| are_counts([*writes]))
 }
 
@@ -118,13 +135,6 @@ impl Stored for Head {
     }
 }
 
-/// Decoding a page checks it.
-impl Stored for Page {
-    fn is_sound(&self) -> bool {
-        true
-    }
-}
-
 /// The writes that make an empty file system.
 pub fn format(now: Timestamp) -> [StoreOp; 2] {
     let root = Inode {
@@ -137,7 +147,7 @@ pub fn format(now: Timestamp) -> [StoreOp; 2] {
         ctime: now,
         ..Inode::default()
     };
-    let page = Page::of(&[(Key::Directory, &root.store())]);
+    let page = StoredPage::plain(&[(Key::Directory, &root.store())]);
     let key = PageId::head(Id::ROOT).key();
     let (head, anchor) = (Head { page, ..Head::default() }, head_anchor_key(Id::ROOT));
     [(seal(&anchor, &head.writes), anchor), (seal(&key, &head), key)]

@@ -2,16 +2,19 @@
 
 mod claim;
 mod head;
+mod packing;
 mod page;
+mod sections;
 
 use baton_protocol::codec::{Damaged, unseal};
 use serde::de::DeserializeOwned;
 
 pub use self::claim::{Checkpoint, Claim, Trimmed};
-pub use self::head::{
-    BOTH_OLDER, Head, LeafId, PageId, format, head_anchor_key, spent_leaves, writes_in_anchor,
-};
+pub use self::head::{Head, LeafId, PageId, format, head_anchor_key, spent_leaves};
 pub use self::page::{Key, Layer, Page, merge, overlay};
+#[cfg(test)]
+pub use self::sections::SectionHeader;
+pub use self::sections::{StoredPage, cost_of};
 
 /// A good seal shows only that some server wrote the object. If a bug made it absurd, the shard
 /// must call it damaged: a panic would take down each server that tried the shard, one by one.

@@ -15,13 +15,15 @@ pub fn explain_absence(cx: &mut Context, cache: &mut Cache, home: Id) -> Result<
     if !cache.is_unexplained(home) {
         return Ok(());
     }
+    let may_have_forgotten = |dir| cache.head(dir).is_ok_and(|(head, _)| head.may_have_gone_back);
     let evidence = match owned_birthplace(cx, home) {
         _ if cx.state.own.dirty.is_all_dirty(home) => Evidence::NoHead,
-        None => Evidence::Writes(0),
+        None => Evidence::Perhaps(Some(0)),
         Some(birthplace) => match Draft::of(cx, cache).get(birthplace, Key::child(home)) {
-            Ok(None) => Evidence::NoHead,
-            Ok(Some(writes)) if are_counts([writes]) => Evidence::Writes(writes),
-            Ok(Some(_)) | Err(Halt::Refuse(_)) => Evidence::Unreadable,
+            Ok(Some(writes)) if !are_counts([writes]) => Evidence::Unreadable,
+            Ok(writes) if may_have_forgotten(birthplace) => Evidence::Perhaps(writes),
+            Ok(writes) => writes.map_or(Evidence::NoHead, Evidence::Writes),
+            Err(Halt::Refuse(_)) => Evidence::Unreadable,
             Err(wait) => return Err(wait),
         },
     };

@@ -95,6 +95,11 @@ impl Dirty {
         self.get(home, Key::AllDirty).is_some()
     }
 
+    /// Whether any dirty key of the home exists.
+    pub fn has_a_value(&self, home: Id) -> bool {
+        self.range(home, Key::default()..Key::END).any(|(_, value)| value.is_some())
+    }
+
     pub fn bytes_of(&self, home: Id, keys: Range<Key>) -> usize {
         match self.homes.get(&home) {
             None => 0,

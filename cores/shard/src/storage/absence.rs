@@ -7,6 +7,8 @@
 //! - The home's birthplace has no [`Key::Child`] for it. That key is made with the directory, and
 //!   is removed only after the head has been deleted.
 //!
+//! On the same evidence, a head that was created whole counts as empty if no dirty key exists.
+//!
 //! A shard that owns a dead home but not its birthplace can use only the first kind. It keeps that
 //! one key dirty, and offers the home to the birthplace's owner.
 
@@ -71,16 +73,18 @@ pub fn pass_count_to_birthplace(cx: &mut Context, home: Id) {
     if let Some(birthplace) = owned_birthplace(cx, home)
         && !cx.state.own.dirty.homes.contains_key(&home)
     {
-        let value = Some(encode(&cx.state.own.head_counts[&home]).into());
-        cx.log(Edit::Put { home: birthplace, key: Key::child(home), value });
+        // The key is made with a count of zero.
+        if let writes @ 1.. = cx.state.own.head_counts[&home] {
+            let value = Some(encode(&writes).into());
+            cx.log(Edit::Put { home: birthplace, key: Key::child(home), value });
+        }
         cx.forget_head_count(home);
     }
 }
 
 /// `Ok` if the home has no head and never will have one again, so that no leaf of it is needed.
 pub fn check_dead(cx: &Context, cache: &Cache, home: Id) -> Result<(), Halt> {
-    let mut dirty = cx.state.own.dirty.range(home, Key::default()..Key::END);
-    let is_dead = cache.head(home)?.0.is_blank() && dirty.all(|(_, it)| it.is_none());
+    let is_dead = cache.head(home)?.0.is_blank() && !cx.state.own.dirty.has_a_value(home);
     if is_dead { Ok(()) } else { Err(Error::NotEmpty.into()) }
 }
 

@@ -1,21 +1,22 @@
 //! Telling a directory's head from an older version of it.
 //!
-//! Each write of a head is followed by a write of its **anchor**, a tiny object that says how often
-//! the head has been written. The two are read together, and a head that is behind its anchor is
-//! damaged. An anchor that is late, lost or damaged says too
-//! little, and so never condemns a sound head. An operator deletes it to make do with an older one.
+//! How often a head has been written is kept where it cannot go back: in the state, which the log
+//! vouches for, or once that has too many counts, in the head's birthplace, whose own head is checked
+//! in the same way. A head that has had so many writes is believed at once.
 //!
-//! An anchor can go back with its head. So the count is also kept where it cannot: in the state, which
-//! the log vouches for, or once that has too many, in the head's birthplace, whose own head is checked
-//! in the same way. That count takes no write of its own, and says nothing while the anchor is deleted.
+//! Each write of a head but its creation is also followed by a write of its **anchor**, a tiny object
+//! with the same count. Any other head is read again together with that, and is damaged if it is behind
+//! either count. An anchor that is late, lost or damaged says too little, and so never condemns a sound
+//! head. An operator deletes it to make do with an older head, or empties it if that head never had one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_protocol::codec::seal;
 use baton_protocol::store::Condition;
 use baton_protocol::{Id, Region};
+use bytes::Bytes;
 
-use crate::format::{head_anchor_key, writes_in_anchor};
+use crate::format::head_anchor_key;
 use crate::io::{Answer, Io, Purpose};
 
 /// The store has the head as of its write with this number.
@@ -35,6 +36,8 @@ pub fn delete_anchor(home: Id, io: &mut Io) {
 /// The reads of heads and their anchors.
 #[derive(Default)]
 pub struct Anchors {
+    /// The heads that are read with their anchors, until they have been judged.
+    wanted: BTreeSet<Id>,
     /// Whichever of the two has been read, while the other has not.
     halves: BTreeMap<Id, Half>,
     /// What the anchor said when its head was last found to be behind it.
@@ -43,7 +46,7 @@ pub struct Anchors {
 
 enum Half {
     Head(Answer),
-    Anchor(Option<u64>),
+    Anchor(Option<Bytes>),
 }
 
 pub enum Age {
@@ -54,24 +57,36 @@ pub enum Age {
 }
 
 impl Anchors {
-    /// Returns the head and what its anchor says, if it has one, once both have been read.
-    pub fn head_read(&mut self, home: Id, head: Answer) -> Option<(Answer, Option<u64>)> {
+    /// No read of the head may be under way.
+    pub fn set_wanted(&mut self, home: Id, is_wanted: bool) {
+        match is_wanted {
+            true => self.wanted.insert(home),
+            false => self.wanted.remove(&home),
+        };
+    }
+
+    pub fn is_wanted(&self, home: Id) -> bool {
+        self.wanted.contains(&home)
+    }
+
+    /// Returns the head and its anchor, if it has one, once both have been read.
+    pub fn head_read(&mut self, home: Id, head: Answer) -> Option<(Answer, Option<Bytes>)> {
         self.join(home, Half::Head(head))
     }
 
     /// The same as [`Anchors::head_read`].
-    pub fn anchor_read(&mut self, home: Id, anchor: Answer) -> Option<(Answer, Option<u64>)> {
-        let writes = match anchor {
-            Answer::Found(body, _) => writes_in_anchor(home, &body),
+    pub fn anchor_read(&mut self, home: Id, anchor: Answer) -> Option<(Answer, Option<Bytes>)> {
+        let anchor = match anchor {
+            Answer::Found(body, _) => Some(body),
             _ => None,
         };
-        self.join(home, Half::Anchor(writes))
+        self.join(home, Half::Anchor(anchor))
     }
 
-    fn join(&mut self, home: Id, half: Half) -> Option<(Answer, Option<u64>)> {
+    fn join(&mut self, home: Id, half: Half) -> Option<(Answer, Option<Bytes>)> {
         match (self.halves.remove(&home), half) {
-            (Some(Half::Head(head)), Half::Anchor(writes))
-            | (Some(Half::Anchor(writes)), Half::Head(head)) => Some((head, writes)),
+            (Some(Half::Head(head)), Half::Anchor(anchor))
+            | (Some(Half::Anchor(anchor)), Half::Head(head)) => Some((head, anchor)),
             (Some(_), _) => unreachable!("a head is read once at a time"),
             (None, half) => self.halves.insert(home, half).and(None),
         }
@@ -95,6 +110,7 @@ impl Anchors {
     }
 
     pub fn export(&mut self, region: &Region) {
+        self.wanted.retain(|home| !region.contains(home));
         self.halves.retain(|home, _| !region.contains(home));
         self.ahead.retain(|home, _| !region.contains(home));
     }

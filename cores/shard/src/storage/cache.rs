@@ -7,12 +7,13 @@ use std::ops::Range;
 use baton_protocol::codec::Damaged;
 use baton_protocol::store::Version;
 use baton_protocol::{Error, Id, Region, Tick};
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use super::anchors::{Age, Anchors, write_anchor};
 use super::damage::{DamagedPages, IN_DOUBT};
 use crate::context::Context;
-use crate::format::{BOTH_OLDER, Head, Key, LeafId, Page, PageId, head_anchor_key, open};
+use crate::format::{Head, Key, LeafId, Page, PageId, StoredPage, head_anchor_key, open};
 use crate::interface::{Event, Stop};
 use crate::io::{Answer, Io, Purpose};
 use crate::state::{Dirty, SubtreeState, ids_in};
@@ -28,7 +29,8 @@ const UNVOUCHED: &str = "its parent is damaged, and cannot say whether it is the
 
 struct Cached<T> {
     item: T,
-    bytes: usize,
+    /// It grows as the page's sections are unpacked.
+    bytes: Cell<usize>,
     /// The page's place in the eviction queue, which may also hold entries of earlier copies.
     turn: u64,
     used: Cell<Tick>,
@@ -53,6 +55,8 @@ pub enum Evidence {
     NoHead,
     /// It has been written at least so often.
     Writes(u64),
+    /// The same, or with `None` no head, on the word of something that may have forgotten more.
+    Perhaps(Option<u64>),
     /// The page that would tell is damaged.
     Unreadable,
 }
@@ -61,17 +65,18 @@ pub enum Evidence {
 struct Found {
     head: Head,
     version: Option<Version>,
-    has_anchor: bool,
+    /// `None` if the anchor has not been asked for.
+    has_anchor: Option<bool>,
     since: Tick,
 }
 
 #[derive(Default)]
 pub struct Cache {
     now: Tick,
-    bytes: usize,
+    bytes: Cell<usize>,
     /// Each head with its version, if the store has the head.
     heads: BTreeMap<Id, Cached<(Head, Option<Version>)>>,
-    leaves: FxHashMap<LeafId, Cached<Page>>,
+    leaves: FxHashMap<LeafId, Cached<StoredPage>>,
     queue: VecDeque<(PageId, u64, Tick)>,
     turns: u64,
     loading: BTreeMap<PageId, Tick>,
@@ -94,53 +99,81 @@ impl Cache {
     }
 
     pub fn check_invariants(&self, cx: &Context) {
-        let heads = self.heads.values().map(|it| it.bytes);
-        assert_eq!(self.bytes, heads.chain(self.leaves.values().map(|it| it.bytes)).sum::<usize>());
+        let heads = self.heads.values().map(|it| it.bytes.get());
+        let leaves = self.leaves.values().map(|it| it.bytes.get());
+        assert_eq!(self.bytes(), heads.chain(leaves).sum::<usize>());
         assert!(self.loading.len() <= LOADS_IN_FLIGHT);
         let is_ours = |home: &Id| cx.owns(*home) || cx.is_leaving(*home);
         assert!(self.heads.keys().all(is_ours), "a head may be changed by its owner");
     }
 
     pub fn bytes(&self) -> usize {
-        self.bytes
+        self.bytes.get()
     }
 
     pub fn head(&self, home: Id) -> Result<&(Head, Option<Version>), Halt> {
-        self.used(self.heads.get(&home), PageId::head(home))
-    }
-
-    pub fn leaf(&self, home: Id, leaf: LeafId) -> Result<&Page, Halt> {
-        self.used(self.leaves.get(&leaf), PageId::leaf(home, leaf))
+        Ok(&self.used(self.heads.get(&home), PageId::head(home))?.item)
     }
 
     pub fn leaf_count(&self, home: Id) -> Result<usize, Halt> {
         Ok(self.head(home)?.0.leaves.len())
     }
 
-    /// The page that a key belongs to, and the least key of the next page.
+    /// The part of a page that a key belongs to, and the least key of the next part.
     pub fn page(&self, home: Id, key: Key) -> Result<(&Page, Key), Halt> {
-        let (head, _) = self.head(home)?;
-        let at = head.leaf_of(key);
-        let Some((_, leaf)) = head.leaves.get(at) else { return Ok((&head.page, Key::END)) };
-        Ok((self.leaf(home, *leaf)?, head.leaves.get(at + 1).map_or(Key::END, |next| next.0)))
+        let ((part, end), end_of_page) = self.read(home, key, |page| page.part(key))?;
+        Ok((part, end.min(end_of_page)))
     }
 
-    fn used<'a, T>(&self, cached: Option<&'a Cached<T>>, page: PageId) -> Result<&'a T, Halt> {
+    /// What `read` makes of the page that a key belongs to, and the least key of the next page.
+    pub(super) fn read<'a, T>(
+        &'a self,
+        home: Id,
+        key: Key,
+        read: impl FnOnce(&'a StoredPage) -> Result<T, Damaged>,
+    ) -> Result<(T, Key), Halt> {
+        let Cached { item: (head, _), bytes, .. } =
+            self.used(self.heads.get(&home), PageId::head(home))?;
+        let at = head.leaf_of(key);
+        let (page, bytes) = match head.leaves.get(at) {
+            None => (&head.page, bytes),
+            Some((_, leaf)) => {
+                let cached = self.used(self.leaves.get(leaf), PageId::leaf(home, *leaf))?;
+                (&cached.item, &cached.bytes)
+            }
+        };
+        let before = page.bytes();
+        let found = read(page);
+        let unpacked = page.bytes() - before;
+        [bytes, &self.bytes].iter().for_each(|bytes| bytes.update(|it| it + unpacked));
+        Ok((found.map_err(|_| Error::Corrupt)?, head.keys_of(at).end))
+    }
+
+    fn used<'a, T>(
+        &self,
+        cached: Option<&'a Cached<T>>,
+        page: PageId,
+    ) -> Result<&'a Cached<T>, Halt> {
         match cached {
             Some(cached) => {
                 cached.used.set(self.now);
-                Ok(&cached.item)
+                Ok(cached)
             }
             None if self.damaged.is_believed(page, self.now) => Err(Error::Corrupt.into()),
             None => Err(Wait::Page(page).into()),
         }
     }
 
-    /// A scan has `crossed` so many leaves, and the next is missing. As many again are loaded with
+    /// A scan has `crossed` so many parts, and the next leaf is missing. As much again is loaded with
     /// it, so a long scan waits for the store only a few times, and a short one wastes nothing.
     pub fn expect(&self, home: Id, keys: &Range<Key>, crossed: usize) {
         let Ok((head, _)) = self.head(home) else { return };
-        let leaves = head.leaves.iter().skip(head.leaf_of(keys.start)).take(1 + crossed);
+        let (behind, ahead) = head.leaves.split_at(head.leaf_of(keys.start));
+        let crossed = behind.iter().rev().scan(crossed, |parts, (_, leaf)| {
+            *parts = parts.checked_sub(self.leaves.get(leaf).map_or(1, |it| it.item.parts()))?;
+            Some(())
+        });
+        let leaves = ahead.iter().take(1 + crossed.count());
         let wanted = leaves.take_while(|(least, _)| *least < keys.end).map(|(_, leaf)| leaf);
         let missing = wanted.filter(|leaf| !self.leaves.contains_key(leaf));
         let pages = missing.map(|leaf| PageId::leaf(home, *leaf));
@@ -165,7 +198,7 @@ impl Cache {
             self.loading.insert(page, self.now);
             io.counters.pages_loaded += 1;
             io.get(Purpose::Load(page), page.key());
-            if page.leaf.is_none() {
+            if page.leaf.is_none() && self.anchors.is_wanted(page.home) {
                 io.get(Purpose::ReadHeadAnchor(page.home), head_anchor_key(page.home));
             }
         }
@@ -181,6 +214,9 @@ impl Cache {
     ) -> Loaded {
         let (home, dirty) = (page.home, &own.dirty);
         let Some(leaf) = page.leaf else {
+            if !self.anchors.is_wanted(home) {
+                return self.head_loaded_alone(home, answer, own, io);
+            }
             let both = self.anchors.head_read(home, answer);
             return both.map_or(Loaded::NotYet, |both| self.head_loaded(home, both, own, io));
         };
@@ -213,26 +249,55 @@ impl Cache {
         both.map_or(Loaded::NotYet, |both| self.head_loaded(home, both, own, io))
     }
 
+    fn head_loaded_alone(
+        &mut self,
+        home: Id,
+        answer: Answer,
+        own: &SubtreeState,
+        io: &mut Io,
+    ) -> Loaded {
+        let page = PageId::head(home);
+        self.loading.remove(&page);
+        if let Answer::Found(body, version) = answer
+            && let Ok(head) = open::<Head>(&page.key(), &body)
+            && !head.is_blank()
+            && !self.least_writes.contains_key(&home)
+        {
+            let found = Found { head, version: Some(version), has_anchor: None, since: self.now };
+            return self.consult_state(home, found, own, io);
+        }
+        self.load_with_anchor(home, io);
+        Loaded::Settled
+    }
+
+    fn load_with_anchor(&mut self, home: Id, io: &mut Io) {
+        self.anchors.set_wanted(home, true);
+        self.load_one(PageId::head(home), io);
+    }
+
     fn head_loaded(
         &mut self,
         home: Id,
-        (answer, anchor): (Answer, Option<u64>),
+        (answer, anchor): (Answer, Option<Bytes>),
         own: &SubtreeState,
         io: &mut Io,
     ) -> Loaded {
         let (page, dirty) = (PageId::head(home), &own.dirty);
         self.loading.remove(&page);
+        self.anchors.set_wanted(home, false);
+        let (head, version) = match answer {
+            Answer::Found(body, version) => (open::<Head>(&page.key(), &body), Some(version)),
+            _ => (Ok(Head::default()), None),
+        };
+        let anchor = head.as_ref().ok().and_then(|head| head.anchored(home, anchor.as_deref()));
         // Its first anchor is written before a directory's keys stop being all dirty.
         let lacks_anchor = anchor.is_none() && !dirty.is_all_dirty(home);
         let (has_anchor, anchor) = (anchor.is_some(), anchor.unwrap_or(0));
-        // A lost head may be made again from dirty keys, and must then count on from its anchor.
-        let Answer::Found(body, version) = answer else {
-            return self.found_absent(home, Head { writes: anchor, ..Head::default() }, None);
-        };
-        match open::<Head>(&page.key(), &body) {
+        match head {
+            // A lost head may be made again from dirty keys, and must then count on from its anchor.
             Ok(head) if head.is_blank() => {
                 let writes = head.writes.max(anchor);
-                return self.found_absent(home, Head { writes, ..head }, Some(version));
+                return self.found_absent(home, Head { writes, ..head }, version);
             }
             Ok(head) if self.least_writes.get(&home).is_some_and(|it| head.writes < *it) => {
                 self.damage(page, "it is older than it was before".into(), dirty, io);
@@ -248,19 +313,11 @@ impl Cache {
                     {
                         write_anchor(home, head.writes, io);
                     }
-                    let (version, since) = (Some(version), self.now);
-                    let found = Found { head, version, has_anchor, since };
-                    let evidence = match own.head_counts.get(&home) {
-                        Some(writes) => Evidence::Writes(*writes),
-                        None if dirty.is_all_dirty(home) || home == Id::ROOT => Evidence::NoHead,
-                        None => {
-                            self.unexplained.insert(home, found);
-                            return Loaded::Unexplained;
-                        }
-                    };
-                    self.weigh(home, found, evidence, dirty, io);
+                    let found =
+                        Found { head, version, has_anchor: Some(has_anchor), since: self.now };
+                    return self.consult_state(home, found, own, io);
                 }
-                Age::InDoubt => {}
+                Age::InDoubt => self.anchors.set_wanted(home, true),
                 Age::Older => {
                     let why = format!("it is older than {} says", head_anchor_key(home));
                     self.damage(page, why, dirty, io);
@@ -272,9 +329,25 @@ impl Cache {
         Loaded::Settled
     }
 
+    fn consult_state(&mut self, home: Id, found: Found, own: &SubtreeState, io: &mut Io) -> Loaded {
+        let is_all_dirty = own.dirty.is_all_dirty(home);
+        let evidence = match own.head_counts.get(&home) {
+            _ if is_all_dirty && found.head.is_created_whole() => Evidence::NoHead,
+            Some(writes) => Evidence::Writes(*writes),
+            None if is_all_dirty || home == Id::ROOT => Evidence::NoHead,
+            None => {
+                self.unexplained.insert(home, found);
+                return Loaded::Unexplained;
+            }
+        };
+        self.weigh(home, found, evidence, &own.dirty, io);
+        Loaded::Settled
+    }
+
     fn found_absent(&mut self, home: Id, head: Head, version: Option<Version>) -> Loaded {
         self.vanished.remove(&home);
-        self.unexplained.insert(home, Found { head, version, has_anchor: false, since: self.now });
+        self.unexplained
+            .insert(home, Found { head, version, has_anchor: Some(false), since: self.now });
         Loaded::Unexplained
     }
 
@@ -291,14 +364,25 @@ impl Cache {
     /// Believes a head, or its absence, unless the evidence is against it.
     fn weigh(&mut self, home: Id, found: Found, evidence: Evidence, dirty: &Dirty, io: &mut Io) {
         let Found { mut head, version, has_anchor, .. } = found;
+        let is_vouched_for = matches!(evidence, Evidence::Writes(writes) if writes <= head.writes);
+        let Some(has_anchor) = has_anchor.or(is_vouched_for.then_some(true)) else {
+            return self.load_with_anchor(home, io);
+        };
         let fault = match evidence {
-            Evidence::NoHead => None,
-            Evidence::Writes(_) if head.is_blank() => Some("it is missing"),
+            // Its creation has landed after the directory had died.
+            Evidence::NoHead if head.is_created_whole() && !dirty.has_a_value(home) => {
+                head.page = StoredPage::default();
+                None
+            }
+            Evidence::NoHead | Evidence::Perhaps(None) => None,
             Evidence::Unreadable if head.is_blank() => Some(IN_DOUBT),
             Evidence::Unreadable => has_anchor.then_some(UNVOUCHED),
-            Evidence::Writes(writes) if has_anchor => (head.writes < writes).then_some(BOTH_OLDER),
+            _ if head.is_blank() => Some("it is missing"),
+            Evidence::Writes(writes) | Evidence::Perhaps(Some(writes)) if has_anchor => {
+                (head.writes < writes).then(|| head.why_older())
+            }
             // An operator makes do with it, so its next write must pass the count.
-            Evidence::Writes(writes) => {
+            Evidence::Writes(writes) | Evidence::Perhaps(Some(writes)) => {
                 head.writes = head.writes.max(writes);
                 None
             }
@@ -355,22 +439,28 @@ impl Cache {
         self.least_writes.remove(&home);
         let bytes = head.page.bytes() + head.leaves.len() * size_of::<(Key, LeafId)>();
         let cached = self.admit(PageId::head(home), (head, version), bytes);
-        self.bytes -= self.heads.insert(home, cached).map_or(0, |old| old.bytes);
+        let old = self.heads.insert(home, cached);
+        self.uncount(old);
     }
 
-    pub(super) fn set_leaf(&mut self, home: Id, leaf: LeafId, page: Page) {
+    pub(super) fn set_leaf(&mut self, home: Id, leaf: LeafId, page: StoredPage) {
         self.damaged.remove_in(home, |page| page.leaf == Some(leaf));
         let bytes = page.bytes();
         let cached = self.admit(PageId::leaf(home, leaf), page, bytes);
-        self.bytes -= self.leaves.insert(leaf, cached).map_or(0, |old| old.bytes);
+        let old = self.leaves.insert(leaf, cached);
+        self.uncount(old);
     }
 
     fn admit<T>(&mut self, page: PageId, item: T, bytes: usize) -> Cached<T> {
         let bytes = bytes + 320;
-        self.bytes += bytes;
+        *self.bytes.get_mut() += bytes;
         self.turns += 1;
         self.queue.push_back((page, self.turns, self.now));
-        Cached { item, bytes, turn: self.turns, used: Cell::new(self.now) }
+        Cached { item, bytes: bytes.into(), turn: self.turns, used: Cell::new(self.now) }
+    }
+
+    fn uncount<T>(&self, old: Option<Cached<T>>) {
+        self.bytes.update(|bytes| bytes - old.map_or(0, |old| old.bytes.get()));
     }
 
     /// Drops a head from the cache. It also abandons any read of the head, which might bring back
@@ -386,9 +476,9 @@ impl Cache {
     }
 
     pub(super) fn remove(&mut self, page: PageId) {
-        self.bytes -= match page.leaf {
-            None => self.heads.remove(&page.home).map_or(0, |old| old.bytes),
-            Some(leaf) => self.leaves.remove(&leaf).map_or(0, |old| old.bytes),
+        *self.bytes.get_mut() -= match page.leaf {
+            None => self.heads.remove(&page.home).map_or(0, |old| old.bytes.get()),
+            Some(leaf) => self.leaves.remove(&leaf).map_or(0, |old| old.bytes.get()),
         };
     }
 
@@ -419,7 +509,7 @@ impl Cache {
         // Twice round, since the first may only use up second chances.
         for _ in 0..2 * self.queue.len() {
             let pages = self.heads.len() + self.leaves.len();
-            if self.bytes <= limit && self.queue.len() <= 2 * pages {
+            if self.bytes() <= limit && self.queue.len() <= 2 * pages {
                 break;
             }
             let Some((page, turn, queued)) = self.queue.pop_front() else { break };
@@ -429,7 +519,7 @@ impl Cache {
             };
             let Some((_, used)) = cached.filter(|(current, _)| *current == turn) else { continue };
             let is_wanted = used > queued || used >= needed_since;
-            if self.bytes <= limit || (is_wanted && self.bytes <= limit + OVERDRAFT) {
+            if self.bytes() <= limit || (is_wanted && self.bytes() <= limit + OVERDRAFT) {
                 self.queue.push_back((page, turn, now));
             } else {
                 self.remove(page);

@@ -6,19 +6,21 @@
 //!
 //! A head is created empty, and filled by a second write. "Only if absent" holds again once a
 //! removed directory's head is deleted, so such a write may land at any later time, and must then
-//! bring nothing back.
+//! bring nothing back. With its anchor that makes three writes. So from level 15 on, a shard with very many
+//! dirty directories creates a small head **whole**, in one. Such a head is believed only while its
+//! directory is known to be alive. See `journal/heads-created-whole.md`.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use baton_protocol::store::{Condition, Version};
-use baton_protocol::{Error, Id, Region};
+use baton_protocol::{Error, Id, Level, Region};
 
 use super::absence::{Turn, declare_dead, forget_dead};
 use super::anchors::{delete_anchor, write_anchor};
 use super::cache::Cache;
 use crate::context::Context;
-use crate::format::{Head, Key, LeafId, Page, PageId, merge};
+use crate::format::{Head, Key, LeafId, Page, PageId, StoredPage, cost_of, merge};
 use crate::interface::{Event, Stop};
 use crate::io::{Answer, Purpose};
 use crate::state::{Lsn, ServiceTime};
@@ -29,6 +31,9 @@ const LEAVES_PER_TURN: usize = 16;
 
 /// Write-back hurries on from no more heads than this whose anchors are not written yet.
 const UNANCHORED_MAX: usize = 1024;
+
+/// With more dirty directories than this, heads are created whole.
+const MANY_HOMES: usize = 1024;
 
 /// Work on more extents than this at a time is bulk work.
 pub const BULK_EXTENTS: usize = 256;
@@ -41,7 +46,7 @@ struct Job {
     replaces: Option<Version>,
     keys: Range<Key>,
     as_of: Lsn,
-    new: Vec<(LeafId, Page)>,
+    new: Vec<(LeafId, StoredPage)>,
     unwritten: usize,
     old: Vec<LeafId>,
     /// The version of the new head, once only its anchor is left to write.
@@ -124,18 +129,25 @@ impl WriteBack {
             return Ok(Turn::Taken);
         }
 
-        if version.is_none() && dirty.entries.values().any(|entry| entry.value.is_some()) {
-            self.create_head(cx, home, head.writes);
+        if version.is_none() && cx.state.own.dirty.has_a_value(home) {
+            let (all, limit) = (&cx.state.own.dirty, cx.config.limits.page_bytes);
+            let may_be_whole = cx.io.level() >= Level::L15
+                && (is_hurried(cx) || all.homes.len() > MANY_HOMES)
+                && (head.writes == 0 && all.is_all_dirty(home) && dirty.bytes <= 4 * limit);
+            let entries =
+                || Vec::from_iter(merge(std::iter::empty(), durable(Key::default()..Key::END)));
+            let entries =
+                may_be_whole.then(entries).filter(|it| (1..=limit).contains(&cost_of(it)));
+            let page = entries.map_or_else(StoredPage::default, |it| page_of(cx, &it));
+            self.create_head(cx, home, Head { writes: head.writes, page, ..Head::default() });
             return Ok(Turn::Taken);
         }
 
         // Each old page with a change in it. One turn covers one range of keys, so it starts after
         // any damaged leaves and ends before the next. Their keys stay dirty.
         let keys_of = |at: usize| head.keys_of(at);
-        let is_damaged = |at: &usize| {
-            let leaf = head.leaves.get(*at).map(|(_, leaf)| cache.leaf(home, *leaf));
-            matches!(leaf, Some(Err(Halt::Refuse(_))))
-        };
+        let is_damaged =
+            |at: &usize| matches!(cache.read(home, keys_of(*at).start, Ok), Err(Halt::Refuse(_)));
         let changed_from = |key: Key| -> Vec<usize> {
             let leaf_from = |key| first_from(key).map(|key| head.leaf_of(key));
             let changed = std::iter::successors(leaf_from(key), |at| leaf_from(keys_of(*at).end));
@@ -151,9 +163,9 @@ impl WriteBack {
         drop(added);
         changed.retain(|at| keys_of(*at).start < keys.end);
         let keys_of = |at: usize| keys_of(at).start..keys_of(at).end.min(keys.end);
-        let pages: Vec<_> = (changed.iter().map(|at| head.leaves.get(*at)))
-            .map(|leaf| leaf.map_or(Ok(&head.page), |(_, leaf)| cache.leaf(home, *leaf)))
-            .collect();
+        let entries_at =
+            |at: &usize| Ok(cache.read(home, keys_of(*at).start, StoredPage::entries)?.0);
+        let pages: Vec<Result<_, Halt>> = changed.iter().map(entries_at).collect();
         if let Some(&Err(halt)) = pages.iter().find(|page| page.is_err()) {
             let wanted: Vec<Halt> = pages.into_iter().filter_map(Result::err).collect();
             for halt in wanted {
@@ -174,14 +186,13 @@ impl WriteBack {
             written: None,
             old: changed.iter().filter_map(|at| Some(head.leaves.get(*at)?.1)).collect(),
         };
-        job.head.page = Page::default();
+        job.head.page = StoredPage::default();
         for (&at, page) in changed.iter().rev().zip(pages.into_iter().rev().flatten()) {
-            let entries: Vec<_> = merge(page.from(Key::default()), durable(keys_of(at))).collect();
-            cx.budget.charge_turn(entries.len());
-            let mut parts = split(&entries, cx.config.limits.page_bytes);
+            let entries: Vec<_> = merge(page, durable(keys_of(at))).collect();
+            let mut parts = split(cx, &entries);
             if head.leaves.len() <= 1 && parts.len() <= 1 {
                 job.head.leaves.clear();
-                job.head.page = parts.pop().map_or_else(Page::default, |(_, page)| page);
+                job.head.page = parts.pop().map_or_else(StoredPage::default, |(_, page)| page);
                 break;
             }
             let listed = parts.into_iter().map(|(least, page)| {
@@ -229,28 +240,33 @@ impl WriteBack {
         Ok(Turn::Taken)
     }
 
-    fn create_head(&mut self, cx: &mut Context, home: Id, writes: u64) {
+    fn create_head(&mut self, cx: &mut Context, home: Id, head: Head) {
         self.heads_tried += 1;
         let (epoch, attempt) = (cx.log.durable_epoch, self.heads_tried);
-        let (key, head) =
-            (PageId::head(home).key(), Head { epoch, writes, attempt, ..Head::default() });
+        let (key, head) = (PageId::head(home).key(), Head { epoch, attempt, ..head });
         cx.io.put(
             Purpose::CreateHead(home),
             key.clone(),
             cx.io.level().seal(&key, &head),
             Condition::Absent,
         );
-        self.jobs.insert(home, Job { head, ..Job::default() });
+        cx.io.counters.pages_written += u64::from(!head.is_blank());
+        let (keys, as_of) = (Key::default()..Key::END, cx.log.durable);
+        self.jobs.insert(home, Job { head, keys, as_of, ..Job::default() });
     }
 
-    /// The empty head is in the store. The write that fills it is drafted afresh, since the shard
+    /// The write that fills an empty head is drafted afresh, since the shard
     /// may have been deposed meanwhile.
     pub fn head_created(&mut self, cx: &mut Context, cache: &mut Cache, home: Id, answer: Answer) {
         if let Some(job) = self.end_job(cx, cache, home)
             && let Answer::Won(version) = answer
         {
+            if job.head.is_blank() {
+                cx.waiting.ready.push_back(Work::Maintenance(MaintenanceJob::WriteBack(home)));
+            } else {
+                cx.forget_written(home, job.keys, job.as_of, job.head.writes);
+            }
             cache.set_head(home, job.head, Some(version));
-            cx.waiting.ready.push_back(Work::Maintenance(MaintenanceJob::WriteBack(home)));
         }
     }
 
@@ -283,9 +299,8 @@ impl WriteBack {
             job.written = Some(version.clone());
             write_anchor(home, job.head.writes, &mut cx.io);
             // Changes are about to wait for write-back, which must not be slowed down then.
-            let is_hurried = cx.writable_bytes() > cx.config.limits.dirty_bytes / 2;
             let may_hurry = cx.log.unanchored().len() < UNANCHORED_MAX;
-            if is_hurried && may_hurry && !cx.state.own.dirty.is_all_dirty(home) {
+            if is_hurried(cx) && may_hurry && !cx.state.own.dirty.is_all_dirty(home) {
                 cx.set_anchored(home, false);
                 self.finish(cx, cache, home);
             }
@@ -327,15 +342,25 @@ impl WriteBack {
     }
 }
 
+fn is_hurried(cx: &Context) -> bool {
+    cx.writable_bytes() > cx.config.limits.dirty_bytes / 2
+}
+
+/// A page of under a sixty-fourth of the limit stays plain, since no store would take less room for it.
+fn page_of(cx: &Context, entries: &[(Key, &[u8])]) -> StoredPage {
+    cx.budget.charge_turn(entries.len());
+    StoredPage::of(entries, cx.io.level(), cx.config.limits.page_bytes / 64)
+}
+
 /// Pages of about equal size, none much over the limit, each with its least key.
-fn split(entries: &[(Key, &[u8])], limit: usize) -> Vec<(Key, Page)> {
-    let total: usize = entries.iter().map(|(_, value)| Page::cost(value)).sum();
+fn split(cx: &Context, entries: &[(Key, &[u8])]) -> Vec<(Key, StoredPage)> {
+    let (total, limit) = (cost_of(entries), cx.config.limits.page_bytes);
     let share = total.div_ceil(total.div_ceil(limit).max(1));
     let (mut pages, mut start, mut bytes) = (Vec::new(), 0, 0);
     for (at, (_, value)) in entries.iter().enumerate() {
         bytes += Page::cost(value);
         if bytes >= share || at + 1 == entries.len() {
-            pages.push((entries[start].0, Page::of(&entries[start..=at])));
+            pages.push((entries[start].0, page_of(cx, &entries[start..=at])));
             (start, bytes) = (at + 1, 0);
         }
     }

@@ -12,6 +12,7 @@ mod hostile;
 mod leases;
 mod levels;
 mod losses;
+mod many_files;
 mod mappings;
 mod removals;
 mod rights;
