@@ -25,15 +25,19 @@ fn first_shard(cluster: &Cluster) -> ShardReport {
     shards.filter(|shard| shard.id == ShardId(0)).max_by_key(|shard| shard.term).unwrap()
 }
 
-/// Until it is dropped, nothing can be written in one folder of the store. Reads still work.
+/// Until it is dropped, one folder of the store is out of reach, under a mount that nobody serves.
+/// A read-only folder would be a refusal, which fails calls until the shard has tried again.
 struct Stalled(PathBuf);
 
 impl Stalled {
     fn of(cluster: &Cluster, folder: &str) -> Stalled {
         let folder = cluster.dir().join("store").join(folder);
         fs::create_dir_all(&folder).unwrap();
-        let bound = Command::new("mount").args(["-o", "bind,ro"]).args([&folder, &folder]).status();
-        assert!(bound.unwrap().success());
+        let device = fs::File::options().read(true).write(true).open("/dev/fuse").unwrap();
+        let options = "fd=0,rootmode=40000,user_id=0,group_id=0,allow_other";
+        let mut mount = Command::new("mount");
+        mount.args(["-i", "-t", "fuse", "-o", options, "stalled"]).arg(&folder).stdin(device);
+        assert!(mount.status().unwrap().success());
         Stalled(folder)
     }
 }
