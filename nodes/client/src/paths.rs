@@ -16,6 +16,7 @@ const SYMLINKS_MAX: u32 = 40;
 #[derive(Clone)]
 pub struct Paths {
     client: Client,
+    umask: u16,
 }
 
 /// Where a walk ended.
@@ -49,7 +50,12 @@ fn bytes_of(path: &Path) -> Bytes {
 
 impl Paths {
     pub(crate) fn new(client: Client) -> Paths {
-        Paths { client }
+        Paths { client, umask: 0o022 }
+    }
+
+    /// The permissions that new files and directories lack. It is `0o022` at first.
+    pub fn with_umask(self, umask: u16) -> Paths {
+        Paths { umask, ..self }
     }
 
     pub fn client(&self) -> &Client {
@@ -110,7 +116,12 @@ impl Paths {
         }
     }
 
-    fn new_inode(&self, kind: Kind, mode: u16) -> NewInode {
+    fn new_inode(&self, kind: Kind) -> NewInode {
+        let mode = match kind {
+            Kind::Symlink => 0o777,
+            Kind::Directory => 0o777 & !self.umask,
+            _ => 0o666 & !self.umask,
+        };
         let options = &self.client.driver().options;
         NewInode { kind, mode, uid: options.uid, gid: options.gid, ..NewInode::default() }
     }
@@ -167,7 +178,7 @@ impl Paths {
     pub async fn create_new(&self, path: impl AsRef<Path>) -> Result<File> {
         let call = async {
             let (dir, name) = self.parent(path.as_ref(), Refusal::Exists).await?;
-            Ok(self.client.create_open(dir, &name, self.new_inode(Kind::File, 0o644)).await?.1)
+            Ok(self.client.create_open(dir, &name, self.new_inode(Kind::File)).await?.1)
         };
         self.client.as_one_call(call).await
     }
@@ -197,7 +208,7 @@ impl Paths {
         let mut vacancy = (!exists).then_some((dir, name));
         loop {
             if let Some((dir, name)) = vacancy {
-                match self.client.create_open(dir, &name, self.new_inode(Kind::File, 0o644)).await {
+                match self.client.create_open(dir, &name, self.new_inode(Kind::File)).await {
                     Err(Error::Refused(Refusal::Exists)) => {}
                     created => return Ok((created?.1, true)),
                 }
@@ -223,7 +234,7 @@ impl Paths {
     pub async fn mkdir(&self, path: impl AsRef<Path>) -> Result<Entry> {
         let call = async {
             let (dir, name) = self.parent(path.as_ref(), Refusal::Exists).await?;
-            let new = self.new_inode(Kind::Directory, 0o755);
+            let new = self.new_inode(Kind::Directory);
             Ok(self.client.create(dir, &name, new).await?.entry.value)
         };
         self.client.as_one_call(call).await
@@ -269,7 +280,7 @@ impl Paths {
         let call = async {
             let (dir, name) = self.parent(path.as_ref(), Refusal::Exists).await?;
             let target = bytes_of(target.as_ref());
-            let new = NewInode { target, ..self.new_inode(Kind::Symlink, 0o777) };
+            let new = NewInode { target, ..self.new_inode(Kind::Symlink) };
             self.client.create(dir, &name, new).await.map(drop)
         };
         self.client.as_one_call(call).await

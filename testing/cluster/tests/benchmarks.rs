@@ -117,6 +117,30 @@ fn shares_started_apart_add_up_to_one_run_and_a_missing_share_is_refused() {
 }
 
 #[test]
+fn the_shares_that_go_through_mounts_are_also_reported_apart() {
+    let cluster = Cluster::builder().mounts(1).start();
+    let run =
+        "night --clients 4 --tasks-per-second 4 --seconds 4 --software-files 200 --name mixed";
+    cluster.baton(&words(&format!("{run} --prepare")));
+    let start = UNIX_EPOCH.elapsed().unwrap().as_secs() + 10;
+    let results = [0, 1].map(|share| format!("{}/{share}.result", cluster.dir().display()));
+    let through = [String::new(), format!("--mounts {}", cluster.mount(0).display())];
+    let shares = [0, 1].map(|share| {
+        let (result, through) = (&results[share], &through[share]);
+        let line = format!(
+            "{run} --prepared --share {share}/2 --start-at {start} --result {result} {through}"
+        );
+        cluster.command(&words(&line)).stdout(Stdio::null()).spawn().unwrap()
+    });
+    assert!(shares.map(|mut share| share.wait().unwrap().success()) == [true; 2]);
+
+    let apart = ["mount_waits", "mount_wait_p50_ms", "mount_wait_p99_ms"];
+    let report = bench(&cluster, &format!("merge {}", results.join(" ")), &apart);
+    assert_eq!(report["mounts"], 1);
+    assert!(report["mount_waits"].as_u64() < report["tasks"].as_u64(), "{report}");
+}
+
+#[test]
 fn every_kind_of_rate_reaches_the_servers() {
     let cluster = servers_only();
     bench(&cluster, "rate --kind fill --files 5000 --seconds 120 --name filled", &["ops_per_s"]);

@@ -21,7 +21,7 @@ use crate::night::Night;
 use crate::night::faults::Faults;
 use crate::operator::Operator;
 use crate::rate::Rate;
-use crate::record::{Count, Phase, Record};
+use crate::record::{Count, Histogram, Phase, Record, Timing};
 use crate::report::Report;
 use crate::run::{Run, Settings, Workload};
 use crate::syncing::Syncing;
@@ -248,7 +248,12 @@ impl Launch {
 
     fn outcome(&self, clients: Range<u32>, record: Record) -> Outcome {
         let (scenario, directory) = (self.scenario.clone(), self.directory.clone());
-        Outcome { scenario, settings: self.settings, directory, clients, record }
+        let mut mounted = Mounted::default();
+        if !self.common.mounts.is_empty() {
+            mounted.mounts = self.common.mounts.len().min(clients.len());
+            mounted.waits = record.timed(Phase::Measured, Timing::Wait);
+        }
+        Outcome { scenario, settings: self.settings, directory, clients, record, mounted }
     }
 }
 
@@ -272,6 +277,14 @@ pub struct Outcome {
     directory: String,
     clients: Range<u32>,
     record: Record,
+    mounted: Mounted,
+}
+
+/// The part of an outcome that went through real mounts.
+#[derive(Default, Serialize, Deserialize)]
+struct Mounted {
+    mounts: usize,
+    waits: Histogram,
 }
 
 impl Outcome {
@@ -302,6 +315,8 @@ impl Outcome {
             ensure!(share.clients.start == whole.clients.end, incomplete);
             whole.clients.end = share.clients.end;
             whole.record.merge(share.record);
+            whole.mounted.mounts += share.mounted.mounts;
+            whole.mounted.waits.merge(&share.mounted.waits);
         }
         ensure!(whole.clients == (0..whole.settings.clients), incomplete);
         Ok(whole)
@@ -314,6 +329,13 @@ impl Outcome {
         report.add("seconds", self.settings.measured.as_secs());
         report.add("seed", self.settings.seed);
         report.add("directory", format!("/{}", self.directory));
+        let Mounted { mounts, waits } = &self.mounted;
+        if (1..self.record.timed(Phase::Measured, Timing::Wait).count()).contains(&waits.count()) {
+            report.add("mounts", *mounts);
+            report.add("mount_waits", waits.count());
+            report.number("mount_wait_p50_ms", waits.ms(0.5));
+            report.number("mount_wait_p99_ms", waits.ms(0.99));
+        }
         with_workload!(self.scenario, self.settings, |workload| {
             workload.report(&self.record, &mut report);
         });

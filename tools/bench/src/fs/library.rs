@@ -42,7 +42,8 @@ impl Driver for Library {
             None => RealHost::keyless(self.host.dialer().clone()),
         };
         let host = Arc::new(AilingHost::new(host, ailment));
-        let paths = Client::new(host.clone(), options).paths();
+        // Other shares of the run may go through mounts, as a user who owns nothing.
+        let paths = Client::new(host.clone(), options).paths().with_umask(0);
         Session { host, paths, directory: self.directory.clone() }
     }
 
