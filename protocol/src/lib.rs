@@ -6,6 +6,7 @@ pub mod acl;
 pub mod block;
 pub mod bulk;
 pub mod codec;
+mod contact;
 mod error;
 pub mod flow;
 mod holdings;
@@ -32,6 +33,7 @@ mod watermark;
 pub mod witness;
 
 pub use block::BlockHash;
+pub use contact::Contact;
 pub use error::{Denial, Error};
 pub use holdings::Holdings;
 pub use id::{Id, Ino, MoveId, Seq, SessionId, ShardId, Token};

@@ -28,6 +28,7 @@ defences! {
     SuccessorWaitsFromItsClaim,
     SuccessorWaitsOutExtensions,
     ResignerWaits,
+    DeafServersBlameNobody,
     BrokenLinksDropTheCache,
     CompletionRecords,
     SizeCheck,

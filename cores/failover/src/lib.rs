@@ -30,7 +30,7 @@ mod store_heartbeats;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use baton_protocol::{ShardId, Sighting, Tick};
+use baton_protocol::{Contact, ShardId, Sighting, Tick};
 pub use interface::*;
 
 use crate::peers::Peers;
@@ -143,6 +143,24 @@ impl FailoverMonitor {
     /// This server, and those that it hears and that hear it.
     pub fn camp(&self) -> BTreeSet<ShardId> {
         self.peers.camp(self.now)
+    }
+
+    /// For this server's shards, which blame no client for a silence that may be their own.
+    pub fn contact(&self) -> Contact {
+        if self.shards.len() == 1 {
+            Contact::OnlyServer
+        } else if self.peers.is_majority_prompt(self.now) {
+            Contact::Majority
+        } else if !self.peers.is_majority(self.now) && self.are_all_others_still() {
+            Contact::Survivor
+        } else {
+            Contact::Unsure
+        }
+    }
+
+    fn are_all_others_still(&self) -> bool {
+        let camp = self.camp();
+        self.shards.keys().all(|it| camp.contains(it) || self.store_heartbeats.is_still(*it))
     }
 
     /// Whether nothing is under way for which a heartbeat might be urgent.

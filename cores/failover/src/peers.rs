@@ -103,6 +103,14 @@ impl Peers {
         2 * (self.allies(now).count() + 1) > self.peers.len() + 1
     }
 
+    /// The same, without those with which a few heartbeats have been missed, in either direction.
+    pub fn is_majority_prompt(&self, now: Tick) -> bool {
+        let is_prompt = |(id, ally): &(ShardId, &Heartbeat)| {
+            !self.peers[id].is_missed(now) && !ally.misses.contains(&self.me)
+        };
+        2 * (self.allies(now).filter(is_prompt).count() + 1) > self.peers.len() + 1
+    }
+
     /// Whether an ally that has the store is in touch with most of the cluster.
     pub fn knows_of_a_majority(&self, now: Tick) -> bool {
         self.allies(now).any(|(_, ally)| {

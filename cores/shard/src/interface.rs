@@ -191,6 +191,10 @@ pub enum Input {
         link: LinkId,
         message: ToShard,
     },
+    /// The client has sent something that the driver has yet to read, so it is not silent.
+    Unread(LinkId),
+    /// A client has had to wait long for its link, so others may still be waiting.
+    CallersWaited,
     /// A link is gone. This also comes when the driver broke the link itself, because its queue to
     /// the client was full.
     Unlinked(LinkId),

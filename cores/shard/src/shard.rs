@@ -7,7 +7,7 @@ use std::time::Duration;
 use baton_protocol::message::{Greeting, ToClient, ToShard};
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::witness::FromWitness;
-use baton_protocol::{Id, Now, Region, ShardId, Tick};
+use baton_protocol::{Contact, Id, Now, Region, ShardId, Tick};
 
 use crate::commit::Clients;
 use crate::context::Context;
@@ -158,6 +158,11 @@ impl Shard {
         self.routing.set_peers(peers);
     }
 
+    /// What the failover monitor last said. Call this before each poll.
+    pub fn set_contact(&mut self, contact: Contact) {
+        self.cx.hearing.set_contact(contact);
+    }
+
     /// Lets another thread see what the shard is working on.
     pub fn current_task(&self) -> CurrentTask {
         self.cx.quarantine.current()
@@ -210,6 +215,8 @@ impl Shard {
                 }
             }
             Input::Client { link, message } => self.client_said(link, message),
+            Input::Unread(link) => drop(clients.sessions.hear(cx, link)),
+            Input::CallersWaited => cx.hearing.was_deaf(now.tick),
             Input::Unlinked(link) => clients.sessions.unlink(link),
             Input::Peer { from, message } => self.peer_said(from, message.0),
             Input::Stored { ticket, result } => {

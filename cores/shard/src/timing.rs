@@ -198,6 +198,11 @@ impl Timing {
         self.0.read
     }
 
+    /// A client that is using the shard, or waiting for it, speaks at least this often.
+    pub fn renewal_gap(self) -> Duration {
+        self.0.read * 3 / 4
+    }
+
     /// How long after a flush the shard has the file's holders catch up, if the writer has not.
     /// A writer does that after a quarter of a read lease.
     pub fn announcement_patience(self) -> Duration {

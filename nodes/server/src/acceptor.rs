@@ -7,14 +7,16 @@ use baton_gateway::Caller;
 use baton_net::admin::{ClientReport, Evicted, Reply, Request};
 use baton_net::greeting::{Arrival, Hello, Purpose, Welcome};
 use baton_net::security::Gate;
-use baton_net::{AdminClient, Cluster, Connection, Dialer, Error};
+use baton_net::{AdminClient, Cluster, Connection, Dialer, Error, clock};
 use baton_protocol::message::Rights;
-use baton_protocol::{Eviction, SessionId, ShardId};
+use baton_protocol::{Eviction, SessionId, ShardId, Tick};
 use baton_store::{metadata_probe_key, probe_key};
+use futures::FutureExt;
 use futures::future::join_all;
 use tokio::io::Interest;
 use tokio::net::TcpListener;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::task::unconstrained;
 use tokio::time::{sleep, timeout};
 
 use crate::greetings::{Greetings, source_of};
@@ -33,6 +35,13 @@ const RELAYS_PER_GREETING: usize = 4;
 const CLIENT_NAME_MAX: usize = 255;
 const REPORT_MAX: usize = 16 << 10;
 
+/// A caller's place among the greetings.
+pub struct Place {
+    _permit: OwnedSemaphorePermit,
+    /// The kernel's queue of callers was last empty then.
+    since: Tick,
+}
+
 pub async fn run(parts: Arc<Parts>, listener: TcpListener) {
     let node = &parts.hosting.node;
     let (gate, places) = (node.gate.clone(), node.memory.greetings());
@@ -46,18 +55,24 @@ pub async fn greet_callers<F: Future<Output = Result<(), Error>> + Send>(
     gate: Arc<Gate>,
     listener: TcpListener,
     places: usize,
-    admit: impl Fn(Arrival, OwnedSemaphorePermit) -> F + Clone + Send + Sync + 'static,
+    admit: impl Fn(Arrival, Place) -> F + Clone + Send + Sync + 'static,
 ) {
     if !gate.wants_credentials() && listener.local_addr().is_ok_and(|it| it.ip().is_loopback()) {
         tracing::warn!("TLS is off: every user of this machine can do anything");
     }
     // Whoever asks for a relay shows no credential, so addresses share those as credentials do seats.
     let (greetings, relays) = (Greetings::new(places), Seats::new(RELAYS_PER_GREETING * places));
+    let mut since = clock::tick();
     loop {
-        match listener.accept().await {
+        let accepted = match unconstrained(listener.accept()).now_or_never() {
+            Some(queued) => queued,
+            None => listener.accept().inspect(|_| since = clock::tick()).await,
+        };
+        match accepted {
             Ok((stream, from)) => {
                 let (admit, gate, relays) = (admit.clone(), gate.clone(), relays.clone());
-                let (place, greeting, gives_way) = greetings.enter(source_of(from)).await;
+                let (_permit, greeting, gives_way) = greetings.enter(source_of(from)).await;
+                let place = Place { _permit, since };
                 tokio::spawn(async move {
                     let judge = async move {
                         stream.peek(&mut [0]).await?;
@@ -98,11 +113,7 @@ pub async fn greet_callers<F: Future<Output = Result<(), Error>> + Send>(
     }
 }
 
-async fn admit(
-    parts: Arc<Parts>,
-    arrival: Arrival,
-    place: OwnedSemaphorePermit,
-) -> Result<(), Error> {
+async fn admit(parts: Arc<Parts>, arrival: Arrival, place: Place) -> Result<(), Error> {
     match arrival {
         Arrival::Caller { connection, hello, rights } => {
             serve(&parts, connection, hello, rights, place).await
@@ -121,7 +132,7 @@ async fn serve(
     mut connection: Connection,
     hello: Hello,
     rights: Rights,
-    place: OwnedSemaphorePermit,
+    place: Place,
 ) -> Result<(), Error> {
     let node = &parts.hosting.node;
     let cluster = node.dialer.cluster();
@@ -145,7 +156,9 @@ async fn serve(
         }
         Purpose::Link { shard, session, name } => {
             let (seat, name) = (parts.seats.take(rights.credential)?, shown_name(&name, &rights));
-            let link = |connection| Command::Link { connection, seat, session, name, rights };
+            let called = place.since;
+            let link =
+                |connection| Command::Link { connection, seat, session, name, rights, called };
             hand_over(&parts.hosting, shard, connection, link).await
         }
         Purpose::Peer { from, to } => {

@@ -109,6 +109,7 @@ pub async fn run(hosting: Arc<Hosting>, gossiper: Arc<Gossiper>, mut news: mpsc:
         batch.drain(..).for_each(|news| watch.hear(news));
         let now = clock::tick();
         let wake = watch.monitor.poll(now, &mut watch.effects);
+        watch.hosting.set_contact(watch.monitor.contact());
         let only_beats = watch.effects.iter().all(|effect| matches!(effect, Effect::Broadcast(_)));
         std::mem::take(&mut watch.effects).into_iter().for_each(|effect| watch.carry_out(effect));
         watch.publish_hosts();

@@ -12,7 +12,6 @@ use baton_net::problems::{DATA_STORE, Kind, Problems};
 use baton_net::{Cluster, Dialer, Error, clock};
 use baton_protocol::Tick;
 use baton_store::{Counted, Store, StoreError, Vouched};
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep, timeout};
 
 use crate::acceptor::{self, GREETING};
@@ -127,11 +126,7 @@ impl GatewayProcess {
         self.gateway.reaches_the_store().await
     }
 
-    async fn admit(
-        self: Arc<Self>,
-        arrival: Arrival,
-        place: OwnedSemaphorePermit,
-    ) -> Result<(), Error> {
+    async fn admit(self: Arc<Self>, arrival: Arrival, place: acceptor::Place) -> Result<(), Error> {
         let Arrival::Caller { mut connection, hello, rights } = arrival else {
             return Err(Error::Refused("a gateway relays nothing".into()));
         };

@@ -4,6 +4,7 @@
 //! only way to change what the state says. The few things that may be dropped from the state without
 //! an edit are listed in [`unlogged`].
 
+mod hearing;
 mod stored;
 mod unlogged;
 
@@ -14,6 +15,7 @@ use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::witness::FromWitness;
 use baton_protocol::{Id, Now, Op, ShardId, Tick, Timestamp};
 
+use self::hearing::Hearing;
 use self::stored::Unstored;
 use crate::budget::Budget;
 use crate::format::Key;
@@ -53,6 +55,7 @@ pub struct Context {
     pub waiting: Waiting,
     pub quarantine: Quarantine,
     pub budget: Budget,
+    pub hearing: Hearing,
     configured: Limits,
     store_is_full: bool,
     /// When the measurement of the room began, if a newer one is worth waiting for.
@@ -87,6 +90,7 @@ impl Context {
             io: Io::default(),
             waiting: Waiting::default(),
             quarantine: Quarantine::default(),
+            hearing: Hearing::default(),
             store_is_full: false,
             room_measured: None,
             has_no_log: false,
@@ -111,7 +115,7 @@ impl Context {
         self.now.wall
     }
 
-    /// A clock that runs only while the shard serves, so that an outage expires nobody.
+    /// A clock that runs only while the shard serves and is not isolated, so that an outage expires nobody.
     pub fn served(&self) -> ServiceTime {
         self.served
     }
@@ -309,7 +313,8 @@ impl Context {
 impl Context {
     pub fn set_time(&mut self, now: Now) {
         let before = std::mem::replace(&mut self.now, now).tick;
-        if self.is_serving() {
+        self.hearing.pass_time(before, now.tick, self.config.timing());
+        if self.is_serving() && !self.hearing.is_isolated(now.tick) {
             self.served.0 +=
                 (now.tick - before).min(self.timing().longest_step()).as_nanos() as u64;
         }

@@ -143,10 +143,15 @@ impl Sessions {
     }
 
     /// Notes that a message has come on the link, and returns whose link it is.
-    pub fn hear(&mut self, cx: &Context, link: LinkId) -> Option<(ClientId, &mut ClientSession)> {
+    pub fn hear(
+        &mut self,
+        cx: &mut Context,
+        link: LinkId,
+    ) -> Option<(ClientId, &mut ClientSession)> {
         let id = *self.by_link.get(&link)?;
         let client = self.all.get_mut(&id)?;
         (client.heard, client.heard_at) = (cx.served(), cx.now());
+        cx.hearing.client_spoke(client.heard_at, cx.config.timing());
         Some((id, client))
     }
 

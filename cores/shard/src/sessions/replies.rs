@@ -299,7 +299,7 @@ mod tests {
         assert_eq!(sessions.last_lease(), heard + LEASE);
         assert!(matches!(sent(&mut cx).last(), Some(ToClient::Reply(it)) if it.lease == LEASE / 4));
 
-        sessions.hear(&cx, LinkId(0));
+        sessions.hear(&mut cx, LinkId(0));
         sessions.renew(&mut cx, client, 0);
         assert_eq!(sessions.last_lease(), cx.log.lease_until());
     }

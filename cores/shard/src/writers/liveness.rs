@@ -4,7 +4,10 @@
 //! **silent**: it has stopped buffering, and readers need not wait for it. Its hold lasts longer, and
 //! **expires** a write lease after the last request that named it.
 //!
-//! A writer must not be called silent because it was talking to the wrong shard. After a move only
+//! Only time in which the shard could have heard it counts. Once the shard has been cut off, frozen or too
+//! busy to take calls, every writer has a whole read lease to come back.
+//!
+//! Nor must a writer be called silent because it was talking to the wrong shard. After a move only
 //! the exporter can send it here, and the exporter may have died before it did. Such a writer is
 //! **unnotified**, and is excused until the exporter's shard has been heard from again.
 //!
@@ -45,6 +48,18 @@ pub struct Liveness {
 impl Liveness {
     /// Whether readers of `id` may stop waiting for the session that has the right to buffer it.
     pub fn is_silent(&self, cx: &Context, sessions: &Sessions, id: Id, writer: SessionId) -> bool {
+        cx.hearing.has_lasted(cx.now()) >= cx.timing().writer_silence()
+            && self.seems_silent(cx, sessions, id, writer)
+    }
+
+    /// The same, whether or not the shard could have heard it.
+    pub fn seems_silent(
+        &self,
+        cx: &Context,
+        sessions: &Sessions,
+        id: Id,
+        writer: SessionId,
+    ) -> bool {
         (self.is_unheard(cx, sessions, id, writer)
             || is_unheard_while_refused(cx, sessions, writer))
             && !self.unnotified.iter().any(|it| it.writers.contains(&writer))
@@ -256,6 +271,7 @@ impl Liveness {
     /// Tells a successor for how long each hold has gone unrenewed. Otherwise whoever waits for a
     /// dead writer would wait out its write lease all over again.
     pub fn log_silences(&mut self, cx: &mut Context, sessions: &Sessions) {
+        excuse_for_deafness(cx, &Region { root: Id::ROOT, holes: Vec::new() });
         // Readers wait for a buffering writer by when its session was heard, and of that the
         // successor will know only what the holds say.
         for ((_, session), hold) in cx.clocks_mut().holds.range_mut(..) {
@@ -274,6 +290,7 @@ impl Liveness {
     /// An importer hears only of the sessions that have capabilities, and nobody gets one in a grace.
     /// So the holds must say which writers were heard in it, or were excused in it.
     pub fn export(&self, cx: &mut Context, sessions: &Sessions, region: &Region) {
+        excuse_for_deafness(cx, region);
         let holds = cx.clocks_mut().holds.range_mut((region.root, SessionId(0))..);
         for (&(id, writer), hold) in holds.take_while(|((id, _), _)| id.is_under(&region.root)) {
             if let Some(graced) = hold.graced.filter(|_| region.contains(&id)) {
@@ -356,6 +373,20 @@ impl Liveness {
     pub fn check_invariants(&self, cx: &Context) {
         assert!(cx.state.own.holds.values().all(|hold| hold.renewed() <= cx.served()));
         assert!(self.unnotified.iter().all(|it| it.since <= cx.served() && !it.writers.is_empty()));
+    }
+}
+
+/// The next owner of the region will not know that this shard was deaf, so the holds must say it.
+fn excuse_for_deafness(cx: &mut Context, region: &Region) {
+    let lasted = cx.hearing.has_lasted(cx.now());
+    if lasted < cx.timing().writer_silence() {
+        let since = cx.served().earlier_by(lasted);
+        let holds = cx.clocks_mut().holds.range_mut((region.root, SessionId(0))..);
+        for ((id, _), hold) in holds.take_while(|((id, _), _)| id.is_under(&region.root)) {
+            if region.contains(id) && hold.buffers() {
+                hold.heard = hold.heard.max(since);
+            }
+        }
     }
 }
 

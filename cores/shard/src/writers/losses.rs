@@ -111,7 +111,7 @@ pub fn list(
     };
     let buffers = own.holds.starting_at(Role::Buffers, first.0).map(|(key, _)| key);
     let silent = buffers.take_while(is_below).filter(is_listed).filter(|&(id, session)| {
-        !sessions.is_linked(session) || liveness.is_silent(cx, sessions, id, session)
+        !sessions.is_linked(session) || liveness.seems_silent(cx, sessions, id, session)
     });
     let silent = silent.map(|key| (key, (name_of(cx, sessions, key.1), Certainty::Silent)));
     let recorded = own.losses.range((Bound::Included(first), Bound::Unbounded));

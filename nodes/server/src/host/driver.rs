@@ -52,6 +52,8 @@ const STOPPED_FOR: Duration = Duration::from_secs(15);
 const UNTRIMMED: Duration = Duration::from_secs(30);
 /// How long a start may wait to learn what it must refuse. A store that is slow must not stop takeovers.
 const QUARANTINE_WAIT: Duration = Duration::from_millis(250);
+/// A link that took longer to get here has met a queue, as when thousands find a successor.
+const SLOW_WELCOME: Duration = Duration::from_millis(500);
 
 pub struct Driver {
     hosting: Arc<Hosting>,
@@ -171,6 +173,7 @@ impl Driver {
             self.shard.set_quarantine(fatal);
             self.shard.set_suspects(suspects);
         }
+        self.shard.set_contact(self.hosting.contact(began));
         let room = *self.hosting.gauge.room.lock();
         self.shard.set_room(room.bytes);
         self.shard.set_room_measured(room.measured);
@@ -238,7 +241,10 @@ impl Driver {
 
     fn obey(&mut self, command: Command) {
         match command {
-            Command::Link { mut connection, seat, session, name, rights } => {
+            Command::Link { mut connection, seat, session, name, rights, called } => {
+                if clock::tick() - called > SLOW_WELCOME {
+                    self.step(Input::CallersWaited);
+                }
                 if !self.node.must_tell_of_witnesses(&connection.peer) && connection.adopt().is_ok()
                 {
                     let link = self.links.add(
@@ -362,6 +368,7 @@ impl Driver {
         if now >= self.next_review {
             self.next_review = now + REVIEW;
             self.review_memory(now);
+            self.links.neglected().into_iter().for_each(|link| self.step(Input::Unread(link)));
         }
         if status.overdue_flushes > 0 && !std::mem::replace(&mut self.awaits_canary, true) {
             let canary =

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use baton_net::clock;
 use baton_net::problems::{DATA_STORE, Kind, METADATA_STORE};
-use baton_protocol::ShardId;
+use baton_protocol::{Contact, ShardId, Tick};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
@@ -22,6 +23,8 @@ use crate::witness::Witnessing;
 /// A shard that has waited this long for the store is reported.
 const STALL: Duration = Duration::from_secs(5);
 const STALL_CHECK: Duration = Duration::from_secs(1);
+/// The monitor has a round every tenth of a second, unless the process is short of processors.
+const CONTACT_LASTS: Duration = Duration::from_millis(800);
 
 pub struct Hosting {
     pub node: Arc<Node>,
@@ -33,6 +36,7 @@ pub struct Hosting {
     /// Only the failover monitor's thread changes these.
     pub shards: Mutex<BTreeMap<ShardId, Hosted>>,
     pub stand_ins: StandIns,
+    contact: Mutex<(Contact, Tick)>,
 }
 
 impl Hosting {
@@ -52,9 +56,19 @@ impl Hosting {
             history,
             shards,
             stand_ins,
+            contact: Mutex::new((Contact::Unsure, Tick(0))),
         });
         tokio::spawn(hosting.clone().watch_stalls());
         hosting
+    }
+
+    pub fn set_contact(&self, contact: Contact) {
+        *self.contact.lock() = (contact, clock::tick() + CONTACT_LASTS);
+    }
+
+    pub fn contact(&self, now: Tick) -> Contact {
+        let (contact, until) = *self.contact.lock();
+        if now < until { contact } else { Contact::Unsure }
     }
 
     pub fn get(&self, shard: ShardId) -> Option<Hosted> {

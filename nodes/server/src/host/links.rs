@@ -51,6 +51,8 @@ struct Entry {
     link: Link,
     /// For each kind of chore, whether it is in that queue.
     waits_for: [bool; 3],
+    /// It was waiting for a visit at the last review, and has had none since.
+    is_overdue: bool,
     /// What its credential is charged for it.
     weight: Weight,
     /// When it last weighed nothing.
@@ -113,7 +115,7 @@ impl Links {
         let id = LinkId(self.made);
         let link = Link::new((id, client, credential), connection, self.ring.clone());
         let (waits_for, weight, last_empty) = Default::default();
-        let mut entry = Entry { link, waits_for, weight, last_empty };
+        let mut entry = Entry { link, waits_for, is_overdue: false, weight, last_empty };
         self.shares.link(credential);
         entry.enqueue(id, Chore::Visit, &mut self.shares);
         self.all.insert(id, entry);
@@ -214,6 +216,7 @@ impl Links {
             self.close(id);
             return shard.step(now, Input::Unlinked(id), effects);
         }
+        entry.is_overdue &= pause == Pause::Room;
         if link.has_messages() || pause == Pause::Enough {
             entry.enqueue(id, Chore::Visit, &mut self.shares);
         } else if pause == Pause::Room {
@@ -282,6 +285,15 @@ impl Links {
             });
             _ = give.send(flushes.collect());
         }
+    }
+
+    /// The links that have been waiting to be read ever since the last call.
+    pub fn neglected(&mut self) -> Vec<LinkId> {
+        let neglected = self.all.iter_mut().filter_map(|(id, it)| {
+            let waits = it.waits_for[Chore::Visit as usize] || it.waits_for[Chore::Admit as usize];
+            (std::mem::replace(&mut it.is_overdue, waits) && waits).then_some(*id)
+        });
+        neglected.collect()
     }
 
     /// The links that have held memory for long, as far as together they hold too much of it.

@@ -22,7 +22,7 @@ use baton_net::Connection;
 use baton_net::admin::Evicted;
 use baton_net::greeting::Peer;
 use baton_protocol::message::Rights;
-use baton_protocol::{Eviction, SessionId, ShardId, Sighting};
+use baton_protocol::{Eviction, SessionId, ShardId, Sighting, Tick};
 use baton_shard::{ClientStatus, Config, CurrentTask, Input, Shard, Task};
 pub use hosting::Hosting;
 pub use meter::Reading;
@@ -46,6 +46,8 @@ pub enum Command {
         session: SessionId,
         name: String,
         rights: Rights,
+        /// The earliest that its connection may have reached this machine.
+        called: Tick,
     },
     Peer {
         connection: Connection,

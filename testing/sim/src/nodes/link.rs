@@ -29,13 +29,15 @@ const REDIAL: Duration = ms(50);
 pub struct LinkEnd {
     pub client: usize,
     pub down: Inlet<ToClient>,
-    breakers: [AbortHandle; 2],
+    pub breakers: Breakers,
 }
 
-impl LinkEnd {
+pub struct Breakers([AbortHandle; 2]);
+
+impl Breakers {
     /// What is in flight is lost, and the two ends learn of it at different times.
     pub fn break_soon(&self, within: Duration) {
-        for breaker in self.breakers.clone() {
+        for breaker in self.0.clone() {
             let delay = world().dice.up_to(within);
             Pid::DIRECTOR.detach(async move {
                 sleep(delay).await;
@@ -114,7 +116,7 @@ fn connect(cluster: &Cluster, client: usize, pid: Pid, host: &Running) -> Link {
     let (arrived, receive) = mpsc::unbounded();
     let (down, down_breaker) =
         Net::pipe(host.pid, pid.machine(), move |message| drop(arrived.unbounded_send(message)));
-    let end = LinkEnd { client, down, breakers: [up_breaker, down_breaker] };
+    let end = LinkEnd { client, down, breakers: Breakers([up_breaker, down_breaker]) };
     host.links.borrow_mut().insert(link, end);
 
     let unanswered = Arc::new(Mutex::new(BTreeMap::new()));

@@ -117,6 +117,8 @@ pub struct Shared {
     pub events: RefCell<Vec<(Duration, ShardId, Event)>>,
     servers: RefCell<Vec<Option<Server>>>,
     running: RefCell<Vec<Rc<Running>>>,
+    /// The links of shards that stopped while they were cut off, whose clients have not seen them close.
+    half_open: RefCell<Vec<(ShardId, usize, link::Breakers)>>,
     gateways: OnceCell<Rc<Gateways>>,
     packs: packs::Packs,
     tripwires: RefCell<Vec<Tripwire>>,
@@ -153,6 +155,7 @@ impl Cluster {
             events: RefCell::default(),
             servers: RefCell::new(vec![None; settings.servers]),
             running: RefCell::default(),
+            half_open: RefCell::default(),
             gateways: OnceCell::new(),
             packs: Default::default(),
             tripwires: RefCell::default(),
@@ -272,7 +275,7 @@ impl Cluster {
             links
                 .values()
                 .filter(|end| which(&running, end.client))
-                .for_each(|end| end.break_soon(within));
+                .for_each(|end| end.breakers.break_soon(within));
         }
     }
 
@@ -281,10 +284,15 @@ impl Cluster {
         let rumour = self.settings.rumour;
         let is_deposed =
             move |host: &Running| host.id == shard && (1..term).contains(&host.status().term);
-        if !self.running().iter().any(|host| is_deposed(host)) {
+        let gets_the_news = |(of, client, _): &mut (ShardId, usize, _)| {
+            *of == shard && world().net.reaches(successor.pid.machine(), Machine::Client(*client))
+        };
+        let half_open = Vec::from_iter(self.half_open.borrow_mut().extract_if(.., gets_the_news));
+        if half_open.is_empty() && !self.running().iter().any(|host| is_deposed(host)) {
             return;
         }
         let over = self.settings.strands_clients().then(|| self.trouble(Victim::AllClients));
+        half_open.iter().for_each(|(.., link)| link.break_soon(rumour));
         self.break_links(rumour, |host, _| is_deposed(host));
         Pid::DIRECTOR.detach(async move {
             sleep(rumour).await;

@@ -152,6 +152,7 @@ impl Driver {
             }
             wake = monitor.poll(tick, &mut effects);
             effects.drain(..).for_each(|effect| self.carry_out(effect));
+            self.shards.values().for_each(|(it, _)| it.set_contact(monitor.contact()));
             next = within(pid.when(wake).saturating_sub(now()), inputs.next()).await.flatten();
         }
     }

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use baton_protocol::ShardId;
 use baton_protocol::message::{Reply, ToClient};
 use baton_protocol::store::StoreOp;
 use baton_protocol::witness::LogMark;
+use baton_protocol::{Contact, ShardId};
 use baton_shard::{Config, Effect, Event, Input, LinkId, Shard, Status, Stop};
 use futures::StreamExt;
 use futures::channel::mpsc;
@@ -42,7 +42,10 @@ struct Listed(Cluster, Rc<Running>);
 impl Drop for Listed {
     fn drop(&mut self) {
         self.0.running.borrow_mut().retain(|other| !Rc::ptr_eq(other, &self.1));
-        self.1.links.take();
+        let is_cut =
+            |end: &LinkEnd| !world().net.reaches(self.1.pid.machine(), Machine::Client(end.client));
+        let cut = self.1.links.take().into_values().filter(is_cut);
+        self.0.half_open.borrow_mut().extend(cut.map(|end| (self.1.id, end.client, end.breakers)));
     }
 }
 
@@ -83,6 +86,10 @@ impl Running {
 
     pub fn tell(&self, input: Input) {
         drop(self.inbox.unbounded_send(input));
+    }
+
+    pub(super) fn set_contact(&self, contact: Contact) {
+        self.core.borrow_mut().set_contact(contact);
     }
 
     pub fn status(&self) -> Status {

@@ -5,6 +5,7 @@
 mod checkers;
 mod crashes;
 mod crowds;
+mod deafness;
 mod defences;
 mod delegations;
 mod expiry;

@@ -326,7 +326,8 @@ impl Nemesis {
                     .chain(dice.chance(0.5).then_some(Machine::Store));
                 return Some(cluster.cut_off_server(
                     "fault: server cut from all",
-                    Victim::AllClients,
+                    // The only server cannot tell that from the death of all its clients.
+                    if servers == 1 { Victim::AllClients } else { Victim::Service },
                     number,
                     both_ways(server, others),
                 ));
