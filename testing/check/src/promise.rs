@@ -18,6 +18,7 @@ pub enum Promise {
     Buffered,
     Unlinked,
     Mapped,
+    Snapshots,
     Programs,
     Locks,
     Revoked,
@@ -30,7 +31,7 @@ pub enum Promise {
 }
 
 impl Promise {
-    pub const ALL: [Promise; 23] = [
+    pub const ALL: [Promise; 24] = [
         Promise::Durable,
         Promise::Fresh,
         Promise::Monotonic,
@@ -45,6 +46,7 @@ impl Promise {
         Promise::Buffered,
         Promise::Unlinked,
         Promise::Mapped,
+        Promise::Snapshots,
         Promise::Programs,
         Promise::Locks,
         Promise::Revoked,
@@ -144,6 +146,11 @@ impl Promise {
                 "mapped",
                 "A mapping or sendfile lags another client's write by a moment at most, unless its \
                  mount is frozen.",
+            ),
+            Promise::Snapshots => (
+                "snapshots",
+                "A snapshot holds all that was synced before it, and all that a healthy client had closed. \
+                 One moment explains all of it, across shards, and it never changes.",
             ),
             Promise::Programs => (
                 "programs",

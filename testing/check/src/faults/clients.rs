@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
 
-use super::cluster::{Cluster, STARTED};
+use super::cluster::{Cluster, STARTED, VOLUME};
 use super::lab::{PATIENCE, shell, wait_for};
 use crate::history::{Call, History, Line, Reply, Seat, Stamp, now};
 use crate::judge::may_lack_writes;
@@ -73,7 +73,9 @@ impl Cluster<'_> {
         let contained = ["--pid", "--mount-proc", "--propagation=unchanged"];
         let namespaces = if self.is_contained(seat) { &contained[..] } else { &[] };
         let mut command = self.on_within(&self.seats[usize::from(seat)], namespaces);
-        command.arg(self.options.baton()).args(["mount", &self.addresses()]).arg(&mountpoint);
+        let mut source = self.addresses();
+        source.extend(self.options.snapshots.then(|| format!(":/{VOLUME}")));
+        command.arg(self.options.baton()).args(["mount", &source]).arg(&mountpoint);
         if !self.options.plain_mounts {
             // A small memory, so that the cache on disk is used.
             command.args(["--cache-dir=cache", "--cache-size=64MiB", "--memory-cache=16MiB"]);
@@ -121,6 +123,7 @@ impl Cluster<'_> {
         }
         command.args(self.has_fast_names(seat).then_some("--buffer-names"));
         command.args((!self.options.no_witnesses).then_some("--witnesses"));
+        command.args(self.options.snapshots.then(|| format!("--volume={VOLUME}")));
         command.arg("--history").arg(self.history()).args([
             format!("--client={number}"),
             format!("--flavour={}", self.flavour(seat)),
@@ -197,8 +200,10 @@ impl Cluster<'_> {
             status.code() == Some(1) && life.contains("some writes were lost"),
             "{name} ended ({status}) and reported no loss; see its log"
         );
-        let path =
-            |line: &str| Some(line.split_once("writes to /")?.1.split_once(" were ")?.0.into());
+        let path = |line: &str| {
+            let path = line.split_once("writes to /")?.1.split_once(" were ")?.0;
+            Some(path.trim_start_matches(&format!("{VOLUME}/")).into())
+        };
         Ok(Some(life.lines().filter_map(path).collect()))
     }
 }

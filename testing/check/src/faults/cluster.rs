@@ -22,6 +22,8 @@ use crate::history::{Effect, Line, Seat, WITH_THE_REST, Writer, now};
 pub const FIRST_PORT: u16 = 7400;
 /// The library that gives a process a wrong clock.
 pub const FAKETIME: &str = "/usr/$LIB/faketime/libfaketimeMT.so.1";
+/// Where everything is, with `--snapshots`.
+pub const VOLUME: &str = "show";
 pub const RESTING_SHOT: &str = "/c";
 /// Parts the lives of a process in its log.
 pub const STARTED: &str = "-- started --";
@@ -134,7 +136,13 @@ impl<'a> Cluster<'a> {
         output(&mut self.command(patience, words))
     }
 
+    /// The path of a shot is taken to be in the volume, if there is one.
     pub fn command(&self, patience: Duration, words: &[&str]) -> Command {
+        let mut words = Vec::from_iter(words.iter().map(|word| word.to_string()));
+        if self.options.snapshots && ["move", "pin", "unpin", "warm", "where"].contains(&&*words[0])
+        {
+            words[1] = format!("/{VOLUME}{}", words[1]);
+        }
         let mut command = self.operator.command();
         command.args(["timeout", "-sKILL", &patience.as_secs_f64().to_string()]);
         command.arg(self.options.baton()).args(words);

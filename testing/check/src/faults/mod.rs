@@ -6,6 +6,7 @@ mod cluster;
 mod extremes;
 mod gateways;
 mod lab;
+mod snapshots;
 mod store;
 mod strike;
 
@@ -25,8 +26,8 @@ use crate::judge::Leases;
 use crate::load::tree::{JOBS_PATH, PROGRAMS_PATH, SHOTS};
 pub use catalogue::{EXTREMES, FAULTS};
 use catalogue::{Fault, Target};
-use cluster::Cluster;
 pub use cluster::FAKETIME;
+use cluster::{Cluster, VOLUME};
 pub use lab::enter;
 use strike::Strike;
 
@@ -86,6 +87,9 @@ pub struct Options {
     /// default configuration
     #[arg(long)]
     plain_mounts: bool,
+    /// Work in a volume, and keep taking, reading and deleting snapshots of it
+    #[arg(long)]
+    snapshots: bool,
     /// The program under test [default: `baton` beside this one]
     #[arg(long)]
     baton: Option<PathBuf>,
@@ -149,6 +153,10 @@ fn exercise(cluster: &Cluster, faults: &[&Fault], seed: u64, length: Duration) -
     cluster.servers.iter().try_for_each(|server| cluster.start_server(server))?;
     cluster.start_gateways()?;
     cluster.await_servers()?;
+    if cluster.options.snapshots {
+        cluster
+            .baton(lab::PATIENCE, &["volume", "create", &format!("/{VOLUME}"), "--quota=1TiB"])?;
+    }
     cluster.record("prepare", 0)?;
     cluster.await_record(0)?;
     for disk in cluster.servers.iter().map(|server| cluster.disk(server)) {
@@ -158,7 +166,7 @@ fn exercise(cluster: &Cluster, faults: &[&Fault], seed: u64, length: Duration) -
 
     let mut rng = Rng::with_seed(seed);
     let calm = AtomicBool::new(false);
-    scope(|threads| {
+    let snapshots = scope(|threads| {
         for _ in 0..2 {
             let (rng, calm) = (rng.fork(), &calm);
             threads.spawn(move || keep_moving(cluster, calm, rng));
@@ -168,9 +176,11 @@ fn exercise(cluster: &Cluster, faults: &[&Fault], seed: u64, length: Duration) -
             threads.spawn(move || move_slowly(cluster, path, calm, Rng::with_seed(seed)));
         }
         threads.spawn(move || do_chores(cluster, calm, chores));
+        let take = move || cluster.keep_taking_snapshots(calm, Rng::with_seed(!seed >> 2));
+        let taker = cluster.options.snapshots.then(|| threads.spawn(take));
         let survived = cause_faults(cluster, faults, &mut rng, length);
         calm.store(true, Ordering::Relaxed);
-        survived
+        survived.map(|()| taker.map(|taker| taker.join().expect("commands do not panic")))
     })?;
     fs::write(cluster.history().join("stop"), "")?;
     seats.try_for_each(|seat| cluster.await_record(seat))?;
@@ -182,6 +192,12 @@ fn exercise(cluster: &Cluster, faults: &[&Fault], seed: u64, length: Duration) -
         cluster.await_record(0)
     })?;
     eprint!("{}", lab::output(&mut cluster.fsck(lab::PATIENCE, "--deep"))?);
+    if let Some(snapshots) = snapshots {
+        // Their going must take nothing that the live files need.
+        snapshots.into_iter().for_each(|snapshot| _ = cluster.command_snapshot(snapshot, true));
+        cluster.baton(lab::PATIENCE, &["gc"])?;
+        eprint!("{}", lab::output(&mut cluster.fsck(lab::PATIENCE, "--deep"))?);
+    }
     cluster.check_alive()
 }
 

@@ -48,6 +48,9 @@ impl fmt::Debug for Stamp {
 /// A directory that is moved between servers.
 pub type Shot = u8;
 
+/// The name of a snapshot of the volume. None is used twice.
+pub type Snapshot = u32;
+
 /// A place for one client. A client that is killed is followed by a new one in the same seat.
 pub type Seat = u8;
 
@@ -338,6 +341,10 @@ pub enum Call {
     /// Has a new process check the program's files and list their `Records`.
     Verify(Program),
     Run(Tool),
+    /// Lists the snapshots. The answer has their numbers, as `Records`.
+    Snapshots,
+    /// Makes this read in a snapshot.
+    At(Snapshot, Box<Call>),
 }
 
 impl Call {
@@ -364,7 +371,7 @@ impl Call {
         use Call::*;
         matches!(self, Read(..) | Peek(..) | Tail(..) | Stat(_) | Get(_) | ReadAsset(_) | Inode(_))
             || matches!(self, Probe(_) | Fetch(_) | Grip(_) | Reread(_) | List(_))
-            || matches!(self, Look(_) | Survey(_) | Roll | ReadRelic)
+            || matches!(self, Look(_) | Survey(_) | Roll | ReadRelic | Snapshots | At(..))
     }
 
     /// Whether a real program makes it, by many system calls that we do not see.

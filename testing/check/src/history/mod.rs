@@ -39,6 +39,16 @@ pub struct FalseStart {
     pub end: Time,
 }
 
+/// `baton snapshot create` or `delete`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SnapshotCommand {
+    pub snapshot: Snapshot,
+    pub deletes: bool,
+    pub begin: Time,
+    pub end: Time,
+    pub error: Option<String>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Line {
     Client(Client),
@@ -85,6 +95,7 @@ pub enum Line {
     Chore {
         what: String,
     },
+    Snapshot(SnapshotCommand),
     /// Something that must never happen was seen outside the clients, such as a crash.
     Damage {
         what: String,
@@ -197,6 +208,7 @@ pub struct History {
     pub moves: Vec<(Time, String)>,
     /// How often each completed.
     pub chores: BTreeMap<String, u64>,
+    pub snapshots: Vec<SnapshotCommand>,
     pub damage: Vec<(Time, String)>,
     /// How much every call and fault has been lengthened at each end.
     pub clock_error: Time,
@@ -269,6 +281,11 @@ impl History {
                 Line::Mended { label, at } => mended.push((label, at + clock_error)),
                 Line::Moved { what, at } => history.moves.push((at, what)),
                 Line::Chore { what } => *history.chores.entry(what).or_default() += 1,
+                Line::Snapshot(command) => history.snapshots.push(SnapshotCommand {
+                    begin: command.begin - clock_error,
+                    end: command.end + clock_error,
+                    ..command
+                }),
                 Line::Damage { what, at } => history.damage.push((at, what)),
             }
         }

@@ -165,6 +165,7 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
                     && may_be_refused(case, op, fault, &unstored[&fault.begin])
             })
             || match errno {
+                ENOENT | ESTALE if case.snapshots.may_be_gone(op) => true,
                 EIO if op.call == Call::ReadRelic => {
                     expired_since(since) || trouble.relic_was_lost(since, op.end)
                 }

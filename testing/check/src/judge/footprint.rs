@@ -71,6 +71,7 @@ impl Footprint {
             Roll => walks(vec![format!("{}/", tree::CROWD_PATH)]),
             Inode(shot) | ReadAsset(shot) | Overrun(shot) => walks(vec![in_shot(shot, "any")]),
             Lock(lock) | AwaitLock(lock) | Share(lock) => walks(vec![tree::lock_path(lock)]),
+            Snapshots | At(..) => walks(vec![tree::SNAPSHOTS_PATH.into()]),
             Census => walks(knots().collect()),
 
             Close(_) | Write(..) | Append(_) | Truncate(_) | Fill(_) | Backdate(_) | Sync(_)

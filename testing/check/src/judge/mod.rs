@@ -22,6 +22,7 @@ mod programs;
 mod queues;
 mod registers;
 mod report;
+mod snapshots;
 mod spots;
 mod timing;
 mod trouble;
@@ -40,6 +41,7 @@ use fates::Fates;
 pub use known::OpenBug;
 use pages::Pages;
 pub use report::Figures;
+use snapshots::Snapshots;
 pub use timing::Cost;
 use timing::Wait;
 use trouble::Trouble;
@@ -105,6 +107,7 @@ struct Case<'h> {
     writers: HashMap<File, BTreeSet<u32>>,
     descriptors: Descriptors,
     pages: Pages<'h>,
+    snapshots: Snapshots,
     /// The open bug whose rule is not applied for now.
     condemns: Option<OpenBug>,
 }
@@ -203,8 +206,17 @@ pub fn judge(history: &History, leases: Leases) -> Verdict<'_> {
         }
     }
     let (descriptors, pages) = (Descriptors::new(history), Pages::new(history));
-    let mut case =
-        Case { history, fates, buffering, trouble, writers, descriptors, pages, condemns: None };
+    let mut case = Case {
+        history,
+        fates,
+        buffering,
+        trouble,
+        writers,
+        descriptors,
+        pages,
+        snapshots: Snapshots::new(history),
+        condemns: None,
+    };
     let mut verdict = Verdict::default();
     registers::check(&case, &mut verdict);
     logs::check(&case, &mut verdict);
@@ -213,6 +225,7 @@ pub fn judge(history: &History, leases: Leases) -> Verdict<'_> {
     exclusion::check(&case, &mut verdict);
     locks::check(&case, &mut verdict);
     spots::check(&case, &mut verdict);
+    snapshots::check(&case, &mut verdict);
     expiries::check(&case, &mut verdict);
     programs::check(&case, &mut verdict);
     errors::check(&case, &mut verdict);

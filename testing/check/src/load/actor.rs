@@ -10,7 +10,10 @@ use fastrand::Rng;
 use super::process_lock::ProcessLock;
 use super::programs::Processes;
 use super::tree::{self, RECORD, SLOT, SLOTS, in_shot, stamp_of, stamped};
-use super::{Access, Flavour, Handle, LockKind, Options, Recorder, Rename, means, names, trials};
+use super::{
+    Access, FileSystem, Flavour, Handle, LockKind, Options, Recorder, Rename, means, names,
+    snapshots, trials,
+};
 use crate::history::{
     Bid, Call, File, FrameName, Key, LIFE, Line, LockId, Means, PROCESS_LOCK, Reply, SECOND, Seat,
     Stamp, now,
@@ -284,14 +287,13 @@ impl<'a> Actor<'a> {
                     Call::Peek(..) => handle.peek(offset, SLOT),
                     _ => handle.read(offset, SLOT),
                 })?;
-                let hole = bytes.iter().all(|&byte| byte == 0);
-                Ok(if hole { Reply::Absent } else { Reply::Value(stamp_of(&bytes, slot, SLOT)) })
+                Ok(cell(&bytes, slot))
             }
             Call::Tail(file, from) => {
                 let len = file.record();
                 let bytes =
                     self.read(stamp, file, |handle| read_to_end(handle, from * len as u64))?;
-                Ok(Reply::Records(bytes.chunks(len).map(|bytes| stamp_of(bytes, 0, len)).collect()))
+                Ok(records(&bytes, len))
             }
             Call::Stat(file) => {
                 let by_path = self.rng.bool();
@@ -303,7 +305,11 @@ impl<'a> Actor<'a> {
                 Ok(Reply::Attributes { size: stat.size, mtime: stat.mtime })
             }
             Call::Put(key) => self.put(key, stamp, &step).map(done),
-            Call::Get(key) => self.get(key),
+            Call::Get(_) | Call::List(_) | Call::Census | Call::ReadAsset(_) => {
+                look_under(fs, "", call)
+            }
+            Call::Snapshots => snapshots::names(fs),
+            Call::At(snapshot, ref read) => snapshots::read(fs, snapshot, read),
             Call::Advance(frame, number) => {
                 let path = |hop| FrameName(frame, hop).path();
                 let step = &LIFE[usize::from(number)];
@@ -329,10 +335,6 @@ impl<'a> Actor<'a> {
             }),
             Call::Reread(name) => {
                 read_frame(&*self.gripped.remove(&name).expect("it is open"), name, &step)
-            }
-            Call::List(shot) => {
-                let names = fs.list(&in_shot(shot, "frames"))?;
-                Ok(Reply::Names(names.iter().map(|name| FrameName::parse(name)).collect()))
             }
             Call::Claim(name) => {
                 let bids = [Bid::Mkdir, Bid::Create, Bid::Symlink, Bid::Link, Bid::Rename];
@@ -376,15 +378,6 @@ impl<'a> Actor<'a> {
                     Err(error) if error.kind() == ErrorKind::InvalidInput => Ok(Reply::Taken),
                     renamed => if_there(renamed, |()| Ok(Reply::Done)),
                 }
-            }
-            Call::Census => {
-                let places = tree::KNOTS.iter().flat_map(|&(rest, inside)| [rest, inside]);
-                Ok(Reply::Count(places.filter(|path| fs.stat(path).is_ok()).count() as u32))
-            }
-            Call::ReadAsset(shot) => {
-                let bytes = read_to_end(&*fs.open(&in_shot(shot, "asset"), Access::Read)?, 0)?;
-                let intact = stamp_of(&bytes, 0, tree::ASSET_LEN) == tree::ASSET;
-                Ok(if intact { Reply::Done } else { Reply::Value(Stamp::GARBAGE) })
             }
             Call::Overrun(shot) => Ok(fs.overrun(&in_shot(shot, "overrun"))),
         }
@@ -464,28 +457,62 @@ impl<'a> Actor<'a> {
         }
         fs.rename(&draft, &key.path(), Rename::Replace)
     }
+}
 
-    fn get(&self, key: Key) -> io::Result<Reply> {
-        let (fs, path) = (self.recorder.fs, key.path());
-        match key {
-            Key::Saved(_) => if_there(fs.open(&path, Access::Read), |handle| {
-                names::read_draft(&*handle).map(Reply::Value)
-            }),
-            Key::Owner(_) | Key::JobOwner(..) => Ok(match fs.stat(&path)?.owner {
-                (0, 0) => Reply::Absent,
-                (client, serial) => Reply::Value(Stamp::new(client, serial)),
-            }),
-            Key::Xattr(_) => Ok(fs
-                .xattr(&path)?
-                .map_or(Reply::Absent, |bytes| Reply::Value(stamp_of(&bytes, 0, RECORD)))),
-            Key::Link(_) => if_there(fs.read_link(&path), |target| {
-                Ok(Reply::Value(target.parse().map_or(Stamp::GARBAGE, Stamp)))
-            }),
-            Key::Published(_) => if_there(fs.open(&path, Access::Read), |handle| {
-                Ok(Reply::Value(stamp_of(&read_to_end(&*handle, 0)?, 0, SLOT)))
-            }),
+/// The reads that are the same in a snapshot. `top` is its path with a last slash, or empty.
+pub fn look_under(fs: &dyn FileSystem, top: &str, call: &Call) -> io::Result<Reply> {
+    let under = |path: &str| format!("{top}{path}");
+    match *call {
+        Call::Get(key) => get(fs, &under(&key.path()), key),
+        Call::List(shot) => {
+            let names = fs.list(&under(&in_shot(shot, "frames")))?;
+            Ok(Reply::Names(names.iter().map(|name| FrameName::parse(name)).collect()))
         }
+        Call::Census => {
+            let mut found = 0;
+            for path in tree::KNOTS.iter().flat_map(|&(rest, inside)| [rest, inside]) {
+                found +=
+                    u32::from(if_there(fs.stat(&under(path)), |_| Ok(Reply::Done))? == Reply::Done);
+            }
+            Ok(Reply::Count(found))
+        }
+        Call::ReadAsset(shot) => {
+            let bytes = read_to_end(&*fs.open(&under(&in_shot(shot, "asset")), Access::Read)?, 0)?;
+            let intact = stamp_of(&bytes, 0, tree::ASSET_LEN) == tree::ASSET;
+            Ok(if intact { Reply::Done } else { Reply::Value(Stamp::GARBAGE) })
+        }
+        _ => unreachable!("{call:?} needs an actor"),
     }
+}
+
+fn get(fs: &dyn FileSystem, path: &str, key: Key) -> io::Result<Reply> {
+    match key {
+        Key::Saved(_) => if_there(fs.open(path, Access::Read), |handle| {
+            names::read_draft(&*handle).map(Reply::Value)
+        }),
+        Key::Owner(_) | Key::JobOwner(..) => Ok(match fs.stat(path)?.owner {
+            (0, 0) => Reply::Absent,
+            (client, serial) => Reply::Value(Stamp::new(client, serial)),
+        }),
+        Key::Xattr(_) => Ok(fs
+            .xattr(path)?
+            .map_or(Reply::Absent, |bytes| Reply::Value(stamp_of(&bytes, 0, RECORD)))),
+        Key::Link(_) => if_there(fs.read_link(path), |target| {
+            Ok(Reply::Value(target.parse().map_or(Stamp::GARBAGE, Stamp)))
+        }),
+        Key::Published(_) => if_there(fs.open(path, Access::Read), |handle| {
+            Ok(Reply::Value(stamp_of(&read_to_end(&*handle, 0)?, 0, SLOT)))
+        }),
+    }
+}
+
+pub fn cell(bytes: &[u8], slot: u32) -> Reply {
+    let hole = bytes.iter().all(|&byte| byte == 0);
+    if hole { Reply::Absent } else { Reply::Value(stamp_of(bytes, slot, SLOT)) }
+}
+
+pub fn records(bytes: &[u8], len: usize) -> Reply {
+    Reply::Records(bytes.chunks(len).map(|bytes| stamp_of(bytes, 0, len)).collect())
 }
 
 fn lock_kind(lock: LockId) -> LockKind {
@@ -493,7 +520,7 @@ fn lock_kind(lock: LockId) -> LockKind {
 }
 
 /// `was_read` is called if the bytes could be had, and the attributes could not.
-fn read_frame(handle: &dyn Handle, name: FrameName, was_read: &dyn Fn()) -> io::Result<Reply> {
+pub fn read_frame(handle: &dyn Handle, name: FrameName, was_read: &dyn Fn()) -> io::Result<Reply> {
     let (bytes, expected) = (read_to_end(handle, 0)?, tree::frame_bytes(name.0));
     let backdated = handle.stat().inspect_err(|_| was_read())?.mtime == tree::BACKDATE;
     Ok(Reply::Frame { intact: expected.starts_with(&bytes), whole: bytes == expected, backdated })

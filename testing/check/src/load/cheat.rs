@@ -1,5 +1,6 @@
 //! A client that breaks the protocol.
 
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -140,7 +141,7 @@ impl Bare<'_> {
 
 /// Takes a grant, gives the file time to move, and writes past the grant in one of three ways.
 /// Says whether that was refused, unless some fault got in the way.
-pub async fn overrun(host: &dyn Host, client: &Client, path: &str) -> Option<bool> {
+pub async fn overrun(host: &dyn Host, client: &Client, path: &Path) -> Option<bool> {
     let attempt = async {
         let id = client.paths().resolve(path).await.ok()?.id;
         let (session, (shard, _)) = (host.new_session(), client.locate(id).await.ok()?);

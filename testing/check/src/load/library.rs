@@ -1,6 +1,7 @@
 //! The same calls through `baton-client`, from plain threads.
 
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -18,6 +19,8 @@ pub struct Library {
     host: Arc<dyn Host>,
     client: Client,
     paths: Paths,
+    /// The volume, or nothing.
+    top: PathBuf,
 }
 
 struct Open {
@@ -44,9 +47,10 @@ impl Library {
         let world =
             if options.cheat { Arc::new(Replaying::new(host.clone())) } else { host.clone() };
         let buffer_names = options.buffer_names;
+        let top = options.volume.clone().unwrap_or_default().into();
         let options = Options { name, buffer_names, ..Options::default() };
         let client = runtime.block_on(async { Client::new(world, options) });
-        Ok(Library { runtime, host, paths: client.paths(), client })
+        Ok(Library { runtime, host, top, paths: client.paths(), client })
     }
 
     fn wait<T>(&self, call: impl Future<Output = baton_client::Result<T>>) -> io::Result<T> {
@@ -54,7 +58,7 @@ impl Library {
     }
 
     fn change(&self, path: &str, change: AttrChange) -> io::Result<()> {
-        self.wait(self.paths.setattr(path, change)).map(drop)
+        self.wait(self.paths.setattr(self.top.join(path), change)).map(drop)
     }
 }
 
@@ -78,12 +82,12 @@ impl FileSystem for Library {
         synchronous: bool,
     ) -> io::Result<Box<dyn Handle>> {
         let file = match access {
-            Access::Create => self.wait(self.paths.create_new(path)),
+            Access::Create => self.wait(self.paths.create_new(self.top.join(path))),
             Access::Read | Access::DirectRead => {
-                self.wait(self.paths.open(path, baton_client::Access::Read))
+                self.wait(self.paths.open(self.top.join(path), baton_client::Access::Read))
             }
             Access::Write | Access::Direct | Access::Append => {
-                self.wait(self.paths.open(path, baton_client::Access::Write))
+                self.wait(self.paths.open(self.top.join(path), baton_client::Access::Write))
             }
         }?;
         Ok(Box::new(Open {
@@ -95,11 +99,11 @@ impl FileSystem for Library {
     }
 
     fn stat(&self, path: &str) -> io::Result<Attributes> {
-        self.wait(self.paths.stat(path)).map(|inode| attributes(&inode))
+        self.wait(self.paths.stat(self.top.join(path))).map(|inode| attributes(&inode))
     }
 
     fn list(&self, path: &str) -> io::Result<Vec<String>> {
-        let names = self.wait(self.paths.list(path))?;
+        let names = self.wait(self.paths.list(self.top.join(path)))?;
         Ok(names
             .iter()
             .map(|(name, _)| String::from_utf8_lossy(name.as_bytes()).into_owned())
@@ -107,11 +111,11 @@ impl FileSystem for Library {
     }
 
     fn mkdir(&self, path: &str) -> io::Result<()> {
-        self.wait(self.paths.mkdir(path)).map(drop)
+        self.wait(self.paths.mkdir(self.top.join(path))).map(drop)
     }
 
     fn rmdir(&self, path: &str) -> io::Result<()> {
-        self.wait(self.paths.rmdir(path))
+        self.wait(self.paths.rmdir(self.top.join(path)))
     }
 
     fn rename(&self, from: &str, to: &str, how: Rename) -> io::Result<()> {
@@ -120,23 +124,23 @@ impl FileSystem for Library {
             Rename::NoReplace => RenameMode::NoReplace,
             Rename::Exchange => RenameMode::Exchange,
         };
-        self.wait(self.paths.rename_with(from, to, mode))
+        self.wait(self.paths.rename_with(self.top.join(from), self.top.join(to), mode))
     }
 
     fn link(&self, from: &str, to: &str) -> io::Result<()> {
-        self.wait(self.paths.hard_link(from, to))
+        self.wait(self.paths.hard_link(self.top.join(from), self.top.join(to)))
     }
 
     fn unlink(&self, path: &str) -> io::Result<()> {
-        self.wait(self.paths.unlink(path))
+        self.wait(self.paths.unlink(self.top.join(path)))
     }
 
     fn symlink(&self, target: &str, path: &str) -> io::Result<()> {
-        self.wait(self.paths.symlink(target, path))
+        self.wait(self.paths.symlink(target, self.top.join(path)))
     }
 
     fn read_link(&self, path: &str) -> io::Result<String> {
-        Ok(self.wait(self.paths.read_link(path))?.to_string_lossy().into_owned())
+        Ok(self.wait(self.paths.read_link(self.top.join(path)))?.to_string_lossy().into_owned())
     }
 
     fn chown(&self, path: &str, (user, group): (u32, u32)) -> io::Result<()> {
@@ -144,7 +148,7 @@ impl FileSystem for Library {
     }
 
     fn truncate(&self, path: &str) -> io::Result<()> {
-        self.wait(self.paths.truncate(path, 0))
+        self.wait(self.paths.truncate(self.top.join(path), 0))
     }
 
     fn set_xattr(&self, path: &str, value: &[u8]) -> io::Result<()> {
@@ -153,12 +157,12 @@ impl FileSystem for Library {
     }
 
     fn xattr(&self, path: &str) -> io::Result<Option<Vec<u8>>> {
-        let inode = self.wait(self.paths.stat(path))?;
+        let inode = self.wait(self.paths.stat(self.top.join(path)))?;
         Ok(inode.xattrs.iter().find(|(name, _)| name == XATTR).map(|(_, value)| value.to_vec()))
     }
 
     fn sync_dir(&self, path: &str) -> io::Result<()> {
-        self.wait(self.client.sync_file(self.wait(self.paths.resolve(path))?.id))
+        self.wait(self.client.sync_file(self.wait(self.paths.resolve(self.top.join(path)))?.id))
     }
 
     fn sync_all(&self) -> io::Result<()> {
@@ -166,7 +170,8 @@ impl FileSystem for Library {
     }
 
     fn overrun(&self, path: &str) -> Reply {
-        let refused = self.runtime.block_on(cheat::overrun(&*self.host, &self.client, path));
+        let refused =
+            self.runtime.block_on(cheat::overrun(&*self.host, &self.client, &self.top.join(path)));
         refused.map_or(Reply::Absent, |refused| if refused { Reply::Taken } else { Reply::Done })
     }
 }

@@ -14,6 +14,7 @@ mod names;
 mod process_lock;
 mod programs;
 mod roles;
+mod snapshots;
 pub mod tree;
 mod trials;
 mod varied;
@@ -78,7 +79,7 @@ pub struct Attributes {
     pub owner: (u32, u32),
 }
 
-/// Paths start at the file system's root.
+/// Paths start at the root of the file system, or of the volume.
 pub trait FileSystem: Sync {
     fn open(&self, path: &str, access: Access) -> io::Result<Box<dyn Handle>> {
         self.open_with(path, access, false)
@@ -184,6 +185,9 @@ pub struct Options {
     /// Use the library, with these servers
     #[arg(long, value_delimiter = ',')]
     servers: Vec<String>,
+    /// Work in this volume. A mount must be of the volume itself, and reads its snapshots too
+    #[arg(long)]
+    volume: Option<String>,
     /// The option that the mount was given, or that the library is to take
     #[arg(long, value_enum, default_value = "plain")]
     flavour: Flavour,
@@ -265,11 +269,13 @@ pub fn record(options: &Options) -> Result<()> {
         for audit in [roles::audit, jobs::audit, varied::audit, extremes::audit, programs::audit] {
             audit(&mut Actor::new(recorder, 0));
         }
+        snapshots::audit(&mut Actor::new(recorder, 0));
         return Ok(());
     }
     let deadline = Instant::now() + Duration::from_secs(options.seconds);
     std::thread::scope(|threads| {
-        let roles = [&roles::ROLES[..], &jobs::ROLES, &varied::ROLES, &[extremes::obey]].concat();
+        let others = [extremes::obey, snapshots::revisit];
+        let roles = [&roles::ROLES[..], &jobs::ROLES, &varied::ROLES, &others].concat();
         let mut roles = Vec::from_iter((0..).zip(roles));
         let maps = options.mount.is_some().then(|| roles.remove(roles::ROLES.len() + jobs::MAPS));
         // The threads that start processes come first, while no file of the load is open.

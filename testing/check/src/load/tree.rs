@@ -6,8 +6,8 @@ use fastrand::Rng;
 
 use super::{Access, FileSystem};
 use crate::history::{
-    Batch, File, FrameName, Job, Key, LockId, PROCESS_LOCK, Publication, Seat, Shot, Spot, Stamp,
-    Trial, VARIED, job_lock,
+    Batch, File, FrameName, Job, Key, LockId, PROCESS_LOCK, Publication, Seat, Shot, Snapshot,
+    Spot, Stamp, Trial, VARIED, job_lock,
 };
 
 /// Some are nested, so that moves are too.
@@ -42,6 +42,7 @@ pub const JOBS_PATH: &str = "jobs";
 /// So are those of the real programs.
 pub const PROGRAMS_PATH: &str = "programs";
 pub const SCRATCH_PATH: &str = "scratch";
+pub const SNAPSHOTS_PATH: &str = ".snapshot";
 /// The one file of a directory that never changes, and whose object the store may lose.
 pub const RELIC: &str = "relics/a-name-found-nowhere-else";
 
@@ -96,6 +97,11 @@ pub fn mapped(seat: Seat) -> File {
 /// The shot for something that is numbered by the clock.
 pub fn shot_of(number: u64) -> Shot {
     (number % SHOTS.len() as u64) as Shot
+}
+
+/// With its last slash.
+pub fn snapshot_path(snapshot: Snapshot) -> String {
+    format!("{SNAPSHOTS_PATH}/{snapshot}/")
 }
 
 pub fn batch_path(batch: Batch) -> String {

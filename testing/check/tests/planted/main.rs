@@ -6,6 +6,7 @@ mod fast_names;
 mod losses;
 mod programs;
 mod refusals;
+mod snapshots;
 mod story;
 
 use baton_check::history::Call::*;
