@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use baton_client_core::LinkId;
-use baton_protocol::{Id, Name, Op, Tick};
+use baton_protocol::{Error as Refusal, Id, Name, Op, Tick};
 use futures::future::{OptionFuture, join, select, try_join_all};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -90,6 +90,20 @@ impl Driver {
             flushes.announced = flushes.announced.max(committed);
         }
         Ok(())
+    }
+
+    /// A crowd catches up instead. Every round with it is slow, so the writes are committed first if the
+    /// store is prompt, and a sync that follows has nothing left to announce.
+    async fn warn(self: &Arc<Self>, id: Id) -> Result<()> {
+        match self.ask(Op::Warn { id }).await {
+            Err(Error::Refused(Refusal::TooLarge)) => {
+                let pause = self.announcement_pause();
+                select(pin!(self.flush_and_wait(id)), self.host.sleep(pause)).await;
+                self.announce_after(id, pause);
+                self.announce(id).await
+            }
+            warned => warned.map(drop),
+        }
     }
 
     pub async fn announce_all(self: &Arc<Self>) -> Result<()> {
@@ -194,7 +208,7 @@ impl File {
         if driver.watched.files.lock().get(&self.id).is_some_and(is_owed) {
             _ = driver.announce(self.id).await;
         } else if let Some(asked) = driver.with(|core| core.must_warn(self.id))
-            && driver.ask(Op::Warn { id: self.id }).await.is_ok()
+            && driver.warn(self.id).await.is_ok()
         {
             driver.with(|core| core.has_warned(self.id, asked));
         }

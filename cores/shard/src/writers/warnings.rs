@@ -7,14 +7,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_protocol::message::ToClient;
-use baton_protocol::{Id, SessionId, Tick};
+use baton_protocol::{Error, Id, SessionId, Tick};
 
 use super::{Callbacks, Liveness};
 use crate::context::Context;
 use crate::sessions::Sessions;
-use crate::waiting::{Admitted, Wait};
+use crate::waiting::{Admitted, Halt, Wait};
 
-/// A larger crowd is told to catch up instead, for which its writers share their walks.
+/// A larger crowd is not warned. Its writer commits and has it catch up, which spares a sync another round.
 const WATCHERS_MAX: usize = 64;
 
 struct Warning {
@@ -31,13 +31,14 @@ pub struct Warnings(BTreeMap<Id, Warning>);
 
 impl Warnings {
     /// `Ok` once each other watcher has answered or is silent, and after a read lease at most.
+    /// Refuses with `Error::TooLarge` if they are a crowd.
     pub fn warn(
         &mut self,
         cx: &mut Context,
         (sessions, liveness, callbacks): (&mut Sessions, &Liveness, &mut Callbacks),
         id: Id,
         request: &Admitted,
-    ) -> Result<(), Wait> {
+    ) -> Result<(), Halt> {
         if cx.now() - request.since >= cx.timing().read_lease() {
             return Ok(());
         }
@@ -47,8 +48,10 @@ impl Warnings {
             let others =
                 Vec::from_iter(others.filter(|it| *it != request.session).take(WATCHERS_MAX));
             let buffers = cx.state.own.buffering(id).is_some_and(|(of, _)| of == request.session);
-            if !buffers || others.len() == WATCHERS_MAX {
-                return callbacks.catch_up(cx, (sessions, liveness), id, request);
+            if !buffers {
+                return Ok(callbacks.catch_up(cx, (sessions, liveness), id, request)?);
+            } else if others.len() == WATCHERS_MAX {
+                return Err(Error::TooLarge.into());
             }
             let (arrived, unanswered) = (request.arrived, others.into_iter().collect());
             self.0.insert(id, Warning { arrived, began: cx.now(), sent: None, unanswered });
@@ -67,7 +70,7 @@ impl Warnings {
                 }
             }
         }
-        if warning.unanswered.is_empty() { Ok(()) } else { Err(Wait::Watchers(id)) }
+        if warning.unanswered.is_empty() { Ok(()) } else { Err(Wait::Watchers(id).into()) }
     }
 
     pub fn warned(&mut self, cx: &mut Context, id: Id, watcher: SessionId, nonce: u64) {
