@@ -133,6 +133,11 @@ pub fn decode_stored<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Damaged> {
     })
 }
 
+/// The same for a value that other bytes may follow, which it returns too.
+pub fn decode_stored_start<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Damaged> {
+    postcard::take_from_bytes(bytes).or_else(|_| Ok((decode_stored(bytes)?, &[][..])))
+}
+
 /// Notes what was read last, since postcard's errors do not tell.
 struct Watched<'a> {
     bytes: &'a [u8],

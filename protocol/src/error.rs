@@ -72,6 +72,10 @@ pub enum Error {
     OtherVolume,
     #[error("a volume cannot be renamed, and only `baton volume remove` removes it")]
     IsVolume,
+    #[error("no snapshot could be taken: a server of the volume is away, or a rename is stuck")]
+    NoSnapshot,
+    #[error("the volume has snapshots; delete them first")]
+    HasSnapshots,
 }
 
 /// Why the servers will not talk to a client at all, until a person has changed something.

@@ -18,6 +18,7 @@ use bytes::Bytes;
 use crate::bulk::{Found, Wanted, WholeFile};
 use crate::inode::weigh_xattrs;
 use crate::message::{Fact, Reply};
+use crate::snapshot::{Past, PastInode};
 use crate::{Extent, Id, Inode, Layout, Name, NewInode, Op, Outcome, RENEWALS_MAX, Source, Token};
 
 /// The most requests in the window of one link.
@@ -101,6 +102,7 @@ impl Reply {
                     + scanned.found.iter().filter_map(weigh).sum::<usize>()
             }
             Ok(Outcome::Pack(pack)) => pack.len(),
+            Ok(Outcome::Past(past)) => past.bytes(),
             Ok(Outcome::Garbage { blocks, .. }) => size_of_val(&blocks[..]),
             Ok(Outcome::Holders(holders)) => {
                 holders.iter().map(|it| size_of_val(it) + size_of_val(&it.locks[..])).sum()
@@ -115,6 +117,27 @@ impl Reply {
             Fact::Quota { .. } => 0,
         });
         outcome + size_of_val(&self.facts[..]) + facts.sum::<usize>()
+    }
+}
+
+impl Past {
+    fn bytes(&self) -> usize {
+        match self {
+            Past::Inode(inode) => inode.bytes(),
+            Past::Names { names, .. } => {
+                let inodes = names.iter().flat_map(|it| &it.2).map(|inode| inode.bytes());
+                inodes.sum::<usize>() + weigh_names(names, |it| &it.0)
+            }
+            Past::Layout(layout) => weigh_extents(&layout.extents),
+            Past::Searched(_) => 0,
+        }
+    }
+}
+
+impl PastInode {
+    /// The memory that it takes.
+    pub fn bytes(&self) -> usize {
+        size_of_val(self) + weigh_inode(&self.inode, &self.layout)
     }
 }
 

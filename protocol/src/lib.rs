@@ -25,6 +25,7 @@ mod properties;
 mod region;
 pub mod sabotage;
 mod scope;
+pub mod snapshot;
 pub mod store;
 pub mod stored;
 mod time;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::bulk::{self, Scanned, Wanted, WholeFile};
 use crate::codec::at_most;
 use crate::permission::Permit;
+use crate::snapshot::{Era, Past, PastRead, Schedule, Snapshot, SnapshotsReport};
 use crate::volume::{QuotaChange, Volume, VolumeReport};
 use crate::{
     AttrChange, BlockId, Entry, Extent, Id, Ino, Lock, LockMode, Name, NameHash, NewInode, Rules,
@@ -308,6 +309,31 @@ pub enum Op {
         name: Name,
         entry: Entry,
     },
+
+    /// `Outcome::Snapshots`.
+    Snapshots {
+        volume: Id,
+    },
+    /// It has every change that had returned when the request arrived, but see [`Snapshot::unflushed`].
+    /// Like the next two, it is `Invalid` below level 15.
+    CreateSnapshot {
+        volume: Id,
+        name: Name,
+    },
+    DeleteSnapshot {
+        volume: Id,
+        name: Name,
+    },
+    SetSchedule {
+        volume: Id,
+        schedule: Schedule,
+    },
+    /// `Outcome::Past`.
+    At {
+        id: Id,
+        era: Era,
+        read: PastRead,
+    },
 }
 
 /// `Error::Raced` unless both names and the ancestry are as stated.
@@ -541,6 +567,12 @@ pub enum Outcome {
         is_exact: bool,
     },
     Pack(bytes::Bytes),
+    Snapshots {
+        /// Oldest first.
+        snapshots: Vec<Snapshot>,
+        report: Box<SnapshotsReport>,
+    },
+    Past(Past),
 }
 
 /// A file that lacks changes which a client had told its programs were made, or may.
@@ -623,6 +655,11 @@ impl Op {
             | Op::Sync { id }
             | Op::Holders { id }
             | Op::Volumes { id }
+            | Op::At { id, .. }
+            | Op::Snapshots { volume: id }
+            | Op::CreateSnapshot { volume: id, .. }
+            | Op::DeleteSnapshot { volume: id, .. }
+            | Op::SetSchedule { volume: id, .. }
             | Op::Losses { id, .. }
             | Op::SetLoss { id, .. }
             | Op::SetAttr { id, .. }

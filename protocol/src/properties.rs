@@ -36,6 +36,7 @@ impl Op {
         matches!(self, Lookup { .. } | GetAttr { .. } | ReadDir { .. } | Layout { .. })
             || matches!(self, OpenForWriting { .. } | CatchUp { .. } | AwaitBuffered { .. })
             || matches!(self, Op::Warn { .. } | Op::Losses { .. } | Op::Volumes { .. })
+            || matches!(self, Op::Snapshots { .. } | Op::At { .. })
     }
 
     /// Whether its reply may leave once the [witnesses](crate::witness) hold what it depends on.
@@ -112,6 +113,8 @@ impl Op {
             | Op::Sync { .. }
             | Op::Losses { .. }
             | Op::Volumes { .. }
+            | Op::Snapshots { .. }
+            | Op::At { .. }
             | Op::RenewHolds { .. }
             | Op::Locate { .. } => read(Needs::Nothing, None),
             Op::OpenForWriting { .. } => Properties { is_judged: true, ..read(Needs::Write, None) },
@@ -124,10 +127,13 @@ impl Op {
 
             Op::Create { .. } | Op::CreateMany { .. } => change(Needs::Write, None, true, true),
             Op::UnlinkMany { .. } => change(Needs::Write, None, true, false),
-            Op::CreateVolume { .. } => change(Needs::Admin, None, false, true),
-            Op::SetQuota { .. } | Op::RemoveVolume { .. } => {
-                change(Needs::Admin, None, false, false)
+            Op::CreateVolume { .. } | Op::CreateSnapshot { .. } => {
+                change(Needs::Admin, None, false, true)
             }
+            Op::SetQuota { .. }
+            | Op::RemoveVolume { .. }
+            | Op::DeleteSnapshot { .. }
+            | Op::SetSchedule { .. } => change(Needs::Admin, None, false, false),
             Op::Register(create) => change(Needs::Write, Some(create.token), true, false),
             Op::Link { .. } => change(Needs::Write, None, true, true),
             Op::Unlink { grounds, .. } => {

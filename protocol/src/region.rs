@@ -11,6 +11,11 @@ pub struct Region {
 }
 
 impl Region {
+    /// Whether it contains anything from `top` down.
+    pub fn overlaps(&self, top: Id) -> bool {
+        self.root.is_under(&top) || self.contains(&top)
+    }
+
     pub fn contains(&self, id: &Id) -> bool {
         // All that is under a hole follows it directly in the order of ids.
         let nearest = || self.holes[..self.holes.partition_point(|hole| hole <= id)].last();

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::codec::{Damaged, decode_stored, encode};
+use crate::codec::{Damaged, decode_stored_start, encode};
 use crate::{Entry, Extent, Grant, Id, Ino, Kind, Name, Timestamp, Token};
 
 /// What a key of a page can hold.
@@ -18,13 +18,20 @@ pub trait Value: Serialize + DeserializeOwned {
     }
 
     fn load(bytes: &[u8]) -> Result<Self, Damaged> {
-        decode_stored(bytes)
+        Self::load_with_tail(bytes).map(|(value, _)| value)
+    }
+
+    /// In a volume with snapshots, a value is followed by when it was written.
+    fn load_with_tail(bytes: &[u8]) -> Result<(Self, &[u8]), Damaged> {
+        decode_stored_start(bytes)
     }
 }
 
 impl Value for u64 {}
 impl Value for Extent {}
 impl Value for (Name, Entry) {}
+impl Value for Id {}
+impl Value for (Id, crate::BlockId) {}
 
 impl Value for crate::Inode {
     fn store(&self) -> Vec<u8> {
@@ -33,8 +40,8 @@ impl Value for crate::Inode {
         encode(&Borrowed(self))
     }
 
-    fn load(bytes: &[u8]) -> Result<Self, Damaged> {
-        decode_stored(bytes).map(|Inode(inode)| inode)
+    fn load_with_tail(bytes: &[u8]) -> Result<(Self, &[u8]), Damaged> {
+        decode_stored_start(bytes).map(|(Inode(inode), tail)| (inode, tail))
     }
 }
 
@@ -168,6 +175,6 @@ frozen! {
         NameCollides, NoAttribute, TooLarge, ReadOnly, Denied, NoAccess, Locked, Raced, Delegated,
         TooDeep, Expired, Overdue, PastGrant, Corrupt, Forgotten, MoveRefused, NoSpace, Quarantined,
         Withdrawn, TooManyHolds, Kept { is_full: bool }, Truncated, OverQuota, OtherVolume,
-        IsVolume,
+        IsVolume, NoSnapshot, HasSnapshots,
     } else {}
 }

@@ -119,6 +119,8 @@ pub struct VolumeReport {
     /// The part of `bytes` that is in removed files which are still being written.
     pub removed_bytes: u64,
     pub quota: Quota,
+    /// Only in the status of the shard that owns its top directory.
+    pub snapshots: Option<crate::snapshot::SnapshotsReport>,
 }
 
 /// Refuses to give `entry` a name in `dir`, or to take one away, if that concerns a volume's boundary.

@@ -80,7 +80,7 @@ impl Error {
                 Refusal::Exists => libc::EEXIST,
                 Refusal::NotDirectory => libc::ENOTDIR,
                 Refusal::IsDirectory => libc::EISDIR,
-                Refusal::NotEmpty => libc::ENOTEMPTY,
+                Refusal::NotEmpty | Refusal::HasSnapshots => libc::ENOTEMPTY,
                 Refusal::Stale => libc::ESTALE,
                 Refusal::Invalid | Refusal::NameCollides => libc::EINVAL,
                 Refusal::NameTooLong | Refusal::TooDeep => libc::ENAMETOOLONG,
@@ -104,6 +104,7 @@ impl Error {
                 | Refusal::Withdrawn
                 | Refusal::Kept { is_full: false }
                 | Refusal::Truncated
+                | Refusal::NoSnapshot
                 | Refusal::Forgotten => libc::EIO,
             },
             Error::Lost | Error::Store(_) | Error::Damaged { .. } | Error::BadAnswer => libc::EIO,

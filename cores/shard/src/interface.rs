@@ -110,6 +110,9 @@ pub struct Limits {
     pub leaves: usize,
     /// Heads whose count of writes the state keeps. Beyond it, counts go to their birthplaces.
     pub head_counts: usize,
+    /// How often directories are listed as having something that a snapshot keeps. Their birthplaces
+    /// stand in for the rest.
+    pub kept_homes: usize,
 }
 
 impl Default for Limits {
@@ -133,6 +136,7 @@ impl Default for Limits {
             crowd: 8,
             leaves: 1 << 16,
             head_counts: 1 << 14,
+            kept_homes: 1 << 14,
         }
     }
 }

@@ -30,6 +30,7 @@ mod routing;
 mod sessions;
 mod shard;
 mod shared_map;
+mod snapshots;
 mod state;
 mod storage;
 #[cfg(test)]
@@ -41,7 +42,8 @@ mod waiting;
 mod writers;
 
 pub use audit::{
-    Inventory, LOG_PROBE, Leftovers, PREFIXES, Suspects, anchor_and_head, inodes_in, lack_in_head,
+    Inventory, LOG_PROBE, Leftovers, PREFIXES, Suspects, anchor_and_head, has_past_keys, inodes_in,
+    lack_in_head,
 };
 pub use format::{Claim, format};
 pub use interface::*;

@@ -18,7 +18,7 @@ use crate::interface::{
 use crate::io::{Answer, LogIo, Purpose};
 use crate::log::{Recovered, Recovery};
 use crate::maintenance::{
-    Compaction, Maintenance, expire_hold, explain_absence, fold_backlog, may_write_back,
+    Compaction, Maintenance, Pruning, expire_hold, explain_absence, fold_backlog, may_write_back,
     reap_orphan,
 };
 use crate::migration::{Exporter, Importer};
@@ -28,6 +28,7 @@ use crate::requests::{Handler, Intake};
 use crate::resignation::Resignation;
 use crate::routing::Routing;
 use crate::sessions::RecordShares;
+use crate::snapshots::Snapshotting;
 use crate::storage::{Cache, Collector, Evidence, Loaded, Turn, WriteBack};
 use crate::txn::Transactions;
 use crate::usage::Accounts;
@@ -51,6 +52,8 @@ pub struct Shard {
     importer: Importer,
     compaction: Compaction,
     maintenance: Maintenance,
+    pruning: Pruning,
+    snapshots: Snapshotting,
     intake: Intake,
     resignation: Resignation,
     stage: Stage,
@@ -83,6 +86,8 @@ impl Shard {
             importer: Importer::default(),
             compaction: Compaction::default(),
             maintenance: Maintenance::default(),
+            pruning: Pruning::default(),
+            snapshots: Snapshotting::default(),
             intake: Intake::default(),
             resignation: Resignation::None,
             stage: Stage::New,
@@ -286,6 +291,7 @@ impl Shard {
             self.cx.waiting.review_some(now.tick, 4 * interval);
             self.run();
             self.accounts.poll(&mut self.cx, self.routing.peers());
+            self.snapshots.poll(&mut self.cx, &mut self.clients, self.routing.peers());
             self.resignation.advance(&mut self.cx, &mut self.clients);
             self.cx.poll_log();
         }
@@ -407,6 +413,7 @@ impl Shard {
             }
             Message::Bundle(_) => {}
             _ if !cx.is_serving() => {}
+            Message::Snapshot(volume, message) => self.snapshots.hear(cx, from, volume, message),
             Message::Txn { to, txn_message, hops } => {
                 transactions.deliver(cx, (routing, &clients.sessions), to, txn_message, hops)
             }
@@ -555,6 +562,8 @@ impl Shard {
             self.transactions.repeat_commands(&mut self.cx, &self.routing);
             if is_eighth {
                 self.transactions.repeat_votes(&self.cx, &self.clients);
+                self.snapshots.keep_house(&mut self.cx, self.routing.peers());
+                self.pruning.start_what_is_due(&mut self.cx);
             }
             self.write_back_some();
             self.collector.delete_some(&mut self.cx);
@@ -650,6 +659,7 @@ impl Shard {
             transactions,
             exporter,
             compaction,
+            snapshots: &mut self.snapshots.leader,
         }
         .serve(admitted)
     }
@@ -686,6 +696,9 @@ impl Shard {
                 reap_orphan(cx, (cache, write_back), clients, (routing, exporter), id)
             }
             MaintenanceJob::Fold(file) => fold_backlog(cx, (cache, write_back), clients, file),
+            MaintenanceJob::Prune(home, era) => {
+                self.pruning.prune(cx, (cache, write_back), clients, (home, era))
+            }
             MaintenanceJob::Compact(window) => {
                 compaction.compact(cx, (cache, write_back), clients, window)
             }
@@ -732,6 +745,8 @@ impl Shard {
             transactions,
             exporter,
             compaction,
+            pruning,
+            snapshots,
             // These keep nothing by id, or check its owner before they use it.
             collector: _,
             routing: _,
@@ -747,6 +762,8 @@ impl Shard {
         } = self;
         write_back.export(&region);
         compaction.export(&region);
+        pruning.export(&region);
+        snapshots.export(&region);
         clients.export(cx, &region);
         transactions.export(&region);
         exporter.commit(cx, to, region);
@@ -760,6 +777,10 @@ impl Shard {
                 (self.cx.log.term, self.cx.log.stalled_for(now.tick))
             }
         };
+        let mut volumes = self.accounts.reports(&self.cx, |id| self.cx.owns(id));
+        for volume in &mut volumes {
+            volume.snapshots = Some(self.snapshots.leader.report(&self.cx, volume.id));
+        }
         let claim_damage = self.cx.log.claim_damage();
         let claim_damage = claim_damage.map(|why| (Claim::key(self.cx.config.id), why.into()));
         Status {
@@ -789,7 +810,7 @@ impl Shard {
                 .collect(),
             witnesses: self.cx.log.witnesses.pair().iter().flatten().map(|it| it.server).collect(),
             blind_fences: self.cx.state.terms.blind_fences_remembered() as u64,
-            volumes: self.accounts.reports(&self.cx, |id| self.cx.owns(id)),
+            volumes,
             counters: Counters { keys_visited: self.cx.budget.total(), ..self.cx.io.counters },
         }
     }
@@ -813,6 +834,8 @@ impl Shard {
             importer,
             compaction,
             maintenance: _,
+            pruning,
+            snapshots,
             intake,
             resignation: _,
             stage: _,
@@ -831,6 +854,8 @@ impl Shard {
         exporter.check_invariants(cx);
         importer.check_invariants(cx);
         compaction.check_invariants(cx);
+        pruning.check_invariants(cx);
+        snapshots.check_invariants(cx);
         intake.check_invariants(cx);
     }
 

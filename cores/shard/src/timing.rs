@@ -310,6 +310,26 @@ impl Timing {
     }
 }
 
+/// Snapshots.
+impl Timing {
+    /// The longest that an attempt holds changes up, if the store takes `one_append` for each record.
+    /// Transactions that are under way need a few to end.
+    pub fn freeze(self, one_append: Duration) -> Duration {
+        (self.0.read / 16 + one_append * 8).min(self.0.read)
+    }
+
+    /// How long a snapshot waits for the writers of directories, and then for those of files, if they
+    /// are heard from and still do not flush.
+    pub fn snapshot_flush(self) -> Duration {
+        self.0.write / 2
+    }
+
+    /// How long a request for a snapshot may go unanswered, or a schedule unmet.
+    pub fn snapshot_wait(self) -> Duration {
+        self.0.write + self.0.read * 4
+    }
+}
+
 /// Routing and moves.
 impl Timing {
     /// A shard that has not been heard to serve for this long is away. It has missed two announcements.

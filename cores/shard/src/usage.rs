@@ -89,7 +89,7 @@ impl Accounts {
             let [bytes, files, removed_bytes] =
                 [used.bytes, used.files, removed.bytes].map(|it| it.max(0) as u64);
             let (name, quota) = (volume.name.to_string(), volume.quota);
-            VolumeReport { name, id, bytes, files, removed_bytes, quota }
+            VolumeReport { name, id, bytes, files, removed_bytes, quota, snapshots: None }
         }))
     }
 

@@ -46,6 +46,8 @@ pub enum Wait {
     Measurement,
     /// For the other shards to say how much their volumes hold.
     Census,
+    /// For a snapshot of the volume to be taken.
+    Thaw,
     /// For the attempt that an earlier start of the shard is still making to end, or to prove fatal.
     Suspicion,
     /// For the client to acknowledge the replies that fill its window, or for its socket to take them.
@@ -131,6 +133,8 @@ pub enum MaintenanceJob {
     /// Works off a file's backlog.
     Fold(Id),
     Compact(Window),
+    /// Drops what a home has kept for a deleted snapshot.
+    Prune(Id, baton_protocol::snapshot::Era),
 }
 
 impl MaintenanceJob {
@@ -151,6 +155,7 @@ impl MaintenanceJob {
             | MaintenanceJob::ExplainAbsence(id)
             | MaintenanceJob::Expire(id, _)
             | MaintenanceJob::Reap(id)
+            | MaintenanceJob::Prune(id, _)
             | MaintenanceJob::Fold(id) => id,
             MaintenanceJob::Compact(window) => window.file,
         }
@@ -161,6 +166,7 @@ impl MaintenanceJob {
         match self {
             MaintenanceJob::WriteBack(_) => 16,
             MaintenanceJob::Compact(_) | MaintenanceJob::Fold(_) => 16,
+            MaintenanceJob::Prune(..) => 128,
             // One follows each load that finds nothing, so the work that asks for pages bounds them.
             MaintenanceJob::ExplainAbsence(_) => usize::MAX,
             MaintenanceJob::Expire(..) | MaintenanceJob::Reap(_) => 4096,

@@ -9,7 +9,7 @@ fn imports_run_one_way() {
         "ids", "timing", "budget", "format", "state", "peer", "quarantine", "interface",
         "io", "waiting", "shared_map", "log", "context", "testkit",
         "storage", "namespace", "routing", "usage", "sessions", "caps", "writers", "commit",
-        "txn", "migration", "maintenance", "requests", "resignation",
+        "txn", "migration", "maintenance", "snapshots", "requests", "resignation",
         "audit", "shard",
     ];
     Sources::read(env!("CARGO_MANIFEST_DIR")).assert_layers(&lowest_first);

@@ -52,6 +52,7 @@ mod real_routes;
 mod reporter;
 pub mod routing;
 mod search;
+mod snapshots;
 mod sqlite;
 mod transfers;
 mod volumes;

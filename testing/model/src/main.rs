@@ -4,7 +4,7 @@ use std::fmt::Debug;
 use std::process::ExitCode;
 use std::time::Instant;
 
-use baton_model::{Verdict, check, handoff, log_end, witnesses};
+use baton_model::{Verdict, check, handoff, log_end, snapshots, witnesses};
 use clap::Parser;
 
 /// Visits every state of a model that the scope allows
@@ -23,6 +23,8 @@ enum Model {
     Handoff(handoff::Scope),
     /// The note of a log's end, beside its appends
     LogEnd(log_end::Scope),
+    /// Taking a snapshot during transactions, moves and takeovers
+    Snapshots(snapshots::Scope),
     /// Changes that are answered before the store has them
     Witnesses(witnesses::Scope),
 }
@@ -33,6 +35,7 @@ fn main() -> ExitCode {
     match model {
         Model::Handoff(scope) => report(check(scope, threads), began),
         Model::LogEnd(scope) => report(check(scope, threads), began),
+        Model::Snapshots(scope) => report(check(scope, threads), began),
         Model::Witnesses(scope) => report(check(scope, threads), began),
     }
 }

@@ -142,6 +142,11 @@ pub async fn conclude(cluster: &Cluster, cold: bool) {
 /// Once all clients are gone and their leases over, nothing is held, nothing waits, and one sweep
 /// leaves only the blocks that files use, and the leaves that heads list.
 pub async fn nothing_is_left_behind(cluster: &Cluster) {
+    nothing_is_left_behind_after(cluster, async {}).await;
+}
+
+/// `freeing` runs after that sweep, so the shards must delete by themselves what it frees.
+pub async fn nothing_is_left_behind_after(cluster: &Cluster, freeing: impl Future) {
     cluster.clients().for_each(Machine::kill);
     let leases = cluster.settings.leases;
     sleep(2 * (leases.write + 3 * leases.read)).await;
@@ -157,6 +162,7 @@ pub async fn nothing_is_left_behind(cluster: &Cluster) {
     }
     let sweeper = cluster.client();
     sweep(&sweeper).await;
+    freeing.await;
     sleep(secs(1)).await;
     for (key, _) in world().store.list("data/i") {
         let (file, block) = BlockId::from_key(&key).expect("only blocks have such keys");

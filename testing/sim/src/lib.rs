@@ -17,5 +17,6 @@ pub mod digest;
 pub mod faults;
 pub mod history;
 pub mod nodes;
+pub mod picture;
 pub mod workload;
 pub mod world;

@@ -49,6 +49,9 @@ struct Arguments {
     /// As --buffer-names, and programs also copy and empty directories
     #[arg(long, conflicts_with_all = ["buffer_names", "digest", "volumes"])]
     trees: bool,
+    /// Work in a volume whose snapshots come and go.
+    #[arg(long, conflicts_with_all = ["buffer_names", "digest", "damage", "gateways", "squashed", "slow_store", "strained", "volumes", "trees"])]
+    snapshots: bool,
 }
 
 async fn workload(arguments: Arguments) {
@@ -58,6 +61,7 @@ async fn workload(arguments: Arguments) {
         (true, _) => workload::damage::run().await,
         (_, true) => workload::run_through_gateways().await,
         _ if arguments.trees => workload::run_with_trees().await,
+        _ if arguments.snapshots => workload::run_with_snapshots().await,
         _ if arguments.volumes => workload::run_in_volumes().await,
         _ if strained => workload::run_strained().await,
         _ if squashed => workload::run_squashed().await,
@@ -131,6 +135,8 @@ fn campaign(arguments: &Arguments) -> bool {
             " --slow-store"
         } else if arguments.strained {
             " --strained"
+        } else if arguments.snapshots {
+            " --snapshots"
         } else if arguments.trees {
             " --trees"
         } else if arguments.volumes {

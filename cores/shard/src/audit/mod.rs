@@ -2,6 +2,7 @@
 
 mod inventory;
 mod leftovers;
+mod past;
 #[cfg(test)]
 mod pinned;
 
@@ -11,6 +12,7 @@ use baton_protocol::{Entry, Extent, Id, Ino, Inode, Name};
 
 pub use self::inventory::Inventory;
 pub use self::leftovers::{Leftovers, Suspects};
+pub use self::past::has_past_keys;
 use crate::format::{Checkpoint, Claim, Head, Key, PageId, StoredPage, head_anchor_key, open};
 use crate::log::Record;
 use crate::state::State;
@@ -48,6 +50,7 @@ pub fn inodes_in(key: &str, object: &[u8]) -> Result<Vec<(Id, Ino)>, Damaged> {
             }
             Key::File { .. } => _ = Extent::load(value)?,
             Key::Name(_) => _ = <(Name, Entry)>::load(value)?,
+            Key::Past { .. } => _ = key.examine(value)?,
             Key::DirAllocator | Key::AllDirty | Key::Child(_) => {}
         }
     }

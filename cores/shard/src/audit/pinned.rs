@@ -28,6 +28,8 @@ fn what_a_shard_stores_is_frozen() {
         .root::<Extent>("extent in a page")
         .root::<(Name, Entry)>("name in a page")
         .root::<DirAllocator>("allocator in a page")
+        .root::<crate::format::Stamp>("stamp after a value")
+        .root::<crate::format::PastCuts>("cuts in a page")
         .root::<Key>("key")
         .root::<Completion>("completion")
         .root::<Step>("step")
@@ -76,10 +78,14 @@ fn what_a_shard_stores_is_frozen() {
     let xattrs = vec![(Bytes::from_static(baton_protocol::acl::ACCESS), "acl".into())];
     let rules = Inode { mode: 0o750, uid: 1, gid: 2, xattrs, ..Inode::default() }.rules();
     let volume = Id::of_volume(300);
+    let (era, block) = (baton_protocol::snapshot::Era(300), BlockId::FIRST);
+    let past = [Key::cuts(file).until(era), Key::past_block(file, block, era), Key::mark(dir, era)];
+    let past = Page::of(&[Key::Directory, past[0], past[1], past[2]].map(|key| (key, &b"v"[..])));
     types
         .fact("keys", keys.join(" "))
         .fact("page", hex(&encode(&page)))
         .fact("packed page", hex(&encode(&packed_page(dir))))
+        .fact("page with past keys", hex(&encode(&past)))
         .fact("seal", hex(&seal("anchor/i", &300u64)))
         .fact("volume", hex(&encode(&(volume, Key::child(volume)))))
         .fact("rules", hex(&encode(&rules)))

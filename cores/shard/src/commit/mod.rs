@@ -13,6 +13,7 @@ use self::deferrals::Deferrals;
 use self::rename_queue::RenameQueue;
 use crate::caps::{Caps, Listings};
 use crate::context::Context;
+use crate::format::Key;
 use crate::ids::ClientId;
 use crate::namespace::Change;
 use crate::sessions::{RecordShares, Sessions};
@@ -79,10 +80,11 @@ impl Clients {
     pub fn revoke_and_log(
         &mut self,
         cx: &mut Context,
-        Change { puts, edits, ends }: Change,
+        Change { puts, edits, ends, is_sealed }: Change,
         session: SessionId,
         spare: impl Fn(Cap) -> Option<ClientId>,
     ) -> Result<(), Wait> {
+        assert!(is_sealed || puts.is_empty(), "a snapshot would lose what this change replaces");
         ends.iter().for_each(|cap| self.listings.forget(cap.home()));
         self.caps.clear(cx, &mut self.sessions, &ends, spare)?;
         self.caps.changed(&ends, session, cx.now());
@@ -93,6 +95,7 @@ impl Clients {
                 _ => None,
             };
             match edit {
+                Edit::Put { key: Key::Past { .. }, .. } => {}
                 Edit::Put { home, .. } => self.listings.forget(home),
                 // A client can invent blocks faster than any store deletes them.
                 Edit::Garbage { .. } if cx.state.garbage.len() >= cx.config.limits.garbage() => {

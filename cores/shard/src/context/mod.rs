@@ -4,6 +4,7 @@
 //! only way to change what the state says. The few things that may be dropped from the state without
 //! an edit are listed in [`unlogged`].
 
+mod freezes;
 mod hearing;
 mod stored;
 mod unlogged;
@@ -15,6 +16,8 @@ use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::witness::FromWitness;
 use baton_protocol::{Id, Now, Op, ShardId, Tick, Timestamp};
 
+use self::freezes::Freezes;
+pub use self::freezes::Watch;
 use self::hearing::Hearing;
 use self::stored::Unstored;
 use crate::budget::Budget;
@@ -56,6 +59,7 @@ pub struct Context {
     pub quarantine: Quarantine,
     pub budget: Budget,
     pub hearing: Hearing,
+    pub freezes: Freezes,
     configured: Limits,
     store_is_full: bool,
     /// When the measurement of the room began, if a newer one is worth waiting for.
@@ -91,6 +95,7 @@ impl Context {
             waiting: Waiting::default(),
             quarantine: Quarantine::default(),
             hearing: Hearing::default(),
+            freezes: Freezes::default(),
             store_is_full: false,
             room_measured: None,
             has_no_log: false,
@@ -257,6 +262,7 @@ impl Context {
             self.txn_barrier = lsn;
         }
         self.unstored.record(lsn, &edit, &self.state);
+        self.freezes.note(&edit);
         let is_import = matches!(edit, Edit::Import { .. });
         self.state.0.apply(edit, lsn, self.served);
         if is_import {

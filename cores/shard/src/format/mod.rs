@@ -4,6 +4,7 @@ mod claim;
 mod head;
 mod packing;
 mod page;
+mod past;
 mod sections;
 
 use baton_protocol::codec::{Damaged, unseal};
@@ -12,6 +13,7 @@ use serde::de::DeserializeOwned;
 pub use self::claim::{Checkpoint, Claim, Trimmed};
 pub use self::head::{Head, LeafId, PageId, format, head_anchor_key, spent_leaves};
 pub use self::page::{Key, Layer, Page, merge, overlay};
+pub use self::past::{PastCuts, Relic, Stamp};
 #[cfg(test)]
 pub use self::sections::SectionHeader;
 pub use self::sections::{StoredPage, cost_of};

@@ -29,6 +29,12 @@ pub enum Key {
         serial: u64,
         end: u64,
     },
+    /// From level 15 on. What only snapshots need, as `past.rs` describes it.
+    Past {
+        high: u64,
+        low: u64,
+        until: u32,
+    },
 }
 
 /// One of a file's sets of extents. Only a file with a backlog has any but the base layer.
@@ -51,7 +57,8 @@ impl Layer {
 
 impl Key {
     pub const FIRST_FILE: Key = Key::File { serial: 0, end: 0 };
-    pub const END: Key = Key::File { serial: u64::MAX, end: u64::MAX };
+    pub const FIRST_PAST: Key = Key::Past { high: 0, low: 0, until: 0 };
+    pub const END: Key = Key::Past { high: u64::MAX, low: u64::MAX, until: u32::MAX };
 
     pub fn inode(id: Id) -> Key {
         if id.is_directory() { Key::Directory } else { Key::File { serial: id.serial(), end: 0 } }
@@ -88,10 +95,15 @@ impl Key {
                 Key::File { serial: serial.saturating_add(1), end: 0 }
             }
             Key::File { serial, end } => Key::File { serial, end: end + 1 },
+            // No era has the last number, so only a damaged page could have it.
+            Key::Past { high, low, until } => {
+                Key::Past { high, low, until: until.saturating_add(1) }
+            }
         }
     }
 
-    fn pack(self) -> u128 {
+    /// For a past key, it is that of the key which it is a version of.
+    pub(super) fn pack(self) -> u128 {
         match self {
             Key::Directory => 0,
             Key::DirAllocator => 1,
@@ -101,10 +113,11 @@ impl Key {
             Key::File { serial, end } => {
                 u128::from(serial.saturating_add(2)) << 64 | u128::from(end)
             }
+            Key::Past { high, low, .. } => u128::from(high) << 64 | u128::from(low),
         }
     }
 
-    fn unpack(packed: u128) -> Key {
+    pub(super) fn unpack(packed: u128) -> Key {
         match ((packed >> 64) as u64, packed as u64) {
             (0, 0) => Key::Directory,
             (0, 1) => Key::DirAllocator,
@@ -118,6 +131,10 @@ impl Key {
 
 /// A key, and where its value ends.
 const SLOT: usize = 16 + 4;
+/// In a page with past keys, each slot ends with the era of its key, or zero if that is live.
+const WIDE_SLOT: usize = SLOT + 4;
+/// Added to the count of such a page.
+const IS_WIDE: u32 = 1 << 30;
 
 /// The values, then a slot for each, then how many there are. No bytes at all is an empty page.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -126,16 +143,21 @@ pub struct Page(Bytes);
 
 impl Page {
     pub fn of(entries: &[(Key, &[u8])]) -> Page {
+        let is_wide = entries.last().is_some_and(|(key, _)| *key >= Key::FIRST_PAST);
         let size = entries.iter().map(|(_, value)| Page::cost(value)).sum::<usize>() + 4;
-        let mut bytes = Vec::with_capacity(size);
+        let mut bytes = Vec::with_capacity(size + usize::from(is_wide) * 4 * entries.len());
         entries.iter().for_each(|(_, value)| bytes.extend_from_slice(value));
         let mut end = 0;
         for (key, value) in entries {
             end += value.len() as u32;
-            bytes.extend(key.pack().to_le_bytes());
+            let (_, packed, until) = key.place();
+            bytes.extend(packed.to_le_bytes());
             bytes.extend(end.to_le_bytes());
+            if is_wide {
+                bytes.extend(until.to_le_bytes());
+            }
         }
-        bytes.extend((entries.len() as u32).to_le_bytes());
+        bytes.extend((entries.len() as u32 + u32::from(is_wide) * IS_WIDE).to_le_bytes());
         Page(bytes.into())
     }
 
@@ -149,26 +171,82 @@ impl Page {
 
     /// The entries from `first` on.
     pub fn from(&self, first: Key) -> impl Iterator<Item = (Key, &[u8])> {
-        let slots = self.slots().unwrap_or_default();
-        let first = first.pack();
-        let start = slots.partition_point(|slot| read_slot(slot).0 < first);
-        let mut offset = start.checked_sub(1).map_or(0, |before| read_slot(&slots[before]).1);
-        slots[start..].iter().map(move |slot| {
-            let (key, end) = read_slot(slot);
-            (Key::unpack(key), &self.0[std::mem::replace(&mut offset, end)..end])
+        let slots = self.slots().unwrap_or(Slots::Narrow(&[]));
+        let start = slots.count_before(first.place());
+        let mut offset = start.checked_sub(1).map_or(0, |before| slots.get(before).1);
+        (start..slots.len()).map(move |at| {
+            let (place, end) = slots.get(at);
+            (Key::at(place), &self.0[std::mem::replace(&mut offset, end)..end])
         })
     }
 
-    fn slots(&self) -> Option<&[[u8; SLOT]]> {
+    fn slots(&self) -> Option<Slots<'_>> {
+        fn last<const N: usize>(bytes: &[u8], count: u32) -> Option<&[[u8; N]]> {
+            Some(bytes[bytes.len().checked_sub(count as usize * N)?..].as_chunks().0)
+        }
         let (rest, count) = self.0.split_last_chunk()?;
-        let start = rest.len().checked_sub(u32::from_le_bytes(*count) as usize * SLOT)?;
-        Some(rest[start..].as_chunks().0)
+        match u32::from_le_bytes(*count) {
+            count @ ..IS_WIDE => last(rest, count).map(Slots::Narrow),
+            count => last(rest, count - IS_WIDE).map(Slots::Wide),
+        }
     }
 }
 
-fn read_slot(slot: &[u8; SLOT]) -> (u128, usize) {
-    let (key, end) = (slot.first_chunk().expect("16 of 20"), slot.last_chunk().expect("4 of 20"));
-    (u128::from_le_bytes(*key), u32::from_le_bytes(*end) as usize)
+/// A key as a slot has it, in the same order: whether it is a past one, its 128 bits, and its era.
+type Place = (bool, u128, u32);
+
+impl Key {
+    fn place(self) -> Place {
+        match self {
+            Key::Past { until, .. } => (true, self.pack(), until),
+            _ => (false, self.pack(), 0),
+        }
+    }
+
+    fn at((is_past, packed, until): Place) -> Key {
+        let (high, low) = ((packed >> 64) as u64, packed as u64);
+        if is_past { Key::Past { high, low, until } } else { Key::unpack(packed) }
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Slots<'a> {
+    Narrow(&'a [[u8; SLOT]]),
+    Wide(&'a [[u8; WIDE_SLOT]]),
+}
+
+impl Slots<'_> {
+    fn len(self) -> usize {
+        match self {
+            Slots::Narrow(slots) => slots.len(),
+            Slots::Wide(slots) => slots.len(),
+        }
+    }
+
+    fn bytes(self) -> usize {
+        self.len() * if let Slots::Wide(_) = self { WIDE_SLOT } else { SLOT }
+    }
+
+    fn get(self, at: usize) -> (Place, usize) {
+        match self {
+            Slots::Narrow(slots) => read_slot(&slots[at]),
+            Slots::Wide(slots) => read_slot(&slots[at]),
+        }
+    }
+
+    fn count_before(self, place: Place) -> usize {
+        match self {
+            Slots::Narrow(slots) => slots.partition_point(|slot| read_slot(slot).0 < place),
+            Slots::Wide(slots) => slots.partition_point(|slot| read_slot(slot).0 < place),
+        }
+    }
+}
+
+fn read_slot<const N: usize>(slot: &[u8; N]) -> (Place, usize) {
+    let (key, rest) = slot.split_first_chunk().expect("16 of 20");
+    let (end, era) = rest.split_first_chunk().expect("4 of 20");
+    let until = era.first_chunk().copied().map_or(0, u32::from_le_bytes);
+    ((until > 0, u128::from_le_bytes(*key), until), u32::from_le_bytes(*end) as usize)
 }
 
 impl TryFrom<Bytes> for Page {
@@ -178,9 +256,9 @@ impl TryFrom<Bytes> for Page {
         let page = Page(bytes);
         let is_sound = page.0.is_empty()
             || page.slots().is_some_and(|slots| {
-                let values = page.bytes() - 4 - slots.len() * SLOT;
-                slots.iter().map(read_slot).is_sorted_by(|a, b| a.0 < b.0 && a.1 <= b.1)
-                    && slots.last().map_or(0, |last| read_slot(last).1) == values
+                let mut all = (0..slots.len()).map(|at| slots.get(at));
+                all.clone().is_sorted_by(|a, b| a.0 < b.0 && a.1 <= b.1)
+                    && all.next_back().map_or(0, |it| it.1) == page.bytes() - 4 - slots.bytes()
             });
         is_sound.then_some(page).ok_or(Damaged::Malformed)
     }

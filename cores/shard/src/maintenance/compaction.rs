@@ -157,7 +157,7 @@ impl Compaction {
         if old != new {
             draft.replace_extents(file, &old, &new)?;
         }
-        let mut change = draft.change;
+        let mut change = draft.seal(cx)?;
         match self.jobs.remove(&window) {
             Some(job) if new.is_empty() => {
                 change.edits.push(Edit::Garbage { file, block: job.block })

@@ -48,7 +48,7 @@ pub fn expire_hold(
             // Its life begins again, so that a mount which goes on reading has the time to take a new hold.
             draft.change.edits.push(Edit::Orphan { id, is_orphan: true });
         }
-        clients.commit(cx, draft.change, session, |_| None)?;
+        clients.commit(cx, draft.seal(cx)?, session, |_| None)?;
         // That edit is no renewal.
         cx.clocks_mut().holds.adjust((id, session), |rest| rest.heard = heard);
         // An evicted mount is usually alive, has the file open, and is about to take a new hold.
@@ -86,7 +86,7 @@ pub fn spare_if_open(cx: &mut Context, callbacks: &Callbacks, id: Id) {
 }
 
 /// Reaping must not outrun the store's deletions so far that its blocks would be left to the sweep.
-fn has_room_to_reap(cx: &Context) -> bool {
+pub(super) fn has_room_to_reap(cx: &Context) -> bool {
     cx.state.garbage.len() < cx.config.limits.garbage() / 2
 }
 
@@ -117,7 +117,7 @@ pub fn reap_orphan(
         }
         let mut draft = Draft::of(cx, cache);
         let is_gone = draft.reap(id, parent.is_some())?;
-        clients.commit(cx, draft.change, SessionId(0), |_| None)?;
+        clients.commit(cx, draft.seal(cx)?, SessionId(0), |_| None)?;
         if !is_gone {
             return Err(Wait::Turn.into());
         }
@@ -145,7 +145,7 @@ pub fn fold_backlog(
     }
     let mut draft = Draft::of(cx, cache);
     draft.fold(file)?;
-    clients.commit(cx, draft.change, SessionId(0), |_| None)?;
+    clients.commit(cx, draft.seal(cx)?, SessionId(0), |_| None)?;
     if cx.state.own.backlogs.contains_key(&file) {
         return Err(Wait::Turn.into());
     }
@@ -153,7 +153,11 @@ pub fn fold_backlog(
     Ok(())
 }
 
-fn pace_freeing(cx: &mut Context, write_back: &mut WriteBack, file: Id) -> Result<(), Wait> {
+pub(super) fn pace_freeing(
+    cx: &mut Context,
+    write_back: &mut WriteBack,
+    file: Id,
+) -> Result<(), Wait> {
     if cx.state.garbage.len() >= GARBAGE_MAX {
         return Err(Wait::Log);
     }

@@ -5,6 +5,7 @@
 mod absence;
 mod compaction;
 mod expiry;
+mod pruning;
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +18,7 @@ pub use self::absence::explain_absence;
 pub use self::compaction::Compaction;
 pub use self::expiry::{expire_hold, fold_backlog, reap_orphan};
 use self::expiry::{may_reap, spare_if_open};
+pub use self::pruning::Pruning;
 use crate::commit::Clients;
 use crate::context::Context;
 use crate::migration::Exporter;

@@ -32,6 +32,8 @@ pub struct Change {
     pub edits: Vec<Edit>,
     /// The capabilities that must be revoked first.
     pub ends: Vec<Cap>,
+    /// See [`Draft::seal`].
+    pub is_sealed: bool,
 }
 
 impl Change {
@@ -103,17 +105,25 @@ impl<'a> Draft<'a> {
     }
 
     pub fn get<T: Value>(&self, home: Id, key: Key) -> Result<Option<T>, Halt> {
-        self.budget.charge_turn(SEEK_COST);
-        let value = if let Some(value) = self.change.puts.get(&(home, key)) {
-            value.as_deref()
-        } else if let Some(entry) = self.own.dirty.get(home, key) {
-            self.saw(entry.lsn);
-            entry.value.as_deref()
-        } else {
-            let next = self.cache.page(home, key)?.0.from(key).next();
-            next.filter(|(found, _)| *found == key).map(|(_, value)| value)
+        let value = match self.change.puts.get(&(home, key)) {
+            Some(value) => {
+                self.budget.charge_turn(SEEK_COST);
+                value.as_deref()
+            }
+            None => self.committed(home, key)?,
         };
         value.map(read).transpose()
+    }
+
+    /// The value apart from this draft's own changes.
+    pub(super) fn committed(&self, home: Id, key: Key) -> Result<Option<&'a [u8]>, Halt> {
+        self.budget.charge_turn(SEEK_COST);
+        if let Some(entry) = self.own.dirty.get(home, key) {
+            self.saw(entry.lsn);
+            return Ok(entry.value.as_deref());
+        }
+        let next = self.cache.page(home, key)?.0.from(key).next();
+        Ok(next.filter(|(found, _)| *found == key).map(|(_, value)| value))
     }
 
     /// Visits the keys in order, for as long as `visit` returns true. Each key is charged to the
@@ -294,7 +304,7 @@ impl<'a> Draft<'a> {
         while let Some(start) = rest.take().filter(|_| inodes.len() < most)
             && !self.budget.is_spent()
         {
-            self.scan(dir, start..Key::END, |key, value| {
+            self.scan(dir, start..Key::FIRST_PAST, |key, value| {
                 let Key::File { serial, end } = key else { return Err(Error::Corrupt.into()) };
                 if end == 0 {
                     inodes.push(read(value)?);

@@ -172,7 +172,9 @@ impl<'a> Draft<'a> {
         let (mut keys, mut blocks, mut is_all) = (Vec::new(), BTreeSet::new(), true);
         self.scan(file.home(), Key::extents(file), |key, value| {
             keys.push(key);
-            blocks.extend(read::<Extent>(value)?.block());
+            let extent: Extent = read(value)?;
+            blocks.extend(extent.block());
+            self.charge_for_keeping(file, &extent);
             self.budget.charge(REMOVAL_COST);
             is_all = !(self.budget.is_half_spent() || is_first && keys.len() == FIRST_REAPING);
             Ok(is_all)
@@ -290,6 +292,7 @@ impl ExtentEditor<'_, '_> {
     fn take(&mut self, layer: Layer, range: Range<u64>) -> Result<(Vec<Extent>, u64), Halt> {
         let (mut found, budget) = (Vec::new(), self.draft.budget);
         let reached = self.draft.visit_layer((self.file, layer), range.clone(), |extent| {
+            self.draft.charge_for_keeping(self.file, &extent);
             found.push(extent);
             budget.charge(REMOVAL_COST);
             !budget.is_half_spent()

@@ -5,8 +5,10 @@ mod bulk;
 mod data;
 mod draft;
 mod extents;
+mod past;
 mod permission;
 mod steps;
+mod versions;
 mod volumes;
 mod window;
 
@@ -22,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::data::layout_weight;
 pub use self::draft::{Change, Draft};
+pub use self::past::PastView;
 pub use self::steps::{Plan, plan, trial};
 pub use self::window::{Wear, Written, window_range};
 use crate::format::{COUNT_LIMIT, Key, are_counts};

@@ -189,7 +189,10 @@ impl Draft<'_> {
                     inode.nlink.checked_add_signed((*by).into()).ok_or(Error::TooLarge)?;
             }
             Step::Reparent(parent) => inode.parent = Some(*parent),
-            Step::Retire if !self.has_names(id)? => inode.nlink = 0,
+            Step::Retire if !self.has_names(id)? => {
+                self.close_catalog(id)?;
+                inode.nlink = 0;
+            }
             Step::Retire => return Err(Error::NotEmpty.into()),
         }
         if inode.nlink == 0 {

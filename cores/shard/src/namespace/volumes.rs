@@ -6,7 +6,7 @@ use baton_protocol::{Entry, Error, Id, Ino, Inode, Kind, NewInode};
 use super::SERIALS_OF_A_GENERATION;
 use super::draft::{Change, Draft};
 use crate::format::{Key, are_counts};
-use crate::state::Edit;
+use crate::state::{Catalog, Edit};
 use crate::waiting::Halt;
 
 impl Change {
@@ -44,6 +44,17 @@ impl Draft<'_> {
         let mut volume = self.own.volumes.volumes.get(&id).ok_or(Error::NotFound)?.clone();
         volume.quota = change.applied_to(volume.quota);
         self.change.edits.push(Edit::Volume { id, volume: Some(volume) });
+        Ok(())
+    }
+
+    /// The directory, which may be a volume, is being removed.
+    pub(super) fn close_catalog(&mut self, dir: Id) -> Result<(), Error> {
+        let Some(catalog) = self.own.snapshots.catalogs.get(&dir) else { return Ok(()) };
+        if !catalog.snapshots.is_empty() {
+            return Err(Error::HasSnapshots);
+        }
+        let closed = Catalog { drawn: catalog.drawn, is_closed: true, ..Catalog::default() };
+        self.change.edits.push(closed.edit(dir));
         Ok(())
     }
 

@@ -1,6 +1,7 @@
 //! What shards say to each other. Any of it may be lost, repeated or overtaken.
 
 mod caps;
+mod snapshots;
 mod stillness;
 mod tally;
 mod txn;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 pub use self::caps::{
     ExportedCapTable, ExportedCaps, ExportedClient, ExportedWaiter, ExportedWatcher,
 };
+pub use self::snapshots::{Readiness, SnapshotMessage, Stage, Ticket};
 pub use self::stillness::Stillness;
 pub use self::tally::{Tally, TallyMessage, TallyVersion};
 pub use self::txn::{Phase, TxnCommand, TxnMessage};
@@ -64,6 +66,8 @@ pub enum Message {
     },
     Goodbye(SessionId),
     Tally(TallyMessage),
+    /// Of this volume.
+    Snapshot(Id, SnapshotMessage),
 }
 
 /// A committed move, as the exporter or its successor sends it until the importer has logged it.
@@ -107,6 +111,7 @@ impl PeerMessage {
             Message::Txn { txn_message: TxnMessage::Stuck { .. }, .. } => "stuck",
             Message::Goodbye(_) => "goodbye",
             Message::Tally(_) => "tally",
+            Message::Snapshot(_, message) => message.kind(),
         }
     }
 }

@@ -170,6 +170,10 @@ impl Handler<'_> {
                 overtaken = self.recall_for(id, change, admitted)?;
                 self.watch_for_a_new_owner(id, change, admitted);
             }
+            Op::CreateSnapshot { .. } | Op::DeleteSnapshot { .. } | Op::SetSchedule { .. } => {
+                let edits = vec![self.change_catalog(admitted)?];
+                return Ok((Change { edits, ..Change::default() }, Outcome::Done, Written::new()));
+            }
             Op::Register(ref create) if self.cx.store_is_full() => {
                 // This create has returned already, but the next can hear that there is no room.
                 if let Some(client) = self.clients.sessions.get_mut(admitted.client) {
@@ -367,7 +371,7 @@ impl Handler<'_> {
         self.charge_for_holds(admitted, &mut draft.change)?;
         self.check_room(op)?;
         self.cx.quarantine.check_writable(draft.change.puts.keys().map(|(home, _)| *home))?;
-        let (demand, change) = (self.demand_of(op, &draft)?, draft.change);
+        let (demand, change) = (self.demand_of(op, &draft)?, draft.seal(self.cx)?);
         demand.map(|demand| self.check_quota(admitted, demand)).transpose()?;
         Ok((change, outcome, written))
     }

@@ -5,6 +5,7 @@ mod intake;
 mod quotas;
 mod reads;
 mod scope;
+mod snapshots;
 mod stranded;
 
 use std::time::Duration;
@@ -22,6 +23,7 @@ use crate::migration::Exporter;
 use crate::namespace::Draft;
 use crate::routing::Routing;
 use crate::sessions::Keeper;
+use crate::snapshots::Leader;
 use crate::state::{Lsn, Ownership};
 use crate::storage::{Cache, WriteBack};
 use crate::txn::Transactions;
@@ -63,6 +65,7 @@ pub struct Handler<'a> {
     pub transactions: &'a mut Transactions,
     pub exporter: &'a mut Exporter,
     pub compaction: &'a mut Compaction,
+    pub snapshots: &'a mut Leader,
 }
 
 impl Handler<'_> {

@@ -135,6 +135,8 @@ impl Handler<'_> {
                 self.find_garbage(id, blocks, offset, ignore_holds)?
             }
             Op::Holders { id } => Outcome::Holders(self.holders(id)),
+            Op::Snapshots { volume } => self.list_snapshots(volume),
+            Op::At { id, era, ref read } => return self.read_past(id, era, read),
             _ if !admitted.rights.scope.contains(op.target()) => {
                 return self.read_scoped_root(admitted);
             }
@@ -346,6 +348,7 @@ impl Handler<'_> {
         };
         let mut unused = blocks.iter().filter(is_past_committing).copied().collect();
         let resume_at = view.strike_used(id, &mut unused, offset)?;
+        view.strike_kept(id, &mut unused)?;
         Ok(Outcome::Garbage { blocks: unused.into_iter().collect(), resume_at })
     }
 

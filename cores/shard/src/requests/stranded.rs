@@ -37,6 +37,7 @@ impl Handler<'_> {
             transactions,
             exporter,
             compaction,
+            snapshots,
         } = self;
         let answer = cx.in_stored_state(|cx| {
             Handler {
@@ -49,6 +50,7 @@ impl Handler<'_> {
                 transactions,
                 exporter,
                 compaction,
+                snapshots,
             }
             .read_stored(admitted)
         });
@@ -183,7 +185,12 @@ impl Handler<'_> {
                 cx.log_refusal()
             }
             Wait::Claim | Wait::Grace | Wait::Suspicion | Wait::Ack(_) | Wait::Room(_) => None,
-            Wait::Measurement | Wait::Census | Wait::Turn | Wait::Untried | Wait::Share => None,
+            Wait::Thaw
+            | Wait::Measurement
+            | Wait::Census
+            | Wait::Turn
+            | Wait::Untried
+            | Wait::Share => None,
         }
     }
 

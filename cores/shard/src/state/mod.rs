@@ -14,6 +14,7 @@ mod hold_table;
 mod loss;
 mod ownership;
 mod precopy;
+mod snapshots;
 mod tail;
 mod terms;
 mod txn;
@@ -46,6 +47,7 @@ pub use self::loss::Loss;
 pub use self::ownership::{Ownership, longest_prefix};
 use self::precopy::PrecopyBuffer;
 pub use self::precopy::PrecopyCursor;
+pub use self::snapshots::{Catalog, Eras, SnapshotEdit, Snapshots};
 #[cfg(test)]
 pub use self::tail::Table;
 use self::terms::Terms;
@@ -181,6 +183,14 @@ pub enum Edit {
         session: SessionId,
         is_shown: bool,
     },
+    /// From level 15 on.
+    Snapshot(SnapshotEdit),
+}
+
+impl Catalog {
+    pub fn edit(self, volume: Id) -> Edit {
+        Edit::Snapshot(SnapshotEdit::Catalog { volume, catalog: Arc::new(self) })
+    }
 }
 
 impl Edit {
@@ -201,6 +211,7 @@ impl Edit {
             | Edit::Name(..)
             | Edit::Loss { .. }
             | Edit::Usage { .. }
+            | Edit::Snapshot(SnapshotEdit::Eras { .. } | SnapshotEdit::Home { .. })
             | Edit::Garbage { .. } => false,
             Edit::Witnesses(_) => !is_off(Defence::NewWitnessesWaitForTheLog),
             _ => true,
@@ -261,6 +272,7 @@ pub struct SubtreeState {
     pub volumes: Arc<VolumeTable>,
     /// The changes of usage that this shard has made. They alone stay behind in a move.
     pub usage: Sums,
+    pub snapshots: Snapshots,
 }
 
 /// The logged half of a bundle, which is what a move carries from one shard to another.
@@ -381,6 +393,7 @@ impl State {
             Edit::Loss { id, session, loss } => set(&mut own.losses, (id, session), loss),
             Edit::Volume { id, volume } => Arc::make_mut(&mut own.volumes).set(id, volume),
             Edit::Usage { volume, change } => own.usage.add(volume, change),
+            Edit::Snapshot(edit) => own.snapshots.apply(edit),
             Edit::Backlog { file, backlog } => set(&mut own.backlogs, file, backlog),
             Edit::Garbage { file, block } => _ = self.garbage.insert((file, block)),
             Edit::Transaction { id, call, transaction } => {
@@ -506,6 +519,7 @@ impl SubtreeState {
             names: self.names.clone(),
             volumes: self.volumes.clone(),
             usage: self.usage.clone(),
+            snapshots: self.snapshots.clone(),
         }
     }
 
@@ -524,7 +538,7 @@ impl SubtreeState {
             + holds.map(|hold| encoded_len(&hold)).sum::<usize>()
             + orphans.map(|orphan| encoded_len(&orphan)).sum::<usize>()
             + encoded_len(&(&self.head_counts, &self.losses, &self.names, &self.volumes))
-            + encoded_len(&(&self.backlogs, &self.transactions, &self.intents))
+            + encoded_len(&(&self.backlogs, &self.transactions, &self.intents, &self.snapshots))
     }
 
     /// Renewals are not logged, so after a replay every one of these clocks must start afresh.
@@ -548,6 +562,7 @@ impl SubtreeState {
         SubtreeState {
             volumes: volumes.unwrap_or_default(),
             usage: Sums::default(),
+            snapshots: self.snapshots.split_off(region),
             names: holds.keys().filter_map(named).collect(),
             losses: self.losses.extract_if(.., |(id, _), _| region.contains(id)).collect(),
             sessions: sessions.collect(),
@@ -576,6 +591,7 @@ impl SubtreeState {
         self.head_counts.extend(subtree.head_counts);
         self.losses.extend(subtree.losses);
         self.names.extend(subtree.names);
+        self.snapshots.absorb(subtree.snapshots);
         if subtree.volumes.revision > 0 {
             self.volumes = subtree.volumes;
         }

@@ -11,7 +11,7 @@ use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::loss::Loss;
-use super::{SubtreeState, Sums, VolumeTable};
+use super::{Snapshots, SubtreeState, Sums, VolumeTable};
 
 const FIELDS: &[&str] = &[
     "dirty",
@@ -39,6 +39,7 @@ pub enum Table {
     Usage(Sums),
     /// The holds that are [shown](super::Hold::is_shown).
     Shown(Vec<(Id, SessionId)>),
+    Snapshots(Snapshots),
 }
 
 impl Serialize for SubtreeState {
@@ -57,6 +58,7 @@ impl Serialize for SubtreeState {
             names,
             volumes,
             usage,
+            snapshots,
         } = self;
         let mut tail = Vec::from_iter((!losses.is_empty()).then(|| Table::Losses(losses.clone())));
         tail.extend((!names.is_empty()).then(|| Table::Names(names.clone())));
@@ -64,6 +66,8 @@ impl Serialize for SubtreeState {
         tail.extend((!usage.is_empty()).then(|| Table::Usage(usage.clone())));
         let shown = Vec::from_iter(holds.iter().filter(|(_, it)| it.is_shown).map(|(key, _)| *key));
         tail.extend((!shown.is_empty()).then_some(Table::Shown(shown)));
+        let has_snapshots = *snapshots != Snapshots::default();
+        tail.extend(has_snapshots.then(|| Table::Snapshots(snapshots.clone())));
         let mut head_counts = Cow::Borrowed(head_counts);
         if !tail.is_empty() {
             head_counts.to_mut().extend([mark()]);
@@ -124,6 +128,7 @@ impl<'de> Deserialize<'de> for SubtreeState {
                             Table::Names(names) => state.names = names,
                             Table::Volumes(volumes) => state.volumes = volumes,
                             Table::Usage(usage) => state.usage = usage,
+                            Table::Snapshots(snapshots) => state.snapshots = snapshots,
                         }
                     }
                 }

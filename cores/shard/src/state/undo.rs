@@ -1,6 +1,7 @@
 //! What it takes to see the state as it was before its latest edits.
 //!
-//! Only what a read looks at can be taken back: keys, holds, backlogs, intents, volumes and ownership.
+//! Only what a read looks at can be taken back: keys, holds, backlogs, intents, volumes, catalogs and
+//! ownership.
 
 use std::sync::Arc;
 
@@ -8,8 +9,8 @@ use baton_protocol::{Id, SessionId, ShardId};
 
 use super::dirty::Entry;
 use super::{
-    Backlog, Call, Edit, ExportedState, Hold, Intent, Lsn, ServiceTime, State, SubtreeState,
-    VolumeTable, set,
+    Backlog, Call, Catalog, Edit, ExportedState, Hold, Intent, Lsn, ServiceTime, SnapshotEdit,
+    State, SubtreeState, VolumeTable, set,
 };
 use crate::format::Key;
 
@@ -20,6 +21,7 @@ pub enum Undo {
     Backlog(Id, Option<Backlog>),
     Intent((Id, Call), Option<Intent>),
     Volumes(Arc<VolumeTable>),
+    Catalog(Id, Option<Arc<Catalog>>),
     /// What has left is in the outbox for this shard, since it is not delivered before it is stored.
     Export(ShardId),
 }
@@ -40,6 +42,9 @@ impl Undo {
                 Undo::Intent((id, call), own.intents.get(&(id, call)).cloned())
             }
             Edit::Volume { .. } => Undo::Volumes(own.volumes.clone()),
+            Edit::Snapshot(SnapshotEdit::Catalog { volume, .. }) => {
+                Undo::Catalog(volume, own.snapshots.catalogs.get(&volume).cloned())
+            }
             Edit::Export { to, .. } => Undo::Export(to),
             _ => return None,
         })
@@ -72,6 +77,9 @@ impl State {
                 Undo::Backlog(file, backlog) => set(&mut own.backlogs, *file, backlog.clone()),
                 Undo::Intent(key, intent) => set(&mut own.intents, *key, intent.clone()),
                 Undo::Volumes(table) => own.volumes = table.clone(),
+                Undo::Catalog(id, catalog) => {
+                    set(&mut own.snapshots.catalogs, *id, catalog.clone())
+                }
                 Undo::Export(to) => {
                     let (_, exported) = &self.outbox[to];
                     own.copy_for_reading(&exported.subtree);
@@ -94,6 +102,7 @@ impl SubtreeState {
         self.holds.extend(source.holds.iter().map(|(key, hold)| (*key, hold.without_locks())));
         self.backlogs.extend(source.backlogs.clone());
         self.intents.extend(source.intents.clone());
+        self.snapshots.absorb(source.snapshots.clone());
         if source.volumes.revision > 0 {
             self.volumes = source.volumes.clone();
         }

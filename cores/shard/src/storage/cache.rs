@@ -115,8 +115,9 @@ impl Cache {
         Ok(&self.used(self.heads.get(&home), PageId::head(home))?.item)
     }
 
+    /// Those that only snapshots need do not count.
     pub fn leaf_count(&self, home: Id) -> Result<usize, Halt> {
-        Ok(self.head(home)?.0.leaves.len())
+        Ok(self.head(home)?.0.leaves.partition_point(|(least, _)| *least < Key::FIRST_PAST))
     }
 
     /// The part of a page that a key belongs to, and the least key of the next part.

@@ -140,7 +140,7 @@ impl Participant {
         if command.phase == Phase::Commit {
             intent.iter().flat_map(|it| &it.steps).try_for_each(|step| draft.step(id, step))?;
         }
-        let mut change = draft.change;
+        let mut change = draft.seal(cx)?;
         change.edits.extend(intent.map(|_| Edit::Intent { id, call, intent: None }));
         // A stray command to prepare a part may yet arrive. That must not have it committed twice. If
         // it was never prepared, the record only saves the wait for another abort.

@@ -152,6 +152,29 @@ impl Callbacks {
         wait
     }
 
+    /// `Ok` once the writer has flushed all that it had buffered at that arrival, or is silent or cannot.
+    /// It says whether it has.
+    pub fn await_flush(
+        &mut self,
+        cx: &mut Context,
+        (sessions, liveness): (&mut Sessions, &Liveness),
+        key @ (id, writer): (Id, SessionId),
+        arrived: u64,
+    ) -> Result<bool, Wait> {
+        let request = self.flush_requests.get(&key);
+        if !cx.state.own.holds.get(&key).is_some_and(Hold::buffers)
+            || request.is_some_and(|it| it.answered >= arrived)
+        {
+            Ok(true)
+        } else if request.and_then(|it| it.keeping).is_some_and(|(said, _)| said >= arrived)
+            || liveness.is_silent(cx, sessions, id, writer)
+        {
+            Ok(false)
+        } else {
+            self.ask_to_flush(cx, sessions, id, writer).map(|()| true)
+        }
+    }
+
     fn has_flushed_for(&self, id: Id, writer: SessionId, read: &Admitted) -> bool {
         self.flush_requests.get(&(id, writer)).is_some_and(|it| it.answered >= read.arrived)
     }

@@ -42,6 +42,11 @@ fn violation<'a>(what: &'static str, witness: impl IntoIterator<Item = &'a Call>
 pub fn all(history: &History) -> Verdict {
     early::check(history)?;
     progress::check(history)?;
+    all_but_progress(history)
+}
+
+/// For a history that [`all`] has passed, and that has since been given answers which took no call.
+pub fn all_but_progress(history: &History) -> Verdict {
     match history.lost_answers().map(|(_, fenced)| fenced).min() {
         None => promises(history),
         Some(fenced) => {

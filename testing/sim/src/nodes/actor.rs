@@ -311,7 +311,7 @@ fn fill(bytes: &mut [u8], Cell { stamp, index }: Cell) {
     }
 }
 
-fn cell_of(bytes: &[u8]) -> Cell {
+pub fn cell_of(bytes: &[u8]) -> Cell {
     let first = u64::from_le_bytes(*bytes.first_chunk().expect("a cell has eight bytes or more"));
     let (cell, mut whole) =
         (Cell { stamp: first as u32, index: (first >> 32) as u32 }, bytes.to_vec());

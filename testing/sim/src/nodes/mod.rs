@@ -14,7 +14,7 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-pub use actor::{Actor, Opened, name};
+pub use actor::{Actor, Opened, cell_of, name};
 use baton_client::{BlockCache, Options};
 use baton_protocol::message::{Rights, ToShard};
 use baton_protocol::permission::Identities;

@@ -5,6 +5,7 @@ pub mod damage;
 mod farm;
 mod gateways;
 mod slow_store;
+pub mod snapshots;
 mod volumes;
 
 use std::time::Duration;
@@ -33,6 +34,7 @@ fn tiny_limits(cell: u64) -> Limits {
         keys_per_turn: dice.pick(&[8, 8, 40, 1 << 16]),
         record_bytes: dice.pick(&[64 * cell as usize, 4 << 20]),
         crowd: [0, 1, 2, 8][world().seed as usize / 8 % 4],
+        kept_homes: [0, 3, 1 << 14][world().seed as usize % 3],
         ..Limits::default()
     }
 }
@@ -106,6 +108,11 @@ pub async fn run_in_volumes() {
     run_with(world().seed % 4 >= 2, Mode::Volumes).await;
 }
 
+/// The farm works in a volume with snapshots. Every other pair of seeds buffers names.
+pub async fn run_with_snapshots() {
+    run_with(world().seed % 4 >= 2, Mode::Snapshots).await;
+}
+
 /// Clients also buffer renames and unlinks.
 pub async fn run_with_trees() {
     run_with(true, Mode::Trees).await;
@@ -119,6 +126,7 @@ enum Mode {
     SlowStore,
     Strained,
     Volumes,
+    Snapshots,
     Trees,
 }
 
@@ -131,8 +139,8 @@ async fn run_with(buffer_names: bool, mode: Mode) {
     if is_strained && squashed && dice.chance(0.5) {
         settings.limits = Limits { waiting_bytes: 32 << 10, records: 400, ..settings.limits };
     }
-    settings.copies_trees = mode == Mode::Trees;
-    if mode == Mode::Volumes {
+    settings.copies_trees = mode == Mode::Trees || mode == Mode::Snapshots && world.seed % 8 >= 6;
+    if matches!(mode, Mode::Volumes | Mode::Snapshots) {
         settings.upgraded_at = Duration::ZERO;
     }
     world.net.weather.set(Weather { lossy: dice.pick(&[0.0, 0.0, 0.03]), ..fair_weather() });
@@ -146,6 +154,7 @@ async fn run_with(buffer_names: bool, mode: Mode) {
     trace!(Machine::Director, "{:?}, network {net:?}, store {store:?}", cluster.settings);
     let step = net.longest() + store.longest() + cluster.settings.busy;
     cluster.history.borrow_mut().prompt = (net.lossy == 0.0).then_some(ms(200) + 60 * step);
+    let mut album = None;
     let workload = async {
         if squashed {
             let root = cluster.client();
@@ -158,12 +167,15 @@ async fn run_with(buffer_names: bool, mode: Mode) {
             (_, Mode::Gateways) => gateways::run(&cluster).await,
             (_, Mode::SlowStore) => slow_store::run(&cluster).await,
             (_, Mode::Volumes) => volumes::run(&cluster).await,
+            (_, Mode::Snapshots) => album = Some(snapshots::run(&cluster).await),
             _ => farm::run(&cluster).await,
         }
     };
     within(PATIENCE, workload).await.unwrap_or_else(|| audit::hung(&cluster));
     audit::conclude(&cluster, dice.chance(0.5)).await;
-    if dice.chance(0.1) {
+    if let Some(album) = album {
+        album.conclude().await;
+    } else if dice.chance(0.1) {
         audit::nothing_is_left_behind(&cluster).await;
     }
 }

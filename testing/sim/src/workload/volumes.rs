@@ -48,7 +48,7 @@ pub async fn run(cluster: &Cluster) {
     join3(work, quotas, neighbours).await;
 }
 
-fn any_shard(cluster: &Cluster) -> ShardId {
+pub(super) fn any_shard(cluster: &Cluster) -> ShardId {
     world().dice.pick(&Vec::from_iter(cluster.shards()))
 }
 

@@ -20,6 +20,7 @@ mod refusals;
 mod scale;
 mod seeds;
 mod shown;
+mod snapshots;
 mod stage;
 mod takeovers;
 mod traps;
