@@ -31,8 +31,10 @@ pub(crate) fn answer(operation: &Operation, reply: Reply, direct: bool) {
         }),
         Operation::GetAttr { .. } => reply.attr(&attr, FOR_EVER),
         Operation::Open { .. } => reply.opened(&Opened { direct, ..Opened::file(HandleId(!0)) }),
-        Operation::Read { size, .. } => reply.data(&vec![0; *size as usize]),
-        Operation::Write { data, .. } => reply.count(data.len() as u32),
+        Operation::Read { size, .. } | Operation::Fetch { size, .. } => {
+            reply.data(&vec![0; *size as usize])
+        }
+        Operation::Write(it) | Operation::WriteBack(it) => reply.count(it.data.len() as u32),
         Operation::Flush { .. }
         | Operation::Fsync { .. }
         | Operation::Release { .. }

@@ -18,7 +18,7 @@ pub struct Request {
     pub operation: Operation,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Caller {
     pub uid: u32,
     pub gid: u32,
@@ -33,15 +33,24 @@ impl Caller {
     }
 }
 
-/// Where the kernel took the bytes of a write from.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum WriteSource {
-    /// The caller's own memory. The page cache knows nothing of them.
-    Caller,
-    /// The page cache, into which it has just copied them for the caller.
-    Pages,
-    /// Whole pages into which a mapping has stored. No caller is waiting.
-    Mapping,
+/// A `write`, or as much of one as the kernel sends at a time.
+#[derive(Debug, PartialEq)]
+pub struct Piece {
+    pub caller: Caller,
+    pub handle: HandleId,
+    pub offset: u64,
+    pub data: Bytes,
+    /// The descriptor's flags now, which `fcntl` may have changed.
+    pub flags: i32,
+    /// The kernel has just copied the bytes into its pages. Otherwise those know nothing of them.
+    pub is_cached: bool,
+    pub drop_setid: bool,
+}
+
+impl Piece {
+    pub fn bytes(&self) -> std::ops::Range<u64> {
+        self.offset..self.offset + self.data.len() as u64
+    }
 }
 
 /// `flags` and `mode` are those of the system call of the same name. Modes arrive with the umask
@@ -97,24 +106,22 @@ pub enum Operation {
     Open {
         flags: i32,
     },
+    /// The bytes go straight to the caller. The flags are the descriptor's now.
     Read {
         handle: HandleId,
         offset: u64,
         size: u32,
-        /// The bytes go to the page cache, and not straight to the caller.
-        fills_pages: bool,
-        /// The descriptor's flags now.
         flags: i32,
     },
-    Write {
+    /// They go to the page cache.
+    Fetch {
         handle: HandleId,
         offset: u64,
-        data: Bytes,
-        /// The descriptor's flags now, which `fcntl` may have changed. Zero for mapped pages.
-        flags: i32,
-        source: WriteSource,
-        drop_setid: bool,
+        size: u32,
     },
+    Write(Piece),
+    /// Whole pages into which a mapping has stored. No caller is waiting.
+    WriteBack(Piece),
     /// One descriptor was closed.
     Flush {
         handle: HandleId,
@@ -343,28 +350,25 @@ impl Operation {
             },
             LINK => Link { target: NodeId(f.u64()?), name: f.name()? },
             OPEN => Open { flags: f.u32()? as i32 },
-            READ => Read {
-                handle: handle(f)?,
-                offset: f.u64()?,
-                size: f.u32()?,
-                fills_pages: f.u32()? & READ_LOCKOWNER == 0,
-                flags: f.skip(8)?.u32()? as i32,
+            READ => match (handle(f)?, f.u64()?, f.u32()?, f.u32()? & READ_LOCKOWNER) {
+                (handle, offset, size, 0) => Fetch { handle, offset, size },
+                (handle, offset, size, _) => {
+                    Read { handle, offset, size, flags: f.skip(8)?.u32()? as i32 }
+                }
             },
             WRITE => {
                 let (handle, offset, size) = (handle(f)?, f.u64()?, f.u32()?);
                 let how = f.u32()?;
-                Write {
+                let piece = Piece {
+                    caller: header.caller,
                     handle,
                     offset,
-                    source: match (how & WRITE_CACHE, how & WRITE_LOCKOWNER) {
-                        (0, 0) => WriteSource::Pages,
-                        (0, _) => WriteSource::Caller,
-                        _ => WriteSource::Mapping,
-                    },
+                    is_cached: how & WRITE_LOCKOWNER == 0,
                     drop_setid: how & WRITE_KILL_SUIDGID != 0,
                     flags: f.skip(8)?.u32()? as i32,
                     data: f.skip(4)?.bytes(size)?,
-                }
+                };
+                if how & WRITE_CACHE == 0 { Write(piece) } else { WriteBack(piece) }
             }
             FLUSH => Flush { handle: handle(f)?, lock_owner: f.skip(8)?.u64()? },
             RELEASE => Release { handle: handle(f)? },

@@ -137,6 +137,13 @@ impl Session {
         if is_ours { attach::unmount(mountpoint) } else { Ok(()) }
     }
 
+    /// Where the kernel sends no request for a sync, `handler` gets one from another thread. They wait until this is called.
+    pub fn serve_syncs(&self, handler: impl Fn(Request, Reply) + Send + Sync + 'static) {
+        let (node, caller) = (NodeId::ROOT, Caller { uid: 0, gid: 0, thread: 0 });
+        let ask = move |it| handler(Request { node, caller, operation: Operation::SyncFs }, it);
+        self.sentinel.as_ref().map(|it| it.ask.set(Box::new(ask)));
+    }
+
     /// Hands requests to `handler` until the file system is unmounted. Several threads may serve
     /// at once.
     ///
@@ -152,15 +159,9 @@ impl Session {
     ) -> std::io::Result<()> {
         let mut buffer = vec![0; BUFFER];
         let (mut watch, mut backlog) = (None, 0);
-        let (sentinel, mut polling) = (self.sentinel.as_deref(), Polling::default());
+        let mut polling = Polling::default();
         loop {
             let stamp = stamp();
-            if let Some(reply) = sentinel.and_then(Sentinel::take_sync) {
-                let caller = Caller { uid: 0, gid: 0, thread: 0 };
-                let operation = Operation::SyncFs;
-                handler(Request { node: NodeId::ROOT, caller, operation }, reply, stamp);
-                continue;
-            }
             let handing = self.queue.handing.read();
             let len = match rustix::io::read(&self.kernel.device, &mut buffer) {
                 Ok(len) => len,
@@ -168,7 +169,7 @@ impl Session {
                     drop(handing);
                     watch.get_or_insert_with(|| self.watch.lock());
                     if !polling.goes_on(Instant::now()) {
-                        self.wait_for_work();
+                        _ = poll(&mut [PollFd::new(&self.kernel.device, PollFlags::IN)], None);
                     }
                     backlog = 0;
                     continue;
@@ -179,7 +180,7 @@ impl Session {
                     drop(handing);
                     self.queue.end();
                     self.write_backs.iter().for_each(|it| it.end());
-                    sentinel.into_iter().for_each(Sentinel::stand_down);
+                    self.sentinel.iter().for_each(|it| it.stand_down());
                     return Ok(());
                 }
                 Err(error) => return Err(error.into()),
@@ -190,7 +191,11 @@ impl Session {
             let reply = Reply::new(self.kernel.clone(), header.id, header.takes_a_reply());
             let operation = Operation::decode(&header, &mut fields);
             backlog += 1;
-            let is_long = matches!(operation, Ok(Operation::Read { size: LONG_READ.., .. }));
+            let is_long = matches!(
+                operation,
+                Ok(Operation::Read { size: LONG_READ.., .. }
+                    | Operation::Fetch { size: LONG_READ.., .. })
+            );
             if is_long || backlog > BACKLOG {
                 watch = None;
             }
@@ -239,14 +244,6 @@ impl Session {
             StatFs if node == NodeId::ROOT && caller.is_the_mount() => reply.error(Errno::NODATA),
             _ => handler(request, reply),
         }
-    }
-
-    fn wait_for_work(&self) {
-        let requests = PollFd::new(&self.kernel.device, PollFlags::IN);
-        let _ = match &self.sentinel {
-            Some(it) => poll(&mut [requests, PollFd::new(it.bell(), PollFlags::IN)], None),
-            None => poll(&mut [requests], None),
-        };
     }
 }
 

@@ -19,7 +19,7 @@ use rustix::io::Errno;
 use crate::handshake::MAX_BACKGROUND;
 use crate::reply::Observer;
 use crate::unstarted::Unstarted;
-use crate::{HandleId, Kernel, NodeId, Operation, Queue, Reply, Request, WriteSource};
+use crate::{HandleId, Kernel, NodeId, Operation, Queue, Reply, Request};
 
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
 
@@ -73,8 +73,8 @@ impl WriteBacks {
                 return reply.observe(Opening { all: self.clone(), node });
             }
             Release { handle } => state.mappable.remove(handle).and(None),
-            Read { .. } | ReleaseDir { .. } => None,
-            Write { source: WriteSource::Mapping, .. } => Some((node, Role::WriteBack)),
+            Read { .. } | Fetch { .. } | ReleaseDir { .. } => None,
+            WriteBack(_) => Some((node, Role::WriteBack)),
             SetAttr(change) if change.size.is_some() => Some((node, Role::Truncate)),
             Write { .. } | SetAttr(_) | SetXattr { .. } | RemoveXattr { .. } => held(node),
             Fallocate { .. } | Seek { .. } | Fsync { .. } => held(node),

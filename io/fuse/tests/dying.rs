@@ -35,6 +35,7 @@ fn mount_and_die(at: &Path) {
         }
         _ => reply.error(Errno::NOSYS),
     };
+    session.serve_syncs(|_, reply| reply.error(Errno::NOSYS));
     session.serve(|| (), answer).unwrap();
 }
 

@@ -36,6 +36,8 @@ impl OneFile {
         let state = Arc::new(Mutex::new(State { content, ..State::default() }));
         let kernel = session.kernel.clone();
         let shared = state.clone();
+        session.serve_syncs(move |sync, reply| answer(&mut shared.lock().unwrap(), sync, reply));
+        let shared = state.clone();
         std::thread::spawn(move || {
             session.serve(
                 || (),
@@ -79,7 +81,7 @@ fn answer(state: &mut State, request: Request, reply: Reply) {
         }
         Operation::GetAttr { .. } => reply.attr(&attr(request.node), LONG),
         Operation::Open { .. } | Operation::OpenDir => reply.opened(&opened),
-        Operation::Read { .. } => reply.data(content.as_bytes()),
+        Operation::Read { .. } | Operation::Fetch { .. } => reply.data(content.as_bytes()),
         Operation::SyncFs => {
             state.syncs += 1;
             reply.done()

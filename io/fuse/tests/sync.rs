@@ -45,6 +45,8 @@ impl Counting {
         let options = MountOptions { name: "test", ..MountOptions::default() };
         let session = Arc::new(Session::mount(dir.path(), &options).unwrap());
         let state = Shared::default();
+        let shared = state.clone();
+        session.serve_syncs(move |sync, reply| answer(&shared, sync, reply));
         for (session, state) in std::iter::repeat_n((session, state.clone()), 2) {
             spawn(move || {
                 session.serve(|| (), |request, reply, ()| answer(&state, request, reply))
@@ -131,9 +133,12 @@ fn answer(shared: &Shared, request: Request, reply: Reply) {
         }
         Operation::GetAttr { .. } => reply.attr(&attr(request.node), LONG),
         Operation::Open { .. } | Operation::OpenDir => reply.opened(&opened),
-        Operation::Read { size, .. } => reply.data(&vec![0; size as usize]),
+        Operation::Read { size, .. } | Operation::Fetch { size, .. } => {
+            reply.data(&vec![0; size as usize])
+        }
         Operation::SetAttr(_) => unless_held(Box::new(move || reply.attr(&attr(FILE), LONG))),
-        Operation::Write { offset, data, .. } => unless_held(Box::new(move || {
+        Operation::Write(Piece { offset, data, .. })
+        | Operation::WriteBack(Piece { offset, data, .. }) => unless_held(Box::new(move || {
             shared.lock().unwrap().accepted.extend((data[0] != 0).then_some(offset));
             reply.count(data.len() as u32)
         })),

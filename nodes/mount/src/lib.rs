@@ -86,6 +86,7 @@ impl Mount {
             futures::future::join(file_system.clone().keep_house(), threads::keep_pools_alive());
         let sweeper = tokio::spawn(chores).abort_handle();
 
+        file_system.serve_syncs(&session);
         let (ended, readers) = mpsc::channel(READERS);
         for _ in 0..READERS {
             let (session, file_system, ended) =

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use baton_client::Client;
-use baton_fuse::{Caller, Errno, NodeId, Operation, SetAttr, SetTime};
+use baton_fuse::{Caller, Errno, NodeId, Operation, Piece, SetAttr, SetTime};
 use baton_protocol::permission::{Identities, NOBODY, Need};
 
 use crate::convert::Result;
@@ -32,7 +32,7 @@ impl Squash {
     /// The request as `nobody` would have made it. That user then owns what root creates, and a change
     /// of a file's bytes takes its setuid and setgid bits away.
     pub fn demote(caller: Caller, mut operation: Operation) -> (Caller, Operation) {
-        if let Operation::Write { drop_setid, .. }
+        if let Operation::Write(Piece { drop_setid, .. })
         | Operation::SetAttr(SetAttr { drop_setid, size: Some(_), .. }) = &mut operation
         {
             *drop_setid |= caller.uid == 0;

@@ -13,12 +13,11 @@ mod trigger;
 
 use std::fs::File;
 use std::os::fd::OwnedFd;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::mpsc::{self, Sender};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use rustix::event::{EventfdFlags, eventfd};
 use rustix::fs::OFlags;
 use rustix::io::Errno;
 
@@ -34,19 +33,11 @@ pub(crate) struct Sentinel {
     inode_probe: InodeProbe,
     device: Device,
     write_backs: Arc<WriteBacks>,
-    state: Mutex<State>,
-    /// Both say that a sync waits to be taken: the flag to busy threads, the bell to one that polls.
-    has_sync: AtomicBool,
-    bell: OwnedFd,
-}
-
-#[derive(Default)]
-struct State {
-    sync: Option<Reply>,
-    syncs: u64,
+    /// Passes a `SyncFs` to the file system.
+    pub ask: OnceLock<Box<dyn Fn(Reply) + Send + Sync>>,
+    syncs: AtomicU64,
     /// With which the write-back of our own file is to fail.
-    error: Option<Errno>,
-    has_ended: bool,
+    error: Mutex<Option<Errno>>,
 }
 
 impl Sentinel {
@@ -58,16 +49,14 @@ impl Sentinel {
         inode_probe: InodeProbe,
         write_backs: Arc<WriteBacks>,
     ) -> Arc<Sentinel> {
-        let bell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK);
-        let (state, has_sync) = Default::default();
-        let bell = bell.expect("descriptors can be opened");
+        let (ask, syncs, error) = Default::default();
         if let Err(error) = heir::start(&loop_device, backing) {
             tracing::warn!(%error, "if this mount dies, only the first sync after that will fail");
         }
         let device = Device(loop_device);
         device.arm(None);
         let sentinel =
-            Arc::new(Sentinel { kernel, inode_probe, device, write_backs, state, has_sync, bell });
+            Arc::new(Sentinel { kernel, inode_probe, device, write_backs, ask, syncs, error });
         let posted = Arc::downgrade(&sentinel);
         // Firings come one at a time. But the thread of one may be the last to use the mount or the
         // device, and letting go of those waits for the next firing. So each gets its own thread.
@@ -99,15 +88,11 @@ impl Sentinel {
     /// Has a serving thread pass a `SyncFs` to the file system, and waits for the answer.
     fn sync(&self) -> Result<(), Errno> {
         let (tell, outcome) = mpsc::channel();
-        let mut state = self.state.lock();
         // The kernel numbers its requests evenly. The last sync may not be over, though it is answered.
-        state.syncs += 1;
-        let mut reply = Reply::new(self.kernel.clone(), RequestId(2 * state.syncs + 1), false);
+        let id = RequestId(2 * self.syncs.fetch_add(1, SeqCst) + 3);
+        let mut reply = Reply::new(self.kernel.clone(), id, false);
         reply.observe(tell);
-        state.sync = Some(reply).filter(|_| !state.has_ended);
-        self.has_sync.store(true, SeqCst);
-        rustix::io::write(&self.bell, &1u64.to_ne_bytes())?;
-        drop(state);
+        Some(reply).filter(|_| !self.kernel.has_ended()).map(self.ask.wait());
         outcome.recv().unwrap_or(Err(Errno::IO))
     }
 
@@ -116,41 +101,23 @@ impl Sentinel {
     /// error there is a failed write-back, so we make one, in a file that has no name.
     fn record(&self, error: Errno, root: &OwnedFd) -> Result<(), Errno> {
         let file = File::from(sys::open_node(root, (OWN_FILE.0, 0), OFlags::RDWR)?);
-        self.state.lock().error = Some(error);
+        *self.error.lock() = Some(error);
         sys::store_through_a_mapping(&file)?;
         let _ = file.sync_data();
-        if self.state.lock().error.take().is_none() { Ok(()) } else { Err(Errno::IO) }
+        if self.error.lock().take().is_none() { Ok(()) } else { Err(Errno::IO) }
     }
 
     pub fn answer_for_own_file(&self, operation: &Operation, reply: Reply) {
-        let is_write = matches!(operation, Operation::Write { .. });
-        let error = self.state.lock().error.take_if(|_| is_write);
+        let is_write = matches!(operation, Operation::WriteBack(_));
+        let error = self.error.lock().take_if(|_| is_write);
         match error {
             Some(error) => reply.error(error),
             None => own_file::answer(operation, reply, false),
         }
     }
 
-    /// Is readable while a sync waits to be taken.
-    pub fn bell(&self) -> &OwnedFd {
-        &self.bell
-    }
-
-    pub fn take_sync(&self) -> Option<Reply> {
-        if !self.has_sync.load(SeqCst) {
-            return None;
-        }
-        let mut state = self.state.lock();
-        self.has_sync.store(false, SeqCst);
-        let _ = rustix::io::read(&self.bell, &mut [0; 8]);
-        state.sync.take()
-    }
-
     /// The connection has ended. If it was aborted, the trigger stays armed, and syncs fail.
     pub fn stand_down(&self) {
-        let mut state = self.state.lock();
-        (state.has_ended, state.sync) = (true, None);
-        drop(state);
         // Otherwise the kernel might write the page after we have gone, and log an I/O error.
         if self.kernel.is_unmounted() {
             self.device.fire();

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rustix::io::Errno;
 
-use crate::{Operation, own_file};
+use crate::{Operation, Piece, own_file};
 
 /// The mount's block size. Writing a whole block reads nothing first.
 pub(super) const BLOCK: usize = 4096;
@@ -31,7 +31,7 @@ impl Trigger {
     pub fn new() -> io::Result<(File, Trigger)> {
         let (fire, firings) = mpsc::channel();
         let (backing, clone) = own_file::in_a_file_system_of_its_own(None, move |operation| {
-            let Operation::Write { offset, .. } = *operation else { return Ok(()) };
+            let Operation::Write(Piece { offset, .. }) = *operation else { return Ok(()) };
             let (outcome, told) = mpsc::channel();
             let _ = fire.send(Firing { offset, outcome });
             told.recv().unwrap_or(Err(Errno::IO))

@@ -202,7 +202,7 @@ fn activity(thread: u32) -> Option<Activity> {
 fn is_a_call_by_itself(operation: &Operation) -> bool {
     use Operation::*;
     matches!(operation, Flush { .. } | Fsync { .. } | ReadDir { .. } | SetLock { .. })
-        || matches!(operation, Read { fills_pages: false, .. } | GetAttr { handle: Some(_) })
+        || matches!(operation, Read { .. } | GetAttr { handle: Some(_) })
         || matches!(operation, Write { .. } | Fallocate { .. } | CopyRange { .. })
 }
 

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_client::{Access, Client, Error, Generation};
-use baton_fuse::{Errno, NodeId, Operation, WriteSource};
+use baton_fuse::{Errno, NodeId, Operation};
 use baton_net::clock::tick as now;
 use baton_protocol::Tick;
 use parking_lot::Mutex;
@@ -96,8 +96,8 @@ impl Expiry {
             Open { flags } if access(*flags) == Access::Write => (Some(node), Stake::Step),
             SetAttr(_) | SetXattr { .. } | RemoveXattr { .. } => (Some(node), Stake::None),
             Link { target, .. } => (Some(*target), Stake::None),
-            Read { fills_pages: true, .. } => (None, Stake::Fill),
-            Write { source: WriteSource::Mapping, .. } => {
+            Fetch { .. } => (None, Stake::Fill),
+            WriteBack(_) => {
                 self.caches.ledger().note_stores(node);
                 (None, Stake::None)
             }

@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, RwLock};
 use tokio::time::timeout;
 
-use super::revocations::Revocations;
+use super::{OpenFile, Piece};
 use crate::convert::Result;
 use crate::kernel::{Caches, LOCK_PATIENCE};
 use crate::threads::{Pool, until};
@@ -196,13 +196,12 @@ impl Mappings {
     /// Makes a write whose bytes the kernel has already put into its pages, as it does before Linux 6.6.
     pub async fn write_through<T>(
         self: &Arc<Self>,
-        (node, thread): (NodeId, u32),
-        (file, revocations): (&File, &Revocations),
-        (offset, data): (u64, &[u8]),
+        &OpenFile { node, ref file, .. }: &OpenFile,
+        piece: &Piece,
         write: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        let bytes = offset..offset + data.len() as u64;
-        self.originals.lock().copied_in((node, thread), offset, data);
+        let (bytes, thread) = (piece.bytes(), piece.caller.thread);
+        self.originals.lock().copied_in((node, thread), piece.offset, &piece.data);
         self.shed();
         // Room may be waiting for a fetch, and that for this write or for a take-back of its last page.
         while timeout(LOCK_PATIENCE, self.until_there_is_room(node, &bytes)).await.is_err()
@@ -217,7 +216,7 @@ impl Mappings {
         drop(turn);
         // After a failure the kernel would fetch the pages again, over the stores that they hold.
         let must_drop = may_have_missed || outcome.is_err();
-        if must_drop && !revocations.drop_under_a_write(node, &bytes).await {
+        if must_drop && !self.caches.drop_under_a_write(node, bytes.clone()).await {
             self.originals.lock().not_dropped(node, &bytes);
             self.caches.pages(node, |pages| pages.wrote(false));
         }

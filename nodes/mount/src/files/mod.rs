@@ -45,7 +45,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_client::{Access, Client, File, Generation};
-use baton_fuse::{Abilities, Caller, HandleId, NodeId, Opened, Operation, Session, WriteSource};
+use baton_fuse::{Abilities, Caller, HandleId, NodeId, Opened, Operation, Piece, Session};
 use baton_kernel_cache::duties::Driver;
 use baton_kernel_cache::{Ledger, Pages, Recall, Size};
 use baton_protocol::Id;
@@ -60,7 +60,6 @@ use self::mappings::Mappings;
 pub use self::open_file::{OpenFile, access};
 use self::revocations::Revocations;
 use self::ring_reads::RingReaders;
-pub use self::writes::Piece;
 use crate::attrs::Attrs;
 use crate::convert::Result;
 use crate::handles::Handles;
@@ -279,15 +278,14 @@ impl Files {
         let with_the_lock = |node, at| {
             self.caches.hear_of_size(node, |it| it.heard_with_the_lock(at));
             self.erasures.heard_with_the_lock(node);
-            if !matches!(operation, Write { source: WriteSource::Pages, .. }) {
+            if !matches!(operation, Write(Piece { is_cached: true, .. })) {
                 self.end_other_writes(node);
             }
             self.caches.hear_of_size(node, Size::start_locked);
             Some(scopeguard::guard((), move |()| self.caches.size(node, Size::end_locked)))
         };
         match *operation {
-            Write { source: WriteSource::Mapping, .. } => None,
-            Write { offset, .. } => with_the_lock(node, Some(offset)),
+            Write(Piece { offset, .. }) => with_the_lock(node, Some(offset)),
             SetAttr(_) | SetXattr { .. } | RemoveXattr { .. } => with_the_lock(node, None),
             Fallocate { .. } | Fsync { .. } | Seek { .. } => with_the_lock(node, None),
             CopyRange { to, .. } => self.get(to).ok().and_then(|to| with_the_lock(to.node, None)),

@@ -52,15 +52,13 @@ impl Plan {
     }
 }
 
-impl Piece {
-    /// Whether Linux may have cut its call here. The page cache can cut one anywhere.
-    fn may_be_cut(&self) -> bool {
-        self.is_cached || self.data.len() >= BUFFERS_IN_A_REQUEST
-    }
+/// Whether Linux may have cut its call here. The page cache can cut one anywhere.
+fn may_be_cut(piece: &Piece) -> bool {
+    piece.is_cached || piece.data.len() >= BUFFERS_IN_A_REQUEST
+}
 
-    fn is_by_an_appender(&self) -> bool {
-        self.flags & libc::O_APPEND != 0
-    }
+fn is_by_an_appender(piece: &Piece) -> bool {
+    piece.flags & libc::O_APPEND != 0
 }
 
 impl Files {
@@ -70,9 +68,9 @@ impl Files {
         let alone = |place| Plan { place, data: piece.data.clone(), may_go_on: false, before };
         let plan = if open.has_appended(piece.caller.thread, piece.offset, &piece.data) {
             alone(Place::End)
-        } else if !piece.is_by_an_appender() && !self.may_be_an_append(open, piece, before) {
+        } else if !is_by_an_appender(piece) && !self.may_be_an_append(open, piece, before) {
             alone(Place::Offset)
-        } else if let Some(tenure) = open.file.ends_at(piece.offset).filter(|_| !piece.may_be_cut())
+        } else if let Some(tenure) = open.file.ends_at(piece.offset).filter(|_| !may_be_cut(piece))
         {
             alone(Place::Both(tenure))
         } else {
@@ -80,7 +78,7 @@ impl Files {
         };
         let needs_position = match plan.place {
             Place::End => false,
-            Place::Both(_) => !piece.is_by_an_appender(),
+            Place::Both(_) => !is_by_an_appender(piece),
             Place::Offset | Place::Either => true,
         };
         if needs_position {
@@ -108,14 +106,14 @@ impl Files {
         before: Option<Made>,
     ) -> Result<Plan> {
         let writer = Writer::of(piece.caller.thread, piece.flags).await;
-        let place = match (writer.appends().await, piece.is_by_an_appender()) {
+        let place = match (writer.appends().await, is_by_an_appender(piece)) {
             (Appending::Overridden(true), _) | (Appending::AsOpened, true) => Place::End,
             (Appending::Overridden(false), _) | (Appending::AsOpened, false) => Place::Offset,
             (Appending::Unknown, true) if self.may_be_an_append(open, piece, before) => Place::End,
             (Appending::Unknown, true) => Place::Offset,
             (Appending::Unknown, false) => Place::Either,
         };
-        let may_go_on = place != Place::Offset && piece.may_be_cut();
+        let may_go_on = place != Place::Offset && may_be_cut(piece);
         let plan = Plan { place, data: piece.data.clone(), may_go_on, before };
         if !may_go_on || place != Place::End {
             return Ok(plan);
@@ -173,7 +171,7 @@ impl Files {
         let note = |made| open.note_piece(caller.thread, piece.bytes().end, made);
         if place != Place::End {
             open.file.write(offset, data).await?;
-            if piece.may_be_cut() {
+            if may_be_cut(piece) {
                 note(if may_go_on { Made::InDoubt } else { Made::AtItsOffset });
             }
             return Ok(at(offset));

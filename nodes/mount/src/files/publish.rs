@@ -49,7 +49,7 @@ impl Files {
         Ok(open.file.sync().await?)
     }
 
-    fn has_stores(&self, node: NodeId) -> bool {
+    pub(super) fn has_stores(&self, node: NodeId) -> bool {
         self.may_be_stored_into(node) && self.caches.may_have_stores(node)
     }
 

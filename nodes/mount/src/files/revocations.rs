@@ -6,11 +6,10 @@
 //! Under an old kernel it must also pass the file's lock, whose holder may be waiting for such a page.
 //! So it can **pause**: fetches go on under the right that we still have, and then it begins again.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_fuse::{ALL_PAGES, NodeId, page_size};
+use baton_fuse::{ALL_PAGES, NodeId};
 use baton_kernel_cache::{Transit, Turn};
 use baton_net::clock::tick as now;
 use parking_lot::Mutex;
@@ -37,18 +36,6 @@ pub struct Revocations {
 impl Revocations {
     pub fn new(caches: Arc<Caches>) -> Arc<Revocations> {
         Arc::new(Revocations { caches, paused: Mutex::default(), pausing: Notify::new() })
-    }
-
-    /// Drops the pages of a write through the page cache that is still in hand. If the kernel has no copy
-    /// of the last, it keeps that locked until we answer. Returns false if the drop is waiting there.
-    pub async fn drop_under_a_write(&self, node: NodeId, bytes: &Range<u64>) -> bool {
-        let page = page_size() as u64;
-        let last = bytes.end.saturating_sub(1) / page * page;
-        self.caches.overtake_fetches(node, bytes);
-        if bytes.start < last {
-            self.caches.drop_around_fetches(node, bytes.start..last).await;
-        }
-        self.caches.drop_page_or_wait_at_it((node, last), || true).await
     }
 
     /// The node's capability has just gone. The future ends when its pages have gone too, or once that

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_fuse::{Caller, Errno, NodeId, page_size};
+use baton_fuse::{Caller, Errno, Operation, Piece, page_size};
 use baton_kernel_cache::{Size, Transit};
 use baton_net::clock::tick as now;
 use baton_protocol::FILE_SIZE_MAX;
@@ -19,46 +19,18 @@ use crate::convert::Result;
 
 /// The most that one `copy_file_range` copies. Callers loop.
 const COPY_MAX: u64 = 4 << 20;
-/// A `write`, or as much of one as the kernel sends at a time.
-pub struct Piece {
-    pub caller: Caller,
-    pub offset: u64,
-    pub data: Bytes,
-    /// The descriptor's flags now.
-    pub flags: i32,
-    /// The kernel has put the bytes into its pages.
-    pub is_cached: bool,
-    pub drop_setid: bool,
-}
-
-impl Piece {
-    pub(super) fn bytes(&self) -> Range<u64> {
-        self.offset..self.offset + self.data.len() as u64
-    }
-
-    fn whole_pages(&self) -> Range<u64> {
-        let page = page_size() as u64;
-        self.offset.next_multiple_of(page)..self.bytes().end / page * page
-    }
-
-    fn last_page(&self) -> Range<u64> {
-        let page = page_size() as u64;
-        let end = self.bytes().end.next_multiple_of(page);
-        end.saturating_sub(page)..end
-    }
-}
 
 impl Files {
-    pub async fn write(self: &Arc<Self>, open: &OpenFile, piece: Piece) -> Result<()> {
-        let (node, thread) = (open.node, piece.caller.thread);
+    pub async fn write(self: &Arc<Self>, open: &OpenFile, piece: &Piece) -> Result<()> {
+        let (node, page, end) = (open.node, page_size() as u64, piece.bytes().end);
+        let last_page = end.saturating_sub(1) / page * page..end.next_multiple_of(page);
         // If a write with `O_DIRECT` falls short, its rest goes through the page cache.
-        let announced = (!open.is_direct).then(|| self.cached_writes.arrived(node, &piece));
+        let announced = (!open.is_direct).then(|| self.cached_writes.arrived(node, piece));
         let cached = announced.as_ref().filter(|_| piece.is_cached);
-        let (filled, mut lent) = (piece.whole_pages(), None);
-        let transfer =
-            || self.caches.transfer((node, Transit::Write), filled.clone(), piece.last_page());
+        let (filled, mut lent) = (piece.offset.next_multiple_of(page)..end / page * page, None);
+        let transfer = || self.caches.transfer((node, Transit::Write), filled.clone(), last_page);
         let _transfer = piece.is_cached.then(transfer);
-        let plan = self.plan_piece(open, &piece).await;
+        let plan = self.plan_piece(open, piece).await;
         let is_last = !plan.as_ref().is_ok_and(|it| it.may_go_on);
         let has_its_place = plan.as_ref().is_ok_and(Plan::is_at_its_offset);
         let changing = self.caches.writing(node).await;
@@ -69,22 +41,20 @@ impl Files {
                     lent = Some(open.file.cover_pages().await?);
                     self.set_deadline(open);
                 }
-                self.write_piece(open, &piece, plan?).await
+                self.write_piece(open, piece, plan?).await
             });
             match cached {
                 Some(cached) => {
                     let write = async {
                         let landed = match write.await {
                             // An append lies beyond the kernel's size, where nothing is read or stored.
-                            Err(why) if has_its_place => self.keep(open, &piece, why).await,
+                            Err(why) if has_its_place => self.keep(open, piece, why).await,
                             landed => landed,
                         };
                         cached.settle();
                         landed
                     };
-                    let (to, bytes) =
-                        ((&open.file, &*self.revocations), (piece.offset, &piece.data[..]));
-                    Box::pin(self.mappings.write_through((node, thread), to, bytes, write)).await
+                    Box::pin(self.mappings.write_through(open, piece, write)).await
                 }
                 None => self.mappings.bypass(node, write).await,
             }
@@ -114,36 +84,33 @@ impl Files {
             }
         };
         let mut finished = open.long_appends.giving_way(&open.file, finish).await;
-        let may_go_on = has_its_place && piece.bytes().end == piece.last_page().end;
+        let may_go_on = has_its_place && end % page == 0;
         if let Some(cached) = cached.filter(|_| may_go_on && finished.is_ok()) {
             finished = self.prepare_for_copy(open, cached).await;
         }
         if piece.is_cached && finished.is_err() {
-            self.prepare_to_fail(node, piece.bytes()).await;
+            self.caches.drop_under_a_write(node, piece.bytes()).await;
         }
         finished?;
         let (file, has_more) = ((&self.caches.inode_probe, node), open.expects_more_pieces());
-        open.true_offset.follow(file, (&piece, landed.end), has_more).await;
+        open.true_offset.follow(file, (piece, landed.end), has_more).await;
         Ok(())
     }
 
-    /// For a write through the page cache that is about to be answered with an error, whatever has become
-    /// of it. The kernel would fetch its pages again, over the stores that they hold by then.
-    pub async fn prepare_to_fail(&self, node: NodeId, bytes: Range<u64>) {
-        self.revocations.drop_under_a_write(node, &bytes).await;
-    }
-
-    /// For a write that is refused, but whose bytes the kernel has already put into its pages. They
-    /// must not pass for stores, and those that they may have replaced are lost.
-    pub async fn unwrite(&self, open: &OpenFile, caller: Caller, bytes: (u64, &[u8])) {
-        let (node, to) = (open.node, (&open.file, &*self.revocations));
-        let written = bytes.0..bytes.0 + bytes.1.len() as u64;
-        let _transfer = self.caches.transfer((node, Transit::Write), written.clone(), 0..0);
-        if self.caches.may_have_stores(node) && self.may_be_stored_into(node) {
-            open.file.lost(written, &baton_client::Error::Lost);
+    /// For a request that is refused. A write may have put its bytes into the pages already. They must not
+    /// pass for stores, and those that they may have replaced are lost.
+    pub async fn unwrite(&self, operation: &Operation) -> Result<()> {
+        let Operation::Write(piece @ Piece { is_cached: true, .. }) = operation else {
+            return Ok(());
+        };
+        let open = self.get(piece.handle)?;
+        let _transfer = self.caches.transfer((open.node, Transit::Write), piece.bytes(), 0..0);
+        if self.has_stores(open.node) {
+            open.file.lost(piece.bytes(), &baton_client::Error::Lost);
         }
         let refusal = async { Result::<()>::Err(Errno::IO.into()) };
-        _ = self.mappings.write_through((node, caller.thread), to, bytes, refusal).await;
+        _ = self.mappings.write_through(&open, piece, refusal).await;
+        Ok(())
     }
 
     /// An append has not landed where the kernel meant it to, so its size and pages are wrong.

@@ -220,6 +220,18 @@ impl Caches {
         self.until_written_back(Pool::Own, node).await
     }
 
+    /// Drops the pages of a write through the page cache that is still in hand. If the kernel has no copy
+    /// of the last, it keeps that locked until we answer. Returns false if the drop is waiting there.
+    pub async fn drop_under_a_write(self: &Arc<Self>, node: NodeId, bytes: Range<u64>) -> bool {
+        let page = page_size() as u64;
+        let last = bytes.end.saturating_sub(1) / page * page;
+        self.overtake_fetches(node, &bytes);
+        if bytes.start < last {
+            self.drop_around_fetches(node, bytes.start..last).await;
+        }
+        self.drop_page_or_wait_at_it((node, last), || true).await
+    }
+
     /// These bytes, less the pages that these kinds of request have locked.
     pub fn around(&self, node: NodeId, kinds: &[Transit], bytes: &Range<u64>) -> Vec<Range<u64>> {
         let free = self.pages(node, |pages| pages.in_hand.around(kinds)).into_iter();

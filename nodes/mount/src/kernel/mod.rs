@@ -41,8 +41,7 @@ pub const LOCK_PATIENCE: Duration = Duration::from_millis(50);
 pub const UNKNOWN_HOLDER_PATIENCE: Duration = Duration::from_secs(2);
 const SLOW_RECALL: Duration = Duration::from_secs(1);
 pub const SWEEP_EVERY: Duration = Duration::from_millis(50);
-/// The kernel is asked to keep no more inodes than this, and sheds so many at a time.
-const INODES_MAX: usize = 500_000;
+/// The kernel is asked to let go of so many inodes at a time.
 const PRUNED_AT_ONCE: usize = 32 << 10;
 
 /// The kernel's requests, and our answers.
@@ -51,6 +50,7 @@ pub static REQUESTS: Activity = Activity::none();
 pub struct Caches {
     this: Weak<Caches>,
     mountpoint: PathBuf,
+    inodes_max: usize,
     pub device: (u32, u32),
     pub kernel: Kernel,
     pub inode_probe: InodeProbe,
@@ -67,10 +67,11 @@ pub struct Caches {
 }
 
 impl Caches {
-    pub fn new(session: &Session, mountpoint: PathBuf, root: Id) -> Arc<Caches> {
+    pub fn new(session: &Session, mountpoint: PathBuf, root: Id, inodes_max: usize) -> Arc<Caches> {
         Arc::new_cyclic(|this| Caches {
             this: this.clone(),
             mountpoint,
+            inodes_max,
             device: session.inode_probe.device,
             kernel: session.kernel.clone(),
             inode_probe: session.inode_probe.clone(),
@@ -152,7 +153,7 @@ impl Caches {
         loop {
             REQUESTS.rest().await;
             tokio::time::sleep(SWEEP_EVERY).await;
-            let surplus = self.ledger().surplus(INODES_MAX, PRUNED_AT_ONCE);
+            let surplus = self.ledger().surplus(self.inodes_max, PRUNED_AT_ONCE);
             if !surplus.is_empty() {
                 let kernel = self.kernel.clone();
                 Pool::Locks.run(move || kernel.notify(Notice::Prune(&surplus))).await;

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_client::{Access, Error, Generation};
-use baton_fuse::{Caller, HandleId, NodeId, Operation, WriteSource};
+use baton_fuse::{Caller, HandleId, NodeId, Operation};
 use baton_protocol::{Id, Lock, LockKind};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -312,7 +312,6 @@ impl Locks {
             // This cannot be mapped. A shell locks a file anew through such a descriptor.
             Open { flags } if access(*flags) == Access::Write => Of::AllBut(id),
             // Of any other file, such a process cannot have opened a descriptor that works.
-            Write { source: WriteSource::Mapping, .. } => return Ok(()),
             Write { .. } | Fallocate { .. } => Of::Only(id),
             CopyRange { to, .. } => Of::Only(self.files.get(*to)?.file.id()),
             _ if operation.changes_names() => Of::All,

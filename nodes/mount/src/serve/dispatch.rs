@@ -1,6 +1,6 @@
 //! Which component answers each of the kernel's operations.
 
-use baton_fuse::{Caller, Errno, NodeId, Operation, WriteSource};
+use baton_fuse::{Caller, Errno, NodeId, Operation};
 use baton_kernel_cache::RequestContext;
 use baton_protocol::permission::Need;
 use baton_protocol::{Kind, NewInode};
@@ -9,7 +9,6 @@ use super::answer::Answer;
 use super::{FileSystem, announcements, outsiders};
 use crate::caller::Listener;
 use crate::convert::{self, Failure, Result, name};
-use crate::files::Piece;
 use crate::kernel::LOCK_PATIENCE;
 use crate::owners::{Namer, for_user};
 use crate::squash::Squash;
@@ -145,23 +144,22 @@ impl FileSystem {
                 files.until_created(node, caller.thread).await;
                 files.open(node, id, flags).await.map(Answer::File)
             }
-            Read { handle, offset, size, fills_pages, flags } => {
+            Read { handle, offset, size, flags } => {
+                let (open, bytes) = (files.get(handle)?, (offset, size as usize));
+                files.read(&open, bytes, (caller, flags)).await.map(Answer::Pieces)
+            }
+            Fetch { handle, offset, size } => {
                 let open = files.get(handle)?;
-                Ok(Answer::Pieces(match fills_pages {
-                    true => files.fetch(&open, offset, size as usize, caller).await?,
-                    false => files.read(&open, (offset, size as usize), (caller, flags)).await?,
-                }))
+                files.fetch(&open, offset, size as usize, caller).await.map(Answer::Pieces)
             }
-            Write { handle, offset, data, source: WriteSource::Mapping, .. } => {
-                files.write_back(&*files.get(handle)?, (offset, &data)).await?;
-                Ok(Answer::Count(data.len()))
+            WriteBack(pages) => {
+                files.write_back(&*files.get(pages.handle)?, (pages.offset, &pages.data)).await?;
+                Ok(Answer::Count(pages.data.len()))
             }
-            Write { handle, offset, data, flags, source, drop_setid } => {
-                let (open, count) = (files.get(handle)?, data.len());
-                let is_cached = source == WriteSource::Pages;
-                let piece = Piece { caller, offset, data, flags, is_cached, drop_setid };
-                Box::pin(files.write(&open, piece)).await?;
-                Ok(self.wrote((node, is_cached), offset + count as u64, Some(count)).await)
+            Write(piece) => {
+                Box::pin(files.write(&*files.get(piece.handle)?, &piece)).await?;
+                let (end, count) = (piece.bytes().end, piece.data.len());
+                Ok(self.wrote((node, piece.is_cached), end, Some(count)).await)
             }
             Fallocate { handle, offset, length, mode } => {
                 files.fallocate(&*files.get(handle)?, caller, offset, length, mode).await?;

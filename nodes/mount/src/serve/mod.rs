@@ -17,14 +17,12 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use baton_client::{Client, Generation, Host};
-use baton_fuse::{
-    Abilities, Caller, Errno, Fetches, NodeId, Operation, Reply, Request, Session, WriteSource,
-};
+use baton_fuse::{Abilities, Caller, Errno, Fetches, NodeId, Operation, Reply, Request, Session};
 use baton_kernel_cache::{Ledger, RequestContext};
 use baton_net::clock::tick as now;
 use baton_net::latency::Recorder;
 use futures::future::{Either, OptionFuture, maybe_done, select};
-use tracing::Instrument;
+use tracing::{Instrument, trace};
 
 use self::announcements::Announcement;
 use self::answer::Answer;
@@ -41,9 +39,6 @@ use crate::locks::{Holders, Locks};
 use crate::names::Names;
 use crate::options::Options;
 use crate::squash::Squash;
-
-/// A long name lasts only while the client caches it. A listed file that is in use counts four times.
-const FACTS_FOR_LONG_NAMES: usize = 1_000_000;
 
 /// The mount's components. Only this module knows them all.
 pub struct FileSystem {
@@ -73,13 +68,12 @@ impl FileSystem {
         mut options: Options,
     ) -> Arc<FileSystem> {
         let root = options.client.top.as_ref().map_or(baton_protocol::Id::ROOT, |top| top.id);
-        let caches = Caches::new(session, mountpoint.into(), root);
+        let caches = Caches::new(session, mountpoint.into(), root, options.client.cached_facts / 2);
         let holders = Holders::new(caches.device);
         holders.follow_others_at(mountpoint);
         let arrivals = Arrivals::new(caches.clone());
         let kernel_cache = Arc::<KernelCache>::default();
         options.client.upper_cache = Some(kernel_cache.clone());
-        options.client.cached_facts = options.client.cached_facts.max(FACTS_FOR_LONG_NAMES);
         let leases = host.leases();
         let client = Client::new(host, options.client.clone());
         let files = Files::new(client.clone(), caches.clone(), session, &options, leases.read);
@@ -125,15 +119,21 @@ impl FileSystem {
         )
     }
 
+    pub fn serve_syncs(self: &Arc<Self>, session: &Session) {
+        let (this, runtime) = (self.clone(), tokio::runtime::Handle::current());
+        session.serve_syncs(move |sync, reply| {
+            let _context = runtime.enter();
+            this.take(sync, reply, this.arrivals.stamp())
+        })
+    }
+
     fn take(self: &Arc<Self>, request: Request, reply: Reply, began: Generation) {
         let Request { node, caller, operation } = request;
         let id = reply.id().0;
         let span = tracing::trace_span!("request", id, node = node.0, caller.thread).entered();
         match &operation {
-            Operation::Write { offset, data, .. } => {
-                tracing::trace!("Write {} at {offset}", data.len())
-            }
-            _ => tracing::trace!("{operation:?}"),
+            Operation::Write(it) | Operation::WriteBack(it) => trace!("Write {:?}", it.bytes()),
+            _ => trace!("{operation:?}"),
         }
         REQUESTS.note(now());
         self.arrivals.held_back.remember(caller.thread);
@@ -156,11 +156,9 @@ impl FileSystem {
             return reply.error(Errno::STALE);
         };
         let wait = Wait::of(&operation);
-        let is_fetch = matches!(operation, Operation::Read { fills_pages: true, .. });
+        let is_fetch = matches!(operation, Operation::Fetch { .. });
         let cached_write = match &operation {
-            Operation::Write { offset, data, source: WriteSource::Pages, .. } => {
-                Some(*offset..offset + data.len() as u64)
-            }
+            Operation::Write(piece) if piece.is_cached => Some(piece.bytes()),
             _ => None,
         };
         let fetch = is_fetch.then(|| self.fetches.begin(reply.id()));
@@ -185,7 +183,7 @@ impl FileSystem {
                 biased;
                 answer = &mut answer => {
                     this.finish(&context, answer, reply);
-                    tracing::trace!("waited {:?}", now() - arrived);
+                    trace!("waited {:?}", now() - arrived);
                     return this.waits.record(now() - arrived);
                 }
                 () = this.run_out_of_patience(wait, caller.thread, &listener) => {}
@@ -236,8 +234,9 @@ impl FileSystem {
             }
         }
         if let Some(bytes) = cached_write {
+            // After the error the kernel would fetch its pages again, over the stores that they hold by then.
             // A write-back may be waiting for the write, so that goes on meanwhile.
-            let mut dropped = pin!(self.files.prepare_to_fail(context.node, bytes));
+            let mut dropped = pin!(self.caches.drop_under_a_write(context.node, bytes));
             if let Either::Right(_) = select(&mut dropped, &mut answer).await {
                 dropped.await;
             }
@@ -267,12 +266,12 @@ impl FileSystem {
             Announcement::Refused(answer) => return answer.map(Answer::Count),
         };
         if outsiders::is_refused(caller, &operation) {
-            self.undo_in_the_kernel(caller, &operation).await?;
+            self.files.unwrite(&operation).await?;
             return Err(Errno::ACCESS.into());
         }
         let admitted = self.expiry.admit((node, caller.thread), &operation, began).await?;
         if let Err(refusal) = self.locks.guard(id, caller, &operation).await {
-            self.undo_in_the_kernel(caller, &operation).await?;
+            self.files.unwrite(&operation).await?;
             let answer = match self.locks.may_reopen(id, &operation) {
                 true => self.files.truncate_nothing((node, id)).await,
                 false => Err(refusal),
@@ -290,19 +289,12 @@ impl FileSystem {
         self.expiry.review(admitted, answer).await
     }
 
-    /// For a request that is refused. A write may have put its bytes into the page cache already.
-    async fn undo_in_the_kernel(&self, caller: Caller, operation: &Operation) -> Result<()> {
-        if let Operation::Write { handle, offset, data, source: WriteSource::Pages, .. } = operation
-        {
-            self.files.unwrite(&*self.files.get(*handle)?, caller, (*offset, data)).await;
-        }
-        Ok(())
-    }
-
     /// The node through which the request may change a file's bytes or size.
     fn rewritten_by(&self, node: NodeId, operation: &Operation) -> Option<NodeId> {
         match operation {
-            Operation::Write { .. } | Operation::Fallocate { .. } => Some(node),
+            Operation::Write(_) | Operation::WriteBack(_) | Operation::Fallocate { .. } => {
+                Some(node)
+            }
             Operation::SetAttr(change) => change.size.map(|_| node),
             Operation::CopyRange { to, .. } => self.files.get(*to).ok().map(|open| open.node),
             _ => None,

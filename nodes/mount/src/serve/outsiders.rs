@@ -4,7 +4,7 @@
 //! answers from its caches is under a lease, and so is right for them too.
 
 use baton_client::Leased;
-use baton_fuse::{Caller, Errno, Operation, WriteSource};
+use baton_fuse::{Caller, Errno, Operation};
 use baton_kernel_cache::Found;
 
 use super::answer::Answer;
@@ -17,8 +17,7 @@ pub fn is_refused(caller: Caller, operation: &Operation) -> bool {
     caller.thread == 0
         && match operation {
             // Others may be waiting for the same pages.
-            Read { fills_pages, .. } => !fills_pages,
-            Write { source, .. } => *source != WriteSource::Mapping,
+            Fetch { .. } | WriteBack(_) => false,
             SetLock { request, .. } => request.lock.mode != baton_protocol::LockMode::Unlock,
             Flush { .. } | Release { .. } | ReleaseDir { .. } => false,
             Fsync { .. } | FsyncDir | SyncFs => false,

@@ -40,7 +40,9 @@ impl Wait {
             SetLock { wait: true, .. } => Wait::Lock,
             Flush { .. } => Wait::Close,
             Fsync { .. } | FsyncDir | SyncFs => Wait::Sync,
-            Write { .. } | Fallocate { .. } | CopyRange { .. } | SetAttr(_) => Wait::Write,
+            Write(_) | WriteBack(_) | Fallocate { .. } | CopyRange { .. } | SetAttr(_) => {
+                Wait::Write
+            }
             SetXattr { .. } | RemoveXattr { .. } | SetLock { .. } => Wait::Change,
             _ if operation.changes_names() => Wait::Change,
             _ => Wait::Answer,

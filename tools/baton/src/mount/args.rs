@@ -43,7 +43,8 @@ pub struct Args {
     #[arg(long, value_name = "SIZE", value_parser = input::size, default_value = "20GiB", requires = "cache_dir")]
     cache_size: ByteSize,
     /// The most file data that is kept in memory, besides the kernel's page cache. Copies of
-    /// pages that may be mapped for writing can take as much again, or an eighth of the machine's memory
+    /// pages that may be mapped for writing can take as much again, or an eighth of the machine's memory.
+    /// The mount also keeps track of one file for each 512 bytes of this
     #[arg(long, value_name = "SIZE", value_parser = input::size, default_value = "256MiB")]
     memory_cache: ByteSize,
     // Keeps file handles good across a remount; nothing was measured. It is off because it needs a
@@ -231,6 +232,8 @@ impl Args {
             client: baton_client::Options {
                 name,
                 blocks: Some(blocks),
+                // A long name lasts only while the client caches it. A listed file that is in use counts four times.
+                cached_facts: (self.memory_cache.as_u64() as usize / 256).max(100_000),
                 dirsync: self.dirsync || self.sync,
                 ..Default::default()
             },
