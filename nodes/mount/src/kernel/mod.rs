@@ -23,7 +23,7 @@ use baton_kernel_cache::{Ledger, MARGIN, Recall};
 use baton_net::activity::Activity;
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Inode};
-use futures::future::join_all;
+use futures::{FutureExt, StreamExt, stream};
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashSet;
 use tokio::sync::{Notify, OnceCell};
@@ -40,6 +40,7 @@ pub const LOCK_PATIENCE: Duration = Duration::from_millis(50);
 /// How long we wait for a file's lock while none of its requests shows what the holder is waiting for.
 pub const UNKNOWN_HOLDER_PATIENCE: Duration = Duration::from_secs(2);
 const SLOW_RECALL: Duration = Duration::from_secs(1);
+const RECALLED_AT_ONCE: usize = 1024;
 pub const SWEEP_EVERY: Duration = Duration::from_millis(50);
 /// The kernel is asked to let go of so many inodes at a time.
 const PRUNED_AT_ONCE: usize = 32 << 10;
@@ -133,15 +134,15 @@ impl Caches {
     /// Returns once the kernel will no longer use what is recalled.
     pub async fn recall(self: &Arc<Self>, mut recall: Recall) {
         let (began, pages) = (now(), std::mem::take(&mut recall.pages));
-        let pages = join_all(pages.into_iter().map(|node| async move {
+        let pages = stream::iter(pages).for_each_concurrent(RECALLED_AT_ONCE, |node| async move {
             let mut dropped = std::pin::pin!(self.drop_pages(node, None));
             // If we give up on locked pages, `read` stays exact; only mappings can lag.
             while timeout(LOCK_PATIENCE, &mut dropped).await.is_err()
                 && self.pages(node, |pages| !pages.has_transfers())
             {}
-        }));
+        });
         // The attributes go first, since the first poll drops them.
-        futures::join!(duties::recall(&**self, &recall), pages);
+        futures::join!(duties::recall(&**self, &recall), pages.boxed());
         let took = now() - began;
         if took > SLOW_RECALL {
             tracing::info!(?took, "the kernel was slow to forget");
@@ -161,23 +162,6 @@ impl Caches {
         }
     }
 
-    /// A starved mount does this again and again. Each drop of all pages would wait for a fetch, until
-    /// no thread was left for the notices that the fetch needs. So only one for each file may wait.
-    fn recall_timeouts(self: &Arc<Self>) {
-        let (caches, mut recall) = (self.clone(), self.ledger().revoke_timeouts());
-        let (held_up, free): (Vec<_>, _) =
-            recall.pages.into_iter().partition(|node| self.pages(*node, |it| it.has_fetches()));
-        recall.pages = free;
-        tokio::spawn(async move {
-            let (caches, at_once) = (&caches, Duration::ZERO);
-            let drops = held_up.into_iter().map(|node| async move {
-                caches.try_to_drop_pages(node, at_once).await;
-                caches.drop_any_around_fetches(Pool::Pages, node).await;
-            });
-            futures::join!(caches.recall(recall), join_all(drops));
-        });
-    }
-
     pub fn is_idle(&self) -> bool {
         REQUESTS.is_quiet() && !self.ledger().has_live_nodes()
     }
@@ -194,12 +178,15 @@ impl Caches {
             let woken_at = now();
             // The kernel's timeouts stand still while the machine is suspended, and start late if
             // we are frozen just before we send one.
+            let mut patience = MARGIN;
             if woken_at - asleep_at > MARGIN {
-                self.recall_timeouts();
+                let (caches, recall) = (self.clone(), self.ledger().revoke_timeouts());
+                tokio::spawn(async move { duties::recall(&*caches, &recall).await });
+                patience = Duration::ZERO;
             }
             let doubtful = self.ledger().sweep(woken_at);
             for file in doubtful {
-                tokio::spawn(self.clone().check_pages(client.clone(), file));
+                tokio::spawn(self.clone().check_pages(client.clone(), file, patience));
             }
             self.settle_sizes();
         }

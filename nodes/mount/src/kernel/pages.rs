@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use baton_client::{Client, Stale};
 use baton_fuse::{ALL_PAGES, Errno, NodeId, Notice, apart, this_thread};
-use baton_kernel_cache::{Busy, MARGIN, Pages, Transit, Turn};
+use baton_kernel_cache::{Busy, Pages, Transit, Turn};
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Inode};
 use futures::FutureExt;
@@ -261,9 +261,14 @@ impl Caches {
 
     /// A mapping never asks us anything, so we ask on its behalf, and drop the pages unless we hear
     /// that they are current. Without a lease that holds only until the next sweep.
-    pub(super) async fn check_pages(self: Arc<Self>, client: Client, (node, id): (NodeId, Id)) {
+    pub(super) async fn check_pages(
+        self: Arc<Self>,
+        client: Client,
+        (node, id): (NodeId, Id),
+        patience: Duration,
+    ) {
         let Some(context) = self.ledger().begin(node, 0, now()) else { return };
-        let attr = timeout(MARGIN, client.getattr_for_reading(id)).await;
+        let attr = timeout(patience, Box::pin(client.getattr_for_reading(id))).await;
         let attr = attr.ok().and_then(|attr| attr.ok());
         let are_current = attr.as_ref().is_some_and(|attr| {
             let mut ledger = self.ledger();
