@@ -478,7 +478,7 @@ impl Delegation {
     pub const INOS: u64 = 1024;
     /// A new file's first flush is not refused for want of room, if it has attributes and no more bytes
     /// than this. A rename that has returned may be waiting for it.
-    pub const FIRST_FLUSH_BYTES: u64 = 16 << 10;
+    pub const FIRST_FLUSH_BYTES: u64 = 256 << 10;
 
     pub fn ino(&self, index: u64) -> Ino {
         Ino(self.first_ino.0 + index * u64::from(ShardId::LIMIT))

@@ -33,6 +33,8 @@ pub(crate) struct Session {
     pub has_many_files: bool,
     /// Programs have lately looked at the sizes of the files that they were creating, as `git` does.
     pub shows_new_files: bool,
+    /// The store has lately refused a block. Until then, a rename that needs one hears its fate.
+    pub uploads_refused_until: Tick,
     pub guesses_in_flight: usize,
     pub changed: ChangedDirectories,
     pub pace: Pace,
@@ -51,6 +53,7 @@ impl Session {
             has_expired: false,
             has_many_files: false,
             shows_new_files: false,
+            uploads_refused_until: Tick(0),
             guesses_in_flight: 0,
             changed: ChangedDirectories::new(config.leases.read),
             pace: Pace::new(&config),

@@ -35,7 +35,7 @@ pub(super) enum Exposure {
     /// It was born here, its creator has it open, and no other client has looked at it. Only such a
     /// file's attributes are buffered, since every sync that must store them can find them.
     Private,
-    /// The same, but it has just been closed. Its times and its rename are still buffered.
+    /// The same, but it has just been closed. Its attributes and its rename are still buffered.
     Closed,
     Shared,
     /// It may have a name in any directory.
@@ -152,11 +152,7 @@ impl Files {
         // Paths lead through a directory even while its changes are kept, and go by its mode and owner.
         let sets_access = change.mode.is_some() || change.uid.is_some() || change.gid.is_some();
         let may = cache.inode(turn, links, id).is_some()
-            && if id.is_directory() || file.exposure == Exposure::Closed {
-                !sets_access
-            } else {
-                file.exposure == Exposure::Private
-            }
+            && if id.is_directory() { !sets_access } else { file.exposure <= Exposure::Closed }
             && file.is_delegated()
             && change.may_ride_in_a_flush()
             && file.may_buffer(session)
@@ -306,18 +302,6 @@ impl Files {
 impl File {
     pub fn is_delegated(&self) -> bool {
         self.grant().is_some_and(|grant| grant.delegation.is_some())
-    }
-
-    /// Whether this `chmod` need not wait for a lingering file's buffer, since neither bears on the other.
-    pub fn lets_pass(&self, change: &AttrChange) -> bool {
-        let AttrChange { mode, presumed, .. } = *change;
-        let keeps_its_owner = |it: &AttrChange| it.uid.is_none() && it.gid.is_none();
-        self.exposure == Exposure::Closed
-            && *change == AttrChange { mode, presumed, ..AttrChange::default() }
-            && mode.is_some_and(|it| it & 0o7000 == 0)
-            && presumed.mode.0 == 0
-            && self.batches.is_empty()
-            && self.buffer.marks.attrs.as_deref().is_none_or(keeps_its_owner)
     }
 
     fn has_buffered_attributes(&self) -> bool {

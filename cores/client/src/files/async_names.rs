@@ -11,7 +11,7 @@ use baton_protocol::{
 };
 
 use super::async_creates::Exposure;
-use super::buffer::Waiter;
+use super::buffer::{Batch, Waiter};
 use super::file::File;
 use super::{Answered, Files};
 use crate::Error;
@@ -61,7 +61,7 @@ impl Files {
     }
 
     /// Returns whether the file has its new name. The shard hears of that only after the file's bytes.
-    /// Whoever looks in the directory waits for those, so they must need no upload, and no room.
+    /// Whoever looks in the directory waits for those, so they must be few enough to do without an upload.
     pub fn rename_buffered(
         &mut self,
         session: &mut Session,
@@ -79,7 +79,8 @@ impl Files {
                 && file.may_buffer(session)
                 && file.jobs.is_empty()
                 && file.batches.is_empty()
-                && !file.buffer.needs_a_block(session.config.inline_bytes)
+                && (session.uploads_refused_until <= session.turn.now
+                    || !file.buffer.needs_a_block(session.config.inline_bytes))
         };
         if (rename.to_dir, entry.id.home(), rename.replaced) != (dir, dir, None)
             || !self.files.get(&entry.id).is_some_and(is_small_and_new)
@@ -97,8 +98,19 @@ impl Files {
         let op = Op::Rename(Box::new(Rename { grounds: [grounds, None], ..rename.clone() }));
         let waiter = Waiter::Rename(session.ask_later(op, Purpose::AsyncName(entry.id)));
         self.expose(entry.id, Exposure::Shared);
-        self.update(session, entry.id, |file, session| file.flush_and_wait(session, waiter));
+        self.update(session, entry.id, |file, session| {
+            file.seal_even_if_unborn(session);
+            file.flush_and_wait(session, waiter);
+        });
         true
+    }
+
+    /// Another client waits for the directory, and must not wait for the store of blocks too.
+    pub(super) fn hasten_renames(&mut self, session: &mut Session, dir: Id) {
+        let below = self.relinking.range(dir..).take_while(|id| id.is_under(&dir));
+        for id in Vec::from_iter(below.copied()) {
+            self.update(session, id, |file, session| _ = file.rename_without_uploads(session));
+        }
     }
 
     /// Takes a file's name out of the cache, if a delegation allows that. Returns its request's grounds.
@@ -164,6 +176,13 @@ impl File {
             Ok(()) => session.requests.dispatch(&mut session.turn, &mut session.links, seq),
             Err(_) => self.withdraw_rename(session),
         }
+    }
+
+    /// If a rename waits for blocks, puts their bytes into its flush instead, and returns true.
+    pub fn rename_without_uploads(&mut self, session: &mut Session) -> bool {
+        let is_awaited = |it: &Batch| it.waiters.iter().any(|it| matches!(it, Waiter::Rename(_)));
+        let batch = self.batches.front_mut().filter(|it| !it.uploads.is_empty() && is_awaited(it));
+        batch.map(Batch::inline).map(|stored| self.discard(session, stored)).is_some()
     }
 
     pub fn withdraw_rename(&self, session: &mut Session) {

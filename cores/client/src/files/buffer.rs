@@ -278,6 +278,16 @@ impl Batch {
         self.extents.iter().filter_map(Extent::block).filter(|it| !self.awaits(*it)).collect()
     }
 
+    /// Has all of its bytes travel in the flush. Returns the stored blocks that it no longer uses.
+    pub fn inline(&mut self) -> BTreeSet<BlockId> {
+        let stored = self.stored_blocks();
+        let pieces = Vec::from_iter(self.data.iter().flat_map(split_at_windows));
+        let runs = pieces.chunk_by(|a, b| a.end() == b.offset && b.offset % WINDOW > 0);
+        self.extents = runs.map(|run| Extent::inline(run[0].offset, joined(run))).collect();
+        self.uploads.clear();
+        stored
+    }
+
     /// Drops the bytes from `size` on. Returns the stored blocks that it no longer uses.
     pub fn cut_off(&mut self, size: u64) -> BTreeSet<BlockId> {
         let stored = self.stored_blocks();

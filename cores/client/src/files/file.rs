@@ -225,7 +225,7 @@ impl File {
         let release = release.filter(|_| {
             !self.has_old_locks || !session.requests.may_void_changes_be_made(&mut session.turn)
         });
-        if !self.jobs.iter().all(|job| self.passes(job)) || release.is_some() {
+        if !self.jobs.is_empty() || release.is_some() {
             self.seal(session);
         }
         if self.change.is_none() && self.unregistered == 0 {
@@ -246,17 +246,11 @@ impl File {
         matches!(progress, Progress::OutOfRoom)
     }
 
-    fn passes(&self, job: &Job) -> bool {
-        matches!(job, Job::SetAttr(_, change) if self.lets_pass(change))
-    }
-
     fn try_next_job(&mut self, session: &mut Session, room: usize) -> Progress {
         let is_in_doubt = session.turn.write_lease.is_in_doubt(session.turn.now)
             || matches!(self.jobs[0], Job::Write(..)) && self.is_grant_in_doubt(session);
         // Whatever was written before a change of attributes or locks goes before it, if it can.
-        let is_its_turn = match self.passes(&self.jobs[0])
-            || self.is_kept() && self.jobs[0].overtakes_kept_writes()
-        {
+        let is_its_turn = match self.is_kept() && self.jobs[0].overtakes_kept_writes() {
             true => self.change.is_none() && self.unregistered == 0,
             false => self.is_quiet() && !self.is_recalled(),
         };

@@ -309,8 +309,11 @@ impl File {
                 self.taken(Step::Upload);
             }
             Err(error) => {
-                self.batches[at].not_uploaded(block);
-                self.failed(session, at, Step::Upload, error);
+                session.uploads_refused_until = session.turn.now + session.config.leases.write;
+                if at > 0 || !self.rename_without_uploads(session) {
+                    self.batches[at].not_uploaded(block);
+                    self.failed(session, at, Step::Upload, error);
+                }
             }
         }
     }

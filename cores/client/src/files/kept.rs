@@ -387,9 +387,6 @@ impl File {
 
     /// The shard has made a change that comes after all that is buffered.
     pub fn overtaken_by(&mut self, session: &mut Session, change: &AttrChange) {
-        if self.lets_pass(change) {
-            return self.buffer.marks.overtaken_by(change);
-        }
         self.seal(session);
         self.batches.iter_mut().for_each(|batch| batch.marks.overtaken_by(change));
         if let Some(size) = change.size.filter(|_| !is_off(Defence::TruncatesCutKeptWrites)) {

@@ -255,6 +255,7 @@ impl Files {
         if id.is_directory() {
             // It is no longer ours alone, and the reader would like to cache it.
             self.update(session, id, File::recall);
+            self.hasten_renames(session, id);
         }
         if self.files.get(&id).is_some_and(File::has_unflushed) {
             self.update(session, id, |file, session| {
@@ -330,6 +331,7 @@ impl Files {
     }
 
     pub fn recalled(&mut self, session: &mut Session, id: Id, link: LinkId) {
+        self.hasten_renames(session, id);
         self.update(session, id, |file, session| {
             file.is_awaited = true;
             file.recall(session);

@@ -1,10 +1,10 @@
 //! Buffered creates. Calls that a story loses on purpose go straight to the library, past the history.
 
-use baton_client::{Client, Error, File, RenameMode};
+use baton_client::{Access, Client, Error, File, RenameMode};
 use baton_protocol::message::ToShard;
 use baton_protocol::{AttrChange, Entry, Id, Kind, Name, NewInode, Op, Timestamp};
 use baton_sim::nodes::{Actor, Settings, name};
-use baton_sim::world::{Gate, Rule, ms, now, secs, sleep, within};
+use baton_sim::world::{Gate, Room, Rule, Traffic, ms, now, secs, sleep, within};
 
 use crate::stage::*;
 
@@ -409,8 +409,12 @@ fn a_client_that_dies_after_a_sync_or_a_pause_keeps_nobody_from_its_directory() 
 
 /// As `rsync` makes a file, up to its rename.
 async fn draft(client: &Client, dir: Id) {
+    draft_of(4, client, dir).await;
+}
+
+async fn draft_of(bytes: usize, client: &Client, dir: Id) {
     let file = create_empty(client, dir, "draft").await;
-    file.write(0, vec![7; 4].into()).await.unwrap();
+    file.write(0, vec![7; bytes].into()).await.unwrap();
     let id = file.id();
     drop(file);
     client.setattr(id, AttrChange { mode: None, ..private() }).await.unwrap();
@@ -470,7 +474,6 @@ fn random_runs_that_copy_and_empty_directories_keep_every_promise() {
 
 #[test]
 fn a_store_that_says_no_gives_no_file_its_new_name_without_its_bytes() {
-    use baton_sim::world::Room;
     for (has_reserve, dies) in [(true, true), (false, true), (false, false)] {
         tell(async move |stage| {
             let ((tar, dir), other) = (unpacker(&stage).await, &stage.operator.client);
@@ -499,4 +502,58 @@ fn a_store_that_says_no_gives_no_file_its_new_name_without_its_bytes() {
             clear(&stage, &[dir]).await;
         });
     }
+}
+
+/// It needs a block.
+const LARGE: usize = 100 << 10;
+
+/// Copies a small file as `rsync` does, and then a large one, which waits for nobody.
+async fn copy_a_large_file(tar: &Actor, dir: Id) {
+    let (from, mode) = (name("draft"), RenameMode::Replace);
+    draft(&tar.client, dir).await;
+    tar.client.rename(dir, &from, dir, &name("small"), mode).await.unwrap();
+    let began = now();
+    draft_of(LARGE, &tar.client, dir).await;
+    tar.client.rename(dir, &from, dir, &name("large"), mode).await.unwrap();
+    assert_eq!(now(), began);
+}
+
+async fn assert_that_the_large_file_is_whole(stage: &Stage, tar: &Actor, dir: Id) {
+    let (other, large) = (&stage.operator.client, name("large"));
+    let found = within(ms(500), other.lookup(dir, &large)).await.expect("it waits");
+    let id = found.unwrap().value.unwrap().id;
+    assert!(outlives(stage, tar, id).await);
+    assert!(other.open(id, Access::Read).read(0, 2 * LARGE).await.unwrap() == vec![7; LARGE]);
+    clear(stage, &[dir]).await;
+}
+
+#[test]
+fn nobody_waits_for_the_upload_of_a_file_whose_rename_is_buffered() {
+    tell(async |stage| {
+        let ((tar, dir), gate) = (unpacker(&stage).await, Gate::default());
+        let machine = tar.machine();
+        let _slow =
+            Rule::hold(&gate, move |it| matches!(it, Traffic::Store { by, .. } if by == machine));
+        copy_a_large_file(&tar, dir).await;
+        gate.reached().await;
+        assert_that_the_large_file_is_whole(&stage, &tar, dir).await;
+        gate.open();
+    });
+}
+
+#[test]
+fn a_full_store_loses_no_buffered_rename_and_fails_the_next() {
+    tell(async |stage| {
+        let (tar, dir) = unpacker(&stage).await;
+        copy_a_large_file(&tar, dir).await;
+        let full = stage.cluster.fill_store(Room::OnlyToDelete);
+        sleep(ms(100)).await;
+        draft_of(LARGE, &tar.client, dir).await;
+        let (from, to) = (name("draft"), name("next"));
+        let renamed = tar.client.rename(dir, &from, dir, &to, RenameMode::Replace).await;
+        assert_eq!(renamed, Err(Error::StoreFull));
+        tar.client.unlink(dir, &from).await.unwrap();
+        assert_that_the_large_file_is_whole(&stage, &tar, dir).await;
+        full.heal();
+    });
 }
