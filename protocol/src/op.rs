@@ -1,5 +1,6 @@
 //! What a client can ask for, and what it gets.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -392,7 +393,7 @@ pub struct Grounds {
     pub made: Option<(Token, Timestamp)>,
 }
 
-/// A file or symlink that a client has created by itself, under its hold on `dir`.
+/// A file, symlink or directory that a client has created by itself, under its hold on `dir`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AsyncCreate {
     pub dir: Id,
@@ -406,6 +407,27 @@ pub struct AsyncCreate {
     pub write: bool,
     /// The hold begins as after an [`Op::Show`].
     pub is_shown: bool,
+    /// Set if it is a directory.
+    pub subdirectory: Option<Subdirectory>,
+}
+
+impl AsyncCreate {
+    pub fn id(&self) -> Id {
+        match self.subdirectory {
+            Some(Subdirectory { serial, .. }) => self.dir.subdirectory(serial, self.ino),
+            None => self.dir.file(self.ino),
+        }
+    }
+}
+
+/// A directory is born with a delegation that is cut out of its parent's, so that its creator can fill it
+/// before the shard has heard of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Subdirectory {
+    /// One of the parent's [`Grant::subdirectories`], which no earlier create has had.
+    pub serial: u64,
+    /// It takes so many of the parent's unused inode numbers, which follow its own.
+    pub inos: u16,
 }
 
 /// The only way that bytes become visible. A client has one change in flight per inode.
@@ -455,6 +477,25 @@ pub struct Grant {
 impl Grant {
     /// A directory's grant has no other use for its size.
     pub const SIZE_THAT_REMOVES: u64 = 1;
+    /// What to ask for in order to get [`Grant::subdirectories`].
+    pub const SIZE_WITH_SUBDIRECTORIES: u64 = 2;
+
+    /// A directory's grant whose [`Grant::subdirectories`] begin with `serial`, which is at least 1.
+    pub fn with_subdirectories(delegation: Delegation, serial: u64) -> Grant {
+        Grant {
+            size: Grant::SIZE_THAT_REMOVES + serial,
+            buffer: true,
+            delegation: Some(delegation),
+        }
+    }
+
+    /// The serials that are set aside for the `mkdir`s that a directory's holder buffers. There are none
+    /// below level 15.
+    pub fn subdirectories(&self) -> Range<u64> {
+        let first = self.size.saturating_sub(Grant::SIZE_THAT_REMOVES);
+        let has_any = first > 0 && self.delegation.is_some();
+        first..first + if has_any { Delegation::SUBDIRECTORIES } else { 0 }
+    }
 
     /// Whether the holder may also buffer the removal of files that were born in the directory. Others
     /// may cache none of those, and ask it to flush before they see one.
@@ -476,6 +517,8 @@ pub struct Delegation {
 impl Delegation {
     /// How many inode numbers come with it.
     pub const INOS: u64 = 1024;
+    /// How many serials of subdirectories may. Twice as many still take one byte of an id each.
+    pub const SUBDIRECTORIES: u64 = 15;
     /// A new file's first flush is not refused for want of room, if it has attributes and no more bytes
     /// than this. A rename that has returned may be waiting for it.
     pub const FIRST_FLUSH_BYTES: u64 = 256 << 10;

@@ -35,6 +35,8 @@ pub(crate) struct Session {
     pub shows_new_files: bool,
     /// The store has lately refused a block. Until then, a rename that needs one hears its fate.
     pub uploads_refused_until: Tick,
+    /// A shard has lately set no serials aside. Until then, no `mkdir` asks for any.
+    pub subdirectories_refused_until: Tick,
     pub guesses_in_flight: usize,
     pub changed: ChangedDirectories,
     pub pace: Pace,
@@ -54,6 +56,7 @@ impl Session {
             has_many_files: false,
             shows_new_files: false,
             uploads_refused_until: Tick(0),
+            subdirectories_refused_until: Tick(0),
             guesses_in_flight: 0,
             changed: ChangedDirectories::new(config.leases.read),
             pace: Pace::new(&config),
@@ -148,6 +151,13 @@ impl Session {
             let ended = pending.handled.iter().filter(|cap| !is_regranted(**cap));
             ended.for_each(|cap| self.cache.revoke(*cap));
         }
+        if let Op::Register(create) = &pending.op
+            && create.subdirectory.is_some()
+            && !(pending.trusted
+                && facts.iter().any(|it| matches!(it, Learned::Listing { granted: true, .. })))
+        {
+            self.cache.revoke(Cap::Home(create.id()));
+        }
         if let (Op::Flush(flush), Some(Outcome::Flushed { data_version, .. })) =
             (&pending.op, outcome)
         {
@@ -198,7 +208,7 @@ fn ended_by(op: &Op) -> Vec<Cap> {
         Op::Create { dir, name, .. } => caps.extend(naming(*dir, name)),
         Op::Register(create) => {
             caps.extend(naming(create.dir, &create.name));
-            caps.push(Cap::Inode(create.dir.file(create.ino)));
+            caps.push(Cap::Inode(create.id()));
         }
         Op::Link { dir, name, entry, .. } | Op::Unlink { dir, name, entry, .. } => {
             caps.extend(naming(*dir, name));

@@ -156,13 +156,19 @@ impl Client {
                 Ok(is_allowed.then(|| core.create_buffered((*dir, name), new, open, at)).flatten())
             })
         };
-        match attempt() {
-            // Any other file would wait for the store, to have its times set or to be renamed.
-            Ok(None) if open && self.driver().with(|core| core.is_about_to_buffer(*dir)) => {
-                self.driver().ask(Op::AwaitRecall { dir: *dir }).await?;
-                attempt()
+        // Any other file would wait for the store, to have its times set or to be renamed. The first wait
+        // may be for the creates under a delegation that is used up, and the second for the next delegation.
+        let mut waits = if open || new.kind == Kind::Directory { 0..2 } else { 0..0 };
+        loop {
+            match attempt() {
+                Ok(None)
+                    if waits.next().is_some()
+                        && self.driver().with(|core| core.is_about_to_buffer(*dir, new.kind)) =>
+                {
+                    self.driver().ask(Op::AwaitRecall { dir: *dir }).await?;
+                }
+                outcome => return outcome,
             }
-            outcome => outcome,
         }
     }
 

@@ -202,6 +202,7 @@ impl Theft {
                 let (new, ino) =
                     (NewInode { kind: Kind::File, ..new }, delegation.ino(self.rng.u64(..2)));
                 Op::Register(Box::new(AsyncCreate {
+                    subdirectory: None,
                     is_shown: false,
                     dir: id,
                     token,

@@ -118,6 +118,9 @@ pub async fn conclude(cluster: &Cluster, cold: bool) {
             (_, Told::Nothing) => trace.count("calls: abandoned"),
             (Ask::Sync { .. } | Ask::SyncAll, Told::Done) => trace.count("calls: syncs"),
             (Ask::Read { .. }, Told::Cells(_)) => trace.count("calls: reads"),
+            (Ask::Create { directory: true, .. }, _) if call.is_buffered => {
+                trace.count("calls: buffered mkdirs")
+            }
             (Ask::Create { .. }, _) if call.is_buffered => trace.count("calls: buffered creates"),
             (Ask::Remove { .. }, _) if call.is_buffered => trace.count("calls: buffered removals"),
             (Ask::Rename { .. }, _) if call.is_buffered => trace.count("calls: buffered renames"),

@@ -201,10 +201,18 @@ impl Cache {
         home.is_some_and(|home| home.sponsor == Sponsor::Link(link) && home.inode(id).is_some())
     }
 
-    /// Enters a file that we have created under a delegation, before the shard has heard of it.
+    /// Enters an inode that we have created under a delegation, before the shard has heard of it.
     pub fn bear(&mut self, dir: Id, name: &Name, entry: Entry, attr: Attr) {
         self.change_name(dir, name, Some(entry), attr.mtime);
         let home = self.homes.get_mut(&dir).expect("the name is cached");
+        if entry.id.is_directory() {
+            home.inode(dir).into_iter().for_each(|it| Arc::make_mut(&mut it.attr).nlink += 1);
+            let mut own = Home::new(home.sponsor, home.used);
+            own.learn_listing(Arc::default(), None);
+            self.homes.insert(entry.id, own);
+            self.weight += 1;
+        }
+        let home = self.homes.get_mut(&entry.id.home()).expect("it is one of the two");
         home.learn_inode(entry.id, &attr, None, NEVER);
         self.weight += 1;
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use baton_protocol::permission::Permit;
 use baton_protocol::{
-    AttrChange, BlockHash, BlockId, Entry, Id, Lock, Name, NewInode, Op, Tick, Timestamp,
+    AttrChange, BlockHash, BlockId, Entry, Id, Kind, Lock, Name, NewInode, Op, Tick, Timestamp,
 };
 
 use super::{Core, Moment};
@@ -228,7 +228,7 @@ impl Core {
         self.files.uploaded(&mut self.session, id, block, result);
     }
 
-    /// Creates a file or symlink without waiting for anybody, if a delegation allows that. With
+    /// Creates a file, symlink or directory without waiting for anybody, if a delegation allows that. With
     /// `open`, it is also opened for writing.
     pub fn create_buffered(
         &mut self,
@@ -241,8 +241,9 @@ impl Core {
     }
 
     /// Whether a create that could not be buffered had better wait one round trip, and try again.
-    pub fn is_about_to_buffer(&self, dir: Id) -> bool {
+    pub fn is_about_to_buffer(&self, dir: Id, kind: Kind) -> bool {
         self.files.is_about_to_buffer(dir)
+            && (kind != Kind::Directory || self.files.buffers_mkdirs(&self.session, dir))
     }
 
     /// Makes an unlink or a rename without waiting for anybody, if a delegation allows that.

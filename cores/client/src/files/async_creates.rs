@@ -8,12 +8,13 @@ use std::sync::Arc;
 
 use baton_protocol::{
     AsyncCreate, AttrChange, Delegation, Entry, Error as Refusal, Grant, Id, Inode, Kind, Name,
-    NameHash, NewInode, Op, Outcome, Release, Tick, Timestamp, Token, WINDOW,
+    NameHash, NewInode, Op, Outcome, Release, Subdirectory, Tick, Timestamp, Token, WINDOW,
 };
 
+use super::async_mkdirs::Birth;
 use super::buffer::Waiter;
 use super::file::{Change, File};
-use super::hold::flush_time;
+use super::hold::{Hold, flush_time};
 use super::shown::Shown;
 use super::{Answered, Files};
 use crate::losses::Missing;
@@ -28,6 +29,8 @@ const EXTRAS_MAX: usize = 2048;
 /// A buffered create earns one credit, and any other costs two. With this much, the client is copying a tree.
 const CREDIT_OF_A_COPY: u32 = 8;
 const CREDIT_MAX: u32 = 256;
+/// A new directory gets half of its parent's inode numbers, and at most so many that each serial can have them.
+const INOS_PASSED_ON: u64 = Delegation::INOS / (Delegation::SUBDIRECTORIES + 1);
 
 /// Who may be relying on a file's attributes.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,7 +55,8 @@ impl Files {
         at: Timestamp,
     ) -> Option<(Entry, Option<Handle>)> {
         self.removing = None;
-        if new.kind == Kind::Directory {
+        let is_mkdir = new.kind == Kind::Directory;
+        if is_mkdir && !self.count_mkdir(session, dir) {
             return None;
         }
         self.credit = self.credit.saturating_sub(2);
@@ -62,26 +66,13 @@ impl Files {
         if session.quotas.nearing(dir).files {
             return None;
         }
-        let Some((token, delegation, born)) =
-            self.files.get(&dir).and_then(|it| it.next_async_create(session))
+        let Some((token, delegation, born, subdirectory)) =
+            self.files.get(&dir).and_then(|it| it.next_async_create(session, is_mkdir))
         else {
-            self.seek_delegation(session, dir);
+            self.seek_delegation(session, dir, is_mkdir);
             return None;
         };
-        let Session { turn, links, cache, .. } = session;
-        let parent = &cache.inode(turn, links, dir)?.0.attr;
-        let extras = new.xattrs.iter().map(|(name, value)| 1 + name.len() + value.len());
-        let is_plain = (new.kind == Kind::File || new.kind == Kind::Symlink && !open)
-            && new.target.len() + extras.sum::<usize>() <= EXTRAS_MAX;
-        if !is_plain || parent.nlink == 0 {
-            return None;
-        }
-
-        self.credit = CREDIT_MAX.min(self.credit + 3);
-        let ino = delegation.ino(born);
-        let entry = Entry { id: dir.file(ino), ino, kind: new.kind };
-        cache.bear(dir, name, entry, Arc::new(new.born(ino, dir, at)));
-        let is_shown = open && session.shows_new_files;
+        let (ino, is_shown) = (delegation.ino(born), open && session.shows_new_files);
         let create = AsyncCreate {
             dir,
             token,
@@ -91,15 +82,46 @@ impl Files {
             at,
             write: open,
             is_shown,
+            subdirectory,
         };
-        let seq =
-            session.ask_keeping(Op::Register(Box::new(create)), Purpose::AsyncCreate(entry.id));
+        let entry = Entry { id: create.id(), ino, kind: new.kind };
+        let Session { turn, links, cache, .. } = session;
+        let parent = &cache.inode(turn, links, dir)?.0.attr;
+        let extras = new.xattrs.iter().map(|(name, value)| 1 + name.len() + value.len());
+        let is_plain = match new.kind {
+            Kind::File => true,
+            Kind::Symlink => !open,
+            kind => kind == Kind::Directory && !open && entry.id.is_subtree(),
+        };
+        if !is_plain || new.target.len() + extras.sum::<usize>() > EXTRAS_MAX || parent.nlink == 0 {
+            return None;
+        }
+        self.credit = CREDIT_MAX.min(self.credit + 3);
+        cache.bear(dir, name, entry, Arc::new(new.born(ino, dir, at)));
+
+        let seq = session.ask_later(Op::Register(Box::new(create)), Purpose::AsyncCreate(entry.id));
+        let passed_on = born + 1..born + 1 + subdirectory.map_or(0, |it| u64::from(it.inos));
         self.update(session, dir, |file, session| {
             file.name_is_on_its_way(session);
-            file.hold.as_mut().expect("it has a delegation").async_creates = born + 1;
+            let hold = file.hold.as_mut().expect("it has a delegation");
+            hold.inos.start = passed_on.end;
+            hold.subdirectories.start += u64::from(is_mkdir);
+            match &mut file.birth {
+                Birth::Awaited(creates) => creates.push(seq),
+                _ => session.requests.dispatch(&mut session.turn, &mut session.links, seq),
+            }
         });
         let file = self.entry(session, entry.id);
         file.unregistered = 1;
+        if is_mkdir {
+            self.update(session, entry.id, |file, session| {
+                let grant = Grant::with_subdirectories(delegation, 1);
+                file.held(session, Token(seq.0), session.turn.now, Some(grant));
+                file.hold.as_mut().expect("it has just been given one").inos = passed_on;
+                file.birth = Birth::Awaited(Vec::new());
+            });
+        }
+        let file = self.entry(session, entry.id);
         if !open {
             return Some((entry, None));
         }
@@ -195,18 +217,20 @@ impl Files {
     }
 
     /// Asks on the second create in a row, or the first of a copy, and ever more rarely while that is refused.
-    fn seek_delegation(&mut self, session: &mut Session, dir: Id) {
+    fn seek_delegation(&mut self, session: &mut Session, dir: Id, is_mkdir: bool) {
         let run = 1 + self.creating_in.filter(|(last, _)| *last == dir).map_or(0, |(_, run)| run);
         self.creating_in = Some((dir, run));
-        let lacks =
-            |file: &File| file.hold.as_ref().is_none_or(|it| it.async_creates == Delegation::INOS);
+        let lacks = |file: &File| file.hold.as_ref().is_none_or(|it| !it.has_numbers(is_mkdir));
         if (run > 1 || self.credit >= CREDIT_OF_A_COPY) && run.is_power_of_two()
             || self.files.get(&dir).is_some_and(File::is_delegated)
         {
             self.entry(session, dir);
             self.update(session, dir, |file, session| {
                 if lacks(file) && file.is_quiet() && file.jobs.is_empty() {
-                    file.acquire(session, Some(0));
+                    match is_mkdir {
+                        true => file.acquire_for_mkdir(session),
+                        false => file.acquire(session, Some(0)),
+                    }
                 }
             });
         }
@@ -274,28 +298,35 @@ impl Files {
                     file.released(session, Release::Hold);
                 }
             }
-            file.one_is_born(session);
+            if id.is_directory() { file.begin_filling(session) } else { file.one_is_born(session) }
         });
-        self.name_has_arrived(session, (id.home(), name), outcome.err(), has_ended);
+        let dir = id.birthplace().expect("no client makes the root");
+        if let Err(error) = outcome {
+            self.name_is_lost(session, (dir, name), &error, has_ended);
+        }
+        self.one_is_answered(session, id.home());
     }
 
-    /// A buffered change of this name has been answered, perhaps with the news that the hold `has_ended`.
-    pub(super) fn name_has_arrived(
+    /// A buffered change of this name has been refused, perhaps with the news that the hold `has_ended`.
+    pub(super) fn name_is_lost(
         &mut self,
         session: &mut Session,
         (dir, name): (Id, NameHash),
-        error: Option<Error>,
+        error: &Error,
         has_ended: bool,
     ) {
         self.update(session, dir, |dir, session| {
-            if let Some(error) = error {
-                session.lose(dir.id, &error, vec![Missing::Name(name)]);
-                session.withdraw_from_upper_cache(dir.id);
-                // The next create had better hear the reason for itself.
-                if has_ended { dir.hold_ended(session) } else { dir.recall(session) }
-            }
-            dir.one_is_born(session);
+            session.lose(dir.id, error, vec![Missing::Name(name)]);
+            session.withdraw_from_upper_cache(dir.id);
+            // The next create had better hear the reason for itself.
+            if has_ended { dir.hold_ended(session) } else { dir.recall(session) }
         });
+    }
+}
+
+impl Hold {
+    fn has_numbers(&self, for_mkdir: bool) -> bool {
+        !(self.inos.is_empty() || for_mkdir && self.subdirectories.is_empty())
     }
 }
 
@@ -308,14 +339,20 @@ impl File {
         self.buffer.marks.attrs.is_some() || self.batches.iter().any(|it| it.marks.attrs.is_some())
     }
 
-    /// The directory's hold and delegation, and how many have been born under that.
-    fn next_async_create(&self, session: &Session) -> Option<(Token, Delegation, u64)> {
-        let hold = self.hold.as_ref()?;
-        (self.takes_names(session) && hold.async_creates < Delegation::INOS).then_some((
-            hold.token,
-            hold.grant?.delegation?,
-            hold.async_creates,
-        ))
+    /// The directory's hold and delegation, and the place in that of the next inode number.
+    fn next_async_create(
+        &self,
+        session: &Session,
+        is_mkdir: bool,
+    ) -> Option<(Token, Delegation, u64, Option<Subdirectory>)> {
+        let hold = self
+            .hold
+            .as_ref()
+            .filter(|it| it.has_numbers(is_mkdir) && self.takes_names(session))?;
+        let inos = INOS_PASSED_ON.min((hold.inos.end - hold.inos.start) / 2) as u16;
+        let subdirectory =
+            is_mkdir.then_some(Subdirectory { serial: hold.subdirectories.start, inos });
+        Some((hold.token, hold.grant?.delegation?, hold.inos.start, subdirectory))
     }
 
     /// Whether one more change of a name may be buffered here.
@@ -334,7 +371,7 @@ impl File {
         self.hold.iter_mut().for_each(|hold| hold.last_write = session.turn.now);
     }
 
-    fn one_is_born(&mut self, session: &mut Session) {
+    pub fn one_is_born(&mut self, session: &mut Session) {
         self.unregistered -= 1;
         if self.unregistered == 0 {
             std::mem::take(&mut self.after_async_creates)

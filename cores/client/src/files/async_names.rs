@@ -165,7 +165,8 @@ impl Files {
             Error::Refused(Refusal::Expired | Refusal::Raced | Refusal::NotFound) => Error::Lost,
             error => error,
         });
-        self.name_has_arrived(session, place, error, has_ended);
+        error.inspect(|error| self.name_is_lost(session, place, error, has_ended));
+        self.one_is_answered(session, place.0);
     }
 }
 

@@ -48,7 +48,7 @@ impl File {
     fn claim_if(&self, was_written: bool) -> Option<Tick> {
         let hold = self.hold.as_ref().filter(|_| !self.is_abandoned)?;
         // The directory's hold stands for a file whose create is still on its way to the shard.
-        let is_unborn = self.unregistered > 0 && !self.id.is_directory();
+        let is_unborn = self.is_unborn();
         let is_writing = hold.grant.is_some() && was_written && !self.writers.is_empty();
         let matters = is_writing || self.may_have_lock() || self.has_unflushed();
         (matters && !is_unborn).then_some(hold.confirmed)

@@ -7,6 +7,7 @@ use baton_protocol::{
 };
 
 use super::async_creates::Exposure;
+use super::async_mkdirs::Birth;
 use super::buffer::{Batch, Buffer, Waiter};
 use super::hold::{Hold, OpenFileGuard};
 use super::kept::{Kept, Step};
@@ -48,7 +49,7 @@ impl Job {
 
 /// The change in flight.
 pub(super) enum Change {
-    Acquire { to_write: bool, for_pages: bool },
+    Acquire { to_write: bool, for_pages: bool, for_mkdir: bool },
     Release(Release),
     Flush { batches: usize, then: Option<Release> },
     SetAttr(Ticket, Box<AttrChange>),
@@ -92,9 +93,10 @@ pub(super) struct File {
     pub loan: Loan,
     /// The client's latest request at the time when buffered writes were last committed or cut off.
     pub contents_changed: Seq,
-    /// Asynchronous creates on their way to the shard: a file's own, or those in a directory.
+    /// Asynchronous creates on their way to the shard: its own, and those in a directory.
     pub unregistered: usize,
     pub after_async_creates: Vec<Waiter>,
+    pub birth: Birth,
     pub exposure: Exposure,
     /// Writes that had returned have just been dropped, and the open handles have yet to hear.
     pub loss: Option<Error>,
@@ -143,6 +145,7 @@ impl File {
             contents_changed: session.requests.last(),
             unregistered: 0,
             after_async_creates: Vec::new(),
+            birth: Birth::Over,
             exposure: Exposure::Shared,
             loss: None,
             is_abandoned: false,
@@ -411,9 +414,14 @@ impl File {
                 self.taken(Step::Commit);
             }
             Change::Flush { batches, then } => self.flushed(session, batches, then, answer),
-            Change::Acquire { to_write, for_pages } => match answer.map(|answer| answer.outcome) {
+            Change::Acquire { to_write, for_pages, for_mkdir } => match answer
+                .map(|answer| answer.outcome)
+            {
                 Ok(Outcome::Held { token, grant }) => {
                     self.held(session, token, asked, grant);
+                    if for_mkdir && grant.is_none_or(|it| it.subdirectories().is_empty()) {
+                        session.subdirectories_refused_until = asked + session.config.leases.write;
+                    }
                     if to_write {
                         self.taken(Step::Commit);
                     }

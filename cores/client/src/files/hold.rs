@@ -1,9 +1,11 @@
 //! Taking, keeping and giving up a file's hold.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use baton_protocol::{
-    Error as Refusal, FILE_SIZE_MAX, Grant, Id, Leases, Op, Outcome, Release, Tick, Token, WINDOW,
+    Delegation, Error as Refusal, FILE_SIZE_MAX, Grant, Id, Leases, Op, Outcome, Release, Tick,
+    Token, WINDOW,
 };
 
 use super::file::{Change, File, Job};
@@ -34,8 +36,9 @@ pub(super) struct Hold {
     pub recalled: bool,
     /// Not before this do we ask for a buffer that was refused or recalled.
     pub ask_buffer_at: Tick,
-    /// How many of the delegation's inode numbers are used.
-    pub async_creates: u64,
+    /// What is left of the delegation: the places of its inode numbers, and its serials of subdirectories.
+    pub inos: Range<u64>,
+    pub subdirectories: Range<u64>,
 }
 
 /// Makes sure that an open file outlives its last name.
@@ -110,11 +113,20 @@ impl File {
         self.ask_for_hold(session, Some(self.size_over(0)), true);
     }
 
+    /// Asks for a delegation under which `mkdir` can be buffered too.
+    pub fn acquire_for_mkdir(&mut self, session: &mut Session) {
+        let (token, size) =
+            (self.hold.as_ref().map(|it| it.token), Grant::SIZE_WITH_SUBDIRECTORIES);
+        let change = Change::Acquire { to_write: true, for_pages: false, for_mkdir: true };
+        let op = Op::Acquire { id: self.id, token, write_to: Some(size), to_keep: false };
+        self.send(session, change, op);
+    }
+
     fn ask_for_hold(&mut self, session: &mut Session, write_to: Option<u64>, for_pages: bool) {
         let plenty = |end: u64| end.saturating_mul(2).saturating_add(GRANT_HEADROOM);
         let write_to = write_to.map(|end| plenty(end).min(FILE_SIZE_MAX));
         let token = self.hold.as_ref().map(|hold| hold.token);
-        let change = Change::Acquire { to_write: write_to.is_some(), for_pages };
+        let change = Change::Acquire { to_write: write_to.is_some(), for_pages, for_mkdir: false };
         let op = Op::Acquire { id: self.id, token, write_to, to_keep: for_pages };
         self.send(session, change, op);
     }
@@ -139,7 +151,8 @@ impl File {
             last_write: now,
             recalled: false,
             ask_buffer_at: now + leases.read,
-            async_creates: 0,
+            inos: 0..Delegation::INOS,
+            subdirectories: grant.map_or(0..0, |grant| grant.subdirectories()),
         });
         session.turn.wake_by(asked + leases.write / 4);
         if self.id.is_directory() {
@@ -206,7 +219,7 @@ impl File {
     /// Renews the hold, if there is one, and asks for the inode.
     pub fn refresh(&mut self, session: &mut Session) {
         // A directory's hold is renewed even so: its creates may be waiting for just that.
-        let is_unborn = self.unregistered > 0 && !(self.id.is_directory() && self.hold.is_some());
+        let is_unborn = self.is_unborn() || self.unregistered > 0 && self.hold.is_none();
         if is_unborn || std::mem::replace(self.guard.in_flight(self.hold.is_some()), true) {
             return;
         }

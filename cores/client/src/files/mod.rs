@@ -4,6 +4,7 @@
 //! hold is taken only to write, to lock, or to pin a file that no capability covers.
 
 mod async_creates;
+mod async_mkdirs;
 mod async_names;
 mod buffer;
 mod expiry;
@@ -108,6 +109,8 @@ pub(crate) struct Files {
     /// Grows while creates are buffered.
     credit: u32,
     removing: Option<async_names::Run>,
+    /// When the last `mkdir` was, and how many there have been without a pause.
+    mkdirs: (Tick, u64),
     /// The files whose buffered unlink or rename has not been answered.
     relinking: BTreeSet<Id>,
     /// The new file that was closed last, and until when such files are kept [`Exposure::Closed`].

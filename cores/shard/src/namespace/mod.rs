@@ -16,8 +16,8 @@ use baton_protocol::message::Cap;
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::volume::Usage;
 use baton_protocol::{
-    AttrChange, Entry, Error, FILE_SIZE_MAX, Id, Ino, Inode, Kind, Name, NewInode, XATTR_BYTES_MAX,
-    XattrMode,
+    AttrChange, Delegation, Entry, Error, FILE_SIZE_MAX, Id, Ino, Inode, Kind, Name, NewInode,
+    XATTR_BYTES_MAX, XattrMode,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -61,7 +61,7 @@ impl Draft<'_> {
     }
 
     /// Makes an inode whose id has been chosen, and its first name.
-    fn bear(&mut self, dir: Id, name: &Name, new: &NewInode, entry: Entry) -> Result<(), Halt> {
+    pub fn bear(&mut self, dir: Id, name: &Name, new: &NewInode, entry: Entry) -> Result<(), Halt> {
         if new.target.len() > SYMLINK_MAX {
             return Err(Error::NameTooLong.into());
         }
@@ -91,7 +91,7 @@ impl Draft<'_> {
             return Ok(dir.subdirectory(0, ino));
         }
         // Its allocator may have forgotten any number of serials, but none this high.
-        if !self.own.dirty.is_all_dirty(dir) && self.cache.head(dir)?.0.may_have_gone_back {
+        if self.may_have_gone_back(dir)? {
             return Ok(dir.subdirectory(COUNT_LIMIT + ino.0, ino));
         }
         let mut allocator = self.dir_allocator(dir)?;
@@ -99,6 +99,25 @@ impl Draft<'_> {
         let id = dir.subdirectory(allocator.subdirectories, ino);
         self.put(dir, Key::DirAllocator, Some(&allocator));
         Ok(id)
+    }
+
+    fn may_have_gone_back(&self, dir: Id) -> Result<bool, Halt> {
+        Ok(!self.own.dirty.is_all_dirty(dir) && self.cache.head(dir)?.0.may_have_gone_back)
+    }
+
+    /// Sets serials aside for the subdirectories that a client will make by itself, and returns the first.
+    /// Those that it does not use are never given out, since it may have used them and been cut off.
+    pub fn reserve_subdirectories(&mut self, dir: Id, is_new: bool) -> Result<Option<u64>, Halt> {
+        let (blind_fences, generation) = (self.blind_fences, self.generation);
+        let mut allocator = match is_new {
+            true => DirAllocator { subdirectories: 0, blind_fences, generation },
+            false if self.may_have_gone_back(dir)? => return Ok(None),
+            false => self.dir_allocator(dir)?,
+        };
+        let first = allocator.subdirectories + 1;
+        allocator.subdirectories += Delegation::SUBDIRECTORIES;
+        self.put(dir, Key::DirAllocator, Some(&allocator));
+        Ok(Some(first))
     }
 
     /// Each blind fence may have lost subdirectories whose ids clients still know, so the allocator

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use baton_protocol::message::{Cap, Fact, Request, ToClient};
 use baton_protocol::{
-    AttrChange, Delegation, Error, Flush, Id, Ino, Inode, Kind, Level, LockMode, Op, Outcome,
-    SessionId, Source, Token,
+    AttrChange, Delegation, Error, Flush, Grant, Id, Ino, Inode, Kind, Level, LockMode, Op,
+    Outcome, SessionId, Source, Token,
 };
 
 use super::{Handler, Response};
@@ -239,7 +239,11 @@ impl Handler<'_> {
             Op::SetQuota { volume, change } => draft.set_quota(volume, change)?,
             Op::Register(ref create) => {
                 let (entry, grant) = draft.register(create, session, new_token)?;
-                if create.is_shown && grant.is_some() && self.cx.io.level() >= Level::L14 {
+                if create.is_shown
+                    && grant.is_some()
+                    && !entry.id.is_directory()
+                    && self.cx.io.level() >= Level::L14
+                {
                     draft.set_shown(entry.id, session, true);
                 }
                 outcome = Outcome::Created { entry, grant };
@@ -280,7 +284,10 @@ impl Handler<'_> {
                 let token = hold.token;
                 let grant = match write_to {
                     Some(_) if id.is_directory() => {
-                        draft.delegate((id, session), hold, delegation, to_keep)?
+                        let has_subdirectories = write_to == Some(Grant::SIZE_WITH_SUBDIRECTORIES)
+                            && self.cx.io.level() >= Level::L15;
+                        let rights = (to_keep, has_subdirectories);
+                        draft.delegate((id, session), hold, delegation, rights)?
                     }
                     _ => draft.acquire((id, session), hold, write_to, to_keep)?,
                 };
@@ -520,7 +527,7 @@ impl Handler<'_> {
             _ => return,
         };
 
-        if id.is_directory() && grant.is_some() {
+        if id.is_directory() && grant.is_some() && !matches!(op, Op::Register(_)) {
             self.cx.draw_inos(1 + Delegation::INOS);
         } else if let Op::Create { .. } | Op::CreateVolume { .. } = op {
             self.cx.draw_inos(1);
@@ -536,11 +543,14 @@ impl Handler<'_> {
     /// is likely to want next.
     fn facts_after(&mut self, admitted: &Admitted, outcome: &Outcome) -> Vec<Fact> {
         let (mut facts, _) = self.facts(admitted);
+        if let (Op::Create { .. } | Op::Register(_), Outcome::Created { entry, .. }) =
+            (&admitted.request.op, outcome)
+            && entry.id.is_directory()
+        {
+            facts.empty_listing(entry.id);
+        }
         let (names, inodes) = match (&admitted.request.op, outcome) {
             (Op::Create { dir, name, .. }, Outcome::Created { entry, .. }) => {
-                if entry.id.is_directory() {
-                    facts.empty_listing(entry.id);
-                }
                 (vec![(*dir, name)], vec![*dir, entry.id])
             }
             (Op::Register(create), Outcome::Created { entry, .. }) => {

@@ -22,7 +22,8 @@ pub struct Hold {
     pub locks: Vec<Lock>,
     /// Blocks with lower numbers can no longer be committed.
     pub next_block: u64,
-    /// A bit for each inode number of its delegation that has been used.
+    /// A bit for each inode number of its delegation that has been used, and then for each serial of a
+    /// subdirectory.
     pub used_inos: Vec<u8>,
     /// When a request last named the hold. Renewals are not logged.
     pub heard: ServiceTime,
@@ -143,6 +144,26 @@ impl Hold {
     /// Whether the inode number with this place in the delegation has been used.
     pub fn has_used(&self, index: u16) -> bool {
         self.used_inos.get(usize::from(index / 8)).is_some_and(|it| it >> (index % 8) & 1 == 1)
+    }
+
+    /// Returns false unless the serial is set aside for it, and is unused.
+    pub fn take_serial(&mut self, serial: u64) -> bool {
+        let place = self.grant.and_then(|it| it.subdirectories().position(|it| it == serial));
+        let index = place.map(|place| Delegation::INOS as u16 + place as u16);
+        index.filter(|it| !self.has_used(*it)).map(|it| self.mark_used(it)).is_some()
+    }
+
+    /// Uses the inode number with the place `index`. Returns a hold, as yet without a grant, that may use
+    /// only the `count` which follow it. `None` unless all of them are unused.
+    pub fn pass_inos_on(&mut self, index: u16, count: u16, token: Token) -> Option<Hold> {
+        let last = index.checked_add(count).filter(|it| u64::from(*it) < Delegation::INOS)?;
+        if (index..=last).any(|it| self.has_used(it)) {
+            return None;
+        }
+        (index..=last).for_each(|it| self.mark_used(it));
+        let mut used_inos = vec![u8::MAX; Delegation::INOS as usize / 8];
+        (index + 1..=last).for_each(|it| used_inos[usize::from(it / 8)] ^= 1 << (it % 8));
+        Some(Hold { used_inos, ..Hold::new(token) })
     }
 
     pub(super) fn mark_used(&mut self, index: u16) {

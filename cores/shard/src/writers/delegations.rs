@@ -2,8 +2,8 @@
 
 use baton_protocol::message::Cap;
 use baton_protocol::{
-    AsyncCreate, Delegation, Entry, Error, Grant, Id, Ino, Inode, Kind, Op, SessionId, Timestamp,
-    Token,
+    AsyncCreate, Delegation, Entry, Error, Grant, Id, Ino, Inode, Kind, Op, SessionId,
+    Subdirectory, Timestamp, Token,
 };
 
 use crate::context::Context;
@@ -24,7 +24,7 @@ impl Draft<'_> {
         (dir, session): (Id, SessionId),
         mut hold: Hold,
         delegation: Delegation,
-        removes: bool,
+        (removes, has_subdirectories): (bool, bool),
     ) -> Result<Option<Grant>, Halt> {
         // A transaction that has won its intent here would not stop to recall the delegation.
         if self.inode(dir)?.nlink == 0 || self.own.intents_on(dir).next().is_some() {
@@ -35,6 +35,8 @@ impl Draft<'_> {
         if let Some(grant) = hold.grant.as_mut().filter(|_| removes) {
             grant.size = Grant::SIZE_THAT_REMOVES;
             self.end(Cap::Home(dir));
+        } else if has_subdirectories && let Some(first) = self.reserve_subdirectories(dir, false)? {
+            hold.grant = Some(Grant::with_subdirectories(delegation, first));
         }
         self.set_hold(dir, session, Some(hold.clone()));
         Ok(hold.grant)
@@ -71,7 +73,7 @@ impl Draft<'_> {
             && self.inode(flush.id)?.size == 0)
     }
 
-    /// Makes a file that a client has already created under its delegation. If the client asks for
+    /// Makes an inode that a client has already created under its delegation. If the client asks for
     /// a hold on the file, that hold is called `token`.
     pub fn register(
         &mut self,
@@ -85,12 +87,15 @@ impl Draft<'_> {
         // A file that has had the number may be gone by now, or be on its way to being freed.
         let index = delegation.index_of(ino).filter(|it| !hold.has_used(*it));
         let index = index.ok_or(Error::Invalid)?;
+        // Its creator has shown these times already.
+        self.wall = at.min(LATEST);
+        if let Some(subdirectory) = create.subdirectory {
+            return self.register_directory(create, (subdirectory, index), (session, hold), token);
+        }
         let is_plain = new.kind == Kind::File || new.kind == Kind::Symlink && !write;
         if !is_plain || self.get::<Inode>(dir, Key::inode(dir.file(ino)))?.is_some() {
             return Err(Error::Invalid.into());
         }
-        // The file's creator has shown these times already.
-        self.wall = at.min(LATEST);
         let entry = self.create(dir, name, new, ino)?;
         self.change.edits.push(Edit::InoUsed { id: dir, session, index });
         let mut hold = Hold::new(token);
@@ -100,6 +105,30 @@ impl Draft<'_> {
             self.set_hold(entry.id, session, Some(hold.clone()));
         }
         Ok((entry, hold.grant))
+    }
+
+    /// Its inode number has the place `index` in the delegation of `parent`.
+    fn register_directory(
+        &mut self,
+        create: &AsyncCreate,
+        (Subdirectory { serial, inos }, index): (Subdirectory, u16),
+        (session, mut parent): (SessionId, Hold),
+        token: Token,
+    ) -> Result<(Entry, Option<Grant>), Halt> {
+        if create.new.kind != Kind::Directory || !parent.take_serial(serial) {
+            return Err(Error::Invalid.into());
+        }
+        let entry = Entry { id: create.id(), ino: create.ino, kind: Kind::Directory };
+        let hold = parent.pass_inos_on(index, inos, token).filter(|_| entry.id.is_subtree());
+        let mut hold = hold.ok_or(Error::Invalid)?;
+        self.bear(create.dir, &create.name, &create.new, entry)?;
+        let first = self.reserve_subdirectories(entry.id, true)?;
+        hold.grant =
+            parent.delegation().zip(first).map(|(it, first)| Grant::with_subdirectories(it, first));
+        let grant = hold.grant;
+        self.set_hold(create.dir, session, Some(parent));
+        self.set_hold(entry.id, session, Some(hold));
+        Ok((entry, grant))
     }
 }
 

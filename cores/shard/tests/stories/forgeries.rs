@@ -97,6 +97,7 @@ fn no_inode_number_of_a_delegation_is_used_twice_even_after_a_takeover_or_a_move
     let register = |text, index, write| {
         let (name, new, ino) = (name(text), NewInode::default(), delegation.ino(index));
         Op::Register(Box::new(AsyncCreate {
+            subdirectory: None,
             is_shown: false,
             dir,
             token,
@@ -124,6 +125,55 @@ fn no_inode_number_of_a_delegation_is_used_twice_even_after_a_takeover_or_a_move
     stage.hand_over(dir, successor, B);
     assert_eq!(stage.call(THIEF, B, register("again", 9, false)).outcome, Err(Error::Invalid));
     assert!(stage.call(THIEF, B, register("earlier", 8, false)).outcome.is_ok());
+}
+
+#[test]
+fn a_buffered_directory_takes_its_serial_and_its_inode_numbers_from_its_parent_once() {
+    let mut stage = Stage::new();
+    stage.raise_level(A, baton_protocol::Level::L15);
+    let job = created(stage.call(THIEF, A, create(Id::ROOT, "job", Kind::Directory, false))).id;
+    let write_to = Some(Grant::SIZE_WITH_SUBDIRECTORIES);
+    let reply =
+        stage.call(THIEF, A, Op::Acquire { id: job, token: None, write_to, to_keep: false });
+    let Ok(Outcome::Held { token, grant: Some(grant) }) = reply.outcome else {
+        panic!("{reply:?}")
+    };
+    let (serials, delegation) = (grant.subdirectories(), grant.delegation.unwrap());
+    let mut mkdir = |(dir, token), text, index, serial, inos| {
+        let create = AsyncCreate {
+            dir,
+            token,
+            name: name(text),
+            new: NewInode { kind: Kind::Directory, ..NewInode::default() },
+            ino: delegation.ino(index),
+            at: Timestamp(1),
+            write: false,
+            is_shown: false,
+            subdirectory: Some(Subdirectory { serial, inos }),
+        };
+        stage.call(THIEF, A, Op::Register(Box::new(create)))
+    };
+    let (parent, next) = ((job, token), serials.start + 1);
+    let reply = mkdir(parent, "first", 10, serials.start, 5);
+    let child = (created(reply.clone()).id, Token(reply.seq.0));
+    for (hold, index, serial, inos) in [
+        (parent, 20, serials.start, 0),
+        (parent, 20, serials.end, 0),
+        (parent, 20, u64::MAX, 0),
+        (parent, 15, next, 0),
+        (parent, 9, next, 1),
+        (parent, 1023, next, 1),
+        (parent, 20, next, u16::MAX),
+        (child, 10, 1, 0),
+        (child, 16, 1, 0),
+        (child, 11, 1, 5),
+    ] {
+        assert_eq!(mkdir(hold, "forged", index, serial, inos).outcome, Err(Error::Invalid));
+    }
+    assert!(mkdir(child, "inner", 11, 1, 4).outcome.is_ok());
+    assert!(mkdir(parent, "second", 16, next, 0).outcome.is_ok());
+    let plain = created(stage.call(THIEF, A, create(job, "plain", Kind::Directory, false)));
+    assert_eq!(plain.id.serial(), serials.end);
 }
 
 #[test]
@@ -589,6 +639,7 @@ fn a_buffered_create_keeps_its_date_however_wrong_a_clock_is() {
     let (dir, token, ino) = (entry.id, Token(reply.seq.0), grant.delegation.unwrap().ino(0));
     let (new, at) = (NewInode::default(), Timestamp(200 * 365 * 24 * 3600 * 1_000_000_000));
     let create = AsyncCreate {
+        subdirectory: None,
         is_shown: false,
         dir,
         token,
@@ -613,8 +664,17 @@ fn the_date_of_a_buffered_create_cannot_stop_its_directorys_times_for_good() {
     let Ok(Outcome::Held { token, grant: Some(grant) }) = held else { panic!("{held:?}") };
     let (ino, at) = (grant.delegation.unwrap().ino(0), Timestamp(i64::MAX));
     let new = NewInode { uid: 5000, gid: 5000, ..NewInode::default() };
-    let create =
-        AsyncCreate { is_shown: false, dir, token, name: name("late"), new, ino, at, write: false };
+    let create = AsyncCreate {
+        subdirectory: None,
+        is_shown: false,
+        dir,
+        token,
+        name: name("late"),
+        new,
+        ino,
+        at,
+        write: false,
+    };
     let file = created(stage.call(THIEF, A, Op::Register(Box::new(create)))).id;
     stage.call(THIEF, A, Op::Release { id: dir, token, release: Release::Hold });
     stage.send(THIEF, A, ToShard::Goodbye);

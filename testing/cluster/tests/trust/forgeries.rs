@@ -200,6 +200,7 @@ fn a_thief_that_uses_an_inode_number_twice_cannot_have_a_file_freed_under_its_na
     let register = |text, write| {
         let (name, new) = (name(text), new(Kind::File));
         Op::Register(Box::new(AsyncCreate {
+            subdirectory: None,
             is_shown: false,
             dir,
             token,

@@ -542,18 +542,111 @@ fn nobody_waits_for_the_upload_of_a_file_whose_rename_is_buffered() {
 }
 
 #[test]
-fn a_full_store_loses_no_buffered_rename_and_fails_the_next() {
+fn a_full_store_loses_no_buffered_rename() {
     tell(async |stage| {
         let (tar, dir) = unpacker(&stage).await;
         copy_a_large_file(&tar, dir).await;
         let full = stage.cluster.fill_store(Room::OnlyToDelete);
         sleep(ms(100)).await;
-        draft_of(LARGE, &tar.client, dir).await;
-        let (from, to) = (name("draft"), name("next"));
-        let renamed = tar.client.rename(dir, &from, dir, &to, RenameMode::Replace).await;
-        assert_eq!(renamed, Err(Error::StoreFull));
-        tar.client.unlink(dir, &from).await.unwrap();
+        assert_eq!(tar.client.sync_all().await, Ok(()));
         assert_that_the_large_file_is_whole(&stage, &tar, dir).await;
         full.heal();
+    });
+}
+
+/// A client that has made so many directories in the returned one that it buffers the next.
+async fn publisher(stage: &Stage) -> (Actor, Id) {
+    let (actor, dir) = unpacker(stage).await;
+    for number in 0..10 {
+        actor.create(dir, &name(&format!("earlier{number}")), Kind::Directory).await.unwrap();
+    }
+    sleep(ms(50)).await;
+    (actor, dir)
+}
+
+/// Makes `prop/v1/layer`, and waits for nobody. Returns the two directories.
+async fn publish(actor: &Actor, top: Id) -> [Id; 2] {
+    let began = now();
+    let prop = actor.create(top, &name("prop"), Kind::Directory).await.unwrap().id;
+    let version = actor.create(prop, &name("v1"), Kind::Directory).await.unwrap().id;
+    actor.create_open(version, &name("layer")).await.unwrap().write(0..4).await.unwrap();
+    assert!(now() - began < ms(1) / 1000);
+    [prop, version]
+}
+
+#[test]
+fn a_tree_of_buffered_directories_is_seen_at_once_even_if_it_moves_meanwhile() {
+    for moves in [false, true] {
+        tell(async move |stage| {
+            let ((tar, top), other) = (publisher(&stage).await, stage.cluster.client());
+            let gate = Gate::default();
+            let _slow = Rule::hold(&gate, sent_by(&tar, None, is_async_create));
+            let [prop, version] = publish(&tar, top).await;
+            if moves {
+                stage.move_to(B).await;
+            }
+            let looking = async {
+                assert_eq!(other.lookup(top, &name("prop")).await.unwrap().unwrap().id, prop);
+                assert_eq!(other.stat(prop).await.unwrap().nlink, 3);
+                let layer = other.lookup(version, &name("layer")).await.unwrap().unwrap();
+                assert_eq!(other.stat(layer.id).await.unwrap().size, 4);
+            };
+            let opening = async {
+                sleep(ms(100)).await;
+                gate.open();
+            };
+            futures::join!(looking, opening);
+            let rival = other.create(version, &name("rival"), Kind::Directory).await.unwrap();
+            assert_eq!(tar.lookup(version, &name("rival")).await, Ok(Some(rival)));
+        });
+    }
+}
+
+#[test]
+fn a_sync_of_a_file_stores_the_buffered_directories_above_it() {
+    tell(async |stage| {
+        let (tar, top) = publisher(&stage).await;
+        let [_, version] = publish(&tar, top).await;
+        tar.create_open(version, &name("synced")).await.unwrap().sync().await.unwrap();
+        stage.cluster.kill_client(&tar);
+        stage.cluster.kill_server(stage.server_of(A)).lasting(2 * WRITE_LEASE).await;
+        assert!(stage.operator.lookup(version, &name("synced")).await.unwrap().is_some());
+    });
+}
+
+#[test]
+fn a_lost_mkdir_is_reported_and_no_other_directory_gets_its_id() {
+    tell(async |stage| {
+        let ((tar, top), other) = (publisher(&stage).await, stage.cluster.client());
+        stage.cluster.history.borrow_mut().names_at_risk = true;
+        let cut = stage.cluster.isolate_client(&tar);
+        let [prop, version] = publish(&tar, top).await;
+        let rival = other.create(top, &name("prop"), Kind::Directory).await.unwrap();
+        assert_ne!(rival.id, prop);
+        cut.heal();
+        assert_eq!(tar.sync_all().await, Err(Error::Lost));
+        assert_eq!(tar.lookup(top, &name("prop")).await, Ok(Some(rival)));
+        assert!(
+            !tar.client.lookup(version, &name("layer")).await.is_ok_and(|it| it.value.is_some())
+        );
+        assert!(tar.client.create(version, &name("late"), NewInode::default()).await.is_err());
+    });
+}
+
+#[test]
+fn calls_in_buffered_directories_fail_while_the_store_says_no_and_nothing_is_lost() {
+    tell(async |stage| {
+        let (tar, top) = publisher(&stage).await;
+        let full = stage.cluster.fill_store(Room::None);
+        let [prop, version] = publish(&tar, top).await;
+        let layer = tar.lookup(version, &name("layer")).await.unwrap().unwrap();
+        for id in [layer.id, version, prop, top] {
+            let synced = within(2 * ONE_LEASE, tar.client.sync_file(id)).await;
+            assert_eq!(synced, Some(Err(Error::StoreFull)));
+        }
+        full.heal();
+        sleep(2 * READ_LEASE).await;
+        assert_eq!(tar.sync_all().await, Ok(()));
+        assert_eq!(stage.operator.stat(layer.id).await.unwrap().size, 4);
     });
 }

@@ -343,6 +343,7 @@ impl Program {
         }
         if self.farm.cluster.settings.copies_trees {
             self.copy_and_remove(dir).await?;
+            self.grow_and_fell(dir).await?;
         }
         Some(())
     }
@@ -374,6 +375,40 @@ impl Program {
             if entry.kind == Kind::File && name.as_bytes().starts_with(b"part") {
                 self.actor.lookup(dir, &name).await.ok()?;
                 self.actor.unlink(dir, &name).await.ok()?;
+            }
+        }
+        Some(())
+    }
+
+    /// Makes a tree of directories with a few files in them, and removes it again.
+    async fn grow_and_fell(&mut self, top: Id) -> Option<()> {
+        let (dice, mut dirs, mut made) = (&world().dice, vec![top], Vec::new());
+        for number in 0..dice.among(10..24) {
+            let dir = if dice.chance(0.5) { dice.pick(&dirs) } else { dirs[dirs.len() - 1] };
+            let [branch, leaf] =
+                ["branch", "leaf"].map(|it| crate::nodes::name(&format!("{it}{number}")));
+            self.actor.lookup(dir, &branch).await.ok()?;
+            let new = self.actor.create(dir, &branch, Kind::Directory).await.ok()?.id;
+            dirs.push(new);
+            made.push((dir, branch, true));
+            if dice.chance(0.3) {
+                let file = self.actor.create_open(new, &leaf).await.ok()?;
+                made.push((new, leaf, false));
+                self.call_on(&file, Access::Write, Verb::Write).await?;
+                self.call_on(
+                    &file,
+                    Access::Write,
+                    dice.pick(&[Verb::Stat, Verb::Read, Verb::Sync]),
+                )
+                .await?;
+            }
+        }
+        sleep(dice.up_to(dice.pick(&[ms(1), secs(1)]))).await;
+        for (dir, name, is_directory) in made.into_iter().rev() {
+            self.actor.lookup(dir, &name).await.ok()?;
+            match is_directory {
+                true => self.actor.rmdir(dir, &name).await.ok()?,
+                false => self.actor.unlink(dir, &name).await.ok()?,
             }
         }
         Some(())
