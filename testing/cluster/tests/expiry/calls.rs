@@ -170,9 +170,7 @@ fn nor_do_removals_walks_and_changes_of_attributes_that_were_in_such_a_queue() {
 #[test]
 fn a_doubt_that_lasts_holds_up_no_lookup() {
     let disk = Disk::new(96);
-    let farm = farm_on(
-        Cluster::builder().durable_names().option("--store", disk.path().to_str().unwrap()),
-    );
+    let farm = farm_on(Cluster::builder().option("--store", disk.path().to_str().unwrap()));
     put(&farm.here.join("texture"), b'0');
     let (_lock, mut filler) = (lock(&farm.here), File::create(disk.path().join("filler")).unwrap());
     let mut keep_full = || while filler.write_all(&[0; 4096]).is_ok() {};

@@ -81,7 +81,7 @@ fn a_shell_whose_lock_is_lost_changes_nothing_nor_do_its_children_but_others_do(
 fn a_change_that_waits_for_a_frozen_writer_is_not_made_once_its_caller_has_been_killed() {
     let (_turn, lease) = (turn(), Duration::from_secs(2));
     // The write lease outlasts the test.
-    let cluster = Cluster::builder().durable_names().leases(lease, 300 * lease).start();
+    let cluster = Cluster::builder().leases(lease, 300 * lease).start();
     let (frozen, here) = (cluster.mount(0), cluster.mount(1));
     let calls =
         [("cut", "os.truncate(path, 1)"), ("written", "os.pwrite(os.open(path, 1), b'A', 9)")];

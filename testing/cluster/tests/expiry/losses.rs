@@ -189,8 +189,7 @@ fn sqlite_recovers_on_the_mount_that_lost_its_writes_and_other_syncs_still_fail(
 
 /// A cluster on the disk, and the roots of its two mounts.
 fn on(disk: &Disk) -> (Cluster, PathBuf, PathBuf) {
-    let cluster =
-        Cluster::builder().durable_names().option("--store", disk.path().to_str().unwrap()).start();
+    let cluster = Cluster::builder().option("--store", disk.path().to_str().unwrap()).start();
     let (here, there) = (cluster.mount(0), cluster.mount(1));
     (cluster, here, there)
 }
@@ -353,7 +352,7 @@ fn rm_removes_a_file_with_kept_writes_and_no_program_of_its_name_is_shown_a_size
 #[test]
 fn another_mount_is_shown_no_size_but_can_remove_what_is_kept() {
     let (_turn, disk) = (turn(), Disk::new(96));
-    let builder = Cluster::builder().durable_names();
+    let builder = Cluster::builder();
     let cluster = builder.option("--store", disk.path().to_str().unwrap()).start();
     let (here, there) = (cluster.mount(0), cluster.mount(1));
     let file = read_write(&here.join("frame"));
@@ -371,7 +370,7 @@ fn another_mount_is_shown_no_size_but_can_remove_what_is_kept() {
 #[test]
 fn a_truncate_that_would_change_nothing_fails_too_while_the_log_is_refused() {
     let (_turn, disk) = (turn(), Disk::new(96));
-    let builder = Cluster::builder().durable_names().mounts(1);
+    let builder = Cluster::builder().mounts(1);
     let cluster = builder.option("--store", disk.path().to_str().unwrap()).start();
     let file = read_write(&cluster.mount(0).join("frame"));
     file.sync_all().unwrap();
@@ -405,11 +404,8 @@ fn fsck_does_not_take_a_file_with_kept_writes_for_one_without_a_name() {
 #[test]
 fn an_unmount_names_a_file_whose_directory_cannot_be_listed() {
     let (_turn, disk) = (turn(), Disk::new(96));
-    let cluster = Cluster::builder()
-        .durable_names()
-        .mounts(1)
-        .option("--store", disk.path().to_str().unwrap())
-        .start();
+    let cluster =
+        Cluster::builder().mounts(1).option("--store", disk.path().to_str().unwrap()).start();
     let shot = cluster.mount(0).join("shot");
     fs::create_dir(&shot).unwrap();
     cluster.move_to("/shot", "server-1");

@@ -40,7 +40,7 @@ fn turn() -> MutexGuard<'static, ()> {
 }
 
 fn farm() -> Farm {
-    farm_on(Cluster::builder().durable_names())
+    farm_on(Cluster::builder())
 }
 
 fn farm_on(builder: Builder) -> Farm {
@@ -363,7 +363,7 @@ fn a_dirty_page_does_not_undo_what_another_mount_has_synced_beside_its_stores() 
 fn a_mount_that_is_frozen_for_less_than_a_write_lease_keeps_its_stores_and_undoes_nothing() {
     let _turn = turn();
     let lease = Duration::from_secs(1);
-    let cluster = Cluster::builder().durable_names().leases(lease, lease * 600).start();
+    let cluster = Cluster::builder().leases(lease, lease * 600).start();
     let [here, there] = [0, 1].map(|mount| cluster.mount(mount).join("f"));
     put(&there, b'0');
     let (mapping, theirs) = (Mapping::of(&read_write(&here)), read_write(&there));
@@ -385,7 +385,7 @@ fn a_mount_that_is_frozen_for_less_than_a_write_lease_keeps_its_stores_and_undoe
 #[test]
 fn two_mounts_that_truncate_a_file_with_dirty_pages_do_not_wait_out_each_others_leases() {
     let (_turn, lease) = (turn(), Duration::from_secs(8));
-    let cluster = Cluster::builder().durable_names().leases(lease, lease * 10).start();
+    let cluster = Cluster::builder().leases(lease, lease * 10).start();
     put(&cluster.mount(0).join("f"), b'0');
     let together = &std::sync::Barrier::new(2);
     let slowest = std::thread::scope(|scope| {
@@ -465,8 +465,7 @@ fn a_lost_write_fails_every_sync_and_publication_until_its_file_is_rewritten_or_
 #[test]
 fn on_a_full_store_a_rename_leaves_the_synced_file_and_the_draft_can_be_removed() {
     let (_turn, disk) = (turn(), Disk::new(96));
-    let cluster =
-        Cluster::builder().durable_names().option("--store", disk.path().to_str().unwrap()).start();
+    let cluster = Cluster::builder().option("--store", disk.path().to_str().unwrap()).start();
     let (scene, draft) = (cluster.mount(0).join("scene"), cluster.mount(0).join("draft"));
     put(&scene, b'0');
     let file = read_write(&draft);
@@ -523,10 +522,8 @@ fn start_write_back(file: &File) {
 fn rename_beside_a_mapping_that_waits(after_the_store: impl FnOnce(&File)) {
     let _turn = turn();
     // The successor of the file's server changes nothing for a read lease, which outlasts the test.
-    let cluster = Cluster::builder()
-        .durable_names()
-        .leases(Duration::from_secs(48), Duration::from_secs(600))
-        .start();
+    let cluster =
+        Cluster::builder().leases(Duration::from_secs(48), Duration::from_secs(600)).start();
     let here = cluster.mount(1);
     cluster.baton(&["balancer", "off"]);
     ["other", "own", "far"].into_iter().for_each(|dir| fs::create_dir(here.join(dir)).unwrap());
