@@ -261,7 +261,13 @@ impl History {
 
     /// Whether a change of a file's name or attributes may have returned before it was durable.
     pub fn may_be_buffered(&self, call: &Call) -> bool {
-        self.names_at_risk && call.is_buffered && call.succeeded()
+        let is_allowed = match &call.ask {
+            Ask::Create { .. } | Ask::Utimens { .. } | Ask::Chgrp { .. } => true,
+            Ask::Remove { directory, .. } => !directory,
+            Ask::Rename { from, to, mode } => from.0 == to.0 && *mode != RenameMode::Exchange,
+            _ => false,
+        };
+        self.names_at_risk && is_allowed && call.is_buffered && call.succeeded()
     }
 
     /// Whether the client could answer whenever it was asked to flush. If the store says no, the
