@@ -200,7 +200,8 @@ pub enum Op {
         entry: Entry,
         grounds: Option<Grounds>,
     },
-    /// `unlink` or `rmdir`. `Error::Raced` unless the name leads to `entry`.
+    /// `unlink` or `rmdir`. `Error::Raced` unless the name leads to `entry`. `Outcome::Removed` says that no
+    /// other client can be in the directory, so that no [`Op::CatchUp`] need follow.
     Unlink {
         dir: Id,
         name: Name,

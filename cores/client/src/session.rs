@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use baton_protocol::message::Cap;
-use baton_protocol::{Id, Name, Op, Outcome, Seq, Tick};
+use baton_protocol::{Id, Name, NameHash, Op, Outcome, Seq, Tick};
 
 use crate::answer::Learned;
 use crate::cache::{Cache, Source};
@@ -132,8 +132,17 @@ impl Session {
     /// Whether the name is known to be free, and its removal is not still on its way.
     pub fn is_absent(&mut self, dir: Id, name: &Name) -> bool {
         let cached = self.cache.name(&mut self.turn, &mut self.links, dir, name);
-        cached.is_some_and(|name| name.value.is_none())
-            && !self.requests.handled().contains_key(&Cap::Name(dir, name.hashed()))
+        cached.is_some_and(|name| name.value.is_none()) && !self.is_changing(dir, name)
+    }
+
+    pub fn is_changing(&self, dir: Id, name: &Name) -> bool {
+        self.requests.handled().contains_key(&Cap::Name(dir, name.hashed()))
+    }
+
+    /// Whether this is known to be a directory without names, once our own changes are made.
+    pub fn is_emptied(&mut self, id: Id) -> bool {
+        let page = self.cache.page(&mut self.turn, &mut self.links, id, NameHash(0));
+        page.is_some_and(|page| page.names.is_empty() && !page.more)
     }
 
     pub fn learn(

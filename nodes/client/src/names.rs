@@ -12,6 +12,7 @@ use baton_client_core::{Answer, Handle};
 use baton_protocol::{
     ANCESTRY_MAX, Entry, Error as Refusal, Id, Inode, Kind, Name, NewInode, Op, Outcome, Rename,
 };
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -224,7 +225,10 @@ impl Client {
             let entry = self.lookup(dir, name).await?.value.ok_or(Refusal::NotFound)?;
             check_kind(entry, directory)?;
             condition(&[Some(entry)])?;
-            self.change_names(Op::Unlink { dir, name: name.clone(), entry, grounds: None }).await?;
+            let unlink = Op::Unlink { dir, name: name.clone(), entry, grounds: None };
+            if self.change_names(unlink).await?.outcome != Outcome::Removed {
+                self.show_if_directory(entry.id).await;
+            }
             drop(self.check_unless_removed(entry.id).await);
             Ok(entry)
         };
@@ -255,7 +259,11 @@ impl Client {
         if from.0.volume() != to.0.volume() {
             return Err(Refusal::OtherVolume.into());
         }
-        self.as_one_call(self.rename_in_turn(from, to, mode, condition)).await
+        let (entry, other) =
+            self.as_one_call(self.rename_in_turn(from, to, mode, condition)).await?;
+        let show = |it: Entry| self.show_if_directory(it.id);
+        futures::future::join(show(entry), OptionFuture::from(other.map(show))).await;
+        Ok((entry, other))
     }
 
     async fn rename_in_turn(
@@ -399,6 +407,13 @@ impl Client {
             let recalls =
                 directories.into_iter().map(|dir| self.driver().ask(Op::AwaitRecall { dir }));
             futures::future::try_join_all(recalls).await?;
+        }
+    }
+
+    /// For what has been renamed or removed. Only a mount has others' kernels follow.
+    async fn show_if_directory(&self, id: Id) {
+        if id.is_directory() && self.has_upper_cache() {
+            self.show_new_place(id).await;
         }
     }
 

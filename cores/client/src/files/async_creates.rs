@@ -257,11 +257,20 @@ impl Files {
         }
         let relinking = concerned.iter().find(|id| self.relinking.contains(id));
         concerned.extend(relinking.map(|id| id.home()));
-        // It cannot meet an asynchronous create, since no unregistered file has that name.
-        let is_apart = matches!(&op, Op::Create { dir, name, .. } if session.is_absent(*dir, name));
+        let is_apart = match &op {
+            // It cannot meet an asynchronous create, since no unregistered file has that name.
+            Op::Create { dir, name, .. } => session.is_absent(*dir, name),
+            // Only unlinks can be on their way into it. If it passes any, it is refused and made again.
+            Op::Unlink { dir, name, entry, .. } => {
+                session.is_emptied(entry.id) && !session.is_changing(*dir, name)
+            }
+            _ => false,
+        };
         let is_in_the_way = |id: &Id| {
             self.files.get(id).is_some_and(|file| {
-                file.unregistered > 0 && !is_apart || id.is_directory() && file.has_buffered()
+                file.unregistered > 0 && !is_apart
+                    || file.is_unborn()
+                    || id.is_directory() && file.has_buffered()
             })
         };
         let Some(id) = concerned.into_iter().find(is_in_the_way) else {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use baton_protocol::message::{Cap, Fact, Request, ToClient};
 use baton_protocol::{
-    AttrChange, Delegation, Error, Flush, Grant, Id, Ino, Inode, Kind, Level, LockMode, Op,
+    AttrChange, Delegation, Entry, Error, Flush, Grant, Id, Ino, Inode, Kind, Level, LockMode, Op,
     Outcome, SessionId, Source, Token,
 };
 
@@ -361,6 +361,11 @@ impl Handler<'_> {
                 })?;
                 for (id, steps) in &plan {
                     self.clients.watch_a_move(self.cx, *id, steps, admitted.owner());
+                }
+                if let Op::Unlink { entry: Entry { id, kind: Kind::Directory, .. }, .. } = *op
+                    && self.clients.callbacks.expected_holders(id).next().is_none()
+                {
+                    outcome = Outcome::Removed;
                 }
                 draft = self.draft();
                 draft.steps(&plan)?;

@@ -8,7 +8,6 @@ use baton_kernel_cache::duties::{self, Driver};
 use baton_kernel_cache::{Change, Chore, Found, MustStartAgain, Place};
 use baton_net::clock::tick as now;
 use baton_protocol::{Entry, Error as Refusal, Id, Name};
-use futures::future::join_all;
 use parking_lot::Mutex;
 
 use super::{Names, in_directory};
@@ -129,7 +128,6 @@ impl Names {
         let removed = self.client.remove_if(name, is_directory, &|it| attempts.admit(it)).await;
         let entry = self.unless_refused(attempts, std::slice::from_ref(&place), removed).await?;
         self.files.note_lost_name(entry.id);
-        self.show_new_places([entry]).await;
         self.caches.ledger().removed(&changing.change);
         Ok(())
     }
@@ -153,9 +151,8 @@ impl Names {
         let attempts = Attempts::new(changing, mode != RenameMode::Exchange);
         let renamed =
             self.client.rename_if(names[0], names[1], mode, &|it| attempts.admit(it)).await;
-        let (entry, replaced) = self.unless_refused(attempts, &places, renamed).await?;
+        let (_, replaced) = self.unless_refused(attempts, &places, renamed).await?;
         replaced.iter().for_each(|it| self.files.note_lost_name(it.id));
-        self.show_new_places([entry].into_iter().chain(replaced)).await;
         let change = &changing.change;
         for source in moved.clone().filter(|source| change.carries_a_timeout(*source)) {
             let (dir, name) = names[1 - source];
@@ -185,12 +182,6 @@ impl Names {
             }
             (outcome, _) => outcome.map_err(in_directory),
         }
-    }
-
-    /// Other mounts' kernels answer `getcwd` without asking.
-    async fn show_new_places(&self, changed: impl IntoIterator<Item = Entry>) {
-        let directories = changed.into_iter().map(|it| it.id).filter(Id::is_directory);
-        join_all(Vec::from_iter(directories.map(|dir| self.client.show_new_place(dir)))).await;
     }
 
     /// Has the kernel write back the mappings that a rename of these names publishes. Directories

@@ -1,7 +1,7 @@
 //! Buffered creates. Calls that a story loses on purpose go straight to the library, past the history.
 
 use baton_client::{Access, Client, Error, File, RenameMode};
-use baton_protocol::message::ToShard;
+use baton_protocol::message::{ToClient, ToShard};
 use baton_protocol::{AttrChange, Entry, Id, Kind, Name, NewInode, Op, Timestamp};
 use baton_sim::nodes::{Actor, Settings, name};
 use baton_sim::world::{Gate, Room, Rule, Traffic, ms, now, secs, sleep, within};
@@ -648,5 +648,22 @@ fn calls_in_buffered_directories_fail_while_the_store_says_no_and_nothing_is_los
         sleep(2 * READ_LEASE).await;
         assert_eq!(tar.sync_all().await, Ok(()));
         assert_eq!(stage.operator.stat(layer.id).await.unwrap().size, 4);
+    });
+}
+
+#[test]
+fn an_rmdir_that_passes_the_buffered_unlinks_ahead_of_it_still_succeeds() {
+    tell(async |stage| {
+        let (rm, dir, files) = half_removed(&stage, &stage.cluster.client()).await;
+        let is_buffered = |it: &ToShard| matches!(it, ToShard::Request(it) if matches!(it.op, Op::Unlink { .. }) && it.op.token().is_some());
+        let late = Rule::lose(sent_by(&rm, None, is_buffered));
+        for (name, _) in &files {
+            rm.unlink(dir, name).await.unwrap();
+        }
+        drop(late);
+        let is_refusal = |it: &ToClient| matches!(it, ToClient::Reply(it) if it.outcome.is_err());
+        let refusals = Tally::of(sent_to(&rm, None, is_refusal));
+        assert_eq!(rm.rmdir(stage.shot, &name("unpacked")).await, Ok(()));
+        assert_eq!((refusals.get() > 0, rm.sync_all().await), (true, Ok(())));
     });
 }
