@@ -3,6 +3,8 @@
 //! There is no task that owns the core. Whoever has input for it takes the lock, steps it, and
 //! carries out its effects, so a request reaches the socket from the caller's own thread.
 
+pub(crate) mod cork;
+
 use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -18,6 +20,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
+use self::cork::Cork;
 use crate::catch_up::Watched;
 use crate::transfers::UploadQueue;
 use crate::{BlockCache, Error, Host, Options, Result, Stats, generation};
@@ -267,6 +270,7 @@ impl Driver {
     }
 
     fn with_state<T>(self: &Arc<Self>, act: impl FnOnce(&mut State) -> T) -> T {
+        let _cork = Cork::new();
         let state = &mut *self.state.lock();
         // Read under the lock, so that a caller who had to wait for it cannot use an old lease.
         state.core.at(self.host.now());

@@ -15,6 +15,7 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 use tokio::runtime::Handle;
 
+use crate::driver::cork;
 use crate::real_routes::RealRoutes;
 use crate::reporter::Reporter;
 use crate::routing::Routes;
@@ -146,8 +147,9 @@ impl Host for RealHost {
         Box::pin(async move {
             let dialled = dialer.dial(shard, session, &name).await;
             let (sender, mut receiver) = dialled.map_err(|error| error.to_string())?;
+            let sender = Arc::new(sender);
             let send = Box::new(move |message| {
-                sender.send(&message);
+                cork::send(&sender, &message);
                 true
             });
             let receive =
