@@ -452,6 +452,8 @@ pub struct Flush {
     pub stays_shown: bool,
     /// None of its writes has returned to its caller, so a quota may refuse it.
     pub is_awaited: bool,
+    /// See [`Op::can_wait`].
+    pub can_wait: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -733,6 +735,15 @@ impl Op {
             Op::Lock { lock, .. } => lock.mode != LockMode::Unlock,
             op => op.is_change(),
         }
+    }
+
+    /// Whether nobody is waiting for its answer. A shard that has answered this link early then leaves the
+    /// change to its next append, which [`Op::Sync`] brings forward.
+    pub fn can_wait(&self) -> bool {
+        matches!(
+            self,
+            Op::Flush(Flush { can_wait: true, .. }) | Op::Release { release: Release::Hold, .. }
+        )
     }
 
     /// Whether it makes, removes or renames a name in its target.

@@ -12,7 +12,7 @@ use crate::links::Links;
 use crate::losses::{Losses, Missing};
 use crate::pace::Pace;
 use crate::quotas::Quotas;
-use crate::requests::{Pending, Purpose, Requests};
+use crate::requests::{GATHERING, Pending, Purpose, Requests};
 use crate::retries::Retries;
 use crate::turn::Turn;
 use crate::unsettled::Unsettled;
@@ -37,6 +37,7 @@ pub(crate) struct Session {
     pub uploads_refused_until: Tick,
     /// A shard has lately set no serials aside. Until then, no `mkdir` asks for any.
     pub subdirectories_refused_until: Tick,
+    gathers_until: Tick,
     pub guesses_in_flight: usize,
     pub changed: ChangedDirectories,
     pub pace: Pace,
@@ -57,6 +58,7 @@ impl Session {
             shows_new_files: false,
             uploads_refused_until: Tick(0),
             subdirectories_refused_until: Tick(0),
+            gathers_until: Tick(0),
             guesses_in_flight: 0,
             changed: ChangedDirectories::new(config.leases.read),
             pace: Pace::new(&config),
@@ -80,6 +82,7 @@ impl Session {
     }
 
     pub fn ask(&mut self, op: Op, purpose: Purpose) {
+        let can_wait = op.can_wait();
         let handled = ended_by(&op);
         let mut told = Vec::new();
         for cap in &handled {
@@ -97,7 +100,10 @@ impl Session {
             told.extend([to, from]);
         }
         let seq = self.requests.add(op, handled, told, purpose);
-        self.requests.dispatch(&mut self.turn, &mut self.links, seq);
+        match can_wait {
+            true => self.send_unawaited(seq),
+            false => self.requests.dispatch(&mut self.turn, &mut self.links, seq),
+        }
     }
 
     /// Sends a buffered change. We go on using our own copy of what it changes.
@@ -114,6 +120,25 @@ impl Session {
         let seq = self.requests.add(op, handled, Vec::new(), purpose);
         self.requests.defer(&mut self.turn, seq);
         seq
+    }
+
+    /// Sends a request that nobody is waiting for. Amid a run of those, it may wait for the next.
+    pub fn send_unawaited(&mut self, seq: Seq) {
+        let Session { turn, links, requests, .. } = self;
+        match turn.now < self.gathers_until {
+            true => requests.gather(turn, links, seq),
+            false => requests.dispatch(turn, links, seq),
+        }
+    }
+
+    pub fn stop_gathering(&mut self) {
+        self.gathers_until = Tick(0);
+        self.requests.dispatch_gathered(&mut self.turn, &mut self.links);
+    }
+
+    /// A long run of buffered changes has had one more.
+    pub fn expect_more(&mut self) {
+        self.gathers_until = self.turn.now + GATHERING;
     }
 
     /// Changes to a file that had returned to their callers will never be committed.

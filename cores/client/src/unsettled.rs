@@ -26,6 +26,7 @@ pub(crate) struct Unsettled {
     syncs: BTreeMap<Ticket, BTreeMap<ShardId, LogMark>>,
     /// The last few flushes that were committed.
     flushes: VecDeque<(Id, Seq)>,
+    has_met_witnesses: bool,
 }
 
 struct EarlyReplies {
@@ -68,6 +69,11 @@ impl Unsettled {
                 turn.send(link, ToShard::Settle(early.last));
             }
         }
+    }
+
+    /// Whether any reply has ever been early.
+    pub fn has_met_witnesses(&self) -> bool {
+        self.has_met_witnesses
     }
 
     /// Whether any sync is waiting.
@@ -118,6 +124,7 @@ impl Unsettled {
 
     /// A reply has shown this client the shard's edits up to `mark`.
     pub fn shown(&mut self, shard: ShardId, mark: LogMark) {
+        self.has_met_witnesses = true;
         let fresh = || EarlyReplies { last: mark, changes: Vec::new() };
         let early = self.shards.entry(shard).or_insert_with(fresh);
         early.last = early.last.max(mark);

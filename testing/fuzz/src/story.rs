@@ -86,6 +86,7 @@ impl Teller {
             attrs: None,
             then,
             is_awaited: false,
+            can_wait: false,
             stays_shown: false,
         };
         self.ask(Op::Flush(flush.clone()));

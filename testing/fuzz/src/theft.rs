@@ -192,6 +192,7 @@ impl Theft {
                     append,
                     size_at_least,
                     is_awaited: false,
+                    can_wait: false,
                     stays_shown: false,
                     mtime: at,
                     attrs,

@@ -168,6 +168,7 @@ impl Core {
             }
             Purpose::FileChange(id) => self.files.changed(session, id, asked, answer),
             Purpose::Guess => session.guesses_in_flight -= 1,
+            Purpose::Hurry => {}
             Purpose::FileRenewals => self.files.renewed(session, asked, &pending.op, answer),
             Purpose::FileRefresh(id) => {
                 if answer.is_err() && pending.op.token().is_some() {

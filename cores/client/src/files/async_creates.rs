@@ -28,6 +28,8 @@ const UNREGISTERED_MAX: usize = 64;
 const EXTRAS_MAX: usize = 2048;
 /// A buffered create earns one credit, and any other costs two. With this much, the client is copying a tree.
 const CREDIT_OF_A_COPY: u32 = 8;
+/// After this many buffered changes, the next ones are sent in groups.
+pub(super) const LONG_RUN: u32 = 64;
 const CREDIT_MAX: u32 = 256;
 /// A new directory gets half of its parent's inode numbers, and at most so many that each serial can have them.
 const INOS_PASSED_ON: u64 = Delegation::INOS / (Delegation::SUBDIRECTORIES + 1);
@@ -108,11 +110,13 @@ impl Files {
             hold.subdirectories.start += u64::from(is_mkdir);
             match &mut file.birth {
                 Birth::Awaited(creates) => creates.push(seq),
-                _ => session.requests.dispatch(&mut session.turn, &mut session.links, seq),
+                _ => session.send_unawaited(seq),
             }
         });
-        let file = self.entry(session, entry.id);
-        file.unregistered = 1;
+        if self.credit >= LONG_RUN {
+            session.expect_more();
+        }
+        self.entry(session, entry.id).unregistered = 1;
         if is_mkdir {
             self.update(session, entry.id, |file, session| {
                 let grant = Grant::with_subdirectories(delegation, 1);
@@ -279,6 +283,7 @@ impl Files {
         let waiter =
             Waiter::Request(Box::new((op, purpose, session.turn.write_lease.generation())));
         self.update(session, id, |file, session| file.flush_and_wait(session, waiter));
+        self.hasten_renames(session, id, false);
         None
     }
 

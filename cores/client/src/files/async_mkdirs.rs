@@ -77,8 +77,7 @@ impl File {
     /// Its `mkdir` has been answered. If that has failed, so will the creates that this sends.
     pub fn begin_filling(&mut self, session: &mut Session) {
         if let Birth::Awaited(creates) = std::mem::replace(&mut self.birth, Birth::Filling) {
-            let Session { turn, links, requests, .. } = session;
-            creates.into_iter().for_each(|seq| requests.dispatch(turn, links, seq));
+            creates.into_iter().for_each(|seq| session.send_unawaited(seq));
         }
     }
 }

@@ -10,7 +10,7 @@ use baton_protocol::{
     Timestamp,
 };
 
-use super::async_creates::Exposure;
+use super::async_creates::{Exposure, LONG_RUN};
 use super::buffer::{Batch, Waiter};
 use super::file::File;
 use super::{Answered, Files};
@@ -56,7 +56,11 @@ impl Files {
             return false;
         };
         let op = Op::Unlink { dir, name: name.clone(), entry, grounds };
-        session.ask_keeping(op, Purpose::AsyncName(entry.id));
+        let seq = session.ask_later(op, Purpose::AsyncName(entry.id));
+        session.send_unawaited(seq);
+        if self.removing.is_some_and(|run| run.length >= LONG_RUN.into()) {
+            session.expect_more();
+        }
         true
     }
 
@@ -105,11 +109,16 @@ impl Files {
         true
     }
 
-    /// Another client waits for the directory, and must not wait for the store of blocks too.
-    pub(super) fn hasten_renames(&mut self, session: &mut Session, dir: Id) {
+    /// Somebody waits for the directory, and so for its renames. Another client must not wait for uploads.
+    pub(super) fn hasten_renames(&mut self, session: &mut Session, dir: Id, is_another: bool) {
         let below = self.relinking.range(dir..).take_while(|id| id.is_under(&dir));
         for id in Vec::from_iter(below.copied()) {
-            self.update(session, id, |file, session| _ = file.rename_without_uploads(session));
+            self.update(session, id, |file, session| {
+                file.is_awaited = true;
+                if is_another {
+                    file.rename_without_uploads(session);
+                }
+            });
         }
     }
 
@@ -174,7 +183,7 @@ impl File {
     /// Sends the rename that has waited for the file's bytes. If those are lost, it is withdrawn.
     pub fn send_rename(&self, session: &mut Session, seq: Seq) {
         match session.losses.check(self.id) {
-            Ok(()) => session.requests.dispatch(&mut session.turn, &mut session.links, seq),
+            Ok(()) => session.send_unawaited(seq),
             Err(_) => self.withdraw_rename(session),
         }
     }

@@ -67,6 +67,8 @@ pub(super) struct File {
     pub was_written: bool,
     pub jobs: VecDeque<Job>,
     pub change: Option<Change>,
+    /// It has been sent as one that [can wait](Op::can_wait).
+    pub can_wait: bool,
     pub hold: Option<Hold>,
     /// How often a hold has been granted or widened, which alone can begin a tenure.
     pub grants: u64,
@@ -124,6 +126,7 @@ impl File {
             was_written: false,
             jobs: VecDeque::new(),
             change: None,
+            can_wait: false,
             hold: None,
             grants: 0,
             watch: Watch::new(session),
@@ -197,6 +200,7 @@ impl File {
 
     pub fn send(&mut self, session: &mut Session, change: Change, op: Op) {
         self.begin(change);
+        self.can_wait = op.can_wait();
         session.ask(op, Purpose::FileChange(self.id));
     }
 
@@ -246,6 +250,7 @@ impl File {
             self.start_uploads(session, false);
         }
         self.advance_watch(session);
+        self.hurry_if_awaited(session);
         matches!(progress, Progress::OutOfRoom)
     }
 
@@ -341,6 +346,7 @@ impl File {
     /// The change in flight, first sent at `asked`, has been answered.
     pub fn changed(&mut self, session: &mut Session, asked: Tick, answer: Answered) {
         let change = self.change.take().expect("only a change in flight is answered");
+        self.can_wait = false;
         let expired = matches!(answer, Err(Error::Refused(Refusal::Expired)));
         if let (Some(hold), Ok(_)) = (&mut self.hold, &answer)
             && !matches!(change, Change::SetAttr(..))

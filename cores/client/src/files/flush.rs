@@ -390,6 +390,7 @@ impl File {
             attrs,
             then,
             is_awaited,
+            can_wait: then == Some(Release::Hold) && !self.keeps_somebody_waiting(),
         });
         self.watchers.flush_sent();
         if keeps_inode {

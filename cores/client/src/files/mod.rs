@@ -10,6 +10,7 @@ mod buffer;
 mod expiry;
 mod file;
 mod flush;
+mod haste;
 mod hold;
 mod kept;
 mod loan;
@@ -159,6 +160,7 @@ impl Files {
         if self.is_dirty(id) {
             let waiter = if to_read { Waiter::Reader(ticket) } else { Waiter::Caller(ticket) };
             self.update(session, id, |file, session| file.flush_and_wait(session, waiter));
+            self.hasten_renames(session, id, false);
         } else {
             session.turn.done(ticket, Ok(Answer::at(0)));
         }
@@ -258,7 +260,7 @@ impl Files {
         if id.is_directory() {
             // It is no longer ours alone, and the reader would like to cache it.
             self.update(session, id, File::recall);
-            self.hasten_renames(session, id);
+            self.hasten_renames(session, id, true);
         }
         if self.files.get(&id).is_some_and(File::has_unflushed) {
             self.update(session, id, |file, session| {
@@ -334,7 +336,7 @@ impl Files {
     }
 
     pub fn recalled(&mut self, session: &mut Session, id: Id, link: LinkId) {
-        self.hasten_renames(session, id);
+        self.hasten_renames(session, id, true);
         self.update(session, id, |file, session| {
             file.is_awaited = true;
             file.recall(session);

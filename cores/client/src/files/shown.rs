@@ -27,6 +27,10 @@ impl Shown {
         Shown { logged_in: Some(token), is_unused: true, ..Shown::default() }
     }
 
+    pub fn has_callers(&self) -> bool {
+        !self.callers.is_empty()
+    }
+
     /// For a flush that is being sent, or a release that has been made. Returns whether others must still wait.
     pub fn ends_unless(&mut self, session: &mut Session, leaves_writes: bool) -> bool {
         if !leaves_writes {

@@ -5,7 +5,7 @@
 //! One that confirms a change or a sync counts the store only once the log's end has been noted.
 //! A client that has had an early reply is later told what became of it.
 
-use baton_protocol::message::{Fact, Fate, Reach, Reply, ToClient};
+use baton_protocol::message::{Fact, Fate, IN_FLIGHT_MAX, Reach, Reply, ToClient};
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::witness::LogMark;
 use baton_protocol::{Id, Op};
@@ -18,6 +18,9 @@ use crate::ids::ClientId;
 use crate::io::StoreRefusal;
 use crate::state::Lsn;
 
+/// More would take too much of their link's window.
+const PATIENT_REPLIES_MAX: usize = IN_FLIGHT_MAX / 4;
+
 /// Who must have an edit before a reply may show it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Keeper {
@@ -27,6 +30,8 @@ pub enum Keeper {
     /// The store, with the log's end noted beyond the edit.
     End,
     WitnessesOrEnd,
+    /// As `End`, for a change that [can wait](Op::can_wait). No reply is parked under this.
+    EndInTime,
 }
 
 impl Keeper {
@@ -37,6 +42,7 @@ impl Keeper {
         let confirms = op.is_change() || matches!(op, Op::Sync { .. });
         match (confirms, op.may_be_answered_early()) {
             (true, true) if cx.log.witnesses.is_named() => Keeper::WitnessesOrEnd,
+            (true, _) if op.can_wait() => Keeper::EndInTime,
             (true, _) => Keeper::End,
             (false, true) => Keeper::Witnesses,
             (false, false) => Keeper::Store,
@@ -51,6 +57,7 @@ impl Keeper {
         match self {
             Keeper::Store | Keeper::Witnesses => Keeper::Store,
             Keeper::End | Keeper::WitnessesOrEnd => Keeper::End,
+            Keeper::EndInTime => self,
         }
     }
 
@@ -82,17 +89,22 @@ impl Sessions {
         let Some(client) = self.all.get_mut(&id) else { return };
         client.window.reply_made(reply.bulk_bytes());
         self.room.made(client.rights.credential, &reply);
+        let can_wait = keeper == Keeper::EndInTime
+            && client.early.shown > Lsn(0)
+            && client.parked.len() < PATIENT_REPLIES_MAX;
+        let keeper = if keeper == Keeper::EndInTime { Keeper::End } else { keeper };
         let declines = client.early.is_refused;
         let keeper = if declines || shows_contents { keeper.without_witnesses() } else { keeper };
         if may_reveal(cx, (keeper, after)) {
             return send(cx, (client, &mut self.room), reply, (keeper, after));
         }
         match keeper.may_be_early() {
+            false if can_wait => {}
             false => cx.need_store(after),
             true => cx.need_witnesses(after),
         }
         let awaits_append = !keeper.may_be_early() || !cx.log.witnesses.is_named();
-        if awaits_append && self.room.is_bystander(client.rights.credential) {
+        if awaits_append && !can_wait && self.room.is_bystander(client.rights.credential) {
             cx.hurry_log(after);
         }
         client.parked.push(((keeper, after), reply));

@@ -431,6 +431,7 @@ pub fn flush(id: Id, token: Token, extents: Vec<Extent>) -> Flush {
         append: false,
         size_at_least: 0,
         is_awaited: false,
+        can_wait: false,
         stays_shown: false,
         mtime: Timestamp(0),
         attrs: None,

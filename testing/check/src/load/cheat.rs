@@ -166,6 +166,7 @@ pub async fn overrun(host: &dyn Host, client: &Client, path: &Path) -> Option<bo
             append,
             size_at_least,
             is_awaited: false,
+            can_wait: false,
             stays_shown: false,
             mtime: host.wall(),
             attrs: None,

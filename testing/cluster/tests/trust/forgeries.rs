@@ -224,6 +224,7 @@ fn a_thief_that_uses_an_inode_number_twice_cannot_have_a_file_freed_under_its_na
         append,
         size_at_least,
         is_awaited: false,
+        can_wait: false,
         stays_shown: false,
         mtime: at,
         attrs,

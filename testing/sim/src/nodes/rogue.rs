@@ -129,6 +129,7 @@ impl Rogue {
             append: false,
             size_at_least: 0,
             is_awaited: false,
+            can_wait: false,
             stays_shown: false,
             mtime,
             attrs: None,

@@ -1,7 +1,10 @@
 //! Buffered creates. Calls that a story loses on purpose go straight to the library, past the history.
 
+use std::ops::Range;
+
 use baton_client::{Access, Client, Error, File, RenameMode};
 use baton_protocol::message::{ToClient, ToShard};
+use baton_protocol::store::StoreOp;
 use baton_protocol::{AttrChange, Entry, Id, Kind, Name, NewInode, Op, Timestamp};
 use baton_sim::nodes::{Actor, Settings, name};
 use baton_sim::world::{Gate, Room, Rule, Traffic, ms, now, secs, sleep, within};
@@ -465,6 +468,9 @@ fn random_runs_that_copy_and_empty_directories_keep_every_promise() {
         baton_sim::workload::run_with_trees,
         |_, _| {},
     );
+    for kind in ["mkdirs", "renames", "removals"] {
+        assert!(campaign.counts.contains_key(&*format!("calls: buffered {kind}")), "no {kind}");
+    }
     if let Some((seed, why)) = campaign.failures.first_key_value() {
         panic!(
             "seed {seed}: {why}\nFor its trace: cargo run -p baton-sim -- --trees --trace {seed}"
@@ -666,4 +672,59 @@ fn an_rmdir_that_passes_the_buffered_unlinks_ahead_of_it_still_succeeds() {
         assert_eq!(rm.rmdir(stage.shot, &name("unpacked")).await, Ok(()));
         assert_eq!((refusals.get() > 0, rm.sync_all().await), (true, Ok(())));
     });
+}
+
+fn with_witnesses() -> Settings {
+    Settings { witnesses: true, ..Settings::default() }
+}
+
+#[test]
+fn a_long_copy_shares_its_appends_and_its_messages_to_witnesses() {
+    tell_with(with_witnesses(), async |stage| {
+        let (tar, dir) = unpacker(&stage).await;
+        let unpack = async |numbers: Range<u32>| {
+            for number in numbers {
+                let file = create_empty(&tar.client, dir, &format!("file{number}")).await;
+                file.write(0, vec![7; 4].into()).await.unwrap();
+                sleep(ms(1)).await;
+            }
+        };
+        unpack(0..100).await;
+        let to_witnesses = Tally::of(|it| matches!(it, Traffic::ToWitness { .. }));
+        let appends = Tally::of(
+            |it| matches!(it, Traffic::Store { op: StoreOp::Put { key, .. }, .. } if key.starts_with("log/1/")),
+        );
+        unpack(100..300).await;
+        let counts = (appends.get(), to_witnesses.get());
+        assert!(counts.0 <= 15 && counts.1 <= 250, "{counts:?}");
+        clear(&stage, &[dir]).await;
+    });
+}
+
+#[test]
+fn a_flush_that_could_wait_is_hurried_by_whoever_comes_to_need_it() {
+    for event in ["sync", "rename", "write", "another's stat"] {
+        tell_with(with_witnesses(), async move |stage| {
+            let ((tar, dir), other) = (unpacker(&stage).await, stage.bystander().await);
+            let file = tar.create_open(dir, &name("new")).await.unwrap();
+            file.write(0..1).await.unwrap();
+            sleep(ms(100)).await;
+            let id = file.id;
+            drop(file);
+            let took = timed(async {
+                match event {
+                    "sync" => tar.sync_all().await,
+                    "rename" => {
+                        tar.rename((dir, name("new")), (dir, name("old")), RenameMode::Replace)
+                            .await
+                    }
+                    "write" => tar.open(id, Access::Write).write(0..1).await.map(drop),
+                    _ => other.stat(id).await.map(drop),
+                }
+                .unwrap()
+            });
+            let took = took.await;
+            assert!(took < ms(15), "{event} took {took:?}");
+        });
+    }
 }

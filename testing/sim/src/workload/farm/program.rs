@@ -383,7 +383,7 @@ impl Program {
     /// Makes a tree of directories with a few files in them, and removes it again.
     async fn grow_and_fell(&mut self, top: Id) -> Option<()> {
         let (dice, mut dirs, mut made) = (&world().dice, vec![top], Vec::new());
-        for number in 0..dice.among(10..24) {
+        for number in 0..dice.weighted(&[(12, 4), (24, 4), (80, 1)]) {
             let dir = if dice.chance(0.5) { dice.pick(&dirs) } else { dirs[dirs.len() - 1] };
             let [branch, leaf] =
                 ["branch", "leaf"].map(|it| crate::nodes::name(&format!("{it}{number}")));
