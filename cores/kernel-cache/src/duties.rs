@@ -77,10 +77,14 @@ pub async fn recall(driver: &impl Driver, recall: &Recall) {
     }
     // If the kernel lacks an inode that it has not forgotten, a late thread has yet to make it, with
     // the old attributes. It is waited for as long as the lease lasts.
+    let being_made_in = |node| driver.with_ledger(|ledger| ledger.being_made_in(node));
+    for &node in recall.attrs.keys() {
+        being_made_in(node).into_iter().for_each(|dir| driver.start(Chore::Make { dir, node }));
+    }
     let (mut missing, mut pause) = (Vec::from_iter(&recall.attrs), FIRST_LOOK_AFTER / 8);
     loop {
         missing.retain(|&(&node, &until)| {
-            !driver.drop_attrs(node)
+            (being_made_in(node).is_some() | !driver.drop_attrs(node))
                 && driver.now() < until
                 && driver.with_ledger(|ledger| !ledger.is_forgotten(node))
         });
@@ -243,6 +247,10 @@ pub async fn do_chore(driver: &impl Driver, chore: Chore) {
         Chore::Unlink { dir, file } => {
             driver.pass_lock(dir).await;
             driver.with_ledger(|ledger| ledger.end_unlink(file));
+        }
+        Chore::Make { dir, node } => {
+            driver.pass_lock(dir).await;
+            driver.with_ledger(|ledger| ledger.is_made(node));
         }
         Chore::Move { dir, to, until, mover } => {
             move_directory(driver, dir, to, until, mover).await

@@ -30,6 +30,8 @@ pub enum Chore {
     RenewAttrs(NodeId, usize),
     /// Wait for the lock of the directory in which this file is losing a name.
     Unlink { dir: NodeId, file: Id },
+    /// Wait for the lock of the directory in which a change is making this node.
+    Make { dir: NodeId, node: NodeId },
     /// Bring the kernel's copy of `dir` to this place, trying until then.
     Move { dir: NodeId, to: Place, until: Tick, mover: Mover },
 }

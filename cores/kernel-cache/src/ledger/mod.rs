@@ -65,6 +65,9 @@ struct Node {
     found_in: Option<NodeId>,
     /// The last of its names that was revoked while it had a timeout.
     revoked_name: Option<Box<Place>>,
+    /// See [`Ledger::being_made_in`]. A directory's next change shows that the last is over.
+    made_in: Option<NodeId>,
+    last_made: Option<NodeId>,
     /// The kernel takes this directory for removed, whatever we tell it.
     is_dead: bool,
     /// A directory's latest attributes, which outlast it.
@@ -190,10 +193,14 @@ impl Ledger {
 
     /// Notes that a request has been read. `None` if the kernel should not know its node.
     pub fn begin(&mut self, node: NodeId, thread: u32, at: Tick) -> Option<RequestContext> {
-        Some(self.begin_with_id((node, self.id(node)?), thread, at))
+        let known = self.nodes.get_mut(&node)?;
+        // The kernel has the inode, and only one answer has named it.
+        known.made_in.take_if(|_| known.lookups == 1);
+        let id = known.id;
+        Some(self.begin_with_id((node, id), thread, at))
     }
 
-    /// For a node that need not be on the books.
+    /// For a node that the kernel need not have.
     pub fn begin_with_id(
         &mut self,
         (node, id): (NodeId, Id),

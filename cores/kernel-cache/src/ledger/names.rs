@@ -130,12 +130,17 @@ impl Ledger {
 
         // The kernel ignores attributes that a notice has overtaken, but not in the answer to a change,
         // nor if it has let go of the inode since. It may do that if it knew the inode by another name.
+        // So the recall of an inode that a change has made waits until the kernel has taken that in.
         let attr_timeout =
             self.promise_attrs(context, (node, &attr.value), false, attr.valid_for, now);
-        let may_be_overtaken = occasion != Occasion::Change && (is_new || is_found_as_before);
+        let may_be_overtaken = is_new || is_found_as_before && occasion != Occasion::Change;
         let attr_timeout = if may_be_overtaken { attr_timeout } else { zero };
         if !attr_timeout.is_zero() {
             self.each(&[node], |_, known| known.introduced_until = known.attrs_until);
+            if occasion == Occasion::Change {
+                self.each(&[node], |_, known| known.made_in = Some(dir));
+                self.each(&[dir], |_, dir| dir.last_made = Some(node));
+            }
         }
 
         let mut terms = Terms { node, name_timeout: zero, attr_timeout, chore: None };
@@ -147,6 +152,16 @@ impl Ledger {
             }
         }
         terms
+    }
+
+    /// The directory in which a change has made the node, if the kernel may have yet to take that answer in.
+    pub(crate) fn being_made_in(&self, node: NodeId) -> Option<NodeId> {
+        let dir = self.nodes.get(&node)?.made_in?;
+        (self.nodes.get(&dir)?.last_made == Some(node)).then_some(dir)
+    }
+
+    pub(crate) fn is_made(&mut self, node: NodeId) {
+        self.each(&[node], |_, known| known.made_in = None);
     }
 
     /// The directory through which the kernel last reached the node. The root has none.

@@ -93,9 +93,29 @@ fn a_name_that_no_notice_could_take_back_gets_no_timeout() {
 #[test]
 fn attributes_get_no_timeout_where_the_kernel_would_believe_them_after_a_notice() {
     let mut ledger = ledger(Naming::Long);
-    assert!(tell(&mut ledger, Occasion::Change, "made", file(2)).attr_timeout.is_zero());
+    look_up(&mut ledger, "first", file(2));
+    assert!(tell(&mut ledger, Occasion::Change, "linked", file(2)).attr_timeout.is_zero());
     let mut has_timeout = |text| !look_up(&mut ledger, text, file(3)).attr_timeout.is_zero();
     assert_eq!(["a", "a", "link", "link"].map(&mut has_timeout), [true, true, false, true]);
+}
+
+#[test]
+fn a_new_inode_is_being_made_until_it_is_used_or_its_directory_changes_again() {
+    let mut ledger = ledger(Naming::Long);
+    let make = |ledger: &mut Ledger, ino| {
+        assert!(!tell(ledger, Occasion::Change, "made", file(ino)).attr_timeout.is_zero());
+        assert_eq!(ledger.being_made_in(NodeId(ino)), Some(ROOT));
+    };
+    make(&mut ledger, 2);
+    ledger.begin(NodeId(2), 8, NOW);
+    assert_eq!(ledger.being_made_in(NodeId(2)), None);
+
+    make(&mut ledger, 3);
+    look_up(&mut ledger, "link", file(3));
+    ledger.begin(NodeId(3), 8, NOW);
+    assert_eq!(ledger.being_made_in(NodeId(3)), Some(ROOT));
+    drop(ledger.begin_change(vec![(ROOT, name("next"))], 7));
+    assert_eq!(ledger.being_made_in(NodeId(3)), None);
 }
 
 #[test]

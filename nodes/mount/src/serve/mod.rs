@@ -205,12 +205,11 @@ impl FileSystem {
         caller: Caller,
         operation: &Operation,
     ) -> Option<RequestContext> {
-        let known = self.caches.ledger().begin(node, caller.thread, now());
-        known.or_else(|| {
-            let is_dot = matches!(operation, Operation::Lookup { name } if name == ".");
-            let id = self.handle_table.as_ref().filter(|_| is_dot)?.find(node)?;
-            Some(self.caches.ledger().begin_with_id((node, id), caller.thread, now()))
-        })
+        if !matches!(operation, Operation::Lookup { name } if name == ".") {
+            return self.caches.ledger().begin(node, caller.thread, now());
+        }
+        let id = self.caches.id(node).ok().or_else(|| self.handle_table.as_ref()?.find(node))?;
+        Some(self.caches.ledger().begin_with_id((node, id), caller.thread, now()))
     }
 
     /// Ends the wait of a caller that will not stay for its answer. `cached_write` has the bytes that its
