@@ -1,9 +1,10 @@
 //! The loop around one shard core.
 //!
-//! Each **turn** gives the core what has arrived, lets it make one append for all of it, and writes
-//! to each link once. Credentials get equal [`shares`](super::shares) of the time, and so do the links
-//! of each, so a client that floods the shard delays mostly itself. While credentials compete, a turn is
-//! cut into **slices**, and between those the driver looks for a credential that should go first.
+//! Each **turn** gives the core what has arrived, and lets it make one append for all of it. That append and
+//! the witnesses cost as much as dozens of requests, so the more is waiting, the longer a turn lasts.
+//! It is cut into **slices**. After each, answers leave and the driver looks for links that should go first.
+//! Credentials get equal [`shares`](super::shares) of the time, and so do the links of each, so a client
+//! that floods the shard delays mostly itself.
 
 use std::future::poll_fn;
 use std::ops::ControlFlow;
@@ -28,7 +29,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, Sleep};
 
-use super::links::{Core, Links, SLICE};
+use super::links::{Core, Links};
 use super::meter::{Meter, Reading};
 use super::patience::Patience;
 use super::pending_moves::PendingMoves;
@@ -40,8 +41,10 @@ use crate::{room, witness};
 
 /// How often the shard's limits are reviewed, and links are closed that keep too much memory.
 const REVIEW: Duration = Duration::from_millis(200);
-/// How long answers and the store's results may wait for more requests to be taken.
-const TURN: Duration = Duration::from_micros(500);
+/// For how long requests are taken before those among them that change something go to the log.
+const TURN: Duration = Duration::from_millis(2);
+/// The same, with the time in which answers leave. One request can make thousands of messages.
+const TURN_WITH_ANSWERS: Duration = Duration::from_millis(5);
 const COMMANDS_PER_TURN: usize = 64;
 const REPORT: Duration = Duration::from_millis(100);
 /// How long damage is shown after the shard last reported it.
@@ -64,8 +67,9 @@ pub struct Driver {
     verdicts: watch::Receiver<Verdicts>,
     effects: Vec<Effect>,
     links: Links,
-    /// When the turn began, if it has slices left.
-    turn_began: Option<Tick>,
+    /// For how long this turn has been taking requests.
+    turn_lasted: Duration,
+    turn_ends_by: Tick,
     next_review: Tick,
     peers: FxHashMap<ShardId, peer::Outbox>,
     witnesses: FxHashMap<ShardId, mpsc::Sender<ToWitness>>,
@@ -106,7 +110,8 @@ impl Driver {
             shard,
             effects: Vec::new(),
             links: Links::new(),
-            turn_began: None,
+            turn_lasted: Duration::ZERO,
+            turn_ends_by: Tick(0),
             next_review: Tick(0),
             peers: FxHashMap::default(),
             witnesses: FxHashMap::default(),
@@ -181,12 +186,13 @@ impl Driver {
         let more = self.take_commands(cx, commands);
         // Whichever credential is visited first must not be charged for what a flood has left over.
         self.shard.resume(clock::now(), &mut self.effects);
-        let slice = if self.links.is_contested() { SLICE } else { TURN };
-        let turn_ends = *self.turn_began.get_or_insert(began) + TURN;
-        let is_cut_short = self.visit_links(cx, turn_ends.min(clock::tick() + slice));
+        let slice_began = clock::tick();
+        let is_cut_short = self.visit_links(cx);
+        self.turn_lasted += clock::tick() - slice_began;
         let mut wake = Tick(0);
-        if !is_cut_short || clock::tick() >= turn_ends {
-            (wake, self.turn_began) = (self.shard.poll(clock::now(), &mut self.effects), None);
+        if !is_cut_short || self.turn_lasted >= TURN || began >= self.turn_ends_by {
+            (self.turn_lasted, self.turn_ends_by) = (Duration::ZERO, began + TURN_WITH_ANSWERS);
+            wake = self.shard.poll(clock::now(), &mut self.effects);
         }
         if let Err(stop) = self.carry_out() {
             self.links.close_all();
@@ -194,7 +200,7 @@ impl Driver {
         }
         // The append goes before the answers, which take a system call each.
         let more = more | self.take_store_results(cx);
-        self.links.flush(&mut self.shard, if self.links.is_contested() { SLICE } else { REPORT });
+        self.links.flush(&mut self.shard);
         let more = more | self.links.poll_ready(cx, &self.shard) | self.shard.has_work();
 
         let now = clock::tick();
@@ -274,16 +280,15 @@ impl Driver {
         }
     }
 
-    /// Returns whether the time ran out.
-    fn visit_links(&mut self, cx: &mut Context, until: Tick) -> bool {
+    /// Returns whether the turn has more to take.
+    fn visit_links(&mut self, cx: &mut Context) -> bool {
         let observe = &mut |message: &ToShard, client: &str| {
             if let ToShard::Request(Request { op: Op::Move { dir, .. }, .. }) = message {
                 self.pending_moves.explain(*dir, format!("asked for by {client}"));
             }
         };
         self.links.poll_ready(cx, &self.shard);
-        self.links
-            .visit(Core { shard: &mut self.shard, effects: &mut self.effects, observe }, until)
+        self.links.visit(Core { shard: &mut self.shard, effects: &mut self.effects, observe })
     }
 
     fn review_memory(&mut self, now: Tick) {

@@ -20,10 +20,10 @@ use super::link::{Link, Pause, Room, Weight};
 use super::shares::{Chore, Shares};
 use crate::memory::Seat;
 
-/// How long one credential's links are read, or written, before the sockets of others are looked at.
-pub const SLICE: Duration = Duration::from_micros(25);
-/// The messages that a link may hand over in one visit.
-const SHARE: usize = 8;
+/// The messages that a link may hand over in one visit. An honest client that has had to wait has sent
+/// renewals and copies meanwhile, and those must not keep its requests waiting for further rounds.
+const SHARE: usize = 32;
+const ADMITTED_AT_ONCE: usize = 8;
 /// A link that has held messages for this long is not keeping up, or is not trying to.
 const LINGERING: Duration = Duration::from_secs(10);
 /// Such links may hold this part of the room for requests, and of that for replies.
@@ -142,11 +142,6 @@ impl Links {
         self.all.drain().for_each(|(_, entry)| entry.link.close());
     }
 
-    /// Whether more than one credential has links.
-    pub fn is_contested(&self) -> bool {
-        self.shares.is_contested()
-    }
-
     /// Returns whether any link can be visited or flushed. If not, the task is woken when one can.
     pub fn poll_ready(&mut self, cx: &mut Context, shard: &Shard) -> bool {
         while let Poll::Ready(Some(id)) = self.rung.poll_recv(cx) {
@@ -155,7 +150,7 @@ impl Links {
         let has_room =
             |credential| self.arriving.has_room(credential, shard.limits().arriving_bytes);
         if let Some(credential) = self.shares.next(Chore::Admit, has_room) {
-            for _ in 0..SHARE {
+            for _ in 0..ADMITTED_AT_ONCE {
                 let Some(id) = self.pop(credential, Chore::Admit) else { break };
                 self.ask_for_visit(id);
             }
@@ -175,23 +170,25 @@ impl Links {
         })
     }
 
-    /// Visits links until some credential has no more to say, or else until that time. Returns whether
-    /// the time ran out.
-    pub fn visit(&mut self, mut core: Core, until: Tick) -> bool {
+    /// Visits links for a slice, or until some credential has no more to say. Returns whether the turn has
+    /// more to take.
+    pub fn visit(&mut self, mut core: Core) -> bool {
         let mut now = clock::now();
+        let until = now.tick + self.shares.slice(now.tick);
         while let Some(credential) = self.shares.next(Chore::Visit, |_| true) {
             if let Some(id) = self.pop(credential, Chore::Visit) {
+                self.shares.hear(credential, now.tick);
                 self.visit_one(id, now, &mut core);
             }
             let began = std::mem::replace(&mut now, clock::now());
             self.shares.charge(credential, now.tick - began.tick);
             if self.shares.count(credential, Chore::Visit) == 0 {
-                break;
+                return false;
             } else if now.tick >= until {
                 return true;
             }
         }
-        false
+        self.shares.wants(Chore::Visit)
     }
 
     fn visit_one(&mut self, id: LinkId, now: Now, Core { shard, effects, observe }: &mut Core) {
@@ -205,7 +202,7 @@ impl Links {
             let Some(message) = link.pop(now.tick) else { break };
             observe(&message, &link.name);
             shard.step(now, Input::Client { link: id, message }, effects);
-            if self.shares.is_contested() && clock::tick() - now.tick >= SLICE {
+            if link.has_messages() && clock::tick() - now.tick >= self.shares.slice(now.tick) {
                 break;
             }
         }
@@ -235,10 +232,10 @@ impl Links {
         entry.link.queue(message, now)
     }
 
-    /// Flushes links for about that long. The rest are weighed, and wait for the next call.
-    pub fn flush(&mut self, shard: &mut Shard, time: Duration) {
+    /// Flushes links for a slice. The rest are weighed, and wait for the next call.
+    pub fn flush(&mut self, shard: &mut Shard) {
         let mut now = clock::tick();
-        let until = now + time;
+        let until = now + self.shares.slice(now);
         while now < until
             && let Some(credential) = self.shares.next(Chore::Flush, |_| true)
         {

@@ -6,6 +6,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use baton_protocol::Tick;
+
+/// How long one credential's links are read, or written, before the sockets of others are looked at.
+const SLICE: Duration = Duration::from_micros(500);
+/// The same while credentials compete, which they do for so long after two have been heard in a row.
+const CONTESTED_SLICE: Duration = Duration::from_micros(25);
+const CONTEST: Duration = Duration::from_millis(10);
 /// How much time a credential can save up by being idle. It is enough for a few requests and their
 /// answers, which therefore go before all of a flood.
 const SAVINGS_MAX: Duration = Duration::from_micros(200);
@@ -38,11 +45,18 @@ pub struct Shares<T> {
     by_credential: BTreeMap<u64, Share<T>>,
     /// The most that any credential had used when it was chosen.
     floor: Duration,
+    last_heard: u64,
+    contested_until: Tick,
 }
 
 impl<T> Shares<T> {
     pub fn new() -> Shares<T> {
-        Shares { by_credential: BTreeMap::new(), floor: Duration::ZERO }
+        Shares {
+            by_credential: BTreeMap::new(),
+            floor: Duration::ZERO,
+            last_heard: 0,
+            contested_until: Tick(0),
+        }
     }
 
     pub fn link(&mut self, credential: u64) {
@@ -58,8 +72,14 @@ impl<T> Shares<T> {
         }
     }
 
-    pub fn is_contested(&self) -> bool {
-        self.by_credential.len() > 1
+    pub fn hear(&mut self, credential: u64, now: Tick) {
+        if std::mem::replace(&mut self.last_heard, credential) != credential {
+            self.contested_until = now + CONTEST;
+        }
+    }
+
+    pub fn slice(&self, now: Tick) -> Duration {
+        if now < self.contested_until { CONTESTED_SLICE } else { SLICE }
     }
 
     pub fn push(&mut self, credential: u64, chore: Chore, link: T) {
@@ -92,14 +112,28 @@ impl<T> Shares<T> {
         self.by_credential.entry(credential).and_modify(|share| share.used += time);
     }
 
+    pub fn wants(&self, chore: Chore) -> bool {
+        self.by_credential.values().any(|it| it.wants(chore))
+    }
+
     pub fn is_idle(&self) -> bool {
-        !self.by_credential.values().any(|it| it.wants(Chore::Visit) || it.wants(Chore::Flush))
+        !self.wants(Chore::Visit) && !self.wants(Chore::Flush)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_credential_that_says_nothing_shortens_no_slice() {
+        let (mut shares, now) = (Shares::<()>::new(), Tick(1));
+        [0, 1].into_iter().for_each(|credential| shares.link(credential));
+        shares.hear(0, now);
+        assert_eq!(shares.slice(now), SLICE);
+        shares.hear(1, now);
+        assert_eq!([now, now + CONTEST].map(|it| shares.slice(it)), [CONTESTED_SLICE, SLICE]);
+    }
 
     #[test]
     fn credentials_get_equal_time_however_many_links_they_have_and_however_long_they_were_idle() {
