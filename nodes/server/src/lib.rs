@@ -2,7 +2,8 @@
 //!
 //! | Thread | Work |
 //! |---|---|
-//! | One for each shard ([`host`]) | The core and its links' sockets: a request crosses no thread |
+//! | One for each shard ([`host`]) | The core and its links' sockets: a lone request crosses no thread |
+//! | The socket threads | Read and write for a shard that has several links waiting at once |
 //! | The failover monitor's ([`failover`]) | Heartbeats and takeovers, which must not wait for a busy shard |
 //! | The witness's ([`witness`]) | Holds other servers' newest edits, and must not wait for a busy shard either |
 //! | The caller's runtime ([`acceptor`]) | New connections, relays, operators, blocks for clients, [`balance`] and [`mod@sweep`] |
@@ -248,7 +249,7 @@ fn start_components(
     let peers = Arc::<Peers>::default();
     let reach = Reach::new(node.clone(), peers.clone());
     let witnessing = Witnessing::new(node.clone(), has_witnesses);
-    let hosting = Hosting::start(node.clone(), reach.clone(), witnessing.clone(), monitor.clone());
+    let hosting = Hosting::start(node.clone(), reach.clone(), witnessing.clone(), monitor.clone())?;
     let gateway = Gateway::start(node.store.clone(), node.dialer.clone(), node.memory.blocks);
     let seats = node.memory.seats();
     tokio::spawn(witness::follow_setting(witnessing.clone()));

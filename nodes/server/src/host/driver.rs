@@ -103,13 +103,13 @@ impl Driver {
         shard.raise_level(node.level());
         Driver {
             verdicts: watchdog::start(node.clone(), id, shard.current_task(), suspicion),
+            links: Links::new(hosting.socket_threads.errands()),
             hosting,
             node,
             id,
             nonce,
             shard,
             effects: Vec::new(),
-            links: Links::new(),
             turn_lasted: Duration::ZERO,
             turn_ends_by: Tick(0),
             next_review: Tick(0),
@@ -201,7 +201,7 @@ impl Driver {
         // The append goes before the answers, which take a system call each.
         let more = more | self.take_store_results(cx);
         self.links.flush(&mut self.shard);
-        let more = more | self.links.poll_ready(cx, &self.shard) | self.shard.has_work();
+        let more = more | self.links.poll_ready(cx, &mut self.shard) | self.shard.has_work();
 
         let now = clock::tick();
         if now >= self.next_report || !self.reading.borrow().status.serving {
@@ -287,7 +287,7 @@ impl Driver {
                 self.pending_moves.explain(*dir, format!("asked for by {client}"));
             }
         };
-        self.links.poll_ready(cx, &self.shard);
+        self.links.poll_ready(cx, &mut self.shard);
         self.links.visit(Core { shard: &mut self.shard, effects: &mut self.effects, observe })
     }
 
@@ -310,7 +310,7 @@ impl Driver {
         for effect in effects.drain(..) {
             match effect {
                 Effect::Send { link, message } => {
-                    if let Some(took) = self.links.queue(link, &message, now) {
+                    if let Some(took) = self.links.queue(link, message, now) {
                         self.hosting.history.waits.requests.record(took);
                     }
                 }

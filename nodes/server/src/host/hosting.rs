@@ -12,6 +12,7 @@ use tokio::sync::mpsc;
 use tokio::time::sleep;
 
 use super::Hosted;
+use super::socket_threads::SocketThreads;
 use super::stand_ins::StandIns;
 use crate::history::History;
 use crate::news::News;
@@ -36,6 +37,7 @@ pub struct Hosting {
     /// Only the failover monitor's thread changes these.
     pub shards: Mutex<BTreeMap<ShardId, Hosted>>,
     pub stand_ins: StandIns,
+    pub(super) socket_threads: SocketThreads,
     contact: Mutex<(Contact, Tick)>,
 }
 
@@ -45,7 +47,7 @@ impl Hosting {
         reach: Arc<Reach>,
         witnessing: Arc<Witnessing>,
         monitor: mpsc::Sender<News>,
-    ) -> Arc<Hosting> {
+    ) -> std::io::Result<Arc<Hosting>> {
         let (gauge, (history, shards, stand_ins)) = (Gauge::start(&node), Default::default());
         let hosting = Arc::new(Hosting {
             node,
@@ -56,10 +58,11 @@ impl Hosting {
             history,
             shards,
             stand_ins,
+            socket_threads: SocketThreads::start()?,
             contact: Mutex::new((Contact::Unsure, Tick(0))),
         });
         tokio::spawn(hosting.clone().watch_stalls());
-        hosting
+        Ok(hosting)
     }
 
     pub fn set_contact(&self, contact: Contact) {

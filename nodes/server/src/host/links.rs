@@ -4,7 +4,6 @@
 //! are closed only if they have kept the room for long.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -16,8 +15,10 @@ use baton_shard::{Effect, Input, LinkId, Shard};
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 
-use super::link::{Link, Pause, Room, Weight};
+use super::link::Link;
 use super::shares::{Chore, Shares};
+use super::socket::{Intake, Pause, Room, Weight};
+use super::socket_threads::{Errands, Report};
 use crate::memory::Seat;
 
 /// The messages that a link may hand over in one visit. An honest client that has had to wait has sent
@@ -28,58 +29,23 @@ const ADMITTED_AT_ONCE: usize = 8;
 const LINGERING: Duration = Duration::from_secs(10);
 /// Such links may hold this part of the room for requests, and of that for replies.
 const LINGERING_SHARE: usize = 4;
-/// Fewer links than this are not worth a thread.
-const LINKS_PER_THREAD: usize = 250;
-const FLUSHING_THREADS_MAX: usize = 6;
+/// Fewer links of one credential than this are not worth waking a socket thread for.
+const MANY: usize = 4;
+/// Beyond so many errands the shard reads by itself, which bounds what has been read and not weighed.
+const READING_ERRANDS_MAX: usize = 512;
 
 pub struct Links {
-    all: FxHashMap<LinkId, Entry>,
+    all: FxHashMap<LinkId, Link>,
     made: u64,
     shares: Shares<LinkId>,
     ring: mpsc::UnboundedSender<LinkId>,
-    /// A link rings once for each time that it has waited for its socket, or was flushed elsewhere.
+    /// A link rings once for each time that it has waited for its socket.
     rung: mpsc::UnboundedReceiver<LinkId>,
     /// The memory of messages on their way in. The shard counts those on their way out.
     arriving: Holdings,
     /// The links that have been given messages since the last flush.
     grown: Vec<LinkId>,
-    /// Each thread that flushes has a clone of this.
-    flushers: Arc<()>,
-}
-
-struct Entry {
-    link: Link,
-    /// For each kind of chore, whether it is in that queue.
-    waits_for: [bool; 3],
-    /// It was waiting for a visit at the last review, and has had none since.
-    is_overdue: bool,
-    /// What its credential is charged for it.
-    weight: Weight,
-    /// When it last weighed nothing.
-    last_empty: Tick,
-}
-
-impl Entry {
-    fn enqueue(&mut self, id: LinkId, chore: Chore, shares: &mut Shares<LinkId>) {
-        if !std::mem::replace(&mut self.waits_for[chore as usize], true) {
-            shares.push(self.link.credential, chore, id);
-        }
-    }
-
-    fn weigh(&mut self, id: LinkId, now: Tick, arriving: &mut Holdings, shard: &mut Shard) {
-        let (credential, before, weight) = (self.link.credential, self.weight, self.link.weight());
-        if before == Weight::default() {
-            self.last_empty = now;
-        }
-        if weight.requests != before.requests {
-            arriving.take(credential, weight.requests);
-            arriving.give_back(credential, before.requests);
-        }
-        if weight.replies != before.replies {
-            shard.set_unsent(id, weight.replies);
-        }
-        self.weight = weight;
-    }
+    errands: Errands,
 }
 
 /// What the links hand their messages to.
@@ -91,7 +57,7 @@ pub struct Core<'a> {
 }
 
 impl Links {
-    pub fn new() -> Links {
+    pub fn new(errands: Errands) -> Links {
         let (ring, rung) = mpsc::unbounded_channel();
         Links {
             all: FxHashMap::default(),
@@ -101,7 +67,7 @@ impl Links {
             rung,
             arriving: Holdings::default(),
             grown: Vec::new(),
-            flushers: Arc::default(),
+            errands,
         }
     }
 
@@ -113,37 +79,44 @@ impl Links {
     ) -> LinkId {
         self.made += 1;
         let id = LinkId(self.made);
-        let link = Link::new((id, client, credential), connection, self.ring.clone());
-        let (waits_for, weight, last_empty) = Default::default();
-        let mut entry = Entry { link, waits_for, is_overdue: false, weight, last_empty };
+        let mut link = Link::new((id, client, credential), connection, self.ring.clone());
         self.shares.link(credential);
-        entry.enqueue(id, Chore::Visit, &mut self.shares);
-        self.all.insert(id, entry);
+        link.enqueue(Chore::Visit, &mut self.shares);
+        self.all.insert(id, link);
         id
     }
 
     pub fn peers(&self) -> FxHashMap<SessionId, Peer> {
-        self.all.values().map(|it| (it.link.session, it.link.peer.clone())).collect()
+        self.all.values().map(|it| (it.session, Peer::clone(&it.peer))).collect()
     }
 
     pub fn with(&self, is_wanted: impl Fn(&Peer) -> bool) -> Vec<LinkId> {
-        self.all.iter().filter(|(_, it)| is_wanted(&it.link.peer)).map(|(id, _)| *id).collect()
+        self.all.iter().filter(|(_, it)| is_wanted(&it.peer)).map(|(id, _)| *id).collect()
     }
 
     pub fn close(&mut self, id: LinkId) {
-        let Some(entry) = self.all.remove(&id) else { return };
-        self.arriving.give_back(entry.link.credential, entry.weight.requests);
-        self.shares.unlink(entry.link.credential);
-        entry.link.close();
+        let Some(link) = self.all.remove(&id) else { return };
+        self.arriving.give_back(link.credential, link.weight.requests);
+        self.shares.unlink(link.credential);
+        link.close();
     }
 
     /// Each sends what its socket takes at once.
     pub fn close_all(&mut self) {
-        self.all.drain().for_each(|(_, entry)| entry.link.close());
+        self.all.drain().for_each(|(_, link)| link.close());
     }
 
     /// Returns whether any link can be visited or flushed. If not, the task is woken when one can.
-    pub fn poll_ready(&mut self, cx: &mut Context, shard: &Shard) -> bool {
+    pub fn poll_ready(&mut self, cx: &mut Context, shard: &mut Shard) -> bool {
+        while let Some(reports) = self.errands.poll_reports(cx) {
+            let now = clock::tick();
+            for Report { link, weight, has_more } in reports {
+                let Some(link) = self.all.get_mut(&link) else { continue };
+                (link.must_be_read, link.has_more) = (link.must_be_read || has_more, has_more);
+                link.come_back(weight, &mut self.shares);
+                link.weigh(now, &mut self.arriving, shard);
+            }
+        }
         while let Poll::Ready(Some(id)) = self.rung.poll_recv(cx) {
             self.ask_for_visit(id);
         }
@@ -159,135 +132,136 @@ impl Links {
     }
 
     fn ask_for_visit(&mut self, id: LinkId) {
-        if let Some(entry) = self.all.get_mut(&id) {
-            entry.enqueue(id, Chore::Visit, &mut self.shares);
+        if let Some(link) = self.all.get_mut(&id) {
+            link.must_be_read = true;
+            link.enqueue(Chore::Visit, &mut self.shares);
         }
     }
 
     fn pop(&mut self, credential: u64, chore: Chore) -> Option<LinkId> {
-        std::iter::from_fn(|| self.shares.pop(credential, chore)).find(|id| {
-            self.all.get_mut(id).map(|entry| entry.waits_for[chore as usize] = false).is_some()
-        })
+        std::iter::from_fn(|| self.shares.pop(credential, chore))
+            .find(|id| self.all.get_mut(id).is_some_and(|link| link.dequeue(chore)))
+    }
+
+    /// Whether the credential's links go on errands. It then stays the `crowd` for the rest of the slice.
+    fn is_crowd(&self, credential: u64, chore: Chore, crowd: &mut Option<u64>) -> bool {
+        if self.shares.count(credential, chore) >= MANY {
+            *crowd = Some(credential);
+        }
+        *crowd == Some(credential)
     }
 
     /// Visits links for a slice, or until some credential has no more to say. Returns whether the turn has
     /// more to take.
     pub fn visit(&mut self, mut core: Core) -> bool {
-        let mut now = clock::now();
+        let (mut now, mut crowd) = (clock::now(), None);
         let until = now.tick + self.shares.slice(now.tick);
-        while let Some(credential) = self.shares.next(Chore::Visit, |_| true) {
+        let has_more = loop {
+            let Some(credential) = self.shares.next(Chore::Visit, |_| true) else {
+                break self.shares.wants(Chore::Visit);
+            };
+            let is_crowd = self.is_crowd(credential, Chore::Visit, &mut crowd);
             if let Some(id) = self.pop(credential, Chore::Visit) {
                 self.shares.hear(credential, now.tick);
-                self.visit_one(id, now, &mut core);
+                self.visit_one(id, is_crowd, now, &mut core);
             }
             let began = std::mem::replace(&mut now, clock::now());
             self.shares.charge(credential, now.tick - began.tick);
-            if self.shares.count(credential, Chore::Visit) == 0 {
-                return false;
-            } else if now.tick >= until {
-                return true;
+            let has_more = self.shares.count(credential, Chore::Visit) > 0;
+            if !has_more || now.tick >= until {
+                break has_more;
             }
-        }
-        self.shares.wants(Chore::Visit)
+        };
+        self.errands.dispatch();
+        has_more
     }
 
-    fn visit_one(&mut self, id: LinkId, now: Now, Core { shard, effects, observe }: &mut Core) {
-        let entry = self.all.get_mut(&id).expect("only open links are chosen");
-        let (link, limit) = (&mut entry.link, shard.limits().arriving_bytes);
-        let pause = link.read(Room {
-            for_requests: self.arriving.has_room(link.credential, limit),
-            for_replies: shard.has_room_for_replies(link.credential),
-        });
+    fn visit_one(&mut self, id: LinkId, is_crowd: bool, now: Now, core: &mut Core) {
+        let Core { shard, effects, observe } = core;
+        let link = self.all.get_mut(&id).expect("only open links are chosen");
+        let has_room = self.arriving.has_room(link.credential, shard.limits().arriving_bytes);
+        let for_replies = shard.has_room_for_replies(link.credential);
+        let may_leave = is_crowd && has_room && self.errands.under_way() < READING_ERRANDS_MAX;
+        if may_leave && link.is_worth_reading_elsewhere() {
+            let room = Room { for_requests: Intake::FewShortOnes, for_replies };
+            return self.errands.add(link.leave(Some(room)));
+        }
+        let socket = link.socket.clone();
+        let mut socket = socket.lock();
+        let for_requests = if has_room { Intake::Any } else { Intake::OneShortOne };
+        let pause = match link.must_be_read {
+            true => socket.read(Room { for_requests, for_replies }),
+            false => Pause::Socket,
+        };
+        (link.must_be_read, link.has_more) = (pause != Pause::Socket, false);
         for _ in 0..SHARE {
-            let Some(message) = link.pop(now.tick) else { break };
+            let Some(message) = socket.pop() else { break };
+            link.note_arrival(&message, now.tick);
             observe(&message, &link.name);
             shard.step(now, Input::Client { link: id, message }, effects);
-            if link.has_messages() && clock::tick() - now.tick >= self.shares.slice(now.tick) {
+            if socket.has_messages() && clock::tick() - now.tick >= self.shares.slice(now.tick) {
                 break;
             }
         }
-        if let Some(why) = link.end() {
+        if let Some(why) = socket.end() {
             if let Error::Junk | Error::TooLong(_) = why {
                 tracing::warn!(client = link.name, %why, "closed a link");
             }
+            drop(socket);
             self.close(id);
             return shard.step(now, Input::Unlinked(id), effects);
         }
-        entry.is_overdue &= pause == Pause::Room;
-        if link.has_messages() || pause == Pause::Enough {
-            entry.enqueue(id, Chore::Visit, &mut self.shares);
+        link.is_overdue &= pause == Pause::Room;
+        if socket.has_messages() || pause == Pause::Enough {
+            link.enqueue(Chore::Visit, &mut self.shares);
         } else if pause == Pause::Room {
-            entry.enqueue(id, Chore::Admit, &mut self.shares);
+            link.enqueue(Chore::Admit, &mut self.shares);
         }
-        entry.weigh(id, now.tick, &mut self.arriving, shard);
+        link.socket_weight = socket.weight();
+        link.weigh(now.tick, &mut self.arriving, shard);
     }
 
     /// Holds the message back until [`Links::flush`]. Now and then, returns how long its request took.
-    pub fn queue(&mut self, id: LinkId, message: &ToClient, now: Tick) -> Option<Duration> {
-        let entry = self.all.get_mut(&id)?;
-        entry.enqueue(id, Chore::Flush, &mut self.shares);
+    pub fn queue(&mut self, id: LinkId, message: ToClient, now: Tick) -> Option<Duration> {
+        let link = self.all.get_mut(&id)?;
+        link.enqueue(Chore::Flush, &mut self.shares);
         if self.grown.last() != Some(&id) {
             self.grown.push(id);
         }
-        entry.link.queue(message, now)
+        link.queue(message, now)
     }
 
     /// Flushes links for a slice. The rest are weighed, and wait for the next call.
     pub fn flush(&mut self, shard: &mut Shard) {
-        let mut now = clock::tick();
+        let (mut now, mut crowd) = (clock::tick(), None);
         let until = now + self.shares.slice(now);
         while now < until
             && let Some(credential) = self.shares.next(Chore::Flush, |_| true)
         {
-            self.flush_elsewhere(credential, now, shard);
+            let is_crowd = self.is_crowd(credential, Chore::Flush, &mut crowd);
             if let Some(id) = self.pop(credential, Chore::Flush) {
-                let entry = self.all.get_mut(&id).expect("only open links are chosen");
-                entry.link.flush();
-                entry.weigh(id, now, &mut self.arriving, shard);
+                let link = self.all.get_mut(&id).expect("only open links are chosen");
+                match is_crowd {
+                    true => self.errands.add(link.leave(None)),
+                    false => link.flush(),
+                }
+                link.weigh(now, &mut self.arriving, shard);
             }
             let began = std::mem::replace(&mut now, clock::tick());
             self.shares.charge(credential, now - began);
         }
+        self.errands.dispatch();
         for id in self.grown.drain(..) {
-            if let Some(entry) = self.all.get_mut(&id)
-                && entry.waits_for[Chore::Flush as usize]
-            {
-                entry.weigh(id, now, &mut self.arriving, shard);
+            if let Some(link) = self.all.get_mut(&id) {
+                link.weigh(now, &mut self.arriving, shard);
             }
-        }
-    }
-
-    /// Each link takes a system call, and a revocation or a move's notice goes to thousands at once.
-    fn flush_elsewhere(&mut self, credential: u64, now: Tick, shard: &mut Shard) {
-        let links = self.shares.count(credential, Chore::Flush);
-        let threads = (links / LINKS_PER_THREAD).min(FLUSHING_THREADS_MAX);
-        if threads < 2 || Arc::strong_count(&self.flushers) > 1 {
-            return;
-        }
-        for _ in 0..threads {
-            let (give, given) = std::sync::mpsc::channel::<Vec<_>>();
-            let flusher = self.flushers.clone();
-            let flush = move || {
-                given.into_iter().flatten().for_each(call);
-                drop(flusher);
-            };
-            if std::thread::Builder::new().spawn(flush).is_err() {
-                return;
-            }
-            let flushes = (0..links.div_ceil(threads)).map_while(|_| {
-                let id = self.pop(credential, Chore::Flush)?;
-                let entry = self.all.get_mut(&id)?;
-                entry.weigh(id, now, &mut self.arriving, shard);
-                Some(entry.link.flush_elsewhere())
-            });
-            _ = give.send(flushes.collect());
         }
     }
 
     /// The links that have been waiting to be read ever since the last call.
     pub fn neglected(&mut self) -> Vec<LinkId> {
         let neglected = self.all.iter_mut().filter_map(|(id, it)| {
-            let waits = it.waits_for[Chore::Visit as usize] || it.waits_for[Chore::Admit as usize];
+            let waits = it.is_unread();
             (std::mem::replace(&mut it.is_overdue, waits) && waits).then_some(*id)
         });
         neglected.collect()
@@ -297,7 +271,7 @@ impl Links {
     pub fn overfull(&self, now: Tick, shard: &Shard) -> Vec<LinkId> {
         let weigh = |bytes: fn(Weight) -> usize| {
             let all = self.all.iter().filter(|(_, it)| bytes(it.weight) > 0);
-            all.map(|(id, it)| (it.link.credential, bytes(it.weight), now - it.last_empty, *id))
+            all.map(|(id, it)| (it.credential, bytes(it.weight), now - it.last_empty, *id))
                 .collect()
         };
         let limits = shard.limits();
@@ -305,10 +279,6 @@ impl Links {
         links.extend(beyond(limits.arriving_bytes / LINGERING_SHARE, weigh(|it| it.requests)));
         links
     }
-}
-
-fn call(work: impl FnOnce()) {
-    work();
 }
 
 /// Each link comes with its credential, its bytes, and how long ago it was empty. Returns those that must

@@ -10,6 +10,8 @@ mod patience;
 mod peer;
 mod pending_moves;
 mod shares;
+mod socket;
+mod socket_threads;
 mod stand_ins;
 mod watchdog;
 

@@ -1,0 +1,104 @@
+//! Threads that read, decrypt, encrypt and write for a server's shards.
+//!
+//! That is most of what a request costs. But a request that crosses threads takes longer, so a shard works
+//! its sockets itself until several wait at once. It then sends each on an **errand**, which is one flush
+//! and one read. Limits and turns stay with the shard, which leaves a socket alone until it is back.
+
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use baton_shard::LinkId;
+use parking_lot::Mutex;
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::mpsc;
+
+use super::socket::{Pause, Room, Socket, Weight};
+
+const THREADS_MAX: usize = 6;
+/// So many errands share the cost of waking a thread, and of waking the shard again.
+const BATCH: usize = 16;
+
+pub struct SocketThreads(Option<Runtime>);
+
+impl SocketThreads {
+    pub fn start() -> std::io::Result<SocketThreads> {
+        let threads = (std::thread::available_parallelism()?.get() - 1).clamp(1, THREADS_MAX);
+        let mut builder = Builder::new_multi_thread();
+        Ok(SocketThreads(Some(builder.worker_threads(threads).thread_name("sockets").build()?)))
+    }
+
+    pub fn errands(&self) -> Errands {
+        let threads = self.0.as_ref().expect("it is taken only by the drop").handle().clone();
+        let (report, reports) = mpsc::unbounded_channel();
+        Errands { threads, batch: Vec::new(), under_way: 0, report, reports }
+    }
+}
+
+impl Drop for SocketThreads {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+pub struct Errand {
+    pub link: LinkId,
+    pub socket: Arc<Mutex<Socket>>,
+    /// `None` if it is not to be read.
+    pub room: Option<Room>,
+}
+
+pub struct Report {
+    pub link: LinkId,
+    pub weight: Weight,
+    /// It was not read to its end.
+    pub has_more: bool,
+}
+
+impl Errand {
+    fn run(self) -> Report {
+        let mut socket = self.socket.lock();
+        socket.flush();
+        let has_more = self.room.is_some_and(|room| socket.read(room) != Pause::Socket);
+        Report { link: self.link, weight: socket.weight(), has_more }
+    }
+}
+
+/// Those of one shard. A link is on one at most, which bounds them.
+pub struct Errands {
+    threads: Handle,
+    batch: Vec<Errand>,
+    under_way: usize,
+    report: mpsc::UnboundedSender<Vec<Report>>,
+    reports: mpsc::UnboundedReceiver<Vec<Report>>,
+}
+
+impl Errands {
+    pub fn under_way(&self) -> usize {
+        self.under_way
+    }
+
+    /// It may not begin before [`Errands::dispatch`].
+    pub fn add(&mut self, errand: Errand) {
+        self.under_way += 1;
+        self.batch.push(errand);
+        if self.batch.len() == BATCH {
+            self.dispatch();
+        }
+    }
+
+    pub fn dispatch(&mut self) {
+        if !self.batch.is_empty() {
+            let batch = std::mem::replace(&mut self.batch, Vec::with_capacity(BATCH));
+            let report = self.report.clone();
+            // Tokio's budget would make a socket that is ready look idle.
+            self.threads.spawn(tokio::task::unconstrained(async move {
+                _ = report.send(batch.into_iter().map(Errand::run).collect());
+            }));
+        }
+    }
+
+    pub fn poll_reports(&mut self, cx: &mut Context) -> Option<Vec<Report>> {
+        let Poll::Ready(reports) = self.reports.poll_recv(cx) else { return None };
+        reports.inspect(|it| self.under_way -= it.len())
+    }
+}
