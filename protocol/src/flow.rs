@@ -60,6 +60,7 @@ impl Op {
             Op::Scan { wanted: Wanted::Named(names), .. } => weigh_names(names, |it| it),
             Op::Rename(rename) => size_of_val(&rename.ancestry[..]),
             Op::RenewHolds { holds, .. } => size_of_val(&holds[..]),
+            Op::Audit { from, .. } => from.len(),
             Op::Trees { roots, .. } => size_of_val(&roots[..]),
             Op::FindGarbage { blocks, .. } => size_of_val(&blocks[..]),
             _ => 0,
@@ -101,6 +102,7 @@ impl Reply {
                 weigh_names(&scanned.found, |it| &it.name)
                     + scanned.found.iter().filter_map(weigh).sum::<usize>()
             }
+            Ok(Outcome::Excerpt(it)) => it.entries.len() + size_of_val(&it.in_doubt[..]),
             Ok(Outcome::Pack(pack)) => pack.len(),
             Ok(Outcome::Past(past)) => past.bytes(),
             Ok(Outcome::Garbage { blocks, .. }) => size_of_val(&blocks[..]),

@@ -3,6 +3,7 @@
 //! Start with [`message`], which states the contract between a client and a shard.
 
 pub mod acl;
+pub mod audit;
 pub mod block;
 pub mod bulk;
 pub mod codec;

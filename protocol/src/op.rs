@@ -174,6 +174,12 @@ pub enum Op {
     Locate {
         id: Id,
     },
+    /// `Outcome::Excerpt`, with up to `most` keys. It begins with the first, or at a key in its stored form.
+    Audit {
+        home: Id,
+        from: bytes::Bytes,
+        most: u16,
+    },
     /// `Outcome::Holders`.
     Holders {
         id: Id,
@@ -619,6 +625,7 @@ pub enum Outcome {
         report: Box<SnapshotsReport>,
     },
     Past(Past),
+    Excerpt(Box<crate::audit::Excerpt>),
 }
 
 /// A file that lacks changes which a client had told its programs were made, or may.
@@ -700,6 +707,7 @@ impl Op {
             | Op::Locate { id }
             | Op::Sync { id }
             | Op::Holders { id }
+            | Op::Audit { home: id, .. }
             | Op::Volumes { id }
             | Op::At { id, .. }
             | Op::Snapshots { volume: id }

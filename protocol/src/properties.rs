@@ -37,6 +37,7 @@ impl Op {
             || matches!(self, OpenForWriting { .. } | CatchUp { .. } | AwaitBuffered { .. })
             || matches!(self, Op::Warn { .. } | Op::Losses { .. } | Op::Volumes { .. })
             || matches!(self, Op::Snapshots { .. } | Op::At { .. })
+            || matches!(self, Op::Audit { .. })
     }
 
     /// Whether its reply may leave once the [witnesses](crate::witness) hold what it depends on.
@@ -116,6 +117,7 @@ impl Op {
             | Op::Snapshots { .. }
             | Op::At { .. }
             | Op::RenewHolds { .. }
+            | Op::Audit { .. }
             | Op::Locate { .. } => read(Needs::Nothing, None),
             Op::OpenForWriting { .. } => Properties { is_judged: true, ..read(Needs::Write, None) },
             Op::RecallName { .. } => read(Needs::Write, None),

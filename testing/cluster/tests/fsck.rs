@@ -9,7 +9,7 @@ use baton_net::{AdminClient, Dialer};
 use baton_protocol::codec::{encode, unseal_bytes};
 use baton_protocol::{Entry, Ino, Inode};
 use baton_store::{Condition, Store, StoreOp, StoreReply};
-use baton_testing::{Cluster, eventually, syncfs};
+use baton_testing::{Cluster, eventually, refusal, syncfs};
 use futures::TryStreamExt;
 use serde_json::Value;
 
@@ -266,4 +266,32 @@ async fn a_volume_that_is_charged_wrongly_is_named_and_one_that_is_only_busy_is_
     forge(store, encode(&(id, 100_000_i64)), encode(&(id, 100_001_i64))).await;
     cluster.up();
     assert_eq!(problems(&cluster, &[]), ["usage /moana".to_owned()].into());
+}
+
+#[test]
+fn a_check_that_has_failed_goes_on_from_its_file() {
+    let cluster = Cluster::builder().servers(1).mounts(1).start();
+    let (root, saved) = (cluster.mount(0), cluster.dir().join("progress"));
+    fs::create_dir(root.join("shot")).unwrap();
+    (0..40).for_each(|n| fs::write(root.join(format!("{n}.txt")), "notes").unwrap());
+    fs::write(root.join("shot/plate"), vec![7; 300_000]).unwrap();
+    fs::hard_link(root.join("shot/plate"), root.join("plate")).unwrap();
+    syncfs(&root).unwrap();
+    let folders = fs::read_dir(cluster.dir().join("store/data")).unwrap();
+    let files = folders.filter_map(|it| fs::read_dir(it.unwrap().path()).ok()).flatten();
+    let is_block = |file: &std::path::PathBuf| file.to_str().unwrap().contains("/i05");
+    let block = files.map(|file| file.unwrap().path()).find(is_block).unwrap();
+    let options = ["fsck", "--resume", saved.to_str().unwrap()];
+
+    // The store can say neither that the block is missing nor what it holds.
+    fs::rename(&block, cluster.dir().join("block")).unwrap();
+    symlink(&block, &block).unwrap();
+    refusal(cluster.command(&options));
+    let why = refusal(cluster.command(&[&options[..], &["--deep"]].concat()));
+    assert!(why.contains("is not from a check"), "{why}");
+
+    fs::rename(cluster.dir().join("block"), &block).unwrap();
+    let report = cluster.json(&options);
+    assert_eq!([&report["files_resumed"], &report["files"]], [40, 41], "{report}");
+    assert!(!saved.exists());
 }

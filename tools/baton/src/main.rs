@@ -132,7 +132,7 @@ impl Command {
     /// The most threads that its runtime gets. A server's real work has threads of its own.
     fn workers(&self) -> usize {
         match self {
-            Command::Server(_) | Command::Mount(_) => 4,
+            Command::Server(_) | Command::Mount(_) | Command::Fsck(_) => 4,
             Command::Bench(_) | Command::Gateway(_) | Command::Import(_) => 16,
             _ => 2,
         }

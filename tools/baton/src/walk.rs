@@ -16,8 +16,6 @@ const BATCH: usize = 32;
 pub struct Named {
     /// From where the walk began, and so empty for that place itself.
     pub path: Vec<u8>,
-    /// The directory that holds the name, unless the walk began here.
-    pub dir: Option<Entry>,
     pub entry: Entry,
 }
 
@@ -83,12 +81,12 @@ async fn work(
 
 impl Named {
     pub fn top(entry: Entry) -> Named {
-        Named { path: Vec::new(), dir: None, entry }
+        Named { path: Vec::new(), entry }
     }
 
     fn child(&self, name: &Name, entry: Entry) -> Named {
         let path = [&self.path, &b"/"[..], name.as_bytes()].concat();
-        Named { path, dir: Some(self.entry), entry }
+        Named { path, entry }
     }
 
     /// For a person to read.

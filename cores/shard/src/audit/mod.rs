@@ -1,5 +1,6 @@
 //! Judging stored objects without a running shard, for `baton fsck` and `baton gc`.
 
+mod contents;
 mod inventory;
 mod leftovers;
 mod past;
@@ -7,18 +8,19 @@ mod past;
 mod pinned;
 
 use baton_protocol::codec::{Damaged, unseal_bytes};
-use baton_protocol::stored::Value;
-use baton_protocol::{Entry, Extent, Id, Ino, Inode, Name};
+use baton_protocol::{Id, Ino};
 
+pub use self::contents::{BornFile, Contents};
 pub use self::inventory::Inventory;
 pub use self::leftovers::{Leftovers, Suspects};
 pub use self::past::has_past_keys;
-use crate::format::{Checkpoint, Claim, Head, Key, PageId, StoredPage, head_anchor_key, open};
+use crate::format::{Checkpoint, Claim, Head, PageId, StoredPage, head_anchor_key, open};
 use crate::log::Record;
 use crate::state::State;
 
 /// Every key that a shard writes begins with one of these.
 pub const PREFIXES: [&str; 5] = ["dir/", "leaf/", "log/", "snap/", "shard/"];
+pub const PAGE_PREFIXES: [&str; 2] = ["dir/", "leaf/"];
 
 /// Ends the key of an empty object, with which a server tries whether it may write a log.
 pub const LOG_PROBE: &str = "/probe";
@@ -26,7 +28,7 @@ pub const LOG_PROBE: &str = "/probe";
 /// Decodes an object, and if it is a page, returns the inodes that it holds. Pages lag behind the
 /// log, so any of them may since have been removed.
 pub fn inodes_in(key: &str, object: &[u8]) -> Result<Vec<(Id, Ino)>, Damaged> {
-    let (kind, rest) = key.split_once('/').ok_or(Damaged::Malformed)?;
+    let (kind, _) = key.split_once('/').ok_or(Damaged::Malformed)?;
     let page = match kind {
         "dir" => open::<Head>(key, object)?.page,
         "leaf" => open::<StoredPage>(key, object)?,
@@ -38,23 +40,27 @@ pub fn inodes_in(key: &str, object: &[u8]) -> Result<Vec<(Id, Ino)>, Damaged> {
         "snap" => open::<State>(key, object).map(|_| StoredPage::default())?,
         _ => open::<Claim>(key, object).map(|_| StoredPage::default())?,
     };
-    let home = rest.split('.').next().and_then(|home| home.parse::<Id>().ok());
-    let mut inodes = Vec::new();
-    for (key, value) in page.entries()? {
-        let home = home.ok_or(Damaged::Malformed)?;
-        match key {
-            Key::Directory => inodes.push((home, Inode::load(value)?.ino)),
-            Key::File { serial, end: 0 } if serial < 1 << 61 => {
-                Inode::load(value)?;
-                inodes.push((home.file(Ino(serial)), Ino(serial)));
-            }
-            Key::File { .. } => _ = Extent::load(value)?,
-            Key::Name(_) => _ = <(Name, Entry)>::load(value)?,
-            Key::Past { .. } => _ = key.examine(value)?,
-            Key::DirAllocator | Key::AllDirty | Key::Child(_) => {}
-        }
-    }
-    Ok(inodes)
+    let (home, mut contents) = (home_of_page(key), Contents::default());
+    page.entries()?.try_for_each(|entry| contents.add(home.ok_or(Damaged::Malformed)?, entry))?;
+    let files = contents.files.iter().map(|file| (file.id, Ino(file.id.serial())));
+    Ok(home.zip(contents.directory.map(|inode| inode.ino)).into_iter().chain(files).collect())
+}
+
+pub fn home_of_page(key: &str) -> Option<Id> {
+    let rest = PAGE_PREFIXES.iter().find_map(|prefix| key.strip_prefix(prefix))?;
+    rest.split('.').next()?.parse().ok()
+}
+
+/// How often a head has been written, unless it is blank, and the keys of its leaves. Like the next,
+/// this leaves the values to whoever reads them through their shard.
+pub fn read_head(home: Id, object: &[u8]) -> Result<(Option<u64>, Vec<String>), Damaged> {
+    let head = open::<Head>(&PageId::head(home).key(), object)?;
+    let leaves = head.leaves.iter().map(|(_, leaf)| PageId::leaf(home, *leaf).key());
+    Ok(((!head.is_blank()).then_some(head.writes), leaves.collect()))
+}
+
+pub fn read_leaf(key: &str, object: &[u8]) -> Result<(), Damaged> {
+    open::<StoredPage>(key, object).map(drop)
 }
 
 /// The keys of a directory's anchor and of its head, which must be read in that order.

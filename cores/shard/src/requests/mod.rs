@@ -1,6 +1,7 @@
 //! A client's request, from its arrival to its reply.
 
 mod changes;
+mod excerpts;
 mod intake;
 mod quotas;
 mod reads;

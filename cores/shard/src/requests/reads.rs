@@ -140,6 +140,7 @@ impl Handler<'_> {
             _ if !admitted.rights.scope.contains(op.target()) => {
                 return self.read_scoped_root(admitted);
             }
+            Op::Audit { home, ref from, most } => return self.excerpt(home, from, most),
             Op::Trees { ref roots, .. } => return self.read_trees(admitted, roots),
             Op::Pack(id) => {
                 // Only a reply that could be shown has named its hash.

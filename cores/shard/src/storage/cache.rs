@@ -417,6 +417,14 @@ impl Cache {
         }
     }
 
+    /// The least key beyond the first damaged page from `key` on, unless that is the last page.
+    pub fn end_of_damage(&self, home: Id, key: Key) -> Option<Key> {
+        let (head, _) = self.head(home).ok()?;
+        let mut ahead = head.leaves.iter().skip(head.leaf_of(key));
+        ahead.find(|(least, _)| self.read(home, *least, StoredPage::entries).is_err());
+        ahead.next().map(|(least, _)| *least)
+    }
+
     pub fn damaged(&self) -> &DamagedPages {
         &self.damaged
     }

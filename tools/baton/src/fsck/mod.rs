@@ -1,34 +1,38 @@
 //! `baton fsck`: checks a running file system, and changes nothing.
-//!
-//! The tree may change under it, which looks like damage. So whatever it finds it looks for again,
-//! and reports only what was the same every time, in something that did not change meanwhile.
 
+mod bookmark;
+mod home;
+mod links;
 mod ownership;
 mod pages;
-mod tree;
+mod passes;
+mod problem;
+mod scope;
+mod sums;
 mod volumes;
 
-use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use baton_net::Dialer;
 use baton_net::admin::ClusterProblem;
 use baton_net::problems::Kind;
+use baton_net::{AdminClient, Build, Dialer};
+use baton_protocol::Identity;
 use baton_protocol::codec::unseal;
-use baton_protocol::{Entry, Identity, Timestamp};
-use baton_store::{Owner, Store, StoreOp, StoreReply, StoreResult};
-use rustc_hash::FxHashMap;
+use baton_store::{Owner, Store};
 use serde::Serialize;
 
-use self::tree::{Found, Links, Tree};
-use crate::output::{self, Output, bytes, count};
+use self::bookmark::Bookmark;
+use self::pages::{Listed, get};
+use self::passes::{Check, confirm};
+use self::problem::{Fault, Located, Problem, locate};
+use self::scope::{Counts, Scope};
+use self::sums::Sums;
+use crate::output::{Output, bytes, count};
 use crate::target::Target;
-use crate::walk::{Named, walk};
 
-const PASSES: usize = 3;
 const OWNERSHIP_PASSES: usize = 5;
 /// Far longer than a move leaves a subtree without an owner.
 const OWNERSHIP_GAP: Duration = Duration::from_millis(300);
@@ -46,87 +50,45 @@ pub struct Args {
     /// The servers' store, needed only where it keeps metadata apart from data
     #[arg(long, value_name = "URL")]
     store: Option<String>,
+    /// Save the progress in this file, and go on from there if it exists. It is removed at the end
+    #[arg(long, value_name = "FILE")]
+    resume: Option<PathBuf>,
     #[command(flatten)]
     target: Target,
     #[command(flatten)]
     output: Output,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "snake_case")]
-enum Fault {
-    Ownership,
-    DamagedObject,
-    Unreadable,
-    DanglingName,
-    Nameless,
-    Mismatch,
-    WrongParent,
-    LinkCount,
-    BadLayout,
-    MissingBlock,
-    DamagedBlock,
-    Usage,
-}
-
-#[derive(Clone, Debug, Serialize)]
-struct Problem {
-    fault: Fault,
-    /// An id, or a key of the store.
-    subject: String,
-    path: Option<String>,
-    detail: String,
-    /// The subject's ctime, where a change to it could explain the problem.
-    #[serde(skip)]
-    changed: Timestamp,
-}
-
-impl Problem {
-    fn about(fault: Fault, subject: impl ToString, detail: String) -> Problem {
-        Problem { fault, subject: subject.to_string(), path: None, detail, changed: Timestamp(0) }
-    }
-}
-
-/// Keeps those problems that the last pass found too, if there was one.
-fn confirm(problems: &mut Vec<Problem>, last: Option<&[Problem]>) {
-    let key = |problem: &Problem| {
-        (problem.fault, problem.subject.clone(), problem.detail.clone(), problem.changed)
-    };
-    let last: Option<BTreeSet<_>> = last.map(|last| last.iter().map(key).collect());
-    problems.retain(|problem| last.as_ref().is_none_or(|last| last.contains(&key(problem))));
-}
-
-#[derive(Clone, Copy, Default, Serialize)]
-struct Counts {
-    subtrees: u64,
-    directories: u64,
-    files: u64,
-    bytes: u64,
-    blocks: u64,
-    /// Pages, log records and checkpoints.
-    objects: u64,
-}
-
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 struct Report {
     sound: bool,
+    subtrees: u64,
     #[serde(flatten)]
     counts: Counts,
-    problems: Vec<Problem>,
+    /// Pages, log records and checkpoints.
+    objects: u64,
+    /// The files that an earlier run had checked, of the pass that this one took up.
+    files_resumed: u64,
+    /// There may be more problems than those.
+    incomplete: bool,
+    problems: Vec<Located>,
 }
 
-pub async fn run(Args { deep, store, target, output }: Args) -> Result<()> {
+pub async fn run(Args { deep, store, resume, target, output }: Args) -> Result<()> {
     let dialer = &target.connect().await?;
     let (store, has_metadata) = open(dialer, store).await?;
-    let scope = Scope { store: &*store, has_metadata, deep, has_names: true };
+    let title = format!("{} {} {has_metadata} {deep}", dialer.cluster().identity, Build::ours());
+    let scope = Scope { store, has_metadata, deep, doubted: None };
     let stopped = stopped_shards(dialer).await?;
-    let (subtrees, problems) =
+    let (subtrees, mut problems) =
         if stopped.is_empty() { check_ownership(dialer).await? } else { (0, Vec::new()) };
+    let mut report = Report { subtrees, ..Report::default() };
     // No walk gets through a subtree that has no owner, or means much where it has two.
-    let (counts, mut problems) = match problems.is_empty() {
-        true => check_contents(dialer, Scope { has_names: stopped.is_empty(), ..scope }).await?,
-        false => (Counts::default(), problems),
-    };
+    if !stopped.is_empty() && has_metadata {
+        Listed { objects: report.objects, problems, .. } = check_store(&*scope.store).await?;
+    } else if stopped.is_empty() && problems.is_empty() {
+        problems = check_contents(dialer, scope, Bookmark::new(resume, title), &mut report).await?;
+    }
     problems.retain(|found| stopped.iter().all(|it| it.subject != found.subject));
     problems.extend(stopped);
     // The walk has made the shards look for the heads that they had not cached.
@@ -136,9 +98,8 @@ pub async fn run(Args { deep, store, target, output }: Args) -> Result<()> {
             problems.push(Problem::about(Fault::DamagedObject, problem.subject, problem.detail));
         }
     }
-    problems.sort_by(|a, b| (a.fault, &a.path, &a.subject).cmp(&(b.fault, &b.path, &b.subject)));
-    let report =
-        Report { sound: problems.is_empty(), counts: Counts { subtrees, ..counts }, problems };
+    report.sound = problems.is_empty() && !report.incomplete;
+    report.problems = locate(&mut AdminClient::new(dialer), problems).await?;
     output.print(&report, || in_words(&report));
     let found = report.problems.len();
     ensure!(report.sound, "problems found: {found}; operations.md says what to do about each");
@@ -177,10 +138,8 @@ async fn open(dialer: &Dialer, url: Option<String>) -> Result<(Arc<dyn Store>, b
     let cluster = dialer.cluster();
     let (ours, url) = (&cluster.identity, url.as_ref().unwrap_or(&cluster.data_url));
     let (store, sites) = baton_store::locate(url).await?;
-    let owner = match get(&*store, Owner::KEY).await? {
-        StoreReply::Found { body, .. } => unseal::<Owner>(Owner::KEY, &body).ok(),
-        _ => None,
-    };
+    let owner = get(&*store, Owner::KEY).await?;
+    let owner = owner.and_then(|body| unseal::<Owner>(Owner::KEY, &body).ok());
     let found = Identity { id: owner.map_or(ours.id, |owner| owner.id), sites };
     let is_data_alone = found.sites.metadata == ours.sites.data;
     ensure!(
@@ -192,99 +151,65 @@ async fn open(dialer: &Dialer, url: Option<String>) -> Result<(Arc<dyn Store>, b
     Ok((store, found == *ours))
 }
 
-/// Fails on an object of a later level, of which this release cannot say whether it is sound.
-async fn get(store: &dyn Store, key: &str) -> StoreResult {
-    baton_server::unless_newer(key, store.execute(StoreOp::Get { key: key.into() }).await?)
-}
-
 async fn check_ownership(dialer: &Dialer) -> Result<(u64, Vec<Problem>)> {
     let (subtrees, mut problems) = ownership::check(dialer).await?;
     for _ in 1..OWNERSHIP_PASSES {
         if !problems.is_empty() {
             tokio::time::sleep(OWNERSHIP_GAP).await;
-            confirm(&mut problems, Some(&ownership::check(dialer).await?.1));
+            confirm(&mut problems, &ownership::check(dialer).await?.1);
         }
     }
     Ok((subtrees, problems))
 }
 
-/// What can be checked.
-#[derive(Clone, Copy)]
-struct Scope<'a> {
-    store: &'a dyn Store,
-    has_metadata: bool,
-    /// Every shard answers.
-    has_names: bool,
-    deep: bool,
+/// All that can be checked while some shard does not answer. The others go on changing the store.
+async fn check_store(store: &dyn Store) -> Result<Listed> {
+    let mut listed = Listed::default();
+    listed.check_other_pages(store, Sums::default()).await?;
+    listed.check_logs(store).await?;
+    for _ in 0..2 {
+        let mut again = Listed::default();
+        again.recheck(store, &listed.problems).await?;
+        again.check_logs(store).await?;
+        confirm(&mut listed.problems, &again.problems);
+    }
+    Ok(listed)
 }
 
-async fn check_contents(dialer: &Dialer, scope: Scope<'_>) -> Result<(Counts, Vec<Problem>)> {
-    let Scope { store, has_metadata, has_names, deep } = scope;
-    let (mut counts, mut confirmed) = (Counts::default(), None::<Vec<Problem>>);
-    let mut miscounted = FxHashMap::<_, Links>::default();
-    let mut places = FxHashMap::default();
-    for pass in 0..PASSES {
-        let again = if pass == 0 { "names checked" } else { "names checked again" };
-        let suspects = RefCell::new(miscounted.keys().map(|ino| (*ino, None)).collect());
-        let tree = Tree {
-            store,
-            deep,
-            progress: output::counter(again),
-            suspects,
-            found: RefCell::default(),
-        };
-        if has_names {
-            walk(dialer, Named::top(Entry::ROOT), &tree).await?;
-        }
-        tree.progress.finish_and_clear();
-        match (has_metadata, has_names) {
-            (true, true) => pages::check(dialer, &tree).await?,
-            (true, false) => drop(pages::read_all(&tree).await?),
-            // Only the pages tell of a directory that has been moved out of the walk's way.
-            (false, _) if pass + 1 == PASSES => tree.excuse_missed_names(dialer).await?,
-            (false, _) => {}
-        }
-        let found = tree.found.into_inner();
-
-        let Found { mut problems, mut links, unreadable, volumes, .. } = found;
-        if has_names && unreadable.is_empty() {
-            problems.extend(volumes.check(dialer).await?);
-        }
-        confirm(&mut problems, confirmed.as_deref());
-        links.retain(|ino, links| {
-            links.seen != links.recorded && (pass == 0 || miscounted.get(ino) == Some(links))
-        });
-        (counts, miscounted, places) = (found.counts, links, tree.suspects.into_inner());
-        if confirmed.insert(problems).is_empty() && miscounted.is_empty() {
-            break;
-        }
-    }
-    let mut problems = confirmed.unwrap_or_default();
-    for (ino, Links { recorded, seen, .. }) in miscounted {
-        let (id, path) = places.remove(&ino).flatten().expect("a later pass met it, as a suspect");
-        let detail = format!("its link count is {recorded}, and should be {seen}");
-        problems.push(Problem { path: Some(path), ..Problem::about(Fault::LinkCount, id, detail) });
-    }
-    Ok((counts, problems))
+async fn check_contents(
+    dialer: &Dialer,
+    scope: Scope,
+    mut bookmark: Bookmark,
+    report: &mut Report,
+) -> Result<Vec<Problem>> {
+    let mut check: Check = bookmark.load()?.unwrap_or_default();
+    bookmark.save(&check)?;
+    report.files_resumed = check.counts().files;
+    let problems = check.finish(dialer, scope, &mut bookmark).await;
+    if problems.is_ok() { bookmark.remove() } else { bookmark.save(&check) }?;
+    (report.counts, report.objects) = (check.counts(), check.objects);
+    report.incomplete = check.is_incomplete;
+    problems
 }
 
-fn in_words(Report { sound, counts, problems }: &Report) -> String {
-    let lines = problems.iter().map(|Problem { subject, path, detail, .. }| {
+fn in_words(report @ Report { counts, problems, .. }: &Report) -> String {
+    let lines = problems.iter().map(|Located { subject, path, detail, .. }| {
         format!("{}: {detail}\n", path.as_ref().unwrap_or(subject).escape_debug())
     });
-    let subtrees = count(counts.subtrees, "subtree", "subtrees");
+    let subtrees = count(report.subtrees, "subtree", "subtrees");
     let directories = count(counts.directories, "directory", "directories");
     let files = count(counts.files, "file", "files");
     let blocks = count(counts.blocks, "block", "blocks");
-    let objects = count(counts.objects, "object", "objects");
+    let objects = count(report.objects, "object", "objects");
     format!(
         "{}Checked {subtrees}, {directories}, {files} ({}), {blocks} and {objects} of metadata.{}",
         lines.collect::<String>(),
         bytes(counts.bytes),
-        match (sound, counts.objects) {
+        match (report.sound, report.objects) {
             (true, 0) =>
                 " What was checked is sound; to check the metadata's store too, add --store.",
             (true, _) => " All is sound.",
+            _ if report.incomplete => " Too much looked wrong to follow it all up; run it again.",
             (false, _) => "",
         }
     )

@@ -9,7 +9,7 @@ use baton_protocol::message::{Request, ToClient, ToShard};
 use baton_protocol::{Id, Op, Seq};
 use tokio::time::timeout;
 
-use super::{Fault, Problem};
+use super::problem::{Fault, Problem};
 
 /// A shard that has just been taken over is silent until it has replayed its log.
 const PATIENCE: Duration = Duration::from_secs(10);

@@ -1,126 +1,161 @@
 //! Reads the metadata as it is stored, which shows what no server will: a damaged object that
-//! nobody has needed yet, and an inode that no name leads to.
+//! nobody has needed yet, and a directory that nothing leads to.
 
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use baton_net::{AdminClient, AdminError, Dialer};
+use baton_protocol::Id;
 use baton_protocol::codec::Damaged;
-use baton_protocol::store::StoreReply;
-use baton_protocol::{Entry, Id, Ino, Inode, Op, Outcome};
-use baton_shard::Inventory;
+use baton_shard::{Inventory, PAGE_PREFIXES, PREFIXES};
+use baton_store::{Store, StoreOp, StoreReply};
+use bytes::Bytes;
 use futures::future::ready;
-use futures::{StreamExt, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 
-use super::tree::Tree;
-use super::{Fault, Problem, get};
+use super::problem::{Fault, Problem};
+use super::scope::READS;
+use super::sums::{Bucket, Sums};
 use crate::output;
-use crate::walk::{ADMIN_CLIENTS, Named, walk};
+use crate::walk::ADMIN_CLIENTS;
 
 const MISSING: &str = "it is missing";
 
-/// Goes on from where the walk of `tree` ended.
-pub async fn check(dialer: &Dialer, tree: &Tree<'_>) -> Result<()> {
-    let mut unmet = read_all(tree).await?;
-    // Directories first, since what is in one that the walk missed does have a name.
-    unmet.sort_by_key(|(id, _)| (!id.is_directory(), *id));
-    let mut admin_client = AdminClient::new(dialer);
-    for (mut id, _) in unmet.into_iter().filter(|(_, ino)| !tree.has_met(*ino)) {
-        let Some(mut inode) = linked(&mut admin_client, id).await? else { continue };
-        let mut climbed = BTreeSet::from([id]);
-        while let Some(parent) = inode.parent.filter(|parent| climbed.insert(*parent))
-            && let Some(above) = linked(&mut admin_client, parent).await?
-            && !tree.has_met(above.ino)
-        {
-            (id, inode) = (parent, above);
-        }
-        let Inode { ino, kind, size, ctime: changed, .. } = inode;
-        let detail = format!("no name leads to this {kind:?} of {size} bytes");
-        let problem = Problem { changed, ..Problem::about(Fault::Nameless, id, detail) };
-        tree.found.borrow_mut().problems.push(problem);
-        if id.is_directory() {
-            let (path, entry) = (id.to_string().into(), Entry { id, ino, kind });
-            walk(dialer, Named { path, dir: None, entry }, tree).await?;
-        }
-    }
-    check_heads(&mut admin_client, tree).await
+/// Fails on an object of a later level, of which this release cannot say whether it is sound.
+pub async fn get(store: &dyn Store, key: &str) -> Result<Option<Bytes>> {
+    let reply = store.execute(StoreOp::Get { key: key.into() }).await?;
+    Ok(match baton_server::unless_newer(key, reply)? {
+        StoreReply::Found { body, .. } => Some(body),
+        _ => None,
+    })
 }
 
-/// A shard that has a head in its cache does not notice that the store has lost it.
-async fn check_heads(admin_client: &mut AdminClient, tree: &Tree<'_>) -> Result<()> {
-    let lack = async |(dir, writes): (Id, u64)| {
-        let mut objects = [None, None];
-        for (key, object) in baton_shard::anchor_and_head(dir).into_iter().zip(&mut objects) {
-            if let StoreReply::Found { body, .. } = get(tree.store, &key).await? {
-                *object = Some(body);
-            }
-        }
-        let objects = objects.each_ref().map(Option::as_deref);
-        anyhow::Ok(((dir, writes), baton_shard::lack_in_head(dir, objects, writes)))
-    };
-    let directories = std::mem::take(&mut tree.found.borrow_mut().directories);
-    let mut counted = Vec::new();
-    for dir in directories {
-        if let (Outcome::Owner { head_writes, .. }, _) =
-            admin_client.ask(Op::Locate { id: dir }).await?
-        {
-            counted.push((dir, head_writes));
-        }
-    }
-    let lacks = futures::stream::iter(counted).map(lack).buffer_unordered(ADMIN_CLIENTS);
-    let suspects: Vec<_> = lacks.try_filter(|(_, why)| ready(why.is_some())).try_collect().await?;
-    // A head is written before its directory stops being all dirty, and deleted after it is removed.
-    for ((dir, writes), _) in suspects {
-        let (owner, _) = admin_client.ask(Op::Locate { id: dir }).await?;
-        if matches!(owner, Outcome::Owner { is_all_dirty: false, .. })
-            && let (_, Some(why)) = lack((dir, writes)).await?
-            && linked(admin_client, dir).await?.is_some()
-        {
-            let [_, head] = baton_shard::anchor_and_head(dir);
-            tree.found.borrow_mut().problems.push(Problem::about(Fault::DamagedObject, head, why));
-        }
-    }
-    Ok(())
+async fn fetch(store: &dyn Store, key: String) -> Result<(Option<Bytes>, String)> {
+    Ok((get(store, &key).await?, key))
 }
 
-/// Pages lag behind the log, so only its server knows whether an inode should still have a name.
-async fn linked(admin_client: &mut AdminClient, id: Id) -> Result<Option<Inode>> {
-    match admin_client.inode(id).await {
-        Ok(inode) => Ok(Some(inode).filter(|inode| inode.nlink > 0)),
-        Err(AdminError::Refused(_)) => Ok(None),
-        Err(error) => Err(error.into()),
-    }
+fn list(store: &dyn Store, prefixes: &[&str]) -> impl Stream<Item = Result<String>> + use<> {
+    let listings = Vec::from_iter(prefixes.iter().map(|prefix| store.list(prefix)));
+    stream::iter(listings).flatten().map(|listed| Ok(listed?.key))
 }
 
-/// Returns the inodes that the walk did not meet.
-pub async fn read_all(tree: &Tree<'_>) -> Result<Vec<(Id, Ino)>> {
-    let (store, progress) = (tree.store, output::counter("stored objects checked"));
-    let listed = futures::stream::iter(baton_shard::PREFIXES).flat_map(|prefix| store.list(prefix));
-    let fetch =
-        async |listed: baton_store::Listed| Ok((get(store, &listed.key).await?, listed.key));
-    let mut objects = std::pin::pin!(listed.map_ok(fetch).try_buffer_unordered(ADMIN_CLIENTS));
-    let (mut unmet, mut inventory) = (Vec::new(), Inventory::default());
-    while let Some((reply, key)) = objects.try_next().await? {
-        let StoreReply::Found { body, .. } = reply else { continue };
-        progress.inc(1);
-        tree.found.borrow_mut().counts.objects += 1;
-        inventory.add(&key, &body);
-        match baton_shard::inodes_in(&key, &body) {
-            Ok(inodes) => unmet.extend(inodes.into_iter().filter(|(_, ino)| !tree.has_met(*ino))),
-            Err(Damaged::Newer(why)) => return Err(baton_server::newer(&key, why).into()),
-            Err(why) => {
-                let problem = Problem::about(Fault::DamagedObject, key, why.to_string());
-                tree.found.borrow_mut().problems.push(problem);
+fn damaged(key: impl ToString, why: impl ToString) -> Problem {
+    Problem::about(Fault::DamagedObject, key, why.to_string())
+}
+
+fn unless_damaged<T: Default>(
+    key: &str,
+    decoded: Result<T, Damaged>,
+    problems: &mut Vec<Problem>,
+) -> Result<T> {
+    match &decoded {
+        Ok(_) => {}
+        Err(Damaged::Newer(why)) => return Err(baton_server::newer(key, *why).into()),
+        Err(why) => problems.push(damaged(key, why)),
+    }
+    Ok(decoded.unwrap_or_default())
+}
+
+/// Reads a head and its leaves. Returns how often the head has been written, if it holds anything, and
+/// the keys of those that are there.
+pub async fn read_home(
+    store: &dyn Store,
+    home: Id,
+    problems: &mut Vec<Problem>,
+) -> Result<(Option<u64>, Vec<String>)> {
+    let [_, key] = baton_shard::anchor_and_head(home);
+    let Some(head) = get(store, &key).await? else { return Ok((None, Vec::new())) };
+    let (writes, leaves) = unless_damaged(&key, baton_shard::read_head(home, &head), problems)?;
+    let mut leaves = stream::iter(leaves).map(|key| fetch(store, key)).buffer_unordered(READS);
+    let mut present = vec![key];
+    while let Some((leaf, key)) = leaves.try_next().await? {
+        match leaf {
+            None => problems.push(damaged(key, MISSING)),
+            Some(leaf) => {
+                unless_damaged(&key, baton_shard::read_leaf(&key, &leaf), problems)?;
+                present.push(key);
             }
         }
     }
-    progress.finish_and_clear();
-    let mut damaged =
-        Vec::from_iter(inventory.missing().into_iter().map(|it| (it, MISSING.into())));
-    let own = baton_server::damaged_objects(store).await?;
-    damaged.extend(own.into_iter().map(|(key, why)| (key.into(), why)));
-    let problems =
-        damaged.into_iter().map(|(key, why)| Problem::about(Fault::DamagedObject, key, why));
-    tree.found.borrow_mut().problems.extend(problems);
-    Ok(unmet)
+    Ok((writes, present))
+}
+
+/// What is wrong with a head that its shard knew to have had so many writes.
+pub async fn lack_in_head(store: &dyn Store, home: Id, writes: u64) -> Result<Option<Problem>> {
+    let [anchor, head] = baton_shard::anchor_and_head(home);
+    let objects = [get(store, &anchor).await?, get(store, &head).await?];
+    let lack = baton_shard::lack_in_head(home, objects.each_ref().map(Option::as_deref), writes);
+    Ok(lack.map(|why| damaged(head, why)))
+}
+
+/// What a listing of the store has shown.
+#[derive(Default)]
+pub struct Listed {
+    pub objects: u64,
+    pub problems: Vec<Problem>,
+    /// They have inodes in pages that the walk may not have read.
+    pub homes: BTreeSet<Id>,
+}
+
+impl Listed {
+    /// Reads the logs and all that belongs to them, and the file system's own objects.
+    pub async fn check_logs(&mut self, store: &dyn Store) -> Result<()> {
+        let prefixes =
+            Vec::from_iter(PREFIXES.into_iter().filter(|it| !PAGE_PREFIXES.contains(it)));
+        let (mut inventory, mut objects) = (Inventory::default(), 0);
+        let note = |key: &str, body: &[u8]| {
+            inventory.add(key, body);
+            objects += 1;
+        };
+        self.read(store, list(store, &prefixes), note).await?;
+        self.objects += objects;
+        self.problems.extend(inventory.missing().into_iter().map(|key| damaged(key, MISSING)));
+        let own = baton_server::damaged_objects(store).await?;
+        self.problems.extend(own.into_iter().map(|(key, why)| damaged(key, why)));
+        Ok(())
+    }
+
+    /// Reads the pages whose keys are not among those `walked`, and a few that are.
+    pub async fn check_other_pages(&mut self, store: &dyn Store, mut walked: Sums) -> Result<()> {
+        let (progress, mut keys) = (output::counter("pages listed"), list(store, &PAGE_PREFIXES));
+        while let Some(key) = keys.try_next().await? {
+            walked.add(key.as_bytes(), (), -1);
+            self.objects += 1;
+            progress.inc(1);
+        }
+        progress.finish_and_clear();
+        let differing = walked.differing();
+        let is_other = |key: &String| ready(differing.contains(&Bucket::of(key.as_bytes())));
+        if !differing.is_empty() {
+            self.read(store, list(store, &PAGE_PREFIXES).try_filter(is_other), |_, _| {}).await?;
+        }
+        Ok(())
+    }
+
+    /// Reads the pages again that were found damaged.
+    pub async fn recheck(&mut self, store: &dyn Store, earlier: &[Problem]) -> Result<()> {
+        let keys = earlier.iter().map(|problem| problem.subject.clone());
+        let pages = keys.filter(|key| PAGE_PREFIXES.iter().any(|it| key.starts_with(it)));
+        self.read(store, stream::iter(pages.map(Ok)), |_, _| {}).await
+    }
+
+    async fn read(
+        &mut self,
+        store: &dyn Store,
+        keys: impl Stream<Item = Result<String>>,
+        mut note: impl FnMut(&str, &[u8]),
+    ) -> Result<()> {
+        let progress = output::counter("stored objects checked");
+        let objects = keys.map_ok(|key| fetch(store, key)).try_buffer_unordered(ADMIN_CLIENTS);
+        let mut objects = std::pin::pin!(objects);
+        while let Some((body, key)) = objects.try_next().await? {
+            let Some(body) = body else { continue };
+            progress.inc(1);
+            note(&key, &body);
+            let inodes = baton_shard::inodes_in(&key, &body);
+            let inodes = unless_damaged(&key, inodes, &mut self.problems)?;
+            self.homes.extend(inodes.first().map(|(id, _)| id.home()));
+        }
+        progress.finish_and_clear();
+        Ok(())
+    }
 }

@@ -3,34 +3,43 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use baton_net::{AdminClient, Dialer};
+use baton_net::AdminClient;
 use baton_protocol::volume::Usage;
-use baton_protocol::{Id, Inode, Timestamp};
+use baton_protocol::{Id, Inode, Name, Timestamp};
+use serde::{Deserialize, Serialize};
 
-use super::{Fault, Problem};
+use super::problem::{Fault, Problem};
 
 /// What has been found in each volume, and its latest ctime, which tells whether it is changing.
-#[derive(Default)]
-pub struct Contents(BTreeMap<Id, (Usage, Timestamp)>);
+#[derive(Default, Serialize, Deserialize)]
+pub struct Usages(BTreeMap<Id, (Usage, Timestamp)>);
 
-impl Contents {
+impl Usages {
     pub fn add(&mut self, id: Id, inode: &Inode) {
         if let Some(volume) = id.volume() {
-            let (usage, changed) = self.0.entry(volume).or_default();
-            (*usage, *changed) = (*usage + Usage::of(id, inode), inode.ctime.max(*changed));
+            self.charge(volume, (Usage::of(id, inode), inode.ctime));
         }
     }
 
-    pub async fn check(mut self, dialer: &Dialer) -> Result<Vec<Problem>> {
-        let (volumes, is_exact) = AdminClient::new(dialer).volumes().await?;
+    pub fn merge(&mut self, more: Usages) {
+        more.0.into_iter().for_each(|(volume, found)| self.charge(volume, found));
+    }
+
+    fn charge(&mut self, volume: Id, (more, ctime): (Usage, Timestamp)) {
+        let (usage, changed) = self.0.entry(volume).or_default();
+        (*usage, *changed) = (*usage + more, ctime.max(*changed));
+    }
+
+    pub async fn check(&self, client: &mut AdminClient) -> Result<Vec<Problem>> {
+        let (volumes, is_exact) = client.volumes().await?;
         if !is_exact && !volumes.is_empty() {
             complain!("Some server has not answered, so the usage of volumes is unchecked.");
             return Ok(Vec::new());
         }
-        let mut problems = Vec::new();
+        let (mut problems, mut unmet) = (Vec::new(), self.0.clone());
         for volume in volumes {
             let (bytes, files) = (volume.bytes.saturating_sub(volume.removed_bytes), volume.files);
-            let (detail, changed) = match self.0.remove(&volume.id) {
+            let (detail, changed) = match unmet.remove(&volume.id) {
                 Some((found, _)) if (found.bytes as u64, found.files as u64) == (bytes, files) => {
                     continue;
                 }
@@ -40,16 +49,16 @@ impl Contents {
                 }
                 None => ("the volume has no directory".into(), Timestamp(0)),
             };
-            let path = Some(format!("/{}", volume.name));
+            let place = Name::new(volume.name.as_bytes()).ok().map(|name| (Id::ROOT, name));
             problems.push(Problem {
-                path,
+                place,
                 changed,
                 ..Problem::about(Fault::Usage, volume.id, detail)
             });
         }
         let unlisted =
             |id| Problem::about(Fault::Usage, id, "the table of volumes lacks it".into());
-        problems.extend(self.0.into_keys().map(unlisted));
+        problems.extend(unmet.into_keys().map(unlisted));
         Ok(problems)
     }
 }

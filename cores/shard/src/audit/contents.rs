@@ -1,0 +1,88 @@
+//! Decodes what a shard has shown of a home.
+
+use baton_protocol::audit::Excerpt;
+use baton_protocol::codec::{Damaged, decode, encode};
+use baton_protocol::stored::Value;
+use baton_protocol::{Entry, Extent, Id, Ino, Inode, Name};
+use bytes::Bytes;
+
+use crate::format::Key;
+
+/// A greater serial number does not fit in an id.
+const SERIAL_LIMIT: u64 = 1 << 61;
+
+#[derive(Default)]
+pub struct Contents {
+    pub directory: Option<Inode>,
+    /// The homes that were born here, and have keys left.
+    pub children: Vec<Id>,
+    pub names: Vec<(Name, Entry)>,
+    pub files: Vec<BornFile>,
+    /// Where to go on from. The rest of the last file is left out.
+    pub next: Option<Bytes>,
+    /// Some key could not be read.
+    pub is_damaged: bool,
+}
+
+pub struct BornFile {
+    pub id: Id,
+    pub inode: Inode,
+    /// `None` unless all were shown. Some may be hidden by a truncate that is still being worked off.
+    pub extents: Option<Vec<Extent>>,
+}
+
+impl Contents {
+    pub fn of(excerpt: &Excerpt) -> Result<Contents, Damaged> {
+        let (mut contents, mut rest) = (Contents::default(), &excerpt.entries[..]);
+        while !rest.is_empty() {
+            let entry;
+            (entry, rest) = postcard::take_from_bytes(rest).map_err(|_| Damaged::Malformed)?;
+            contents.is_damaged |= contents.add(excerpt.home, entry).is_err();
+        }
+        contents.is_damaged |= excerpt.is_damaged;
+        let mut next: Option<Key> = excerpt.next.as_deref().map(decode).transpose()?;
+        let mut is_cut = excerpt.is_damaged;
+        if let Some(Key::File { serial, end: 1.. }) = next {
+            (next, is_cut) = (Some(Key::File { serial, end: u64::MAX }.next()), true);
+        }
+        if let Some(last) = contents.files.last_mut().filter(|_| is_cut) {
+            last.extents = None;
+        }
+        Ok(Contents { next: next.map(|key| encode(&key).into()), ..contents })
+    }
+
+    /// An excerpt of the birthplace of `home` from this key on begins with it, if it is among the children.
+    pub fn key_of_child(home: Id) -> Bytes {
+        encode(&Key::child(home)).into()
+    }
+
+    pub(super) fn add(&mut self, home: Id, (key, value): (Key, &[u8])) -> Result<(), Damaged> {
+        match key {
+            Key::Directory => self.directory = Some(Inode::load(value)?),
+            Key::Child(number) => {
+                let serial = (number >> 1) % SERIAL_LIMIT;
+                // Below anything but a subtree, a directory gets the id of one that is too deep.
+                let deep = home.file(Ino(0)).subdirectory(0, Ino(serial));
+                let kinds = [deep, home.subdirectory(serial, Ino(0)), Id::of_volume(serial)];
+                let is_it = |id: &Id| Key::child(*id) == key && id.birthplace() == Some(home);
+                self.children.push(kinds.into_iter().find(is_it).ok_or(Damaged::Malformed)?);
+            }
+            Key::Name(_) => self.names.push(Value::load(value)?),
+            Key::File { serial: SERIAL_LIMIT.., .. } => return Err(Damaged::Malformed),
+            Key::File { serial, end: 0 } => {
+                let (id, inode) = (home.file(Ino(serial)), Inode::load(value)?);
+                self.files.push(BornFile { id, inode, extents: Some(Vec::new()) });
+            }
+            Key::File { serial, .. } => {
+                let extent = Extent::load(value)?;
+                let file = self.files.last_mut().filter(|file| file.id.serial() == serial);
+                if let Some(extents) = file.and_then(|file| file.extents.as_mut()) {
+                    extents.push(extent);
+                }
+            }
+            Key::Past { .. } => _ = key.examine(value)?,
+            Key::DirAllocator | Key::AllDirty => {}
+        }
+        Ok(())
+    }
+}
