@@ -164,7 +164,7 @@ impl MaintenanceJob {
     /// How many jobs of this kind may be under way.
     pub fn limit(&self) -> usize {
         match self {
-            MaintenanceJob::WriteBack(_) => 16,
+            MaintenanceJob::WriteBack(_) => 128,
             MaintenanceJob::Compact(_) | MaintenanceJob::Fold(_) => 16,
             MaintenanceJob::Prune(..) => 128,
             // One follows each load that finds nothing, so the work that asks for pages bounds them.

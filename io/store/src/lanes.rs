@@ -23,6 +23,7 @@ pub struct Lanes {
     log: Arc<Semaphore>,
     trims: Arc<Semaphore>,
     pages: Arc<Semaphore>,
+    write_backs: Arc<Semaphore>,
     probes: Arc<Semaphore>,
     uploads: Arc<Uploads>,
     blocks: Arc<Semaphore>,
@@ -68,6 +69,7 @@ impl Lanes {
             log: lane(),
             trims,
             pages: lane(),
+            write_backs: lane(),
             probes: lane(),
             uploads,
             blocks: lane(),
@@ -90,6 +92,10 @@ impl Lanes {
             _ if key::is_log(key) || key::is_end(key) => &self.log,
             // Takeovers turn on these, and must not mistake a long write-back for an outage.
             _ if ["pulse/", "shard/", "tail/"].iter().any(|it| key.starts_with(it)) => &self.log,
+            _ if matches!(op, StoreOp::Get { .. }) => &self.pages,
+            _ if ["dir/", "leaf/", "anchor/"].iter().any(|it| key.starts_with(it)) => {
+                &self.write_backs
+            }
             _ => &self.pages,
         };
         let permit = Some(lane.clone().acquire_owned().await.expect("lanes are never closed"));

@@ -57,9 +57,10 @@ impl Maintenance {
     ) {
         let (dirty, limits) = (&cx.state.own.dirty, &cx.config.limits);
         // Writing a directory costs about the same however little of it has changed. So in a hurry,
-        // those with less than their share wait for more.
+        // those with less than half their share wait for more.
         let is_hurried = cx.writable_bytes() > limits.dirty_bytes / 2;
-        let share = if is_hurried { cx.writable_bytes() / dirty.homes.len() } else { usize::MAX };
+        let share =
+            if is_hurried { cx.writable_bytes() / dirty.homes.len() / 2 } else { usize::MAX };
         let mut room = write_back.vacancies(cx);
         let mut round = dirty.homes.range(self.next_dirty.unwrap_or(Id::ROOT)..);
         let mut due = Vec::new();
@@ -125,7 +126,7 @@ impl Maintenance {
         cx.waiting.start_jobs(unwanted.into_iter());
 
         let counts = &cx.state.own.head_counts;
-        let excess = counts.len().saturating_sub(cx.config.limits.head_counts).min(ROUND);
+        let excess = counts.len().saturating_sub(cx.config.limits.head_counts).min(8 * ROUND);
         if excess > 0 && cx.may_change().is_ok() {
             let homes = next_keys(counts, &mut self.next_head_count, excess);
             homes.into_iter().for_each(|home| pass_count_to_birthplace(cx, home));

@@ -28,6 +28,8 @@ use crate::waiting::{Halt, MaintenanceJob, Wait, Work};
 
 /// Bounds the pages that one turn needs in memory, and the time for which it holds the core.
 const LEAVES_PER_TURN: usize = 16;
+/// Bounds those of all directories together.
+const PAGES_IN_FLIGHT: usize = 256;
 
 /// Write-back hurries on from no more heads than this whose anchors are not written yet.
 const UNANCHORED_MAX: usize = 1024;
@@ -94,7 +96,9 @@ impl WriteBack {
     /// An old page goes only when its copy is in place. Without a bound, removals would have the
     /// shards fill a full store's reserve with copies, and none might find room to finish.
     fn pages_to_spare(&self, cx: &Context) -> usize {
-        cx.pages_to_copy().saturating_sub(self.jobs.values().map(|job| job.new.len().max(1)).sum())
+        cx.pages_to_copy()
+            .min(PAGES_IN_FLIGHT)
+            .saturating_sub(self.jobs.values().map(|job| job.new.len().max(1)).sum())
     }
 
     pub fn is_writing(&self, home: Id) -> bool {
