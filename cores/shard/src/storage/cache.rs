@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::format::{Head, Key, LeafId, Page, PageId, StoredPage, head_anchor_key, open};
 use crate::interface::{Event, Stop};
 use crate::io::{Answer, Io, Purpose};
-use crate::state::{Dirty, SubtreeState, ids_in};
+use crate::state::{Dirty, SubtreeState};
 use crate::waiting::{Halt, Wait};
 
 const LOADS_IN_FLIGHT: usize = 256;
@@ -24,6 +24,8 @@ const LOADS_IN_FLIGHT: usize = 256;
 const RECHECKS: usize = 16;
 /// How far pages that waiting work still needs may push the cache over its limit.
 const OVERDRAFT: usize = 64 << 20;
+/// So many heads of regions that have left are dropped in one round of housekeeping.
+const DROPS: usize = 2048;
 
 const UNVOUCHED: &str = "its parent is damaged, and cannot say whether it is the newest";
 
@@ -70,6 +72,14 @@ struct Found {
     since: Tick,
 }
 
+struct Exported {
+    region: Region,
+    /// Its heads up to this turn are out of date.
+    turn: u64,
+    /// Those before this one have been dropped.
+    next: Id,
+}
+
 #[derive(Default)]
 pub struct Cache {
     now: Tick,
@@ -77,6 +87,8 @@ pub struct Cache {
     /// Each head with its version, if the store has the head.
     heads: BTreeMap<Id, Cached<(Head, Option<Version>)>>,
     leaves: FxHashMap<LeafId, Cached<StoredPage>>,
+    /// Regions that have left, and whose pages have not all been dropped yet.
+    exported: Vec<Exported>,
     queue: VecDeque<(PageId, u64, Tick)>,
     turns: u64,
     loading: BTreeMap<PageId, Tick>,
@@ -104,15 +116,22 @@ impl Cache {
         assert_eq!(self.bytes(), heads.chain(leaves).sum::<usize>());
         assert!(self.loading.len() <= LOADS_IN_FLIGHT);
         let is_ours = |home: &Id| cx.owns(*home) || cx.is_leaving(*home);
-        assert!(self.heads.keys().all(is_ours), "a head may be changed by its owner");
+        let mut believed = self.heads.keys().filter(|home| self.cached_head(**home).is_some());
+        assert!(believed.all(is_ours), "a head may be changed by its owner");
     }
 
     pub fn bytes(&self) -> usize {
         self.bytes.get()
     }
 
+    fn cached_head(&self, home: Id) -> Option<&Cached<(Head, Option<Version>)>> {
+        let cached = self.heads.get(&home)?;
+        let has_left = |it: &Exported| cached.turn <= it.turn && it.region.contains(&home);
+        (!self.exported.iter().any(has_left)).then_some(cached)
+    }
+
     pub fn head(&self, home: Id) -> Result<&(Head, Option<Version>), Halt> {
-        Ok(&self.used(self.heads.get(&home), PageId::head(home))?.item)
+        Ok(&self.used(self.cached_head(home), PageId::head(home))?.item)
     }
 
     /// Those that only snapshots need do not count.
@@ -134,7 +153,7 @@ impl Cache {
         read: impl FnOnce(&'a StoredPage) -> Result<T, Damaged>,
     ) -> Result<(T, Key), Halt> {
         let Cached { item: (head, _), bytes, .. } =
-            self.used(self.heads.get(&home), PageId::head(home))?;
+            self.used(self.cached_head(home), PageId::head(home))?;
         let at = head.leaf_of(key);
         let (page, bytes) = match head.leaves.get(at) {
             None => (&head.page, bytes),
@@ -405,7 +424,7 @@ impl Cache {
     }
 
     fn damage(&mut self, page: PageId, why: String, dirty: &Dirty, io: &mut Io) {
-        let keys = match (page.leaf, self.heads.get(&page.home)) {
+        let keys = match (page.leaf, self.cached_head(page.home)) {
             (None, _) => Some(Key::default()..Key::END),
             (Some(leaf), head) => head.map(|cached| &cached.item.0).and_then(|head| {
                 Some(head.keys_of(head.leaves.iter().position(|it| it.1 == leaf)?))
@@ -491,15 +510,10 @@ impl Cache {
         };
     }
 
-    /// Drops the pages of a region that is leaving. Leaves never change, but the new owner replaces
-    /// them, and then they would only fill the cache.
+    /// Forgets a region that is leaving. Its pages are dropped later, since the move's pause would grow with them.
     pub fn export(&mut self, region: &Region) {
-        for home in ids_in(&self.heads, region) {
-            for (_, leaf) in self.heads[&home].item.0.leaves.clone() {
-                self.remove(PageId::leaf(home, leaf));
-            }
-            self.remove(PageId::head(home));
-        }
+        let (turn, next) = (self.turns, region.root);
+        self.exported.push(Exported { region: region.clone(), turn, next });
         self.loading.retain(|page, _| !region.contains(&page.home));
         self.vanished.retain(|home, _| !region.contains(home));
         self.unexplained.retain(|home, _| !region.contains(home));
@@ -508,9 +522,30 @@ impl Cache {
         self.damaged.forget(region);
     }
 
+    /// Leaves never change, but the new owner replaces them, and then they would only fill the cache.
+    fn drop_some_exported(&mut self) {
+        let mut room = DROPS;
+        for exported in std::mem::take(&mut self.exported) {
+            let Exported { region, turn, next } = &exported;
+            let under = self.heads.range(*next..).take_while(|(it, _)| it.is_under(&region.root));
+            let mut heads = Vec::from_iter(under.map(|(home, it)| (*home, it.turn)).take(room + 1));
+            let rest = if heads.len() > room { heads.pop() } else { None };
+            room -= heads.len();
+            for (home, _) in heads.into_iter().filter(|it| it.1 <= *turn && region.contains(&it.0))
+            {
+                for (_, leaf) in self.heads[&home].item.0.leaves.clone() {
+                    self.remove(PageId::leaf(home, leaf));
+                }
+                self.remove(PageId::head(home));
+            }
+            self.exported.extend(rest.map(|(next, _)| Exported { next, ..exported }));
+        }
+    }
+
     /// Shrinks the cache towards `limit`. It spares the pages of requests that have waited for the
     /// log `since` then, because they will want them again.
     pub fn evict(&mut self, limit: usize, since: Option<Tick>) {
+        self.drop_some_exported();
         let now = self.now;
         // Work that waits for one page has just used its others, and must find them still here.
         let awaited = self.loading.values().chain(self.unexplained.values().map(|it| &it.since));
@@ -544,6 +579,23 @@ mod tests {
     use baton_protocol::Ino;
 
     use super::*;
+
+    #[test]
+    fn a_region_is_forgotten_at_once_and_dropped_bit_by_bit_even_if_it_comes_back() {
+        let (mut cache, show) = (Cache::default(), Id::ROOT.subdirectory(1, Ino(2)));
+        let shots = Vec::from_iter((0..3 * DROPS as u64).map(|it| show.subdirectory(it, Ino(3))));
+        cache.born(Id::ROOT);
+        let each = cache.bytes();
+        shots.iter().for_each(|&shot| cache.born(shot));
+        cache.export(&Region { root: show, holes: vec![shots[0]] });
+        cache.born(shots[1]);
+        for round in 0..3 {
+            assert!(shots.iter().filter(|shot| cache.head(**shot).is_ok()).eq(&shots[..2]));
+            assert!(cache.bytes() > (3 - round) * DROPS * each);
+            cache.evict(usize::MAX / 2, None);
+        }
+        assert_eq!(cache.bytes(), 3 * each);
+    }
 
     #[test]
     fn pages_that_are_all_popular_still_keep_to_the_limit() {
