@@ -141,6 +141,25 @@ fn the_shares_that_go_through_mounts_are_also_reported_apart() {
 }
 
 #[test]
+fn a_fill_makes_only_what_is_missing_and_its_files_can_be_looked_up() {
+    let cluster = Cluster::builder().mounts(1).start();
+    let archive = "--files 4000 --per-directory 20 --data-percent 5 --name filled --clients 4";
+    let fill = format!("rate --kind fill {archive} --seconds 120");
+    let report = bench(&cluster, &fill, &["store_bytes_per_file"]);
+    assert_eq!([&report["ops"], &report["files_with_data"]], [4000, 200]);
+
+    let groups = cluster.mount(0).join("filled/p07");
+    fs::remove_dir_all(groups.join("seq0000")).unwrap();
+    fs::remove_dir_all(groups.join("seq0001/sh0020")).unwrap();
+    let file = fs::read_dir(groups.join("seq0001/sh0010")).unwrap().next().unwrap();
+    fs::remove_file(file.unwrap().path()).unwrap();
+    assert_eq!(bench(&cluster, &format!("{fill} --prepared"), &[])["ops"], 61);
+    assert_eq!(cluster.json(&["fsck"])["files"], 4000);
+    let lookup = format!("rate --kind lookup {archive} --prepared --seconds 2 --warm-up 0");
+    bench(&cluster, &lookup, &["requests_per_s"]);
+}
+
+#[test]
 fn every_kind_of_rate_reaches_the_servers() {
     let cluster = servers_only();
     bench(&cluster, "rate --kind fill --files 5000 --seconds 120 --name filled", &["ops_per_s"]);

@@ -143,7 +143,14 @@ impl Launch {
         if let Some(path) = &self.common.result {
             outcome.save(path)?;
         }
-        Ok(self.common.share.is_none().then(|| outcome.report(Duration::ZERO)))
+        if self.common.share.is_some() {
+            return Ok(None);
+        }
+        let mut report = outcome.report(Duration::ZERO);
+        with_workload!(self.scenario, self.settings, |workload| {
+            workload.conclude(&self.operator, &mut report).await;
+        });
+        Ok(Some(report))
     }
 
     async fn make_directory<D: Driver>(&self, driver: &D) -> Result<()> {

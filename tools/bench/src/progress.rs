@@ -1,4 +1,4 @@
-//! Progress bars, which show only on a terminal.
+//! Progress bars, which show only on a terminal. Elsewhere a long run prints a line now and then.
 
 use std::ops::Add;
 use std::time::Duration;
@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::record::Phase;
 use crate::run::Run;
+
+const LINE_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Progress {
@@ -35,6 +37,7 @@ pub fn counter(doing: &'static str, total: u64) -> ProgressBar {
 pub async fn follow(run: &Run, progress: impl Fn() -> Progress) {
     let end = run.settings.end();
     let bar = counter("", end.as_secs());
+    let mut next_line = LINE_INTERVAL;
     loop {
         let (now, Progress { done, wrong }) = (run.now(), progress());
         bar.set_prefix(match run.settings.phase(now) {
@@ -45,6 +48,10 @@ pub async fn follow(run: &Run, progress: impl Fn() -> Progress) {
         });
         bar.set_position(now.min(end).as_secs());
         bar.set_message(format!("s, {done} done, {wrong} wrong"));
+        if bar.is_hidden() && end >= 20 * LINE_INTERVAL && now >= next_line {
+            complain!("after {} s: {done} done, {wrong} wrong", now.as_secs());
+            next_line += LINE_INTERVAL;
+        }
         tokio::time::sleep(Duration::from_millis(250)).await;
     }
 }

@@ -88,6 +88,11 @@ pub trait Workload: Send + Sync + 'static {
     /// Moves and faults. Only one process conducts.
     fn conduct(&self, run: &Arc<Run>, operator: &Operator) -> impl Future<Output = ()>;
 
+    /// Adds what can be measured only after the run, unless that is in shares.
+    fn conclude(&self, _: &Operator, _: &mut Report) -> impl Future<Output = ()> {
+        async {}
+    }
+
     fn report(&self, record: &Record, report: &mut Report);
 }
 

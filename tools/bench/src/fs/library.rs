@@ -5,6 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use baton_client::{Access, BlockCache, Client, File, Host, Options, Paths, RealHost};
+use baton_protocol::bulk::WholeFile;
+use baton_protocol::{Name, NameHash, NewInode, Timestamp};
 use baton_store::Counted;
 use bytes::Bytes;
 use futures::FutureExt;
@@ -124,6 +126,22 @@ impl FileSystem for Session {
             Open::Write | Open::Append => self.paths.open(self.at(path), Access::Write).await,
             Open::New => self.paths.create_new(self.at(path)).await,
         })
+    }
+
+    async fn put_many(&self, dir: &str, files: Vec<(String, Bytes)>) -> io::Result<()> {
+        let (inline, mut mtime) = (Options::default().inline_bytes, self.host.wall());
+        let (small, large): (Vec<_>, _) =
+            files.into_iter().partition(|it| it.1.len() <= inline as _);
+        let whole = |(name, data): (String, Bytes)| {
+            // As in an import, each has a time of its own, down to the nanosecond.
+            mtime = Timestamp(mtime.0 - (NameHash::of(name.as_bytes()).0 % 60_000_000_000) as i64);
+            let new = NewInode { mode: 0o644, ..NewInode::default() };
+            Ok(WholeFile { name: Name::new(name)?, new, atime: mtime, mtime, data })
+        };
+        let small = errno(small.into_iter().map(whole).collect())?;
+        let id = errno(self.paths.resolve(self.at(dir)).await)?.id;
+        errno(self.paths.client().create_many(id, small).await)?;
+        super::put_each(self, dir, large).await
     }
 
     async fn length(&self, file: &File) -> io::Result<u64> {

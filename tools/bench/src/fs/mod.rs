@@ -79,6 +79,14 @@ pub trait FileSystem: Clone + Send + Sync + 'static {
     fn symlink(&self, target: &str, path: &str) -> impl Future<Output = io::Result<()>> + Send;
     fn rename(&self, from: &str, to: &str) -> impl Future<Output = io::Result<()>> + Send;
     fn open(&self, path: &str, how: Open) -> impl Future<Output = io::Result<Self::File>> + Send;
+    /// Makes files with these names and data in one directory, by the quickest calls that there are.
+    fn put_many(
+        &self,
+        dir: &str,
+        files: Vec<(String, Bytes)>,
+    ) -> impl Future<Output = io::Result<()>> + Send {
+        put_each(self, dir, files)
+    }
 
     /// `fstat`.
     fn length(&self, file: &Self::File) -> impl Future<Output = io::Result<u64>> + Send;
@@ -128,6 +136,14 @@ pub async fn put<F: FileSystem>(fs: &F, path: &str, data: Bytes, durable: bool) 
         fs.fsync(&file).await?;
     }
     fs.close(file).await
+}
+
+async fn put_each<F: FileSystem>(fs: &F, dir: &str, files: Vec<(String, Bytes)>) -> io::Result<()> {
+    for (name, data) in files {
+        let durable = !data.is_empty();
+        put(fs, &format!("{dir}/{name}"), data, durable).await?;
+    }
+    Ok(())
 }
 
 /// Reads at most `limit` bytes from the start of a file, if there is such a file.

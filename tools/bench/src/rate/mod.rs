@@ -1,10 +1,12 @@
 //! Requests that no client's cache answers, each sent as soon as the last one is answered.
 //!
 //! ```text
-//! p07/d000103/f103042     for lookups: a thousand files to a directory
 //! p07/c103.0/f103.0.5     a private directory
 //! shared/f103.0.5
 //! ```
+
+mod archive;
+mod fill;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,6 +17,8 @@ use futures::future::join_all;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
+use self::archive::{Archive, PARTS, part};
+use self::fill::{Filler, weigh_store};
 use crate::content::Content;
 use crate::fs::{self, Ailment, Driver, FileSystem};
 use crate::operator::Operator;
@@ -23,9 +27,6 @@ use crate::record::{Count, Phase, Record, Timing};
 use crate::report::Report;
 use crate::run::{Run, Settings, Tally, Workload};
 
-/// It divides evenly among 1, 2, 3, 4, 6, 8, 12, 16 or 24 servers.
-const PARTS: u64 = 48;
-const FILES_PER_DIRECTORY: u64 = 1000;
 const SYNCED_BYTES: u64 = 4096;
 /// Of each stream's new files, another client reads back this many, the last among them.
 const AUDITED: u64 = 16;
@@ -40,7 +41,8 @@ pub enum Kind {
     CreateShared,
     /// Create, write 4 KiB and fsync
     CreateFsync,
-    /// Create --files within --seconds, for a later `--kind lookup --prepared` with the same --name
+    /// Create --files within --seconds, for a later `--kind lookup --prepared` with the same flags.
+    /// With --prepared, it goes on where an earlier run has stopped
     Fill,
 }
 
@@ -48,9 +50,8 @@ pub enum Kind {
 pub struct Flags {
     #[arg(long, value_enum, default_value_t = Kind::Lookup)]
     pub kind: Kind,
-    /// How many files to fill in, or to look up among
-    #[arg(long, value_name = "N", default_value_t = 100_000, value_parser = clap::value_parser!(u64).range(1..))]
-    files: u64,
+    #[command(flatten)]
+    archive: Archive,
     /// Calls that each client keeps in flight
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=64))]
     depth: u32,
@@ -68,25 +69,18 @@ pub struct Rate {
 #[derive(Clone, Copy)]
 struct Stream(u64);
 
-fn part(number: u64) -> String {
-    format!("p{:02}", number % PARTS)
-}
-
-fn directory(number: u64) -> String {
-    format!("{}/d{number:06}", part(number))
-}
-
-fn file(number: u64) -> String {
-    format!("{}/f{number}", directory(number / FILES_PER_DIRECTORY))
-}
-
 impl Rate {
     pub fn new(flags: Flags, settings: Settings) -> Rate {
         Rate { flags, settings }
     }
 
-    fn directories(&self) -> u64 {
-        self.flags.files.div_ceil(FILES_PER_DIRECTORY)
+    fn filler<'a, F>(&'a self, fs: &'a F) -> Filler<'a, F> {
+        Filler { archive: &self.flags.archive, seed: self.settings.seed, fs }
+    }
+
+    fn groups(&self, stream: Stream) -> impl Iterator<Item = u64> + use<> {
+        let streams = self.settings.clients as usize * self.flags.depth as usize;
+        (stream.0..self.flags.archive.groups()).step_by(streams)
     }
 
     fn home(&self, Stream(stream): Stream) -> String {
@@ -111,10 +105,11 @@ impl Rate {
     ) -> Result<u64> {
         let mut random = self.settings.random("lookup", stream.0 as u32);
         while tally.goes_on() {
-            let path = file(random.random_range(0..self.flags.files));
+            let file = random.random_range(0..self.flags.archive.files);
+            let (path, written) = (self.flags.archive.path(file), self.flags.archive.size(file));
             let size =
                 tally.time(Timing::Wait, fs.size(&path)).await.with_context(|| path.clone())?;
-            ensure!(size == 0, "{path} has {size} bytes, and none were written");
+            ensure!(size == written, "{path} has {size} bytes, and {written} were written");
         }
         Ok(0)
     }
@@ -139,26 +134,24 @@ impl Rate {
         Ok(made)
     }
 
+    /// Returns how many groups it has filled, if that is all of its own.
     async fn fill<F: FileSystem>(&self, tally: &mut Tally, fs: &F, stream: Stream) -> Result<u64> {
-        let streams = self.settings.clients as usize * self.flags.depth as usize;
-        for number in (stream.0..self.directories()).step_by(streams) {
-            fs.mkdir(&directory(number)).await?;
-            let first = number * FILES_PER_DIRECTORY;
-            for path in (first..self.flags.files.min(first + FILES_PER_DIRECTORY)).map(file) {
-                if !tally.goes_on() {
-                    tally.record.count(Phase::Measured, Count::Unfinished, 1);
-                    return Ok(0);
-                }
-                let put = fs::put(fs, &path, Bytes::new(), false);
-                tally.time(Timing::Wait, put).await.with_context(|| path.clone())?;
+        for group in self.groups(stream) {
+            if !self.filler(fs).fill(tally, group).await? {
+                tally.record.count(Phase::Measured, Count::Unfinished, 1);
+                return Ok(0);
             }
         }
         let now = tally.run.now();
         tally.record.time(Phase::Measured, Timing::Finish, now);
-        Ok(0)
+        Ok(self.groups(stream).count() as u64)
     }
 
     async fn audit<F: FileSystem>(&self, fs: &F, stream: Stream, made: u64) -> Result<()> {
+        if self.flags.kind == Kind::Fill {
+            let Some(last) = self.groups(stream).take(made as usize).last() else { return Ok(()) };
+            return self.filler(fs).audit(last).await;
+        }
         if made > 0 && self.flags.kind != Kind::CreateShared {
             let listed = fs.list(&self.home(stream)).await?.len() as u64;
             ensure!(listed == made, "{} lists {listed} files, not {made}", self.home(stream));
@@ -180,10 +173,12 @@ impl Workload for Rate {
         populate(driver, self.settings.clients, top.clone(), 0, |_| unreachable!()).await?;
         operator.spread(top.into_iter().filter(|_| !self.flags.unspread)).await?;
         if self.flags.kind == Kind::Lookup {
-            let (directories, files) =
-                ((0..self.directories()).map(directory).collect(), self.flags.files);
-            let empty = |number| (file(number as u64), Bytes::new());
-            populate(driver, self.settings.clients, directories, files as usize, empty).await?;
+            let (archive, seed) = (self.flags.archive.clone(), self.settings.seed);
+            let groups = (0..archive.groups()).filter_map(|it| archive.group(it));
+            let all = groups.chain((0..archive.directories()).map(|it| archive.directory(it)));
+            let (directories, files) = (all.collect(), archive.files as usize);
+            let file = move |it| (archive.path(it as u64), archive.data(seed, it as u64));
+            populate(driver, self.settings.clients, directories, files, file).await?;
         }
         Ok(())
     }
@@ -217,18 +212,39 @@ impl Workload for Rate {
 
     async fn conduct(&self, _: &Arc<Run>, _: &Operator) {}
 
+    async fn conclude(&self, operator: &Operator, report: &mut Report) {
+        if let (Kind::Fill, Ok(dialer)) = (self.flags.kind, operator.dialer())
+            && report.counts()
+            && let Err(why) =
+                weigh_store(dialer, self.settings.patience, self.flags.archive.files, report).await
+        {
+            complain!("the store was not weighed: {why:#}");
+        }
+    }
+
     fn report(&self, record: &Record, report: &mut Report) {
         let wait = record.timed(Phase::Measured, Timing::Wait);
-        let (calls, requests) = (wait.count() as f64, record.measured(Count::ServerRequests));
+        let fills = self.flags.kind == Kind::Fill;
+        let ops = if fills { record.total(Count::Done) } else { wait.count() };
+        let (calls, requests) = (ops as f64, record.measured(Count::ServerRequests));
         let finish = record.timed(Phase::Measured, Timing::Finish);
         let filled = finish.count() > 0 && record.total(Count::Unfinished) == 0;
         let seconds =
             if filled { finish.max_ms() / 1e3 } else { self.settings.measured.as_secs_f64() };
         let cpu = record.measured(Count::ServerCpuMicros) / 1e6;
         report.add("kind", format!("{:?}", self.flags.kind));
-        report.add("ops", wait.count());
+        report.add("ops", ops);
         report.costs(record, calls);
         report.number("server_memory_mb", record.measured(Count::ServerResidentBytes) / 1e6);
+        if fills {
+            let (archive, files) = (&self.flags.archive, self.flags.archive.files);
+            report.add("files_with_data", filled.then(|| archive.with_data(files)));
+            report.number("store_writes_per_s", record.measured(Count::StoreWrites) / seconds);
+        }
+        report.number(
+            "busiest_thread_us_per_op",
+            record.measured(Count::BusiestThreadMicros) / calls,
+        );
         report.number("op_p50_ms", wait.ms(0.5));
         report.number("op_p99_ms", wait.ms(0.99));
         report.number("op_max_ms", wait.max_ms());
