@@ -118,6 +118,8 @@ impl<'a> Meter<'a> {
             }
             run.record().count(phase, count, now.saturating_sub(before));
             if count == Count::ServerRequests && !source.is_empty() {
+                let lately = Count::RequestsAt { second: run.now().as_secs() };
+                run.record().count(phase, lately, now.saturating_sub(before));
                 *self.requests.entry(source).or_default() += now.saturating_sub(before);
             }
         }

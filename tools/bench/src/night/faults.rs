@@ -10,8 +10,8 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 use tokio::process::Command;
 
-use super::Night;
 use super::studio::shot_path;
+use super::{Night, Part};
 use crate::fs::Driver;
 use crate::operator::{Operator, output_of};
 use crate::record::{Count, Phase, Record};
@@ -44,7 +44,7 @@ impl Flags {
 enum Fault {
     /// A wave to compare with
     None,
-    /// That of the wave's shot
+    /// That of the wave's shot, or with `--only software` that of the software
     KillServer,
     FreezeServer,
     KillGateway,
@@ -83,8 +83,11 @@ impl Faults {
         Ok(Some(match fault {
             Fault::None => return Ok(None),
             Fault::KillServer | Fault::FreezeServer => {
-                let shot = shot_path(self.night.plan.busiest_shot(wave + self.period / 12));
-                operator.pid_of(operator.place_of(&shot).await?).await?
+                let path = match self.night.flags.only {
+                    Some(Part::Software) => "software".into(),
+                    _ => shot_path(self.night.plan.busiest_shot(wave + self.period / 12)),
+                };
+                operator.pid_of(operator.place_of(&path).await?).await?
             }
             Fault::KillGateway | Fault::FreezeGateway => {
                 let mut gateways = operator.dialer()?.status().await?.gateways;
@@ -184,15 +187,22 @@ impl Workload for Faults {
         self.night.report(record, report);
         for &fault in &self.flags.fault {
             let (mut longest, mut takeovers) = (Vec::new(), 0);
+            let (mut requests, mut tasks) = (0, 0);
             for (strike, _, wave) in self.strikes().filter(|it| it.1 == fault) {
                 let from = wave - self.period / 8;
                 let slices = record.timeline.range(from..from + self.period);
                 longest.push(slices.map(|(_, waits)| waits.max_ms() as u64).max().unwrap_or(0));
+                let seconds = from.as_secs()..(from + self.period).as_secs();
+                let planned = self.night.plan.tasks.iter();
+                tasks += planned.filter(|it| seconds.contains(&it.due.as_secs())).count();
+                requests +=
+                    seconds.map(|second| record.total(Count::RequestsAt { second })).sum::<u64>();
                 takeovers += record.total(Count::Takeovers { strike });
             }
             let name =
                 fault.to_possible_value().expect("none is hidden").get_name().replace('-', "_");
             report.add(&format!("{name}_takeovers"), takeovers);
+            report.number(&format!("{name}_requests_per_task"), requests as f64 / tasks as f64);
             report.add(&format!("{name}_each_max_ms"), longest.clone());
             report.add(&format!("{name}_task_max_ms"), longest.into_iter().max());
         }

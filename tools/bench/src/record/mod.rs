@@ -56,6 +56,10 @@ pub enum Count {
     Takeovers {
         strike: u32,
     },
+    /// Those of `ServerRequests` that were counted in one second of the run.
+    RequestsAt {
+        second: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
