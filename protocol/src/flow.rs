@@ -61,6 +61,7 @@ impl Op {
             Op::Rename(rename) => size_of_val(&rename.ancestry[..]),
             Op::RenewHolds { holds, .. } => size_of_val(&holds[..]),
             Op::Audit { from, .. } => from.len(),
+            Op::Reclaim { had, .. } => size_of_val(&had[..]),
             Op::Trees { roots, .. } => size_of_val(&roots[..]),
             Op::FindGarbage { blocks, .. } => size_of_val(&blocks[..]),
             _ => 0,

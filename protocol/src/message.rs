@@ -434,7 +434,7 @@ pub enum Fact {
         listing: Bytes,
         granted: bool,
     },
-    /// The same for a listing that begins a [pack](crate::pack). It only ever comes unasked.
+    /// The same for a listing that begins a [pack](crate::pack), or that [`Op::Reclaim`] has named.
     Pack {
         dir: Id,
         listing: Part,

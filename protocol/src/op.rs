@@ -76,6 +76,13 @@ pub enum Op {
         #[serde(deserialize_with = "at_most::<_, _, GUESSES_MAX>")]
         roots: Vec<Id>,
     },
+    /// Asks again for directories whose sponsor is lost, each with the hash of the listing that the client has.
+    /// Facts: the `Inode` of those that are quiet, with a `Pack` if the listing is the same. Nobody waits for it.
+    Reclaim {
+        dir: Id,
+        #[serde(deserialize_with = "at_most::<_, _, GUESSES_MAX>")]
+        had: Vec<(Id, crate::pack::Part)>,
+    },
     /// `Outcome::Pack`, or `Error::Stale` if the directory has changed. It grants nothing.
     Pack(crate::pack::PackId),
     /// Renews a hold. `Outcome::Held`, and the `Inode`.
@@ -680,6 +687,7 @@ impl Op {
             Op::Lookup { dir, .. }
             | Op::ReadDir { dir, .. }
             | Op::Trees { dir, .. }
+            | Op::Reclaim { dir, .. }
             | Op::Move { dir, .. }
             | Op::AwaitTurn { dir, .. }
             | Op::Forgo { dir, .. }

@@ -53,6 +53,7 @@ impl Op {
             | Op::Layout { .. }
             | Op::ReadDir { .. }
             | Op::Trees { .. }
+            | Op::Reclaim { .. }
             | Op::RenewHold { .. }
             | Op::RenewHolds { .. }
             | Op::OpenForWriting { .. }
@@ -101,6 +102,7 @@ impl Op {
             | Op::Layout { .. }
             | Op::ReadDir { .. }
             | Op::Trees { .. }
+            | Op::Reclaim { .. }
             | Op::Pack(_)
             | Op::Scan { .. }
             | Op::TestLock { .. }

@@ -30,6 +30,8 @@ defences! {
     ResignerWaits,
     DeafServersBlameNobody,
     BrokenLinksDropTheCache,
+    ShelvedLayoutsAreCompared,
+    ReclaimedListingsAreCompared,
     CompletionRecords,
     SizeCheck,
     Fence,

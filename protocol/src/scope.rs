@@ -69,6 +69,7 @@ impl Op {
                 Op::Link { entry, .. }
                 | Op::Unlink { entry, .. }
                 | Op::RemoveVolume { entry, .. } => passes(entry.id),
+                Op::Reclaim { had, .. } => had.iter().all(|(dir, _)| passes(*dir)),
                 Op::Trees { roots, .. } => roots.iter().copied().all(passes),
                 Op::Rename(it) => {
                     let named = [it.to_dir, it.entry.id, it.replaced.unwrap_or(it.entry).id];

@@ -8,7 +8,7 @@ use std::time::Duration;
 use baton_protocol::message::{Cap, Listing};
 use baton_protocol::pack::Part;
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{Entry, Id, Kind, Layout, Name, NameHash, Tick};
+use baton_protocol::{Entry, Id, Kind, Layout, Name, NameHash, Tick, codec};
 
 use super::Sponsor;
 use crate::answer::{listed_after, listed_with_hash};
@@ -41,6 +41,8 @@ pub(super) struct Home {
     next_hint: Tick,
     /// The first file, here or in a subdirectory, in which a reader has had to wait for a block.
     pub first_fetched: Option<Id>,
+    /// What was on the [shelf](super::shelf) of this home. Its `pack` may be the hash of any listing.
+    former: Option<Box<Home>>,
 }
 
 struct CachedName {
@@ -59,15 +61,21 @@ pub(crate) struct CachedInode {
 }
 
 impl CachedInode {
-    fn new(attr: Attr) -> CachedInode {
-        let mut layout = KnownLayout::default();
+    fn new(id: Id, attr: Attr, former: &mut Option<Box<Home>>) -> CachedInode {
+        let known = former.as_mut().and_then(|former| {
+            former.inode(id)?;
+            former.inodes.remove(&id)?
+        });
+        let known =
+            known.filter(|it| it.attr == attr || is_off(Defence::ShelvedLayoutsAreCompared));
+        let mut layout = known.map(|it| it.layout).unwrap_or_default();
         layout.learn_end(attr.size);
         CachedInode { attr, layout, times_until: NEVER, told: false }
     }
 }
 
 impl Home {
-    pub fn new(sponsor: Sponsor, used: Tick) -> Home {
+    pub fn new(sponsor: Sponsor, used: Tick, former: Option<Home>) -> Home {
         let (listing, pack, unused_until, first_entered, explored, names, inodes) =
             Default::default();
         Home {
@@ -83,7 +91,21 @@ impl Home {
             read_singly: 0,
             next_hint: Tick(0),
             first_fetched: None,
+            former: former.map(Box::new),
         }
+    }
+
+    /// Keeps only what is of use on the shelf.
+    pub fn retire(&mut self) {
+        self.names.clear();
+        for (id, cached) in self.former.take().into_iter().flat_map(|it| it.inodes) {
+            self.inodes.entry(id).or_insert(cached);
+        }
+    }
+
+    pub fn hash_listing(&mut self) -> Option<Part> {
+        let listing = self.listing.as_deref()?;
+        Some(*self.pack.get_or_insert_with(|| Part::of(&codec::encode(listing))))
     }
 
     /// Whether it is still the guess that was `due` then, and has nothing else.
@@ -146,7 +168,7 @@ impl Home {
         if !self.inodes.contains_key(&id) {
             let files = &self.listing.as_ref()?.files;
             let (_, inode, layout) = &files[files.binary_search_by_key(&id, |file| file.0).ok()?];
-            let mut cached = CachedInode::new(Arc::new(inode.clone()));
+            let mut cached = CachedInode::new(id, Arc::new(inode.clone()), &mut self.former);
             layout.iter().for_each(|layout| cached.layout.learn(layout));
             self.inodes.insert(id, Some(cached));
         }
@@ -214,11 +236,12 @@ impl Home {
 
     pub fn learn_inode(&mut self, id: Id, attr: &Attr, layout: Option<&Layout>, times: Tick) {
         if self.inode(id).is_none() {
-            self.inodes.insert(id, Some(CachedInode::new(attr.clone())));
+            self.inodes.insert(id, Some(CachedInode::new(id, attr.clone(), &mut self.former)));
         }
         let cached = self.inode(id).expect("it has just been put there");
         if cached.attr.data_version != attr.data_version {
-            *cached = CachedInode { told: cached.told, ..CachedInode::new(attr.clone()) };
+            *cached =
+                CachedInode { told: cached.told, ..CachedInode::new(id, attr.clone(), &mut None) };
         }
         cached.attr = attr.clone();
         cached.times_until = times;
@@ -259,9 +282,14 @@ impl Home {
 
     /// A new listing has been granted.
     pub fn promise(&mut self, pack: Option<Part>) {
-        (self.listing, self.pack) = (None, pack);
+        let same = self.listing.take().filter(|_| pack.is_some() && self.pack == pack);
+        self.pack = pack;
         self.names.retain(|_, slot| slot.is_some());
         self.inodes.retain(|_, slot| slot.is_some());
+        let unchanged = self.former.as_mut().filter(|it| pack.is_some() && it.pack == pack);
+        if let Some(listing) = same.or_else(|| unchanged?.listing.take()) {
+            self.fulfil(listing);
+        }
     }
 
     /// Keeps a capability that was refused in a listing from being read out of it.
@@ -297,17 +325,18 @@ impl Home {
         stale
     }
 
-    pub fn into_told(self, dir: Id) -> impl Iterator<Item = Stale> {
-        let names = self.names.into_values().flatten().filter(|cached| cached.told);
-        let inodes = self.inodes.into_iter().filter(|(_, slot)| slot.iter().any(|it| it.told));
-        (names.map(move |cached| Stale::Name(dir, cached.name)))
-            .chain(inodes.map(|(id, _)| Stale::Inode(id)))
+    pub fn told(&self, dir: Id) -> impl Iterator<Item = Stale> {
+        let names = self.names.values().flatten().filter(|cached| cached.told);
+        let inodes = self.inodes.iter().filter(|(_, slot)| slot.iter().any(|it| it.told));
+        (names.map(move |cached| Stale::Name(dir, cached.name.clone())))
+            .chain(inodes.map(|(id, _)| Stale::Inode(*id)))
     }
 
     pub fn weight(&self) -> usize {
         let layouts = self.inodes.values().flatten().map(|cached| cached.layout.weight());
         let listed = self.listing.as_deref().map_or(0, listing_weight);
-        1 + listed + self.names.len() + self.inodes.len() + layouts.sum::<usize>()
+        let former = self.former.as_ref().map_or(0, |it| it.weight());
+        1 + listed + former + self.names.len() + self.inodes.len() + layouts.sum::<usize>()
     }
 }
 

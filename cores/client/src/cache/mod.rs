@@ -3,6 +3,7 @@
 
 mod guesses;
 mod home;
+mod shelf;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{
     Entry, Extent, Id, MoveId, Name, NameHash, Region, Tick, Timestamp, shorten_for_drift,
 };
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::guesses::Guesses;
 pub use self::guesses::PackedLayouts;
@@ -41,6 +42,9 @@ enum Sponsor {
 pub(crate) struct Cache {
     homes: FxHashMap<Id, Home>,
     guesses: Guesses,
+    shelf: FxHashMap<Id, Home>,
+    /// Those on the shelf whose listings have not been asked for again.
+    unreclaimed: FxHashSet<Id>,
     moves_seen: VecDeque<MoveId>,
     /// Dropped here, and not yet passed on to the upper cache.
     pub stale: Vec<Stale>,
@@ -64,6 +68,8 @@ impl Cache {
         Cache {
             homes: FxHashMap::default(),
             guesses: Guesses::default(),
+            shelf: FxHashMap::default(),
+            unreclaimed: FxHashSet::default(),
             moves_seen: VecDeque::new(),
             stale: Vec::new(),
             weight: 0,
@@ -207,7 +213,7 @@ impl Cache {
         let home = self.homes.get_mut(&dir).expect("the name is cached");
         if entry.id.is_directory() {
             home.inode(dir).into_iter().for_each(|it| Arc::make_mut(&mut it.attr).nlink += 1);
-            let mut own = Home::new(home.sponsor, home.used);
+            let mut own = Home::new(home.sponsor, home.used, None);
             own.learn_listing(Arc::default(), None);
             self.homes.insert(entry.id, own);
             self.weight += 1;
@@ -232,10 +238,11 @@ impl Cache {
     fn sponsored(&mut self, now: Tick, link: LinkId, id: Id, growth: usize) -> &mut Home {
         let sponsor = Sponsor::Link(link);
         if self.homes.get(&id).is_some_and(|home| home.sponsor != sponsor) {
-            self.revoke(Cap::Home(id));
+            self.homes.remove(&id).into_iter().for_each(|home| self.shelve(id, home));
         }
+        let former = self.unshelve(id);
         self.weight += 1 + growth;
-        let home = self.homes.entry(id).or_insert_with(|| Home::new(sponsor, now));
+        let home = self.homes.entry(id).or_insert_with(|| Home::new(sponsor, now, former));
         home.used = now;
         home
     }
@@ -252,7 +259,7 @@ impl Cache {
 
     pub fn revoke(&mut self, cap: Cap) {
         if let Cap::Home(id) = cap {
-            self.stale.extend(self.homes.remove(&id).into_iter().flat_map(|it| it.into_told(id)));
+            self.stale.extend(self.homes.remove(&id).iter().flat_map(|it| it.told(id)));
         } else {
             let stale = self.give_up(cap);
             self.stale.extend(stale);
@@ -266,8 +273,8 @@ impl Cache {
     }
 
     fn drop_homes(&mut self, mut doomed: impl FnMut(&Id, &mut Home) -> bool) {
-        for (id, home) in self.homes.extract_if(|id, home| doomed(id, home)) {
-            self.stale.extend(home.into_told(id));
+        for (id, home) in Vec::from_iter(self.homes.extract_if(|id, home| doomed(id, home))) {
+            self.shelve(id, home);
         }
     }
 
@@ -309,8 +316,12 @@ impl Cache {
         if self.weight <= self.weight_max {
             return;
         }
-        let mut homes: Vec<_> =
-            self.homes.iter().map(|(id, home)| (home.used, *id, home.weight())).collect();
+        let mut homes: Vec<_> = self
+            .homes
+            .iter()
+            .chain(&self.shelf)
+            .map(|(id, home)| (home.used, *id, home.weight()))
+            .collect();
         homes.sort_unstable();
         self.weight = homes.iter().map(|(_, _, weight)| weight).sum();
         for (_, id, weight) in homes {
@@ -318,6 +329,7 @@ impl Cache {
                 break;
             }
             self.revoke(Cap::Home(id));
+            self.unshelve(id);
             self.weight -= weight;
         }
     }

@@ -33,6 +33,18 @@ impl Core {
         }
     }
 
+    /// A call is about to ask about this home, which may be one of many that a broken link has cost.
+    pub(super) fn reclaim(&mut self, dir: Id) {
+        let session = &mut self.session;
+        let owner = |id| session.requests.map.owner(id);
+        for had in
+            session.cache.take_reclaims(dir, |it| owner(it) == owner(dir)).chunks(GUESSES_MAX)
+        {
+            session.guesses_in_flight += 1;
+            session.ask(Op::Reclaim { dir, had: had.to_vec() }, Purpose::Guess);
+        }
+    }
+
     pub(super) fn give_guesses_back(&mut self) {
         let Session { turn, cache, requests, upper, .. } = &mut self.session;
         // The upper cache may still have something of an earlier copy.

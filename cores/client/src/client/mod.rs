@@ -163,6 +163,7 @@ impl Core {
 
     /// Asks a shard. Requests that name a hold are the core's own business.
     pub fn call(&mut self, ticket: Ticket, op: Op) {
+        self.reclaim(op.target().home());
         match op {
             Op::SetAttr { id, change } => {
                 self.files.set_attr(&mut self.session, ticket, id, change);

@@ -12,6 +12,7 @@ use baton_protocol::{
 use super::{Handler, Response};
 use crate::caps::Facts;
 use crate::commit::Clients;
+use crate::format::PageId;
 use crate::io::StoreRefusal;
 use crate::quarantine::{Action, Task};
 use crate::sessions::ClientSession;
@@ -141,7 +142,11 @@ impl Handler<'_> {
                 return self.read_scoped_root(admitted);
             }
             Op::Audit { home, ref from, most } => return self.excerpt(home, from, most),
-            Op::Trees { ref roots, .. } => return self.read_trees(admitted, roots),
+            Op::Trees { ref roots, .. } => {
+                let (roots, scope) = (roots.iter().copied().collect(), &admitted.rights.scope);
+                return self.read_many(admitted, |facts| facts.trees(roots, scope, true));
+            }
+            Op::Reclaim { ref had, .. } => return self.read_many(admitted, |it| it.reclaim(had)),
             Op::Pack(id) => {
                 // Only a reply that could be shown has named its hash.
                 let pack = self.facts(admitted).0.pack(id)?;
@@ -154,12 +159,16 @@ impl Handler<'_> {
     }
 
     /// The pages that it lacks are loaded together, and waited for only briefly.
-    fn read_trees(&mut self, admitted: &Admitted, roots: &[Id]) -> Result<Response, Halt> {
+    fn read_many(
+        &mut self,
+        admitted: &Admitted,
+        tell: impl FnOnce(&mut Facts) -> Vec<PageId>,
+    ) -> Result<Response, Halt> {
         let (is_patient, reads_await) =
             (self.cx.now() - admitted.since < GUESS_PATIENCE, self.cx.read_barrier());
         let (mut facts, _) = self.facts(admitted);
         facts.view.saw(reads_await);
-        let missing = facts.trees(roots.iter().copied().collect(), &admitted.rights.scope, true);
+        let missing = tell(&mut facts);
         if let Some(&last) = missing.last().filter(|_| is_patient) {
             missing
                 .into_iter()

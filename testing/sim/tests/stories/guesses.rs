@@ -8,15 +8,15 @@ use baton_sim::world::{Traffic, ms, sleep};
 
 use crate::stage::*;
 
-const PACKAGES: usize = 20;
+pub const PACKAGES: usize = 20;
 const MODULES: usize = 12;
 
-fn small_files() -> Settings {
+pub fn small_files() -> Settings {
     Settings { cell: 400, inline_bytes: 16 << 10, ..Settings::default() }
 }
 
 /// Returns `lib`, which has an empty directory `site` and the packages.
-async fn install(stage: &Stage) -> Id {
+pub async fn install(stage: &Stage) -> Id {
     let client = stage.cluster.client();
     let mkdir =
         async |dir, text: &str| client.create(dir, &name(text), Kind::Directory).await.unwrap().id;
@@ -39,17 +39,17 @@ async fn install(stage: &Stage) -> Id {
     lib
 }
 
-async fn find(actor: &Actor, dir: Id, text: impl ToString) -> Id {
+pub async fn find(actor: &Actor, dir: Id, text: impl ToString) -> Id {
     actor.lookup(dir, &name(&text.to_string())).await.unwrap().unwrap().id
 }
 
-async fn import(actor: &Actor, lib: Id, package: usize, module: usize) {
+pub async fn import(actor: &Actor, lib: Id, package: usize, module: usize) {
     let file = find(actor, find(actor, lib, package).await, module).await;
     actor.open(file, Access::Read).read(0..4).await.unwrap();
 }
 
 /// Each uses every other package.
-async fn wave(stage: &Stage, lib: Id, clients: usize) -> Vec<Actor> {
+pub async fn wave(stage: &Stage, lib: Id, clients: usize) -> Vec<Actor> {
     let actors = Vec::from_iter((0..clients).map(|_| stage.cluster.client()));
     for (number, actor) in actors.iter().enumerate() {
         for package in (number % 2..PACKAGES).step_by(2) {

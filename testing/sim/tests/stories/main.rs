@@ -16,6 +16,7 @@ mod hedges;
 mod hostile;
 mod kept;
 mod pages;
+mod reclaims;
 mod refusals;
 mod scale;
 mod seeds;

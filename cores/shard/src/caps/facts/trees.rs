@@ -2,7 +2,10 @@
 
 use std::collections::VecDeque;
 
+use baton_protocol::codec::encoded_len;
 use baton_protocol::message::{Cap, Fact};
+use baton_protocol::pack::Part;
+use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{BRANCHES_GUESSED, GUESSES_MAX, Id, Scope};
 use rustc_hash::FxHashSet;
 
@@ -15,6 +18,8 @@ const CANDIDATES_MAX: usize = 2 * GUESSES_MAX;
 const REPLY_BYTES: usize = 256 << 10;
 /// A shorter listing is cheaper to send than to fetch from a gateway.
 const PACKED_MIN: usize = 1 << 10;
+/// Hashing so many bytes costs about as much as stepping over a key.
+const HASHED_PER_KEY: usize = 128;
 
 impl Facts<'_> {
     /// After the listing of a directory that a crowd uses, tells what that crowd has asked for below it.
@@ -63,6 +68,59 @@ impl Facts<'_> {
         missing
     }
 
+    /// Grants again what a client had from a predecessor, or by an earlier link. Returns the pages that it has lacked.
+    pub fn reclaim(&mut self, had: &[(Id, Part)]) -> Vec<PageId> {
+        let (mut met, mut missing) = (FxHashSet::default(), Vec::new());
+        for &(dir, listing) in had.iter().filter(|(dir, _)| met.insert(*dir)) {
+            if self.guessed_bytes < REPLY_BYTES
+                && self.cx.quarantine.is_empty()
+                && !self.view.budget.is_half_spent()
+                && let Err(Halt::Wait(Wait::Page(page))) = self.grant_again(dir, listing)
+            {
+                missing.push(page);
+            }
+        }
+        missing
+    }
+
+    fn grant_again(&mut self, dir: Id, had: Part) -> Result<(), Halt> {
+        if !dir.is_directory() || !self.cx.owns(dir) || !self.may_tell_unasked(dir)? {
+            return Ok(());
+        }
+        let has_room = self.listings.has_bytes_for_guesses(self.now);
+        let inode = self.view.inode(dir)?;
+        let Some(encoded) = self.encoded(dir)?.filter(|_| inode.nlink > 0) else { return Ok(()) };
+        let is_same = encoded.part.unwrap_or_else(|| Part::of(&encoded.bytes)) == had
+            || is_off(Defence::ReclaimedListingsAreCompared);
+        let (listing, left_out) = (encoded.bytes.clone(), encoded.left_out.clone());
+        let packed = encoded.part.filter(|_| listing.len() >= PACKED_MIN);
+        if packed.is_none() {
+            self.view.budget.charge_turn(listing.len() / HASHED_PER_KEY);
+        }
+        let fact = match is_same.then_some(had).or(packed) {
+            Some(listing) => Fact::Pack { dir, listing, granted: true },
+            None if !has_room => return Ok(()),
+            None => {
+                self.guessed_bytes += listing.len();
+                Fact::Listing { dir, listing, granted: true }
+            }
+        };
+        self.guessed_bytes += inode.xattrs.iter().map(encoded_len).sum::<usize>();
+        self.known_inode(dir, inode, None);
+        self.tell_listing(fact, (dir, left_out));
+        Ok(())
+    }
+
+    /// What nobody waits for must not make its reply wait for the log, or show an edit that could be lost.
+    fn may_tell_unasked(&self, dir: Id) -> Result<bool, Halt> {
+        let (cx, now) = (self.cx, self.now);
+        Ok(cx.state.own.dirty.homes.get(&dir).is_none_or(|it| it.latest <= cx.log.durable)
+            && cx.log_refusal().is_none()
+            && self.view.own.buffering(dir).is_none()
+            && [Cap::Inode(dir), Cap::Home(dir)].iter().all(|it| self.caps.may_grant(*it, now))
+            && self.may_list(dir)?)
+    }
+
     /// Returns the bytes of the listing, if the directory was told.
     fn guess(&mut self, dir: Id, explores: bool) -> Result<Option<usize>, Halt> {
         let (cx, now) = (self.cx, self.now);
@@ -75,15 +133,7 @@ impl Facts<'_> {
             self.guesses.push((dir, false));
             return Ok(None);
         }
-        // A guess must not make its reply wait for the log, or show an edit that could be lost.
-        let is_stored =
-            cx.state.own.dirty.homes.get(&dir).is_none_or(|it| it.latest <= cx.log.durable);
-        if !is_stored
-            || cx.log_refusal().is_some()
-            || self.view.own.buffering(dir).is_some()
-            || [Cap::Inode(dir), Cap::Home(dir)].iter().any(|it| !self.caps.may_grant(*it, now))
-            || !self.may_list(dir)?
-        {
+        if !self.may_tell_unasked(dir)? {
             return Ok(None);
         }
         let inode = self.view.inode(dir)?;
