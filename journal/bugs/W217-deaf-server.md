@@ -17,6 +17,9 @@ A writer is silent only after a read lease in which the shard could have heard i
 | Too busy to take calls | A link took over 0.5 s from the kernel's queue to the shard |
 | Too busy to read this link | The link has waited for a visit through two reviews. That counts as a word from its client |
 
+Dials can also queue where the server sees nothing. In a saturated night, 2,000 writers of one process dialled an importer at once, and four reads missed their bytes.
+So a writer that has yet to link is not silent until no other buffering writer has arrived for ¾ *R*.
+
 A move or a resignation within that lease writes the excuse into the holds, so the wire is unchanged. In the history, a move followed the healing by 0.7 s.
 While a server with peers hears neither most of them nor any client, its service time stands still, so no hold ages.
 

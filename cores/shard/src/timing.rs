@@ -203,6 +203,11 @@ impl Timing {
         self.0.read * 3 / 4
     }
 
+    /// A crowd of writers that is finding a new owner is over once none has come for this long.
+    pub fn arrival_gap(self) -> Duration {
+        self.0.read * 3 / 4
+    }
+
     /// How long after a flush the shard has the file's holders catch up, if the writer has not.
     /// A writer does that after a quarter of a read lease.
     pub fn announcement_patience(self) -> Duration {

@@ -47,6 +47,8 @@ pub struct Sessions {
     room: ReplyRoom,
     /// The store was known to refuse the log at the last tick.
     was_refused: bool,
+    /// When a buffering writer whose holds had come with a move or a takeover last made its first link.
+    holder_arrived: Option<Tick>,
 }
 
 impl Sessions {
@@ -96,6 +98,13 @@ impl Sessions {
         self.of(session).is_some_and(ClientSession::is_linked)
     }
 
+    /// Whether the session has yet to link while other writers are still arriving. It may be in the same queue,
+    /// which the server cannot see.
+    pub fn may_be_arriving(&self, cx: &Context, session: SessionId) -> bool {
+        self.holder_arrived.is_some_and(|at| cx.now() - at < cx.timing().arrival_gap())
+            && self.of(session).is_none_or(|it| matches!(it.link, Link::Awaited(_)))
+    }
+
     pub fn link_count(&self) -> usize {
         self.by_link.len()
     }
@@ -135,6 +144,9 @@ impl Sessions {
         self.by_link.insert(link, id);
         cx.io.send(link, greeting);
         if let Link::Awaited(backlog) = earlier {
+            if cx.state.hold_counts.buffers(session) && !is_off(Defence::DeafServersBlameNobody) {
+                self.holder_arrived = Some(cx.now());
+            }
             backlog.into_iter().for_each(|message| cx.io.send(link, message));
             return None;
         }

@@ -19,6 +19,7 @@ const RESERVES_END: usize = 3;
 pub struct HoldCounts {
     by_session: BTreeMap<SessionId, usize>,
     by_credential: BTreeMap<u64, usize>,
+    buffers: BTreeMap<SessionId, usize>,
     total: usize,
 }
 
@@ -45,16 +46,26 @@ impl HoldCounts {
         self.total
     }
 
+    pub fn buffers(&self, session: SessionId) -> bool {
+        self.buffers.contains_key(&session)
+    }
+
     pub fn add(&mut self, session: SessionId, hold: &Hold) {
         *self.by_session.entry(session).or_default() += weight(hold);
         *self.by_credential.entry(hold.credential).or_default() += weight(hold);
         self.total += weight(hold);
+        if hold.buffers() {
+            *self.buffers.entry(session).or_default() += 1;
+        }
     }
 
     pub fn remove(&mut self, session: SessionId, hold: &Hold) {
         subtract(&mut self.by_session, session, weight(hold));
         subtract(&mut self.by_credential, hold.credential, weight(hold));
         self.total = self.total.saturating_sub(weight(hold));
+        if hold.buffers() {
+            subtract(&mut self.buffers, session, 1);
+        }
     }
 
     /// `Ok` if the session may have one more hold or lock. What `is_refused_last` has twice the limit.

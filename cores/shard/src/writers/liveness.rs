@@ -49,6 +49,7 @@ impl Liveness {
     /// Whether readers of `id` may stop waiting for the session that has the right to buffer it.
     pub fn is_silent(&self, cx: &Context, sessions: &Sessions, id: Id, writer: SessionId) -> bool {
         cx.hearing.has_lasted(cx.now()) >= cx.timing().writer_silence()
+            && !sessions.may_be_arriving(cx, writer)
             && self.seems_silent(cx, sessions, id, writer)
     }
 

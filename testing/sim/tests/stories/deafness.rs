@@ -8,6 +8,7 @@ use baton_client::Access;
 use baton_protocol::sabotage::Defence;
 use baton_sim::faults::{Fault, both_ways};
 use baton_sim::history::Victim;
+use baton_sim::nodes::name;
 use baton_sim::world::{Machine, ms, secs, sleep};
 
 use crate::defences::needs;
@@ -60,6 +61,26 @@ fn nor_does_it_pass_them_for_a_reader_on_its_own_side_of_the_cut() {
         cluster.client().open(stage.file, Access::Read).read(0..8).await.unwrap();
         file.sync().await.unwrap();
         pause.heal();
+    });
+}
+
+#[test]
+fn a_successor_waits_for_a_writer_for_as_long_as_others_keep_arriving() {
+    needs(Defence::DeafServersBlameNobody, "stale read", async |stage| {
+        let (cluster, mut queue) = (&stage.cluster, Vec::new());
+        for number in 0..4 {
+            let writer = cluster.client();
+            let file = writer.create_open(stage.shot, &name(&number.to_string())).await.unwrap();
+            file.write(0..4).await.unwrap();
+            queue.push((writer, file));
+        }
+        for (place, (writer, _)) in (1..).zip(&queue) {
+            let pairs = both_ways(writer.machine(), cluster.servers());
+            cluster.cut("fault: dials queue", Victim::Service, pairs).heal_after(secs(place));
+        }
+        let death = cluster.kill_server(stage.server_of(A));
+        cluster.client().open(queue[3].1.id, Access::Read).read(0..4).await.unwrap();
+        death.heal();
     });
 }
 
