@@ -23,6 +23,10 @@ pub struct BlockId {
 }
 
 impl BlockId {
+    /// A client numbers the blocks of a file from 1. Each has this many numbers, and is stored under one of
+    /// them: the first, unless that upload was late.
+    pub const NAMES: u64 = 12;
+
     /// No block sorts before this.
     pub const FIRST: BlockId = BlockId { session: SessionId(0), token: Token(0), number: 0 };
 

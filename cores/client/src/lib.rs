@@ -57,4 +57,4 @@ pub use interface::{
 pub use turn::Effect;
 
 /// Each block has this many consecutive numbers, and is stored under one of them.
-pub const BLOCK_NAMES: u64 = 12;
+pub const BLOCK_NAMES: u64 = baton_protocol::BlockId::NAMES;

@@ -338,6 +338,11 @@ pub enum Event {
         session: SessionId,
         file: Id,
     },
+    /// A writer's hold has expired. It may have uploaded this block and later ones, which are now garbage.
+    Abandoned {
+        file: Id,
+        next: baton_protocol::BlockId,
+    },
     /// The file lacks changes that the client of this name had buffered, or may. It is repeated for as long
     /// as that is recorded.
     Loss {

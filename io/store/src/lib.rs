@@ -39,6 +39,7 @@ use async_trait::async_trait;
 use baton_protocol::Sites;
 pub use baton_protocol::store::{Condition, StoreError, StoreOp, StoreReply, StoreResult, Version};
 use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
 
 use crate::directory::Directory;
 pub use crate::hedge::Hedger;
@@ -62,6 +63,12 @@ pub trait Store: Send + Sync + 'static {
     /// Every object whose key begins with `prefix`, in no particular order and in bounded memory.
     /// Objects that are written or deleted meanwhile may or may not appear.
     fn list(&self, prefix: &str) -> Listing;
+
+    /// The same keys, perhaps without those of logs, from a [`Stop::Mark`] on. `from` is empty at the start.
+    /// A store that cannot resume a listing gives no marks.
+    fn tour(&self, prefix: &str, _from: &str) -> Tour {
+        self.list(prefix).map_ok(|listed| Stop::Key(listed.key)).boxed()
+    }
 
     /// The room for file blocks.
     async fn usage(&self) -> Result<Usage, StoreError>;
@@ -91,6 +98,16 @@ pub type Listing = BoxStream<'static, Result<Listed, StoreError>>;
 pub struct Listed {
     pub key: String,
     pub size: u64,
+}
+
+/// The stream that [`Store::tour`] returns. Nothing after an error counts.
+pub type Tour = BoxStream<'static, Result<Stop, StoreError>>;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Stop {
+    Key(String),
+    /// A tour from here, in any process and at any time, has all the keys that this one has yet to give.
+    Mark(String),
 }
 
 /// In bytes that can be stored, so after replication.

@@ -9,8 +9,8 @@ use futures::future::join_all;
 use tokio::sync::OnceCell;
 
 use crate::{
-    Condition, Listing, OpenError, Store, StoreError, StoreOp, StoreReply, StoreResult, Usage,
-    Version, key,
+    Condition, Listing, OpenError, Store, StoreError, StoreOp, StoreReply, StoreResult, Tour,
+    Usage, Version, key,
 };
 
 const ROUNDS: usize = 10;
@@ -111,6 +111,10 @@ impl<S: Store> Store for Checked<S> {
 
     fn list(&self, prefix: &str) -> Listing {
         self.store.list(prefix)
+    }
+
+    fn tour(&self, prefix: &str, from: &str) -> Tour {
+        self.store.tour(prefix, from)
     }
 
     async fn usage(&self) -> Result<Usage, StoreError> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, future::ready};
 
-use crate::{Listing, OpenError, Store, StoreError, StoreOp, StoreResult, Usage, key};
+use crate::{Listing, OpenError, Stop, Store, StoreError, StoreOp, StoreResult, Tour, Usage, key};
 
 pub struct Split {
     pub metadata: Arc<dyn Store>,
@@ -34,6 +34,24 @@ impl Store for Split {
         } else {
             metadata.boxed()
         }
+    }
+
+    /// A mark in the data store begins as its keys do, and any other with a slash.
+    fn tour(&self, prefix: &str, from: &str) -> Tour {
+        let half = |store: &dyn Store, prefix, sign: &'static str| {
+            store.tour(prefix, from.strip_prefix(sign).unwrap_or("")).map_ok(move |stop| match stop
+            {
+                Stop::Mark(mark) => Stop::Mark(format!("{sign}{mark}")),
+                key => key,
+            })
+        };
+        let is_metadata = |it: &Stop| ready(!matches!(it, Stop::Key(key) if key::is_block(key)));
+        let metadata = (!key::is_block(prefix) && !key::is_block(from))
+            .then(|| half(&*self.metadata, prefix, "/").try_filter(is_metadata).boxed());
+        let of_blocks = if key::BLOCKS.starts_with(prefix) { key::BLOCKS } else { prefix };
+        let data =
+            key::is_block(of_blocks).then(|| half(&*self.data, of_blocks, key::BLOCKS).boxed());
+        futures::stream::iter(metadata.into_iter().chain(data)).flatten().boxed()
     }
 
     async fn usage(&self) -> Result<Usage, StoreError> {

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use async_trait::async_trait;
 
-use crate::{Listing, Store, StoreError, StoreOp, StoreReply, StoreResult, Usage};
+use crate::{Listing, Store, StoreError, StoreOp, StoreReply, StoreResult, Tour, Usage};
 
 /// A store that counts the operations that succeed.
 pub struct Counted {
@@ -45,6 +45,10 @@ impl Store for Counted {
 
     fn list(&self, prefix: &str) -> Listing {
         self.store.list(prefix)
+    }
+
+    fn tour(&self, prefix: &str, from: &str) -> Tour {
+        self.store.tour(prefix, from)
     }
 
     async fn usage(&self) -> Result<Usage, StoreError> {

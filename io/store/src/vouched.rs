@@ -16,8 +16,8 @@ use tokio::time::timeout;
 
 use crate::backend::unavailable;
 use crate::{
-    Condition, Listing, OpenError, Store, StoreError, StoreOp, StoreReply, StoreResult, Usage, key,
-    probe_key,
+    Condition, Listing, OpenError, Store, StoreError, StoreOp, StoreReply, StoreResult, Tour,
+    Usage, key, probe_key,
 };
 
 /// For each step. After that the attempt has failed, and the next call makes another.
@@ -145,6 +145,11 @@ impl Store for Vouched {
         let (this, prefix) = (self.clone(), prefix.to_owned());
         let listing = async move { this.vouch().await.map(|()| this.0.store.list(&prefix)) };
         stream::once(listing).try_flatten().boxed()
+    }
+
+    fn tour(&self, prefix: &str, from: &str) -> Tour {
+        let (this, tour) = (self.clone(), self.0.store.tour(prefix, from));
+        stream::once(async move { this.vouch().await.map(|()| tour) }).try_flatten().boxed()
     }
 
     async fn usage(&self) -> Result<Usage, StoreError> {

@@ -18,7 +18,9 @@ use async_trait::async_trait;
 use baton_net::clock;
 use baton_protocol::codec::unseal;
 use baton_protocol::{Level, Tick};
-use baton_store::{Listing, Owner, Store, StoreError, StoreOp, StoreReply, StoreResult, Usage};
+use baton_store::{
+    Listing, Owner, Store, StoreError, StoreOp, StoreReply, StoreResult, Tour, Usage,
+};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
@@ -213,6 +215,10 @@ impl Store for Guarded {
 
     fn list(&self, prefix: &str) -> Listing {
         self.store.list(prefix)
+    }
+
+    fn tour(&self, prefix: &str, from: &str) -> Tour {
+        self.store.tour(prefix, from)
     }
 
     async fn usage(&self) -> Result<Usage, StoreError> {

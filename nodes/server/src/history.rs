@@ -7,7 +7,7 @@ use baton_net::admin::MoveReport;
 use baton_net::clock;
 use baton_net::latency::Recorder;
 use baton_net::problems::Kind;
-use baton_protocol::ShardId;
+use baton_protocol::{BlockId, Id, ShardId};
 use baton_shard::Event;
 use parking_lot::Mutex;
 use tracing::{debug, error, info, warn};
@@ -15,6 +15,8 @@ use tracing::{debug, error, info, warn};
 use crate::node::Node;
 
 const MOVES_KEPT: usize = 256;
+/// Any more are left to the daily sweep.
+const ABANDONED_KEPT: usize = 1 << 16;
 /// How long a loss is shown as a problem after its shard has last told of it.
 const LOSS_SHOWN: Duration = Duration::from_secs(3600);
 
@@ -22,6 +24,29 @@ const LOSS_SHOWN: Duration = Duration::from_secs(3600);
 pub struct History {
     pub totals: Mutex<Totals>,
     pub waits: Waits,
+    pub abandoned: Abandoned,
+}
+
+/// Each [`Event::Abandoned`] that the sweep has yet to see to.
+#[derive(Default)]
+pub struct Abandoned(Mutex<VecDeque<(Id, BlockId)>>, tokio::sync::Notify);
+
+impl Abandoned {
+    pub fn push(&self, file: Id, next: BlockId) {
+        let mut queue = self.0.lock();
+        if queue.len() < ABANDONED_KEPT {
+            queue.push_back((file, next));
+        }
+        self.1.notify_one();
+    }
+
+    pub fn pop(&self) -> Option<(Id, BlockId)> {
+        self.0.lock().pop_front()
+    }
+
+    pub async fn until_pushed(&self) {
+        self.1.notified().await
+    }
 }
 
 #[derive(Default)]
@@ -77,6 +102,7 @@ impl History {
             Event::Expired { session, file } => {
                 warn!(%shard, %session, %file, "a write lease expired");
             }
+            Event::Abandoned { file, next } => self.abandoned.push(file, next),
             Event::Loss { client, file } => {
                 let why = format!("it may have lost unsynced writes, as to the file {file}");
                 node.problems.raise_for(LOSS_SHOWN, Kind::LostWrites, &client, why);

@@ -19,8 +19,8 @@ use baton_net::{Dialer, Server, clock};
 use baton_protocol::Tick;
 use baton_protocol::codec::unseal;
 use baton_store::{
-    Bucket, Condition, Listing, Owner, Store, StoreError, StoreOp, StoreReply, StoreResult, Usage,
-    Version, metadata_probe_key, probe_key,
+    Bucket, Condition, Listing, Owner, Store, StoreError, StoreOp, StoreReply, StoreResult, Tour,
+    Usage, Version, metadata_probe_key, probe_key,
 };
 use futures::StreamExt;
 use futures::future::{join_all, select_all, try_join_all};
@@ -240,6 +240,10 @@ impl Store for Compared {
 
     fn list(&self, prefix: &str) -> Listing {
         self.store.list(prefix)
+    }
+
+    fn tour(&self, prefix: &str, from: &str) -> Tour {
+        self.store.tour(prefix, from)
     }
 
     async fn usage(&self) -> Result<Usage, StoreError> {

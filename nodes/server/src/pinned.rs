@@ -21,6 +21,7 @@ fn what_a_server_stores_is_frozen() {
         .root::<Strikes>(&quarantine::key(ShardId(23)))
         .root::<(StoreHeartbeat, Vec<u8>)>(&StoreHeartbeat::key(ShardId(23)))
         .assert_pinned("server");
+    Format::default().root::<String>(crate::sweep::KEY).assert_pinned("sweep");
 }
 
 /// Messages may change freely until their version is released. `docs/format.md` says how to pin it then.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use baton_net::problems::{Problems, Report};
-use baton_store::{Listing, OpenError, Store, StoreError, StoreOp, StoreResult, Usage};
+use baton_store::{Listing, OpenError, Store, StoreError, StoreOp, StoreResult, Tour, Usage};
 use tokio::net::TcpListener;
 
 const RETRY: Duration = Duration::from_secs(1);
@@ -62,6 +62,10 @@ impl Store for Reporting {
 
     fn list(&self, prefix: &str) -> Listing {
         self.store.list(prefix)
+    }
+
+    fn tour(&self, prefix: &str, from: &str) -> Tour {
+        self.store.tour(prefix, from)
     }
 
     async fn usage(&self) -> Result<Usage, StoreError> {

@@ -1,11 +1,12 @@
 //! The store gives back what is deleted, overwritten or never committed, and nothing else.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_protocol::{BlockId, Id, SessionId, Token};
-use baton_store::{Condition, StoreOp};
+use baton_store::{Condition, Listing, Stop, Store, StoreError, StoreOp, StoreResult, Tour, Usage};
 use baton_testing::{Clients, Cluster, command, eventually, refusal};
 use bytes::Bytes;
 
@@ -28,6 +29,14 @@ fn block_bytes(data: &Path) -> u64 {
         Ok(entries) => entries.flatten().map(|entry| block_bytes(&entry.path())).sum(),
         Err(_) if data.file_name().unwrap().to_string_lossy().starts_with("anchor.") => 0,
         Err(_) => bytes_under(data),
+    }
+}
+
+fn blocks_of(file: Id, data: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+    match fs::read_dir(data) {
+        Ok(entries) => entries.flatten().flat_map(|it| blocks_of(file, &it.path())).collect(),
+        Err(_) if !data.to_str().unwrap().contains(&format!("/{file}.")) => Vec::new(),
+        Err(_) => vec![(data.into(), fs::read(data).unwrap())],
     }
 }
 
@@ -81,16 +90,21 @@ fn a_sweep_deletes_what_a_dead_client_uploaded_and_spares_all_that_lives_or_may(
     servers.iter().for_each(|server| cluster.pause(server));
     clients.run(abandoned.write(0, filled(4, MIB)));
     clients.run(kept.write(0, filled(5, MIB)));
-    eventually("both are uploaded", || block_bytes(&blocks) >= live + 2 * MIB);
+    let is_uploaded = |file: &baton_client::File| blocks_of(file.id(), &blocks).len() == 2;
+    eventually("both are uploaded", || is_uploaded(&abandoned) && is_uploaded(&kept));
+    let stored = blocks_of(abandoned.id(), &blocks);
     doomed.abandon();
     servers.iter().for_each(|server| cluster.kill(server));
     cluster.up();
 
-    let mut deleted = 0;
-    eventually("the dead client's block is swept", || {
-        deleted += cluster.json(&["gc"])["blocks_deleted"].as_u64().unwrap();
-        deleted > 0 && block_bytes(&blocks) == live
-    });
+    cluster.baton(&["gc"]);
+    eventually("the dead client's block goes unasked", || block_bytes(&blocks) == live);
+    // As if its upload had been under way all this time.
+    for (path, block) in stored {
+        fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, block)).unwrap();
+    }
+    cluster.baton(&["gc"]);
+    assert_eq!(block_bytes(&blocks), live);
     clients.run(kept.sync());
     let paths = clients.client().paths();
     assert!(clients.run(paths.read("/abandoned")) == filled(2, MIB));
@@ -108,6 +122,48 @@ fn a_block_that_a_gateway_has_forgotten_under_a_directorys_name_is_swept_too() {
         store.unwrap().execute(StoreOp::Put { key, body, when }).await.unwrap();
     });
     assert_eq!(cluster.json(&["gc"])["blocks_deleted"], 1);
+}
+
+/// Has a mark after each key. Every tour of it fails after the first.
+struct Faltering(Arc<dyn Store>, Vec<String>);
+
+#[async_trait::async_trait]
+impl Store for Faltering {
+    async fn execute(&self, op: StoreOp) -> StoreResult {
+        self.0.execute(op).await
+    }
+
+    fn list(&self, prefix: &str) -> Listing {
+        self.0.list(prefix)
+    }
+
+    fn tour(&self, _: &str, from: &str) -> Tour {
+        let next = self.1.iter().find(|key| key.as_str() > from).cloned();
+        let failure = Err(StoreError::Unavailable("it falters".into()));
+        let stops = next.map(|key| [Ok(Stop::Key(key.clone())), Ok(Stop::Mark(key)), failure]);
+        Box::pin(futures::stream::iter(stops.into_iter().flatten()))
+    }
+
+    async fn usage(&self) -> Result<Usage, StoreError> {
+        self.0.usage().await
+    }
+}
+
+#[test]
+fn after_an_error_a_sweep_goes_on_from_where_it_was() {
+    let cluster = cluster();
+    let key = |number| BlockId { number, ..BlockId::FIRST }.key(Id::ROOT);
+    Clients::of(&cluster).runtime.block_on(async {
+        let store = baton_store::open(cluster.dir().join("store").to_str().unwrap()).await;
+        let store = Faltering(store.unwrap(), (0..5).map(key).collect());
+        for key in store.1.clone() {
+            let (body, when) = (filled(0, 10), Condition::Always);
+            store.execute(StoreOp::Put { key, body, when }).await.unwrap();
+        }
+        let dialer = baton_net::Dialer::connect(&cluster.addresses()).await.unwrap();
+        let swept = baton_server::sweep(&dialer, &store, drop).await.unwrap();
+        assert_eq!((swept.blocks_seen, swept.blocks_deleted, swept.bytes_freed), (5, 5, 50));
+    });
 }
 
 #[test]

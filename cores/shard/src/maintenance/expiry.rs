@@ -2,7 +2,7 @@
 //! without a name, and the extents that a truncation has cut off.
 
 use baton_protocol::message::Cap;
-use baton_protocol::{Id, Release, SessionId};
+use baton_protocol::{BlockId, Id, Release, SessionId};
 
 use crate::commit::Clients;
 use crate::context::Context;
@@ -32,6 +32,8 @@ pub fn expire_hold(
         let hold = &cx.state.own.holds[&(id, session)];
         let (is_evicted, credential) = (hold.is_evicted, hold.credential);
         let may_have_lost = hold.buffers();
+        let next = BlockId { session, token: hold.token, number: hold.next_block };
+        let may_have_uploaded = hold.grant.is_some() && !id.is_directory();
         if may_have_lost {
             let record =
                 losses::recording(cx, &clients.sessions, (id, session), (credential, false));
@@ -58,6 +60,9 @@ pub fn expire_hold(
         cx.raise_read_barrier();
         if may_have_lost {
             losses::announce(cx, &clients.sessions, (id, session));
+        }
+        if may_have_uploaded {
+            cx.io.report(Event::Abandoned { file: id, next });
         }
         if !keeps_locks {
             cx.io.report(Event::Expired { session, file: id });

@@ -24,6 +24,14 @@ const FULL_FORCE: c_int = 128;
 /// answer unless it has `FULL_TRY`, and blocks can take it there before the pool is marked full.
 pub const EVEN_IF_FULL: c_int = FULL_FORCE | FULL_TRY;
 
+#[repr(C)]
+pub struct ListItem {
+    pub name_len: usize,
+    pub name: *const u8,
+    /// The same two for its namespace, and for its locator.
+    _rest: [usize; 4],
+}
+
 macro_rules! functions {
     ($(fn $name:ident($($argument:ty),*) $(-> $result:ty)?;)*) => {
         pub struct Librados {
@@ -66,6 +74,13 @@ functions! {
     fn nobjects_list_open(Handle, *mut Handle) -> c_int;
     fn nobjects_list_next(Handle, *mut Text, *mut Text, *mut Text) -> c_int;
     fn nobjects_list_close(Handle);
+    fn object_list_begin(Handle) -> Handle;
+    fn object_list_end(Handle) -> Handle;
+    fn object_list_slice(Handle, Handle, Handle, usize, usize, *mut Handle, *mut Handle);
+    fn object_list(Handle, Handle, Handle, usize, Text, usize, *mut ListItem, *mut Handle) -> c_int;
+    fn object_list_free(usize, *mut ListItem);
+    fn object_list_cursor_cmp(Handle, Handle, Handle) -> c_int;
+    fn object_list_cursor_free(Handle, Handle);
 
     fn aio_create_completion2(*mut c_void, Callback, *mut Handle) -> c_int;
     fn aio_get_return_value(Handle) -> c_int;

@@ -10,6 +10,8 @@ mod places;
 #[allow(unsafe_code)]
 mod pool;
 mod segments;
+#[allow(unsafe_code)]
+mod slices;
 
 use std::io;
 use std::sync::atomic::AtomicBool;
@@ -33,7 +35,7 @@ use crate::lanes::Lanes;
 use crate::url::PoolUrl;
 use crate::{
     Condition, Hedger, Listed, Listing, OpenError, Store, StoreError, StoreOp, StoreReply,
-    StoreResult, Usage, Version, key,
+    StoreResult, Tour, Usage, Version, key,
 };
 
 const LANE_WIDTH: usize = 128;
@@ -225,6 +227,10 @@ impl Store for Rados {
         let len = if let StoreOp::GetRange { len, .. } = op { len.min(WINDOW) } else { WINDOW };
         let limits = (READS_MAX, LATE_READ.mul_f64(len as f64 / f64::from(1 << 20)));
         self.reads.run(limits, |_| self.carry_out(op.clone(), None)).await
+    }
+
+    fn tour(&self, prefix: &str, from: &str) -> Tour {
+        slices::tour(self.pool, prefix, from)
     }
 
     /// RADOS keeps no order among names, so this reads all of them, whatever the prefix.

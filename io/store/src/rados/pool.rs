@@ -33,7 +33,7 @@ pub struct Pool {
     cluster: Handle,
     name: CString,
     namespace: CString,
-    io: Handle,
+    pub io: Handle,
     /// One for each shard whose log this process has touched.
     logs: Mutex<BTreeMap<String, Handle>>,
 }

@@ -23,8 +23,8 @@ use self::settings::Settings;
 use crate::lanes::Lanes;
 use crate::url::BucketUrl;
 use crate::{
-    Condition, Listed, Listing, OpenError, Store, StoreError, StoreOp, StoreReply, StoreResult,
-    Usage, Version, key,
+    Condition, Listed, Listing, OpenError, Stop, Store, StoreError, StoreOp, StoreReply,
+    StoreResult, Tour, Usage, Version, key,
 };
 
 const LANE_WIDTH: usize = 64;
@@ -188,13 +188,28 @@ impl Store for S3 {
     }
 
     fn list(&self, prefix: &str) -> Listing {
-        // `object_store` matches only whole words.
-        let folder = Path::from(prefix.rsplit_once('/').map_or("", |(folder, _)| folder));
-        let prefix = prefix.to_owned();
+        let (folder, prefix) = (folder_of(prefix), prefix.to_owned());
         (self.bucket.list(Some(&folder)).map_err(failure))
             .map_ok(|object| Listed { key: object.location.into(), size: object.size })
             .try_filter(move |listed| ready(listed.key.starts_with(&prefix)))
             .boxed()
+    }
+
+    /// A bucket lists its keys in order, so any of them is a mark.
+    fn tour(&self, prefix: &str, from: &str) -> Tour {
+        const LEG: usize = 50_000;
+        let (folder, prefix) = (folder_of(prefix), prefix.to_owned());
+        let objects = match from {
+            "" => self.bucket.list(Some(&folder)),
+            _ => self.bucket.list_with_offset(Some(&folder), &from.into()),
+        };
+        let keys = objects.map_err(failure).map_ok(|object| String::from(object.location));
+        let legs = keys.try_filter(move |key| ready(key.starts_with(&prefix))).try_chunks(LEG);
+        let stops = legs.map_err(|error| error.1).map_ok(|keys| {
+            let mark = keys.last().cloned().map(Stop::Mark);
+            futures::stream::iter(keys.into_iter().map(Stop::Key).chain(mark).map(Ok))
+        });
+        stops.try_flatten().boxed()
     }
 
     async fn usage(&self) -> Result<Usage, StoreError> {
@@ -208,6 +223,11 @@ impl Store for S3 {
     async fn keep_reserve(&self) -> Result<(), StoreError> {
         self.restore_ballast().await
     }
+}
+
+/// `object_store` matches only whole words.
+fn folder_of(prefix: &str) -> Path {
+    Path::from(prefix.rsplit_once('/').map_or("", |(folder, _)| folder))
 }
 
 /// radosgw refuses in `If-Match` the quotes that it sent itself.

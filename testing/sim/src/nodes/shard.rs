@@ -270,6 +270,7 @@ impl Running {
             Event::Imported { .. } => "move: imported",
             Event::Moved { .. } => "move: completed",
             Event::Expired { .. } => "lease: holds expired",
+            Event::Abandoned { .. } => "lease: grants abandoned",
             Event::Loss { .. } => "lease: losses announced",
             Event::Evicted { .. } => "lease: evictions",
             Event::Defaulted { .. } => "lease: writers evicted for not flushing",

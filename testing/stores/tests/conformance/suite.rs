@@ -99,6 +99,34 @@ pub async fn a_record_survives_the_deletion_of_its_last_neighbour(store: Handle)
     }
 }
 
+pub async fn a_tour_has_each_key_once_and_goes_on_from_any_mark(store: Handle) {
+    use baton_store::Stop;
+    use futures::TryStreamExt;
+    let keys = Vec::from_iter(
+        ["data", "leaf"].map(|it| (10..30).map(move |n| format!("{it}/{n}"))).into_iter().flatten(),
+    );
+    for key in &keys {
+        store.put(key, "x", Always).await.unwrap();
+    }
+    let tour = async |prefix, from: &str| -> Vec<Stop> {
+        store.store.tour(prefix, from).try_collect().await.unwrap()
+    };
+    let keys_of = |stops: &[Stop]| {
+        let key = |it: &Stop| if let Stop::Key(key) = it { Some(key.clone()) } else { None };
+        let mut keys = Vec::from_iter(stops.iter().filter_map(key));
+        keys.sort();
+        keys
+    };
+    let stops = tour("", "").await;
+    assert_eq!(keys_of(&stops), keys);
+    assert_eq!(keys_of(&tour("data/", "").await), keys[..20]);
+    for (at, stop) in stops.iter().enumerate().rev().step_by(stops.len() / 100 * 30 + 1) {
+        if let Stop::Mark(mark) = stop {
+            assert_eq!(keys_of(&tour("", mark).await), keys_of(&stops[at..]));
+        }
+    }
+}
+
 pub async fn a_key_may_begin_another(store: Handle) {
     let keys = ["log/1", "log/1/2", "log/1/2/3"];
     for key in keys {

@@ -1,0 +1,24 @@
+//! Deletes what crashes have left in the store. Shards delete all else as they go.
+//!
+//! Nearly all of it is blocks that a client uploaded and did not live to commit. Their names follow from its
+//! hold, so [`strays`] finds them as soon as that expires, whatever the size of the store. The rest is a few
+//! objects for each crash of a server. Only a listing finds those, of which [`daily`] does a bounded part.
+
+mod daily;
+mod judge;
+mod strays;
+mod tour;
+
+use std::sync::Arc;
+
+pub use self::judge::Swept;
+pub(crate) use self::judge::{Holds, find_garbage};
+pub use self::tour::sweep;
+use crate::host::Hosting;
+
+/// Where the daily sweep goes on. From level 15.
+pub(crate) const KEY: &str = "sweep";
+
+pub async fn run(hosting: Arc<Hosting>) {
+    tokio::join!(daily::run(&hosting), strays::run(&hosting));
+}
