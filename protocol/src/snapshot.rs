@@ -9,11 +9,17 @@ use std::time::{Duration, UNIX_EPOCH};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::at_most;
-use crate::{Entry, Inode, Layout, Name, NameHash, Timestamp};
+use crate::{Entry, Error, Id, Inode, Layout, Name, NameHash, Timestamp};
 
+/// Where mounts show the snapshots, in a volume's top directory. Nothing else can get that name there.
+pub const DIRECTORY: &[u8] = b".snapshot";
 /// Of one volume. A schedule may keep half as many, and the rest are for those taken by hand.
 pub const SNAPSHOTS_MAX: usize = 1024;
 pub const SCHEDULE_RULES_MAX: usize = 8;
+
+pub fn check_new_name(dir: Id, name: &Name) -> Result<(), Error> {
+    if name.as_bytes() == DIRECTORY && dir.is_volume() { Err(Error::ReadOnly) } else { Ok(()) }
+}
 
 /// No volume uses one twice, and no snapshot has the first, which is zero.
 #[derive(
@@ -95,7 +101,8 @@ pub struct SnapshotsReport {
 
 /// A read of one id in a snapshot. It grants nothing, and waits for no writer.
 ///
-/// The answer is `Error::Stale` if the snapshot has been deleted, or does not have the id.
+/// The answer is `Error::Stale` if the snapshot has been deleted, or does not have the id. For the volume's
+/// own id that is so as soon as the deletion is answered. Other ids may give their old answers a little longer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PastRead {
     /// [`Past::Inode`].

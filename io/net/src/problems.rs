@@ -51,6 +51,8 @@ pub enum Kind {
     CredentialExpires,
     /// The subject is a mount whose kernel cannot be trusted with names.
     UncachedNames,
+    /// The subject is a volume whose scheduled snapshot cannot be taken.
+    SnapshotsFailing,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -63,7 +65,7 @@ pub enum Severity {
 }
 
 impl Kind {
-    pub const ALL: [Kind; 11] = [
+    pub const ALL: [Kind; 12] = [
         Kind::Damaged,
         Kind::StoreFull,
         Kind::StoreRefuses,
@@ -75,6 +77,7 @@ impl Kind {
         Kind::Newer,
         Kind::CredentialExpires,
         Kind::UncachedNames,
+        Kind::SnapshotsFailing,
     ];
 
     /// As in JSON, and in the label of a metric.
@@ -91,6 +94,7 @@ impl Kind {
             Kind::Newer => "newer",
             Kind::CredentialExpires => "credential_expires",
             Kind::UncachedNames => "uncached_names",
+            Kind::SnapshotsFailing => "snapshots_failing",
         }
     }
 
@@ -99,7 +103,7 @@ impl Kind {
             Kind::StoreNearlyFull | Kind::LostWrites | Kind::Quarantined | Kind::LogUntrimmed => {
                 Severity::Warning
             }
-            Kind::UncachedNames => Severity::Warning,
+            Kind::UncachedNames | Kind::SnapshotsFailing => Severity::Warning,
             Kind::CredentialExpires => Severity::Warning,
             _ => Severity::Error,
         }
@@ -127,6 +131,9 @@ impl Kind {
             }
             Kind::UncachedNames => {
                 "Its answers are right, but slow. Use Linux 6.6 to 6.18, or 7.1 or later"
+            }
+            Kind::SnapshotsFailing => {
+                "Mend the other problems, and start the servers that are down. It is tried again by itself"
             }
             Kind::Newer => {
                 "Leave the object as it is, and give every server the release that wrote it"

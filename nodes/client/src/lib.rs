@@ -52,6 +52,7 @@ mod real_routes;
 mod reporter;
 pub mod routing;
 mod search;
+mod snapshot_tree;
 mod snapshots;
 mod sqlite;
 mod transfers;
@@ -72,6 +73,7 @@ pub use names::{Condition, Created, RenameMode};
 pub use paths::Paths;
 pub use permission::User;
 pub use real::{ConnectError, RealHost};
+pub use snapshot_tree::{PastName, PastNode, SnapshotTree};
 pub use volumes::{Capacity, Top, Volumes};
 pub use write_back::LentPages;
 

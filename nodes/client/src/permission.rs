@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use baton_protocol::acl::STICKY;
 use baton_protocol::permission::{Identities, Need};
+use baton_protocol::snapshot::check_new_name;
 use baton_protocol::{ANCESTRY_MAX, Error as Refusal, Grounds, Id, Inode, Op, Outcome};
 
 use crate::{Client, Error, File, Result};
@@ -146,6 +147,11 @@ impl Client {
 
     /// As [`Client::check_access`], for all that an operation needs.
     pub(crate) async fn check_permission(&self, op: &Op) -> Result<()> {
+        match op {
+            Op::Create { dir, name, .. } => check_new_name(*dir, name)?,
+            Op::Rename(it) if it.replaced.is_none() => check_new_name(it.to_dir, &it.to_name)?,
+            _ => {}
+        }
         let Some(who) = of_the_call() else { return Ok(()) };
         for (id, need) in who.judge(op, &self.peek(op.target()).await?.value, false)? {
             match self.check_access(id, need).await {

@@ -1,17 +1,20 @@
 //! Reading: a view of one version of the file, then the blocks that it names.
 
+use std::borrow::Borrow;
 use std::ops::Range;
+use std::sync::Arc;
 
 use baton_client_core::View;
-use baton_protocol::{BlockId, Error as Refusal, Op, Source, WINDOW, block};
+use baton_protocol::{BlockId, Error as Refusal, Extent, Id, Op, Source, WINDOW, block};
 use bytes::Bytes;
 
 use crate::blocks::{Block, Fault, Stripe};
+use crate::driver::Driver;
 use crate::{Error, File, Result};
 
 static ZEROS: [u8; 128 << 10] = [0; 128 << 10];
 /// How much of a layout to ask for, when it is likely to be cached.
-const LAYOUT_SPAN: u64 = 64 * WINDOW;
+pub(crate) const LAYOUT_SPAN: u64 = 64 * WINDOW;
 /// The kernel's own read-ahead arrives out of order by about this much.
 const REORDERING: u64 = 1 << 20;
 /// The neighbours of a larger file would slow its own fetch down, so they are guessed only after that.
@@ -51,10 +54,19 @@ impl ReadaheadState {
     }
 }
 
-enum Piece {
+pub(crate) enum Piece {
     Bytes(Bytes),
     Zeros(u64),
     Stripe(Stripe, Range<usize>),
+}
+
+impl Driver {
+    /// Reports that the store has lost a block.
+    pub fn lacks(&self, file: Id, block: BlockId) -> Error {
+        let key = block.key(file);
+        self.report_damage(&key, "it is missing");
+        Error::Store(format!("{key} is missing"))
+    }
 }
 
 impl File {
@@ -70,7 +82,7 @@ impl File {
         let mut missing: Option<BlockId> = None;
         loop {
             let view = self.whole_view(range.clone(), missing.is_some()).await?;
-            let pieces = self.claim(&view);
+            let pieces = claim(self.client.driver(), self.id, view.range.clone(), &view.extents);
             self.read_ahead(&view);
             let waits =
                 pieces.iter().any(|piece| matches!(piece, Piece::Stripe(Stripe::Coming(..), _)));
@@ -87,11 +99,7 @@ impl File {
                 Err(Fault::Failed(error)) => return Err(error),
                 // Compaction or another writer has replaced it since we got the layout.
                 Err(Fault::Missing(block)) if missing.replace(block) != Some(block) => {}
-                Err(Fault::Missing(block)) => {
-                    let key = block.key(self.id);
-                    self.client.driver().report_damage(&key, "it is missing");
-                    return Err(Error::Store(format!("{key} is missing")));
-                }
+                Err(Fault::Missing(block)) => return Err(driver.lacks(self.id, block)),
             }
         }
     }
@@ -188,37 +196,6 @@ impl File {
         }
     }
 
-    /// Starts every fetch that the view needs.
-    fn claim(&self, view: &View) -> Vec<Piece> {
-        let driver = self.client.driver();
-        let (mut pieces, mut position) = (Vec::new(), view.range.start);
-        for extent in &view.extents {
-            pieces
-                .extend((position < extent.offset).then(|| Piece::Zeros(extent.offset - position)));
-            position = extent.end();
-            match extent.source {
-                Source::Inline(ref bytes) => pieces.push(Piece::Bytes(bytes.clone())),
-                Source::Hole => pieces.push(Piece::Zeros(extent.len)),
-                Source::Block { block, at, block_len: len, hash } => {
-                    let wanted = u64::from(at)..u64::from(at) + extent.len;
-                    let numbers = block::stripes(wanted.clone());
-                    let stripes = driver.blocks.claim(
-                        driver,
-                        Block { id: block, file: self.id, len, hash },
-                        numbers.clone(),
-                    );
-                    pieces.extend(numbers.zip(stripes).map(|(number, stripe)| {
-                        let start = number * block::STRIPE;
-                        let end = (wanted.end - start).min(block::STRIPE);
-                        Piece::Stripe(stripe, wanted.start.saturating_sub(start) as _..end as _)
-                    }));
-                }
-            }
-        }
-        pieces.extend((position < view.range.end).then(|| Piece::Zeros(view.range.end - position)));
-        pieces
-    }
-
     fn read_ahead(&self, read: &View) {
         let driver = self.client.driver();
         let limit = AHEAD_MAX.min(driver.blocks.capacity() as u64 / 4);
@@ -226,7 +203,7 @@ impl File {
         if let Some(ahead) = ahead.filter(|ahead| ahead.start < ahead.end.min(read.size))
             && let Some(view) = driver.with(|core| core.cached_view(self.id, ahead))
         {
-            self.claim(&view);
+            claim(driver, self.id, view.range, view.extents);
         }
     }
 }
@@ -241,7 +218,42 @@ fn seek_spans() -> impl FnMut(u64) -> Range<u64> {
     }
 }
 
-async fn gather(pieces: Vec<Piece>) -> Result<Vec<Bytes>, Fault> {
+/// Starts every fetch that a range of the file needs, given its extents there.
+pub(crate) fn claim(
+    driver: &Arc<Driver>,
+    file: Id,
+    range: Range<u64>,
+    extents: impl IntoIterator<Item = impl Borrow<Extent>>,
+) -> Vec<Piece> {
+    let (mut pieces, mut position) = (Vec::new(), range.start);
+    for extent in extents {
+        let extent: &Extent = extent.borrow();
+        pieces.extend((position < extent.offset).then(|| Piece::Zeros(extent.offset - position)));
+        position = extent.end();
+        match extent.source {
+            Source::Inline(ref bytes) => pieces.push(Piece::Bytes(bytes.clone())),
+            Source::Hole => pieces.push(Piece::Zeros(extent.len)),
+            Source::Block { block, at, block_len: len, hash } => {
+                let wanted = u64::from(at)..u64::from(at) + extent.len;
+                let numbers = block::stripes(wanted.clone());
+                let stripes = driver.blocks.claim(
+                    driver,
+                    Block { id: block, file, len, hash },
+                    numbers.clone(),
+                );
+                pieces.extend(numbers.zip(stripes).map(|(number, stripe)| {
+                    let start = number * block::STRIPE;
+                    let end = (wanted.end - start).min(block::STRIPE);
+                    Piece::Stripe(stripe, wanted.start.saturating_sub(start) as _..end as _)
+                }));
+            }
+        }
+    }
+    pieces.extend((position < range.end).then(|| Piece::Zeros(range.end - position)));
+    pieces
+}
+
+pub(crate) async fn gather(pieces: Vec<Piece>) -> Result<Vec<Bytes>, Fault> {
     let mut gathered = Vec::with_capacity(pieces.len());
     for piece in pieces {
         match piece {

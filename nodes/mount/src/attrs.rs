@@ -193,13 +193,7 @@ impl Attrs {
     }
 
     pub async fn list_xattrs(&self, id: Id, caller: Caller) -> Result<Bytes> {
-        let mut list = Vec::new();
-        for (name, _) in &self.client.getattr(id).await?.value.xattrs {
-            if caller.uid == 0 || !name.starts_with(b"trusted.") {
-                list.extend(name.iter().chain(&[0]));
-            }
-        }
-        Ok(list.into())
+        Ok(convert::xattr_names(&self.client.getattr(id).await?.value, caller))
     }
 
     pub async fn set_xattr(

@@ -78,6 +78,11 @@ pub fn attr(inode: &Inode) -> fuse::Attr {
     }
 }
 
+pub fn xattr_names(inode: &Inode, caller: fuse::Caller) -> Bytes {
+    let shown = inode.xattrs.iter().filter(|it| caller.uid == 0 || !it.0.starts_with(b"trusted."));
+    shown.flat_map(|(name, _)| name.iter().copied().chain([0])).collect()
+}
+
 pub fn timestamp(time: SetTime) -> Timestamp {
     Timestamp(match time {
         SetTime::To(to) => to.0,

@@ -254,7 +254,7 @@ fn start_components(
     let seats = node.memory.seats();
     tokio::spawn(witness::follow_setting(witnessing.clone()));
     tokio::spawn(balance::run(hosting.clone(), peers.clone(), (balancer.clone(), loads)));
-    tokio::spawn(patrol::run(node.clone()));
+    tokio::spawn(patrol::run(hosting.clone()));
     tokio::spawn(sweep::run(hosting.clone()));
     let gossiper = Gossiper { node, peers, reach, monitor, balancer, checks: Default::default() };
     let watched = hosting.clone();

@@ -1,4 +1,5 @@
 //! Looks at the objects that a server needs only when it starts, so that their loss is known before then.
+//! Also looks for schedules of snapshots that fail.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,7 +8,7 @@ use baton_net::problems::Kind;
 use baton_protocol::codec::unseal_bytes;
 use baton_store::{Owner, Store, StoreError, StoreOp, StoreReply};
 
-use crate::node::Node;
+use crate::host::{Hosted, Hosting};
 use crate::{credentials, objects, roster, superblock};
 
 const INTERVAL: Duration = Duration::from_secs(10);
@@ -28,9 +29,22 @@ pub async fn damaged_objects(store: &dyn Store) -> Result<Vec<(&'static str, Str
     Ok(damaged)
 }
 
-pub async fn run(node: Arc<Node>) {
+fn check_schedules(hosting: &Hosting) {
+    let (problems, kind) = (&hosting.node.problems, Kind::SnapshotsFailing);
+    for volume in hosting.all().iter().map(Hosted::reading).flat_map(|it| it.status.volumes.clone())
+    {
+        match volume.snapshots.is_some_and(|it| it.is_failing) {
+            true => problems.raise_for(2 * INTERVAL, kind, &volume.name, "one is overdue"),
+            false => problems.clear(kind, &volume.name),
+        }
+    }
+}
+
+pub async fn run(hosting: Arc<Hosting>) {
+    let node = &hosting.node;
     loop {
         tokio::time::sleep(INTERVAL).await;
+        check_schedules(&hosting);
         let Ok(damaged) = damaged_objects(&*node.store).await else { continue };
         for key in KEYS {
             match damaged.iter().find(|(damaged, _)| *damaged == key) {

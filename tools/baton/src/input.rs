@@ -161,10 +161,16 @@ fn count(text: &str) -> anyhow::Result<u64> {
 pub fn volume(text: &str) -> anyhow::Result<Name> {
     let name = text.strip_prefix("baton:").unwrap_or(text).trim_matches('/');
     ensure!(!name.contains('/'), "a volume is directly in the file system's root, as /moana is");
-    let is_plain = name.starts_with(|it: char| it.is_alphanumeric() || it == '_')
-        && name.chars().all(|it| it.is_alphanumeric() || "-_.+".contains(it));
-    ensure!(is_plain, "a volume's name has letters, digits, dots and dashes, as /moana-2 does");
+    ensure!(
+        is_plain(name),
+        "a volume's name has letters, digits, dots and dashes, as /moana-2 does"
+    );
     Ok(Name::new(name)?)
+}
+
+pub fn is_plain(name: &str) -> bool {
+    name.starts_with(|it: char| it.is_alphanumeric() || it == '_')
+        && name.chars().all(|it| it.is_alphanumeric() || "-_.+".contains(it))
 }
 
 #[cfg(test)]

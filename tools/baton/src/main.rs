@@ -32,7 +32,9 @@ mod output;
 mod pin;
 mod quarantine;
 mod relocate;
+mod schedule;
 mod server;
+mod snapshot;
 mod status;
 mod target;
 mod top;
@@ -63,6 +65,7 @@ enum Command {
     Mount(mount::Args),
     Credential(credential::Args),
     Volume(volume::Args),
+    Snapshot(snapshot::Args),
     Import(trees::import::Args),
     Rm(trees::rm::Args),
     Du(trees::du::Args),
@@ -101,6 +104,7 @@ impl Command {
             Command::Mount(args) => mount::run(args).await,
             Command::Credential(args) => credential::run(args).await,
             Command::Volume(args) => volume::run(args).await,
+            Command::Snapshot(args) => snapshot::run(args).await,
             Command::Import(args) => trees::import::run(args).await,
             Command::Rm(args) => trees::rm::run(args).await,
             Command::Du(args) => trees::du::run(args).await,

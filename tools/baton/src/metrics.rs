@@ -307,6 +307,13 @@ fn measure_volumes(status: &ServerStatus, metrics: &mut Metrics) {
     add("volume_quota_bytes", "The most that they may hold", |it| it.quota.bytes);
     add("volume_used_files", "Its files, links and directories", |it| Some(it.files));
     add("volume_quota_files", "The most that it may have", |it| it.quota.files);
+    add("volume_snapshots", "How many it has", |it| Some(it.snapshots.as_ref()?.count.into()));
+    add("volume_newest_snapshot_timestamp_seconds", "When its newest was taken", |it| {
+        Some(it.snapshots.as_ref()?.newest.as_ref()?.taken.0.max(0) as u64 / 1_000_000_000)
+    });
+    add("volume_schedule_failing", "1 while a snapshot that is due cannot be taken", |it| {
+        Some(it.snapshots.as_ref()?.is_failing.into())
+    });
 }
 
 fn measure_shards(status: &ServerStatus, metrics: &mut Metrics) {

@@ -4,6 +4,8 @@ use std::io::{self, IsTerminal, Write};
 use std::sync::OnceLock;
 use std::time::Duration;
 
+use baton_net::clock;
+use baton_protocol::Timestamp;
 use bytesize::ByteSize;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
@@ -67,6 +69,11 @@ pub fn bytes(size: u64) -> String {
 
 pub fn count(number: u64, one: &str, many: &str) -> String {
     format!("{number} {}", if number == 1 { one } else { many })
+}
+
+pub fn age(at: Timestamp) -> String {
+    let age = Duration::from_secs((clock::wall().0 - at.0).max(0) as u64 / 1_000_000_000);
+    humantime::format_duration(age).to_string()
 }
 
 /// Milliseconds, in whichever unit reads best.

@@ -3,12 +3,11 @@ use std::time::Duration;
 use baton_client::{Client, Options, RealHost};
 use baton_net::admin::{ClusterProblem, MoveReport, ServerStatus, Status};
 use baton_net::problems::{Kind, Severity};
-use baton_net::{AdminClient, Cluster, Dialer, clock};
-use baton_protocol::Timestamp;
+use baton_net::{AdminClient, Cluster, Dialer};
 use bytesize::ByteSize;
 
 use crate::losses;
-use crate::output::{Output, table};
+use crate::output::{Output, age, table};
 use crate::target::Target;
 
 const MOVES_SHOWN: usize = 5;
@@ -201,11 +200,6 @@ fn witnesses(status: &Status) -> String {
         "Shards with witnesses: {witnessed} of {}. Early answers: {early}. Blind fences: {blind}.\n",
         shards.len()
     )
-}
-
-fn age(at: Timestamp) -> String {
-    let age = Duration::from_secs((clock::wall().0 - at.0).max(0) as u64 / 1_000_000_000);
-    humantime::format_duration(age).to_string()
 }
 
 fn orders(cluster: &Cluster, status: &Status) -> String {

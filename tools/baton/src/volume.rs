@@ -3,13 +3,18 @@
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use baton_client::{Client, Error, Options, RealHost, Volumes};
 use baton_net::{AdminClient, Dialer};
+use baton_protocol::snapshot::Schedule;
 use baton_protocol::volume::{Quota, QuotaChange, VOLUMES_MAX, Volume, VolumeReport};
 use baton_protocol::{Error as Refusal, Id, Kind, Level, Name, NewInode};
 use serde_json::json;
 
 use crate::input::{self, Limit};
-use crate::output::{Output, bytes, table};
+use crate::output::{Output, age, bytes, table};
+use crate::schedule;
 use crate::target::Target;
+
+/// The list must come even when a volume's server is down.
+const OWNER_PATIENCE: std::time::Duration = std::time::Duration::from_secs(5);
 
 /// Give a show a directory with its own usage, quota and credentials
 #[derive(clap::Args)]
@@ -29,7 +34,7 @@ enum Verb {
     /// Make an empty volume in the root. It belongs to whoever runs this, as after `mkdir`
     #[command(after_help = "Example:\n  baton volume create /moana --quota 500TiB --files 200M")]
     Create(Setting),
-    /// Change a volume's quota. One that is below its usage removes nothing
+    /// Change a volume's quota, or its schedule of snapshots. A quota below its usage removes nothing
     #[command(after_help = "Example:\n  baton volume set /moana --quota 1.5PiB --files none")]
     Set(Setting),
     /// Show what each volume holds, and may hold
@@ -54,19 +59,29 @@ struct Setting {
     /// The most files, links and directories, such as 200M, or none
     #[arg(long, value_name = "COUNT", value_parser = input::limit_of_files)]
     files: Option<Limit>,
+    /// Take a snapshot in each period and keep the newest so many, such as hourly=24,daily=14, or none
+    ///
+    /// It replaces the whole schedule. A period can also be minutely, weekly, or a time such as 15min.
+    #[arg(long, value_name = "PERIOD=COUNT,...", value_parser = schedule::parse)]
+    keep: Option<Schedule>,
     #[command(flatten)]
     named: Named,
 }
 
 impl Setting {
+    async fn set_schedule(&self, client: &Client, volume: Id) -> Result<()> {
+        let Some(keep) = self.keep.clone() else { return Ok(()) };
+        client.set_schedule(volume, keep).await.context("cannot set the volume's schedule")
+    }
+
     fn change(&self) -> QuotaChange {
         QuotaChange { bytes: self.quota.map(|it| it.0), files: self.files.map(|it| it.0) }
     }
 }
 
 pub async fn run(Args { verb, target, output }: Args) -> Result<()> {
-    if let Verb::Set(Setting { quota: None, files: None, .. }) = verb {
-        bail!("there is nothing to set; give --quota, --files or both");
+    if let Verb::Set(Setting { quota: None, files: None, keep: None, .. }) = verb {
+        bail!("there is nothing to set; give --quota, --files or --keep");
     }
     let path = match &verb {
         Verb::Create(Setting { named, .. })
@@ -74,35 +89,53 @@ pub async fn run(Args { verb, target, output }: Args) -> Result<()> {
         | Verb::Remove(named) => &named.volume,
         Verb::List => "",
     };
-    let (dialer, path) = match path.trim_matches('/').contains('/') {
-        true => target.connect_at(path).await?,
-        false => (target.connect().await?, path.into()),
-    };
+    let (dialer, client, path) = connect(&target, path, !matches!(verb, Verb::List)).await?;
     let (name, output) = (input::volume(&path), &output);
-    let may = dialer.rights().admin || matches!(verb, Verb::List);
-    ensure!(may, "this takes an admin's credential; name one in --credential");
-    let options = Options { name: AdminClient::NAME.into(), ..Options::default() };
-    let client = Client::new(RealHost::keyless(dialer.clone()), options);
+    if let Verb::Create(Setting { keep: Some(_), .. }) | Verb::Set(Setting { keep: Some(_), .. }) =
+        verb
+    {
+        ensure!(dialer.status().await?.level >= Level::L15, schedule::NEEDS_LEVEL);
+    }
     let outcome = match &verb {
-        Verb::Create(setting) => create(&dialer, &client, (&name?, setting.change()), output).await,
-        Verb::Set(setting) => set(&client, (&name?, setting.change()), output).await,
+        Verb::Create(setting) => create(&dialer, &client, (&name?, setting), output).await,
+        Verb::Set(setting) => set(&client, (&name?, setting), output).await,
         Verb::Remove(_) => remove(&client, &name?, output).await,
         Verb::List => show(&client, Id::ROOT, output).await,
     };
     outcome.and(client.shutdown().await.map_err(Into::into))
 }
 
+/// Also returns the volume's path from the root.
+pub async fn connect(
+    target: &Target,
+    path: &str,
+    changes: bool,
+) -> Result<(Dialer, Client, String)> {
+    let (dialer, path) = match path.trim_matches('/').contains('/') {
+        true => target.connect_at(path).await?,
+        false => (target.connect().await?, path.into()),
+    };
+    let may = dialer.rights().admin || !changes;
+    ensure!(may, "this takes an admin's credential; name one in --credential");
+    let options = Options { name: AdminClient::NAME.into(), ..Options::default() };
+    Ok((dialer.clone(), Client::new(RealHost::keyless(dialer), options), path))
+}
+
 async fn create(
     dialer: &Dialer,
     client: &Client,
-    (name, change): (&Name, QuotaChange),
+    (name, setting): (&Name, &Setting),
     output: &Output,
 ) -> Result<()> {
-    let volume = Volume { name: name.clone(), quota: change.applied_to(Quota::default()) };
+    let volume =
+        Volume { name: name.clone(), quota: setting.change().applied_to(Quota::default()) };
     let (uid, gid) = (rustix::process::getuid().as_raw(), rustix::process::getgid().as_raw());
     let top = NewInode { kind: Kind::Directory, mode: 0o755, uid, gid, ..NewInode::default() };
     match client.create_volume(volume, top).await {
-        Ok(entry) => show(client, entry.id, output).await,
+        Ok(entry) => {
+            setting.set_schedule(client, entry.id).await?;
+            show(client, entry.id, output).await
+        }
         Err(Error::Refused(Refusal::Exists)) => match find(client, name).await {
             Ok(_) => bail!("the volume /{name} exists already; `baton volume set` changes it"),
             Err(_) => {
@@ -119,9 +152,10 @@ async fn create(
     }
 }
 
-async fn set(client: &Client, (name, change): (&Name, QuotaChange), output: &Output) -> Result<()> {
+async fn set(client: &Client, (name, setting): (&Name, &Setting), output: &Output) -> Result<()> {
     let id = find(client, name).await?;
-    client.set_quota(id, change).await?;
+    setting.set_schedule(client, id).await?;
+    client.set_quota(id, setting.change()).await?;
     // The root's owner has the new quota, and tells every shard as it asks them for their usage.
     client.volumes(Id::ROOT).await?;
     show(client, id, output).await
@@ -139,7 +173,7 @@ async fn remove(client: &Client, name: &Name, output: &Output) -> Result<()> {
     Ok(())
 }
 
-async fn find(client: &Client, name: &Name) -> Result<Id> {
+pub async fn find(client: &Client, name: &Name) -> Result<Id> {
     let id = client.lookup(Id::ROOT, name).await?.value.map(|entry| entry.id);
     id.filter(Id::is_volume).with_context(|| unknown(name))
 }
@@ -149,7 +183,13 @@ pub fn unknown(name: &Name) -> String {
 }
 
 async fn show(client: &Client, id: Id, output: &Output) -> Result<()> {
-    let Volumes { volumes, is_exact } = client.volumes(id).await?;
+    let Volumes { mut volumes, mut is_exact } = client.volumes(id).await?;
+    let ask = async |it: &mut VolumeReport| {
+        let answer = tokio::time::timeout(OWNER_PATIENCE, client.snapshots(it.id)).await;
+        it.snapshots = answer.ok().and_then(|it| Some(it.ok()?.1));
+    };
+    futures::future::join_all(volumes.iter_mut().map(ask)).await;
+    is_exact &= volumes.iter().all(|it| it.snapshots.is_some());
     output.print(&json!({ "volumes": volumes, "exact": is_exact }), || match is_exact {
         false => describe(&volumes) + "Some server has not answered, so this may be out of date.",
         true if volumes.is_empty() => {
@@ -169,7 +209,15 @@ pub fn describe(volumes: &[VolumeReport]) -> String {
     let rows = volumes.iter().map(|it| {
         let quota = limit(it.quota.bytes, it.bytes, bytes);
         let most_files = limit(it.quota.files, it.files, |count| count.to_string());
-        [format!("/{}", it.name), bytes(it.bytes), quota, it.files.to_string(), most_files]
+        let snapshots = it.snapshots.as_ref().map_or("?".into(), |it| {
+            let newest = it.newest.as_ref().map(|it| format!(", newest {} ago", age(it.taken)));
+            format!("{}{}", it.count, newest.unwrap_or_default())
+        });
+        let keep = it.snapshots.as_ref().map_or("?".into(), |it| {
+            schedule::show(&it.schedule) + if it.is_failing { " (FAILING)" } else { "" }
+        });
+        let (name, files) = (format!("/{}", it.name), it.files.to_string());
+        [name, bytes(it.bytes), quota, files, most_files, snapshots, keep]
     });
-    table(["VOLUME", "USED", "QUOTA", "FILES", "QUOTA OF FILES"], rows)
+    table(["VOLUME", "USED", "QUOTA", "FILES", "QUOTA OF FILES", "SNAPSHOTS", "SCHEDULE"], rows)
 }

@@ -6,7 +6,9 @@ use std::collections::BTreeMap;
 use baton_protocol::message::Cap;
 use baton_protocol::permission::{Identities, Ids, Need};
 use baton_protocol::volume::check_boundary;
-use baton_protocol::{ANCESTRY_MAX, Entry, Error, Grounds, Id, Inode, Kind, Name, Op, Rename};
+use baton_protocol::{
+    ANCESTRY_MAX, Entry, Error, Grounds, Id, Inode, Kind, Name, Op, Rename, snapshot,
+};
 
 use super::draft::Draft;
 use super::permission::open_to_its_owner;
@@ -212,6 +214,9 @@ impl Draft<'_> {
     ) -> Result<(), Halt> {
         if inode.kind != Kind::Directory {
             return Err(Error::NotDirectory.into());
+        }
+        if from.is_none() {
+            snapshot::check_new_name(dir, name)?;
         }
         let hash = name.hashed();
         match self.name(dir, hash)? {

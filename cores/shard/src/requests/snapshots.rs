@@ -42,6 +42,10 @@ impl Handler<'_> {
 
     /// The store had all of the snapshot before that was named, so the answer waits for no edit.
     pub(super) fn read_past(&self, id: Id, era: Era, read: &PastRead) -> Result<Response, Halt> {
+        let catalog = self.cx.state.own.snapshots.catalogs.get(&id);
+        if catalog.is_some_and(|it| it.snapshots.iter().all(|it| it.era != era)) {
+            return Err(Error::Stale.into());
+        }
         let past = PastView::new(self.draft(), era, &self.cx.state.ownership).read(id, read)?;
         Ok(Response { outcome: Ok(Outcome::Past(past)), facts: Vec::new(), after: Lsn::default() })
     }

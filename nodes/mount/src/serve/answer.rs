@@ -48,6 +48,7 @@ pub enum Answer {
     File(OpenFile),
     Directory(Caller),
     Listing(Listed),
+    OfSnapshot(super::snapshots::Sender),
 }
 
 impl Answer {
@@ -92,6 +93,7 @@ impl FileSystem {
         }
         match answer {
             Answer::Done => reply.done(),
+            Answer::OfSnapshot(send) => send(&self.snapshots, reply),
             Answer::Data(data) => reply.data(&data),
             Answer::Xattr(value, room) => reply.xattr(&value, room),
             Answer::Pieces(pieces) => reply.pieces(&pieces),

@@ -8,6 +8,7 @@ mod answer;
 mod dispatch;
 mod outsiders;
 mod patience;
+mod snapshots;
 mod upper_cache;
 
 use std::ops::Range;
@@ -16,7 +17,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
-use baton_client::{Client, Generation, Host};
+use baton_client::{Client, Generation, Host, SnapshotTree};
 use baton_fuse::{Abilities, Caller, Errno, Fetches, NodeId, Operation, Reply, Request, Session};
 use baton_kernel_cache::{Ledger, RequestContext};
 use baton_net::clock::tick as now;
@@ -57,6 +58,7 @@ pub struct FileSystem {
     leases: baton_protocol::Leases,
     abilities: Abilities,
     squash: Option<Squash>,
+    snapshots: SnapshotTree,
 }
 
 impl FileSystem {
@@ -90,6 +92,7 @@ impl FileSystem {
             leases,
             abilities: session.abilities,
             squash: Squash::new(client.clone(), caches.clone()),
+            snapshots: SnapshotTree::new(client.clone()),
             attrs: Attrs::new(client.clone(), caches.clone()),
             client,
             caches,
@@ -137,6 +140,7 @@ impl FileSystem {
         }
         REQUESTS.note(now());
         self.arrivals.held_back.remember(caller.thread);
+        let in_a_snapshot = snapshots::concern(node, &operation).then_some(node);
         let node = match operation {
             Operation::Forget(forgotten) => {
                 return forgotten.into_iter().for_each(|(node, count)| self.forget(node, count));
@@ -150,6 +154,7 @@ impl FileSystem {
             Operation::Release { .. } | Operation::ReleaseDir { .. } | Operation::SyncFs => {
                 NodeId::ROOT
             }
+            _ if in_a_snapshot.is_some() => NodeId::ROOT,
             _ => node,
         };
         let Some(context) = self.context_of(node, caller, &operation) else {
@@ -168,6 +173,9 @@ impl FileSystem {
         let waiter = wait.may_take_effect().then(baton_client::Caller::default);
         let its_waiter = waiter.clone();
         let mut answer = Box::pin(async move {
+            if let Some(node) = in_a_snapshot {
+                return (began, Box::pin(this.answer_for_snapshot(node, caller, operation)).await);
+            }
             let began = this.arrivals.date(caller, &operation, began).await;
             let call =
                 pin!(this.carry_out(context, caller, operation, began, for_a_lock.as_deref()));
@@ -260,6 +268,11 @@ impl FileSystem {
         listener: Option<&Listener>,
     ) -> Result<Answer> {
         let RequestContext { node, id, .. } = context;
+        if let Operation::Lookup { name } = &operation
+            && let Some(list) = self.snapshots.entrance(id, name).await?
+        {
+            return Ok(snapshots::show(list.clone(), Some(list)));
+        }
         let _announced = match self.hear_announcement(context, caller, &operation).await {
             Announcement::Admitted(write) => write,
             Announcement::Refused(answer) => return answer.map(Answer::Count),
@@ -301,6 +314,9 @@ impl FileSystem {
     }
 
     fn forget(&self, node: NodeId, lookups: u64) {
+        if SnapshotTree::has_number(node.0) {
+            return self.snapshots.forget(node.0, lookups);
+        }
         let id = self.caches.ledger().id(node);
         if let Some((table, id)) = self.handle_table.as_ref().zip(id)
             && !Ledger::is_stand_in(node)

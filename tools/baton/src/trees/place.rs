@@ -6,6 +6,7 @@ use std::path::{Component, Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use baton_client::{Client, Options, RealHost};
 use baton_net::{AdminClient, Dialer};
+use baton_protocol::snapshot::check_new_name;
 use baton_protocol::{Entry, Id, Kind, Name};
 
 use crate::target::Target;
@@ -56,6 +57,11 @@ impl Place {
         self.path = inside(&self.path, &name).into();
         let found = self.client.lookup(dir, &name).await;
         self.entry = found.with_context(|| self.path.display().to_string())?.value;
+        ensure!(
+            self.entry.is_some() || check_new_name(dir, &name).is_ok(),
+            "{} has the snapshots, which only a mount reads and only `baton snapshot` changes",
+            self.path.display()
+        );
         self.named = Some((dir, name));
         Ok(())
     }

@@ -159,6 +159,10 @@ function drawVolumes({ volumes }) {
     const colour = used >= most ? "bad" : used >= 0.9 * most ? "warn" : "good";
     return bar(`${Math.floor((100 * used) / most)}% of ${show(most)}`, used / most, `var(--${colour})`);
   };
+  const newest = ({ newest, is_failing }) => {
+    const taken = newest ? new Date(newest.taken / 1e6).toLocaleString("en-GB") : "none";
+    return is_failing ? html("strong", { style: "color: var(--bad)" }, `${taken}; the schedule is failing`) : taken;
+  };
   byId("volumes-card").hidden = volumes.length === 0;
   table("volumes", volumes, "None.", [
     ["Volume", "path", (volume) => path(`/${volume.name}`)],
@@ -166,6 +170,8 @@ function drawVolumes({ volumes }) {
     ["Quota", "number", (volume) => quota(volume.bytes, volume.quota.bytes, bytes)],
     ["Files", "number", (volume) => count(volume.files)],
     ["Quota of files", "number", (volume) => quota(volume.files, volume.quota.files, count)],
+    ["Snapshots", "number", (volume) => count(volume.snapshots?.count ?? 0)],
+    ["Newest snapshot", "", (volume) => newest(volume.snapshots ?? {})],
   ]);
 }
 

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::{Context, Result, anyhow, ensure};
 use baton_client::{Access, Client};
 use baton_protocol::bulk::{DATA_MAX, Found, NAMES_MAX, WholeFile};
+use baton_protocol::snapshot::check_new_name;
 use baton_protocol::{Entry, Extent, Kind, Name};
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -115,7 +116,9 @@ impl Work for Import {
 
     async fn work(&self, (dir, step): Job) -> Result<Vec<Job>> {
         let (name, more) = match step {
-            Step::List(listing) => (None, self.list(listing).await.map(|it| jobs_in(&dir, it))),
+            Step::List(listing) => {
+                (None, self.list(&dir, listing).await.map(|it| jobs_in(&dir, it)))
+            }
             Step::Batch(names) => (None, self.batch(&dir, names).await.map(|it| jobs_in(&dir, it))),
             Step::One(it) => (Some(it.0.name.clone()), Box::pin(self.one(&dir, it.0, it.1)).await),
             Step::Again(item) => (Some(item.name.clone()), Box::pin(self.again(&dir, *item)).await),
@@ -151,10 +154,16 @@ impl Import {
         Import { copier, counts, faults, client, rules, device: top.version.device, copies, turns }
     }
 
-    async fn list(&self, mut listing: rustix::fs::Dir) -> Result<Vec<Step>> {
+    async fn list(&self, dir: &Dir, mut listing: rustix::fs::Dir) -> Result<Vec<Step>> {
         let read = move || Ok((source::next_names(&mut listing, LISTED_AT_ONCE)?, listing));
         let (mut names, listing) = blocking(read).await?;
         let rest = (names.len() == LISTED_AT_ONCE).then_some(Step::List(listing));
+        // The old filer's own snapshots.
+        names.retain(|name| {
+            check_new_name(dir.copy.id, name)
+                .inspect_err(|_| complain!("baton: {name} is left out of the volume"))
+                .is_ok()
+        });
         names.retain(|name| !self.rules.exclude.iter().any(|it| it.matches(&name.to_string())));
         Ok(rest
             .into_iter()

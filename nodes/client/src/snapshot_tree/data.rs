@@ -1,0 +1,104 @@
+//! The bytes and the holes of files.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use baton_protocol::snapshot::{Past, PastRead};
+use baton_protocol::{Extent, Layout};
+use bytes::Bytes;
+
+use super::{PastNode, SnapshotTree, Version};
+use crate::blocks::Fault;
+use crate::read::{LAYOUT_SPAN, claim, gather};
+use crate::{Error, Result};
+
+/// The kernel makes its reads this long only for a program that reads in order.
+const STREAMING: u64 = 128 << 10;
+const AHEAD_MAX: u64 = 4 * baton_protocol::WINDOW;
+
+fn within(layout: &Layout, range: Range<u64>) -> impl Iterator<Item = Extent> {
+    let rest = &layout.extents[layout.extents.partition_point(|it| it.end() <= range.start)..];
+    rest.iter().map_while(move |it| it.clipped(range.clone()))
+}
+
+impl SnapshotTree {
+    /// Short only at the end of the file.
+    pub async fn read(&self, file: &PastNode, offset: u64, len: u32) -> Result<Vec<Bytes>> {
+        let range = offset..offset.saturating_add(len.into()).min(file.attr.size).max(offset);
+        let (driver, mut missing) = (self.client.driver(), None);
+        loop {
+            let (mut pieces, mut start) = (Vec::new(), offset);
+            while start < range.end {
+                let layout = self.layout(file.version, start, missing.is_some()).await?;
+                let part = start..range.end.min(layout.covers.end);
+                start = part.end;
+                pieces.extend(claim(driver, file.id(), part.clone(), within(&layout, part)));
+                if u64::from(len) >= STREAMING && self.goes_on(file, &range) {
+                    let ahead = (4 * start).min(AHEAD_MAX).min(driver.blocks.capacity() as u64 / 4);
+                    let ahead = start..(start + ahead / 2).next_multiple_of((ahead / 2).max(1));
+                    claim(driver, file.id(), ahead.clone(), within(&layout, ahead));
+                }
+            }
+            match gather(pieces).await {
+                Ok(pieces) => return Ok(pieces),
+                Err(Fault::Failed(error)) => return Err(error),
+                // The snapshot has probably been deleted, which its shard will say.
+                Err(Fault::Missing(block)) if missing.replace(block) != Some(block) => {}
+                Err(Fault::Missing(block)) => return Err(driver.lacks(file.id(), block)),
+            }
+        }
+    }
+
+    /// `SEEK_DATA`, or else `SEEK_HOLE`.
+    pub async fn seek(&self, file: &PastNode, start: u64, wants_data: bool) -> Result<u64> {
+        let mut offset = start;
+        while offset < file.attr.size {
+            let layout = self.layout(file.version, offset, false).await?;
+            offset = match within(&layout, offset..u64::MAX).next() {
+                Some(next) if wants_data => return Ok(next.offset),
+                Some(next) if next.offset == offset => next.end(),
+                None if wants_data => layout.covers.end,
+                _ => return Ok(offset),
+            };
+        }
+        if wants_data || start >= file.attr.size { Err(Error::NoData) } else { Ok(file.attr.size) }
+    }
+
+    /// Whether the read begins about where the file's last one ended.
+    fn goes_on(&self, file: &PastNode, read: &Range<u64>) -> bool {
+        let last = file.read_to.swap(read.end, std::sync::atomic::Ordering::Relaxed);
+        last.abs_diff(read.start) <= 2 * (read.end - read.start)
+    }
+
+    /// It covers the offset.
+    async fn layout(&self, file: Version, offset: u64, afresh: bool) -> Result<Arc<Layout>> {
+        let covers = |it: &Arc<Layout>| !afresh && it.covers.contains(&offset);
+        if let Some(kept) = self.layouts.lock().get(&file).cloned().filter(covers) {
+            return Ok(kept);
+        }
+        let layout = match self.listed_layout(file).filter(covers) {
+            Some(listed) => listed,
+            None => self.ask_for_layout(file, offset).await?.into(),
+        };
+        self.layouts.lock().put(file, layout.clone());
+        Ok(layout)
+    }
+
+    fn listed_layout(&self, (id, era): Version) -> Option<Arc<Layout>> {
+        let pages = self.pages.lock();
+        let mut of_its_home = pages.iter().filter(|(key, _)| key.0 == (id.home(), era));
+        of_its_home.find_map(|(_, page)| page.layout_of(id)).cloned().map(Arc::new)
+    }
+
+    async fn ask_for_layout(&self, (id, era): Version, offset: u64) -> Result<Layout> {
+        let mut searched = 0;
+        loop {
+            let read = PastRead::Layout { offset, len: LAYOUT_SPAN, searched };
+            match self.client.read_past(id, era, read).await? {
+                Past::Layout(layout) if layout.covers.contains(&offset) => return Ok(layout),
+                Past::Searched(further) if further > searched => searched = further,
+                _ => return Err(Error::BadAnswer),
+            }
+        }
+    }
+}

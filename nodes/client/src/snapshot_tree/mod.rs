@@ -1,0 +1,185 @@
+//! The directory `.snapshot` of each volume and all below it, as a mount shows them.
+//!
+//! Only the names in `.snapshot` itself ever change, so nothing else needs a lease. Once a snapshot has been
+//! deleted, each call about it gives its old answer or `Stale`.
+
+mod data;
+mod names;
+
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use baton_protocol::permission::{Identities, Need};
+use baton_protocol::snapshot::{DIRECTORY, Era};
+use baton_protocol::{Entry, Error as Refusal, Id, Ino, Inode, Kind, Layout, Name};
+use lru::LruCache;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use self::names::Page;
+pub use self::names::PastName;
+use crate::{Attr, Client, Result};
+
+/// No inode has a number that begins with these three bits, and no other node of a mount.
+const PREFIX: u64 = 0b110;
+const PREFIX_SHIFT: u32 = 61;
+/// That many bits of the golden ratio, whose multiples lie as far apart as any can.
+const ERA_STEP: u64 = 0x9e37_79b9_7f4a_7c15 >> 3 | 1;
+const PAGES_KEPT: NonZeroUsize = NonZeroUsize::new(32).unwrap();
+const LAYOUTS_KEPT: NonZeroUsize = NonZeroUsize::new(128).unwrap();
+
+/// An inode in one snapshot. A volume's id in era zero stands for its `.snapshot`.
+type Version = (Id, Era);
+
+#[derive(Clone)]
+pub struct PastNode {
+    /// It has a number of its own, which is the same on every mount.
+    pub attr: Attr,
+    version: Version,
+    parent: Ino,
+    /// The user `nobody` may search every directory on the way here from the snapshot's top.
+    is_reached_by_nobody: bool,
+    /// Where its last long read ended.
+    read_to: Arc<AtomicU64>,
+}
+
+impl PastNode {
+    pub fn id(&self) -> Id {
+        self.version.0
+    }
+
+    fn is_the_list(&self) -> bool {
+        self.version.1 == Era::default()
+    }
+
+    /// For how long the names in this directory may be cached, with the attributes of what they lead to.
+    pub fn names_last(&self) -> Duration {
+        if self.is_the_list() { Duration::ZERO } else { SnapshotTree::CACHED_FOR }
+    }
+}
+
+pub struct SnapshotTree {
+    client: Client,
+    nobody: Identities,
+    /// Those that the upper cache knows, and how often it has been told of each.
+    nodes: Mutex<FxHashMap<Ino, (PastNode, u64)>>,
+    /// What the names of snapshots led to when they were last looked up.
+    eras: Mutex<LruCache<(Id, Name), Era>>,
+    pages: Mutex<LruCache<(Version, u64), Arc<Page>>>,
+    layouts: Mutex<LruCache<Version, Arc<Layout>>>,
+}
+
+/// Each era shifts all numbers by another amount. So two are equal within a snapshot only for one inode.
+fn number(entry: Entry, era: Era) -> Ino {
+    let ino = if entry.id.is_volume() { entry.id.serial().wrapping_neg() } else { entry.ino.0 };
+    let shifted = ino.wrapping_add(u64::from(era.0).wrapping_mul(ERA_STEP));
+    Ino(PREFIX << PREFIX_SHIFT | shifted & !(!0 << PREFIX_SHIFT))
+}
+
+fn top_of(volume: Id) -> Entry {
+    Entry { id: volume, ..Entry::ROOT }
+}
+
+impl SnapshotTree {
+    /// A deleted snapshot goes from the kernel's cache of names after this long.
+    pub const CACHED_FOR: Duration = Duration::from_secs(60);
+
+    pub fn new(client: Client) -> SnapshotTree {
+        SnapshotTree {
+            client,
+            nobody: Identities::all_but_root().nobody(),
+            nodes: Mutex::default(),
+            eras: LruCache::new(PAGES_KEPT).into(),
+            pages: LruCache::new(PAGES_KEPT).into(),
+            layouts: LruCache::new(LAYOUTS_KEPT).into(),
+        }
+    }
+
+    pub fn has_number(number: u64) -> bool {
+        number >> PREFIX_SHIFT == PREFIX
+    }
+
+    /// `None` unless the name leads into the tree. One that was made before level 15 keeps its meaning.
+    pub async fn entrance(&self, dir: Id, name: &[u8]) -> Result<Option<PastNode>> {
+        if !dir.is_volume()
+            || name != DIRECTORY
+            || Box::pin(self.client.lookup(dir, &Name::new(name)?)).await?.value.is_some()
+        {
+            return Ok(None);
+        }
+        let (ino, version) = (number(top_of(dir), Era::default()), (dir, Era::default()));
+        // With one link, no program infers how many subdirectories it has.
+        let inode = Inode { ino, kind: Kind::Directory, mode: 0o555, nlink: 1, ..Inode::default() };
+        let now = self.client.driver().host.wall();
+        let attr = Inode { atime: now, mtime: now, ctime: now, ..inode }.into();
+        let new = PastNode {
+            attr,
+            version,
+            parent: ino,
+            is_reached_by_nobody: true,
+            read_to: Arc::default(),
+        };
+        Ok(Some(self.node(ino.0).unwrap_or(new)))
+    }
+
+    pub fn node(&self, number: u64) -> Result<PastNode> {
+        Ok(self.nodes.lock().get(&Ino(number)).ok_or(Refusal::Stale)?.0.clone())
+    }
+
+    /// The upper cache is about to be told of the node.
+    pub fn remember(&self, node: &PastNode) {
+        let mut nodes = self.nodes.lock();
+        let (known, times) = nodes.entry(node.attr.ino).or_insert_with(|| (node.clone(), 0));
+        known.is_reached_by_nobody |= node.is_reached_by_nobody;
+        *times += 1;
+    }
+
+    pub fn forget(&self, number: u64, times: u64) {
+        let mut nodes = self.nodes.lock();
+        match nodes.get_mut(&Ino(number)) {
+            Some((_, told)) if *told > times => *told -= times,
+            _ => drop(nodes.remove(&Ino(number))),
+        }
+    }
+
+    fn child(&self, dir: &PastNode, (entry, era): (Entry, Era), inode: &Inode) -> Result<PastNode> {
+        let (ino, version) = (number(entry, era), (entry.id, era));
+        if self.nodes.lock().get(&ino).is_some_and(|(known, _)| known.version != version) {
+            return Err(Refusal::NameCollides.into());
+        }
+        let is_reached_by_nobody =
+            dir.is_reached_by_nobody && self.nobody.meet(Need::Search, &dir.attr).is_ok();
+        let attr = Inode { ino, ..inode.clone() }.into();
+        Ok(PastNode {
+            attr,
+            version,
+            parent: dir.attr.ino,
+            is_reached_by_nobody,
+            read_to: Arc::default(),
+        })
+    }
+
+    /// The kernel lets root read everything, but a credential that may not act as root makes it `nobody`.
+    pub async fn check_reading_by_nobody(&self, node: &PastNode) -> Result<()> {
+        if !node.is_reached_by_nobody {
+            return Err(Refusal::NoAccess.into());
+        }
+        self.nobody.meet(Need::Read, &node.attr)?;
+        self.client.check_way_to(node.id().volume().unwrap_or(Id::ROOT), &self.nobody).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_numbers_of_a_years_snapshots_by_the_minute_lie_a_trillion_apart() {
+        let mut numbers = Vec::from_iter((0..366 * 1440).map(|it| number(Entry::ROOT, Era(it)).0));
+        numbers.sort();
+        assert!(numbers.iter().all(|it| SnapshotTree::has_number(*it)));
+        assert!(numbers.windows(2).all(|it| it[1] - it[0] > 1 << 40));
+    }
+}

@@ -1,0 +1,97 @@
+//! Requests about `.snapshot` and all below it. Nothing there changes, so the ledger knows none of it.
+
+use baton_client::{PastNode, SnapshotTree};
+use baton_fuse::{Caller, Entry, Errno, HandleId, Listing, NodeId, Opened, Operation, Reply};
+use baton_protocol::{LockMode, acl};
+
+use super::FileSystem;
+use super::answer::Answer;
+use crate::convert::{self, Result};
+
+pub type Sender = Box<dyn FnOnce(&SnapshotTree, Reply) + Send>;
+
+pub fn concern(node: NodeId, operation: &Operation) -> bool {
+    matches!(operation, Operation::Rename { to_dir: it, .. } | Operation::Link { target: it, .. }
+        if SnapshotTree::has_number(it.0))
+        || SnapshotTree::has_number(node.0)
+}
+
+fn later(send: impl FnOnce(&SnapshotTree, Reply) + Send + 'static) -> Answer {
+    Answer::OfSnapshot(Box::new(send))
+}
+
+fn enter(tree: &SnapshotTree, dir: &PastNode, found: Option<PastNode>) -> Option<Entry> {
+    let (PastNode { attr, .. }, timeout) =
+        (found.inspect(|it| tree.remember(it))?, dir.names_last());
+    let (node, attr) = (NodeId(attr.ino.0), convert::attr(&attr));
+    Some(Entry { node, attr, name_timeout: timeout, attr_timeout: SnapshotTree::CACHED_FOR })
+}
+
+pub fn show(dir: PastNode, found: Option<PastNode>) -> Answer {
+    let absent = Entry::absent(dir.names_last());
+    later(move |tree, reply| reply.entry(&enter(tree, &dir, found).unwrap_or(absent)))
+}
+
+impl FileSystem {
+    pub(super) async fn answer_for_snapshot(
+        &self,
+        node: NodeId,
+        caller: Caller,
+        operation: Operation,
+    ) -> Result<Answer> {
+        use Operation::*;
+        if operation.changes_names() {
+            return Err(Errno::ROFS.into());
+        }
+        let (tree, it) = (&self.snapshots, self.snapshots.node(node.0)?);
+        let is_squashed = caller.uid == 0 && self.client.confined_to().is_some();
+        match &operation {
+            Open { flags } if flags & libc::O_ACCMODE != libc::O_RDONLY => Err(Errno::ROFS)?,
+            _ if !is_squashed => {}
+            GetXattr { name, .. } if name.starts_with(b"trusted.") => Err(Errno::NODATA)?,
+            GetXattr { name, .. } if !name.starts_with(b"user.") => {}
+            GetXattr { .. } | Open { .. } | OpenDir => tree.check_reading_by_nobody(&it).await?,
+            _ => {}
+        }
+        Ok(match operation {
+            Lookup { name } => show(it.clone(), tree.lookup(&it, &name).await?),
+            ReadDir { cookie, size, with_entries, .. } => {
+                let mut listing = Listing::new(size, with_entries);
+                let mut names = tree.list(&it, cookie, listing.room()).await?.into_iter();
+                later(move |tree, reply| {
+                    while let Some(next) = names.next().filter(|it| listing.has_room_for(&it.name))
+                    {
+                        let entry = enter(tree, &it, next.node.filter(|_| with_entries));
+                        let mode = convert::type_bits(next.kind);
+                        listing.push(&next.name, next.ino.0, mode, next.cookie, entry.as_ref());
+                    }
+                    reply.listing(&listing)
+                })
+            }
+            GetAttr { .. } => later(move |_, reply| {
+                reply.attr(&convert::attr(&it.attr), SnapshotTree::CACHED_FOR)
+            }),
+            Open { .. } | OpenDir => later(|_, reply| reply.opened(&Opened::file(HandleId(0)))),
+            Read { offset, size, .. } | Fetch { offset, size, .. } => {
+                Answer::Pieces(tree.read(&it, offset, size).await?)
+            }
+            Seek { offset, whence, .. } => {
+                Answer::Offset(tree.seek(&it, offset, whence == libc::SEEK_DATA).await?)
+            }
+            ReadLink => Answer::Data(it.attr.target.clone()),
+            GetXattr { name, size } => {
+                Answer::Xattr(acl::xattr(&it.attr, &name).ok_or(Errno::NODATA)?.clone(), size)
+            }
+            ListXattr { size } => Answer::Xattr(convert::xattr_names(&it.attr, caller), size),
+            StatFs => Answer::Space(self.attrs.statfs(it.id(), caller).await?),
+            // The kernel then reads and writes.
+            CopyRange { .. } => Err(Errno::XDEV)?,
+            TestLock(_) => Answer::Conflict(None),
+            SetLock { request, .. } if request.lock.mode != LockMode::Exclusive => Answer::Done,
+            Release { .. } | ReleaseDir { .. } | Flush { .. } | Fsync { .. } | FsyncDir => {
+                Answer::Done
+            }
+            _ => Err(Errno::ROFS)?,
+        })
+    }
+}

@@ -1,0 +1,165 @@
+//! `baton snapshot`.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use baton_client::{Client, Error};
+use baton_net::Dialer;
+use baton_protocol::snapshot::Snapshot;
+use baton_protocol::{Error as Refusal, Id, Level, Name};
+use serde_json::{Value, json};
+
+use crate::output::{Output, count, table};
+use crate::target::Target;
+use crate::{input, schedule, volume};
+
+/// Keep a volume as it is now. Mounts show it at VOLUME/.snapshot/NAME
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  baton snapshot create moana@final")]
+#[command(mut_args = |it| it.global(true))]
+pub struct Args {
+    #[command(subcommand)]
+    verb: Verb,
+    #[command(flatten)]
+    target: Target,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(clap::Subcommand)]
+enum Verb {
+    /// Take one. `baton volume set --keep` has them taken by the clock
+    #[command(after_help = "Example:\n  baton snapshot create moana@final")]
+    Create {
+        #[arg(value_name = "VOLUME@NAME", value_parser = named)]
+        snapshot: (String, Name),
+    },
+    /// Delete one. The space that only it has kept comes back in the background
+    #[command(visible_aliases = ["rm", "remove"])]
+    #[command(after_help = "Example:\n  baton snapshot delete moana@final")]
+    Delete {
+        #[arg(value_name = "VOLUME@NAME", value_parser = named)]
+        snapshot: (String, Name),
+    },
+    /// Show those of a volume, oldest first
+    #[command(visible_alias = "ls", after_help = "Example:\n  baton snapshot list moana --json")]
+    List {
+        /// Such as moana, or its path in a mount
+        volume: String,
+    },
+}
+
+fn named(text: &str) -> Result<(String, Name)> {
+    let text = text.trim_end_matches('/');
+    let parts = text.rsplit_once("/.snapshot/").or(text.rsplit_once('@'));
+    let (volume, name) = parts.context("write a volume and a name, such as moana@final")?;
+    ensure!(
+        input::is_plain(&name.replace(':', "-")),
+        "a name has letters, digits, dots and dashes"
+    );
+    Ok((volume.into(), Name::new(name)?))
+}
+
+pub async fn run(Args { verb, target, output }: Args) -> Result<()> {
+    let (Verb::Create { snapshot: (path, _) }
+    | Verb::Delete { snapshot: (path, _) }
+    | Verb::List { volume: path }) = &verb;
+    let (dialer, client, path) =
+        volume::connect(&target, path, !matches!(verb, Verb::List { .. })).await?;
+    let outcome = async {
+        let called = input::volume(&path)?;
+        let volume = (volume::find(&client, &called).await?, &called);
+        match &verb {
+            Verb::Create { snapshot } => {
+                create((&dialer, &client), volume, &snapshot.1, &output).await
+            }
+            Verb::Delete { snapshot } => delete(&client, volume, &snapshot.1, &output).await,
+            Verb::List { .. } => list(&client, volume, &output).await,
+        }
+    };
+    outcome.await.and(client.shutdown().await.map_err(Into::into))
+}
+
+async fn create(
+    (dialer, client): (&Dialer, &Client),
+    (id, volume): (Id, &Name),
+    name: &Name,
+    output: &Output,
+) -> Result<()> {
+    match client.create_snapshot(id, name.clone()).await {
+        Ok(()) => {}
+        Err(Error::Refused(Refusal::Exists)) => {
+            bail!("{volume}@{name} exists already; choose another name, or delete it first")
+        }
+        Err(Error::Refused(Refusal::TooLarge)) => {
+            bail!("/{volume} has as many snapshots as it can; delete some first")
+        }
+        Err(Error::Refused(Refusal::Invalid)) if dialer.status().await?.level < Level::L15 => {
+            bail!(schedule::NEEDS_LEVEL)
+        }
+        Err(error) => bail!("cannot take {volume}@{name}: {error}; see `baton status`"),
+    }
+    let taken = client.snapshots(id).await?.0.into_iter().find(|it| it.name == *name);
+    let taken = taken.context("it was taken, but somebody has deleted it already")?;
+    output.print(&report(volume, &taken), || {
+        format!("Took {volume}@{name}. Read it at /{volume}/.snapshot/{name}.\n{}", note(&taken))
+    });
+    Ok(())
+}
+
+async fn delete(
+    client: &Client,
+    (id, volume): (Id, &Name),
+    name: &Name,
+    output: &Output,
+) -> Result<()> {
+    client.delete_snapshot(id, name.clone()).await.map_err(|error| match error {
+        Error::Refused(Refusal::NotFound | Refusal::Invalid) => {
+            anyhow!("there is no {volume}@{name}; `baton snapshot list {volume}` shows them")
+        }
+        error => anyhow!("cannot delete {volume}@{name}: {error}"),
+    })?;
+    output.print(&json!({ "deleted": name.to_string() }), || format!("Deleted {volume}@{name}."));
+    Ok(())
+}
+
+async fn list(client: &Client, (id, volume): (Id, &Name), output: &Output) -> Result<()> {
+    let (all, state) = client.snapshots(id).await?;
+    let (snapshots, keep) =
+        (Vec::from_iter(all.iter().map(|it| report(volume, it))), schedule::show(&state.schedule));
+    output.print(
+        &json!({ "snapshots": snapshots, "keep": keep, "failing": state.is_failing }),
+        || {
+            let rows = all.iter().map(|it| [it.name.to_string(), time(it), note(it)]);
+            let listed = match all.is_empty() {
+                true => format!("/{volume} has no snapshots.\n"),
+                false => table(["SNAPSHOT", "TAKEN", ""], rows),
+            };
+            let failing = if state.is_failing { " It is FAILING; see `baton status`." } else { "" };
+            format!("{listed}Its schedule: {keep}.{failing}")
+        },
+    );
+    Ok(())
+}
+
+fn report(volume: &Name, it: &Snapshot) -> Value {
+    json!({
+        "name": it.name.to_string(),
+        "path": format!("/{volume}/.snapshot/{}", it.name),
+        "taken": time(it),
+        "scheduled": it.every.is_some(),
+        "unflushed": it.unflushed,
+    })
+}
+
+fn time(snapshot: &Snapshot) -> String {
+    let taken = UNIX_EPOCH + Duration::from_nanos(snapshot.taken.0.max(0) as u64);
+    humantime::format_rfc3339_seconds(taken).to_string()
+}
+
+fn note(snapshot: &Snapshot) -> String {
+    match count(snapshot.unflushed.into(), "file", "files") {
+        _ if snapshot.unflushed == 0 => String::new(),
+        files => format!("{files} may lack the last writes of a mount that could not flush."),
+    }
+}
