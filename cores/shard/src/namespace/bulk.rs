@@ -5,7 +5,7 @@ use baton_protocol::codec::encoded_len;
 use baton_protocol::message::Listing;
 use baton_protocol::{Entry, Error, Extent, Id, Ino, Inode, Kind, Name, Op};
 
-use super::{Draft, Written, plan};
+use super::{Draft, Written, check_new, plan};
 use crate::state::Step;
 use crate::waiting::{Halt, Wait};
 
@@ -22,14 +22,23 @@ impl Draft<'_> {
         } else if files.iter().map(WholeFile::weight).sum::<usize>() > BYTES_MAX {
             return Err(Error::TooLarge.into());
         }
+        let mut judged = None;
         for (&WholeFile { ref name, ref new, atime, mtime, ref data }, ino) in
             files.iter().zip(inos)
         {
             if data.len() > if new.kind == Kind::File { DATA_MAX } else { 0 } {
                 return Err(Error::Invalid.into());
             }
-            new.rules.into_iter().try_for_each(|it| self.step(dir, &Step::Ruled(it)))?;
-            let id = self.create(dir, name, new, ino)?.id;
+            check_new(new)?;
+            let entry @ Entry { id, .. } = self.next_entry(dir, new.kind, ino)?;
+            // The directory's inode is judged and stamped once, but counts each subdirectory.
+            if judged.replace(new.rules) != Some(new.rules) || id.is_directory() {
+                new.rules.into_iter().try_for_each(|it| self.step(dir, &Step::Ruled(it)))?;
+                let (name, to) = (name.clone(), Some(entry));
+                self.step(dir, &Step::Name { name, from: None, to, or: Error::Exists })?;
+            } else {
+                self.set_name(dir, name, (None, Some(entry)), Error::Exists)?;
+            }
             let mut inode = Inode { atime, mtime, ..new.born(ino, dir, self.wall) };
             if !data.is_empty() {
                 let extent = Extent::inline(0, data.clone());
@@ -38,7 +47,7 @@ impl Draft<'_> {
                 editor.put(&extent);
                 editor.finish(&mut Written::new())?;
             }
-            self.set_inode(id, &inode);
+            self.put_new(id, &inode);
         }
         Ok(())
     }

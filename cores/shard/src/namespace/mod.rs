@@ -54,24 +54,29 @@ impl Draft<'_> {
         new: &NewInode,
         ino: Ino,
     ) -> Result<Entry, Halt> {
-        let is_directory = new.kind == Kind::Directory;
-        let id = if is_directory { self.next_subdirectory(dir, ino)? } else { dir.file(ino) };
-        let entry = Entry { id, ino, kind: new.kind };
+        let entry = self.next_entry(dir, new.kind, ino)?;
         self.bear(dir, name, new, entry).map(|()| entry)
+    }
+
+    fn next_entry(&mut self, dir: Id, kind: Kind, ino: Ino) -> Result<Entry, Halt> {
+        let id =
+            if kind == Kind::Directory { self.next_subdirectory(dir, ino)? } else { dir.file(ino) };
+        Ok(Entry { id, ino, kind })
     }
 
     /// Makes an inode whose id has been chosen, and its first name.
     pub fn bear(&mut self, dir: Id, name: &Name, new: &NewInode, entry: Entry) -> Result<(), Halt> {
-        if new.target.len() > SYMLINK_MAX {
-            return Err(Error::NameTooLong.into());
-        }
-        check_xattrs(&new.xattrs)?;
+        check_new(new)?;
         let step =
             Step::Name { name: name.clone(), from: None, to: Some(entry), or: Error::Exists };
         self.step(dir, &step)?;
-        let (id, inode) = (entry.id, new.born(entry.ino, dir, self.wall));
-        self.put(id.home(), Key::inode(id), Some(&inode));
-        self.count(id, Usage::of(id, &inode));
+        self.put_new(entry.id, &new.born(entry.ino, dir, self.wall));
+        Ok(())
+    }
+
+    fn put_new(&mut self, id: Id, inode: &Inode) {
+        self.put(id.home(), Key::inode(id), Some(inode));
+        self.count(id, Usage::of(id, inode));
         if let Some(birthplace) = id.birthplace().filter(|_| id.is_directory()) {
             self.put(birthplace, Key::child(id), Some(&0_u64));
             self.remove(id, Key::AllDirty);
@@ -82,7 +87,6 @@ impl Draft<'_> {
                 self.put(id, Key::DirAllocator, Some(&allocator));
             }
         }
-        Ok(())
     }
 
     fn next_subdirectory(&mut self, dir: Id, ino: Ino) -> Result<Id, Halt> {
@@ -203,6 +207,10 @@ fn set_xattr(
         _ => xattrs.extend(value.map(|value| (name.clone(), value.clone()))),
     }
     check_xattrs(xattrs)
+}
+
+fn check_new(new: &NewInode) -> Result<(), Error> {
+    if new.target.len() > SYMLINK_MAX { Err(Error::NameTooLong) } else { check_xattrs(&new.xattrs) }
 }
 
 fn check_xattrs(xattrs: &[(Bytes, Bytes)]) -> Result<(), Error> {

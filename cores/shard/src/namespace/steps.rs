@@ -215,6 +215,26 @@ impl Draft<'_> {
         if inode.kind != Kind::Directory {
             return Err(Error::NotDirectory.into());
         }
+        self.set_name(dir, name, (from, to), or)?;
+        let removed = from.filter(|it| it.id.is_volume());
+        self.change.edits.extend(removed.map(|it| Edit::Volume { id: it.id, volume: None }));
+        let subdirectories = |entry: Option<Entry>| entry.is_some_and(|it| it.id.is_directory());
+        let gained = i32::from(subdirectories(to)) - i32::from(subdirectories(from));
+        inode.nlink = inode.nlink.checked_add_signed(gained).ok_or(Error::TooLarge)?;
+        inode.mtime = inode.mtime.raised_to(self.wall);
+        self.put(dir, Key::Directory, Some(&inode));
+        self.end(Cap::Times(dir));
+        Ok(())
+    }
+
+    /// Leaves the directory's own inode as it is.
+    pub(super) fn set_name(
+        &mut self,
+        dir: Id,
+        name: &Name,
+        (from, to): (Option<Entry>, Option<Entry>),
+        or: Error,
+    ) -> Result<(), Halt> {
         if from.is_none() {
             snapshot::check_new_name(dir, name)?;
         }
@@ -224,15 +244,7 @@ impl Draft<'_> {
             found if found.as_ref().map(|(_, entry)| *entry) != from => return Err(or.into()),
             _ => self.put(dir, Key::Name(hash), to.map(|entry| (name.clone(), entry)).as_ref()),
         }
-        let removed = from.filter(|it| it.id.is_volume());
-        self.change.edits.extend(removed.map(|it| Edit::Volume { id: it.id, volume: None }));
-        let subdirectories = |entry: Option<Entry>| entry.is_some_and(|it| it.id.is_directory());
-        let gained = i32::from(subdirectories(to)) - i32::from(subdirectories(from));
-        inode.nlink = inode.nlink.checked_add_signed(gained).ok_or(Error::TooLarge)?;
-        inode.mtime = inode.mtime.raised_to(self.wall);
-        self.put(dir, Key::Directory, Some(&inode));
         self.end(Cap::Name(dir, hash));
-        self.end(Cap::Times(dir));
         Ok(())
     }
 }

@@ -68,6 +68,13 @@ impl Draft<'_> {
 
     pub(super) fn count(&mut self, id: Id, change: Usage) {
         let volume = id.volume().filter(|_| change != Usage::default());
-        self.change.edits.extend(volume.map(|volume| Edit::Usage { volume, change }));
+        match self.change.edits.last_mut() {
+            Some(Edit::Usage { volume: of, change: sum })
+                if Some(*of) == volume && change.files > 0 && sum.files > 0 =>
+            {
+                *sum += change
+            }
+            _ => self.change.edits.extend(volume.map(|volume| Edit::Usage { volume, change })),
+        }
     }
 }

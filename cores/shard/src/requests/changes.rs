@@ -180,6 +180,13 @@ impl Handler<'_> {
                     client.send(ToClient::Recall { id: create.dir }, &mut self.cx.io);
                 }
             }
+            // Its maker has its listing. One revocation ends that, before the work of a draft is spent.
+            Op::CreateMany { dir, .. } if dir.is_directory() && !self.draft().has_names(dir)? => {
+                let Clients { caps, sessions, .. } = &mut *self.clients;
+                if caps.holders(Cap::Home(dir)).eq([admitted.client]) {
+                    caps.clear(self.cx, sessions, &[Cap::Home(dir)], |_| None)?;
+                }
+            }
             Op::Flush(Flush { id, token, ref extents, .. }) => {
                 if extents.len() > BULK_EXTENTS {
                     self.write_back.pace_bulk_work(self.cx, id.home())?;
