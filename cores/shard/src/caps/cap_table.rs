@@ -267,11 +267,21 @@ impl Caps {
     /// Drops departed clients from a few capability tables, and returns the home of the table whose
     /// last grant is oldest.
     pub fn sweep(&mut self, sessions: &Sessions, now: Tick) -> Option<Id> {
+        self.sweep_up_to(sessions, now, 4096)
+    }
+
+    /// Tables with more than `largest` capabilities stay as they are.
+    pub(super) fn sweep_up_to(
+        &mut self,
+        sessions: &Sessions,
+        now: Tick,
+        largest: usize,
+    ) -> Option<Id> {
         let mut turn = self.tables.range_mut(self.swept..);
         let (mut coldest, mut unused) = (None, Vec::new());
         for (home, table) in turn.by_ref().take(TABLES_SWEPT) {
             // A table that is in use is left to the recall, because visiting a large one takes time.
-            if now - table.granted > self.timing.read_lease() && table.capabilities <= 4096 {
+            if now - table.granted > self.timing.read_lease() && table.capabilities <= largest {
                 table.slots.retain(|_, holders| {
                     holders.retain(|client| sessions.contains(*client));
                     !holders.is_empty()

@@ -9,8 +9,8 @@ mod revocation;
 
 use std::collections::BTreeMap;
 
-use baton_protocol::Id;
 use baton_protocol::message::Cap;
+use baton_protocol::{Id, Tick};
 use rustc_hash::FxHashMap;
 
 use self::cap_table::CapTable;
@@ -23,6 +23,8 @@ use crate::timing::Timing;
 
 /// However low the limit is, there may be this many more capabilities while recalls catch up.
 const OVERSHOOT_MIN: usize = 4096;
+/// With more tables than this, the small ones are swept in every tick.
+const TABLES_KEPT: usize = 8192;
 
 pub struct Caps {
     timing: Timing,
@@ -37,6 +39,7 @@ pub struct Caps {
     /// The revocations under way, by the number that a client's answer quotes.
     by_number: FxHashMap<u64, Cap>,
     contended: BTreeMap<Cap, Contention>,
+    next_calming: Tick,
 }
 
 impl Caps {
@@ -50,6 +53,7 @@ impl Caps {
             revocations_made: 0,
             by_number: FxHashMap::default(),
             contended: BTreeMap::new(),
+            next_calming: Tick(0),
         }
     }
 
@@ -68,6 +72,10 @@ impl Caps {
     /// Changes wait for a recall, so none follows another before they have had their turn. Otherwise
     /// one slow reader could keep them out for ever.
     pub fn shed(&mut self, cx: &mut Context, sessions: &mut Sessions) {
+        // A move carries every table, also those that are empty or whose clients have left.
+        for _ in 0..(self.tables.len() / TABLES_KEPT).min(8) {
+            self.sweep_up_to(sessions, cx.now(), 64);
+        }
         for _ in 0..16 {
             if self.capabilities > cx.config.limits.capabilities
                 && let Some(coldest) = self.sweep(sessions, cx.now())
@@ -116,6 +124,22 @@ mod tests {
             caps.check_invariants();
             pass(&mut cx, LEASE / 2);
         }
+    }
+
+    #[test]
+    fn the_tables_of_a_client_that_has_left_do_not_pile_up() {
+        let (mut cx, mut sessions) = (context(), Sessions::default());
+        let mut caps = Caps::new(cx.timing());
+        for serial in 0..3 * TABLES_KEPT as u64 {
+            let dir = Id::ROOT.subdirectory(serial, baton_protocol::Ino(2));
+            caps.grant(Cap::Inode(dir), crate::ids::ClientId(0), cx.now());
+        }
+        for _ in 0..200 {
+            pass(&mut cx, LEASE / 2);
+            caps.shed(&mut cx, &mut sessions);
+        }
+        assert!(caps.tables.len() < TABLES_KEPT);
+        caps.check_invariants();
     }
 
     #[test]

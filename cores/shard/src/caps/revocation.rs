@@ -19,6 +19,8 @@ use crate::waiting::{Admitted, Wait};
 /// they are few. That keeps them exact for a few workstations, and a slow one costs little.
 const TIMES_WAIT_MAX: Duration = Duration::from_millis(50);
 const TIMES_AUDIENCE: usize = 8;
+/// The contended capabilities are looked through again after this long for each of them.
+const CALMING_REST: Duration = Duration::from_micros(10);
 /// A capability revoked this often in quick succession is withheld until its changes pause.
 const STRIKES: u32 = 3;
 
@@ -257,7 +259,10 @@ impl Caps {
     /// Stops waiting for holders whose leases have run out, and wakes the changes that this frees.
     pub fn expire(&mut self, cx: &mut Context, sessions: &mut Sessions) {
         let (now, calm) = (cx.now(), self.timing.contention());
-        self.contended.retain(|_, it| it.is_wanted(now) || now < it.last + calm);
+        if now >= self.next_calming {
+            self.contended.retain(|_, it| it.is_wanted(now) || now < it.last + calm);
+            self.next_calming = now + CALMING_REST * self.contended.len() as u32;
+        }
         let mut further = Vec::new();
         for (cap, revocation) in &mut self.revocations {
             let before = revocation.waiting.len();
