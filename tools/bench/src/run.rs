@@ -203,10 +203,20 @@ impl Tally {
         timing: impl Into<Option<Timing>>,
         op: impl Future<Output = T>,
     ) -> T {
+        self.time_many(timing, 1, op).await
+    }
+
+    /// For a call that does so many of the things that the scenario counts.
+    pub async fn time_many<T>(
+        &mut self,
+        timing: impl Into<Option<Timing>>,
+        done: u64,
+        op: impl Future<Output = T>,
+    ) -> T {
         let (timing, began) = (timing.into(), self.run.now());
         let result = op.await;
         let (now, phase) = (self.run.now(), self.run.settings.phase(began));
-        self.record.count(phase, Count::Done, 1);
+        self.record.count(phase, Count::Done, done);
         match timing {
             Some(Timing::Wait) => self.run.waited(&mut self.record, began, now - began),
             Some(timing) => self.record.time(phase, timing, now - began),

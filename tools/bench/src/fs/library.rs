@@ -6,13 +6,13 @@ use std::time::{Duration, Instant};
 
 use baton_client::{Access, BlockCache, Client, File, Host, Options, Paths, RealHost};
 use baton_protocol::bulk::WholeFile;
-use baton_protocol::{Name, NameHash, NewInode, Timestamp};
+use baton_protocol::{Kind, Name, NameHash, NewInode, Timestamp};
 use baton_store::Counted;
 use bytes::Bytes;
 use futures::FutureExt;
 
 use super::ailing::AilingHost;
-use super::{Ailment, Driver, FileSystem, Open, PAGE};
+use super::{Ailment, Directory, Driver, FileSystem, Open, PAGE};
 
 /// Enough for the directories on the way to a file, and next to none of the files.
 const FORGETFUL_FACTS: usize = 1024;
@@ -128,7 +128,7 @@ impl FileSystem for Session {
         })
     }
 
-    async fn put_many(&self, dir: &str, files: Vec<(String, Bytes)>) -> io::Result<()> {
+    async fn put_many(&self, dir: &Directory, files: Vec<(String, Bytes)>) -> io::Result<()> {
         let (inline, mut mtime) = (Options::default().inline_bytes, self.host.wall());
         let (small, large): (Vec<_>, _) =
             files.into_iter().partition(|it| it.1.len() <= inline as _);
@@ -139,9 +139,30 @@ impl FileSystem for Session {
             Ok(WholeFile { name: Name::new(name)?, new, atime: mtime, mtime, data })
         };
         let small = errno(small.into_iter().map(whole).collect())?;
-        let id = errno(self.paths.resolve(self.at(dir)).await)?.id;
+        let id = match dir.id {
+            Some(id) => id,
+            None => errno(self.paths.resolve(self.at(&dir.path)).await)?.id,
+        };
         errno(self.paths.client().create_many(id, small).await)?;
-        super::put_each(self, dir, large).await
+        super::put_each(self, &dir.path, large).await
+    }
+
+    async fn mkdir_many(&self, dir: &str, names: &[String]) -> io::Result<Vec<Directory>> {
+        let (client, mtime) = (self.paths.client(), self.host.wall());
+        let names: Vec<_> = errno(names.iter().map(|name| Ok(Name::new(name)?)).collect())?;
+        let whole = |name| {
+            let new = NewInode { kind: Kind::Directory, mode: 0o755, ..NewInode::default() };
+            WholeFile { name, new, atime: mtime, mtime, data: Bytes::new() }
+        };
+        let id = errno(self.paths.resolve(self.at(dir)).await)?.id;
+        errno(client.create_many(id, names.iter().cloned().map(whole).collect()).await)?;
+        let found = errno(client.lookup_many(id, &names, false).await)?;
+        let ids = found.into_iter().map(|found| Some(found?.entry.id));
+        Ok(names
+            .iter()
+            .zip(ids)
+            .map(|(name, id)| Directory { path: format!("{dir}/{name}"), id })
+            .collect())
     }
 
     async fn length(&self, file: &File) -> io::Result<u64> {

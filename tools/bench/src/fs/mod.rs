@@ -7,6 +7,7 @@ pub mod mounts;
 use std::io;
 use std::time::{Duration, Instant};
 
+use baton_protocol::Id;
 use bytes::Bytes;
 
 pub const PAGE: u64 = 4096;
@@ -19,6 +20,12 @@ pub enum Open {
     Append,
     /// `O_CREAT | O_EXCL`.
     New,
+}
+
+pub struct Directory {
+    pub path: String,
+    /// Spares the library a lookup.
+    pub id: Option<Id>,
 }
 
 /// How a client misbehaves, where its driver can make it.
@@ -82,10 +89,26 @@ pub trait FileSystem: Clone + Send + Sync + 'static {
     /// Makes files with these names and data in one directory, by the quickest calls that there are.
     fn put_many(
         &self,
-        dir: &str,
+        dir: &Directory,
         files: Vec<(String, Bytes)>,
     ) -> impl Future<Output = io::Result<()>> + Send {
-        put_each(self, dir, files)
+        put_each(self, &dir.path, files)
+    }
+    /// The same for subdirectories.
+    fn mkdir_many(
+        &self,
+        dir: &str,
+        names: &[String],
+    ) -> impl Future<Output = io::Result<Vec<Directory>>> + Send {
+        async move {
+            let mut made = Vec::new();
+            for name in names {
+                let path = format!("{dir}/{name}");
+                self.mkdir(&path).await?;
+                made.push(Directory { path, id: None });
+            }
+            Ok(made)
+        }
     }
 
     /// `fstat`.

@@ -104,11 +104,17 @@ impl Archive {
         10 * (1 + directory % self.directories_per_group())
     }
 
-    pub fn directory(&self, directory: u64) -> String {
+    /// The path of its parent, and its name.
+    pub fn place(&self, directory: u64) -> (String, String) {
         match self.group(directory / self.directories_per_group()) {
-            Some(group) => format!("{group}/sh{:04}", self.shot(directory)),
-            None => format!("{}/d{directory:06}", part(directory)),
+            Some(group) => (group, format!("sh{:04}", self.shot(directory))),
+            None => (part(directory), format!("d{directory:06}")),
         }
+    }
+
+    pub fn directory(&self, directory: u64) -> String {
+        let (parent, name) = self.place(directory);
+        parent + "/" + &name
     }
 
     /// Of ten directories, five have frames, two textures, two work files, and one names that are hashes.

@@ -10,13 +10,15 @@ use baton_net::Dialer;
 use futures::TryStreamExt;
 
 use super::archive::Archive;
-use crate::fs::{self, FileSystem, Open};
-use crate::record::{Count, Phase, Timing};
+use crate::fs::{self, Directory, FileSystem, Open};
+use crate::record::Timing;
 use crate::report::Report;
 use crate::run::Tally;
 
 /// One call makes no more files than this, and ends with the one that brings their data to that.
 const BATCH: (usize, usize) = (128, 1 << 20);
+/// So many directories are made together, and then filled one by one.
+const DIRECTORIES: u64 = 16;
 
 pub struct Filler<'a, F> {
     pub archive: &'a Archive,
@@ -27,33 +29,62 @@ pub struct Filler<'a, F> {
 impl<F: FileSystem> Filler<'_, F> {
     /// Returns false if the time has run out.
     pub async fn fill(&self, tally: &mut Tally, group: u64) -> Result<bool> {
-        let mut directories = self.archive.directories_in(group);
+        let (mut directories, mut listed) = (self.archive.directories_in(group), None);
         if let Some(path) = self.archive.group(group) {
-            directories.start += (self.make_or_list(&path).await?.len() as u64).saturating_sub(1);
+            let count = *listed.insert(self.make_or_list(&path).await?.len() as u64);
+            directories.start += count.saturating_sub(1) / DIRECTORIES * DIRECTORIES;
         }
-        for directory in directories {
-            let path = self.archive.directory(directory);
-            let (found, files) =
-                (self.make_or_list(&path).await?, self.archive.files_in(directory));
-            let (mut batch, mut bytes) = (Vec::new(), 0);
-            for file in files.clone() {
-                let (name, data) = (self.archive.name(file), self.archive.data(self.seed, file));
-                if found.contains(&name) {
-                    self.complete(file).await?;
-                } else {
-                    bytes += data.len();
-                    batch.push((name, data));
+        for first in directories.clone().step_by(DIRECTORIES as usize) {
+            let (together, mut made) =
+                (first..directories.end.min(first + DIRECTORIES), Vec::new());
+            if listed.is_some_and(|count| count == 0 || first > directories.start) {
+                let names = Vec::from_iter(together.clone().map(|it| self.archive.place(it).1));
+                let (parent, _) = self.archive.place(first);
+                let mkdir = self.fs.mkdir_many(&parent, &names);
+                made = tally
+                    .time_many(Timing::Wait, 0, mkdir)
+                    .await
+                    .with_context(|| parent.clone())?;
+            }
+            let mut made = made.into_iter();
+            for directory in together {
+                if !self.fill_directory(tally, directory, made.next()).await? {
+                    return Ok(false);
                 }
-                let is_due = batch.len() == BATCH.0 || bytes >= BATCH.1 || file + 1 == files.end;
-                if let (true, count @ 1..) = (is_due, batch.len() as u64) {
-                    if !tally.goes_on() {
-                        return Ok(false);
-                    }
-                    let put = self.fs.put_many(&path, std::mem::take(&mut batch));
-                    tally.time(Timing::Wait, put).await.with_context(|| path.clone())?;
-                    tally.record.count(Phase::Measured, Count::Done, count - 1);
-                    bytes = 0;
+            }
+        }
+        Ok(true)
+    }
+
+    async fn fill_directory(
+        &self,
+        tally: &mut Tally,
+        directory: u64,
+        made: Option<Directory>,
+    ) -> Result<bool> {
+        let (path, files) = (self.archive.directory(directory), self.archive.files_in(directory));
+        let found = if made.is_some() { HashSet::new() } else { self.make_or_list(&path).await? };
+        let dir = made.unwrap_or(Directory { path, id: None });
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        for file in files.clone() {
+            let (name, data) = (self.archive.name(file), self.archive.data(self.seed, file));
+            if found.contains(&name) {
+                self.complete(file).await?;
+            } else {
+                bytes += data.len();
+                batch.push((name, data));
+            }
+            let is_due = batch.len() == BATCH.0 || bytes >= BATCH.1 || file + 1 == files.end;
+            if let (true, count @ 1..) = (is_due, batch.len() as u64) {
+                if !tally.goes_on() {
+                    return Ok(false);
                 }
+                let put = self.fs.put_many(&dir, std::mem::take(&mut batch));
+                tally
+                    .time_many(Timing::Wait, count, put)
+                    .await
+                    .with_context(|| dir.path.clone())?;
+                bytes = 0;
             }
         }
         Ok(true)
