@@ -1,6 +1,7 @@
 //! The side that takes a volume's snapshots, names them, and follows its schedule.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::snapshot::{Era, Keep, SNAPSHOTS_MAX, Snapshot, SnapshotsReport};
@@ -16,8 +17,8 @@ use crate::waiting::{Admitted, Halt, Wait};
 #[derive(Default)]
 pub struct Leader {
     attempts: BTreeMap<Id, Attempt>,
-    /// Each attempt may hold changes up, so none follows a failed one until then.
-    resting: BTreeMap<Id, Tick>,
+    /// Each attempt may hold changes up, so none follows a failed one until then. The rest doubles each time.
+    resting: BTreeMap<Id, (Tick, Duration)>,
     /// Since when the schedule has been waiting for a snapshot.
     due: BTreeMap<Id, Tick>,
 }
@@ -84,7 +85,7 @@ impl Leader {
     }
 
     pub(super) fn follow_schedules(&mut self, cx: &mut Context) {
-        self.resting.retain(|_, until| cx.now() < *until);
+        self.resting.retain(|_, (until, _)| cx.now() < *until + cx.timing().write_lease());
         let due = cx.state.own.snapshots.catalogs.iter().filter_map(|(volume, catalog)| {
             let mut rules = Vec::from_iter(catalog.schedule.0.iter().copied());
             // A short period may be due again before its snapshot is taken.
@@ -105,7 +106,7 @@ impl Leader {
     }
 
     fn begin(&mut self, cx: &mut Context, volume: Id, cause: Cause) {
-        let is_resting = self.resting.get(&volume).is_some_and(|until| cx.now() < *until);
+        let is_resting = self.resting.get(&volume).is_some_and(|(until, _)| cx.now() < *until);
         if !self.attempts.contains_key(&volume) && !is_resting {
             let catalog = catalog_of(cx, volume);
             let era = catalog.drawn.next();
@@ -133,9 +134,14 @@ impl Leader {
                 attempt.command(cx, post, volume, peers);
                 return true;
             } else if !is_named {
-                self.resting.insert(volume, cx.now() + cx.timing().freeze(cx.log.latency));
-            } else if matches!(attempt.cause, Cause::Schedule(..)) {
-                self.due.remove(&volume);
+                let rest = self.resting.get(&volume).map_or(cx.timing().tick(), |it| 2 * it.1);
+                let rest = rest.min(cx.timing().read_lease());
+                self.resting.insert(volume, (cx.now() + rest, rest));
+            } else {
+                self.resting.remove(&volume);
+                if let Cause::Schedule(..) = attempt.cause {
+                    self.due.remove(&volume);
+                }
             }
             cx.waiting.wake(Wait::File(volume));
             false

@@ -12,7 +12,7 @@ use crate::commit::Clients;
 use crate::context::{Context, Watch};
 use crate::format::{Key, PastCuts, Stamp};
 use crate::peer::{Readiness, SnapshotMessage, Stage, Ticket};
-use crate::state::{Edit, Eras, Lsn, Role, SnapshotEdit};
+use crate::state::{Call, Edit, Eras, Lsn, Role, SnapshotEdit};
 use crate::waiting::Wait;
 
 /// By volume.
@@ -25,6 +25,8 @@ struct Part {
     heard: Tick,
     step: Step,
     is_to_freeze: bool,
+    /// The transactions that were under way at the start. One may be stuck, so they end before any freeze.
+    earlier: BTreeSet<(Id, Call)>,
     unflushed: u32,
     /// The last answer, and what had happened by then.
     told: Option<(Ticket, Stage)>,
@@ -128,6 +130,7 @@ impl Member {
                 heard: cx.now(),
                 step: Step::New,
                 is_to_freeze: false,
+                earlier: transactions_in(cx, volume).copied().collect(),
                 unflushed: 0,
                 told: None,
                 seen: Watch::default(),
@@ -224,6 +227,9 @@ impl Part {
                     match round.directories[0].is_empty() {
                         _ if !round.awaited.is_empty() => return Stage::Flushing,
                         false => Step::Flushing(Round::after(Some(round), cx, clients, volume)),
+                        true if transactions_in(cx, volume).any(|it| self.earlier.contains(it)) => {
+                            return Stage::Flushing;
+                        }
                         true => Step::Flushed,
                     }
                 }
@@ -256,8 +262,13 @@ fn thaw(cx: &mut Context, volume: Id) {
 /// With no intent anywhere, every transaction has been made whole or not at all. One that is coordinated
 /// here would soon make intents elsewhere, and spoil the tickets there.
 fn is_settled(cx: &Context, volume: Id) -> bool {
-    let mut filed = cx.state.own.intents.keys().chain(cx.state.own.transactions.keys());
-    !filed.any(|(id, _)| id.is_under(&volume)) || is_off(Defence::SnapshotsAwaitTransactions)
+    transactions_in(cx, volume).next().is_none()
+}
+
+fn transactions_in(cx: &Context, volume: Id) -> impl Iterator<Item = &(Id, Call)> {
+    let filed = cx.state.own.intents.keys().chain(cx.state.own.transactions.keys());
+    filed
+        .filter(move |(id, _)| id.is_under(&volume) && !is_off(Defence::SnapshotsAwaitTransactions))
 }
 
 fn regions_in(cx: &Context, volume: Id) -> Vec<Region> {

@@ -13,6 +13,7 @@ use futures::future::{join, join4};
 
 use super::farm;
 use super::volumes::any_shard;
+use crate::history::NEVER;
 use crate::nodes::{Actor, Cluster, name};
 use crate::picture::{Picture, Unread};
 use crate::world::{Machine, moment, ms, now, secs, sleep, within, world};
@@ -114,13 +115,14 @@ impl Album {
     pub async fn take(&self) -> Option<Snapshot> {
         let (it, began) = (name(&format!("s{}", self.cluster.serial())), moment());
         trace!(self.operator.machine(), "SNAPSHOT {it}");
+        self.taken.borrow_mut().insert(it.clone(), began..NEVER);
         let taken = self.operator.client.create_snapshot(self.volume, it.clone()).await;
         trace!(self.operator.machine(), "SNAPSHOT {it} -> {taken:?}");
         let is_calm = self.cluster.history.borrow().troubles.is_empty();
         assert!(taken.is_ok() || !is_calm, "no snapshot, though all was well: {taken:?}");
         taken.ok()?;
         world().trace.count("snapshots: taken");
-        self.taken.borrow_mut().insert(it.clone(), began..moment());
+        self.taken.borrow_mut().entry(it.clone()).and_modify(|during| during.end = moment());
         let snapshot = self.list().await?.into_iter().find(|found| found.name == it)?;
         assert!(snapshot.unflushed == 0 || !is_calm, "all was well, and yet: {snapshot:?}");
         Some(snapshot)
@@ -195,8 +197,12 @@ impl Album {
             sizes.is_sorted() && spread <= self.cluster.settings.cell,
             "a snapshot is of no one moment: {sizes:?} in {snapshot:?}"
         );
-        let during =
-            self.taken.borrow().get(&snapshot.name).filter(|_| snapshot.unflushed == 0).cloned();
+        let during = self
+            .taken
+            .borrow()
+            .get(&snapshot.name)
+            .filter(|it| it.end < NEVER && snapshot.unflushed == 0)
+            .cloned();
         let mut pictures = self.pictures.borrow_mut();
         world().trace.count(match (pictures.contains_key(&snapshot.era), snapshot.every) {
             (true, _) => "snapshots: read again",
@@ -221,6 +227,7 @@ impl Album {
     /// all that were ever read against the history, deletes them, and finds nothing left of them.
     pub async fn conclude(&self) {
         let (cluster, well) = (&self.cluster, "all is well");
+        self.operator.client.set_schedule(self.volume, Schedule::default()).await.expect(well);
         let last_rites = async {
             let (operator, relay) = (cluster.client(), self.relay.clone());
             let (taken, pictures) = (self.taken.take().into(), self.pictures.take().into());
@@ -234,8 +241,6 @@ impl Album {
                 relay,
                 relayed,
             };
-            let client = &heir.operator.client;
-            client.set_schedule(volume, Schedule::default()).await.expect(well);
             let mut left = heir.list().await.expect(well);
             while !left.is_empty() {
                 let snapshot = left.swap_remove(world().dice.below(left.len() as u64) as usize);

@@ -1,10 +1,13 @@
 //! Snapshots of a volume that spans shards.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use baton_client::{Access, Error, RenameMode};
 use baton_protocol::snapshot::{Keep, PastRead, Schedule, Snapshot};
 use baton_protocol::store::StoreOp;
 use baton_protocol::{Error as Refusal, Id, Kind, ShardId};
-use baton_shard::Limits;
+use baton_shard::{Effect, Limits};
 use baton_sim::campaign::Campaign;
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Settings, name};
@@ -116,18 +119,28 @@ async fn an_importer_keeps_the_snapshot(stage: Stage) {
     drop((deaf, over()));
 }
 
-/// One shard hears each command long after the others, whose freezes have lapsed by then.
+/// Holds back all that one shard tells another, from when any sends a message of this kind.
+fn hold_from(stage: &Stage, gate: &Gate, kind: &'static str, way: (ShardId, ShardId)) -> Rule {
+    let has_come = Rc::new(Cell::new(false));
+    let flag = has_come.clone();
+    stage.cluster.set_tripwire(move |_, effect| {
+        flag.set(matches!(effect, Effect::Peer { message, .. } if message.kind() == kind));
+        !flag.get()
+    });
+    Rule::hold(gate, move |it| {
+        has_come.get() && matches!(it, Traffic::Peer { from, to } if (from, to) == way)
+    })
+}
+
+/// One shard is told to end the era long after the others, when its freeze has lapsed.
 async fn a_slow_shard_does_not_smear_the_moment(stage: Stage) {
     let ((album, _), runner) = (spread_volume(&stage).await, stage.cluster.client());
-    let over = stage.cluster.trouble(Victim::Service);
+    let (over, end) = (stage.cluster.trouble(Victim::Service), Gate::default());
+    let _slow = [(ROOT, B), (B, ROOT)].map(|way| hold_from(&stage, &end, "end-era", way));
     let meddling = async {
-        for _ in 0..8 {
-            let gate = Gate::default();
-            let _slow = Rule::hold(&gate, |it| matches!(it, Traffic::Peer { from: ROOT, to: B }));
-            sleep(ms(300)).await;
-            album.run_relay(&runner, 6).await;
-            gate.open();
-        }
+        sleep(ms(300)).await;
+        album.run_relay(&runner, 6).await;
+        end.open();
     };
     let ((), (snapshot, _)) = join(meddling, take_and_look(&stage, &album)).await;
     album.look_at(&stage.operator, &snapshot).await.unwrap();
@@ -137,25 +150,16 @@ async fn a_slow_shard_does_not_smear_the_moment(stage: Stage) {
 /// The rename has its verdict, and one of its two shards has yet to hear that.
 async fn a_rename_is_whole_or_absent(stage: Stage) {
     let ((album, [from, to]), client) = (spread_volume(&stage).await, stage.cluster.client());
-    client.create(from, &name("frame"), Kind::File).await.unwrap();
-    let (over, verdict, mut has_voted) =
-        (stage.cluster.trouble(Victim::Service), Gate::default(), false);
-    // The two tell each other nothing else for a moment after this.
-    let (news, mut last) = (Tally::of(|it| matches!(it, Traffic::Peer { from: B, to: A })), 0);
-    while last == 0 || news.get() > last {
-        last = news.get();
-        sleep(ms(100)).await;
-    }
-    let _late = Rule::hold(&verdict, move |it| {
-        has_voted |= matches!(it, Traffic::Peer { from: B, to: A });
-        has_voted && matches!(it, Traffic::Peer { from: A, to: B })
-    });
+    let frame = client.create(from, &name("frame"), Kind::File).await.unwrap().id;
+    let (over, verdict) = (stage.cluster.trouble(Victim::Service), Gate::default());
+    let _late = hold_from(&stage, &verdict, "prepared", (A, B));
     let rename = client.rename((from, name("frame")), (to, name("frame")), RenameMode::Replace);
     let taking = async {
         verdict.reached().await;
         join(take_and_look(&stage, &album), async { (sleep(secs(1)).await, verdict.open()) }).await
     };
-    join(rename, taking).await.0.unwrap();
+    let (renamed, ((_, picture), _)) = join(rename, taking).await;
+    assert!(renamed.is_ok() && picture.0.contains_key(&frame), "it has neither name");
     over();
 }
 
@@ -202,11 +206,12 @@ mod needs {
     #[test]
     fn a_snapshot_waits_for_every_owner_and_for_a_moment_that_all_share() {
         needs(SnapshotsCoverTheVolume, "cannot be read", a_slow_shard_does_not_smear_the_moment);
+        needs(ErasEndOnlyWhileStill, "no one moment", a_slow_shard_does_not_smear_the_moment);
     }
 
     #[test]
     fn a_snapshot_waits_for_transactions() {
-        tell(a_rename_is_whole_or_absent);
+        needs(SnapshotsAwaitTransactions, "neither name", a_rename_is_whole_or_absent);
     }
 
     #[test]
@@ -295,6 +300,30 @@ fn a_schedule_keeps_the_newest_of_each_rule_and_says_when_it_cannot() {
         drop(deaf);
         sleep(READ_LEASE).await;
         assert!(!client.snapshots(album.volume).await.unwrap().1.is_failing);
+    });
+}
+
+#[test]
+fn nothing_is_frozen_while_a_rename_is_stuck() {
+    tell(async |stage| {
+        let ((album, [from, to]), client) = (spread_volume(&stage).await, stage.cluster.client());
+        client.create(from, &name("frame"), Kind::File).await.unwrap();
+        let (over, verdict) = (stage.cluster.trouble(Victim::Service), Gate::default());
+        let _stuck = hold_from(&stage, &verdict, "prepared", (A, B));
+        let rename = client.rename((from, name("frame")), (to, name("frame")), RenameMode::Replace);
+        let working = async {
+            for _ in 0..30 {
+                sleep(ms(100)).await;
+                assert!(timed(album.run_relay(&stage.operator, 1)).await < ms(50));
+            }
+            verdict.open();
+        };
+        let taking = async {
+            verdict.reached().await;
+            join(take_and_look(&stage, &album), working).await
+        };
+        join(rename, taking).await.0.unwrap();
+        over();
     });
 }
 
