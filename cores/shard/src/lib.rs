@@ -42,8 +42,9 @@ mod waiting;
 mod writers;
 
 pub use audit::{
-    BornFile, Contents, Inventory, LOG_PROBE, Leftovers, PAGE_PREFIXES, PREFIXES, Suspects,
-    anchor_and_head, has_past_keys, home_of_page, inodes_in, lack_in_head, read_head, read_leaf,
+    BornFile, Contents, Inventory, LOG_PROBE, Leftovers, PAGE_PREFIXES, PREFIXES, PastValue,
+    Suspects, Version, anchor_and_head, has_past_keys, home_of_page, inodes_in, lack_in_head,
+    read_head, read_leaf,
 };
 pub use format::{Claim, format};
 pub use interface::*;

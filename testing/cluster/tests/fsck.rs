@@ -295,3 +295,35 @@ fn a_check_that_has_failed_goes_on_from_its_file() {
     assert_eq!([&report["files_resumed"], &report["files"]], [40, 41], "{report}");
     assert!(!saved.exists());
 }
+
+#[test]
+fn a_block_that_only_a_snapshot_has_is_checked_until_that_is_deleted() {
+    let cluster = Cluster::builder().mounts(1).start();
+    cluster.baton(&["volume", "create", "/moana"]);
+    let (shot, clients) =
+        (cluster.mount(0).join("moana/shot"), baton_testing::Clients::of(&cluster));
+    fs::create_dir(&shot).unwrap();
+    cluster.move_to("/moana/shot", "server-1");
+    for file in ["plate", "frame"] {
+        fs::write(shot.join(file), vec![7; 1 << 20]).unwrap();
+    }
+    let (client, name) = (clients.client(), baton_protocol::Name::new("final").unwrap());
+    let [volume, plate] =
+        ["/moana", "/moana/shot/plate"].map(|it| clients.run(client.paths().resolve(it)).id);
+    clients.run(client.create_snapshot(volume, name.clone()));
+    let folders = fs::read_dir(cluster.dir().join("store/data")).unwrap().map(Result::unwrap);
+    let objects = folders.flat_map(|it| fs::read_dir(it.path())).flatten().map(Result::unwrap);
+    let prefix = format!("{plate}.");
+    let blocks =
+        Vec::from_iter(objects.filter(|it| it.file_name().to_string_lossy().starts_with(&prefix)));
+    fs::write(shot.join("plate"), "newer").unwrap();
+    fs::remove_file(shot.join("frame")).unwrap();
+    syncfs(&shot).unwrap();
+    let report = cluster.json(&["fsck", "--deep"]);
+    assert!(report["sound"] == true && report["versions"].as_u64() >= Some(5), "{report}");
+
+    blocks.iter().for_each(|block| fs::remove_file(block.path()).unwrap());
+    assert_eq!(problems(&cluster, &[]), ["missing_block /moana/shot/plate".to_owned()].into());
+    clients.run(client.delete_snapshot(volume, name));
+    assert_eq!(problems(&cluster, &[]), BTreeSet::new());
+}

@@ -6,10 +6,8 @@ use baton_protocol::stored::Value;
 use baton_protocol::{Entry, Extent, Id, Ino, Inode, Name};
 use bytes::Bytes;
 
+use super::past::{SERIAL_LIMIT, Version};
 use crate::format::Key;
-
-/// A greater serial number does not fit in an id.
-const SERIAL_LIMIT: u64 = 1 << 61;
 
 #[derive(Default)]
 pub struct Contents {
@@ -18,6 +16,7 @@ pub struct Contents {
     pub children: Vec<Id>,
     pub names: Vec<(Name, Entry)>,
     pub files: Vec<BornFile>,
+    pub versions: Vec<Version>,
     /// Where to go on from. The rest of the last file is left out.
     pub next: Option<Bytes>,
     /// Some key could not be read.
@@ -80,7 +79,7 @@ impl Contents {
                     extents.push(extent);
                 }
             }
-            Key::Past { .. } => _ = key.examine(value)?,
+            Key::Past { .. } => self.versions.extend(Version::of(home, key, value)?),
             Key::DirAllocator | Key::AllDirty => {}
         }
         Ok(())

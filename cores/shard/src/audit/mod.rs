@@ -13,7 +13,7 @@ use baton_protocol::{Id, Ino};
 pub use self::contents::{BornFile, Contents};
 pub use self::inventory::Inventory;
 pub use self::leftovers::{Leftovers, Suspects};
-pub use self::past::has_past_keys;
+pub use self::past::{PastValue, Version, has_past_keys};
 use crate::format::{Checkpoint, Claim, Head, PageId, StoredPage, head_anchor_key, open};
 use crate::log::Record;
 use crate::state::State;

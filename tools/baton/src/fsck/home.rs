@@ -6,21 +6,18 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use baton_net::{AdminClient, AdminError};
 use baton_protocol::audit::{Excerpt, KEYS_MAX};
-use baton_protocol::store::{StoreOp, StoreReply};
-use baton_protocol::{
-    BlockHash, BlockId, Entry, Error, Extent, Id, Inode, Kind, Name, Op, Outcome, Source,
-    Timestamp, block,
-};
+use baton_protocol::{Entry, Error, Extent, Id, Inode, Kind, Name, Op, Outcome, Source, Timestamp};
 use baton_shard::{BornFile, Contents};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 
+use super::extents::{check_block, flaw_in_layout};
 use super::links::Linked;
-use super::pages;
 use super::problem::{Fault, Problem};
 use super::scope::{Counts, READS, Scope};
 use super::volumes::Usages;
+use super::{pages, snapshots};
 
 /// The keys of a home that are yet to be checked.
 #[derive(Clone, Serialize, Deserialize)]
@@ -47,9 +44,6 @@ pub struct Findings {
     pub children: Vec<Id>,
 }
 
-/// A file, and the id, the length and the hash of one of its blocks.
-type Block = (Id, BlockId, u32, BlockHash);
-
 async fn excerpt(client: &mut AdminClient, home: Id, from: Bytes, most: u16) -> Result<Excerpt> {
     match client.ask(Op::Audit { home, from, most }).await?.0 {
         Outcome::Excerpt(excerpt) => Ok(*excerpt),
@@ -73,7 +67,7 @@ impl Job {
     pub async fn step(mut self, client: &mut AdminClient, scope: &Scope) -> Result<Findings> {
         let (home, mut found) = (self.home, Findings::default());
         let shown = excerpt(client, home, self.from.clone(), KEYS_MAX).await?;
-        let Contents { directory, children, names, files, next, is_damaged } =
+        let Contents { directory, children, names, files, versions, next, is_damaged } =
             Contents::of(&shown)?;
         if is_damaged {
             found.problems.push(Problem::about(
@@ -105,6 +99,8 @@ impl Job {
         let faults: Vec<_> =
             checks.buffer_unordered(if scope.deep { 1 } else { READS }).try_collect().await?;
         found.problems.extend(faults.into_iter().flatten());
+        found.counts.versions = versions.len() as u64;
+        found.problems.extend(snapshots::check(client, scope, home, versions).await?);
 
         self.subdirectories += names.iter().filter(|(_, it)| it.id.is_directory()).count() as u32;
         let links = self.subdirectories + 2;
@@ -180,40 +176,4 @@ impl Findings {
         self.counts.bytes = stored.fold(self.counts.bytes, u64::saturating_add);
         Ok(extents)
     }
-}
-
-fn flaw_in_layout(inode: &Inode, extents: &[Extent]) -> Option<String> {
-    let is_sound = |extent: &Extent| extent.is_well_formed() && extent.source != Source::Hole;
-    Some(if !extents.iter().all(is_sound) {
-        "an extent is malformed".into()
-    } else if !extents.is_sorted_by(|a, b| a.end() <= b.offset) {
-        "two extents overlap".into()
-    } else if extents.last().is_some_and(|last| last.end() > inode.size) {
-        format!("it has data past its size of {}", inode.size)
-    } else {
-        let stored: u64 = extents.iter().map(|extent| extent.len).sum();
-        if stored == inode.stored || inode.is_freeing && stored < inode.stored {
-            return None;
-        }
-        format!("its extents hold {stored} bytes, and its inode says {}", inode.stored)
-    })
-}
-
-async fn check_block(
-    scope: &Scope,
-    (file, block, block_len, hash): Block,
-) -> Result<Option<Problem>> {
-    let key = block.key(file);
-    let mut stripes = block::stripes(0..block_len.into());
-    if !scope.deep {
-        // The last stripe shows that the block is there, is whole, and is the right one.
-        stripes.start = stripes.end.saturating_sub(1);
-    }
-    let range = block::object_range(stripes.clone(), block_len);
-    let (offset, len) = (range.start, range.end - range.start);
-    Ok(match scope.store.execute(StoreOp::GetRange { key: key.clone(), offset, len }).await? {
-        StoreReply::Found { body, .. } => (block::decode(hash, stripes, block_len, body).err())
-            .map(|why| Problem::about(Fault::DamagedBlock, file, format!("{key}: {why}"))),
-        _ => Some(Problem::about(Fault::MissingBlock, file, format!("{key} is not in the store"))),
-    })
 }

@@ -1,6 +1,7 @@
 //! `baton fsck`: checks a running file system, and changes nothing.
 
 mod bookmark;
+mod extents;
 mod home;
 mod links;
 mod ownership;
@@ -8,6 +9,7 @@ mod pages;
 mod passes;
 mod problem;
 mod scope;
+mod snapshots;
 mod sums;
 mod volumes;
 

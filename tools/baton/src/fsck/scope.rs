@@ -33,6 +33,8 @@ pub struct Counts {
     pub files: u64,
     pub bytes: u64,
     pub blocks: u64,
+    /// The inodes, names and extents that are kept for snapshots.
+    pub versions: u64,
 }
 
 impl AddAssign for Counts {
@@ -41,5 +43,6 @@ impl AddAssign for Counts {
         self.files += more.files;
         self.bytes = self.bytes.saturating_add(more.bytes);
         self.blocks += more.blocks;
+        self.versions += more.versions;
     }
 }
