@@ -86,6 +86,8 @@ pub struct NoAnswer;
 pub enum Input {
     /// Every server in the roster, this one too. Give it first, and again when it grows.
     Servers(Vec<ShardId>),
+    /// This shard has no server of its own any more, until it is among the `Servers` again.
+    Vacant(ShardId),
     Heartbeat {
         from: ShardId,
         heartbeat: Heartbeat,

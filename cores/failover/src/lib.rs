@@ -172,6 +172,10 @@ impl FailoverMonitor {
         let now = self.advance(now);
         match input {
             Input::Servers(servers) => servers.into_iter().for_each(|server| self.enrol(server)),
+            Input::Vacant(shard) => {
+                self.enrol(shard);
+                self.peers.forget(shard);
+            }
             Input::Heartbeat { from, heartbeat } => {
                 heartbeat.hosts.iter().for_each(|&(shard, host)| self.learn(shard, host, out));
                 self.sight(&heartbeat);

@@ -18,6 +18,8 @@ const CONTESTED: Duration = Duration::from_secs(1);
 pub struct Peers {
     me: ShardId,
     peers: BTreeMap<ShardId, Peer>,
+    /// They count for no majority, and are lost for good.
+    forgotten: BTreeSet<ShardId>,
 }
 
 #[derive(Default)]
@@ -38,14 +40,20 @@ impl Peer {
 
 impl Peers {
     pub fn new(me: ShardId) -> Peers {
-        Peers { me, peers: BTreeMap::new() }
+        Peers { me, peers: BTreeMap::new(), forgotten: BTreeSet::new() }
     }
 
     pub fn add(&mut self, now: Tick, server: ShardId) {
+        self.forgotten.remove(&server);
         if server != self.me {
             let expected = || Peer { expected_until: now + FIRST_CONTACT, ..Peer::default() };
             self.peers.entry(server).or_insert_with(expected);
         }
+    }
+
+    pub fn forget(&mut self, server: ShardId) {
+        self.peers.remove(&server);
+        self.forgotten.insert(server);
     }
 
     pub fn hear(&mut self, now: Tick, from: ShardId, heartbeat: Heartbeat) {
@@ -126,7 +134,7 @@ impl Peers {
     /// Whether most servers have lost touch with it, or in a minority most of this camp. One broken
     /// cable deposes nobody. Nor does a minority that still hears one server of the other side.
     pub fn is_lost(&self, now: Tick, server: ShardId) -> bool {
-        let Some(peer) = self.peers.get(&server) else { return false };
+        let Some(peer) = self.peers.get(&server) else { return self.forgotten.contains(&server) };
         if now < peer.in_touch_until.max(peer.expected_until) {
             return false;
         }

@@ -490,3 +490,19 @@ fn all_name_one_server_to_fail_the_calls_on_a_damaged_claim_but_only_while_its_s
         assert!(named(&farm) == [None] || !has_host);
     }
 }
+
+#[test]
+fn forgotten_servers_count_for_no_majority_and_their_shards_still_find_hosts() {
+    let mut farm = Farm::of(6);
+    (0..6).for_each(|server| farm.kill(server));
+    for server in 3..6 {
+        farm.start(server);
+        let vacant = (0..3).map(|shard| Input::Vacant(ShardId(shard)));
+        farm.servers.get_mut(&server).unwrap().inbox.extend(vacant);
+    }
+    farm.run(2.5);
+    assert!(farm.hosts().iter().all(|host| *host >= 3), "{:?}", farm.hosts());
+    farm.kill(3);
+    farm.run(0.2);
+    assert!(farm.hosts().iter().all(|host| *host >= 4), "{:?}", farm.hosts());
+}

@@ -86,6 +86,8 @@ pub enum Order {
     BusyAbove(u32),
     /// Replaces any gateway of the same name or address.
     AddGateway(Gateway),
+    /// Takes a server that is drained and stopped off the roster. The next new one gets its shard.
+    Forget(ShardId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -422,7 +424,7 @@ impl Dialer {
         loop {
             self.refresh().await;
             let (servers, began) = (self.cluster().servers.clone(), Instant::now());
-            let mut unsure: Vec<_> = servers.iter().map(|server| server.shard).collect();
+            let mut unsure: Vec<_> = self.cluster().shards().collect();
             let mut replies: FuturesUnordered<_> =
                 servers.iter().map(|server| self.ask(server, &request)).collect();
             while let Some(reply) = replies.next().await {

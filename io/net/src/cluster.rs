@@ -26,6 +26,8 @@ pub struct Cluster {
     /// Rises with every change to `servers` or `gateways`.
     pub revision: u64,
     pub servers: Vec<Server>,
+    /// The shards whose servers have been forgotten. They are empty, and others foster them.
+    pub vacant: Vec<ShardId>,
     pub gateways: Vec<Gateway>,
     pub hosts: BTreeMap<ShardId, Host>,
     /// The servers that fail the calls on a shard whose host is gone, because the store refuses to
@@ -60,6 +62,10 @@ impl Cluster {
         !self.keyless && self.gateways.is_empty()
     }
 
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> {
+        self.servers.iter().map(|server| server.shard).chain(self.vacant.iter().copied())
+    }
+
     pub fn server(&self, own_shard: ShardId) -> Option<&Server> {
         self.servers.iter().find(|server| server.shard == own_shard)
     }
@@ -83,7 +89,7 @@ impl Cluster {
     pub(crate) fn merge(&mut self, other: Cluster) {
         if other.revision > self.revision {
             (self.revision, self.servers) = (other.revision, other.servers);
-            self.gateways = other.gateways;
+            (self.gateways, self.vacant) = (other.gateways, other.vacant);
         }
         self.has_witnesses |= other.has_witnesses;
         // These have no order, and a wrong one only costs time until the next news.

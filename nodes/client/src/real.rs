@@ -176,7 +176,7 @@ impl Host for RealHost {
 
     fn dial_early(&self) -> Vec<ShardId> {
         self.routes.dial_gateways();
-        self.dialer.cluster().servers.iter().map(|server| server.shard).collect()
+        self.dialer.cluster().shards().collect()
     }
 
     fn report(&self, report: Report) {

@@ -138,6 +138,8 @@ impl FailoverDriver {
                 self.gossiper.peers.meet(server, speak);
             }
             self.step(Input::Servers(servers));
+            cluster.vacant.iter().for_each(|shard| self.step(Input::Vacant(*shard)));
+            self.gossiper.checks.forget(&cluster.vacant);
         }
     }
 
@@ -329,10 +331,8 @@ async fn read_claim(hosting: &Hosting, shard: ShardId) -> Input {
     let claim =
         match read.inspect_err(|error| warn!(%shard, %error, "cannot read the shard's claim")) {
             Ok(None) => Ok(None),
-            // A host that is not in our roster has only just joined.
             Ok(Some((Claim { term, host, .. }, _))) => {
-                let server = node.dialer.cluster().server_named(&host).map(|server| server.shard);
-                server.map(|server| Some(Host { term, server })).ok_or(NoAnswer)
+                server_named(node, &host).await.map(|server| Some(Host { term, server }))
             }
             Err(error) if error.is::<StoreError>() => Err(NoAnswer),
             Err(error) => {
@@ -342,6 +342,17 @@ async fn read_claim(hosting: &Hosting, shard: ShardId) -> Input {
             }
         };
     Input::Claim { shard, claim }
+}
+
+/// A host that is not in our roster has only just joined, or has been forgotten. Then this server counts as
+/// one that has abandoned the shard.
+async fn server_named(node: &Node, host: &str) -> Result<ShardId, NoAnswer> {
+    let known = || node.dialer.cluster().server_named(host).map(|server| server.shard);
+    if known().is_none() {
+        node.adopt_roster(Roster::read(&*node.store).await.map_err(|_| NoAnswer)?);
+    }
+    let is_any_forgotten = !node.dialer.cluster().vacant.is_empty();
+    known().or(is_any_forgotten.then_some(node.me.shard)).ok_or(NoAnswer)
 }
 
 async fn follow_roster(node: Arc<Node>, stale: Arc<Notify>) {

@@ -69,6 +69,10 @@ impl Checks {
         unlinkable.into_iter().any(|it| self.of(it).is_vouched_for.load(Relaxed))
     }
 
+    pub fn forget(&self, servers: &[ShardId]) {
+        self.unlinkable.lock().retain(|it| !servers.contains(it));
+    }
+
     fn of(&self, server: ShardId) -> Arc<Hearsay> {
         self.of.lock().entry(server).or_default().clone()
     }

@@ -195,6 +195,11 @@ impl Server {
         self.parts.status()
     }
 
+    /// Those whose servers have been forgotten, wherever they run.
+    pub fn vacant_shards(&self) -> Vec<baton_protocol::ShardId> {
+        self.parts.hosting.node.dialer.cluster().vacant.clone()
+    }
+
     /// Resigns its shards, so that the end of the process costs their writers no wait. That takes
     /// up to one read lease, and is given up if the store does not answer. It then fails if this
     /// server has changes, as their shard's host or as a witness, that were answered and are not stored.
@@ -233,6 +238,9 @@ impl Server {
             why = self.compared.found_a_copy() => return why,
             why = guarded.disowned() => return why,
             _ = roster.wait_for(|roster| !roster.servers.contains(me)) => {}
+        }
+        if roster.borrow().servers.iter().all(|it| it.name != me.name) {
+            return anyhow!("{} has been forgotten; start it again to have it join anew", me.name);
         }
         anyhow!("another server has joined as {}; give each server its own --name", me.name)
     }

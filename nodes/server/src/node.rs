@@ -44,7 +44,8 @@ pub struct Node {
 impl Node {
     pub fn adopt_roster(&self, roster: Roster) {
         let Roster { revision, servers, gateways, .. } = roster.clone();
-        self.dialer.learn(Cluster { revision, servers, gateways, ..Cluster::default() });
+        let vacant = roster.vacant();
+        self.dialer.learn(Cluster { revision, servers, vacant, gateways, ..Cluster::default() });
         self.roster.send_if_modified(|known| {
             let newer = revision > known.revision;
             if newer {

@@ -1,4 +1,4 @@
-//! Every server that has ever joined, the gateways, and the operators' standing orders: one object in the store.
+//! The servers, the gateways, and the operators' standing orders: one object in the store.
 
 use std::time::Duration;
 
@@ -22,7 +22,7 @@ const GATEWAYS_MAX: usize = 512;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster {
     pub revision: u64,
-    /// In order of shard, from zero.
+    /// In order of shard, from zero. From level 15 on, a drained shard may have none.
     pub servers: Vec<Server>,
     pub gateways: Vec<Gateway>,
     pub orders: Orders,
@@ -103,20 +103,33 @@ impl Roster {
         bail!("too many servers are changing the roster at once; try again")
     }
 
-    /// A name keeps its shard for ever, wherever it runs.
+    pub fn vacant(&self) -> Vec<ShardId> {
+        let is_vacant = |shard: &ShardId| self.servers.iter().all(|it| it.shard != *shard);
+        self.orders.drained.iter().copied().filter(is_vacant).collect()
+    }
+
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..(self.servers.len() + self.vacant().len()) as u16).map(ShardId)
+    }
+
+    /// A name keeps its shard wherever it runs, until it is forgotten.
     pub fn enrol(&mut self, name: &str, address: &str) -> anyhow::Result<()> {
         let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
         ensure!(
             (1..=64).contains(&name.len()) && name.bytes().all(plain),
             "{name:?} cannot name a server: use up to 64 letters, digits, dots and dashes"
         );
-        let shard = ShardId(self.servers.len() as u16);
+        let shard = self.vacant().into_iter().min().unwrap_or(ShardId(self.servers.len() as u16));
         match self.servers.iter_mut().find(|server| server.name == name) {
             Some(server) => server.address = address.into(),
             None if shard.0 == ShardId::LIMIT => {
-                bail!("{shard} names have been used; reuse the name of a server that is gone")
+                bail!("{shard} servers are listed; use `baton forget` on one that is gone")
             }
-            None => self.servers.push(Server { name: name.into(), shard, address: address.into() }),
+            None => {
+                self.orders.drained.retain(|drained| *drained != shard);
+                self.servers.push(Server { name: name.into(), shard, address: address.into() });
+                self.servers.sort_by_key(|server| server.shard);
+            }
         }
         Ok(())
     }
@@ -142,8 +155,8 @@ impl Roster {
     }
 
     pub(crate) fn obey(&mut self, order: &Order) -> anyhow::Result<()> {
-        let Roster { servers, orders, .. } = self;
-        let name = |shard: ShardId| match servers.get(usize::from(shard.0)) {
+        let Roster { servers, orders, level, trial, .. } = self;
+        let name = |shard: ShardId| match servers.iter().find(|it| it.shard == shard) {
             Some(server) => Ok(&server.name),
             None => Err(anyhow::anyhow!("there is no server {shard}")),
         };
@@ -166,9 +179,15 @@ impl Roster {
                         bail!("{} is pinned to {name}; unpin it, or pin it elsewhere", pin.path);
                     }
                     orders.drained.push(*server);
-                    ensure!(orders.drained.len() < servers.len(), "no other server would be left");
+                    let is_any_left = servers.iter().any(|it| !orders.drained.contains(&it.shard));
+                    ensure!(is_any_left, "no other server would be left");
                 }
             }
+            Order::Forget(server) if orders.drained.contains(server) => {
+                ensure!(*level >= Level::L15 && trial.is_none(), "run `baton upgrade` first");
+                servers.retain(|it| it.shard != *server);
+            }
+            Order::Forget(server) => bail!("run `baton drain {}` first", name(*server)?),
             Order::BusyAbove(rate) => orders.busy_above = Some(*rate),
             Order::AddGateway(gateway) => self.enrol_gateway(gateway)?,
             Order::Balancer(on) => orders.balancer_off = !on,

@@ -14,6 +14,7 @@ mod completions;
 mod credential;
 mod down;
 mod drain;
+mod forget;
 mod format;
 mod fsck;
 mod gateway;
@@ -75,6 +76,7 @@ enum Command {
     Pin(pin::Args),
     Unpin(pin::UnpinArgs),
     Drain(drain::Args),
+    Forget(forget::Args),
     Balancer(balancer::Args),
     Upgrade(upgrade::Args),
     Witnesses(witnesses::Args),
@@ -114,6 +116,7 @@ impl Command {
             Command::Pin(args) => pin::run(args).await,
             Command::Unpin(args) => pin::unpin(args).await,
             Command::Drain(args) => drain::run(args).await,
+            Command::Forget(args) => forget::run(args).await,
             Command::Balancer(args) => balancer::run(args).await,
             Command::Upgrade(args) => upgrade::run(args).await,
             Command::Witnesses(args) => witnesses::run(args).await,

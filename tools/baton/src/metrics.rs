@@ -208,7 +208,13 @@ impl Watched for baton_server::Server {
         metrics.gauge("server_memory_bytes", "Resident memory", status.memory_bytes as f64);
         metrics.counter("server_requests", "Requests from clients", status.requests as f64);
         metrics.counter("server_takeovers", "Shards taken over", status.takeovers as f64);
-        metrics.gauge("server_shards", "Shards that it runs", status.shards.len() as f64);
+        let vacant = self.vacant_shards();
+        let shards = status.shards.iter().filter(|it| !vacant.contains(&it.id)).count();
+        metrics.gauge(
+            "server_shards",
+            "Shards that it runs, but for those of forgotten servers",
+            shards as f64,
+        );
         let waits = [
             ("request", "From a request to its reply, for a sample", &status.request_latency),
             ("append", "Appends to the log", &status.append_latency),

@@ -18,7 +18,7 @@ pub struct Args {
 pub async fn run(Args { url, clear, output }: Args) -> anyhow::Result<()> {
     let store = &*FileSystem::open_even_if_damaged(&url).await?;
     let mut tasks = Vec::new();
-    for shard in Roster::read(store).await?.servers.iter().map(|server| server.shard) {
+    for shard in Roster::read(store).await?.shards() {
         let fatal = Strikes::read(store, shard).await?.fatal(baton_net::clock::wall());
         tasks.extend(fatal.iter().map(|task| format!("shard {shard}: {task}")));
         if clear {

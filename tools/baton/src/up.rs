@@ -190,7 +190,7 @@ async fn prepare_store(local: &mut Local, args: &Args, is_new: bool) -> anyhow::
     // Another directory may have taken the store over, with the names of our servers.
     let ours = Vec::from_iter(local.servers().into_iter().zip(&local.settings.servers));
     let mut earlier = Roster::read(&*store).await?.servers;
-    // No server ever leaves a roster.
+    // Only `baton forget` takes a server off a roster.
     let knows_us = earlier.iter().any(|it| ours.iter().any(|(our, _)| our.name == it.name));
     ensure!(
         is_new || knows_us || earlier.is_empty(),

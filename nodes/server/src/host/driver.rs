@@ -418,7 +418,7 @@ impl Driver {
         let told = (servers, self.hosting.witnessing.is_used());
         if self.told != told {
             self.told.clone_from(&told);
-            let shards = cluster.servers.iter().map(|server| server.shard);
+            let shards = cluster.shards();
             for link in self.links.with(|client| self.node.must_tell_of_witnesses(client)) {
                 self.links.close(link);
                 self.step(Input::Unlinked(link));

@@ -114,7 +114,7 @@ async fn stopped_shards(dialer: &Dialer) -> Result<Vec<Problem>> {
     if let Some(newer) = status.problems.iter().find(|it| it.problem.kind == Kind::Newer) {
         anyhow::bail!("{}", newer.problem);
     }
-    for shard in dialer.cluster().servers.iter().map(|server| server.shard) {
+    for shard in dialer.cluster().shards() {
         let mut running = status.servers.iter().flat_map(|server| &server.shards);
         let number = shard.to_string();
         let is_its_own = |key: &str| match Vec::from_iter(key.split('/'))[..] {
