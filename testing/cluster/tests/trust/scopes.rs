@@ -6,6 +6,7 @@ use baton_net::blocks::{Reply, Request};
 use baton_net::security::SessionSecret;
 use baton_protocol::message::Fact;
 use baton_protocol::pack::{PackId, Part};
+use baton_protocol::snapshot::{Era, PastRead};
 use baton_protocol::volume::QuotaChange;
 use baton_protocol::{AttrChange, BlockId, Error, Id, NameHash, Op, Outcome, Rename, block};
 use baton_testing::{Cluster, refusal};
@@ -38,6 +39,9 @@ fn a_modified_client_gets_nothing_outside_its_volumes() {
         Op::Lookup { dir: theirs.id, name: name("frame"), whole: true },
         Op::ReadDir { dir: theirs.id, after: NameHash(0) },
         Op::Volumes { id: theirs.id },
+        Op::Snapshots { volume: theirs.id },
+        Op::At { id: their_frame.id, era: Era(1), read: PastRead::Inode },
+        Op::At { id: theirs.id, era: Era(1), read: PastRead::Names { after: NameHash(0) } },
         Op::Link { dir: ours.id, name: name("stolen"), entry: their_frame, grounds: None },
         Op::Unlink { dir: ours.id, name: name("frame"), entry: their_frame, grounds: None },
         Op::Unlink { dir: Id::ROOT, name: name("moana"), entry: ours, grounds: None },

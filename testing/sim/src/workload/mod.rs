@@ -108,7 +108,8 @@ pub async fn run_in_volumes() {
     run_with(world().seed % 4 >= 2, Mode::Volumes).await;
 }
 
-/// The farm works in a volume with snapshots. Every other pair of seeds buffers names.
+/// The farm works in a volume with snapshots. Every other pair of seeds buffers names, and a few are
+/// strained or have a slow store.
 pub async fn run_with_snapshots() {
     run_with(world().seed % 4 >= 2, Mode::Snapshots).await;
 }
@@ -131,7 +132,8 @@ enum Mode {
 }
 
 async fn run_with(buffer_names: bool, mode: Mode) {
-    let (world, is_strained) = (world(), mode == Mode::Strained);
+    let world = world();
+    let is_strained = mode == Mode::Strained || mode == Mode::Snapshots && world.seed % 24 < 4;
     world.limit_steps(STEPS_MAX);
     let (dice, squashed) =
         (&world.dice, mode == Mode::Squashed || is_strained && world.seed % 8 >= 4);

@@ -1,6 +1,8 @@
 //! The [farm](super::farm) and its faults, on a store that is at first so slow that shards extend
 //! their leases. Often a server is lost just as the store gets quick, so that its successor is quick.
 
+use baton_protocol::Id;
+
 use super::farm;
 use crate::faults::both_ways;
 use crate::history::Victim;
@@ -8,8 +10,14 @@ use crate::nodes::Cluster;
 use crate::world::{Machine, Pid, secs, sleep, world};
 
 pub(super) async fn run(cluster: &Cluster) {
+    run_in(cluster, Id::ROOT, || {}).await;
+}
+
+/// The same below `top`. It calls `laid_out` before the store gets slow.
+pub(super) async fn run_in(cluster: &Cluster, top: Id, laid_out: impl FnOnce()) {
     let mut spell = None;
-    farm::run_after(cluster, async {
+    farm::run_in(cluster, top, async {
+        laid_out();
         let (dice, lease) = (&world().dice, cluster.settings.leases.read);
         let (writes, reads) =
             (dice.spread(lease / 2, 2 * lease), dice.spread(lease / 4, 2 * lease));

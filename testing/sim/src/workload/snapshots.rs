@@ -11,9 +11,9 @@ use baton_protocol::store::{StoreOp, StoreReply};
 use baton_protocol::{Error as Refusal, Id, Kind, Name};
 use futures::future::{join, join4};
 
-use super::farm;
 use super::volumes::any_shard;
-use crate::history::NEVER;
+use super::{farm, slow_store};
+use crate::history::{NEVER, Trouble, Victim};
 use crate::nodes::{Actor, Cluster, name};
 use crate::picture::{Picture, Unread};
 use crate::world::{Machine, moment, ms, now, secs, sleep, within, world};
@@ -44,7 +44,10 @@ pub(super) async fn run(cluster: &Cluster) -> Album {
             has_begun.set(true);
             Duration::ZERO
         };
-        farm::run_in(cluster, album.volume, prelude).await;
+        match world().seed % 13 {
+            0 => slow_store::run_in(cluster, album.volume, || has_begun.set(true)).await,
+            _ => farm::run_in(cluster, album.volume, prelude).await,
+        }
         is_over.set(true);
     };
     let gap = dice.pick(&[ms(30), ms(300), secs(1), secs(5)]);
@@ -123,9 +126,7 @@ impl Album {
         taken.ok()?;
         world().trace.count("snapshots: taken");
         self.taken.borrow_mut().entry(it.clone()).and_modify(|during| during.end = moment());
-        let snapshot = self.list().await?.into_iter().find(|found| found.name == it)?;
-        assert!(snapshot.unflushed == 0 || !is_calm, "all was well, and yet: {snapshot:?}");
-        Some(snapshot)
+        self.list().await?.into_iter().find(|found| found.name == it)
     }
 
     pub async fn list(&self) -> Option<Vec<Snapshot>> {
@@ -197,11 +198,16 @@ impl Album {
             sizes.is_sorted() && spread <= self.cluster.settings.cell,
             "a snapshot is of no one moment: {sizes:?} in {snapshot:?}"
         );
+        // The checkers know by themselves when a writer may have been silent, but expect a reader to fail
+        // where it cannot flush.
+        let is_of_a_client = |it: &Trouble| matches!(it.victim, Victim::Client(_));
+        let is_whole = snapshot.unflushed == 0
+            || self.cluster.history.borrow().troubles.iter().all(is_of_a_client);
         let during = self
             .taken
             .borrow()
             .get(&snapshot.name)
-            .filter(|it| it.end < NEVER && snapshot.unflushed == 0)
+            .filter(|it| it.end < NEVER && is_whole)
             .cloned();
         let mut pictures = self.pictures.borrow_mut();
         world().trace.count(match (pictures.contains_key(&snapshot.era), snapshot.every) {

@@ -132,15 +132,18 @@ fn hold_from(stage: &Stage, gate: &Gate, kind: &'static str, way: (ShardId, Shar
     })
 }
 
-/// One shard is told to end the era long after the others, when its freeze has lapsed.
+/// One shard is told to end the era long after the others, when its freeze has lapsed unheard.
 async fn a_slow_shard_does_not_smear_the_moment(stage: Stage) {
     let ((album, _), runner) = (spread_volume(&stage).await, stage.cluster.client());
     let (over, end) = (stage.cluster.trouble(Victim::Service), Gate::default());
-    let _slow = [(ROOT, B), (B, ROOT)].map(|way| hold_from(&stage, &end, "end-era", way));
+    let _slow = hold_from(&stage, &end, "end-era", (ROOT, B));
+    let mute = hold_from(&stage, &Gate::default(), "end-era", (B, ROOT));
     let meddling = async {
         sleep(ms(300)).await;
         album.run_relay(&runner, 6).await;
         end.open();
+        sleep(ms(50)).await;
+        drop(mute);
     };
     let ((), (snapshot, _)) = join(meddling, take_and_look(&stage, &album)).await;
     album.look_at(&stage.operator, &snapshot).await.unwrap();
