@@ -162,8 +162,9 @@ impl Coordinator {
     ) {
         let Some(transaction) = cx.state.own.transactions.get(&key).filter(|it| it.txn == txn)
         else {
-            // Only a stray command can have prepared a part of a transaction that is over.
-            if vote.is_ok() {
+            // Only a stray command can have prepared a part of a transaction that is over. A part that
+            // takes its consent back has been prepared too.
+            if matches!(vote, Ok(()) | Err(Error::Raced)) {
                 let abort = TxnCommand {
                     txn,
                     coordinator: id,
@@ -289,6 +290,12 @@ mod tests {
             coordinator.finished(&mut cx, key, (txn, part));
             coordinator.check_invariants(&cx);
             assert_eq!(cx.state.own.transactions.len(), left);
+        }
+
+        for vote in [Ok(()), Err(Error::Raced)] {
+            coordinator.prepared(&mut cx, &mut mailbox, key, (txn, 1, directory()), vote, false);
+            make_durable(&mut cx);
+            assert_eq!(commands(&mut mailbox), [(1, true)], "a stray intent would stay for ever");
         }
     }
 }
