@@ -294,6 +294,7 @@ impl Shard {
             self.snapshots.poll(&mut self.cx, &mut self.clients, self.routing.peers());
             self.resignation.advance(&mut self.cx, &mut self.clients);
             self.cx.poll_log();
+            self.importer.admit_waiting(&mut self.cx);
         }
         out.append(&mut self.cx.io.effects);
         self.cx.budget.begin_turn();
@@ -412,6 +413,7 @@ impl Shard {
                 }
             }
             Message::Bundle(_) => {}
+            Message::LacksPrecopy(number) => exporter.send_whole(cx, from, number),
             _ if !cx.is_serving() => {}
             Message::Snapshot(volume, message) => self.snapshots.hear(cx, from, volume, message),
             Message::Txn { to, txn_message, hops } => {
@@ -431,7 +433,7 @@ impl Shard {
                 }
             }
             Message::PrecopyAck(cursor) => {
-                if exporter.chunk_logged(from, cursor) {
+                if exporter.chunk_logged(cx, from, cursor) {
                     self.advance_offers();
                 }
             }

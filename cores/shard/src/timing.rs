@@ -373,7 +373,12 @@ impl Timing {
         self.0.read / 8
     }
 
-    /// How long after its offer an exporter stops sending keys ahead, and exports the rest.
+    /// Chunks that are logged later than this after the offer prolong it no more.
+    pub fn longest_precopy(self) -> Duration {
+        self.0.read * 2
+    }
+
+    /// How long after its offer, or its last chunk, an exporter stops sending keys ahead, and exports the rest.
     pub fn precopy_limit(self) -> Duration {
         self.0.read / 8 * 3
     }
@@ -383,7 +388,7 @@ impl Timing {
         self.0.read / if has_edits { 8 } else { 2 }
     }
 
-    /// How long after its offer an exporter drops a move that it has not committed.
+    /// How long after either an exporter drops a move that it has not committed.
     pub fn offer_life(self) -> Duration {
         self.0.read / 2
     }

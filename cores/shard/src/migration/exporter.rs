@@ -13,7 +13,7 @@ use std::sync::Arc;
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Id, MoveId, Region, ShardId, Tick};
 
-use super::precopy::{Series, light_bytes};
+use super::precopy::{Series, rest_bytes};
 use crate::commit::Clients;
 use crate::context::Context;
 use crate::interface::Event;
@@ -23,9 +23,6 @@ use crate::state::{Edit, ExportedState, Lsn, PrecopyCursor, ServiceTime};
 use crate::storage::{Cache, may_part_from_birthplace};
 use crate::waiting::Wait;
 use crate::writers::Evictions;
-
-/// A bundle that counts on a precopy buffer is sent this often before it is sent whole.
-const SHORT_BUNDLES: u32 = 2;
 
 /// The dirty bytes that fit in one message between shards, with room for the rest of a bundle.
 const BUNDLE_DIRTY_MAX: usize = 56 << 20;
@@ -51,6 +48,8 @@ enum Export {
 struct Offer {
     dir: Id,
     made: Tick,
+    /// When the importer last logged a chunk, or else the same.
+    advanced: Tick,
 }
 
 #[derive(Clone)]
@@ -79,9 +78,7 @@ impl Export {
     /// What the bundle carries in place of the whole state, if it still counts on a precopy buffer.
     fn short(&self) -> Option<&(PrecopyCursor, Arc<ExportedState>)> {
         match self {
-            Export::Delivering(commit, _, resend) if resend.sent <= SHORT_BUNDLES => {
-                commit.short.as_ref()
-            }
+            Export::Delivering(commit, ..) => commit.short.as_ref(),
             _ => None,
         }
     }
@@ -124,7 +121,8 @@ impl Exporter {
             && !self.moves.contains_key(&to)
             && self.moves.values().filter_map(Export::offer).all(|offer| offer.dir != dir)
         {
-            self.moves.insert(to, Export::Offered(Offer { dir, made: cx.now() }));
+            self.moves
+                .insert(to, Export::Offered(Offer { dir, made: cx.now(), advanced: cx.now() }));
             tell_offer(cx, dir, to);
             // Starts any read that the move needs while the offer is on its way.
             may_part_from_birthplace(cx, cache, dir);
@@ -156,9 +154,25 @@ impl Exporter {
     }
 
     /// The importer has logged a chunk of dirty keys. Returns whether the next may be sent.
-    pub fn chunk_logged(&mut self, to: ShardId, cursor: PrecopyCursor) -> bool {
-        let Some(Export::Accepted(_, Some(series))) = self.moves.get_mut(&to) else { return false };
-        series.acknowledged(cursor)
+    pub fn chunk_logged(&mut self, cx: &Context, to: ShardId, cursor: PrecopyCursor) -> bool {
+        let Some(Export::Accepted(offer, Some(series))) = self.moves.get_mut(&to) else {
+            return false;
+        };
+        let is_news = series.acknowledged(cursor);
+        if is_news && cx.now() - offer.made < cx.timing().longest_precopy() {
+            offer.advanced = cx.now();
+        }
+        is_news
+    }
+
+    /// The importer has lost what was sent ahead. One that is merely slow would only be slower for all of it.
+    pub fn send_whole(&mut self, cx: &Context, to: ShardId, number: u64) {
+        if let Some(Export::Delivering(commit, _, resend)) = self.moves.get_mut(&to)
+            && cx.state.outbox[&to].0 == number
+            && commit.short.take().is_some()
+        {
+            resend.due = cx.now();
+        }
     }
 
     /// Repeats or drops the offer to `to`, or sends keys ahead. Returns the region once it is time
@@ -170,8 +184,8 @@ impl Exporter {
         to: ShardId,
     ) -> Option<Region> {
         let export = self.moves.get_mut(&to)?;
-        let Offer { dir, made } = export.offer()?;
-        let waited = cx.now() - made;
+        let Offer { dir, advanced, .. } = export.offer()?;
+        let waited = cx.now() - advanced;
         if waited > cx.timing().offer_life() || !may_export(cx, cache, dir, to) {
             self.drop_offer(cx, dir, to);
             return None;
@@ -185,7 +199,7 @@ impl Exporter {
         }
         let region = cx.state.ownership.region(dir);
         let is_due = waited > cx.timing().precopy_limit()
-            || series.is_none() && cx.state.own.dirty.bytes_in(&region) <= light_bytes(cx);
+            || series.is_none() && cx.state.own.dirty.bytes_in(&region) <= rest_bytes(cx);
         if !is_due {
             let series = series.get_or_insert_with(|| {
                 self.series_begun += 1;
@@ -225,6 +239,7 @@ impl Exporter {
             }
         }
         cx.log(Edit::Export { to, region });
+        cx.hurry_log(cx.log.latest);
         let (_, whole) = &cx.state.outbox[&to];
         let short = series.and_then(|series| series.shorten(whole));
         self.moves

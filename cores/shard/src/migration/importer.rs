@@ -58,6 +58,8 @@ pub struct Importer {
     chunk_acks: BTreeMap<ShardId, (PrecopyCursor, Lsn)>,
     /// Bundles to acknowledge once the log is durable this far.
     bundle_acks: BTreeMap<ShardId, Lsn>,
+    /// In this turn.
+    has_imported: bool,
 }
 
 impl Importer {
@@ -140,13 +142,14 @@ impl Importer {
             let precopy = cx.state.precopy_buffers.get(&from);
             if counts_on.is_some_and(|cursor| precopy.is_none_or(|it| !it.cursor.includes(cursor)))
             {
-                return;
+                return cx.io.tell(from, Message::LacksPrecopy(number));
             }
             let (id, region) = (MoveId { exporter: from, number }, exported.region.clone());
             if exported_caps.is_none() {
                 Liveness::restart_clocks(cx, Arc::make_mut(&mut exported), age);
             }
             cx.log(Edit::Import { id, exported, with_precopy: counts_on.is_some() });
+            cx.hurry_log(cx.log.latest);
             if let Some(caps) = exported_caps {
                 clients.callbacks.import_watchers(cx, &caps.watchers);
                 clients.locks.import(cx, &mut clients.sessions, &caps.waiters);
@@ -158,10 +161,19 @@ impl Importer {
             transactions.import(cx, (routing, &clients.sessions));
             cx.io.counters.imports += 1;
             cx.io.report(Event::Imported { dir: region.root, from });
-            cx.waiting.wake(Wait::Move);
             routing.announce_soon();
+            self.bundle_acks.remove(&from);
+            self.has_imported = true;
         }
-        self.bundle_acks.insert(from, cx.log.latest);
+        self.bundle_acks.entry(from).or_insert(cx.log.latest);
+    }
+
+    /// Call it once the turn's append is on its way. Thousands of requests may have been waiting for the
+    /// region, and each of their answers needs that append.
+    pub fn admit_waiting(&mut self, cx: &mut Context) {
+        if std::mem::take(&mut self.has_imported) {
+            cx.waiting.wake(Wait::Move);
+        }
     }
 
     /// Acknowledges the chunks and bundles that the log has caught up with.

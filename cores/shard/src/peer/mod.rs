@@ -55,6 +55,8 @@ pub enum Message {
     },
     PrecopyAck(PrecopyCursor),
     Bundle(Bundle),
+    /// The importer does not have the chunks that the bundle with this number counts on.
+    LacksPrecopy(u64),
     Imported {
         number: u64,
         owns: Subtrees,
@@ -104,6 +106,7 @@ impl PeerMessage {
             Message::PrecopyChunk { .. } => "precopy",
             Message::PrecopyAck(_) => "precopy-ack",
             Message::Bundle(_) => "bundle",
+            Message::LacksPrecopy(_) => "lacks-precopy",
             Message::Imported { .. } => "imported",
             Message::Txn { txn_message: TxnMessage::Command(_), .. } => "order",
             Message::Txn { txn_message: TxnMessage::Prepared { .. }, .. } => "prepared",
