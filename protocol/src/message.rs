@@ -153,9 +153,10 @@ pub enum ToShard {
         nonce: u64,
     },
     /// The answer to `FlushRequest` or `Recall` while the store does not take the file's writes.
-    /// Whatever waits for them is then refused, except a truncate.
+    /// Whatever was waiting for them when that was sent is then refused, except a truncate.
     Keeping {
         id: Id,
+        nonce: u64,
         is_full: bool,
         /// Where the kept writes end.
         end: u64,
@@ -338,6 +339,7 @@ pub enum ToClient {
     /// Somebody wants to write it: flush, and release at least the buffer. Repeated until then.
     Recall {
         id: Id,
+        nonce: u64,
     },
     /// It is this owner's turn to take the lock for which it has queued.
     Unlocked {

@@ -329,9 +329,9 @@ impl Shard {
             ToShard::FlushDone { id, nonce } => {
                 clients.callbacks.flush_done(cx, id, session, nonce)
             }
-            ToShard::Keeping { id, is_full, end, gives_way } => {
+            ToShard::Keeping { id, nonce, is_full, end, gives_way } => {
                 let kept = (is_full, end, gives_way);
-                cx.in_stored_state(|cx| clients.callbacks.keeping(cx, id, session, kept));
+                cx.in_stored_state(|cx| clients.callbacks.keeping(cx, (id, session), nonce, kept));
             }
             ToShard::Flushing { id, end, is_uploading } => {
                 clients.callbacks.flushing(cx, (id, session), end, is_uploading);

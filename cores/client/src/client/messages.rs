@@ -92,7 +92,9 @@ impl Core {
             ToClient::Forgotten => turn.effects.push(Effect::Forgotten { shard: link.shard }),
             ToClient::Watched { id } => self.files.watched(id, turn.now),
             ToClient::Warn { id, nonce } => turn.effects.push(Effect::Warn(id, (link, nonce))),
-            ToClient::Recall { id } => self.files.recalled(&mut self.session, id, link),
+            ToClient::Recall { id, nonce } => {
+                self.files.recalled(&mut self.session, id, link, nonce)
+            }
             ToClient::Reminder { id } => {
                 let (end, is_uploading) =
                     (self.files.buffered_end(id), self.files.is_uploading(id));

@@ -126,7 +126,10 @@ pub(super) enum Waiter {
         nonce: u64,
     },
     /// Needs an answer only if the batch is kept.
-    Recall(LinkId),
+    Recall {
+        link: LinkId,
+        nonce: u64,
+    },
     /// A rename that has returned. It goes once the batch is committed.
     Rename(baton_protocol::Seq),
     /// Must not overtake it.

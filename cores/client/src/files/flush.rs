@@ -498,7 +498,7 @@ impl File {
             Waiter::Caller(ticket) | Waiter::Reader(ticket) => {
                 session.turn.done(ticket, Ok(Answer::at(0)));
             }
-            Waiter::Recall(_) => {}
+            Waiter::Recall { .. } => {}
             Waiter::Rename(seq) => self.send_rename(session, seq),
             Waiter::Request(request) => session.held_back.push_back(*request),
             Waiter::FlushRequest { link, nonce } => {

@@ -215,7 +215,7 @@ impl File {
         may_wait: bool,
     ) {
         let (turn, is_full) = (&mut session.turn, why.errno() == libc::ENOSPC);
-        let end = self.size_over(0);
+        let (id, end) = (self.id, self.size_over(0));
         match waiter {
             Waiter::Caller(ticket) | Waiter::Write { ticket, .. } => {
                 turn.done(ticket, Err(why.clone()))
@@ -232,14 +232,14 @@ impl File {
                     Ok(Answer { outcome: Outcome::Kept { is_full, end }, ..Answer::at(0) }),
                 );
             }
-            Waiter::FlushRequest { link, .. } => {
-                turn.send(link, ToShard::Keeping { id: self.id, is_full, end, gives_way: false });
+            Waiter::FlushRequest { link, nonce } => {
+                turn.send(link, ToShard::Keeping { id, nonce, is_full, end, gives_way: false });
             }
             // The shard repeats its recall, and one answer will do for all.
-            Waiter::Recall(_) if self.loan.has_pages() => self.loan.after_return = vec![waiter],
-            Waiter::Recall(link) => {
+            Waiter::Recall { .. } if self.loan.has_pages() => self.loan.after_return = vec![waiter],
+            Waiter::Recall { link, nonce } => {
                 self.loan.has_given_way = true;
-                turn.send(link, ToShard::Keeping { id: self.id, is_full, end, gives_way: true });
+                turn.send(link, ToShard::Keeping { id, nonce, is_full, end, gives_way: true });
             }
         }
     }

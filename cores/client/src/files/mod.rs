@@ -335,7 +335,7 @@ impl Files {
         }
     }
 
-    pub fn recalled(&mut self, session: &mut Session, id: Id, link: LinkId) {
+    pub fn recalled(&mut self, session: &mut Session, id: Id, link: LinkId, nonce: u64) {
         self.hasten_renames(session, id, true);
         self.update(session, id, |file, session| {
             file.is_awaited = true;
@@ -343,7 +343,7 @@ impl Files {
             // If the writes are refused only later, the shard will have repeated its recall.
             if file.is_kept() {
                 file.reconcile_if_overtaken(session);
-                file.flush_and_wait(session, Waiter::Recall(link));
+                file.flush_and_wait(session, Waiter::Recall { link, nonce });
             }
         });
     }

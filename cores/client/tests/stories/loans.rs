@@ -39,7 +39,7 @@ fn lent() -> (Story, Handle) {
 }
 
 fn recall(story: &mut Story) {
-    story.hear(A, ToClient::Recall { id: frame().id });
+    story.hear(A, ToClient::Recall { id: frame().id, nonce: 1 });
     story.wait(50);
     assert!(is_taking_back(story));
 }
@@ -97,7 +97,8 @@ fn a_write_that_has_filled_pages_joins_a_take_back_and_keeps_the_right_until_it_
 #[test]
 fn kept_writes_give_way_to_a_truncate_only_between_loans() {
     let ((mut story, handle), id) = (lent(), frame().id);
-    let keeping = |gives_way| (A, ToShard::Keeping { id, is_full: true, end: 5, gives_way });
+    let keeping =
+        |gives_way| (A, ToShard::Keeping { id, nonce: 1, is_full: true, end: 5, gives_way });
     write_back(&mut story, handle, 0);
     story.hear(A, ToClient::FlushRequest { id, nonce: 1 });
     let flush = story.request(A);

@@ -33,8 +33,10 @@ fn a_log_is_buffered_and_then_flushed_and_released_in_one_request() {
 
 #[test]
 fn a_closed_image_rests_for_a_moment_unless_somebody_wants_it() {
-    let wants =
-        [ToClient::FlushRequest { id: frame().id, nonce: 5 }, ToClient::Recall { id: frame().id }];
+    let wants = [
+        ToClient::FlushRequest { id: frame().id, nonce: 5 },
+        ToClient::Recall { id: frame().id, nonce: 1 },
+    ];
     for want in wants.map(Some).into_iter().chain([None]) {
         let mut story = Story::new();
         let (handle, _) = story.start_writing(BUFFERING);
@@ -96,7 +98,7 @@ fn a_flush_that_waits_at_the_wrong_shard_goes_to_the_one_that_asks_for_it() {
 fn after_a_recall_an_append_lands_where_the_shard_puts_it() {
     let mut story = Story::new();
     let (handle, _) = story.start_writing(BUFFERING);
-    story.hear(A, ToClient::Recall { id: frame().id });
+    story.hear(A, ToClient::Recall { id: frame().id, nonce: 1 });
     let recalled = story.request(A);
     assert_eq!(flush(&recalled).then, Some(Release::Buffer));
 
@@ -386,7 +388,7 @@ fn a_merged_write_that_waits_beyond_its_tenure_is_refused_and_the_runs_go_in_one
     let merged = Write::Merged(0, "A.A".into(), tenure);
     let merged = story.begin(|core, ticket| core.write(ticket, handle, merged, Timestamp(1)));
     let first = story.request(A);
-    story.hear(A, ToClient::Recall { id: frame().id });
+    story.hear(A, ToClient::Recall { id: frame().id, nonce: 1 });
     story.commit(&first, 0, 3, 1);
     let release = story.request(A);
     story.reply(A, &release, Outcome::Done, vec![]);

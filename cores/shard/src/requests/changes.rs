@@ -177,7 +177,8 @@ impl Handler<'_> {
             Op::Register(ref create) if self.cx.store_is_full() => {
                 // This create has returned already, but the next can hear that there is no room.
                 if let Some(client) = self.clients.sessions.get_mut(admitted.client) {
-                    client.send(ToClient::Recall { id: create.dir }, &mut self.cx.io);
+                    let nonce = self.clients.callbacks.arrivals();
+                    client.send(ToClient::Recall { id: create.dir, nonce }, &mut self.cx.io);
                 }
             }
             // Its maker has its listing. One revocation ends that, before the work of a draft is spent.

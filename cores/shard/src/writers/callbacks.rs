@@ -477,27 +477,29 @@ impl Callbacks {
                 return Err(Wait::Log);
             }
             self.recalls.insert(id, cx.served());
-            client.send(ToClient::Recall { id }, &mut cx.io);
+            client.send(ToClient::Recall { id, nonce: self.arrivals }, &mut cx.io);
         }
         Err(Wait::File(id))
     }
 
-    /// The writer cannot flush. That answers the requests that have arrived so far, and no later one.
+    /// The writer cannot flush. That answers the requests that had arrived when it was asked, and no later one.
     pub fn keeping(
         &mut self,
         cx: &mut Context,
-        id: Id,
-        writer: SessionId,
+        (id, writer): (Id, SessionId),
+        nonce: u64,
         (is_full, end, gives_way): (bool, u64, bool),
     ) {
         // After a truncate it may have nothing left to keep, so it is asked again once it has heard.
         let hold = cx.state.own.holds.get(&(id, writer));
         if hold.is_some_and(|hold| hold.buffers() && hold.truncated_to.is_none()) {
             let request = self.flush_requests.entry((id, writer)).or_default();
-            (request.keeping, request.asked) = (Some((self.arrivals, is_full)), None);
-            self.debts.keeping(id, writer);
+            let nonce = nonce.min(self.arrivals);
+            let said = request.keeping.map_or(nonce, |(before, _)| before.max(nonce));
+            (request.keeping, request.asked) = (Some((said, is_full)), None);
+            self.debts.keeping((id, writer), nonce, self.arrivals);
             request.kept_end = end;
-            request.gave_way = request.gave_way.max(gives_way.then_some(self.arrivals));
+            request.gave_way = request.gave_way.max(gives_way.then_some(nonce));
             self.buffer_changed(cx, id);
         }
     }

@@ -48,6 +48,8 @@ struct Debt {
 struct Overdue {
     /// Since the first reminder, or since the writer last told those who wait that it cannot flush.
     waited: Counted,
+    /// An answer with a lower one ends no wait that began since.
+    least_nonce: u64,
     /// Since the first reminder, or since the writer last answered one.
     ignored: Counted,
     answered: Option<ServiceTime>,
@@ -79,7 +81,14 @@ impl Counted {
 impl Overdue {
     fn starting(cx: &Context) -> Overdue {
         let (waited, ignored) = Default::default();
-        Overdue { waited, ignored, answered: None, until: cx.served(), is_put_off: false }
+        Overdue {
+            waited,
+            least_nonce: 0,
+            ignored,
+            answered: None,
+            until: cx.served(),
+            is_put_off: false,
+        }
     }
 
     fn count(&mut self, cx: &Context, writer: SessionId, canary: &Canary) {
@@ -162,9 +171,12 @@ impl Debts {
         true
     }
 
-    /// The writer has said that it cannot flush, so nobody is waiting for it.
-    pub fn keeping(&mut self, id: Id, writer: SessionId) {
-        self.overdue_of(id, writer).into_iter().for_each(|it| it.waited = Counted::default());
+    /// The writer has said that it cannot flush. If that answers a question since it last did, those who
+    /// were waiting then wait no more.
+    pub fn keeping(&mut self, (id, writer): (Id, SessionId), nonce: u64, next_nonce: u64) {
+        if let Some(overdue) = self.overdue_of(id, writer).filter(|it| it.least_nonce <= nonce) {
+            (overdue.waited, overdue.least_nonce) = (Counted::default(), next_nonce);
+        }
     }
 
     /// The session has committed writes to some file, so those that it owes may be next.
@@ -284,7 +296,7 @@ impl Debt {
             self.asked = cx.served();
             let request = match self.owed {
                 Owed::Flush(_) => ToClient::FlushRequest { id, nonce },
-                Owed::Buffer => ToClient::Recall { id },
+                Owed::Buffer => ToClient::Recall { id, nonce },
             };
             client.send(request, &mut cx.io);
             client.send(ToClient::Reminder { id }, &mut cx.io);

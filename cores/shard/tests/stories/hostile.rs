@@ -128,8 +128,8 @@ fn a_writer_cannot_put_off_a_recall_by_always_having_another_hold_on_its_way() {
 fn a_claim_that_the_store_is_full_holds_only_while_it_is() {
     let (mut it, request) = Standoff::new(read);
     let keeps = |message: &ToClient| match *message {
-        ToClient::FlushRequest { id, .. } => {
-            Some(ToShard::Keeping { id, is_full: true, end: 0, gives_way: true })
+        ToClient::FlushRequest { id, nonce } => {
+            Some(ToShard::Keeping { id, nonce, is_full: true, end: 0, gives_way: true })
         }
         _ => None,
     };

@@ -28,7 +28,11 @@ fn mapped(stage: &mut Stage) -> (Id, Token) {
 }
 
 fn is_recalled(stage: &mut Stage, id: Id) -> bool {
-    stage.take(MAPPER, A, |it| (*it == ToClient::Recall { id }).then_some(())).is_some()
+    stage
+        .take(MAPPER, A, |it| {
+            matches!(*it, ToClient::Recall { id: of, .. } if of == id).then_some(())
+        })
+        .is_some()
 }
 
 #[test]
@@ -61,7 +65,11 @@ fn a_silent_mapper_is_passed_only_once_its_write_backs_would_be_refused() {
 }
 
 fn keep(stage: &mut Stage, id: Id, gives_way: bool) {
-    stage.send(MAPPER, A, ToShard::Keeping { id, is_full: true, end: 6, gives_way });
+    stage.send(
+        MAPPER,
+        A,
+        ToShard::Keeping { id, nonce: u64::MAX, is_full: true, end: 6, gives_way },
+    );
 }
 
 fn is_waiting(stage: &mut Stage, cut: &Request) -> bool {

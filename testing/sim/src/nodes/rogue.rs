@@ -105,6 +105,7 @@ impl Rogue {
                 {
                     _ = (link.send)(ToShard::Keeping {
                         id,
+                        nonce: u64::MAX,
                         is_full: true,
                         end: u64::MAX,
                         gives_way: true,

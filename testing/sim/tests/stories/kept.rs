@@ -1,6 +1,7 @@
 //! Writes that have returned are kept while the store is full or refuses, and nobody waits for them.
 
 use baton_client::{Access, Error, RenameMode};
+use baton_protocol::message::ToShard;
 use baton_protocol::store::StoreOp;
 use baton_protocol::{AttrChange, Id, Kind, Lock, LockKind, LockMode, Timestamp};
 use baton_shard::Limits;
@@ -142,6 +143,21 @@ fn a_store_that_has_stopped_refusing_and_is_only_slow_makes_readers_wait() {
         sleep(3 * READ_LEASE).await;
         let (read, ()) = futures::join!(read_elsewhere(&stage), cut.lasting(READ_LEASE));
         assert_eq!(read, Ok(vec![stamp; 40]));
+    });
+}
+
+#[test]
+fn a_writers_late_word_of_a_full_store_fails_no_call_that_began_once_there_was_room() {
+    tell(async |stage| {
+        let (writer, _file, _, full) = keep_a_write(&stage, No::RoomForBlocks).await;
+        let (reader, file) = (stage.cluster.client(), stage.file);
+        let its_word = sent_by(&writer, None, |it| matches!(it, ToShard::Keeping { .. }));
+        let slow =
+            stage.cluster.hold("fault: link stalled", Victim::Client(writer.number), its_word);
+        drop(reader.spawn(async move |reader| drop(reader.client.stat(file).await)));
+        full.lasting(READ_LEASE / 2).await;
+        slow.heal_after(ms(100));
+        reader.client.stat(file).await.unwrap();
     });
 }
 
