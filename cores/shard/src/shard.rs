@@ -742,6 +742,7 @@ impl Shard {
         let Shard {
             cx,
             cache: _,
+            accounts,
             write_back,
             clients,
             transactions,
@@ -752,7 +753,6 @@ impl Shard {
             // These keep nothing by id, or check its owner before they use it.
             collector: _,
             routing: _,
-            accounts: _,
             importer: _,
             maintenance: _,
             intake: _,
@@ -762,6 +762,7 @@ impl Shard {
             next_tick: _,
             ticks: _,
         } = self;
+        accounts.note_own_table(cx);
         write_back.export(&region);
         compaction.export(&region);
         pruning.export(&region);

@@ -8,7 +8,7 @@
 //! enough, as for `df` or a refusal, a shard takes a **census**: it asks all the others. None of this
 //! is logged, and a file system without volumes sends nothing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use baton_protocol::volume::{Quota, Usage, VolumeReport};
@@ -26,8 +26,8 @@ const CENSUSES_SAVED: u32 = 32;
 pub struct Accounts {
     /// The newest that is known to be stored.
     table: Arc<VolumeTable>,
-    /// A newer one of our own, and the edit with which it will be stored.
-    unstored: Option<(Arc<VolumeTable>, Lsn)>,
+    /// Newer ones of our own, each with the edit with which it will be stored.
+    unstored: VecDeque<(Arc<VolumeTable>, Lsn)>,
     peers: BTreeMap<ShardId, Peer>,
     /// The sum of their tallies.
     elsewhere: Sums,
@@ -176,13 +176,18 @@ impl Accounts {
         self.end_census(cx);
     }
 
+    /// Call it before the root leaves too. Its importer will not tell of the table before the import is stored.
+    pub fn note_own_table(&mut self, cx: &Context) {
+        let (own, newest) =
+            (&cx.state.own.volumes, self.unstored.back().map_or(&self.table, |it| &it.0));
+        if own.revision > newest.revision {
+            self.unstored.push_back((own.clone(), cx.log.latest));
+        }
+    }
+
     fn publish_own_table(&mut self, cx: &Context) {
-        let own = &cx.state.own.volumes;
-        while own.revision > self.table.revision || self.unstored.is_some() {
-            self.unstored.get_or_insert_with(|| (own.clone(), cx.log.latest));
-            let Some((table, _)) = self.unstored.take_if(|it| it.1 <= cx.log.durable) else {
-                return;
-            };
+        self.note_own_table(cx);
+        while let Some((table, _)) = self.unstored.pop_front_if(|it| it.1 <= cx.log.durable) {
             if table.revision > self.table.revision {
                 (self.table, self.tell_at) = (table, Tick(0));
             }
@@ -250,5 +255,29 @@ impl Accounts {
             removed.add(file.volume().expect("it was counted"), *usage);
         }
         assert_eq!((&elsewhere, &removed), (&self.elsewhere, &self.removed));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::volume::Volume;
+
+    use super::*;
+    use crate::testkit::*;
+
+    #[test]
+    fn a_table_is_told_of_once_it_is_stored_although_the_root_has_left_with_it() {
+        let (mut cx, mut accounts) = (context(), Accounts::default());
+        for files in [Some(1), None] {
+            accounts.poll(&mut cx, &[]);
+            let quota = Quota { files, ..Quota::default() };
+            let volume = Some(Volume { name: baton_protocol::Name::new("show").unwrap(), quota });
+            cx.log(Edit::Volume { id: directory(), volume });
+        }
+        accounts.note_own_table(&cx);
+        cx.log(Edit::Export { to: OTHER_SHARD, region: cx.state.ownership.region(Id::ROOT) });
+        make_durable(&mut cx);
+        accounts.poll(&mut cx, &[]);
+        assert_eq!(accounts.table.volumes[&directory()].quota.files, None);
     }
 }
