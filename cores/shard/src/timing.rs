@@ -62,7 +62,7 @@ impl Timing {
     /// What a read of the claim is good for. It is short, because a successor can claim only once
     /// it has noticed the failure, whereas the last append was made before.
     pub fn claim_lease(self) -> Duration {
-        self.0.read * 5 / 8
+        self.0.read * 9 / 16
     }
 }
 
