@@ -12,6 +12,9 @@
 //!
 //! A gateway with too little bandwidth is never silent. It is passed over when bodies cross its link far
 //! more slowly than another gateway's, which says nothing of the store either.
+//!
+//! In a crowd every link is thin and now and then loses a packet, and second requests make both worse. So while
+//! gateways say that they are crowded, a request is sent again only after a longer silence.
 
 mod bandwidth;
 mod hedging;
@@ -29,6 +32,10 @@ pub use crate::hedging::Hedging;
 
 /// A gateway that has been silent for this long is passed over. Probes go out after half of it.
 const GATEWAY_PATIENCE: Duration = Duration::from_millis(80);
+/// The same in a crowd. TCP sends a lost packet again after 200 ms.
+const CROWDED_PATIENCE: Duration = Duration::from_millis(320);
+/// For how long one gateway's word counts, for all of them.
+const CROWD_MEMORY: Duration = Duration::from_millis(500);
 /// A route must stay silent for this many round trips of another route's probe.
 const MARGIN: u32 = 3;
 /// A route that is being avoided is probed no more often than this.
@@ -164,13 +171,14 @@ pub struct Router {
     routes: BTreeMap<RouteId, Route>,
     read_lease: Duration,
     credits: u32,
+    crowded_until: Tick,
     stats: Stats,
 }
 
 impl Router {
     pub fn new(leases: Leases) -> Router {
-        let (routes, stats) = Default::default();
-        Router { routes, read_lease: leases.read, credits: CREDITS_MAX, stats }
+        let (routes, crowded_until, stats) = Default::default();
+        Router { routes, read_lease: leases.read, credits: CREDITS_MAX, crowded_until, stats }
     }
 
     /// What is known of the routes that stay is kept.
@@ -225,6 +233,15 @@ impl Router {
     /// The route has given a sign of life.
     pub fn heard(&mut self, now: Tick, route: RouteId) {
         self.routes.entry(route).and_modify(|route| route.heard = now);
+    }
+
+    pub fn heard_of_a_crowd(&mut self, now: Tick) {
+        self.crowded_until = now + CROWD_MEMORY;
+    }
+
+    /// Whether a gateway has lately said that it has no bandwidth to spare.
+    pub fn is_crowded(&self, now: Tick) -> bool {
+        now < self.crowded_until
     }
 
     /// The route's link has taken so long to carry these bytes of bodies.
@@ -334,6 +351,7 @@ impl Router {
         let route = self.routes.get(&id);
         let patience = match route {
             Some(Route { tier: Tier::Store, .. }) => store_patience,
+            _ if self.is_crowded(sent) => CROWDED_PATIENCE,
             _ => GATEWAY_PATIENCE,
         };
         // A route that has lost one of the store's daemons answers some requests and not others.
@@ -397,7 +415,7 @@ impl Router {
         trip: &Trip,
         (id, sent): (RouteId, Tick),
     ) -> Option<RouteId> {
-        let thin = self.routes.get(&id)?.thin?;
+        let thin = self.routes.get(&id)?.thin.filter(|_| !self.is_crowded(now))?;
         let is_held_up =
             sent <= thin.found && (thin.direction == Direction::Up || trip.weight == Weight::Light);
         if !is_held_up || self.credits < HEDGE_COST || trip.attempts.len() == ATTEMPTS_MAX {
@@ -485,6 +503,28 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn in_a_crowd_a_request_waits_out_a_lost_packet_but_still_leaves_a_frozen_route() {
+        let hedged_after = |is_crowded: bool| {
+            let (mut router, mut now) = (Router::new(Leases::default()), Tick(1));
+            router.set_routes(["a", "b"].map(|it| (RouteId::of(it), Tier::Gateway)));
+            if is_crowded {
+                router.heard_of_a_crowd(now);
+            }
+            let mut trip = router.begin("data/a", Weight::Light);
+            let Step::Send(frozen) = router.next(now, &mut trip) else { panic!("it is not sent") };
+            loop {
+                match router.next(now, &mut trip) {
+                    Step::Probe(route) if route != frozen => router.probed(now, route, true),
+                    Step::Probe(_) => {}
+                    Step::Wait(until) => now = until,
+                    Step::Send(_) | Step::GiveUp => return now - Tick(1),
+                }
+            }
+        };
+        assert_eq!([false, true].map(hedged_after), [GATEWAY_PATIENCE, CROWDED_PATIENCE]);
     }
 
     #[test]

@@ -87,6 +87,11 @@ pub trait Host: Send + Sync + 'static {
         self.store(op)
     }
 
+    /// Whether the gateways have no bandwidth to spare for guesses.
+    fn is_crowded(&self) -> bool {
+        false
+    }
+
     /// One attempt to read a part of a pack by way of a gateway.
     fn read_pack(&self, _: PackId, _: Range<u32>) -> BoxFuture<'static, Option<Bytes>> {
         Box::pin(async { None })

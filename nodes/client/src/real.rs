@@ -170,6 +170,10 @@ impl Host for RealHost {
         self.routes.clone().execute(op, true).boxed()
     }
 
+    fn is_crowded(&self) -> bool {
+        self.routes.is_crowded()
+    }
+
     fn read_pack(&self, pack: PackId, range: Range<u32>) -> BoxFuture<'static, Option<Bytes>> {
         self.routes.clone().read_pack(pack, range).boxed()
     }

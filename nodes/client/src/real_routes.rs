@@ -106,6 +106,10 @@ impl RealRoutes {
         }
     }
 
+    pub fn is_crowded(&self) -> bool {
+        self.router.lock().is_crowded(clock::tick())
+    }
+
     pub fn has_keys(&self) -> bool {
         self.store.is_some()
     }
@@ -267,6 +271,7 @@ impl RealRoutes {
                 let (now, mut router) = (clock::tick(), router.lock());
                 let (direction, Progress { bytes, took }) = match sign {
                     Sign::Life => return router.heard(now, route),
+                    Sign::Crowded => return router.heard_of_a_crowd(now),
                     Sign::Sent(progress) => (Direction::Up, progress),
                     Sign::Received(progress) => (Direction::Down, progress),
                 };

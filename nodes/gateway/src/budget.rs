@@ -2,12 +2,16 @@
 //!
 //! Uploads get half of it at most, so that reads do not wait behind a store that is slow to write.
 
+mod outflow;
+
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use baton_net::blocks::LINK_WINDOW;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
+
+use self::outflow::Outflow;
 
 /// Both of a polite client's windows.
 const LINK_BYTES: usize = 2 * LINK_WINDOW as usize;
@@ -22,6 +26,7 @@ pub struct Budgets {
     total: Share,
     /// By serial. Each link has a strong reference, so the count of those is the number of links.
     credentials: Mutex<BTreeMap<u64, Weak<Share>>>,
+    outflow: Mutex<Outflow>,
 }
 
 struct Share {
@@ -52,9 +57,19 @@ pub struct Room<'a> {
 }
 
 impl Budgets {
+    /// Counts a body that is being sent.
+    pub fn is_crowded_with(&self, bytes: usize) -> bool {
+        self.outflow.lock().is_crowded_with(baton_net::clock::tick(), bytes)
+    }
+
     pub fn new(bytes: u64) -> Budgets {
         let bytes = bytes.max(BUFFERS_MIN) as usize;
-        Budgets { bytes, total: Share::of(bytes), credentials: Mutex::default() }
+        Budgets {
+            bytes,
+            total: Share::of(bytes),
+            credentials: Mutex::default(),
+            outflow: Mutex::default(),
+        }
     }
 
     /// `None` if the credential has too many links already.

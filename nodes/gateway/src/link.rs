@@ -271,7 +271,9 @@ impl<'a> Link<'a> {
             };
             let is_stalled = reply.is_some() && self.gateway.backend.is_stalled();
             let received = std::mem::take(&mut *self.received.lock());
-            let answer = Answer { reply, is_stalled, received };
+            let is_crowded =
+                self.gateway.budgets.is_crowded_with(body.iter().map(Bytes::len).sum());
+            let answer = Answer { reply, is_stalled, is_crowded, received };
             let note = |bytes| _ = self.bytes_out.fetch_add(bytes, Relaxed);
             let sending = writer.send_and_tell(&answer, &body, note);
             while_moving(|| self.bytes_out.load(Relaxed), sending).await??;

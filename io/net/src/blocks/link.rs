@@ -21,6 +21,7 @@ const GREETING: Duration = Duration::from_secs(5);
 pub enum Sign {
     /// It works, and reaches the store.
     Life,
+    Crowded,
     Sent(Progress),
     Received(Progress),
 }
@@ -177,9 +178,12 @@ async fn receive(
     heard: impl Fn(Sign),
 ) -> Result<Infallible, Error> {
     loop {
-        let (Answer { reply, is_stalled, received }, len) = reader.header().await?;
+        let (Answer { reply, is_stalled, is_crowded, received }, len) = reader.header().await?;
         let show_life = || (!is_stalled).then(|| heard(Sign::Life));
         show_life();
+        if is_crowded {
+            heard(Sign::Crowded);
+        }
         if received.bytes > 0 {
             heard(Sign::Sent(received));
         }

@@ -62,6 +62,8 @@ pub struct Answer {
     pub reply: Option<(u64, Reply)>,
     /// The gateway is waiting for a silent store, so this frame is no sign that it can do its work.
     pub is_stalled: bool,
+    /// The gateway is sending so much that clients should ask only for what they need.
+    pub is_crowded: bool,
     /// Of the client's bodies, since the last answer. The client's own socket would hide how slow they are.
     pub received: Progress,
 }

@@ -2,6 +2,7 @@
 //!
 //! Guesses are paid for out of a **credit**, which waits and good guesses earn. So a program that reads one file
 //! in each directory wastes little, and one that reads most of them soon waits no more.
+//! Nothing is guessed while a gateway is crowded.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -67,6 +68,9 @@ impl Credit {
 impl Driver {
     /// A reader is waiting for a block of this file.
     pub fn fetch_neighbours(self: &Arc<Self>, file: baton_protocol::Id) {
+        if self.host.is_crowded() {
+            return;
+        }
         self.blocks.credit.earn(WAIT_BYTES);
         let (driver, listings) = (self.clone(), self.with(|core| core.had_to_fetch(file)));
         if listings.is_empty() {
@@ -89,7 +93,7 @@ impl Driver {
         self.host.spawn(guesses.boxed());
     }
 
-    /// Returns how long it took, or `None` if it failed or there was no credit.
+    /// Returns how long it took, or `None` if it failed or there was no credit or bandwidth.
     async fn guess(self: &Arc<Self>, block: Block) -> Option<Duration> {
         let cache = &self.blocks;
         let _room = cache
@@ -97,7 +101,7 @@ impl Driver {
             .in_flight
             .acquire_many(block.len.max(BYTES_IN_FLIGHT / BLOCKS_IN_FLIGHT))
             .await;
-        self.look(|_| ()).ok()?;
+        self.look(|_| ()).ok().filter(|()| !self.host.is_crowded())?;
         if cache.memory.lock().runs.contains_key(&(block, 0)) {
             return Some(Duration::ZERO);
         }

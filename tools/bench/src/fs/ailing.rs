@@ -132,6 +132,10 @@ impl Host for AilingHost {
         self.real.read_afresh(op)
     }
 
+    fn is_crowded(&self) -> bool {
+        self.real.is_crowded()
+    }
+
     fn read_pack(&self, pack: PackId, range: Range<u32>) -> BoxFuture<'static, Option<Bytes>> {
         self.real.read_pack(pack, range)
     }
