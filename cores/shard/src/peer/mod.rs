@@ -95,6 +95,12 @@ impl PeerMessage {
         if let Message::Bundle(bundle) = &self.0 { Some(bundle.number) } else { None }
     }
 
+    /// A driver does well to send an offer by the way that its bundle will take. That way is then known to be
+    /// open before the subtree stops being served.
+    pub fn is_offer(&self) -> bool {
+        matches!(self.0, Message::Offer { .. })
+    }
+
     /// For traces, and for tests that hold back one step of a protocol.
     pub fn kind(&self) -> &'static str {
         match &self.0 {

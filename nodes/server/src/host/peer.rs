@@ -1,7 +1,8 @@
 //! Messages between shards. The cores resend what matters, so these may drop what does not fit.
 //!
 //! Large messages, which are the parts of a move, have a connection of their own. So a transaction
-//! or an announcement never waits behind one.
+//! or an announcement never waits behind one. The offer opens that connection, or else the bundle would have to,
+//! behind the handshakes of all the clients that have just been told of the move.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -43,7 +44,8 @@ impl Outbox {
 
     pub fn send(&mut self, message: PeerMessage) {
         let (bytes, bundle) = (codec::encoded_len(&message), message.bundle_number());
-        let queue = if bytes > BATCH_BYTES { &mut self.bulk } else { &mut self.small };
+        let is_bulk = bytes > BATCH_BYTES || message.is_offer();
+        let queue = if is_bulk { &mut self.bulk } else { &mut self.small };
         queue.push(message, bytes, bundle);
     }
 }
