@@ -235,6 +235,8 @@ impl Files {
                         true => file.acquire_for_mkdir(session),
                         false => file.acquire(session, Some(0)),
                     }
+                } else if file.can_wait {
+                    file.hurry(session);
                 }
             });
         }

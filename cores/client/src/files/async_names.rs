@@ -156,6 +156,8 @@ impl Files {
             self.update(session, dir, |file, session| {
                 if !file.removes() && file.is_quiet() && file.jobs.is_empty() {
                     file.acquire_alone(session);
+                } else if file.can_wait {
+                    file.hurry(session);
                 }
             });
         }

@@ -23,10 +23,14 @@ impl File {
 
     pub fn hurry_if_awaited(&mut self, session: &mut Session) {
         if (self.unregistered > 0 || self.can_wait) && self.keeps_somebody_waiting() {
-            session.stop_gathering();
-            if std::mem::take(&mut self.can_wait) && session.unsettled.has_met_witnesses() {
-                session.ask(Op::Sync { id: self.id }, Purpose::Hurry);
-            }
+            self.hurry(session);
+        }
+    }
+
+    pub fn hurry(&mut self, session: &mut Session) {
+        session.stop_gathering();
+        if std::mem::take(&mut self.can_wait) && session.unsettled.has_met_witnesses() {
+            session.ask(Op::Sync { id: self.id }, Purpose::Hurry);
         }
     }
 }

@@ -327,6 +327,10 @@ impl Files {
     /// A change of ours has ended our capability for the inode, and may not have brought a new one.
     /// If it `was_of_names`, the file may have been removed.
     pub fn inode_changed(&mut self, session: &mut Session, id: Id, was_of_names: bool) {
+        if was_of_names && id.is_directory() {
+            // It is finished, and other mounts are about to ask what has become of it.
+            self.update(session, id, File::recall);
+        }
         if was_of_names && self.files.get(&id).is_some_and(File::is_kept) {
             self.update(session, id, File::reconcile_if_overtaken);
         }

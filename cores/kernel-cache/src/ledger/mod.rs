@@ -215,7 +215,7 @@ impl Ledger {
     }
 
     /// Its stand-ins may still keep it on the books.
-    pub(crate) fn is_forgotten(&self, node: NodeId) -> bool {
+    pub fn is_forgotten(&self, node: NodeId) -> bool {
         self.nodes.get(&node).is_none_or(|it| it.lookups == 0)
     }
 

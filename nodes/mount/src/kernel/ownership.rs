@@ -17,7 +17,8 @@ const ATTEMPTS: usize = 100;
 impl Caches {
     /// Otherwise the kernel would refuse a file's new owner.
     pub async fn show_owner(self: &Arc<Self>, node: NodeId, inode: &Inode) {
-        if !self.ledger().knows_the_owner(node, inode) {
+        let is_forgotten = self.ledger().is_forgotten(node);
+        if !is_forgotten && !self.ledger().knows_the_owner(node, inode) {
             _ = self.have_it_ask(node, Some((inode.uid, inode.gid))).await;
         }
     }

@@ -333,12 +333,15 @@ impl Names {
     async fn follow_if_moved(&self, dir: NodeId) -> Result<Attempt> {
         let (id, place) = (self.caches.id(dir)?, self.caches.ledger().places_of(dir).pop());
         let (parent, name) = place.ok_or(Errno::STALE)?;
+        let inode = self.client.getattr(id).await.map(|it| it.value);
+        if inode.as_ref().is_ok_and(|it| it.nlink == 0) {
+            return Ok(self.take_name_from(dir).await);
+        }
         let found = self.client.lookup(self.caches.id(parent)?, &name).await;
         if found.is_ok_and(|it| it.value.is_some_and(|entry| entry.id == id)) {
-            let inode = self.client.getattr(id).await?.value;
             let ledger = self.caches.ledger();
             let is_named = !Ledger::is_stand_in(parent) && ledger.is_named(dir, &(parent, name));
-            if is_named && !ledger.is_misplaced(dir, &inode) {
+            if is_named && !ledger.is_misplaced(dir, &*inode?) {
                 return Ok(Attempt::InPlace);
             }
         }
@@ -401,11 +404,11 @@ impl Names {
         Ok(if is_raced { Attempt::Unnamed } else { Attempt::InPlace })
     }
 
-    /// The directory's name leads elsewhere or nowhere. Once the kernel has found that, `getcwd` fails there.
+    /// The directory's name leads elsewhere or nowhere. Once the kernel has dropped it, `getcwd` fails there.
     async fn take_name_from(&self, dir: NodeId) -> Attempt {
         let place = self.caches.ledger().places_of(dir).pop();
         if let Some(place) = place.filter(|it| self.caches.ledger().is_named(dir, it)) {
-            _ = self.caches.look_up(place).await;
+            self.caches.drop_name(place.0, place.1).await;
         }
         Attempt::InPlace
     }

@@ -69,8 +69,7 @@ impl UpperCache for KernelCache {
             if it.caches.ledger().node(id).is_some() {
                 let files = it.files.catch_up_all_nodes(id);
                 it.locks.finish_releases(id).await;
-                it.names.catch_up(id, it.leases.read).await;
-                files.await;
+                tokio::join!(it.names.catch_up(id, it.leases.read), files);
             }
         })
     }
