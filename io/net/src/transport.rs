@@ -1,14 +1,15 @@
 //! The byte stream under a connection. Everything above it is the same with or without encryption.
 
 use std::io;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use bytes::{Buf, BytesMut};
 use rustix::net::sockopt;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::time::{Instant, sleep};
 
@@ -17,6 +18,7 @@ use tokio::time::{Instant, sleep};
 const DIALLER_PATIENCE: Duration = Duration::from_secs(2);
 /// A server is in no such hurry: a silent client costs it a socket and nothing else.
 const LISTENER_PATIENCE: Duration = Duration::from_secs(60);
+const READ_AHEAD: usize = 64 << 10;
 const PORT_PATIENCE: Duration = Duration::from_secs(2);
 
 pub trait Transport: AsyncRead + AsyncWrite + Send + Unpin {
@@ -27,6 +29,16 @@ pub trait Transport: AsyncRead + AsyncWrite + Send + Unpin {
 pub struct Socket {
     stream: Option<TcpStream>,
     ended: Option<Arc<AtomicBool>>,
+    /// Set if it carries bulk.
+    ahead: Option<ReadAhead>,
+}
+
+/// TLS asks for 4 KiB at a time. The buffer exists only while bytes are pouring in.
+#[derive(Default)]
+struct ReadAhead {
+    bytes: BytesMut,
+    /// The last read got all that it had asked for.
+    is_pouring: bool,
 }
 
 impl Socket {
@@ -43,7 +55,7 @@ impl Socket {
     fn tuned(stream: TcpStream, patience: Duration) -> io::Result<Socket> {
         stream.set_nodelay(true)?;
         sockopt::set_tcp_user_timeout(&stream, patience.as_millis() as u32)?;
-        Ok(Socket { stream: Some(stream), ended: None })
+        Ok(Socket { stream: Some(stream), ended: None, ahead: None })
     }
 
     /// From now on the calling thread's runtime watches it.
@@ -56,6 +68,11 @@ impl Socket {
     /// Every read and write fails once the flag is set.
     pub fn end_when(&mut self, flag: Arc<AtomicBool>) {
         self.ended = Some(flag);
+    }
+
+    /// Has large transfers take fewer system calls.
+    pub fn read_ahead(&mut self) {
+        self.ahead.get_or_insert_default();
     }
 
     fn stream(self: Pin<&mut Self>) -> io::Result<Pin<&mut TcpStream>> {
@@ -75,8 +92,33 @@ impl Transport for Socket {
 type Ready<T> = Poll<io::Result<T>>;
 
 impl AsyncRead for Socket {
-    fn poll_read(self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Ready<()> {
-        self.stream()?.poll_read(cx, into)
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Ready<()> {
+        let Some(mut ahead) = self.ahead.take() else { return self.stream()?.poll_read(cx, into) };
+        let polled = ahead.poll_read(self.as_mut().stream()?, cx, into);
+        self.ahead = Some(if polled.is_ready() { ahead } else { ReadAhead::default() });
+        polled
+    }
+}
+
+impl ReadAhead {
+    fn poll_read(
+        &mut self,
+        mut stream: Pin<&mut TcpStream>,
+        cx: &mut Context,
+        into: &mut ReadBuf,
+    ) -> Ready<()> {
+        if self.bytes.is_empty() && (!self.is_pouring || into.remaining() >= READ_AHEAD) {
+            ready!(stream.poll_read(cx, into))?;
+            self.is_pouring = into.remaining() == 0;
+            return Poll::Ready(Ok(()));
+        } else if self.bytes.is_empty() {
+            self.bytes.reserve(READ_AHEAD);
+            ready!(pin!(stream.read_buf(&mut self.bytes)).poll(cx))?;
+        }
+        let len = self.bytes.len().min(into.remaining());
+        into.put_slice(&self.bytes[..len]);
+        self.bytes.advance(len);
+        Poll::Ready(Ok(()))
     }
 }
 

@@ -34,7 +34,9 @@ pub struct FrameWriter(WriteHalf<Box<dyn Transport>>);
 impl Connection {
     /// For a connection whose greeting is over, and on which nothing else has been sent.
     pub fn into_frames(self) -> Result<(FrameReader, FrameWriter), Error> {
-        let (reader, writer) = tokio::io::split(self.into_transport()?);
+        let mut transport = self.into_transport()?;
+        transport.socket().read_ahead();
+        let (reader, writer) = tokio::io::split(transport);
         Ok((FrameReader(BufReader::with_capacity(BUFFER, reader)), FrameWriter(writer)))
     }
 }
