@@ -1,9 +1,8 @@
 //! What a sync adds when the servers answer early: making sure that the store has it all.
 
-use baton_client_core::Moment;
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Id, Op};
-use futures::future::try_join;
+use futures::future::{OptionFuture, join, try_join};
 
 use crate::{Client, Result};
 
@@ -17,23 +16,24 @@ impl Client {
     /// The part of `fsync` that waits. The store then has this client's writes to the file, whatever
     /// anybody had done to the file, and all that this client has been answered early.
     pub(crate) async fn make_durable(&self, id: Id) -> Result<()> {
-        let began = self.driver().with(|core| {
+        let (began, is_dirty) = self.driver().with(|core| {
             core.give_back(Some(id));
-            core.moment()
+            (core.moment(), core.is_dirty(id))
         });
-        self.commit(id).await?;
-        if self.driver().host.may_have_witnesses() {
-            try_join(self.have_owner_store(id, began), self.settle()).await?;
+        // What other calls are answered meanwhile is not waited for.
+        let settled = OptionFuture::from(is_dirty.then(|| self.settle()));
+        let (settled, committed) = join(settled, self.commit(id)).await;
+        committed.and(settled.transpose())?;
+        let has_stored = self.driver().with(|core| core.owner_has_stored(id, began));
+        if !(is_dirty && has_stored) && self.driver().host.may_have_witnesses() {
+            // The answer to its own buffered create may have come since.
+            try_join(self.have_owner_store(id), self.settle()).await?;
         }
         Ok(())
     }
 
-    async fn have_owner_store(&self, id: Id, began: Moment) -> Result<()> {
-        let has_stored = self.driver().with(|core| core.owner_has_stored(id, began));
-        if !has_stored && !is_off(Defence::SyncsAskTheOwner) {
-            self.wait_for_owners_log(id).await?;
-        }
-        Ok(())
+    async fn have_owner_store(&self, id: Id) -> Result<()> {
+        if is_off(Defence::SyncsAskTheOwner) { Ok(()) } else { self.wait_for_owners_log(id).await }
     }
 
     /// Returns once the store has every change that the file's shard has accepted so far.
