@@ -6,7 +6,8 @@
 //! right whether the record was lost or had not landed: in the second case it is as if the append had been slow.
 //!
 //! Where one frozen daemon can stall that object, a late note is written to spare objects too. Any of
-//! them will do, since a successor reads them all and goes by the furthest.
+//! them will do, since a successor reads them all and goes by the furthest. The first spare also takes a note
+//! that somebody needs while an older one is still being written.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -123,11 +124,11 @@ impl End {
     }
 
     /// All records before `position` are in the store, and they hold the edits up to `durable`. Those
-    /// `in_flight` follow, and hold the edits up to `appended`.
+    /// `in_flight` follow, and hold the edits up to `appended`. Somebody waits for those up to `needed`.
     pub fn poll<'a>(
         &mut self,
         (now, append_time): (Tick, Duration),
-        (term, position, durable): (u64, u64, Lsn),
+        (term, position, durable, needed): (u64, u64, Lsn, Lsn),
         (in_flight, appended): (impl Iterator<Item = &'a Bytes> + Clone, Lsn),
         config: &Config,
         io: &mut Io,
@@ -154,7 +155,9 @@ impl End {
                 let when = place.version.clone().map_or(Condition::Absent, Condition::Matches);
                 io.put(Purpose::Log(LogIo::WriteEnd(number)), key, body, when);
             }
-            if !wants_a_spare || place.stalled_for(now) < LATE.max(4 * append_time) {
+            let is_behind = place.writing.is_some_and(|(_, its)| its < needed.min(covers));
+            let is_late = place.stalled_for(now) >= LATE.max(4 * append_time);
+            if !(wants_a_spare && (is_late || number == 0 && is_behind)) {
                 return;
             }
         }

@@ -421,7 +421,7 @@ impl Log {
             let appended = self.in_flight.iter().filter_map(|it| Some(it.completes?.0)).max();
             let in_flight =
                 (self.in_flight.iter().map(|it| &it.body), appended.unwrap_or(self.durable));
-            let stored = (self.term, self.position, self.durable);
+            let stored = (self.term, self.position, self.durable, self.needed);
             self.end.poll((now, self.latency), stored, in_flight, config, io);
         }
     }
