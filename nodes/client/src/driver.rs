@@ -316,6 +316,7 @@ impl Driver {
                 self.host.spawn(run.map(drop).boxed());
             }
             Effect::Send(link, message) => {
+                tracing::trace!("to shard {}: {message:?}", link.shard);
                 let send = state.links.get_mut(&link).and_then(|end| end.send.as_mut());
                 if send.is_some_and(|send| !send(message)) {
                     // Nothing may follow a message that was lost.
@@ -473,6 +474,7 @@ impl Driver {
                 self.with(|core| core.connected(id));
                 while let Some(mut message) = link.receive.next().await {
                     self.options.top.iter().for_each(|top| top.renumber(&mut message));
+                    tracing::trace!("from shard {}: {message:?}", id.shard);
                     self.with(|core| core.receive(id, message));
                 }
             }
