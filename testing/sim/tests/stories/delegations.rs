@@ -1,6 +1,8 @@
 //! Buffered creates. Calls that a story loses on purpose go straight to the library, past the history.
 
+use std::cell::RefCell;
 use std::ops::Range;
+use std::rc::Rc;
 
 use baton_client::{Access, Client, Error, File, RenameMode};
 use baton_protocol::message::{ToClient, ToShard};
@@ -510,6 +512,35 @@ fn a_store_that_says_no_gives_no_file_its_new_name_without_its_bytes() {
     }
 }
 
+#[test]
+fn a_buffered_rename_whose_flush_is_refused_is_withdrawn_and_reported() {
+    tell(async |stage| {
+        let ((tar, dir), other) = (unpacker(&stage).await, &stage.operator.client);
+        let (from, to, mode) = (name("draft"), name("second"), RenameMode::Replace);
+        draft(&tar.client, dir).await;
+        tar.client.rename(dir, &from, dir, &name("first"), mode).await.unwrap();
+        let caught = Rc::new(RefCell::new(None));
+        let catch = caught.clone();
+        let catching = Rule::lose(move |traffic| {
+            let Traffic::Up { message: ToShard::Request(it), .. } = traffic else { return false };
+            matches!(it.op, Op::Flush(_)) && catch.replace(Some(it.clone())).is_none()
+        });
+        draft(&tar.client, dir).await;
+        tar.client.rename(dir, &from, dir, &to, mode).await.unwrap();
+        sleep(ms(10)).await;
+        drop(catching);
+        let mut spoilt = caught.take().unwrap();
+        let Op::Flush(flush) = &mut spoilt.op else { unreachable!() };
+        flush.size_at_least = u64::MAX;
+        stage.cluster.inject(tar.number, &ToShard::Request(spoilt));
+        let found = within(ms(500), other.lookup(dir, &to)).await.expect("it waits");
+        assert_eq!(found.unwrap().value, None);
+        assert!(tar.client.sync_file(dir).await.is_err());
+        assert_eq!(tar.client.lookup(dir, &to).await.unwrap().value, None);
+        clear(&stage, &[dir]).await;
+    });
+}
+
 /// It needs a block.
 const LARGE: usize = 100 << 10;
 
@@ -548,13 +579,18 @@ fn nobody_waits_for_the_upload_of_a_file_whose_rename_is_buffered() {
 }
 
 #[test]
-fn a_full_store_loses_no_buffered_rename() {
+fn a_full_store_loses_no_buffered_rename_and_fails_the_next() {
     tell(async |stage| {
         let (tar, dir) = unpacker(&stage).await;
         copy_a_large_file(&tar, dir).await;
         let full = stage.cluster.fill_store(Room::OnlyToDelete);
         sleep(ms(100)).await;
         assert_eq!(tar.client.sync_all().await, Ok(()));
+        draft_of(LARGE, &tar.client, dir).await;
+        let (from, to) = (name("draft"), name("next"));
+        let renamed = tar.client.rename(dir, &from, dir, &to, RenameMode::Replace).await;
+        assert_eq!(renamed, Err(Error::StoreFull));
+        tar.client.unlink(dir, &from).await.unwrap();
         assert_that_the_large_file_is_whole(&stage, &tar, dir).await;
         full.heal();
     });

@@ -4,7 +4,7 @@ use baton_protocol::BlockId;
 use baton_protocol::store::StoreOp;
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Settings, name};
-use baton_sim::world::{Gate, Rule, Traffic, Verdict, secs, within};
+use baton_sim::world::{Gate, Rule, Traffic, Verdict, ms, secs, within};
 
 use crate::stage::*;
 
@@ -35,5 +35,24 @@ fn syncs_go_on_while_the_first_three_names_of_every_block_are_stalled() {
 fn syncs_go_on_while_the_note_of_the_logs_end_and_its_first_spare_are_stalled() {
     tell_with(Settings { hedges: true, ..Settings::default() }, async |stage| {
         sync_beside(&stage, |key| key.starts_with("end/") && !key.ends_with(".2")).await;
+    });
+}
+
+#[test]
+fn a_sync_does_not_wait_for_the_note_of_an_older_change() {
+    tell_with(Settings { hedges: true, ..Settings::default() }, async |stage| {
+        let (client, shot, gate) = (stage.cluster.client(), stage.shot, Gate::default());
+        let file = client.create_open(shot, &name("frame")).await.unwrap();
+        file.write(0..32).await.unwrap();
+        let _slow = Rule::hold(&gate, |traffic| {
+            matches!(traffic, Traffic::Store { op: StoreOp::Put { key, .. }, .. } if key == "end/1")
+        });
+        let older = client.spawn(async move |client| {
+            client.create(shot, &name("older"), Kind::File).await.unwrap();
+        });
+        gate.reached().await;
+        within(ms(40), file.sync()).await.expect("it waits until the note is late").unwrap();
+        gate.open();
+        older.await;
     });
 }

@@ -385,6 +385,32 @@ fn a_sync_of_any_file_stores_what_its_client_was_answered_at_other_shards() {
 }
 
 #[test]
+fn a_sync_stores_its_clients_early_answers_beside_its_own_writes() {
+    tell_with(five_servers(), async |stage| {
+        let client = client(&stage).await;
+        let elsewhere = client.create_open(stage.anchors[0], &name("log")).await.unwrap();
+        elsewhere.write(0..32).await.unwrap();
+        let (appends, new) = (Gate::default(), name("new"));
+        let _slow = Rule::hold(&appends, is_append_by(OWNER));
+        client.create(stage.shot, &new, Kind::File).await.unwrap();
+        let (uploads, machine) = (Gate::default(), client.machine());
+        let is_upload = move |it: Traffic| matches!(it, Traffic::Store { by, .. } if by == machine);
+        let _slow = Rule::hold(&uploads, is_upload);
+        let (asked, is_sync) = (Gate::default(), |it: &ToShard| {
+            matches!(it, ToShard::Settle(_))
+        });
+        let _slow = Rule::hold(&asked, sent_by(&client, Some(A), is_sync));
+        let mut syncing = std::pin::pin!(elsewhere.sync());
+        for gate in [&uploads, &asked, &appends] {
+            assert!(within(ms(50), &mut syncing).await.is_none(), "it has not waited");
+            within(ms(1), asked.reached()).await.expect("it asks only after its upload");
+            gate.open();
+        }
+        syncing.await.unwrap();
+    });
+}
+
+#[test]
 fn a_sync_of_a_directory_stores_what_other_clients_have_done_in_it() {
     needs(Defence::SyncsAskTheOwner, GONE, async |stage| {
         let (client, syncer) = (client(&stage).await, client(&stage).await);
