@@ -16,16 +16,16 @@ impl Client {
     /// The part of `fsync` that waits. The store then has this client's writes to the file, whatever
     /// anybody had done to the file, and all that this client has been answered early.
     pub(crate) async fn make_durable(&self, id: Id) -> Result<()> {
-        let (began, is_dirty) = self.driver().with(|core| {
+        let (began, is_dirty, is_relinking) = self.driver().with(|core| {
             core.give_back(Some(id));
-            (core.moment(), core.is_dirty(id))
+            (core.moment(), core.is_dirty(id), core.is_relinking(id))
         });
         // What other calls are answered meanwhile is not waited for.
         let settled = OptionFuture::from(is_dirty.then(|| self.settle()));
         let (settled, committed) = join(settled, self.commit(id)).await;
         committed.and(settled.transpose())?;
-        let has_stored = self.driver().with(|core| core.owner_has_stored(id, began));
-        if !(is_dirty && has_stored) && self.driver().host.may_have_witnesses() {
+        let has_stored = is_dirty && self.driver().with(|core| core.owner_has_stored(id, began));
+        if is_relinking || !has_stored && self.driver().host.may_have_witnesses() {
             // The answer to its own buffered create may have come since.
             try_join(self.have_owner_store(id), self.settle()).await?;
         }

@@ -122,6 +122,11 @@ impl Core {
         self.session.unsettled.has_flushed(id, began)
     }
 
+    /// Whether a buffered rename or unlink of the file has yet to be answered.
+    pub fn is_relinking(&self, id: Id) -> bool {
+        self.files.relinking.contains(&id)
+    }
+
     /// The directories of which others may show times from before a change of ours.
     pub fn changed_directories(&mut self) -> Vec<Id> {
         self.session.changed.lately(self.session.turn.now)

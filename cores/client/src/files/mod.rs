@@ -113,7 +113,7 @@ pub(crate) struct Files {
     /// When the last `mkdir` was, and how many there have been without a pause.
     mkdirs: (Tick, u64),
     /// The files whose buffered unlink or rename has not been answered.
-    relinking: BTreeSet<Id>,
+    pub relinking: BTreeSet<Id>,
     /// The new file that was closed last, and until when such files are kept [`Exposure::Closed`].
     last_closed: Option<Id>,
     linger_until: Tick,

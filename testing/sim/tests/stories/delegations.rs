@@ -418,7 +418,10 @@ async fn draft(client: &Client, dir: Id) {
 }
 
 async fn draft_of(bytes: usize, client: &Client, dir: Id) {
-    let file = create_empty(client, dir, "draft").await;
+    fill_and_close(create_empty(client, dir, "draft").await, bytes, client).await;
+}
+
+async fn fill_and_close(file: File, bytes: usize, client: &Client) {
     file.write(0, vec![7; bytes].into()).await.unwrap();
     let id = file.id();
     drop(file);
@@ -579,18 +582,38 @@ fn nobody_waits_for_the_upload_of_a_file_whose_rename_is_buffered() {
 }
 
 #[test]
+fn a_sync_of_a_file_waits_for_its_buffered_rename() {
+    tell(async |stage| {
+        let ((tar, dir), gate) = (unpacker(&stage).await, Gate::default());
+        let is_rename = |it: &ToShard| {
+            matches!(it, ToShard::Request(it)
+                if matches!(&it.op, Op::Rename(it) if it.to_name == name("large")))
+        };
+        let _slow = Rule::hold(&gate, sent_by(&tar, None, is_rename));
+        copy_a_large_file(&tar, dir).await;
+        let id = tar.client.lookup(dir, &name("large")).await.unwrap().value.unwrap().id;
+        let mut syncing = std::pin::pin!(tar.client.sync_file(id));
+        assert!(within(ms(200), &mut syncing).await.is_none());
+        gate.open();
+        syncing.await.unwrap();
+        assert_that_the_large_file_is_whole(&stage, &tar, dir).await;
+    });
+}
+
+#[test]
 fn a_full_store_loses_no_buffered_rename_and_fails_the_next() {
     tell(async |stage| {
         let (tar, dir) = unpacker(&stage).await;
+        let second = create_empty(&tar.client, dir, "second").await;
         copy_a_large_file(&tar, dir).await;
         let full = stage.cluster.fill_store(Room::OnlyToDelete);
         sleep(ms(100)).await;
-        assert_eq!(tar.client.sync_all().await, Ok(()));
-        draft_of(LARGE, &tar.client, dir).await;
-        let (from, to) = (name("draft"), name("next"));
+        fill_and_close(second, LARGE, &tar.client).await;
+        let (from, to) = (name("second"), name("next"));
         let renamed = tar.client.rename(dir, &from, dir, &to, RenameMode::Replace).await;
         assert_eq!(renamed, Err(Error::StoreFull));
         tar.client.unlink(dir, &from).await.unwrap();
+        assert_eq!(tar.client.sync_file(dir).await, Ok(()));
         assert_that_the_large_file_is_whole(&stage, &tar, dir).await;
         full.heal();
     });

@@ -1,7 +1,7 @@
 //! What meets a frozen daemon of the store is written again under another name.
 
-use baton_protocol::BlockId;
 use baton_protocol::store::StoreOp;
+use baton_protocol::{BlockId, Kind};
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Settings, name};
 use baton_sim::world::{Gate, Rule, Traffic, Verdict, ms, secs, within};
@@ -44,9 +44,10 @@ fn a_sync_does_not_wait_for_the_note_of_an_older_change() {
         let (client, shot, gate) = (stage.cluster.client(), stage.shot, Gate::default());
         let file = client.create_open(shot, &name("frame")).await.unwrap();
         file.write(0..32).await.unwrap();
-        let _slow = Rule::hold(&gate, |traffic| {
-            matches!(traffic, Traffic::Store { op: StoreOp::Put { key, .. }, .. } if key == "end/1")
-        });
+        let _slow = Rule::hold(
+            &gate,
+            |traffic| matches!(traffic, Traffic::Store { op: StoreOp::Put { key, .. }, .. } if key == "end/1"),
+        );
         let older = client.spawn(async move |client| {
             client.create(shot, &name("older"), Kind::File).await.unwrap();
         });

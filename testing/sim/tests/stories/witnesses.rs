@@ -396,9 +396,7 @@ fn a_sync_stores_its_clients_early_answers_beside_its_own_writes() {
         let (uploads, machine) = (Gate::default(), client.machine());
         let is_upload = move |it: Traffic| matches!(it, Traffic::Store { by, .. } if by == machine);
         let _slow = Rule::hold(&uploads, is_upload);
-        let (asked, is_sync) = (Gate::default(), |it: &ToShard| {
-            matches!(it, ToShard::Settle(_))
-        });
+        let (asked, is_sync) = (Gate::default(), |it: &ToShard| matches!(it, ToShard::Settle(_)));
         let _slow = Rule::hold(&asked, sent_by(&client, Some(A), is_sync));
         let mut syncing = std::pin::pin!(elsewhere.sync());
         for gate in [&uploads, &asked, &appends] {
