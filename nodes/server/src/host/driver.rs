@@ -140,8 +140,14 @@ impl Driver {
         let stop = loop {
             // Turns are bounded here. Tokio's own budget would make ready links look idle.
             let turn = poll_fn(|cx| self.turn(cx, &mut commands, timer.as_mut()));
-            if let ControlFlow::Break(stop) = tokio::task::unconstrained(turn).await {
-                break stop;
+            match tokio::task::unconstrained(turn).await {
+                ControlFlow::Break(stop) => break stop,
+                ControlFlow::Continue(Duration::ZERO) => {}
+                ControlFlow::Continue(rest) => {
+                    // The witnesses are told first. Tokio's timers are too coarse for a rest.
+                    tokio::task::yield_now().await;
+                    std::thread::sleep(rest);
+                }
             }
             // Lets the runtime look at the sockets, however busy the shard is.
             tokio::task::yield_now().await;
@@ -165,13 +171,13 @@ impl Driver {
         let _ = self.hosting.monitor.send(News::Shard { shard, nonce, input }).await;
     }
 
-    /// Pending once nothing is left to do.
+    /// Pending once nothing is left to do. Otherwise it says how long to rest first.
     fn turn(
         &mut self,
         cx: &mut Context,
         commands: &mut mpsc::Receiver<Command>,
         mut timer: Pin<&mut Sleep>,
-    ) -> Poll<ControlFlow<Stop>> {
+    ) -> Poll<ControlFlow<Stop, Duration>> {
         let began = clock::tick();
         if self.verdicts.has_changed().is_ok_and(|has_changed| has_changed) {
             let Verdicts { fatal, suspects } = self.verdicts.borrow_and_update().clone();
@@ -213,13 +219,17 @@ impl Driver {
         }
         let wake = wake.min(self.next_report);
         if more || !self.effects.is_empty() || wake <= now {
-            return Poll::Ready(ControlFlow::Continue(()));
+            return Poll::Ready(ControlFlow::Continue(Duration::ZERO));
+        }
+        let rest = self.links.crowd.rest(began, now);
+        if !rest.is_zero() {
+            return Poll::Ready(ControlFlow::Continue(rest));
         }
         if wake < self.alarm || timer.is_elapsed() {
             self.alarm = wake;
             timer.as_mut().reset(Instant::now() + (wake - now));
         }
-        timer.poll(cx).map(ControlFlow::Continue)
+        timer.poll(cx).map(|()| ControlFlow::Continue(Duration::ZERO))
     }
 
     fn step(&mut self, input: Input) {
