@@ -141,6 +141,10 @@ pub struct Common {
     /// Each library client's own cache of file data
     #[arg(long, global = true, value_name = "MIB", default_value_t = 8, help_heading = TARGET)]
     pub client_cache_mib: usize,
+    /// Library clients dial every server and gateway at their start, as mounts do, and not in mid-task.
+    /// That keeps handshakes out of a wave. It is off so that runs compare with older ones
+    #[arg(long, global = true, help_heading = TARGET)]
+    pub dial_early: bool,
     /// Processes to spread library clients over [default: as few as their sockets allow]
     #[arg(long, global = true, value_name = "N", value_parser = value_parser!(u32).range(1..), help_heading = TARGET)]
     pub processes: Option<u32>,

@@ -105,6 +105,7 @@ impl Launch {
             },
             store,
             cache_bytes: self.common.client_cache_mib << 20,
+            dials_early: self.common.dial_early,
             directory: self.directory.as_str().into(),
         };
         self.run_with(library).await

@@ -21,6 +21,8 @@ pub struct Library {
     pub host: Arc<RealHost>,
     pub store: Option<Arc<Counted>>,
     pub cache_bytes: usize,
+    /// See `journal/handshake-waves.md`.
+    pub dials_early: bool,
     /// The directory of the run.
     pub directory: Arc<str>,
 }
@@ -46,6 +48,9 @@ impl Driver for Library {
         let host = Arc::new(AilingHost::new(host, ailment));
         // Other shares of the run may go through mounts, as a user who owns nothing.
         let paths = Client::new(host.clone(), options).paths().with_umask(0);
+        if self.dials_early {
+            paths.client().dial_early();
+        }
         Session { host, paths, directory: self.directory.clone() }
     }
 
