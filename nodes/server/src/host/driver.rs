@@ -140,14 +140,8 @@ impl Driver {
         let stop = loop {
             // Turns are bounded here. Tokio's own budget would make ready links look idle.
             let turn = poll_fn(|cx| self.turn(cx, &mut commands, timer.as_mut()));
-            match tokio::task::unconstrained(turn).await {
-                ControlFlow::Break(stop) => break stop,
-                ControlFlow::Continue(Duration::ZERO) => {}
-                ControlFlow::Continue(rest) => {
-                    // The witnesses are told first. Tokio's timers are too coarse for a rest.
-                    tokio::task::yield_now().await;
-                    std::thread::sleep(rest);
-                }
+            if let ControlFlow::Break(stop) = tokio::task::unconstrained(turn).await {
+                break stop;
             }
             // Lets the runtime look at the sockets, however busy the shard is.
             tokio::task::yield_now().await;
@@ -171,13 +165,13 @@ impl Driver {
         let _ = self.hosting.monitor.send(News::Shard { shard, nonce, input }).await;
     }
 
-    /// Pending once nothing is left to do. Otherwise it says how long to rest first.
+    /// Pending once nothing is left to do.
     fn turn(
         &mut self,
         cx: &mut Context,
         commands: &mut mpsc::Receiver<Command>,
         mut timer: Pin<&mut Sleep>,
-    ) -> Poll<ControlFlow<Stop, Duration>> {
+    ) -> Poll<ControlFlow<Stop>> {
         let began = clock::tick();
         if self.verdicts.has_changed().is_ok_and(|has_changed| has_changed) {
             let Verdicts { fatal, suspects } = self.verdicts.borrow_and_update().clone();
@@ -219,17 +213,13 @@ impl Driver {
         }
         let wake = wake.min(self.next_report);
         if more || !self.effects.is_empty() || wake <= now {
-            return Poll::Ready(ControlFlow::Continue(Duration::ZERO));
-        }
-        let rest = self.links.crowd.rest(began, now);
-        if !rest.is_zero() {
-            return Poll::Ready(ControlFlow::Continue(rest));
+            return Poll::Ready(ControlFlow::Continue(()));
         }
         if wake < self.alarm || timer.is_elapsed() {
             self.alarm = wake;
             timer.as_mut().reset(Instant::now() + (wake - now));
         }
-        timer.poll(cx).map(|()| ControlFlow::Continue(Duration::ZERO))
+        timer.poll(cx).map(ControlFlow::Continue)
     }
 
     fn step(&mut self, input: Input) {

@@ -12,7 +12,6 @@ use baton_shard::{LinkId, Shard};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
-use super::crowd::Crowd;
 use super::shares::{Chore, Shares};
 use super::socket::{Room, Socket, Weight};
 use super::socket_threads::Errand;
@@ -46,8 +45,6 @@ pub struct Link {
     pub last_empty: Tick,
     /// The one request whose latency is being measured, and when it was taken.
     timed: Option<(Seq, Tick)>,
-    /// See [`Crowd::hear`].
-    counted_until: Tick,
     _seat: Seat,
 }
 
@@ -90,7 +87,6 @@ impl Link {
             weight: Weight::default(),
             last_empty: Tick(0),
             timed: None,
-            counted_until: Tick(0),
             _seat: seat,
         }
     }
@@ -143,12 +139,11 @@ impl Link {
         }
     }
 
-    pub fn note_arrival(&mut self, message: &ToShard, now: Tick, crowd: &mut Crowd) {
+    pub fn note_arrival(&mut self, message: &ToShard, now: Tick) {
         if let ToShard::Request(request) = message
             && !matches!(request.op, Op::Move { .. })
         {
             self.timed.get_or_insert((request.seq, now));
-            crowd.hear(now, &mut self.counted_until);
         }
     }
 
@@ -163,6 +158,7 @@ impl Link {
         };
         let contents = if let ToClient::Reply(reply) = &message { reply.bytes() } else { 0 };
         self.outgoing_bytes += size_of::<ToClient>() + contents;
+        self.outgoing.reserve_exact(usize::from(self.outgoing.is_empty()));
         self.outgoing.push(message);
         self.timed.take_if(|(timed, _)| Some(*timed) == answered).map(|(_, taken)| now - taken)
     }

@@ -15,7 +15,6 @@ use baton_shard::{Effect, Input, LinkId, Shard};
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 
-use super::crowd::Crowd;
 use super::link::Link;
 use super::shares::{Chore, Shares};
 use super::socket::{Intake, Pause, Room, Weight};
@@ -47,7 +46,6 @@ pub struct Links {
     /// The links that have been given messages since the last flush.
     grown: Vec<LinkId>,
     errands: Errands,
-    pub crowd: Crowd,
 }
 
 /// What the links hand their messages to.
@@ -70,7 +68,6 @@ impl Links {
             arriving: Holdings::default(),
             grown: Vec::new(),
             errands,
-            crowd: Crowd::default(),
         }
     }
 
@@ -199,7 +196,7 @@ impl Links {
         (link.must_be_read, link.has_more) = (pause != Pause::Socket, false);
         for _ in 0..SHARE {
             let Some(message) = socket.pop() else { break };
-            link.note_arrival(&message, now.tick, &mut self.crowd);
+            link.note_arrival(&message, now.tick);
             observe(&message, &link.name);
             shard.step(now, Input::Client { link: id, message }, effects);
             if socket.has_messages() && clock::tick() - now.tick >= self.shares.slice(now.tick) {

@@ -1,7 +1,6 @@
 //! A shard on its own thread, as the rest of the server sees it.
 
 mod canary;
-mod crowd;
 mod driver;
 mod hosting;
 mod link;
