@@ -2,6 +2,8 @@
 //!
 //! The cache knows nothing of what is inside a block. It fetches only the bytes that are asked for
 //! and are neither here nor on their way, so each byte is fetched once however many clients want it.
+//!
+//! It also keeps the small blocks that have just been stored, since what is published is as a rule read next.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -22,6 +24,8 @@ use crate::backend::Backend;
 const PIECE_COST: u64 = 1024;
 /// Polite clients read whole stripes. A block that is cut into more pieces than this starts afresh.
 const PIECES_MAX: usize = 128;
+/// A longer block is part of a stream, whose readers fetch ahead.
+const UPLOAD_KEPT_MAX: u64 = (1 << 20) + (64 << 10);
 
 type Key = (Id, BlockId);
 /// It yields `None` if the block is missing. Whoever waits for it drives it.
@@ -38,6 +42,9 @@ struct Held {
     blocks: LruCache<Key, Pieces>,
     bytes: u64,
     pieces_made: u64,
+    /// What each upload costs that nobody has read yet. Together they get half of the capacity.
+    unread: LruCache<Key, u64>,
+    unread_bytes: u64,
 }
 
 /// Disjoint, and by the offset at which each starts.
@@ -53,7 +60,8 @@ struct Piece {
 
 impl Cache {
     pub fn new(backend: Arc<Backend>, capacity: u64) -> Arc<Cache> {
-        let held = Held { blocks: LruCache::unbounded(), bytes: 0, pieces_made: 0 };
+        let (blocks, unread) = (LruCache::unbounded(), LruCache::unbounded());
+        let held = Held { blocks, bytes: 0, pieces_made: 0, unread, unread_bytes: 0 };
         Arc::new(Cache { backend, capacity, held: Mutex::new(held), fetched_bytes: 0.into() })
     }
 
@@ -80,6 +88,27 @@ impl Cache {
         self.held.lock().remove(&(file, block));
     }
 
+    /// The store has just taken this block.
+    pub fn stored(&self, key: Key, body: Bytes) {
+        let end = body.len() as u64;
+        if end > UPLOAD_KEPT_MAX {
+            return;
+        }
+        let held = &mut *self.held.lock();
+        held.remove(&key);
+        let fetch = std::future::ready(Ok(Some(body))).boxed().shared();
+        held.blocks.put(key, Pieces::from([(0, Piece { end, number: 0, fetch })]));
+        held.unread.put(key, cost(0..end));
+        held.bytes += cost(0..end);
+        held.unread_bytes += cost(0..end);
+        while held.unread_bytes > self.capacity / 2
+            && let Some((&oldest, _)) = held.unread.peek_lru()
+        {
+            held.remove(&oldest);
+        }
+        held.shrink_to(self.capacity);
+    }
+
     /// The fetches that cover the range, in order, each with the part of it that is wanted.
     fn claim(self: &Arc<Self>, key: Key, range: Range<u64>) -> Vec<(Fetch, Range<u64>)> {
         let held = &mut *self.held.lock();
@@ -103,11 +132,8 @@ impl Cache {
             pieces.insert(at, Piece { end, number, fetch });
             held.bytes += cost(at..end);
         }
-        while held.bytes > self.capacity
-            && let Some((&coldest, _)) = held.blocks.peek_lru()
-        {
-            held.remove(&coldest);
-        }
+        held.unread_bytes -= held.unread.pop(&key).unwrap_or(0);
+        held.shrink_to(self.capacity);
         parts
     }
 
@@ -134,7 +160,16 @@ impl Cache {
 }
 
 impl Held {
+    fn shrink_to(&mut self, capacity: u64) {
+        while self.bytes > capacity
+            && let Some((&coldest, _)) = self.blocks.peek_lru()
+        {
+            self.remove(&coldest);
+        }
+    }
+
     fn remove(&mut self, key: &Key) {
+        self.unread_bytes -= self.unread.pop(key).unwrap_or(0);
         let pieces = self.blocks.pop(key).unwrap_or_default();
         self.bytes -= pieces.iter().map(|(start, piece)| cost(*start..piece.end)).sum::<u64>();
     }
@@ -193,5 +228,19 @@ mod tests {
         }
         assert_eq!(cache.figures().1, 8 * MIB, "the hot block was evicted");
         read(1, 5..2 * MIB).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn new_blocks_need_no_fetch_and_push_out_none_that_is_being_read() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = baton_store::create(dir.path().to_str().unwrap()).await.unwrap();
+        let cache = Cache::new(Backend::start(store), 5 * MIB);
+        let store = |number| cache.stored((Id::ROOT, block(number)), vec![7; MIB as usize].into());
+        let read = async |number| cache.read(Id::ROOT, block(number), 1..3).await.unwrap();
+        store(0);
+        assert_eq!(read(0).await.unwrap().concat(), [7, 7]);
+        (1..10).for_each(store);
+        let kept = join_all([0, 7, 8, 9].map(&read)).await;
+        assert_eq!(Vec::from_iter(kept.iter().map(Option::is_some)), [true, false, true, true]);
     }
 }

@@ -228,6 +228,7 @@ impl Gateway {
             Request::Discard { file, block, secret } => {
                 self.check_owner(caller, block, secret)?;
                 self.puts.lock().remove(&(file, block)).inspect(AbortHandle::abort);
+                self.cache.forget(file, block);
                 if !self.uploads.lock().discard(clock::tick(), caller.credential, (file, block)) {
                     self.count_throttled();
                     return Err(StoreError::Unavailable("too many blocks await deletion".into()));
@@ -269,7 +270,7 @@ impl Gateway {
             };
         }
         let waiting = self.keep_waiting(block.session, SLOW);
-        let (put, handle) = abortable(self.backend.create(block.key(file), body));
+        let (put, handle) = abortable(self.backend.create(block.key(file), body.clone()));
         self.puts.lock().insert(key, handle);
         let created =
             put.await.unwrap_or_else(|_| Err(StoreError::Unavailable("it was discarded".into())));
@@ -277,6 +278,7 @@ impl Gateway {
         drop(waiting);
         self.uploads.lock().end(clock::tick(), key);
         created?;
+        self.cache.stored(key, body);
         self.counts.writes.fetch_add(1, Relaxed);
         self.counts.written_bytes.fetch_add(bytes, Relaxed);
         Ok(Reply::Done)
