@@ -81,6 +81,7 @@ impl Ledger {
         let place = (context.node, name.value.clone());
         self.places.displace(&place);
         self.note_answer(context.thread, place, None);
+        self.each(&[context.node], |_, dir| dir.unrest.missed());
         let until = self.name_lease(context, Occasion::Lookup, &name.value, name.valid_for, now);
         // Each create is preceded by the lookup of an absent name.
         match until.filter(|_| !self.is_unsettled(context.node, now)) {
