@@ -133,3 +133,17 @@ pub fn check_boundary(dir: Id, entry: Entry) -> Result<(), Error> {
         Ok(())
     }
 }
+
+/// What `statfs` tells of a volume, or of the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Capacity {
+    pub total: u64,
+    /// What is not used.
+    pub free: u64,
+    /// The part of that for which the store has room.
+    pub available: u64,
+    pub files: u64,
+    pub free_files: u64,
+}
+
+

@@ -107,7 +107,7 @@ pub async fn pass_gate(
     if let Some(passes) = driver.with_ledger(|it| it.errands().lets_through(context.thread, dir)) {
         return passes.then_some(()).ok_or(Refused);
     }
-    let holds_until = |ledger: &Ledger| ledger.renewal(dir).map_or(Tick(0), Renewal::holds_until);
+    let holds_until = |ledger: &Ledger| ledger.renewal(dir).map_or(Tick(0), |it| it.holds_until);
     let (has_long_names, held_until) = driver.with_ledger(|ledger| {
         (ledger.gate(dir).is_some_and(|gate| gate.long_names() > 0), holds_until(ledger))
     });
@@ -240,8 +240,9 @@ pub async fn do_chore(driver: &impl Driver, chore: Chore) {
         Chore::Drop(dir) => drop_doubtful_names(driver, dir).await,
         Chore::Expire(dir) => expire_without_the_lock(driver, dir).await,
         Chore::RenewNames(dir) => renew_names(driver, dir).await,
-        Chore::RenewAttrs(dir, limit) => {
-            driver.run(Errand::List { dir, limit }).await;
+        Chore::RenewAttrs(dir) => {
+let names = driver.with_ledger(|ledger| ledger.gate(dir).map(Gate::present_names));
+driver.run(Errand::Renew { dir, names: names.unwrap_or_default() }).await;
             driver.with_ledger(|ledger| ledger.renewal_mut(dir).map(Renewal::end));
         }
         Chore::Unlink { dir, file } => {
@@ -298,7 +299,7 @@ async fn renew_names(driver: &impl Driver, dir: NodeId) {
             ledger.gate(dir).is_some_and(|it| names.iter().any(|name| it.has_long(name)));
         if was_undone {
             ledger.attrs_changing(dir);
-            ledger.renewal_mut(dir).into_iter().for_each(|renewal| renewal.hold_walks(until));
+            ledger.renewal_mut(dir).into_iter().for_each(|renewal| renewal.holds_until = until);
         }
         (names, was_undone)
     });

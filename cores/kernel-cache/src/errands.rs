@@ -15,8 +15,6 @@ const ERRANDS_MAX: usize = 64;
 pub enum Errand {
     /// List the directory. The answer holds just these names.
     Renew { dir: NodeId, names: Vec<Name> },
-    /// List about so many of its names, as any program would.
-    List { dir: NodeId, limit: usize },
     /// Walk to the name, and be refused at the gate with `ESTALE`. The kernel's second try trusts no
     /// name, so without any lock it drops an absent one, and asks about a present one. The answer is
     /// `node`, with no timeout.

@@ -54,10 +54,10 @@ impl Gate {
         self.long.len()
     }
 
-    /// Whether the name is promised, doubtful or not.
-    pub fn has_a_timeout(&self, name: &Name) -> bool {
-        self.last_node(name).is_some()
-    }
+pub fn present_names(&self) -> Vec<Name> {
+    self.long.iter().filter(|it| it.1.is_some()).map(|it| it.0.clone()).collect()
+}
+
 
     /// What the name has been promised to lead to, unless that promise is doubtful.
     pub fn trusted_node(&self, name: &Name) -> Option<Option<NodeId>> {

@@ -21,9 +21,9 @@ pub struct Renewal {
     names: FxHashMap<Name, u32>,
     attrs: usize,
     since: Tick,
-    is_running: bool,
+    pub is_running: bool,
     /// Path walks wait for the renewal until then.
-    holds_until: Tick,
+    pub holds_until: Tick,
 }
 
 impl Renewal {
@@ -46,13 +46,11 @@ impl Renewal {
         self.names.len() >= REQUESTS_AT_LEAST
     }
 
-    /// Counts a request for the attributes of a file. Once such requests have cost as much as a
-    /// listing would, returns how many names are worth listing.
-    pub fn asked_for_attrs(&mut self, long_names: usize, now: Tick) -> Option<usize> {
+    /// Counts a request for the attributes of a file. Returns whether such requests have cost as much as a listing would.
+    pub fn asked_for_attrs(&mut self, long_names: usize, now: Tick) -> bool {
         self.count_at(now);
         self.attrs += 1;
-        let price = REQUESTS_AT_LEAST.max(long_names / NAMES_PER_REQUEST);
-        (self.attrs >= price).then_some(2 * price * NAMES_PER_REQUEST)
+        self.attrs >= REQUESTS_AT_LEAST.max(long_names / NAMES_PER_REQUEST)
     }
 
     /// Returns false if one is running already.
@@ -64,17 +62,8 @@ impl Renewal {
         self.names.drain().map(|(name, _)| name).collect()
     }
 
-    pub fn hold_walks(&mut self, until: Tick) {
-        self.holds_until = until;
-    }
 
-    pub fn holds_until(&self) -> Tick {
-        self.holds_until
-    }
 
-    pub fn is_running(&self) -> bool {
-        self.is_running
-    }
 
     pub fn end(&mut self) {
         *self = Renewal::default();

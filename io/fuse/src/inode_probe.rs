@@ -152,21 +152,6 @@ impl Visited {
         }
     }
 
-    /// Lists about `limit` names of this directory, so that the kernel renews their attributes.
-    pub fn list(&self, limit: usize) -> Result<(), Errno> {
-        let dir = self.open_directory()?;
-        let mut buffer = Vec::with_capacity(64 << 10);
-        let mut entries = RawDir::new(&dir, buffer.spare_capacity_mut());
-        for _ in 0..limit {
-            let Some(entry) = entries.next() else { break };
-            let name = entry?.file_name().to_owned();
-            // The kernel asks for attributes with the next names only if one of the last was used.
-            if entries.is_buffer_empty() {
-                self.look_up(name.as_bytes())?;
-            }
-        }
-        Ok(())
-    }
 
     /// Reads the start of this directory's listing once for each of `times`. The kernel always asks
     /// for entries there.

@@ -49,7 +49,7 @@ pub use last_fetches::{Fetch, Fetches};
 pub use loop_device::Label;
 pub use queue::Queue;
 pub use read_gate::{Gates, HeldRead, ReadGate};
-pub use reply::{Attr, Entry, Listing, Opened, Reply, Space};
+pub use reply::{Attr, Entry, Listing, Opened, Reply};
 pub use request::{Caller, LockRequest, Operation, Piece, Request, SetAttr, SetTime};
 pub use requirements::check_requirements;
 pub use restart::on_the_way_out;

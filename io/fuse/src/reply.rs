@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_protocol::{Lock, LockMode, Timestamp};
+use baton_protocol::volume::Capacity; use baton_protocol::{ Lock, LockMode, Timestamp};
 use bytes::Bytes;
 use rustix::io::Errno;
 
@@ -62,16 +62,6 @@ impl Opened {
     }
 }
 
-/// The answer to `statfs`.
-#[derive(Clone, Copy, Debug)]
-pub struct Space {
-    pub bytes: u64,
-    pub free_bytes: u64,
-    pub available_bytes: u64,
-    pub files: u64,
-    pub free_files: u64,
-    pub longest_name: u32,
-}
 
 /// The right and the duty to answer one request. Dropped unsent, it answers `EIO`, so that no
 /// application waits for ever.
@@ -79,37 +69,27 @@ pub struct Reply {
     kernel: Kernel,
     id: RequestId,
     owed: bool,
-    observer: Option<Box<dyn Observer>>,
+    pub(crate) observer: Option<Observer>,
 }
 
-/// Learns how a request is answered. It is dropped once the kernel has the answer.
-pub(crate) trait Observer: Send + Sync {
-    /// Comes before the kernel has the handle. `created` is the node of a new file.
-    fn opened(&self, _handle: HandleId, _created: Option<NodeId>) {}
-
-    fn answered(&self, _outcome: Result<(), Errno>) {}
-}
+/// Learns how a request was answered, once the kernel has the answer.
+pub(crate) type Observer = Box<dyn FnOnce(Result<(), Errno>) + Send + Sync>;
 
 impl Reply {
     pub(crate) fn new(kernel: Kernel, id: RequestId, owed: bool) -> Reply {
         Reply { kernel, id, owed, observer: None }
     }
 
-    pub(crate) fn observe(&mut self, observer: impl Observer + 'static) {
-        self.observer = Some(Box::new(observer));
-    }
 
     pub fn id(&self) -> RequestId {
         self.id
     }
 
     fn send(&mut self, outcome: Result<(), Errno>, body: &[impl AsRef<[u8]>]) {
-        self.observer.iter().for_each(|it| it.answered(outcome));
-        if !std::mem::take(&mut self.owed) {
-            return;
-        }
         let error = outcome.err().map_or(0, |it| -it.raw_os_error());
-        match self.kernel.send(error, self.id.0, body) {
+        let sent = std::mem::take(&mut self.owed).then(|| self.kernel.send(error, self.id.0, body));
+self.observer.take().into_iter().for_each(|observe| observe(outcome));
+match sent.unwrap_or(Ok(())) {
             // The connection has ended, and every request with it.
             Ok(()) | Err(Errno::NOENT | Errno::NODEV) => {}
             Err(error) => tracing::error!(%error, id = self.id.0, "the kernel refused a reply"),
@@ -162,12 +142,10 @@ impl Reply {
     }
 
     pub fn opened(self, opened: &Opened) {
-        self.observer.iter().for_each(|it| it.opened(opened.handle, None));
         self.record(|out| out.opened(opened));
     }
 
     pub fn created(self, entry: &Entry, opened: &Opened) {
-        self.observer.iter().for_each(|it| it.opened(opened.handle, Some(entry.node)));
         let generation = self.kernel.generation.of(entry.node);
         self.record(|out| out.entry(entry, generation).opened(opened));
     }
@@ -210,13 +188,13 @@ impl Reply {
         self.data(&out);
     }
 
-    pub fn space(self, space: &Space) {
+    pub fn space(self, space: &Capacity) {
         const BLOCK: u32 = 4096;
         let [all, free, left] =
-            [space.bytes, space.free_bytes, space.available_bytes].map(|it| it / BLOCK as u64);
+            [space.total, space.free, space.available].map(|it| it / BLOCK as u64);
         self.record(|out| {
             out.u64(all).u64(free).u64(left).u64(space.files).u64(space.free_files);
-            out.u32(BLOCK).u32(space.longest_name).u32(BLOCK).zeros(28)
+            out.u32(BLOCK).u32(255).u32(BLOCK).zeros(28)
         });
     }
 }

@@ -8,7 +8,7 @@
 //! 3. in the kernel's queue, or in our hands;
 //! 4. chained to an earlier write-back of the same page, until that is answered.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
@@ -17,9 +17,8 @@ use parking_lot::{Condvar, Mutex};
 use rustix::io::Errno;
 
 use crate::handshake::MAX_BACKGROUND;
-use crate::reply::Observer;
 use crate::unstarted::Unstarted;
-use crate::{HandleId, Kernel, NodeId, Operation, Queue, Reply, Request};
+use crate::{Kernel, NodeId, Operation, Queue, Reply, Request};
 
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
 
@@ -32,8 +31,6 @@ pub struct WriteBacks {
 
 #[derive(Default)]
 struct State {
-    /// What is open for reading and writing. The kernel releases it only after its write-backs.
-    mappable: HashMap<HandleId, NodeId>,
     /// These count the requests of every kind that the kernel may send in the background, and those
     /// that have a role.
     taken: u64,
@@ -66,26 +63,24 @@ impl WriteBacks {
 
     pub(crate) fn note(self: &Arc<Self>, request: &Request, reply: &mut Reply) {
         use Operation::*;
-        let (node, mut state) = (request.node, self.state.lock());
-        let held = |file| Some((file, Role::OtherHolder));
-        let role = match &request.operation {
-            Open { flags } | Create { flags, .. } if flags & libc::O_ACCMODE == libc::O_RDWR => {
-                return reply.observe(Opening { all: self.clone(), node });
-            }
-            Release { handle } => state.mappable.remove(handle).and(None),
-            Read { .. } | Fetch { .. } | ReleaseDir { .. } => None,
-            WriteBack(_) => Some((node, Role::WriteBack)),
-            SetAttr(change) if change.size.is_some() => Some((node, Role::Truncate)),
-            Write { .. } | SetAttr(_) | SetXattr { .. } | RemoveXattr { .. } => held(node),
-            Fallocate { .. } | Seek { .. } | Fsync { .. } => held(node),
-            Link { target, .. } => held(*target),
-            CopyRange { to, .. } => state.mappable.get(to).copied().and_then(held),
-            _ => return,
-        };
+        let (node, operation) = (request.node, &request.operation);
+let role = match (operation, operation.locked_file(node)) {
+    (Release { .. } | ReleaseDir { .. } | Read { .. } | Fetch { .. }, _) => None,
+    (WriteBack(_), _) => Some((node, Role::WriteBack)),
+    (SetAttr(change), _) if change.size.is_some() => Some((node, Role::Truncate)),
+    (_, Some(file)) => Some((file, Role::OtherHolder)),
+    (_, None) => return,
+};
+let (this, mut state) = (self.clone(), self.state.lock());
         let number = state.taken;
         state.taken += 1;
         state.unanswered.extend(role.map(|role| (number, role)));
-        reply.observe(InHand { all: self.clone(), number });
+reply.observer = Some(Box::new(move |_| {
+    let mut state = this.state.lock();
+    state.answered += 1;
+    state.unanswered.remove(&number);
+    this.changed.notify_all();
+}));
     }
 
     /// The connection has ended, and every write-back with it.
@@ -94,11 +89,6 @@ impl WriteBacks {
         self.changed.notify_all();
     }
 
-    pub(crate) fn wait_for_all(&self) -> Result<(), Errno> {
-        let files: BTreeSet<NodeId> = self.state.lock().mappable.values().copied().collect();
-        files.iter().for_each(|file| self.kernel.pass_through_lock(*file));
-        self.wait_for(&Vec::from_iter(files))
-    }
 
     /// Blocks until the kernel has let go of the write-backs that it is now holding back for this file.
     ///
@@ -156,30 +146,7 @@ impl WriteBacks {
     }
 }
 
-struct Opening {
-    all: Arc<WriteBacks>,
-    node: NodeId,
-}
 
-impl Observer for Opening {
-    fn opened(&self, handle: HandleId, created: Option<NodeId>) {
-        self.all.state.lock().mappable.insert(handle, created.unwrap_or(self.node));
-    }
-}
 
-struct InHand {
-    all: Arc<WriteBacks>,
-    number: u64,
-}
 
-impl Observer for InHand {}
 
-impl Drop for InHand {
-    fn drop(&mut self) {
-        let mut state = self.all.state.lock();
-        state.answered += 1;
-        if let Some((_, Role::WriteBack)) = state.unanswered.remove(&self.number) {
-            self.all.changed.notify_all();
-        }
-    }
-}

@@ -74,7 +74,7 @@ pub use paths::Paths;
 pub use permission::User;
 pub use real::{ConnectError, RealHost};
 pub use snapshot_tree::{PastName, PastNode, SnapshotTree};
-pub use volumes::{Capacity, Top, Volumes};
+pub use volumes::{Top, Volumes};
 pub use write_back::LentPages;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;

@@ -1,5 +1,6 @@
 //! Volumes, and how full they are. Only an admin's credential may change them.
 
+use baton_protocol::volume::Capacity;
 use baton_protocol::message::{Fact, ToClient};
 use baton_protocol::volume::{QuotaChange, Volume, VolumeReport};
 use baton_protocol::{Entry, Error as Refusal, Id, Ino, Name, NewInode, Op, Outcome};
@@ -16,18 +17,6 @@ pub struct Volumes {
     pub volumes: Vec<VolumeReport>,
     /// Otherwise some server has not answered.
     pub is_exact: bool,
-}
-
-/// What `statfs` tells of a volume, or of the store.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Capacity {
-    pub total: u64,
-    /// What is not used.
-    pub free: u64,
-    /// The part of that for which the store has room.
-    pub available: u64,
-    pub files: u64,
-    pub free_files: u64,
 }
 
 /// A volume that is mounted by itself.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use baton_client::{Attr, Client, Error, Leased};
-use baton_fuse::{Caller, Errno, NodeId, SetAttr, Space};
+use baton_fuse::{Caller, Errno, NodeId, SetAttr};
 use baton_protocol::acl::{self, Acl};
 use baton_protocol::{AttrChange, Error as Refusal, Id, Inode, XattrMode};
 use bytes::Bytes;
@@ -266,16 +266,8 @@ impl Attrs {
         self.change(id, draft).await
     }
 
-    pub async fn statfs(&self, id: Id, caller: Caller) -> Result<Space> {
+    pub async fn statfs(&self, id: Id, caller: Caller) -> Result<baton_protocol::volume::Capacity> {
         // The mount's own calls must wait for no server.
-        let space = self.client.capacity(if caller.is_the_mount() { Id::ROOT } else { id }).await?;
-        Ok(Space {
-            bytes: space.total,
-            free_bytes: space.free,
-            available_bytes: space.available,
-            files: space.files,
-            free_files: space.free_files,
-            longest_name: 255,
-        })
+        Ok(self.client.capacity(if caller.is_the_mount() { Id::ROOT } else { id }).await?)
     }
 }

@@ -148,7 +148,7 @@ impl Ledger {
         (change.held, change.is_repeated) = self.take_held(thread, &places);
         // A rename carries each name's timeout to the other.
         let has_a_timeout =
-            |(dir, name): &Place| self.gate(*dir).is_some_and(|it| it.has_a_timeout(name));
+            |(dir, name): &Place| self.gate(*dir).is_some_and(|it| it.last_node(name).is_some());
         let is_carried = places.iter().any(has_a_timeout);
         change.believed = places.iter().map(|place| self.believed_nodes(place)).collect();
         self.renames.extend(<[Place; 2]>::try_from(places.clone()));

@@ -171,17 +171,6 @@ impl Ledger {
         Some(known.found_in.and_then(|dir| self.id(dir)).unwrap_or(known.id.home()))
     }
 
-    /// For attributes that answer a change of them, or a file handle. They get no timeout, since the
-    /// kernel believes them whatever notice came first.
-    pub fn tell_attrs_once(
-        &mut self,
-        context: &RequestContext,
-        node: NodeId,
-        attr: &Leased<Attr>,
-        now: Tick,
-    ) {
-        self.promise_attrs(context, (node, &attr.value), false, attr.valid_for, now);
-    }
 
     /// Counts an entry with no timeouts for a node that the kernel has, in answer to an errand.
     pub fn tell_again(&mut self, node: NodeId) -> Option<Inode> {
@@ -258,16 +247,11 @@ impl Ledger {
 
     /// Counts a request for a file's attributes, which time out with the lease even where its name
     /// does not.
-    pub fn asked_for_attrs(&mut self, file: &RequestContext, now: Tick) -> Option<Chore> {
-        if self.naming != Naming::Long {
-            return None;
-        }
-        let dir = self.node(file.id.home()).filter(|dir| !self.is_contended(*dir, now))?;
+    pub fn asked_for_attrs(&mut self, file: &RequestContext, now: Tick) -> Option<Chore> { let dir = self.node(file.id.home()).filter(|dir| !self.is_contended(*dir, now))?;
         let long_names = self.gate(dir).map(|gate| gate.long_names()).filter(|it| *it > 0)?;
         self.live.insert(dir);
         let renewal = self.nodes.get_mut(&dir)?.renewal.get_or_insert_default();
-        let limit = renewal.asked_for_attrs(long_names, now)?;
-        renewal.start().then_some(Chore::RenewAttrs(dir, limit))
+        (renewal.asked_for_attrs(long_names, now) && renewal.start()).then_some(Chore::RenewAttrs(dir))
     }
 
     /// Whether the entries in a listing of the directory are likely to be cached.
@@ -280,7 +264,7 @@ impl Ledger {
     pub fn is_fresh(&self, dir: NodeId, name: &Name, entry: Entry, now: Tick) -> bool {
         let attrs_until = self.nodes.get(&self.node_for(entry.ino)).map(|it| it.attrs_until);
         self.gate(dir).is_some_and(|gate| gate.has_long(name))
-            && !self.renewal(dir).is_some_and(|renewal| renewal.is_running())
+            && !self.renewal(dir).is_some_and(|renewal| renewal.is_running)
             && attrs_until > Some(now + RENEWED_WITHIN)
     }
 }

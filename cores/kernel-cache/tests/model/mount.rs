@@ -108,7 +108,7 @@ impl Driver for Mount {
         let (task, caller, done) = (world.clone(), thread.clone(), outcome.clone());
         world.tasks.spawn(async move {
             done.set(Some(match errand {
-                Errand::Renew { dir, .. } | Errand::List { dir, .. } => {
+                Errand::Renew { dir, .. }  => {
                     caller.list(dir).await.is_ok()
                 }
                 Errand::Expire { dir, name, .. } => {

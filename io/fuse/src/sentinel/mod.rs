@@ -14,7 +14,7 @@ mod trigger;
 use std::fs::File;
 use std::os::fd::OwnedFd;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-use std::sync::mpsc::{self, Sender};
+use std::sync::mpsc;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -23,16 +23,14 @@ use rustix::io::Errno;
 
 pub(crate) use self::trigger::Trigger;
 use self::trigger::{Device, Firing};
-use crate::reply::Observer;
 use crate::request::OWN_FILE;
 use crate::unstarted::Unstarted;
-use crate::{InodeProbe, Kernel, Operation, Reply, RequestId, WriteBacks, own_file, sys};
+use crate::{InodeProbe, Kernel, Operation, Reply, RequestId, own_file, sys};
 
 pub(crate) struct Sentinel {
     kernel: Kernel,
     inode_probe: InodeProbe,
     device: Device,
-    write_backs: Arc<WriteBacks>,
     /// Passes a `SyncFs` to the file system.
     pub ask: OnceLock<Box<dyn Fn(Reply) + Send + Sync>>,
     syncs: AtomicU64,
@@ -47,7 +45,6 @@ impl Sentinel {
         Trigger(firings, backing): Trigger,
         kernel: Kernel,
         inode_probe: InodeProbe,
-        write_backs: Arc<WriteBacks>,
     ) -> Arc<Sentinel> {
         let (ask, syncs, error) = Default::default();
         if let Err(error) = heir::start(&loop_device, backing) {
@@ -56,7 +53,7 @@ impl Sentinel {
         let device = Device(loop_device);
         device.arm(None);
         let sentinel =
-            Arc::new(Sentinel { kernel, inode_probe, device, write_backs, ask, syncs, error });
+            Arc::new(Sentinel { kernel, inode_probe, device, ask, syncs, error });
         let posted = Arc::downgrade(&sentinel);
         // Firings come one at a time. But the thread of one may be the last to use the mount or the
         // device, and letting go of those waits for the next firing. So each gets its own thread.
@@ -73,7 +70,7 @@ impl Sentinel {
             return firing.end(Ok(()));
         }
         self.device.arm(Some(&firing));
-        match self.write_backs.wait_for_all().and_then(|()| self.sync()) {
+        match self.sync() {
             Err(error) if !self.kernel.is_unmounted() => {
                 // It stays open until the firing has ended, since closing it may end the mount.
                 let root = self.inode_probe.open_attached_root();
@@ -91,7 +88,7 @@ impl Sentinel {
         // The kernel numbers its requests evenly. The last sync may not be over, though it is answered.
         let id = RequestId(2 * self.syncs.fetch_add(1, SeqCst) + 3);
         let mut reply = Reply::new(self.kernel.clone(), id, false);
-        reply.observe(tell);
+        reply.observer = Some(Box::new(move |outcome| _ = tell.send(outcome)));
         Some(reply).filter(|_| !self.kernel.has_ended()).map(self.ask.wait());
         outcome.recv().unwrap_or(Err(Errno::IO))
     }
@@ -125,8 +122,3 @@ impl Sentinel {
     }
 }
 
-impl Observer for Sender<Result<(), Errno>> {
-    fn answered(&self, outcome: Result<(), Errno>) {
-        let _ = self.send(outcome);
-    }
-}

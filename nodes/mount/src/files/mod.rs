@@ -275,27 +275,18 @@ impl Files {
         operation: &Operation,
     ) -> Option<impl Sized + use<'_>> {
         use Operation::*;
-        let with_the_lock = |node, at| {
-            self.caches.hear_of_size(node, |it| it.heard_with_the_lock(at));
-            self.erasures.heard_with_the_lock(node);
-            if !matches!(operation, Write(Piece { is_cached: true, .. })) {
-                self.end_other_writes(node);
-            }
-            self.caches.hear_of_size(node, Size::start_locked);
-            Some(scopeguard::guard((), move |()| self.caches.size(node, Size::end_locked)))
-        };
-        match *operation {
-            Write(Piece { offset, .. }) => with_the_lock(node, Some(offset)),
-            SetAttr(_) | SetXattr { .. } | RemoveXattr { .. } => with_the_lock(node, None),
-            Fallocate { .. } | Fsync { .. } | Seek { .. } => with_the_lock(node, None),
-            CopyRange { to, .. } => self.get(to).ok().and_then(|to| with_the_lock(to.node, None)),
-            Link { target, .. } => with_the_lock(target, None),
-            GetAttr { .. } | Open { .. } | Flush { .. } => {
-                self.caches.hear_of_size(node, |size| size.heard_from(caller.thread));
-                None
-            }
-            _ => None,
-        }
+        if matches!(operation, GetAttr { .. } | Open { .. } | Flush { .. }) {
+    self.caches.hear_of_size(node, |size| size.heard_from(caller.thread));
+}
+let node = operation.locked_file(node)?;
+let piece = if let Write(piece) = operation { Some(piece) } else { None };
+self.caches.hear_of_size(node, |size| size.heard_with_the_lock(piece.map(|it| it.offset)));
+self.erasures.heard_with_the_lock(node);
+if !piece.is_some_and(|it| it.is_cached) {
+    self.end_other_writes(node);
+}
+self.caches.hear_of_size(node, Size::start_locked);
+Some(scopeguard::guard((), move |()| self.caches.size(node, Size::end_locked)))
     }
 
     pub async fn close(&self, open: &OpenFile) -> Result<()> {

@@ -57,12 +57,11 @@ impl Caches {
         let thread = this_thread();
         let visit = |dir| {
             let visited =
-                self.reach(dir, matches!(errand, Errand::List { .. } | Errand::Renew { .. }));
+                self.reach(dir, matches!(errand,  Errand::Renew { .. }));
             self.ledger().errands().arrive(thread, errand.clone());
             visited
         };
         match *errand {
-            Errand::List { dir, limit } => visit(dir)?.list(limit),
             Errand::Renew { dir, ref names } => {
                 let is_unfinished = |_: &usize| {
                     self.ledger()

@@ -313,7 +313,7 @@ impl Locks {
             Open { flags } if access(*flags) == Access::Write => Of::AllBut(id),
             // Of any other file, such a process cannot have opened a descriptor that works.
             Write { .. } | Fallocate { .. } => Of::Only(id),
-            CopyRange { to, .. } => Of::Only(self.files.get(*to)?.file.id()),
+            CopyRange { to, .. } => Of::Only(self.files.get(to.0)?.file.id()),
             _ if operation.changes_names() => Of::All,
             SetAttr(_) | SetXattr { .. } | RemoveXattr { .. } => Of::All,
             _ => return Ok(()),

@@ -33,7 +33,7 @@ pub enum Answer {
     },
     Offset(u64),
     Conflict(Option<baton_protocol::Lock>),
-    Space(fuse::Space),
+    Space(baton_protocol::volume::Capacity),
     Attr(Leased<Attr>),
     /// For a read, a seek or a call of our own. The kernel must take the size in, and shows nobody the rest.
     Size(Leased<Attr>),
@@ -127,7 +127,8 @@ impl FileSystem {
             Answer::Changed(mut attr) => {
                 let mut ledger = caches.ledger();
                 ledger.with_newest_size(context, &mut attr);
-                ledger.tell_attrs_once(context, context.node, &attr, now());
+                // The kernel believes these whatever notice came first, so they get no timeout.
+ledger.promise_attrs(context, (context.node, &attr.value), false, attr.valid_for, now());
                 ledger.mode_is_taken_in(context.node);
                 drop(ledger);
                 self.files.note_own_size(context.node);
@@ -150,7 +151,7 @@ impl FileSystem {
                 let node =
                     if entry.id == context.id { context.node } else { ledger.node_for(entry.ino) };
                 ledger.remember_by_handle(node, entry, &attr.value);
-                ledger.tell_attrs_once(context, node, &attr, now());
+                ledger.promise_attrs(context, (node, &attr.value), false, attr.valid_for, now());
                 drop(ledger);
                 reply.entry(&uncached(node, &attr.value));
             }

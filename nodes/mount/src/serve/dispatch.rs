@@ -171,7 +171,7 @@ impl FileSystem {
             Seek { handle, offset, whence } => {
                 files.seek(&*files.get(handle)?, offset, whence).await.map(Answer::Offset)
             }
-            CopyRange { from, from_offset, to, to_offset, length } => {
+            CopyRange { from: (from, from_offset), to: (to, to_offset), length, .. } => {
                 let (from, to) = (files.get(from)?, files.get(to)?);
                 let copy = files.copy_range((&from, from_offset), (&to, to_offset), length, caller);
                 Ok(match copy.await? {

@@ -308,7 +308,7 @@ impl FileSystem {
                 Some(node)
             }
             Operation::SetAttr(change) => change.size.map(|_| node),
-            Operation::CopyRange { to, .. } => self.files.get(*to).ok().map(|open| open.node),
+Operation::CopyRange { target, .. } => Some(*target),
             _ => None,
         }
     }
