@@ -145,5 +145,3 @@ pub struct Capacity {
     pub files: u64,
     pub free_files: u64,
 }
-
-

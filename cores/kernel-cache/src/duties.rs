@@ -241,8 +241,8 @@ pub async fn do_chore(driver: &impl Driver, chore: Chore) {
         Chore::Expire(dir) => expire_without_the_lock(driver, dir).await,
         Chore::RenewNames(dir) => renew_names(driver, dir).await,
         Chore::RenewAttrs(dir) => {
-let names = driver.with_ledger(|ledger| ledger.gate(dir).map(Gate::present_names));
-driver.run(Errand::Renew { dir, names: names.unwrap_or_default() }).await;
+            let names = driver.with_ledger(|ledger| ledger.gate(dir).map(Gate::present_names));
+            driver.run(Errand::Renew { dir, names: names.unwrap_or_default() }).await;
             driver.with_ledger(|ledger| ledger.renewal_mut(dir).map(Renewal::end));
         }
         Chore::Unlink { dir, file } => {

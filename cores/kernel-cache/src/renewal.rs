@@ -62,9 +62,6 @@ impl Renewal {
         self.names.drain().map(|(name, _)| name).collect()
     }
 
-
-
-
     pub fn end(&mut self) {
         *self = Renewal::default();
     }

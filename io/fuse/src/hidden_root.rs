@@ -8,20 +8,18 @@
 //!
 //! That directory can be mounted again at any time, which makes it a [`SideDoor`] to the file system.
 
-use std::ffi::CString;
 use std::os::fd::OwnedFd;
-use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::CWD;
 use rustix::io::Errno;
-use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, MoveMountFlags, OpenTreeFlags};
+use rustix::mount::{MoveMountFlags, OpenTreeFlags};
 
 use crate::request::{Header, opcode};
 use crate::wire::Fields;
-use crate::{Attr, Entry, Kernel, NodeId, Opened, Operation, Reply, Request};
+use crate::{Attr, Entry, Kernel, NodeId, Opened, Operation, Reply, Request, sys};
 
 /// The name of the real root in the hidden directory. `/proc/self/mountinfo` shows it.
 pub const ROOT_NAME: &str = ".mount-root";
@@ -97,36 +95,26 @@ fn answer_walk(header: &Header, reply: Reply) {
 #[derive(Clone)]
 pub(crate) struct SideDoor {
     kernel: Kernel,
-    loop_device: CString,
+    loop_device: String,
 }
 
 impl SideDoor {
     pub(crate) fn new(kernel: Kernel, loop_device: &Path) -> Result<SideDoor, Errno> {
-        let loop_device =
-            CString::new(loop_device.as_os_str().as_bytes()).map_err(|_| Errno::INVAL)?;
-        let door = SideDoor { kernel, loop_device };
+        let door = SideDoor { kernel, loop_device: loop_device.display().to_string() };
         door.open().map(|_| door)
     }
 
     /// Returns a new mount of the hidden directory that is attached nowhere, as an `O_PATH` descriptor. It
-    /// must not be kept, since it would outlast an unmount. This sends no request, uses no other
-    /// descriptor and does not allocate. It waits for every sync of the file system that has begun.
+    /// must not be kept, since it would outlast an unmount. This sends no request and uses no other
+    /// descriptor. It waits for every sync of the file system that has begun.
     pub fn open(&self) -> Result<OwnedFd, Errno> {
-        // Linux finds a file system only if it is asked for as read-only exactly when it is so now.
-        let mount = self.mount(false).or_else(|_| self.mount(true))?;
+        // Without the other options of a mount, Linux can find the file system but not make a new one. It
+        // must be asked for as read-only exactly when it is so now.
+        let options = [("source", &*self.loop_device), ("ro", "")];
+        let find = |count| sys::mount_nowhere("fuseblk", &options[..count]);
+        let mount = find(1).or_else(|_| find(2))?;
         // Until then the device is ours. Afterwards it may be another mount's.
         if self.kernel.is_unmounted() { Err(Errno::NODEV) } else { Ok(mount) }
-    }
-
-    /// Without the other options of a mount, Linux can find the file system but not make a new one.
-    fn mount(&self, read_only: bool) -> Result<OwnedFd, Errno> {
-        let context = rustix::mount::fsopen(c"fuseblk", FsOpenFlags::FSOPEN_CLOEXEC)?;
-        rustix::mount::fsconfig_set_string(&context, c"source", &*self.loop_device)?;
-        if read_only {
-            rustix::mount::fsconfig_set_flag(&context, c"ro")?;
-        }
-        rustix::mount::fsconfig_create(&context)?;
-        rustix::mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())
     }
 }
 

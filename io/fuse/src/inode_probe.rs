@@ -152,7 +152,6 @@ impl Visited {
         }
     }
 
-
     /// Reads the start of this directory's listing once for each of `times`. The kernel always asks
     /// for entries there.
     pub fn begin_listing(&self, mut times: impl Iterator) -> Result<(), Errno> {

@@ -7,7 +7,7 @@ use std::path::Path;
 
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
-use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_set_string};
+use rustix::process::{getgid, getuid};
 
 use crate::handshake::{BUFFER, shake_hands};
 use crate::hidden_root::FOR_EVER;
@@ -53,21 +53,16 @@ pub(crate) fn in_a_file_system_of_its_own(
     let flags = OFlags::RDWR | OFlags::CLOEXEC;
     let device = rustix::fs::open("/dev/fuse", flags, Mode::empty())?;
     let kind = if block_device.is_some() { "fuseblk" } else { "fuse" };
-    let context = rustix::mount::fsopen(kind, FsOpenFlags::FSOPEN_CLOEXEC)?;
-    if let Some(source) = block_device {
-        fsconfig_set_string(&context, "source", source)?;
-    }
-    fsconfig_set_string(&context, "fd", device.as_raw_fd().to_string())?;
-    fsconfig_set_string(&context, "rootmode", "40000")?;
-    fsconfig_set_string(&context, "user_id", rustix::process::getuid().as_raw().to_string())?;
-    fsconfig_set_string(&context, "group_id", rustix::process::getgid().as_raw().to_string())?;
-    rustix::mount::fsconfig_create(&context)?;
+    let (fd, group) = (device.as_raw_fd().to_string(), getgid().as_raw().to_string());
+    let user = getuid().as_raw().to_string();
+    let mut options =
+        vec![("fd", &*fd), ("rootmode", "40000"), ("user_id", &user), ("group_id", &group)];
+    options.extend(block_device.and_then(Path::to_str).map(|it| ("source", it)));
+    let root = sys::mount_nowhere(kind, &options)?;
     let clone = sys::clone_connection(&device)?;
     // When we are killed, closing our other descriptors can wait for this file system. So its
     // device must be closed by a thread that closes nothing else.
     sys::with_only(device, |device| serve(device, admit))?;
-    let root =
-        rustix::mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?;
     Ok((rustix::fs::openat(root, "baton", flags, Mode::empty())?.into(), clone))
 }
 

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use baton_protocol::volume::Capacity; use baton_protocol::{ Lock, LockMode, Timestamp};
+use baton_protocol::volume::Capacity;
+use baton_protocol::{Lock, LockMode, Timestamp};
 use bytes::Bytes;
 use rustix::io::Errno;
 
@@ -62,7 +63,6 @@ impl Opened {
     }
 }
 
-
 /// The right and the duty to answer one request. Dropped unsent, it answers `EIO`, so that no
 /// application waits for ever.
 pub struct Reply {
@@ -80,7 +80,6 @@ impl Reply {
         Reply { kernel, id, owed, observer: None }
     }
 
-
     pub fn id(&self) -> RequestId {
         self.id
     }
@@ -88,8 +87,8 @@ impl Reply {
     fn send(&mut self, outcome: Result<(), Errno>, body: &[impl AsRef<[u8]>]) {
         let error = outcome.err().map_or(0, |it| -it.raw_os_error());
         let sent = std::mem::take(&mut self.owed).then(|| self.kernel.send(error, self.id.0, body));
-self.observer.take().into_iter().for_each(|observe| observe(outcome));
-match sent.unwrap_or(Ok(())) {
+        self.observer.take().into_iter().for_each(|observe| observe(outcome));
+        match sent.unwrap_or(Ok(())) {
             // The connection has ended, and every request with it.
             Ok(()) | Err(Errno::NOENT | Errno::NODEV) => {}
             Err(error) => tracing::error!(%error, id = self.id.0, "the kernel refused a reply"),

@@ -146,7 +146,12 @@ pub enum Operation {
         offset: u64,
         whence: i32,
     },
-CopyRange { from: (HandleId, u64), target: NodeId, to: (HandleId, u64), length: u64 },
+    CopyRange {
+        from: (HandleId, u64),
+        target: NodeId,
+        to: (HandleId, u64),
+        length: u64,
+    },
     OpenDir,
     ReadDir {
         handle: HandleId,
@@ -287,16 +292,16 @@ impl Operation {
             || matches!(self, Rename { .. } | Unlink { .. } | RemoveDir { .. })
     }
 
-/// The file whose lock the caller has, if this is a request about `node`.
-pub fn locked_file(&self, node: NodeId) -> Option<NodeId> {
-    use Operation::*;
-    match self {
-        Write(_) | SetAttr(_) | SetXattr { .. } | RemoveXattr { .. } => Some(node),
-        Fallocate { .. } | Fsync { .. } | Seek { .. } => Some(node),
-        Link { target, .. } | CopyRange { target, .. } => Some(*target),
-        _ => None,
+    /// The file whose lock the caller has, if this is a request about `node`.
+    pub fn locked_file(&self, node: NodeId) -> Option<NodeId> {
+        use Operation::*;
+        match self {
+            Write(_) | SetAttr(_) | SetXattr { .. } | RemoveXattr { .. } => Some(node),
+            Fallocate { .. } | Fsync { .. } | Seek { .. } => Some(node),
+            Link { target, .. } | CopyRange { target, .. } => Some(*target),
+            _ => None,
+        }
     }
-}
 
     /// Fails with `ENOSYS` for what we do not offer, after which the kernel stops asking.
     pub(crate) fn decode(header: &Header, f: &mut Fields) -> Result<Operation, Errno> {
@@ -385,7 +390,12 @@ pub fn locked_file(&self, node: NodeId) -> Option<NodeId> {
                 mode: f.u32()? as i32,
             },
             LSEEK => Seek { handle: handle(f)?, offset: f.u64()?, whence: f.u32()? as i32 },
-COPY_FILE_RANGE => CopyRange { from: (handle(f)?, f.u64()?), target: NodeId(f.u64()?), to: (handle(f)?, f.u64()?), length: f.u64()? },
+            COPY_FILE_RANGE => CopyRange {
+                from: (handle(f)?, f.u64()?),
+                target: NodeId(f.u64()?),
+                to: (handle(f)?, f.u64()?),
+                length: f.u64()?,
+            },
             OPENDIR => OpenDir,
             READDIR | READDIRPLUS => ReadDir {
                 handle: handle(f)?,

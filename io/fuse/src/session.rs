@@ -91,7 +91,8 @@ impl Session {
         };
         let (queue, trigger) = (Queue::new(kernel.clone()), loop_device.trigger);
         let write_backs = trigger.as_ref().map(|_| WriteBacks::new(kernel.clone(), queue.clone()));
-        let sentinel = trigger.map(|it| Sentinel::post(loop_device.file, it, kernel.clone(), inode_probe.clone()));
+        let sentinel = trigger
+            .map(|it| Sentinel::post(loop_device.file, it, kernel.clone(), inode_probe.clone()));
         let (requests, watch) = Default::default();
         Ok(Session {
             queue,
@@ -135,7 +136,7 @@ impl Session {
     }
 
     /// Where the kernel sends no request for a sync, `handler` gets one from another thread. They wait until this is called.
-/// It must itself wait for the [`WriteBacks`].
+    /// It must itself wait for the [`WriteBacks`].
     pub fn serve_syncs(&self, handler: impl Fn(Request, Reply) + Send + Sync + 'static) {
         let (node, caller) = (NodeId::ROOT, Caller { uid: 0, gid: 0, thread: 0 });
         let ask = move |it| handler(Request { node, caller, operation: Operation::SyncFs }, it);

@@ -12,8 +12,7 @@ use std::sync::atomic::AtomicU64;
 
 use rustix::fs::{CWD, FileType, MemfdFlags, Mode, OFlags};
 use rustix::io::Errno;
-use rustix::mount::MountPropagationFlags;
-use rustix::process::{Pid, WaitOptions};
+use rustix::mount::{self, FsMountFlags, FsOpenFlags, MountAttrFlags, MountPropagationFlags};
 
 /// Whether the thread is one of this process's. It needs no `/proc`.
 pub fn is_our_thread(thread: u32) -> bool {
@@ -125,6 +124,17 @@ pub fn enter_private_namespace() -> Result<(), Errno> {
     rustix::mount::mount_change(c"/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)
 }
 
+/// Returns a mount that is attached nowhere, as an `O_PATH` descriptor.
+pub fn mount_nowhere(kind: &str, options: &[(&str, &str)]) -> Result<OwnedFd, Errno> {
+    let context = mount::fsopen(kind, FsOpenFlags::FSOPEN_CLOEXEC)?;
+    options.iter().try_for_each(|&(key, value)| match value {
+        "" => mount::fsconfig_set_flag(&context, key),
+        _ => mount::fsconfig_set_string(&context, key, value),
+    })?;
+    mount::fsconfig_create(&context)?;
+    mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())
+}
+
 /// Starts a thread whose table of descriptors is its own, and has only this one and the standard
 /// three. The descriptor is then closed as soon as that thread is killed, whatever others wait for.
 ///
@@ -184,32 +194,14 @@ pub fn apart<T: Send>(call: impl Fn() -> T + Sync) -> T {
     })
 }
 
-/// Dirties the first page of a file through a shared mapping, in a child process.
-///
-/// The store can wait for a write-back of that page, with its address space locked. If that space
-/// were ours, the threads that are to answer the write-back could be waiting for the lock.
-pub fn store_through_a_mapping(file: &File) -> Result<(), Errno> {
-    let (tell, has_stored) = std::sync::mpsc::channel();
-    let store = move |file: OwnedFd| {
-        let access = libc::PROT_READ | libc::PROT_WRITE;
-        // SAFETY: the child makes only system calls, and never returns. The kernel makes the store,
-        // so a fault, or a mapping that has failed, is no signal.
-        let child = unsafe {
-            let child = libc::fork();
-            if child == 0 {
-                let (anywhere, file) = (std::ptr::null_mut(), file.as_raw_fd());
-                let page = libc::mmap(anywhere, 1, access, libc::MAP_SHARED, file, 0);
-                libc::_exit((libc::syscall(libc::SYS_getrandom, page, 1, 0) != 1).into());
-            }
-            child
-        };
-        let Some(child) = Pid::from_raw(child.max(0)) else { return };
-        let wait = || rustix::process::waitpid(Some(child), WaitOptions::empty());
-        let ended = rustix::io::retry_on_intr(wait).ok().flatten();
-        let _ = tell.send(ended.is_some_and(|(_, status)| status.exit_status() == Some(0)));
-    };
-    file.try_clone().and_then(|file| with_only(file.into(), store)).map_err(|_| Errno::IO)?;
-    if has_stored.recv() == Ok(true) { Ok(()) } else { Err(Errno::FAULT) }
+/// Dirties the first page of a file through a shared mapping, and ends this process with whether it could.
+pub fn store_through_a_mapping([file]: [BorrowedFd; 1]) {
+    let (anywhere, access) = (std::ptr::null_mut(), libc::PROT_READ | libc::PROT_WRITE);
+    // SAFETY: the kernel makes the store, so a fault, or a mapping that has failed, is no signal.
+    unsafe {
+        let page = libc::mmap(anywhere, 1, access, libc::MAP_SHARED, file.as_raw_fd(), 0);
+        libc::_exit((libc::syscall(libc::SYS_getrandom, page, 1, 0) != 1).into())
+    }
 }
 
 /// Writes `bytes`, followed by one byte from an address at which there is none.

@@ -12,12 +12,11 @@
 
 use std::ffi::{CStr, CString};
 use std::io;
-use std::os::fd::{BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
-use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags};
 use rustix::process::{Signal, getppid};
 use rustix::time::Timespec;
 
@@ -99,17 +98,8 @@ fn must_abort_first(kernel: &Kernel) -> bool {
 
 fn open_abort_switch(connection: u32) -> Result<OwnedFd, Errno> {
     let (name, flags) = (format!("{connection}/abort"), OFlags::WRONLY | OFlags::CLOEXEC);
-    rustix::fs::open(format!("/sys/fs/fuse/connections/{name}"), flags, Mode::empty()).or_else(
-        |_| {
-            // Containers seldom mount the control file system. Ours is attached nowhere.
-            let context = rustix::mount::fsopen("fusectl", FsOpenFlags::FSOPEN_CLOEXEC)?;
-            rustix::mount::fsconfig_create(&context)?;
-            let root = rustix::mount::fsmount(
-                &context,
-                FsMountFlags::FSMOUNT_CLOEXEC,
-                MountAttrFlags::empty(),
-            )?;
-            rustix::fs::openat(root, name, flags, Mode::empty())
-        },
-    )
+    let open = |dir: BorrowedFd, path: &str| rustix::fs::openat(dir, path, flags, Mode::empty());
+    // Containers seldom mount the control file system.
+    open(rustix::fs::CWD, &format!("/sys/fs/fuse/connections/{name}"))
+        .or_else(|_| open(sys::mount_nowhere("fusectl", &[])?.as_fd(), &name))
 }

@@ -64,23 +64,23 @@ impl WriteBacks {
     pub(crate) fn note(self: &Arc<Self>, request: &Request, reply: &mut Reply) {
         use Operation::*;
         let (node, operation) = (request.node, &request.operation);
-let role = match (operation, operation.locked_file(node)) {
-    (Release { .. } | ReleaseDir { .. } | Read { .. } | Fetch { .. }, _) => None,
-    (WriteBack(_), _) => Some((node, Role::WriteBack)),
-    (SetAttr(change), _) if change.size.is_some() => Some((node, Role::Truncate)),
-    (_, Some(file)) => Some((file, Role::OtherHolder)),
-    (_, None) => return,
-};
-let (this, mut state) = (self.clone(), self.state.lock());
+        let role = match (operation, operation.locked_file(node)) {
+            (Release { .. } | ReleaseDir { .. } | Read { .. } | Fetch { .. }, _) => None,
+            (WriteBack(_), _) => Some((node, Role::WriteBack)),
+            (SetAttr(change), _) if change.size.is_some() => Some((node, Role::Truncate)),
+            (_, Some(file)) => Some((file, Role::OtherHolder)),
+            (_, None) => return,
+        };
+        let (this, mut state) = (self.clone(), self.state.lock());
         let number = state.taken;
         state.taken += 1;
         state.unanswered.extend(role.map(|role| (number, role)));
-reply.observer = Some(Box::new(move |_| {
-    let mut state = this.state.lock();
-    state.answered += 1;
-    state.unanswered.remove(&number);
-    this.changed.notify_all();
-}));
+        reply.observer = Some(Box::new(move |_| {
+            let mut state = this.state.lock();
+            state.answered += 1;
+            state.unanswered.remove(&number);
+            this.changed.notify_all();
+        }));
     }
 
     /// The connection has ended, and every write-back with it.
@@ -88,7 +88,6 @@ reply.observer = Some(Box::new(move |_| {
         self.state.lock().has_ended = true;
         self.changed.notify_all();
     }
-
 
     /// Blocks until the kernel has let go of the write-backs that it is now holding back for this file.
     ///
@@ -145,8 +144,3 @@ reply.observer = Some(Box::new(move |_| {
         (!state.has_ended).then_some(taken - answered < MAX_BACKGROUND.into()).ok_or(Errno::NOTCONN)
     }
 }
-
-
-
-
-

@@ -46,14 +46,14 @@ impl Counting {
         let session = Arc::new(Session::mount(dir.path(), &options).unwrap());
         let state = Shared::default();
         let shared = state.clone();
-let write_backs = session.write_backs.clone();
-session.serve_syncs(move |sync, reply| {
-    let all = write_backs.as_ref().unwrap();
-    match all.wait_for_release(FILE, Duration::MAX).and_then(|()| all.wait_for(&[FILE])) {
-        Ok(()) => answer(&shared, sync, reply),
-        Err(error) => reply.error(error),
-    }
-});
+        let write_backs = session.write_backs.clone();
+        session.serve_syncs(move |sync, reply| {
+            let all = write_backs.as_ref().unwrap();
+            match all.wait_for_release(FILE, Duration::MAX).and_then(|()| all.wait_for(&[FILE])) {
+                Ok(()) => answer(&shared, sync, reply),
+                Err(error) => reply.error(error),
+            }
+        });
         for (session, state) in std::iter::repeat_n((session, state.clone()), 2) {
             spawn(move || {
                 session.serve(|| (), |request, reply, ()| answer(&state, request, reply))

@@ -1,7 +1,7 @@
 //! Volumes, and how full they are. Only an admin's credential may change them.
 
-use baton_protocol::volume::Capacity;
 use baton_protocol::message::{Fact, ToClient};
+use baton_protocol::volume::Capacity;
 use baton_protocol::volume::{QuotaChange, Volume, VolumeReport};
 use baton_protocol::{Entry, Error as Refusal, Id, Ino, Name, NewInode, Op, Outcome};
 

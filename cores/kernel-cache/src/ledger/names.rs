@@ -171,7 +171,6 @@ impl Ledger {
         Some(known.found_in.and_then(|dir| self.id(dir)).unwrap_or(known.id.home()))
     }
 
-
     /// Counts an entry with no timeouts for a node that the kernel has, in answer to an errand.
     pub fn tell_again(&mut self, node: NodeId) -> Option<Inode> {
         self.nodes.get_mut(&node).filter(|known| known.lookups > 0)?.lookups += 1;
@@ -247,11 +246,13 @@ impl Ledger {
 
     /// Counts a request for a file's attributes, which time out with the lease even where its name
     /// does not.
-    pub fn asked_for_attrs(&mut self, file: &RequestContext, now: Tick) -> Option<Chore> { let dir = self.node(file.id.home()).filter(|dir| !self.is_contended(*dir, now))?;
+    pub fn asked_for_attrs(&mut self, file: &RequestContext, now: Tick) -> Option<Chore> {
+        let dir = self.node(file.id.home()).filter(|dir| !self.is_contended(*dir, now))?;
         let long_names = self.gate(dir).map(|gate| gate.long_names()).filter(|it| *it > 0)?;
         self.live.insert(dir);
         let renewal = self.nodes.get_mut(&dir)?.renewal.get_or_insert_default();
-        (renewal.asked_for_attrs(long_names, now) && renewal.start()).then_some(Chore::RenewAttrs(dir))
+        (renewal.asked_for_attrs(long_names, now) && renewal.start())
+            .then_some(Chore::RenewAttrs(dir))
     }
 
     /// Whether the entries in a listing of the directory are likely to be cached.

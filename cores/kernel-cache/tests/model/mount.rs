@@ -108,9 +108,7 @@ impl Driver for Mount {
         let (task, caller, done) = (world.clone(), thread.clone(), outcome.clone());
         world.tasks.spawn(async move {
             done.set(Some(match errand {
-                Errand::Renew { dir, .. }  => {
-                    caller.list(dir).await.is_ok()
-                }
+                Errand::Renew { dir, .. } => caller.list(dir).await.is_ok(),
                 Errand::Expire { dir, name, .. } => {
                     caller.walk(&(dir, name)).await.is_ok() && trusts_no_name(&task)
                 }

@@ -12,7 +12,7 @@ mod heir;
 mod trigger;
 
 use std::fs::File;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::mpsc;
 use std::sync::{Arc, OnceLock};
@@ -25,7 +25,7 @@ pub(crate) use self::trigger::Trigger;
 use self::trigger::{Device, Firing};
 use crate::request::OWN_FILE;
 use crate::unstarted::Unstarted;
-use crate::{InodeProbe, Kernel, Operation, Reply, RequestId, own_file, sys};
+use crate::{InodeProbe, Kernel, Operation, Reply, RequestId, own_file, side_process, sys};
 
 pub(crate) struct Sentinel {
     kernel: Kernel,
@@ -52,8 +52,7 @@ impl Sentinel {
         }
         let device = Device(loop_device);
         device.arm(None);
-        let sentinel =
-            Arc::new(Sentinel { kernel, inode_probe, device, ask, syncs, error });
+        let sentinel = Arc::new(Sentinel { kernel, inode_probe, device, ask, syncs, error });
         let posted = Arc::downgrade(&sentinel);
         // Firings come one at a time. But the thread of one may be the last to use the mount or the
         // device, and letting go of those waits for the next firing. So each gets its own thread.
@@ -99,7 +98,11 @@ impl Sentinel {
     fn record(&self, error: Errno, root: &OwnedFd) -> Result<(), Errno> {
         let file = File::from(sys::open_node(root, (OWN_FILE.0, 0), OFlags::RDWR)?);
         *self.error.lock() = Some(error);
-        sys::store_through_a_mapping(&file)?;
+        // The store can wait for a write-back of that page, with its address space locked. If that space
+        // were ours, the threads that are to answer the write-back could be waiting for the lock.
+        let child = side_process::fork(c"fuse-store", [file.as_fd()], sys::store_through_a_mapping);
+        let status = child.ok().and_then(side_process::wait_for);
+        status.filter(|it| it.exit_status() == Some(0)).ok_or(Errno::FAULT)?;
         let _ = file.sync_data();
         if self.error.lock().take().is_none() { Ok(()) } else { Err(Errno::IO) }
     }
@@ -121,4 +124,3 @@ impl Sentinel {
         }
     }
 }
-

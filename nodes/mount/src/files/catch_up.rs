@@ -107,7 +107,7 @@ impl Files {
         }
         if self.any_of(node, OpenFile::is_writable) {
             // Otherwise a write that begins after this, at the old size, could be an append.
-            self.caches.rule_out_old_sizes_if_idle(node, CORRECTION_PATIENCE).await;
+            self.caches.rule_out_old_sizes(node, CORRECTION_PATIENCE).await;
         }
     }
 

@@ -276,17 +276,17 @@ impl Files {
     ) -> Option<impl Sized + use<'_>> {
         use Operation::*;
         if matches!(operation, GetAttr { .. } | Open { .. } | Flush { .. }) {
-    self.caches.hear_of_size(node, |size| size.heard_from(caller.thread));
-}
-let node = operation.locked_file(node)?;
-let piece = if let Write(piece) = operation { Some(piece) } else { None };
-self.caches.hear_of_size(node, |size| size.heard_with_the_lock(piece.map(|it| it.offset)));
-self.erasures.heard_with_the_lock(node);
-if !piece.is_some_and(|it| it.is_cached) {
-    self.end_other_writes(node);
-}
-self.caches.hear_of_size(node, Size::start_locked);
-Some(scopeguard::guard((), move |()| self.caches.size(node, Size::end_locked)))
+            self.caches.hear_of_size(node, |size| size.heard_from(caller.thread));
+        }
+        let node = operation.locked_file(node)?;
+        let piece = if let Write(piece) = operation { Some(piece) } else { None };
+        self.caches.hear_of_size(node, |size| size.heard_with_the_lock(piece.map(|it| it.offset)));
+        self.erasures.heard_with_the_lock(node);
+        if !piece.is_some_and(|it| it.is_cached) {
+            self.end_other_writes(node);
+        }
+        self.caches.hear_of_size(node, Size::start_locked);
+        Some(scopeguard::guard((), move |()| self.caches.size(node, Size::end_locked)))
     }
 
     pub async fn close(&self, open: &OpenFile) -> Result<()> {

@@ -19,6 +19,8 @@ use crate::threads::Pool;
 /// These take no lock.
 pub(super) const READS: [i64; 5] =
     [libc::SYS_read, libc::SYS_pread64, libc::SYS_readv, libc::SYS_preadv, libc::SYS_preadv2];
+/// One fails if it has waited through an expiry.
+const SEEK_ATTEMPTS: usize = 10;
 
 impl Files {
     /// The kernel wants the size for a `read` through its pages, or for an `lseek` to the end.
@@ -43,11 +45,13 @@ impl Files {
         {
             settled.await;
         }
-        // A read finds the end by itself.
-        if !self.caches.prepare_to_read(open.node, inode).await && seeks().await {
-            self.caches.insist_on_size(open.node, inode).await?;
+        // A read finds the end by itself, but an `lseek` gives the kernel's size to its program.
+        for _ in 0..SEEK_ATTEMPTS {
+            if self.caches.prepare_to_read(open.node, inode).await || !seeks().await {
+                return Ok(());
+            }
         }
-        Ok(())
+        Err(Errno::IO.into())
     }
 
     /// Reads what the kernel will keep as pages.

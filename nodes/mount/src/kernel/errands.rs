@@ -56,8 +56,7 @@ impl Caches {
     fn make_call(&self, errand: &Errand) -> Result<(), Errno> {
         let thread = this_thread();
         let visit = |dir| {
-            let visited =
-                self.reach(dir, matches!(errand,  Errand::Renew { .. }));
+            let visited = self.reach(dir, matches!(errand, Errand::Renew { .. }));
             self.ledger().errands().arrive(thread, errand.clone());
             visited
         };

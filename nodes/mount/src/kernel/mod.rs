@@ -33,7 +33,7 @@ pub use self::fetches::{Fetching, drop_around};
 use self::pages::Try;
 use self::trial::Trial;
 use crate::convert::Result;
-use crate::threads::Pool;
+use crate::threads::{Outcome, Pool};
 
 /// How long we wait for a kernel lock whose holder may itself be waiting for us.
 pub const LOCK_PATIENCE: Duration = Duration::from_millis(50);
@@ -149,25 +149,13 @@ impl Caches {
         }
     }
 
-    /// Keeps the ledger bounded, where long names keep the kernel from letting go. Never returns.
-    pub async fn shed(self: Arc<Self>) {
-        loop {
-            REQUESTS.rest().await;
-            tokio::time::sleep(SWEEP_EVERY).await;
-            let surplus = self.ledger().surplus(self.inodes_max, PRUNED_AT_ONCE);
-            if !surplus.is_empty() {
-                let kernel = self.kernel.clone();
-                Pool::Locks.run(move || kernel.notify(Notice::Prune(&surplus))).await;
-            }
-        }
-    }
-
     pub fn is_idle(&self) -> bool {
         REQUESTS.is_quiet() && !self.ledger().has_live_nodes()
     }
 
     /// Looks after what no revocation announces. Never returns.
     pub async fn sweep(self: Arc<Self>, client: Client) {
+        let mut pruning = None;
         loop {
             let (mut asleep_at, _) = (now(), REQUESTS.take_first());
             if self.is_idle() {
@@ -189,6 +177,13 @@ impl Caches {
                 tokio::spawn(self.clone().check_pages(client.clone(), file, patience));
             }
             self.settle_sizes();
+            // Long names keep the kernel from letting go.
+            if pruning.as_mut().is_none_or(|it: &mut Outcome<_>| it.now_or_never().is_some()) {
+                let (this, old) =
+                    (self.clone(), self.ledger().surplus(self.inodes_max, PRUNED_AT_ONCE));
+                pruning = (!old.is_empty())
+                    .then(|| Pool::Locks.run(move || this.kernel.notify(Notice::Prune(&old))));
+            }
         }
     }
 }

@@ -17,8 +17,6 @@ use crate::threads::{Pool, until};
 
 /// Each fails only if something else touches the inode at that very time.
 const SHORTENING_ATTEMPTS: usize = 1000;
-/// One fails if it has waited through an expiry.
-const VISITS_MAX: usize = 10;
 /// A thread that takes longer than this to run leaves its answer late, until the lock proves otherwise.
 pub(super) const MARK_PATIENCE: Duration = Duration::from_secs(1);
 /// After this, a fetch for a mapping fails. Attributes go on waiting for such a thread.
@@ -73,27 +71,15 @@ impl Caches {
         }
     }
 
-    /// Passes the inode's lock, so that a truncate to a size which the kernel no longer believes
-    /// cannot be a rollback. Waits for that only so long, since a write may have the lock.
+    /// Passes the inode's lock, so that a truncate to a size which the kernel no longer believes cannot be a
+    /// rollback. Its holder may be waiting for our caller, so this waits only while none has a request in hand.
     pub async fn rule_out_old_sizes(self: &Arc<Self>, node: NodeId, patience: Duration) {
-        if !self.size(node, |size| size.has_doubts()) {
-            return;
-        }
-        self.pass_lock(node);
-        if patience.is_zero() {
-            return;
-        }
-        _ = timeout(patience, until(&self.settled, || !self.size(node, |it| it.is_passing())))
-            .await;
-    }
-
-    /// As `rule_out_old_sizes`, for a caller for whom the lock's holder may be waiting, through another
-    /// mount. So it waits only while no request is in hand whose caller has the lock.
-    pub async fn rule_out_old_sizes_if_idle(self: &Arc<Self>, node: NodeId, patience: Duration) {
         let passed = async {
             // A pass that is under way may have begun before the size was set.
             for _ in 0..2 {
-                self.rule_out_old_sizes(node, Duration::ZERO).await;
+                if self.size(node, |size| size.has_doubts()) {
+                    self.pass_lock(node);
+                }
                 let is_over = |it: &mut Size| !it.is_passing() || it.is_locked_for_us();
                 until(&self.settled, || self.size(node, is_over)).await;
             }
@@ -141,20 +127,6 @@ impl Caches {
     /// Returns false if the size may be too great, though no change is under way.
     pub async fn prepare_to_read(self: &Arc<Self>, node: NodeId, inode: &Inode) -> bool {
         self.set_right(node, inode, |_| false).await
-    }
-
-    /// For an `lseek` for which that has failed, since it gives the kernel's size to its program.
-    pub async fn insist_on_size(
-        self: &Arc<Self>,
-        node: NodeId,
-        inode: &Inode,
-    ) -> Result<(), Errno> {
-        for _ in 0..VISITS_MAX {
-            if self.prepare_to_read(node, inode).await {
-                return Ok(());
-            }
-        }
-        Err(Errno::IO)
     }
 
     /// Sets size and pages right for the calls that read without asking us. A size that is too great
@@ -296,21 +268,17 @@ impl Caches {
             return true;
         } else if is_overtaken() {
             return false;
-        } else if timeout(LOCK_PATIENCE, self.believes_at_least(node, end)).await == Ok(true) {
+        } else if timeout(LOCK_PATIENCE, self.believed_size(node)).await.ok() >= Some(Some(end)) {
             return true;
         }
         // The notice sets the size and then waits for the last page, so we look instead of waiting for it.
         let notice = self.notify_from(pool, node, move |it| it.lengthen(node, (data_version, end)));
         let is_seen = async {
-            while !self.believes_at_least(node, end).await && !is_overtaken() {
+            while self.believed_size(node).await < Some(end) && !is_overtaken() {
                 sleep(MARK_LOOK_EVERY).await;
             }
         };
         timeout(MARK_PATIENCE, select(pin!(notice), pin!(is_seen))).await.is_ok() && !is_overtaken()
-    }
-
-    async fn believes_at_least(self: &Arc<Self>, node: NodeId, size: u64) -> bool {
-        self.believed_size(node).await.is_some_and(|believed| believed >= size)
     }
 
     /// Where the kernel ends a read. This waits for no page, so the caller may have some locked.

@@ -1,44 +1,40 @@
 //! The requests about a file's capabilities by which Linux announces a write through the page cache.
 
+use std::ops::ControlFlow::{self, Break, Continue};
+
 use baton_fuse::{Caller, Errno, Operation, SetAttr};
 use baton_kernel_cache::RequestContext;
 use baton_protocol::FILE_CAPABILITIES;
 use baton_protocol::acl::{SETGID, SETUID};
 
-use super::FileSystem;
+use super::{Answer, FileSystem};
 use crate::caller::{Powers, stacks};
 use crate::convert::Result;
 use crate::files::InHand;
 
-pub enum Announcement<'a> {
-    /// The request is answered as any other. If it may announce a write, that waits while this lasts.
-    Admitted(Option<InHand<'a>>),
-    /// A step towards failing the write: the length of some capabilities, or the error.
-    Refused(Result<usize>),
-}
-
 impl FileSystem {
+    /// A write that is announced waits while the result lasts. A `Break` is a step towards failing it.
     pub(super) async fn hear_announcement(
         &self,
         RequestContext { node, id, .. }: RequestContext,
         caller: Caller,
         operation: &Operation,
-    ) -> Announcement<'_> {
-        let (files, has_some) = (&self.files, Announcement::Refused(Ok(1)));
+    ) -> ControlFlow<Result<Answer>, Option<InHand<'_>>> {
+        let (files, has_some) = (&self.files, Break(Ok(Answer::Count(1))));
         let removes = match operation {
-            _ if !self.abilities.announces_writes => return Announcement::Admitted(None),
+            _ if !self.abilities.announces_writes => return Continue(None),
             Operation::GetXattr { name, size: 0 } if name == FILE_CAPABILITIES => false,
             Operation::RemoveXattr { name } if name == FILE_CAPABILITIES => true,
-            _ => return Announcement::Admitted(None),
+            _ => return Continue(None),
         };
         match files.refusal_of_write(node, caller.thread, removes) {
-            Some(why) if removes => return Announcement::Refused(Err(why.into())),
+            Some(why) if removes => return Break(Err(why.into())),
             Some(_) => return has_some,
-            None if removes => return Announcement::Admitted(None),
+            None if removes => return Continue(None),
             None => {}
         }
         let Some((open, write)) = files.announce(node, caller.thread) else {
-            return Announcement::Admitted(None);
+            return Continue(None);
         };
         let writes = || stacks::announces_a_write(caller.thread);
         if files.may_have_other_writes(node, caller.thread) && writes().await == Some(true) {
@@ -61,7 +57,7 @@ impl FileSystem {
                 files.refuse_write(node, caller.thread, why);
                 has_some
             }
-            _ => Announcement::Admitted(Some(write)),
+            _ => Continue(Some(write)),
         }
     }
 }

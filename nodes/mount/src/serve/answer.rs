@@ -128,7 +128,13 @@ impl FileSystem {
                 let mut ledger = caches.ledger();
                 ledger.with_newest_size(context, &mut attr);
                 // The kernel believes these whatever notice came first, so they get no timeout.
-ledger.promise_attrs(context, (context.node, &attr.value), false, attr.valid_for, now());
+                ledger.promise_attrs(
+                    context,
+                    (context.node, &attr.value),
+                    false,
+                    attr.valid_for,
+                    now(),
+                );
                 ledger.mode_is_taken_in(context.node);
                 drop(ledger);
                 self.files.note_own_size(context.node);
@@ -176,23 +182,11 @@ ledger.promise_attrs(context, (context.node, &attr.value), false, attr.valid_for
                     ledger.forget(entry.node, 1);
                 }
                 drop(ledger);
-                match opened {
-                    Ok(opened) => {
-                        self.files.set_first_deadline(opened.handle);
-                        reply.created(&entry, &opened)
-                    }
-                    Err(_file) => reply.error(Errno::IO),
-                }
+                self.send_handle(opened, Some(entry), reply)
             }
             Answer::File(file) => {
                 let opened = self.files.hand_out(&mut caches.ledger(), file, opener);
-                match opened {
-                    Ok(opened) => {
-                        self.files.set_first_deadline(opened.handle);
-                        reply.opened(&opened)
-                    }
-                    Err(_file) => reply.error(Errno::IO),
-                }
+                self.send_handle(opened, None, reply)
             }
             Answer::Directory(opener) => {
                 let handle = self.names.open_dir(context.node, opener);
@@ -209,6 +203,12 @@ ledger.promise_attrs(context, (context.node, &attr.value), false, attr.valid_for
         let (entry, chore) = enter(&mut self.caches.ledger(), context, found, now());
         reply.entry(&entry);
         chore.into_iter().for_each(|chore| self.caches.start(chore));
+    }
+
+    fn send_handle<E>(&self, opened: Result<Opened, E>, made: Option<fuse::Entry>, reply: Reply) {
+        let Ok(opened) = opened else { return reply.error(Errno::IO) };
+        self.files.set_first_deadline(opened.handle);
+        if let Some(it) = made { reply.created(&it, &opened) } else { reply.opened(&opened) }
     }
 }
 

@@ -11,7 +11,10 @@ mod patience;
 mod snapshots;
 mod upper_cache;
 
-use std::ops::Range;
+use std::ops::{
+    ControlFlow::{Break, Continue},
+    Range,
+};
 use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
@@ -25,7 +28,6 @@ use baton_net::latency::Recorder;
 use futures::future::{Either, OptionFuture, maybe_done, select};
 use tracing::{Instrument, trace};
 
-use self::announcements::Announcement;
 use self::answer::Answer;
 use self::patience::Wait;
 use self::upper_cache::KernelCache;
@@ -107,11 +109,10 @@ impl FileSystem {
     /// Does the work that no request asks for. Never returns.
     pub async fn keep_house(self: Arc<Self>) {
         let sweep = self.caches.clone().sweep(self.client.clone());
-        let shed = self.caches.clone().shed();
         let owners = self.names.watch_owners(self.leases.read);
         let places = self.names.watch_places(self.leases.read);
         let deadlines = self.files.keep_deadlines();
-        tokio::join!(sweep, deadlines, owners, places, shed, self.client.log_losses());
+        tokio::join!(sweep, deadlines, owners, places, self.client.log_losses());
     }
 
     /// Answers the kernel's requests until the file system is unmounted. Several threads may serve at once.
@@ -274,8 +275,8 @@ impl FileSystem {
             return Ok(snapshots::show(list.clone(), Some(list)));
         }
         let _announced = match self.hear_announcement(context, caller, &operation).await {
-            Announcement::Admitted(write) => write,
-            Announcement::Refused(answer) => return answer.map(Answer::Count),
+            Continue(write) => write,
+            Break(answer) => return answer,
         };
         if outsiders::is_refused(caller, &operation) {
             self.files.unwrite(&operation).await?;
@@ -308,7 +309,7 @@ impl FileSystem {
                 Some(node)
             }
             Operation::SetAttr(change) => change.size.map(|_| node),
-Operation::CopyRange { target, .. } => Some(*target),
+            Operation::CopyRange { target, .. } => Some(*target),
             _ => None,
         }
     }
