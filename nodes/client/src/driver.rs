@@ -270,7 +270,7 @@ impl Driver {
     }
 
     fn with_state<T>(self: &Arc<Self>, act: impl FnOnce(&mut State) -> T) -> T {
-        let _cork = Cork::new();
+        let cork = Cork::new();
         let state = &mut *self.state.lock();
         // Read under the lock, so that a caller who had to wait for it cannot use an old lease.
         state.core.at(self.host.now());
@@ -290,6 +290,8 @@ impl Driver {
             state.core.check_invariants();
         }
         if state.stopped {
+            // The goodbyes must have left before anybody hears of the end, and ends the process.
+            drop(cork);
             // Without links the core caches and buffers nothing. Otherwise a write could fail here,
             // and yet be shown to the next read.
             std::mem::take(&mut state.links).into_keys().for_each(|it| state.core.unlinked(it));
