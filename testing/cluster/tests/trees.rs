@@ -87,7 +87,10 @@ fn every_kind_of_file_is_imported_counted_and_removed() {
     assert!(du["bytes"].as_u64() < Some(1 << 30) && du["apparent_bytes"].as_u64() > Some(1 << 40));
     assert_eq!(du["below"][1]["path"], "/moana/shot");
 
+    let shortcut = cluster.dir().join("shortcut");
+    symlink(copy.join("shot"), &shortcut).unwrap();
     for (path, why) in [
+        (text(&shortcut), "symbolic link"),
         ("/", "whole file system"),
         ("/moana/", "--whole-volume"),
         ("moana/shot", "no plain path"),

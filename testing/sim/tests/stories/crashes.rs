@@ -5,7 +5,8 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use baton_client::{Access, RenameMode};
-use baton_protocol::{Kind, ShardId};
+use baton_protocol::bulk::WholeFile;
+use baton_protocol::{Kind, NewInode, ShardId};
 use baton_shard::{Event, Input, Limits};
 use baton_sim::audit;
 use baton_sim::history::Victim;
@@ -103,6 +104,38 @@ fn either_side_of_a_move_with_precopy_fails_at_every_step() {
         let moving = stage.operator.client.move_dir(stage.shot, B);
         blow.during(&stage, &[A, B], futures::future::join(moving, changing)).await;
         assert!(blow.fell.get() || world().trace.counted("move: chunks sent ahead") > 1);
+    });
+}
+
+#[test]
+fn bulk_changes_during_a_move_are_made_once_whichever_side_fails_at_whichever_step() {
+    at_every_step(eager(), &[Some(A), Some(B)], async |stage, blow| {
+        let [importer, reader] = [(); 2].map(|()| stage.cluster.client().client);
+        let new = |kind| NewInode { kind, mode: 0o755, ..NewInode::default() };
+        let made = importer.create(stage.shot, &name("in"), new(Kind::Directory)).await;
+        let (dir, names) = (made.unwrap().entry.value.id, ["a", "b", "c", "sub"].map(name));
+        let files = names.clone().map(|called| {
+            let (kind, data) =
+                if called == names[3] { (Kind::Directory, "") } else { (Kind::File, "x") };
+            let (atime, mtime) = Default::default();
+            WholeFile { name: called, new: new(kind), atime, mtime, data: data.into() }
+        });
+        let listed = async || reader.readdir(dir, Default::default()).await.unwrap().names.len();
+        assert_eq!(listed().await, 0);
+        let changing = async {
+            importer.create_many(dir, files.into()).await.unwrap();
+            let found = importer.lookup_many(dir, &names[..3], false).await.unwrap();
+            let found = Vec::from_iter(found.into_iter().flatten().map(|it| (it.name, it.entry)));
+            assert_eq!(reader.open(found[2].1.id, Access::Read).read(0, 9).await.unwrap(), "x");
+            assert_eq!(listed().await, 4);
+            importer.unlink_many(dir, &found).await.unwrap();
+            assert_eq!(listed().await, 1);
+        };
+        let moving = stage.operator.client.move_dir(stage.shot, B);
+        blow.during(&stage, &[A, B], futures::future::join(changing, moving)).await;
+        // The history has none of this.
+        importer.rmdir(dir, &names[3]).await.unwrap();
+        importer.rmdir(stage.shot, &name("in")).await.unwrap();
     });
 }
 

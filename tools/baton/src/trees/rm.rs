@@ -9,12 +9,13 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use baton_client::{Client, Error};
 use baton_protocol::bulk::NAMES_MAX;
-use baton_protocol::{Entry, Error as Refusal, Id, Name, NameHash};
+use baton_protocol::{Entry, Error as Refusal, Id, Kind, Name, NameHash};
 use serde::Serialize;
 
 use super::faults::{self, Faults, unless_gone};
 use super::jobs::{Jobs, Work};
 use super::place::{Place, inside};
+use crate::mounts;
 use crate::output::{Output, count};
 use crate::target::Target;
 
@@ -106,6 +107,13 @@ fn first_job(place: &Place, args: &Args) -> Result<Job> {
     let (entry, path) = (place.existing()?, place.path.display());
     let (parent, name) =
         place.named.clone().context("that is the whole file system; name something in it")?;
+    // A link outside the mounts has been followed on the way into one.
+    let typed = Path::new(args.path.trim_end_matches('/'));
+    ensure!(
+        entry.kind == Kind::Symlink || mounts::find(typed).is_none() || !typed.is_symlink(),
+        "{} is a symbolic link of this machine; to remove what it leads to, name {path}",
+        args.path
+    );
     ensure!(
         !entry.id.is_volume() || args.whole_volume,
         "{path} is a whole volume; to remove all that is in it, add --whole-volume"
