@@ -68,7 +68,7 @@ pub use quarantine::Strikes;
 pub use roster::Roster;
 pub use store::wait_for_store;
 pub use superblock::Superblock;
-pub use sweep::{Swept, sweep};
+pub use sweep::{Swept, sweep, sweep_a_part};
 use tokio::sync::mpsc;
 
 use crate::credentials::Security;

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_protocol::{BlockId, Id, SessionId, Token};
+use baton_protocol::{BlockId, Id, Level, SessionId, Token};
 use baton_store::{Condition, Listing, Stop, Store, StoreError, StoreOp, StoreResult, Tour, Usage};
 use baton_testing::{Clients, Cluster, command, eventually, refusal};
 use bytes::Bytes;
@@ -113,6 +113,34 @@ fn a_sweep_deletes_what_a_dead_client_uploaded_and_spares_all_that_lives_or_may(
 }
 
 #[test]
+fn a_dead_writers_blocks_are_found_past_gaps_and_under_further_names() {
+    let cluster = cluster();
+    let (clients, blocks) = (Clients::of(&cluster), cluster.dir().join("store/data"));
+    let doomed = clients.client();
+    let file = clients.run(doomed.paths().create("/cache"));
+    clients.run(file.write(0, filled(1, MIB)));
+    clients.run(file.sync());
+    let committed = clients.run(doomed.layout(file.id(), 0)).extents[0].block().unwrap();
+    let servers = ["server-0", "server-1", "server-2"];
+    servers.iter().for_each(|server| cluster.pause(server));
+    doomed.abandon();
+    servers.iter().for_each(|server| cluster.kill(server));
+    clients.runtime.block_on(async {
+        let store = baton_store::open(cluster.dir().join("store").to_str().unwrap()).await.unwrap();
+        for (later, name) in [(3, 0), (3, 11), (30, 0), (55, 0), (80, 0)] {
+            let number = committed.number + later * BlockId::NAMES + name;
+            let key = BlockId { number, ..committed }.key(file.id());
+            let (body, when) = (filled(0, 10), Condition::Always);
+            store.execute(StoreOp::Put { key, body, when }).await.unwrap();
+        }
+    });
+    let before = block_bytes(&blocks);
+    cluster.up();
+    eventually("they have gone", || block_bytes(&blocks) == before - 50);
+    assert!(clients.run(clients.client().paths().read("/cache")) == filled(1, MIB));
+}
+
+#[test]
 fn a_block_that_a_gateway_has_forgotten_under_a_directorys_name_is_swept_too() {
     let cluster = cluster();
     let block = BlockId { session: SessionId(1), token: Token(0), number: 0 };
@@ -150,7 +178,7 @@ impl Store for Faltering {
 }
 
 #[test]
-fn after_an_error_a_sweep_goes_on_from_where_it_was() {
+fn after_an_error_and_on_the_next_day_a_sweep_goes_on_from_where_it_was() {
     let cluster = cluster();
     let key = |number| BlockId { number, ..BlockId::FIRST }.key(Id::ROOT);
     Clients::of(&cluster).runtime.block_on(async {
@@ -161,8 +189,11 @@ fn after_an_error_a_sweep_goes_on_from_where_it_was() {
             store.execute(StoreOp::Put { key, body, when }).await.unwrap();
         }
         let dialer = baton_net::Dialer::connect(&cluster.addresses()).await.unwrap();
-        let swept = baton_server::sweep(&dialer, &store, drop).await.unwrap();
-        assert_eq!((swept.blocks_seen, swept.blocks_deleted, swept.bytes_freed), (5, 5, 50));
+        for (seen, freed) in [(2, 20), (2, 20), (1, 10), (2, 0)] {
+            let (store, mut mark) = ((&store as _, Level::NEWEST), String::new());
+            let swept = baton_server::sweep_a_part(&dialer, store, &mut mark, 2).await.unwrap();
+            assert_eq!((swept.blocks_seen, swept.bytes_freed), (seen, freed));
+        }
     });
 }
 

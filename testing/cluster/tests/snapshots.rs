@@ -127,6 +127,8 @@ fn a_snapshot_outlasts_moves_and_deaths_and_once_deleted_gives_only_errors() {
         cluster.baton(&["snapshot", "create", &format!("/moana@{round}")]);
         taken.push(describe(&ours));
     }
+    // Only snapshots have the blocks of the first two caches.
+    cluster.baton(&["gc"]);
     cluster.move_to("/moana", "server-2");
     cluster.kill("server-0");
     let read = |top: &Path| {

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use baton_net::Dialer;
 use baton_protocol::Level;
-use baton_store::Condition;
+use baton_store::{Condition, Store};
 
 use super::tour::Sweep;
 use super::{KEY, Swept};
 use crate::host::Hosting;
-use crate::node::{FIRST_SHARD, Node};
+use crate::node::FIRST_SHARD;
 use crate::objects::{self, Object};
 
 const FIRST_SWEEP: Duration = Duration::from_secs(3600);
@@ -23,7 +24,9 @@ pub async fn run(hosting: &Hosting) {
     loop {
         tokio::time::sleep(std::mem::replace(&mut gap, FIRST_SWEEP)).await;
         if hosting.serves(FIRST_SHARD) {
-            match sweep_a_part(&hosting.node, &mut mark).await {
+            let node = &hosting.node;
+            let store = (&*node.store, node.level());
+            match sweep_a_part(&node.dialer, store, &mut mark, KEYS_A_DAY).await {
                 Ok(swept) => {
                     tracing::info!(?swept, goes_on_at = mark, "swept the store");
                     gap = SWEEP_GAP;
@@ -34,19 +37,25 @@ pub async fn run(hosting: &Hosting) {
     }
 }
 
+/// Goes on from the stored mark, or else from `mark`, until it has listed about this many keys.
 /// A mark that is lost costs only time, so no trouble with its object stops the sweep.
-async fn sweep_a_part(node: &Node, mark: &mut String) -> anyhow::Result<Swept> {
-    if let Ok(Some((stored, _))) = objects::get(&*node.store, KEY).await {
+pub async fn sweep_a_part(
+    dialer: &Dialer,
+    (store, level): (&dyn Store, Level),
+    mark: &mut String,
+    keys: u64,
+) -> anyhow::Result<Swept> {
+    if let Ok(Some((stored, _))) = objects::get(store, KEY).await {
         *mark = stored;
     }
-    let mut sweep = Sweep::new(&node.dialer, &*node.store, mark.clone()).await?;
+    let mut sweep = Sweep::new(dialer, store, mark.clone()).await?;
     loop {
         let goes_on = sweep.next_leg(&mut drop).await?;
         mark.clone_from(&sweep.mark);
-        if node.level() >= Level::L15 {
-            drop(objects::put(&*node.store, KEY, mark, Condition::Always).await);
+        if level >= Level::L15 {
+            drop(objects::put(store, KEY, mark, Condition::Always).await);
         }
-        if !goes_on || sweep.keys_listed >= KEYS_A_DAY {
+        if !goes_on || sweep.keys_listed >= keys {
             return Ok(sweep.total);
         }
     }

@@ -11,6 +11,7 @@ mod tour;
 
 use std::sync::Arc;
 
+pub use self::daily::sweep_a_part;
 pub use self::judge::Swept;
 pub(crate) use self::judge::{Holds, find_garbage};
 pub use self::tour::sweep;

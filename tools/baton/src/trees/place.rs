@@ -26,13 +26,13 @@ pub struct Place {
 impl Place {
     /// Only the last name may be missing. No symbolic link is followed, since what one leads to depends on
     /// where the file system is mounted.
-    pub async fn find(target: &Target, path: &str, moves_data: bool) -> Result<Place> {
+    pub async fn find(target: &Target, path: &str, may_open_store: bool) -> Result<Place> {
         ensure!(!path.is_empty(), "the path is empty; {HINT}");
         let (dialer, path) = target.connect_at(path).await?;
         let path = PathBuf::from_iter(Path::new(&path).components());
         let is_plain = path.has_root() && !path.components().any(|it| it == Component::ParentDir);
         ensure!(is_plain, "{} is in no mount, and is no plain path; {HINT}", path.display());
-        let host = match moves_data {
+        let host = match may_open_store {
             true => RealHost::through(dialer.clone()).await?,
             false => RealHost::keyless(dialer.clone()),
         };

@@ -37,8 +37,9 @@ struct Piece {
     hash: blake3::Hash,
 }
 
+/// Whoever has given it a mode may have made it their own.
 pub fn is_unfinished(copy: &Inode) -> bool {
-    copy.kind == Kind::File && acl::xattr(copy, MARK).is_some()
+    copy.kind == Kind::File && copy.mode == 0 && acl::xattr(copy, MARK).is_some()
 }
 
 /// How much of the source an unfinished copy has, unless it is of another version.

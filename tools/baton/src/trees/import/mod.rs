@@ -36,6 +36,9 @@ pub struct Args {
     directory: PathBuf,
     /// What becomes its copy: from the file system's root, or inside one of this machine's mounts
     path: String,
+    /// Send the data through the servers, as a machine without the store's keys must. With gateways it needs none
+    #[arg(long)]
+    keyless: bool,
     #[command(flatten)]
     rules: Rules,
     #[command(flatten)]
@@ -65,7 +68,7 @@ pub async fn run(args: Args) -> Result<()> {
             args.directory.display()
         )
     })?;
-    let place = Place::find(&args.target, &args.path, true).await?;
+    let place = Place::find(&args.target, &args.path, !args.keyless).await?;
     let began = Instant::now();
     // Only the client's end makes sure that all is durable.
     let import = place.leave(copy_tree(source, &place, &args).await).await?;
