@@ -195,13 +195,16 @@ impl Core {
 fn error_for(refusal: Refusal, pending: &Pending, is_void: bool) -> Error {
     // These ask for the request to be made again, as a new one.
     let is_for_now = matches!(refusal, Refusal::PastGrant | Refusal::Truncated);
+    // The refusal for which such a flush was withdrawn may be long over, and must fail no later call.
+    let has_no_caller =
+        pending.is_orphaned || pending.is_abandoned && matches!(pending.op, Op::Flush(_));
     match (refusal, pending.withdrawn) {
         // It tells of the expiry that we know of, and not of another.
         (Refusal::Expired, _) if is_void && pending.op.is_guarded() => Error::Lost,
         _ if is_void && pending.op.is_guarded() && is_for_now => Error::Lost,
         // Nor may the writes of an earlier generation be kept and sent again.
         _ if is_void && matches!(pending.op, Op::Flush(_)) => Error::Lost,
-        _ if pending.is_orphaned && (is_for_now || refusal == Refusal::Withdrawn) => Error::Lost,
+        _ if has_no_caller && (is_for_now || refusal == Refusal::Withdrawn) => Error::Lost,
         (_, Some(why)) if is_for_now || refusal == Refusal::Withdrawn => why.error(),
         (Refusal::Withdrawn, None) => Error::BadAnswer,
         (Refusal::Kept { is_full }, _) => Error::of_kept_writes(is_full),

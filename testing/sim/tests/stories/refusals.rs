@@ -80,6 +80,25 @@ fn changes_fail_for_good_unless_they_are_in_a_record_that_may_yet_be_stored() {
 }
 
 #[test]
+fn the_late_answer_to_a_withdrawn_write_fails_no_call_that_began_after_the_refusal() {
+    tell(async |stage| {
+        let ((writer, file), (_other, rival)) = (stage.writer(), stage.writer());
+        for it in [&file, &rival, &file] {
+            it.write(0..1).await.unwrap();
+        }
+        let refusal = stage.cluster.make_store_refuse(Refusing::Log(A));
+        assert!(matches!(failure_of(file.write(0..1)).await, Error::OutcomeUnknown { .. }));
+        let cut = stage.cluster.isolate_client(&writer);
+        let death = stage.cluster.kill_server(stage.server_of(A));
+        refusal.heal();
+        sleep(2 * READ_LEASE).await;
+        cut.heal_after(ms(100));
+        file.punch(2..3).await.unwrap();
+        death.heal();
+    });
+}
+
+#[test]
 fn reads_fail_while_everything_is_refused() {
     tell(async |stage| {
         let refusing = stage.cluster.make_store_refuse(Refusing::Everything);
