@@ -23,4 +23,9 @@ Revocations and a direct mount's blocks reached the servers under a umask of 077
 ## A server that is refused `authority`
 It kept its old list too. Now such a server or gateway asks for `authority` again before each use of its store, and takes a refusal of that for a refusal of all. So its calls fail with an error, its writers keep their data,
 and it loses its shards to any server that is better off, by paths that were there already. To close its door instead would have needed a new answer for clients, and a way to resign beside it.
-The case is `revocation_that_a_server_may_not_read`. A server to which the store is silent about that object alone, and never says no, still keeps its old list.
+The case is `revocation_that_a_server_may_not_read`.
+
+## A server to which the store is silent about it
+That kept its old list as well, and while its read hung no credential expired there. To treat silence as a refusal would stop the whole cluster whenever the daemon with that object froze.
+So a server or gateway that has had no answer for three seconds asks three servers at random for their revocations, every two seconds. If the store is silent to all, nobody can revoke either.
+The case is `revocation_of_which_the_store_is_silent_to_one_server`. It does not cover a gateway.

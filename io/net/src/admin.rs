@@ -47,6 +47,8 @@ pub enum Request {
     Settle(Vec<Unsettled>),
     /// From a server that waits for a writer's flush, to every gateway and every server.
     Delayed,
+    /// From a server or gateway to which the store is silent about the authority.
+    Revocations,
     /// Any server does it for all.
     Upgrade(Level),
     /// The same.
@@ -100,6 +102,8 @@ pub enum Reply {
     /// The blocks that are committed, or are not in the store any more.
     Settled(Vec<(Id, BlockId)>),
     Delayed(Delayed),
+    /// By serial.
+    Revocations(Vec<u64>),
     Done,
     Failed(String),
 }

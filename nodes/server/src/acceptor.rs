@@ -45,6 +45,7 @@ pub struct Place {
 pub async fn run(parts: Arc<Parts>, listener: TcpListener) {
     let node = &parts.hosting.node;
     let (gate, places) = (node.gate.clone(), node.memory.greetings());
+    tokio::spawn(crate::credentials::ask_for_revocations(gate.clone(), node.dialer.clone()));
     let admit = move |arrival, place| admit(parts.clone(), arrival, place);
     greet_callers(gate, listener, places, admit).await;
 }
@@ -284,6 +285,7 @@ async fn answer(parts: &Parts, request: Request) -> Reply {
         Request::Settle(uploads) => {
             Reply::Settled(settlement::settle(&node.dialer, &*node.store, uploads).await)
         }
+        Request::Revocations => Reply::Revocations(node.gate.revocations()),
         Request::Delayed => Reply::Delayed(parts.gateway.delayed()),
         Request::Upgrade(level) => done(upgrade::run(&*node.store, &node.dialer, level).await),
         Request::Witnesses(on) => done(witness::switch(&*node.store, on).await),

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use baton_net::clock;
+use baton_net::admin::{Reply, Request};
 use baton_net::problems::{Kind, Problems};
 use baton_net::security::{Authority, AuthorityError, Credential, Gate, Role};
+use baton_net::{Dialer, clock};
 use baton_protocol::Level;
 use baton_protocol::codec::{Damaged, seal, unseal};
 use baton_store::{Condition, Store, StoreError, Version};
@@ -18,6 +19,8 @@ use crate::objects;
 pub(crate) const KEY: &str = "authority";
 /// How long a revocation can take to reach a server.
 const REVIEW: Duration = Duration::from_secs(2);
+/// So many servers are asked at a time, since the whole store may be silent to all.
+const SERVERS_ASKED: usize = 3;
 const HOUR_NS: i64 = 3_600_000_000_000;
 const ATTEMPTS: usize = 100;
 
@@ -77,17 +80,38 @@ impl Security {
 async fn follow_revocations(store: Arc<dyn Store>, gate: Arc<Gate>, mut known: Authority) {
     loop {
         tokio::time::sleep(REVIEW).await;
-        // Without the store, credentials still expire, and the shards soon promise nothing anyway.
         let mut mended = None;
         if let Ok((mut authority, version)) = read_with_version(&*store).await {
             mended = authority.catch_up_with(&known).then_some(version);
             known = authority;
+            gate.review(&known, clock::wall());
         }
-        gate.review(&known, clock::wall());
         if let Some(version) = mended
             && objects::put(&*store, KEY, &known, Condition::Matches(version)).await.is_ok()
         {
             tracing::warn!("the store's {KEY} was an older one, and has been brought up to date");
+        }
+    }
+}
+
+/// While the store does not answer for the authority, credentials still expire, and revocations come
+/// from the servers that it does answer.
+pub(crate) async fn ask_for_revocations(gate: Arc<Gate>, dialer: Dialer) {
+    loop {
+        tokio::time::sleep(REVIEW).await;
+        if gate.unreviewed_for() < REVIEW * 3 / 2 {
+            continue;
+        }
+        gate.revoke(Vec::new(), clock::wall());
+        let cluster = dialer.cluster();
+        let servers = cluster.servers.iter().filter(|_| gate.wants_credentials());
+        let asked = fastrand::choose_multiple(servers, SERVERS_ASKED).into_iter().map(|it| {
+            tokio::time::timeout(REVIEW / 2, dialer.ask_at(&it.address, &Request::Revocations))
+        });
+        for answer in futures::future::join_all(Vec::from_iter(asked)).await {
+            if let Ok(Ok(Reply::Revocations(serials))) = answer {
+                gate.revoke(serials, clock::wall());
+            }
         }
     }
 }

@@ -91,6 +91,7 @@ impl GatewayProcess {
             problems,
         });
         tokio::spawn(process.clone().follow_roster());
+        tokio::spawn(crate::credentials::ask_for_revocations(gate.clone(), process.dialer.clone()));
         let admitting = process.clone();
         let admit = move |arrival, place| admitting.clone().admit(arrival, place);
         tokio::spawn(acceptor::greet_callers(gate, listener, memory.greetings(), admit));

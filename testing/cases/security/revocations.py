@@ -44,6 +44,28 @@ def revocation_that_a_server_may_not_read(c):
         return "5 s after a revocation, its mount still writes"
 
 
+@case("--servers", "1", "--mounts", "0", bug="S35")
+def revocation_of_which_the_store_is_silent_to_one_server(c):
+    url, apply, pem = bucket(c), Bucket.apply, c.dir + "/farm.pem"
+    assert run(BATON, "format", url) == 0 and run(BATON, "credential", "issue", url, "farm", "--role", "read-write", "--output", pem) == 0
+    put(c.dir + "/server.env", get(c.dir + "/s3.env").replace(b"KEY_ID=a", b"KEY_ID=server"))
+    at = {"deaf": address(), "other": address()}
+    for name, keys in ("deaf", "/server.env"), ("other", "/s3.env"):
+        start(c, name, "server", url, "--name", name, "--listen", at[name], "--keyless", "--tls=on", prefix=elsewhere(c.dir + keys, c.dir + "/s3.env"))
+        while b" serving shard=" not in get(f"{c.dir}/log/{name}.log"):
+            time.sleep(0.1)
+    node = mount(c, "node", at["deaf"], "--credential", pem)
+    put(node + "/before", b"x")
+    is_silent = lambda key, headers: key.endswith("/authority") and "Credential=server/" in headers["Authorization"]
+    Bucket.apply = classmethod(lambda _, method, key, headers, body: (503, {}, b"") if is_silent(key, headers) else apply(method, key, headers, body))
+    assert run(BATON, "credential", "revoke", url, "farm") == 0
+    deadline = time.time() + 45
+    while not within(10, put, node + "/after", b"x"):
+        if time.time() > deadline:
+            return "45 s after a revocation, its mount still writes"
+        time.sleep(0.1)
+
+
 @case(*ALONE, "--tls", bug="H110")
 def statfs_of_an_idle_mount_after_a_revocation(c):
     assert c.baton("credential", "issue", c.dir, "farm", "--role", "read-write", "--output", pem := c.dir + "/farm.pem") == 0

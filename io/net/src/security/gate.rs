@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use baton_protocol::Timestamp;
 use baton_protocol::message::Rights;
+use baton_protocol::{Tick, Timestamp};
 use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
@@ -37,6 +37,8 @@ pub struct Gate {
 #[derive(Default)]
 struct Known {
     register: Register,
+    /// When the store last answered for the authority.
+    reviewed: Tick,
     /// By serial, for as long as a connection uses them.
     passes: BTreeMap<u64, Pass>,
 }
@@ -55,8 +57,26 @@ impl Gate {
     /// Call it every few seconds. From then on, connections whose credential has been revoked or
     /// has expired carry nothing in either direction. A revocation is never forgotten.
     pub fn review(&self, authority: &Authority, now: Timestamp) {
-        let known = &mut *self.known.lock();
+        let mut known = self.known.lock();
         known.register.update(authority.issued());
+        known.reviewed = clock::tick();
+        drop(known);
+        self.revoke(Vec::new(), now);
+    }
+
+    pub fn unreviewed_for(&self) -> std::time::Duration {
+        clock::tick() - self.known.lock().reviewed
+    }
+
+    /// All that it knows of, for [`Gate::revoke`] elsewhere.
+    pub fn revocations(&self) -> Vec<u64> {
+        self.known.lock().register.revoked.iter().copied().collect()
+    }
+
+    /// Stands in for a review that is overdue.
+    pub fn revoke(&self, serials: Vec<u64>, now: Timestamp) {
+        let known = &mut *self.known.lock();
+        known.register.revoked.extend(serials);
         known.passes.retain(|serial, pass| {
             let ended = known.register.revoked.contains(serial) || pass.expires < now;
             pass.withdrawn.store(ended, Relaxed);
