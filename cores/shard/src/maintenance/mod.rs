@@ -11,7 +11,7 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-use baton_protocol::{Id, Op, SessionId};
+use baton_protocol::{Id, Op, SessionId, Tick};
 use rustc_hash::FxHashSet;
 
 pub use self::absence::explain_absence;
@@ -41,6 +41,8 @@ pub struct Maintenance {
     losses_announced: (usize, ServiceTime),
     /// Where the round of dirty directories goes on.
     next_dirty: Option<Id>,
+    /// A whole round has found nothing due, so unless there is a hurry, none follows before this.
+    dirty_rest_until: Tick,
     /// Where the rounds of holds and of orphans go on.
     next_hold: Option<(Id, SessionId)>,
     next_orphan: Option<Id>,
@@ -59,6 +61,9 @@ impl Maintenance {
         // Writing a directory costs about the same however little of it has changed. So in a hurry,
         // those with less than half their share wait for more.
         let is_hurried = cx.writable_bytes() > limits.dirty_bytes / 2;
+        if !is_hurried && cx.now() < self.dirty_rest_until {
+            return;
+        }
         let share =
             if is_hurried { cx.writable_bytes() / dirty.homes.len() / 2 } else { usize::MAX };
         let mut room = write_back.vacancies(cx);
@@ -75,6 +80,9 @@ impl Maintenance {
             }
         }
         self.next_dirty = round.next().map(|(home, _)| *home);
+        if due.is_empty() && room > 0 && dirty.homes.len() > ROUND {
+            self.dirty_rest_until = cx.now() + cx.timing().tick() / 2;
+        }
         cx.waiting.start_jobs(due.into_iter());
     }
 
