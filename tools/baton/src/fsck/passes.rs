@@ -25,6 +25,9 @@ use crate::output;
 
 /// Requests in flight: enough to hide the store's latency, too few to crowd out the farm.
 const WORKERS: usize = 32;
+/// Jobs are taken at random, which spreads them over the shards. While there are more than this, the newest
+/// goes first, so that they grow only with the tree's depth.
+const JOBS_MIXED: usize = 1 << 18;
 const PROBLEMS_MAX: usize = 300_000;
 
 /// All that a check has found so far, and where it goes on.
@@ -46,7 +49,6 @@ pub struct Check {
 
 #[derive(Serialize, Deserialize)]
 struct Pass {
-    /// The last is done first, so that their number is bounded by the tree's depth and not by its size.
     jobs: Vec<Job>,
     running: BTreeMap<usize, Job>,
     counts: Counts,
@@ -172,7 +174,10 @@ impl Check {
             while !self.pass.jobs.is_empty()
                 && let Some((worker, mut client)) = idle.pop()
             {
-                let (job, scope) = (self.pass.jobs.pop().expect("not empty"), scope.clone());
+                let waiting = self.pass.jobs.len();
+                let at =
+                    if waiting > JOBS_MIXED { waiting - 1 } else { fastrand::usize(..waiting) };
+                let (job, scope) = (self.pass.jobs.swap_remove(at), scope.clone());
                 self.pass.running.insert(worker, job.clone());
                 tasks.spawn(async move { (job.step(&mut client, &scope).await, worker, client) });
             }
