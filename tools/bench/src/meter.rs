@@ -143,6 +143,8 @@ fn counters(status: &Status) -> Vec<(Count, String, u64)> {
             counters.extend(thread_micros(server.pid));
         }
         for shard in &server.shards {
+            let loaded = shard.counters.get("pages_loaded").copied().unwrap_or_default();
+            counters.push((Count::PagesLoaded, format!("{} {}", shard.id, shard.term), loaded));
             let messages = shard.counters.get("messages").copied().unwrap_or_default();
             counters.push((
                 Count::ServerMessages,

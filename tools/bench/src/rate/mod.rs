@@ -245,6 +245,7 @@ impl Workload for Rate {
             "busiest_thread_us_per_op",
             record.measured(Count::BusiestThreadMicros) / calls,
         );
+        report.number("pages_loaded_per_op", record.measured(Count::PagesLoaded) / calls);
         report.number("op_p50_ms", wait.ms(0.5));
         report.number("op_p99_ms", wait.ms(0.99));
         report.number("op_max_ms", wait.max_ms());

@@ -41,6 +41,7 @@ pub enum Count {
     StoreCpuMicros,
     StoreReadBytes,
     StoreWrites,
+    PagesLoaded,
     /// Processes that use the store, and do not tell us how much. Mounts that open it are such.
     UncountedStoreUsers,
     /// These two are readings at the end of a phase, not sums over it.
