@@ -185,3 +185,41 @@ fn a_copy_of_the_metadata_is_never_served_against_the_originals_blocks_until_it_
     assert_eq!(fs::read(cluster.mount(0).join("old")).unwrap(), [1; 1_000_000]);
     assert_eq!(cluster.json(&["gc"])["blocks_deleted"], 1);
 }
+
+#[test]
+fn fsck_goes_on_beyond_a_lost_leaf_and_below_a_lost_head() {
+    let cluster = builder().servers(1).mounts(0).start();
+    let fill = "bench rate --kind fill --name a --files 6000 --per-directory 3000 --seconds 120";
+    cluster.baton(&Vec::from_iter(fill.split(' ')));
+    let id = |path| cluster.json(&["where", path])["id"].as_str().unwrap().to_owned();
+    let (large, parent) = (id("/a/p00/seq0000/sh0010"), id("/a/p01/seq0000"));
+    let store = cluster.dir().join("store");
+    let bytes_under = |folder| -> u64 {
+        files_under(&store.join(folder)).iter().flat_map(fs::metadata).map(|it| it.len()).sum()
+    };
+    eventually("only pages have the files", || {
+        cluster.gauge("dirty_bytes") == 0 && bytes_under("log") + bytes_under("snap") < 100_000
+    });
+    cluster.down();
+    let is_its = |leaf: &PathBuf| leaf.to_str().unwrap().contains(&format!("/{large}."));
+    let leaves = files_under(&store.join("leaf")).into_iter().filter(is_its);
+    let key =
+        |leaf: &Path| format!("leaf/{}", leaf.file_name().unwrap().display()).replace('+', "");
+    let inodes =
+        |leaf: &PathBuf| baton_shard::inodes_in(&key(leaf), &fs::read(leaf).unwrap()).unwrap();
+    let of_names = Vec::from_iter(leaves.filter(|leaf| inodes(leaf).is_empty())).pop().unwrap();
+    fs::remove_file(&of_names).unwrap();
+    fs::remove_file(store.join(format!("dir/{parent}+"))).unwrap();
+    cluster.up();
+
+    let output = cluster.command(&["fsck", "--json"]).output().unwrap();
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(report["files"], 6000);
+    let all = |fault: &str, field: &str| {
+        let problems = report["problems"].as_array().unwrap().iter();
+        Vec::from_iter(problems.filter(|it| it["fault"] == fault).map(|it| it[field].clone()))
+    };
+    assert_eq!(all("damaged_object", "subject"), [format!("dir/{parent}"), key(&of_names)]);
+    assert_eq!(all("unreadable", "path"), ["/a/p00/seq0000/sh0010", "/a/p01/seq0000"]);
+    assert!((100..3000).contains(&all("nameless", "subject").len()));
+}

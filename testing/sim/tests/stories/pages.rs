@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use baton_client::{Access, RenameMode};
 use baton_protocol::Kind;
-use baton_protocol::store::StoreOp;
+use baton_protocol::store::{Condition, StoreOp};
 use baton_shard::Limits;
 use baton_sim::audit;
 use baton_sim::history::Victim;
@@ -77,6 +77,46 @@ fn a_late_write_does_not_bring_a_removed_directory_back() {
                 write_late_to_a_removed_directory(stage, writer, late).await;
             });
         }
+    }
+}
+
+#[test]
+fn the_late_creation_of_a_whole_head_does_not_bring_a_removed_directory_back() {
+    // Write-back is always in a hurry.
+    let limits = Limits { log_records: 20, dirty_bytes: 200, ..Limits::default() };
+    for writer in [Writer::Killed, Writer::Frozen] {
+        tell_with(Settings { limits, ..Settings::default() }, async move |stage| {
+            let (client, gate, mut held) = (stage.cluster.client(), Gate::default(), false);
+            sleep(secs(11)).await;
+            let over = stage.cluster.trouble(Victim::Store);
+            let _late = Rule::hold(&gate, move |traffic| {
+                matches!(traffic, Traffic::Store { op: StoreOp::Put { key, when: Condition::Absent, .. }, .. } if key.starts_with("dir/"))
+                    && !std::mem::replace(&mut held, true)
+            });
+            let dir =
+                client.create(stage.shot, &name("scratch"), Kind::Directory).await.unwrap().id;
+            gate.reached().await;
+            sleep(ms(100)).await;
+            let fault = match writer {
+                Writer::Killed => stage.cluster.kill_server(stage.server_of(A)),
+                _ => stage.cluster.pause_server(stage.server_of(A)),
+            };
+            sleep(secs(20)).await;
+            client.rmdir(stage.shot, &name("scratch")).await.unwrap();
+            sleep(3 * WRITE_LEASE).await;
+            gate.open();
+            sleep(ms(10)).await;
+            let (_, bytes) =
+                world().store.list(&format!("dir/{dir}")).pop().expect("it has landed");
+            assert!(bytes > 30, "it is blank");
+
+            fault.heal();
+            over();
+            sleep(secs(10)).await;
+            let (from, to) = ((stage.shot, name("file")), (dir, name("file")));
+            let renamed = client.rename(from, to, RenameMode::Replace).await;
+            assert!(renamed.is_err(), "{writer:?}: a file went where no name leads");
+        });
     }
 }
 
