@@ -89,6 +89,12 @@ impl Operator {
         place.context("a shard belongs to no server")
     }
 
+    pub async fn subdirectories(&self, path: &str) -> Result<u64> {
+        let mut admin_client = AdminClient::new(self.dialer()?);
+        let dir = admin_client.resolve(&format!("{}/{path}", self.directory)).await?.id;
+        Ok(admin_client.inode(dir).await?.nlink.saturating_sub(2).into())
+    }
+
     /// Any other server, and a different one each time.
     pub fn away_from(&self, place: usize) -> usize {
         match self.servers() {

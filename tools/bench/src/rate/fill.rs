@@ -11,7 +11,7 @@ use futures::TryStreamExt;
 
 use super::archive::Archive;
 use crate::fs::{self, Directory, FileSystem, Open};
-use crate::record::Timing;
+use crate::record::{Count, Phase, Timing};
 use crate::report::Report;
 use crate::run::Tally;
 
@@ -32,7 +32,14 @@ impl<F: FileSystem> Filler<'_, F> {
         let (mut directories, mut listed) = (self.archive.directories_in(group), None);
         if let Some(path) = self.archive.group(group) {
             let count = *listed.insert(self.make_or_list(&path).await?.len() as u64);
-            directories.start += count.saturating_sub(1) / DIRECTORIES * DIRECTORIES;
+            let whole = count.saturating_sub(1) / DIRECTORIES * DIRECTORIES;
+            let files =
+                directories.by_ref().take(whole as usize).map(|it| self.archive.files_in(it));
+            tally.record.count(
+                Phase::Measured,
+                Count::Found,
+                files.map(|it| it.end - it.start).sum(),
+            );
         }
         for first in directories.clone().step_by(DIRECTORIES as usize) {
             let (together, mut made) =
@@ -70,6 +77,7 @@ impl<F: FileSystem> Filler<'_, F> {
             let (name, data) = (self.archive.name(file), self.archive.data(self.seed, file));
             if found.contains(&name) {
                 self.complete(file).await?;
+                tally.record.count(Phase::Measured, Count::Found, 1);
             } else {
                 bytes += data.len();
                 batch.push((name, data));

@@ -58,6 +58,9 @@ pub struct Flags {
     /// Leave everything on one server
     #[arg(long)]
     unspread: bool,
+    /// Have two of the 48 top directories trade servers so often. In a fill, a slow server then does less of the work
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=6000))]
+    trades_per_minute: u32,
 }
 
 pub struct Rate {
@@ -81,6 +84,19 @@ impl Rate {
     fn groups(&self, stream: Stream) -> impl Iterator<Item = u64> + use<> {
         let streams = self.settings.clients as usize * self.flags.depth as usize;
         (stream.0..self.flags.archive.groups()).step_by(streams)
+    }
+
+    /// Whether a fill has come to the last groups of all parts.
+    async fn is_all_begun(&self, operator: &Operator) -> Result<bool> {
+        let groups = self.flags.archive.groups();
+        for number in 0..PARTS.min(groups) {
+            let all = (groups - number).div_ceil(PARTS);
+            if self.flags.kind != Kind::Fill || operator.subdirectories(&part(number)).await? < all
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn home(&self, Stream(stream): Stream) -> String {
@@ -210,7 +226,18 @@ impl Workload for Rate {
         run.dismiss(&auditor).await;
     }
 
-    async fn conduct(&self, _: &Arc<Run>, _: &Operator) {}
+    async fn conduct(&self, run: &Arc<Run>, operator: &Operator) {
+        let mut random = self.settings.random("trades", 0);
+        for (turn, at) in (0..).zip(self.settings.spread(self.flags.trades_per_minute.into())) {
+            run.sleep_until(at).await;
+            if run.now() >= self.settings.end()
+                || self.is_all_begun(operator).await.unwrap_or(false)
+            {
+                break;
+            }
+            operator.trade(run, [turn, turn + random.random_range(1..PARTS)].map(part)).await;
+        }
+    }
 
     async fn conclude(&self, operator: &Operator, report: &mut Report) {
         if let (Kind::Fill, Ok(dialer)) = (self.flags.kind, operator.dialer())
@@ -234,10 +261,14 @@ impl Workload for Rate {
         let cpu = record.measured(Count::ServerCpuMicros) / 1e6;
         report.add("kind", format!("{:?}", self.flags.kind));
         report.add("ops", ops);
+        if self.flags.trades_per_minute > 0 {
+            report.moves(record);
+        }
         report.costs(record, calls);
         report.number("server_memory_mb", record.measured(Count::ServerResidentBytes) / 1e6);
         if fills {
             let (archive, files) = (&self.flags.archive, self.flags.archive.files);
+            report.add("files_in_all", ops + record.total(Count::Found));
             report.add("files_with_data", filled.then(|| archive.with_data(files)));
             report.number("store_writes_per_s", record.measured(Count::StoreWrites) / seconds);
         }

@@ -42,6 +42,8 @@ pub enum Count {
     StoreReadBytes,
     StoreWrites,
     PagesLoaded,
+    /// Files that an earlier fill had made.
+    Found,
     /// Processes that use the store, and do not tell us how much. Mounts that open it are such.
     UncountedStoreUsers,
     /// These two are readings at the end of a phase, not sums over it.
