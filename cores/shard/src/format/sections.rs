@@ -65,18 +65,22 @@ impl StoredPage {
         StoredPage { plain: Page::of(entries), ..StoredPage::default() }
     }
 
-    /// Packs a page that costs at least `least`, if that saves a quarter: one that is read takes the
-    /// memory of both forms.
+    /// Tries to pack a page that costs at least `least`.
     pub fn of(entries: &[(Key, &[u8])], level: Level, least: usize) -> StoredPage {
-        let cost = cost_of(entries);
-        let packed = (level >= Level::L15 && cost >= least).then(|| pack_sections(entries));
-        let Some(packed) = packed.filter(|it| it.len() <= cost / 4 * 3) else {
-            return StoredPage::plain(entries);
-        };
-        let page = StoredPage::try_from(Bytes::from(packed.into_boxed_slice()));
-        let page = page.expect("no value is too long for a section");
-        debug_assert!(page.clone().entries().is_ok_and(|it| it.eq(entries.iter().copied())));
-        page
+        match (cost_of(entries) >= least).then(|| StoredPage::pack(entries, level)).flatten() {
+            Some(packed) => packed.try_into().expect("no value is too long for a section"),
+            None => StoredPage::plain(entries),
+        }
+    }
+
+    /// `None` unless that saves a quarter: a page that is read takes the memory of both forms.
+    pub fn pack(entries: &[(Key, &[u8])], level: Level) -> Option<Bytes> {
+        let packed = (level >= Level::L15).then(|| pack_sections(entries));
+        let packed = packed.filter(|it| it.len() <= cost_of(entries) / 4 * 3)?;
+        let packed = Bytes::from(packed.into_boxed_slice());
+        let has_them = |page: StoredPage| Ok(page.entries()?.eq(entries.iter().copied()));
+        debug_assert_eq!(StoredPage::try_from(packed.clone()).and_then(has_them), Ok(true));
+        Some(packed)
     }
 
     /// The memory that it takes now.

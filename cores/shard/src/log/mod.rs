@@ -59,7 +59,7 @@ use crate::format::{Stored, are_counts};
 use crate::interface::{Config, Stop};
 use crate::io::{Answer, Io, LogIo, Purpose};
 use crate::quarantine::Quarantine;
-use crate::state::{Edit, Lsn, State};
+use crate::state::{Edit, Lsn, PackedPuts, State};
 use crate::timing::Timing;
 
 /// The most appends in flight. This number is part of the format, as a fence skips this many
@@ -113,6 +113,7 @@ impl Stored for Record {
         let is_unsound = |edit: &Edit| match edit {
             Edit::Import { exported, .. } => !exported.is_sound(),
             Edit::Backlog { backlog: Some(backlog), .. } => !backlog.is_sound(),
+            Edit::PackedPuts(puts) => puts.unpack().is_err(),
             Edit::HeadCount { writes, .. } => !are_counts([*writes]),
             _ => false,
         };
@@ -458,6 +459,7 @@ impl Log {
             Some(group) => (group, Vec::new()),
             None => self.close_group(now, state),
         };
+        let (edits, saved) = PackedPuts::among(edits, io.level(), config.limits.page_bytes);
         let dated = self.date(now, group.has_imports, config.timing());
         let promises = self.extend(now, config.timing());
         let mut record = Record {
@@ -493,8 +495,8 @@ impl Log {
         self.unfinished = completes.is_none().then_some(group);
         // A successor learns of a resignation only by replaying it, so no checkpoint may cover it.
         if is_new && !self.is_deposed() && self.last_promise.is_none() {
-            // Only now does the state match a whole number of groups.
-            self.checkpoints.appended(now, (end, bytes), config, (state, quarantine), io);
+            // Only now does the state match a whole number of groups. A replay grows with the unpacked bytes.
+            self.checkpoints.appended(now, (end, bytes + saved), config, (state, quarantine), io);
         }
     }
 

@@ -13,6 +13,7 @@ mod hold_counts;
 mod hold_table;
 mod loss;
 mod ownership;
+mod packed_puts;
 mod precopy;
 mod snapshots;
 mod tail;
@@ -45,6 +46,7 @@ pub use self::hold_counts::HoldCounts;
 pub use self::hold_table::{HoldTable, Role};
 pub use self::loss::Loss;
 pub use self::ownership::{Ownership, longest_prefix};
+pub use self::packed_puts::PackedPuts;
 use self::precopy::PrecopyBuffer;
 pub use self::precopy::PrecopyCursor;
 pub use self::snapshots::{Catalog, Eras, SnapshotEdit, Snapshots};
@@ -185,6 +187,8 @@ pub enum Edit {
     },
     /// From level 15 on.
     Snapshot(SnapshotEdit),
+    /// From level 15 on, and only in log records. It counts as the edits that it holds.
+    PackedPuts(PackedPuts),
 }
 
 impl Catalog {
@@ -337,6 +341,11 @@ impl State {
     pub fn apply(&mut self, edit: Edit, lsn: Lsn, now: ServiceTime) {
         let own = &mut self.own;
         match edit {
+            Edit::PackedPuts(puts) => {
+                // A record with one that cannot be unpacked is damaged, and is not applied.
+                let puts = puts.unpack().unwrap_or_default();
+                return puts.into_iter().for_each(|put| self.apply(put, lsn, now));
+            }
             Edit::Put { home, key, value } => own.dirty.put(home, key, value, lsn, now),
             Edit::Hold { id, session, mut hold } => {
                 let old = own.holds.set((id, session), None);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use baton_protocol::bulk::WholeFile;
 use baton_protocol::*;
 use baton_shard::Limits;
 
@@ -113,4 +114,28 @@ fn a_whole_head_outlives_a_birthplace_that_has_forgotten_it() {
     stage.store.insert("dir/i".into(), older);
     stage.store.remove("anchor/i");
     assert_eq!(stage.inode(A, frames[0].1.id).unwrap().nlink, 1);
+}
+
+#[test]
+fn a_batch_of_creates_is_packed_in_the_log_and_replayed_from_it() {
+    for (level, bytes) in [(Level::L14, 80..200), (Level::L15, 1..20)] {
+        let mut stage = Stage::new();
+        stage.raise_level(A, level);
+        let names =
+            Vec::from_iter((0..100).map(|number| format!("sh010_lighting_v003.{number:04}.exr")));
+        let (atime, mtime) = (Timestamp(1 << 60), Timestamp(1 << 60));
+        let file = |it: &String| WholeFile {
+            name: name(it),
+            new: NewInode::default(),
+            atime,
+            mtime,
+            data: "".into(),
+        };
+        let files = names.iter().map(file).collect();
+        stage.call_once(A, Op::CreateMany { dir: Id::ROOT, files }).outcome.unwrap();
+        let records = stage.store.iter().filter(|(key, _)| key.starts_with("log/0/"));
+        assert!(bytes.contains(&(records.map(|(_, it)| it.0.len()).max().unwrap() / 100)));
+        let at = restart(&mut stage, A);
+        assert_eq!(stage.names(at, Id::ROOT), names);
+    }
 }
