@@ -36,8 +36,7 @@ impl Context {
     pub fn forget_written(&mut self, home: Id, keys: Range<Key>, as_of: Lsn, writes: u64) {
         assert!(as_of <= self.log.durable, "a page knows more than the log");
         self.state.0.own.dirty.written(home, keys, as_of, self.served);
-        // A head that was created whole has no older version.
-        self.state.0.own.head_counts.extend((writes > 0).then_some((home, writes)));
+        self.state.0.own.head_counts.insert(home, writes);
     }
 
     /// Drops a head's count that has been logged for its birthplace. A successor passes it on again.
