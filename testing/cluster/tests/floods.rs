@@ -194,6 +194,32 @@ fn a_farm_that_sends_long_messages_at_once_is_heard_and_loses_no_link() {
     assert!(!cluster.log("server-0").contains("closed links"));
 }
 
+/// So many links wait at once that socket threads work them. None of these clients repeats a request or
+/// dials again, so one message or wake-up that is lost between the threads stops it for good.
+#[test]
+fn a_crowd_that_never_repeats_itself_gets_every_answer() {
+    const MOUNTS: u64 = 200;
+    let cluster = guarded().start();
+    let (_, id) = victims(&cluster);
+    let (mut farm, go) = (Attacker::with(&cluster, "read-only"), watch::Sender::new(false));
+    let going = go.subscribe();
+    farm.run(MOUNTS as usize, move |mut session| {
+        let mut going = going.clone();
+        async move {
+            session.count_progress();
+            _ = going.wait_for(|go| *go).await;
+            for _ in 0..100 {
+                session.ask(Op::Locate { id }).await?;
+            }
+            session.count_progress();
+            std::future::pending().await
+        }
+    });
+    eventually("all are linked", || farm.progress() >= MOUNTS);
+    go.send_replace(true);
+    eventually("all are answered", || farm.progress() >= 2 * MOUNTS);
+}
+
 /// None of these callers dials again.
 #[test]
 fn no_caller_of_a_wave_is_dropped_because_a_stranger_has_been_there() {
