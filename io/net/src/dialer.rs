@@ -298,6 +298,10 @@ impl Dialer {
         shard: ShardId,
         purpose: Purpose,
     ) -> Result<(Sender<Out>, Receiver<In>), Error> {
+        let _turn = match purpose.session() {
+            Some(session) => self.0.turns.take(shard, session).await,
+            None => None,
+        };
         let (mut connection, term, path) =
             self.note_denial(timeout(DIAL, Box::pin(self.find(shard, &purpose))).await?)?;
         let mut links = self.0.links.lock();

@@ -58,7 +58,6 @@ impl Dialer {
         let host = cluster.host_of(shard).ok_or(Error::Silent)?;
         let is_one_way = !matches!(hello.purpose, Purpose::Link { .. });
         let path = Path { shard, relay: None, is_one_way };
-        let _turn = self.0.turns.take(host.shard).await;
         let is_shunned = self.0.ways.lock().shunned.contains_key(&host.shard);
         if !is_shunned && let Ok(stream) = self.open(&host.address).await {
             let greeted = greeting::call(stream, None, self.credential(), hello);
