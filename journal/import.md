@@ -42,3 +42,9 @@ Files of 17 to 100 KB take four requests, a store write and a store read each, a
 ## What went wrong
 `rustix` answers a query for the size of a list of attributes with zero, where libc gives the size. So the first import lost every attribute, and its verification agreed, since both used one reader.
 The test caught it because it compares the trees with code of its own.
+
+An import that met a full store left its unfinished files in `baton losses`, also after the next run had finished them. That run now ends their records.
+
+## On RADOS
+With TLS, two gateways and three daemons on the same four cores, `import` did 31,000 and 19,600 files a second at the two sizes, and `rm` 72,000 and 32,000.
+The longer `rm` outlasts the life of an orphan, so it probably pays for the reaping that the shorter leaves behind. Files of 17 to 100 KB went at 580 a second.

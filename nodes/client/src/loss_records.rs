@@ -65,6 +65,16 @@ impl Client {
         self.driver().ask(Op::SetLoss { id, session, is_lost: false }).await.map(drop)
     }
 
+    /// The file is known to be whole, whatever any session has lost of it before.
+    pub async fn end_recorded_losses(&self, id: Id) -> Result<()> {
+        let answer = self.driver().ask(Op::Losses { id, after: None }).await?;
+        let Outcome::Losses { losses, .. } = answer.outcome else { return Err(Error::BadAnswer) };
+        for loss in losses {
+            self.acknowledge_recorded_loss(id, loss.session).await?;
+        }
+        Ok(())
+    }
+
     /// Tells the shards what this client has lost or mended since the last time. What one refuses is left
     /// for the next time.
     pub async fn record_losses(&self) {

@@ -5,9 +5,10 @@ use std::fs::{self, File};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, lchown, symlink};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use baton_testing::tree::describe;
-use baton_testing::{Cluster, eventually, refusal};
+use baton_testing::{Clients, Cluster, eventually, refusal};
 use rustix::fs::{CWD, FileType, Mode, XattrFlags, lsetxattr, makedev, mknodat};
 
 const MIB: usize = 1 << 20;
@@ -121,8 +122,17 @@ fn an_import_that_was_stopped_goes_on_and_replaces_nobodys_work_unasked() {
     let import = ["import", text(&source), "/moana/shot"];
     assert!(refusal(cluster.command(&import)).contains("quota"));
     assert_eq!(fs::metadata(copy.join("cache")).unwrap().mode() & 0o7777, 0);
+    // As if the import had died with writes in its buffer.
+    let clients = Clients::of(&cluster);
+    let (client, write) = (clients.client(), baton_client::Access::Write);
+    let file = clients.run(client.paths().open("/moana/shot/cache", write));
+    file.lost(0..1, &baton_client::Error::Lost);
+    clients.runtime.block_on(client.record_losses());
+    let losses = || clients.runtime.block_on(client.recorded_losses(Duration::from_secs(60))).files;
+    assert_eq!(losses().len(), 1);
     cluster.baton(&["volume", "set", "/moana", "--quota", "none"]);
     assert_eq!(cluster.json(&import)["bytes"], (700 - 512) * 4096);
+    assert_eq!(losses(), []);
     assert_eq!(describe(&copy), describe(&source));
 
     fs::write(copy.join("scene"), "new").unwrap();

@@ -334,6 +334,7 @@ impl Import {
             let source = Copier::open(&dir.source, item).await?;
             let copy = self.client.open(entry.id, Access::Write);
             self.copier.finish((&source, attrs), copy, done).await?;
+            self.client.end_recorded_losses(entry.id).await?;
         } else {
             return self.copy(dir, item, None, true).await;
         }
