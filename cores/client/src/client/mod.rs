@@ -116,10 +116,12 @@ impl Core {
     }
 
     pub fn cached_attr(&mut self, id: Id) -> Option<Leased<Attr>> {
-        let Session { turn, links, cache, .. } = &mut self.session;
+        let Session { turn, links, cache, config, .. } = &mut self.session;
         let (cached, until) = cache.inode(turn, links, id)?;
+        // An upper cache cannot keep what has only a moment left, and would ask at every use.
+        let least = if config.has_upper_cache { config.leases.read / 10 } else { Duration::ZERO };
         let valid_for = until.min(cached.times_until) - turn.now;
-        (!valid_for.is_zero()).then(|| {
+        (cached.times_until - turn.now > least).then(|| {
             turn.stats.cache_hits += 1;
             let valid_for = if self.files.is_changing(id) { Duration::ZERO } else { valid_for };
             Leased { value: self.files.with_buffered_writes(id, &cached.attr), valid_for }
