@@ -334,7 +334,7 @@ async fn move_directory(driver: &impl Driver, dir: NodeId, to: Place, until: Tic
     // If it may be there already, the lookup may be a revalidation, and would not bring it back.
     let mut is_made_up = !places.contains(&to);
     let mut name = if is_made_up { made_up_name(dir) } else { to.1 };
-    let is_forgotten = |ledger: &Ledger| !ledger.has_place(dir);
+    let is_forgotten = |ledger: &Ledger| ledger.places_of(dir).is_empty();
     let mut has_moved = false;
     while !has_moved {
         // Unless the directory is in use, the kernel now forgets it, and has nothing to move.

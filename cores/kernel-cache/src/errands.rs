@@ -24,7 +24,7 @@ pub enum Errand {
     /// Rename it from one parent to the other, and be told that this is done. The name leads to `dir` in
     /// the first, and is absent from the second. Unlike a lookup, a rename waits for its locks.
     Carry { dir: NodeId, from: NodeId, to: NodeId, name: Name },
-    /// Take its lock, and let go again.
+    /// Take its lock, and let go again. Others are waiting for that, so its requests must wait for nothing.
     Pass(NodeId),
 }
 
@@ -92,14 +92,8 @@ impl Errands {
         found
     }
 
-    /// Whether the thread's rename is only for the kernel to make.
-    pub fn carries(&self, thread: u32) -> bool {
-        self.0.get(&thread).is_some_and(|it| matches!(it.errand, Some(Errand::Carry { .. })))
-    }
-
-    /// Whether the thread's requests must wait for nothing, since others are waiting for it to get to a lock.
-    pub fn passes(&self, thread: u32) -> bool {
-        self.0.get(&thread).is_some_and(|it| matches!(it.errand, Some(Errand::Pass(_))))
+    pub fn of(&self, thread: u32) -> Option<&Errand> {
+        self.0.get(&thread)?.errand.as_ref()
     }
 
     /// Whether the kernel has asked about the errand's name, and not just used what it had.

@@ -92,7 +92,7 @@ pub(crate) fn open_device() -> Result<OwnedFd, MountError> {
 }
 
 /// Clears away a mount whose daemon has died, so that starting again simply works.
-pub(crate) fn prepare_mountpoint(mountpoint: &Path) -> io::Result<()> {
+fn prepare_mountpoint(mountpoint: &Path) -> io::Result<()> {
     // `statfs`, because the kernel would answer `stat` from its cache.
     if rustix::fs::statfs(mountpoint).is_err_and(|error| error == Errno::NOTCONN) {
         unmount(mountpoint)?;
@@ -108,7 +108,7 @@ pub fn resolve_mountpoint(given: &Path) -> Result<PathBuf, MountError> {
         let real = given.canonicalize()?;
         // The text of a link in `/proc` may be a path of another mount namespace.
         let inode = |it: &Path| it.metadata().map(|it| (it.dev(), it.ino())).ok();
-        Ok(if inode(&real) == inode(given) { real } else { given.into() })
+        Ok(if inode(&real) == inode(given) { real } else { std::path::absolute(given)? })
     };
     resolve().map_err(|error| MountError::Mountpoint(given.into(), error))
 }

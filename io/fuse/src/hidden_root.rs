@@ -17,8 +17,6 @@ use rustix::fs::CWD;
 use rustix::io::Errno;
 use rustix::mount::{MoveMountFlags, OpenTreeFlags};
 
-use crate::request::{Header, opcode};
-use crate::wire::Fields;
 use crate::{Attr, Entry, Kernel, NodeId, Opened, Operation, Reply, Request, sys};
 
 /// The name of the real root in the hidden directory. `/proc/self/mountinfo` shows it.
@@ -49,14 +47,9 @@ pub(crate) fn detach_real_root(
     std::thread::scope(|scope| {
         let walk = scope.spawn(|| rustix::mount::open_tree(CWD, mountpoint.join(ROOT_NAME), flags));
         while !walk.is_finished() {
-            match rustix::io::read(&kernel.device, &mut *buffer) {
-                Ok(len) => {
-                    let Ok(it) = Header::decode(&mut Fields(&buffer[..len])) else { continue };
-                    answer_walk(&it, Reply::new(kernel.clone(), it.id, it.takes_a_reply()))
-                }
-                Err(_) => {
-                    _ = poll(&mut [PollFd::new(&kernel.device, PollFlags::IN)], Some(&LOOK_AGAIN))
-                }
+            _ = poll(&mut [PollFd::new(&kernel.device, PollFlags::IN)], Some(&LOOK_AGAIN));
+            if let Ok((header, Ok(operation), reply)) = kernel.receive(buffer) {
+                answer_walk(header.node, operation, reply)
             }
         }
         walk.join().expect("a system call does not panic")
@@ -74,20 +67,19 @@ fn made_up() -> Attr {
     Attr { ino: 1, mode: libc::S_IFDIR | 0o700, nlink: 2, ..Attr::default() }
 }
 
-fn answer_walk(header: &Header, reply: Reply) {
+fn answer_walk(node: NodeId, operation: Operation, reply: Reply) {
     let attr = made_up();
-    match header.opcode {
-        opcode::LOOKUP => reply.entry(&Entry {
+    match operation {
+        Operation::Lookup { .. } => reply.entry(&Entry {
             node: REAL_ROOT,
             attr,
             name_timeout: FOR_EVER,
             attr_timeout: Duration::ZERO,
         }),
-        opcode::GETATTR if header.node == NodeId::ROOT => reply.attr(&attr, FOR_EVER),
-        opcode::GETATTR => reply.attr(&attr, Duration::ZERO),
+        Operation::GetAttr { .. } if node == NodeId::ROOT => reply.attr(&attr, FOR_EVER),
+        Operation::GetAttr { .. } => reply.attr(&attr, Duration::ZERO),
         // A security module may ask for a label.
-        opcode::GETXATTR => reply.error(Errno::NODATA),
-        _ => {}
+        _ => reply.error(Errno::NODATA),
     }
 }
 

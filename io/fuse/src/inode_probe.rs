@@ -26,7 +26,7 @@ pub const PROBED_BYTES: u64 = 64 << 20;
 
 #[derive(Clone)]
 pub struct InodeProbe {
-    pub(crate) mountpoint: PathBuf,
+    pub mountpoint: PathBuf,
     pub device: (u32, u32),
     pub(crate) side_door: SideDoor,
     pub(crate) generation: Generation,

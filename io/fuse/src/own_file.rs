@@ -11,8 +11,7 @@ use rustix::process::{getgid, getuid};
 
 use crate::handshake::{BUFFER, shake_hands};
 use crate::hidden_root::FOR_EVER;
-use crate::request::{Header, OWN_FILE};
-use crate::wire::Fields;
+use crate::request::OWN_FILE;
 use crate::{Attr, Entry, HandleId, Kernel, NodeId, Opened, Operation, Reply, sys};
 
 /// Two pages, on any machine.
@@ -73,14 +72,12 @@ fn serve(device: OwnedFd, mut admit: impl FnMut(&Operation) -> Result<(), Errno>
     }
     let mut buffer = vec![0; BUFFER];
     loop {
-        let mut fields = match rustix::io::read(&kernel.device, &mut buffer) {
-            Ok(len) => Fields(&buffer[..len]),
+        let (header, operation, reply) = match kernel.receive(&mut buffer) {
+            Ok(received) => received,
             Err(Errno::INTR | Errno::NOENT) => continue,
             Err(_) => return,
         };
-        let Ok(header) = Header::decode(&mut fields) else { return };
-        let reply = Reply::new(kernel.clone(), header.id, header.takes_a_reply());
-        match Operation::decode(&header, &mut fields).and_then(|it| admit(&it).map(|()| it)) {
+        match operation.and_then(|it| admit(&it).map(|()| it)) {
             Ok(Operation::GetAttr { .. }) if header.node == NodeId::ROOT => {
                 reply.attr(&Attr { mode: libc::S_IFDIR | 0o700, ..Attr::default() }, FOR_EVER)
             }

@@ -7,7 +7,8 @@ use baton_protocol::{Lock, LockMode, Timestamp};
 use bytes::Bytes;
 use rustix::io::Errno;
 
-use crate::wire::{NANOS, Record};
+use crate::request::{Header, Operation};
+use crate::wire::{Fields, NANOS, Record};
 use crate::{HandleId, Kernel, NodeId, RequestId, hidden_root};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -74,6 +75,19 @@ pub struct Reply {
 
 /// Learns how a request was answered, once the kernel has the answer.
 pub(crate) type Observer = Box<dyn FnOnce(Result<(), Errno>) + Send + Sync>;
+
+impl Kernel {
+    pub(crate) fn receive(&self, buffer: &mut [u8]) -> Result<(Header, Decoded, Reply), Errno> {
+        let len = rustix::io::read(&self.device, &mut *buffer)?;
+        let mut fields = Fields(&buffer[..len]);
+        let header = Header::decode(&mut fields)?;
+        let reply = Reply::new(self.clone(), header.id, header.takes_a_reply());
+        let operation = Operation::decode(&header, &mut fields);
+        Ok((header, operation, reply))
+    }
+}
+
+type Decoded = Result<Operation, Errno>;
 
 impl Reply {
     pub(crate) fn new(kernel: Kernel, id: RequestId, owed: bool) -> Reply {

@@ -19,7 +19,6 @@ use crate::polling::Polling;
 use crate::request::{Header, OWN_FILE, opcode};
 use crate::ring_positions::{LostPositions, find_lost_positions};
 use crate::sentinel::Sentinel;
-use crate::wire::Fields;
 use crate::{
     Abilities, Caller, Deputy, Gates, HeldRead, InodeProbe, Kernel, NodeId, Operation, Queue,
     ReadGate, Reply, Request, WriteBacks, check_requirements, hidden_root, probers, sys, watchdog,
@@ -53,9 +52,7 @@ impl Session {
     /// Mounts and shakes hands. Applications wait until some thread calls [`Session::serve`].
     pub fn mount(mountpoint: &Path, options: &MountOptions) -> Result<Session, MountError> {
         check_requirements()?;
-        let mountpoint = &attach::prepare_mountpoint(mountpoint)
-            .and_then(|()| std::path::absolute(mountpoint))
-            .map_err(|error| MountError::Mountpoint(mountpoint.into(), error))?;
+        let mountpoint = &attach::resolve_mountpoint(mountpoint)?;
         let connection = attach::open_device()?;
         let loop_device =
             Label::new(mountpoint).and_then(LoopDevice::new).map_err(MountError::NoLoopDevice)?;
@@ -126,9 +123,10 @@ impl Session {
         self.read_gate.put_up((side_door.open()?, *generation), probers.clone(), judge)
     }
 
-    /// Unmounts what is at this path, but only if that is this mount. It may have been detached, and
+    /// Unmounts what is at its path, but only if that is this mount. It may have been detached, and
     /// another may have taken its place.
-    pub fn unmount(&self, mountpoint: &Path) -> std::io::Result<()> {
+    pub fn unmount(&self) -> std::io::Result<()> {
+        let mountpoint = &self.inode_probe.mountpoint;
         let device = attach::device_of(rustix::fs::CWD, mountpoint).ok();
         // Once the connection has ended, another mount may have got our number.
         let is_ours = device == Some(self.inode_probe.device) && !self.kernel.has_ended();
@@ -162,8 +160,8 @@ impl Session {
         loop {
             let stamp = stamp();
             let handing = self.queue.handing.read();
-            let len = match rustix::io::read(&self.kernel.device, &mut buffer) {
-                Ok(len) => len,
+            let (header, operation, reply) = match self.kernel.receive(&mut buffer) {
+                Ok(received) => received,
                 Err(Errno::AGAIN) => {
                     drop(handing);
                     watch.get_or_insert_with(|| self.watch.lock());
@@ -185,10 +183,6 @@ impl Session {
                 Err(error) => return Err(error.into()),
             };
             polling.end(Instant::now());
-            let mut fields = Fields(&buffer[..len]);
-            let header = Header::decode(&mut fields)?;
-            let reply = Reply::new(self.kernel.clone(), header.id, header.takes_a_reply());
-            let operation = Operation::decode(&header, &mut fields);
             backlog += 1;
             let is_long = matches!(
                 operation,

@@ -38,7 +38,7 @@ mod squash;
 mod threads;
 
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use baton_client::{Client, Host};
@@ -58,7 +58,6 @@ use crate::threads::Pool;
 const READERS: usize = 4;
 
 pub struct Mount {
-    mountpoint: PathBuf,
     session: Arc<Session>,
     file_system: Arc<FileSystem>,
     readers: mpsc::Receiver<io::Result<()>>,
@@ -73,12 +72,11 @@ impl Mount {
         mut options: Options,
     ) -> Result<Mount, MountError> {
         options.kernel.name = "baton";
-        let at = &baton_fuse::resolve_mountpoint(at)?;
         let session = Arc::new(Session::mount(at, &options.kernel)?);
         let name = options.client.name.clone();
-        let file_system = FileSystem::new(host.clone(), &session, at, options);
+        let file_system = FileSystem::new(host.clone(), &session, options);
         if let Err(error) = file_system.files.put_up_read_gate(&session) {
-            _ = session.unmount(at);
+            _ = session.unmount();
             return Err(MountError::NoReadGate(error));
         }
         file_system.client.dial_early();
@@ -103,7 +101,6 @@ impl Mount {
         let reminder = chosen.err().map(|why| report_uncached_names(host, name, why));
         let reminder = reminder.map(|it| tokio::spawn(it).abort_handle());
         Ok(Mount {
-            mountpoint: at.into(),
             session,
             file_system,
             readers,
@@ -113,7 +110,7 @@ impl Mount {
 
     /// Without links or `..`.
     pub fn mountpoint(&self) -> &Path {
-        &self.mountpoint
+        &self.session.inode_probe.mountpoint
     }
 
     pub fn client(&self) -> &Client {
@@ -132,8 +129,8 @@ impl Mount {
 
     /// Takes the mount out of the namespace, if it is still in its place. Files that are open go on working.
     pub async fn unmount(&self) -> io::Result<()> {
-        let (session, mountpoint) = (self.session.clone(), self.mountpoint.clone());
-        Pool::Requests.run(move || session.unmount(&mountpoint)).await
+        let session = self.session.clone();
+        Pool::Requests.run(move || session.unmount()).await
     }
 
     /// Flushes everything and ends the session. Fails if any file lacks a lost write.

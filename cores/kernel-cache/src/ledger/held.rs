@@ -113,7 +113,7 @@ impl Ledger {
         for (at, (&held, entry)) in change.held.iter().zip(entries).enumerate() {
             let is_removed = removes && at + 1 == entries.len();
             let real = entry.and_then(|it| self.node(it.id));
-            let copy = real.filter(|it| !is_removed && self.has_place(*it));
+            let copy = real.filter(|it| !is_removed && !self.places.of(*it).is_empty());
             moved.extend(copy);
             let (node, is_harmless) = match held {
                 Held::Nothing => (None, true),

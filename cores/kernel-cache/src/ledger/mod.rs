@@ -183,10 +183,6 @@ impl Ledger {
         &mut self.places
     }
 
-    pub(crate) fn has_place(&self, dir: NodeId) -> bool {
-        !self.places.of(dir).is_empty()
-    }
-
     pub(crate) fn is_moving(&self, dir: NodeId) -> bool {
         self.places.is_moving(dir)
     }

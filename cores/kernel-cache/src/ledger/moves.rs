@@ -91,14 +91,9 @@ impl Ledger {
         self.renames.iter().any(|[from, to]| from.0 != to.0)
     }
 
-    /// Whether a change that we have yet to answer has locked a parent that the kernel may have for the directory.
-    pub fn is_below_a_change(&self, dir: NodeId) -> bool {
-        self.places.of(dir).iter().any(|place| self.is_locked_for_us(place.0))
-    }
-
     /// Whether a change that we have yet to answer may have a lock that the directory's move needs.
     pub fn may_hold_up_a_move(&self, dir: NodeId) -> bool {
-        !self.renames.is_empty() || self.is_below_a_change(dir)
+        !self.renames.is_empty() || self.places.of(dir).iter().any(|it| self.is_locked_for_us(it.0))
     }
 
     pub fn has_directories(&self) -> bool {

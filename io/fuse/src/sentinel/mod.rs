@@ -65,20 +65,17 @@ impl Sentinel {
     }
 
     fn handle(&self, firing: Firing) {
-        if self.kernel.is_unmounted() {
-            return firing.end(Ok(()));
-        }
-        self.device.arm(Some(&firing));
-        match self.sync() {
-            Err(error) if !self.kernel.is_unmounted() => {
-                // It stays open until the firing has ended, since closing it may end the mount.
-                let root = self.inode_probe.open_attached_root();
-                let is_recorded =
-                    root.as_ref().is_some_and(|root| self.record(error, root).is_ok());
-                firing.end(if is_recorded { Ok(()) } else { Err(error) })
+        // It stays open until the firing has ended, since closing it may end the mount.
+        let (mut root, mut outcome) = (None, Ok(()));
+        if !self.kernel.is_unmounted() {
+            self.device.arm(Some(&firing));
+            if let Some(error) = self.sync().err().filter(|_| !self.kernel.is_unmounted()) {
+                root = self.inode_probe.open_attached_root();
+                outcome = root.as_ref().and_then(|it| self.record(error, it).ok()).ok_or(error);
             }
-            _ => firing.end(Ok(())),
         }
+        _ = firing.outcome.send(outcome);
+        drop(root);
     }
 
     /// Has a serving thread pass a `SyncFs` to the file system, and waits for the answer.

@@ -23,7 +23,7 @@ pub(super) struct Device(pub File);
 /// The page is being written, and whoever syncs the device waits. Dropped, it fails the write.
 pub(super) struct Firing {
     offset: u64,
-    outcome: Sender<Result<(), Errno>>,
+    pub outcome: Sender<Result<(), Errno>>,
 }
 
 impl Trigger {
@@ -59,11 +59,5 @@ impl Device {
     /// Fires the trigger if it is armed, and waits for the outcome.
     pub fn fire(&self) {
         let _ = self.0.sync_data();
-    }
-}
-
-impl Firing {
-    pub fn end(self, outcome: Result<(), Errno>) {
-        let _ = self.outcome.send(outcome);
     }
 }

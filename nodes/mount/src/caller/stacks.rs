@@ -84,8 +84,8 @@ pub fn writing(thread: u32) -> Option<Writing> {
     } else if stack.contains("fault") {
         Some(Writing::AwaitsBuffer)
     } else {
-        (stack.contains("folio_wait_bit") && !stack.contains("writeback"))
-            .then_some(Writing::AwaitsPage)
+        let waits = stack.contains("folio_wait_bit") || stack.contains("folio_lock");
+        (waits && !stack.contains("writeback")).then_some(Writing::AwaitsPage)
     }
 }
 

@@ -253,6 +253,7 @@ impl Files {
                     return Ok(());
                 }
             } else if now() - began > self.read_lease * BUFFER_PATIENCE_LEASES {
+                tracing::warn!(node = node.0, thread, "a read fails, since a write stands still");
                 return Err(Errno::IO.into());
             }
             sleep((now() - began).clamp(FIRST_LOOK, LOCK_PATIENCE)).await;

@@ -2,7 +2,6 @@
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -56,7 +55,9 @@ impl Caches {
     fn make_call(&self, errand: &Errand) -> Result<(), Errno> {
         let thread = this_thread();
         let visit = |dir| {
-            let visited = self.reach(dir, matches!(errand, Errand::Renew { .. }));
+            // A file handle waits for nothing, but costs the directory its name's timeout. A path does not.
+            let walked = matches!(errand, Errand::Renew { .. }).then(|| self.walk_to(dir));
+            let visited = walked.flatten().map_or_else(|| self.inode_probe.visit(dir), Ok);
             self.ledger().errands().arrive(thread, errand.clone());
             visited
         };
@@ -108,17 +109,9 @@ impl Caches {
         Pool::Requests.run(|| apart(call)).await
     }
 
-    /// A file handle waits for nothing, but costs the directory its name's timeout. A path does not.
-    fn reach(&self, dir: NodeId, prefers_path: bool) -> Result<Visited, Errno> {
-        let probe = &self.inode_probe;
-        let walked = prefers_path.then(|| probe.walk_to(dir, &self.path(dir)?));
-        walked.and_then(Result::ok).map_or_else(|| probe.visit(dir), Ok)
-    }
-
-    fn path(&self, dir: NodeId) -> Result<PathBuf, Errno> {
-        let (mut path, names) =
-            (self.mountpoint.clone(), self.ledger().path(dir).ok_or(Errno::NOENT)?);
+    fn walk_to(&self, dir: NodeId) -> Option<Visited> {
+        let (mut path, names) = (self.inode_probe.mountpoint.clone(), self.ledger().path(dir)?);
         path.extend(names.iter().map(|name| OsStr::from_bytes(name.as_bytes())));
-        Ok(path)
+        self.inode_probe.walk_to(dir, &path).ok()
     }
 }

@@ -12,7 +12,6 @@ mod pages;
 mod size;
 mod trial;
 
-use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -50,7 +49,7 @@ pub static REQUESTS: Activity = Activity::none();
 
 pub struct Caches {
     this: Weak<Caches>,
-    mountpoint: PathBuf,
+
     inodes_max: usize,
     pub device: (u32, u32),
     pub kernel: Kernel,
@@ -68,10 +67,9 @@ pub struct Caches {
 }
 
 impl Caches {
-    pub fn new(session: &Session, mountpoint: PathBuf, root: Id, inodes_max: usize) -> Arc<Caches> {
+    pub fn new(session: &Session, root: Id, inodes_max: usize) -> Arc<Caches> {
         Arc::new_cyclic(|this| Caches {
             this: this.clone(),
-            mountpoint,
             inodes_max,
             device: session.inode_probe.device,
             kernel: session.kernel.clone(),

@@ -12,7 +12,7 @@ use std::time::Duration;
 use baton_client::{Attr, Client, Created, Error, Leased, User};
 use baton_fuse::{Caller, Errno, NodeId};
 use baton_kernel_cache::duties::{self, Driver};
-use baton_kernel_cache::{Found, RequestContext};
+use baton_kernel_cache::{Errand::Pass, Found, RequestContext};
 use baton_net::clock::tick as now;
 use baton_protocol::{AttrChange, Entry, Error as Refusal, Id, Kind, Name, NewInode, acl};
 use tokio::time::timeout;
@@ -63,10 +63,9 @@ impl Names {
         is_reading: bool,
     ) -> Result<Leased<Attr>> {
         let (caches, id) = (&*self.caches, context.id);
-        if caches.trial.is_on(context.thread) {
-            caches.trial.asked_for_attrs();
-            return Ok(self.to_be_ignored(context.node).ok_or(Errno::STALE)?);
-        } else if caches.ledger().errands().passes(context.thread) {
+        let is_on_trial = caches.trial.is_on(context.thread);
+        is_on_trial.then(|| caches.trial.asked_for_attrs());
+        if is_on_trial || matches!(caches.ledger().errands().of(caller.thread), Some(Pass(_))) {
             return Ok(self.to_be_ignored(context.node).ok_or(Errno::STALE)?);
         }
         self.until_followed(caller.thread).await;

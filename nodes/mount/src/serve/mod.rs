@@ -15,14 +15,13 @@ use std::ops::{
     ControlFlow::{Break, Continue},
     Range,
 };
-use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use baton_client::{Client, Generation, Host, SnapshotTree};
 use baton_fuse::{Abilities, Caller, Errno, Fetches, NodeId, Operation, Reply, Request, Session};
-use baton_kernel_cache::{Ledger, RequestContext};
+use baton_kernel_cache::{Errand, Ledger, RequestContext};
 use baton_net::clock::tick as now;
 use baton_net::latency::Recorder;
 use futures::future::{Either, OptionFuture, maybe_done, select};
@@ -65,16 +64,11 @@ pub struct FileSystem {
 
 impl FileSystem {
     /// Starts the client too, since each needs the other.
-    pub fn new(
-        host: Arc<dyn Host>,
-        session: &Session,
-        mountpoint: &Path,
-        mut options: Options,
-    ) -> Arc<FileSystem> {
+    pub fn new(host: Arc<dyn Host>, session: &Session, mut options: Options) -> Arc<FileSystem> {
         let root = options.client.top.as_ref().map_or(baton_protocol::Id::ROOT, |top| top.id);
-        let caches = Caches::new(session, mountpoint.into(), root, options.client.cached_facts / 2);
+        let caches = Caches::new(session, root, options.client.cached_facts / 2);
         let holders = Holders::new(caches.device);
-        holders.follow_others_at(mountpoint);
+        holders.follow_others_at(&session.inode_probe.mountpoint);
         let arrivals = Arrivals::new(caches.clone());
         let kernel_cache = Arc::<KernelCache>::default();
         options.client.upper_cache = Some(kernel_cache.clone());
@@ -142,13 +136,16 @@ impl FileSystem {
         REQUESTS.note(now());
         self.arrivals.held_back.remember(caller.thread);
         let in_a_snapshot = snapshots::concern(node, &operation).then_some(node);
+        let carries = |errand: Option<&Errand>| matches!(errand, Some(Errand::Carry { .. }));
         let node = match operation {
             Operation::Forget(forgotten) => {
                 return forgotten.into_iter().for_each(|(node, count)| self.forget(node, count));
             }
             Operation::Interrupt(request) if self.signals.interrupt(request) => return,
             Operation::Interrupt(_) => return reply.interrupt_again(),
-            Operation::Rename { .. } if self.caches.ledger().errands().carries(caller.thread) => {
+            Operation::Rename { .. }
+                if carries(self.caches.ledger().errands().of(caller.thread)) =>
+            {
                 return reply.done();
             }
             // These can outlive their node, or have none.
