@@ -27,8 +27,18 @@ impl Driver {
     pub async fn answer_from_pack(self: &Arc<Self>, op: &Op) -> Option<Answer> {
         let (Op::Lookup { dir, .. } | Op::ReadDir { dir, .. }) = *op else { return None };
         let pack = self.look(|core| core.promised_listing(dir)).ok()??;
+        for sibling in self.with(|core| core.promised_siblings(dir)) {
+            let driver = self.clone();
+            self.host.spawn(Box::pin(async move { _ = driver.unpack_listing(sibling).await }));
+        }
+        self.unpack_listing(pack).await?;
+        self.with(|core| core.answer_from_listing(op))
+    }
+
+    async fn unpack_listing(self: &Arc<Self>, pack: PackId) -> Option<()> {
         let listing = pack.listing.decode(&self.read_pack(pack, 0..pack.listing.len).await?)?;
-        self.with(|core| core.unpack_listing(pack, listing, op))
+        self.with(|core| core.unpack_listing(pack, listing));
+        Some(())
     }
 
     /// Tries to get a file's layout, and with `neighbours` those of all small files beside it. Returns false

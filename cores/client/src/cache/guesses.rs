@@ -18,6 +18,8 @@ use crate::{LinkId, extents};
 
 /// Each subdirectory that is used after the first pays for so many of its siblings.
 const SIBLINGS: usize = 24;
+/// A longer listing is fetched from its pack only when it is wanted.
+const LISTING_GUESSED_MAX: u32 = 16 << 10;
 /// More guesses than this are kept as if they had been used.
 const TRACKED_MAX: usize = 1 << 16;
 
@@ -142,6 +144,19 @@ impl Cache {
     pub fn promised_listing(&self, dir: Id) -> Option<PackId> {
         let home = self.homes.get(&dir).filter(|it| !it.is_listed())?;
         Some(PackId { dir, listing: home.pack? })
+    }
+
+    /// A caller is waiting for this directory's pack. From the second under one parent on, returns some others.
+    pub fn promised_siblings(&mut self, dir: Id) -> Vec<PackId> {
+        let Some(parent) = dir.birthplace().and_then(|it| self.homes.get_mut(&it)) else {
+            return Vec::new();
+        };
+        parent.packs_awaited += 1;
+        let Some(round) = parent.packs_awaited.checked_sub(2) else { return Vec::new() };
+        let siblings =
+            Vec::from_iter(parent.subdirectories().skip(round * SIBLINGS).take(SIBLINGS));
+        let packs = siblings.into_iter().filter_map(|it| self.promised_listing(it));
+        packs.filter(|it| it.dir != dir && it.listing.len <= LISTING_GUESSED_MAX).collect()
     }
 
     pub fn unpack_listing(&mut self, pack: PackId, listing: Listing) {

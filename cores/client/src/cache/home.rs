@@ -31,6 +31,8 @@ pub(super) struct Home {
     pub first_entered: Option<Id>,
     /// So many of its subdirectories have been asked for on a guess.
     explored: usize,
+    /// How many of its subdirectories' packs a caller has waited for.
+    pub packs_awaited: usize,
     /// These override the listing. `None` is a gap that a revocation has made in it. A name is here as
     /// absent only while no other has its hash.
     names: BTreeMap<NameHash, Option<CachedName>>,
@@ -88,6 +90,7 @@ impl Home {
             explored,
             names,
             inodes,
+            packs_awaited: 0,
             read_singly: 0,
             next_hint: Tick(0),
             first_fetched: None,

@@ -62,9 +62,17 @@ impl Core {
         self.session.cache.promised_listing(dir)
     }
 
-    /// Also answers the `Lookup` or `ReadDir` that it was fetched for, if the cache now can.
-    pub fn unpack_listing(&mut self, pack: PackId, listing: Listing, op: &Op) -> Option<Answer> {
+    /// The listings to fetch on a guess, while a caller waits for this directory's.
+    pub fn promised_siblings(&mut self, dir: Id) -> Vec<PackId> {
+        self.session.cache.promised_siblings(dir)
+    }
+
+    pub fn unpack_listing(&mut self, pack: PackId, listing: Listing) {
         self.session.cache.unpack_listing(pack, listing);
+    }
+
+    /// Answers the `Lookup` or `ReadDir` that a listing was fetched for, if the cache now can.
+    pub fn answer_from_listing(&mut self, op: &Op) -> Option<Answer> {
         let mut answer = Answer::at(0);
         match *op {
             Op::Lookup { dir, ref name, .. } => {

@@ -76,6 +76,28 @@ fn a_cold_client_behind_a_crowd_asks_the_shard_next_to_nothing_also_after_a_move
 }
 
 #[test]
+fn behind_a_crowd_the_second_package_brings_the_listings_of_the_others() {
+    tell_with(small_files(), async |stage| {
+        let lib = install(&stage).await;
+        let (_crowd, reader) = (wave(&stage, lib, 50).await, stage.cluster.client());
+        let (mut listed, module) = (Vec::new(), name("0"));
+        for used in 0..2 {
+            import(&reader, lib, used, 0).await;
+            sleep(ms(100)).await;
+            let packages =
+                futures::future::join_all((0..PACKAGES).map(|it| find(&reader, lib, it))).await;
+            listed.push(
+                packages
+                    .into_iter()
+                    .filter_map(|it| reader.client.cached_name(it, &module))
+                    .count(),
+            );
+        }
+        assert_eq!(listed, [1, PACKAGES]);
+    });
+}
+
+#[test]
 fn no_writer_waits_for_a_guess_of_an_empty_directory_or_for_an_old_guess() {
     tell_with(small_files(), async |stage| {
         let (lib, reader, writer) =
