@@ -14,3 +14,34 @@ There are two questions, and a cluster for each:
 ## The rehearsal
 `scripts/rehearse-farm` plays every role of `scripts/farm` on one machine. Its first run failed all 39 tasks that went through mounts, with `EACCES`: the library's share had made the shot's directories
 with mode 755, and since the last run on many machines the mounts' load has become an ordinary user's. The library's benchmark clients now have no umask, like the mounts'.
+
+## The first trial collapsed
+At 6831b8bb, on 174 virtual machines of 4 cores: 56 daemons of RADOS, 20 of them for metadata alone, 24 servers, 24 gateways, 64 machines of library clients, and four of 8 cores with 253 real mounts.
+A round trip took 2 ms. The network is a tunnel on each machine's own cores, and sent about 520 MB/s at most. The hosts took 15 to 20% of the median machine's processor, and 60% of the worst, a different one from minute to minute.
+
+    night --clients 4300 --tasks-per-second 700 --seconds 60 --warm-up 20 --client-cache-mib 96 --patience 30
+
+**The wait was 62 s at p50, and 62,343 calls or tasks were unfinished.** No answer was wrong. The servers were well: a create took 14 ms at p50, and the busiest shard's thread was 75% busy. The longest pause of a move was 1,044 ms.
+
+Every gateway's link was full from the first seconds. One dropped 902,000 of 4.6 million packets, clients gave their connections up after 2 s without an acknowledgement, and new handshakes failed.
+After 90 s the gateways had served about 130 MB for each client, where a cold task needs 8. A second night at 200 tasks a second filled the links just as well, which pointed to the cause: [the guessed blocks](cold-mounts.md#blocks) of cold clients.
+That entry had said "we have not measured what that does to a full wave". The second night's report was lost to our own time limit.
+
+Our first guess was wrong. `top -H` showed the gateway's main thread at 100%, and we took it for a bottleneck. That row was the whole process, as a profile showed.
+
+### Who can know that there is a crowd
+A guess had stopped if the one before took over 50 ms. By then thousands of clients had theirs on the wire, and each tried again 250 ms later. Guesses in the same directory never stopped.
+
+| Option | |
+|---|---|
+| No guesses | A lone mount's first task waits for a dozen blocks in turn |
+| Mark a read as a guess, and let the gateway decline it | A reader may have joined that fetch, and must then begin another. Each refusal is still a round trip |
+| A gateway counts its readers | On a farm it would always have many, and an artist's `cp -r` would never gain |
+| **A gateway counts its bytes, and every answer says whether it is crowded** | Chosen. A guess always follows a real read, so the client knows in time |
+
+A gateway is crowded beyond a burst of 160 MiB and 125 MB/s. Clients then guess nothing, wait 320 ms and not 80 before they hedge, and take no link for thin.
+On one busy machine, with 100 cold clients and two gateways, the gateways' CPU fell from 5.0 s to 3.0 and the p99 from 205 ms to 169, in one run each.
+
+### Filling
+`rate --kind fill --per-directory 100` made 435,000 files a second, which is 77 minutes for two billion. A shard's thread was 42% busy, and the last shard at work was no faster on an idle store. So it waited for round trips to the store, which one machine does not show.
+We also ran lookups on that unfinished fill, twice. Their "wrong answers" were files that had not been made yet.
