@@ -45,3 +45,38 @@ On one busy machine, with 100 cold clients and two gateways, the gateways' CPU f
 ### Filling
 `rate --kind fill --per-directory 100` made 435,000 files a second, which is 77 minutes for two billion. A shard's thread was 42% busy, and the last shard at work was no faster on an idle store. So it waited for round trips to the store, which one machine does not show.
 We also ran lookups on that unfinished fill, twice. Their "wrong answers" were files that had not been made yet.
+
+## The second trial held, and missed its targets
+At 94cd575e, with crowded gateways and `--dial-early`. A wave of half-warm clients wants up to 20 GB/s, so there were 48 gateways, of 3 cores. Both pools shared all 56 daemons. That is 198 machines and 760 cores.
+Each row is one night of 60 s with two waves. 253 of the 4,300 clients were real mounts.
+
+| Night | Wait p50; p99, ms | The mounts' | Longest `fsync`; publish; pause | Wrong |
+|---|---|---|---|---|
+| 700 tasks a second, 30 moves and the balancer, after 40 s | 610; 6,390 | 729; 4,817 | 2,494; 4,867; 745 | 0 |
+| The same with one move and no balancer, after 20 s | 782; 6,685 | 881; 5,931 | 4,646; 6,622; 179 | 0 |
+| 300 tasks a second, 60 moves, and the faults below | 1,556; 10,158 | 1,237; 4,227 | 4,536; 5,756; 1,392 | 12 |
+
+**That is worse than the 416 and 3,244 of [an earlier release](figures-on-many-machines.md),** which ran on another day, without TLS, gateways or witnesses.
+
+| CPU in the first night's busiest 5 s, % | Gateways | Store | Servers | Library clients | Mounts |
+|---|---|---|---|---|---|
+| The median machine; the busiest | 62; 72 | 54; 70 | 57; 67 | 62; 77 | 77; 83 |
+| Taken by the host besides | 15; 52 | 15; 59 | 15; 36 | 10; 57 | 10; 20 |
+
+These are from each machine's `/proc/stat`. We did not record the hosts' own view.
+
+Between waves the second night's p50 was about 230 ms and its p99 550. A task makes 32 requests and about 15 reads, nearly all in turn, and each takes 6 to 12 ms here. So the targets of 60 and 250 are below this network's floor for today's count of round trips.
+In a wave the one server that has the shot fills its machine and drops packets: a create's p99 was 750 ms, and the scene's step 2.6 s. What we saw on the servers:
+
+- **Packets cost more than requests.** A quiet server took 8,000 a second for about 1,200 requests, and was 40% busy. We take the rest for 4,300 links' renewals.
+- **Slowness breeds handshakes.** A client that hears nothing for 300 ms dials other servers. They logged 6,200 handshakes given up, 1,600 of them after the start, and on the busiest the threads that shake hands used as much as the shard's.
+- **After moves, writers waited out the leases of 892 sessions,** 1,543 times, against 45 without moves. Only 40 clients were slow or dead.
+- **The balancer made about 80 moves,** a quarter of them in the middle of a wave and among servers that were not full.
+
+### Faults
+A server's power was cut at 21 s and a store machine's at 36. From 50 s, 11 servers were cut off from everything for 15 s. No server had a `--rack`.
+
+Three of those 11 shards had both witnesses on their side, and were [fenced blindly](../docs/semantics.md#witnesses). Four tasks had creates lost and got `EIO`, as did their last syncs, and the audit missed their images. Those are the 12. The promises allow it, but "nothing lost" needs racks that follow the cut.
+
+The independent check ran beside that night. In 208,335 calls nothing was lost, stale or doubled. Three syncs and 45 other calls passed their bound, and 15 programs failed because that machine had no `rsync`.
+**Three of its mounts hung each other before any fault (H215),** so its last audit never ran.
