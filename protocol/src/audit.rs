@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Id;
+use crate::{Id, Ino};
 
 /// The most keys in one reply. Other clients wait while a shard makes it.
 pub const KEYS_MAX: u16 = 2048;
@@ -22,4 +22,6 @@ pub struct Excerpt {
     pub head_writes: Option<u64>,
     /// The inodes whose names an unfinished transaction is changing here.
     pub in_doubt: Vec<Id>,
+    /// Those of its files for which some client may have buffered writes, in order.
+    pub buffered: Vec<Ino>,
 }

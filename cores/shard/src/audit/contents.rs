@@ -6,8 +6,8 @@ use baton_protocol::stored::Value;
 use baton_protocol::{Entry, Extent, Id, Ino, Inode, Name};
 use bytes::Bytes;
 
-use super::past::{SERIAL_LIMIT, Version};
-use crate::format::Key;
+use super::past::Version;
+use crate::format::{Key, SERIAL_LIMIT};
 
 #[derive(Default)]
 pub struct Contents {
@@ -26,7 +26,7 @@ pub struct Contents {
 pub struct BornFile {
     pub id: Id,
     pub inode: Inode,
-    /// `None` unless all were shown. Some may be hidden by a truncate that is still being worked off.
+    /// `None` unless all were shown, and none is buffered. Some may be hidden by a truncate that is still being worked off.
     pub extents: Option<Vec<Extent>>,
 }
 
@@ -46,6 +46,10 @@ impl Contents {
         }
         if let Some(last) = contents.files.last_mut().filter(|_| is_cut) {
             last.extents = None;
+        }
+        for file in &mut contents.files {
+            file.extents
+                .take_if(|_| excerpt.buffered.binary_search(&Ino(file.id.serial())).is_ok());
         }
         Ok(Contents { next: next.map(|key| encode(&key).into()), ..contents })
     }

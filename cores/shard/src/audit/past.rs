@@ -7,10 +7,7 @@ use baton_protocol::snapshot::Era;
 use baton_protocol::stored::Value;
 use baton_protocol::{Entry, Extent, Id, Ino, Inode, Name};
 
-use crate::format::{Head, Key, Relic, StoredPage, open};
-
-/// A greater serial number does not fit in an id.
-pub(super) const SERIAL_LIMIT: u64 = 1 << 61;
+use crate::format::{Head, Key, Relic, SERIAL_LIMIT, StoredPage, open};
 
 /// Something that has been replaced, and is kept for the snapshots of these eras.
 pub struct Version {

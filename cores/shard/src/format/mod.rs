@@ -29,6 +29,8 @@ pub fn open<T: Stored>(key: &str, object: &[u8]) -> Result<T, Damaged> {
 }
 
 pub const COUNT_LIMIT: u64 = 1 << 50;
+/// A serial number from here on does not fit in an id.
+pub const SERIAL_LIMIT: u64 = 1 << 61;
 
 /// Whether each number is small enough to be a real count, which can be raised without overflow.
 pub fn are_counts<const N: usize>(counts: [u64; N]) -> bool {

@@ -8,6 +8,7 @@ use baton_protocol::codec::{Damaged, encode_onto};
 use baton_protocol::{Id, Ino, NameHash, ShardId};
 use serde::{Deserialize, Serialize};
 
+use super::SERIAL_LIMIT;
 use super::page::{Key, Page};
 
 /// The lowest two bits of a row's first byte.
@@ -28,8 +29,6 @@ const NEW_FORM: u8 = 1 << 5;
 const STRIDE: i64 = ShardId::LIMIT as i64;
 /// A stored inode begins with so many numbers.
 const FIELDS: usize = 14;
-/// A greater inode number does not fit in an id.
-const INO_LIMIT: u64 = 1 << 61;
 
 /// How one field of an inode is stored, in two bits.
 type Way = u32;
@@ -110,7 +109,7 @@ fn as_inode(mut rest: &[u8]) -> Option<([u64; FIELDS], &[u8])> {
 }
 
 fn file_in(birthplace: Id, ino: u64) -> Option<Id> {
-    (ino < INO_LIMIT).then(|| birthplace.file(Ino(ino)))
+    (ino < SERIAL_LIMIT).then(|| birthplace.file(Ino(ino)))
 }
 
 pub fn pack(entries: &[(Key, &[u8])]) -> Streams<Vec<u8>> {

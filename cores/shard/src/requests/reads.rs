@@ -141,7 +141,7 @@ impl Handler<'_> {
             _ if !admitted.rights.scope.contains(op.target()) => {
                 return self.read_scoped_root(admitted);
             }
-            Op::Audit { home, ref from, most } => return self.excerpt(home, from, most),
+            Op::Audit { home, ref from, most } => return self.excerpt(admitted, home, from, most),
             Op::Trees { ref roots, .. } => {
                 let (roots, scope) = (roots.iter().copied().collect(), &admitted.rights.scope);
                 return self.read_many(admitted, |facts| facts.trees(roots, scope, true));
