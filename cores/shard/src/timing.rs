@@ -318,9 +318,18 @@ impl Timing {
 /// Snapshots.
 impl Timing {
     /// The longest that an attempt holds changes up, if the store takes `one_append` for each record.
-    /// Transactions that are under way need a few to end.
     pub fn freeze(self, one_append: Duration) -> Duration {
         (self.0.read / 16 + one_append * 8).min(self.0.read)
+    }
+
+    /// The same for moves, while writers flush, and then for transactions, while the old ones end.
+    pub fn drain(self, one_append: Duration) -> Duration {
+        self.freeze(one_append) * 4
+    }
+
+    /// How long a transaction of so many parts may go without a verdict while a snapshot waits for it.
+    pub fn hurried_txn_limit(self, one_append: Duration, parts: usize) -> Duration {
+        (self.hidden_wait() + one_append * 3 * parts as u32).min(self.txn_limit(one_append))
     }
 
     /// How long a snapshot waits for the writers of directories, and then for those of files, if they

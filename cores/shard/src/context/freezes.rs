@@ -5,14 +5,24 @@
 
 use std::collections::BTreeMap;
 
-use baton_protocol::Id;
+use baton_protocol::{Id, Region};
 
 use crate::state::Edit;
+
+/// What may not begin in a volume. Each includes those before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Frozen {
+    #[default]
+    Nothing,
+    Moves,
+    Transactions,
+    Changes,
+}
 
 /// What has happened here in a volume since a snapshot of it was begun.
 #[derive(Clone, Copy, Default)]
 pub struct Watch {
-    pub is_frozen: bool,
+    pub frozen: Frozen,
     /// Its keys, its transactions or its regions have changed so often.
     pub changes: u64,
     pub imports: u64,
@@ -22,9 +32,13 @@ pub struct Watch {
 pub struct Freezes(pub BTreeMap<Id, Watch>);
 
 impl Freezes {
-    pub fn is_frozen(&self, id: Id) -> bool {
+    pub fn at(&self, id: Id) -> Frozen {
         let volume = if self.0.is_empty() { None } else { id.volume() };
-        volume.and_then(|it| self.0.get(&it)).is_some_and(|it| it.is_frozen)
+        volume.and_then(|it| self.0.get(&it)).map_or(Frozen::Nothing, |it| it.frozen)
+    }
+
+    pub fn hold_back(&self, region: &Region) -> bool {
+        self.0.iter().any(|(volume, it)| it.frozen >= Frozen::Moves && region.overlaps(*volume))
     }
 
     pub(super) fn note(&mut self, edit: &Edit) {

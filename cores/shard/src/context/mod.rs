@@ -17,7 +17,7 @@ use baton_protocol::witness::FromWitness;
 use baton_protocol::{Id, Now, Op, ShardId, Tick, Timestamp};
 
 use self::freezes::Freezes;
-pub use self::freezes::Watch;
+pub use self::freezes::{Frozen, Watch};
 use self::hearing::Hearing;
 use self::stored::Unstored;
 use crate::budget::Budget;

@@ -209,6 +209,9 @@ impl Exporter {
                 return None;
             }
         }
+        if cx.freezes.hold_back(&region) {
+            return None;
+        }
         // The importer's log would not have the keys that only ours has.
         if cx.log.unanchored().iter().any(|home| region.contains(home)) {
             return None;

@@ -10,7 +10,7 @@ use baton_protocol::{BlockId, Error, Extent, Id};
 use bytes::Bytes;
 
 use super::draft::{Change, Draft};
-use crate::context::Context;
+use crate::context::{Context, Frozen};
 use crate::format::{Key, Relic, Stamp};
 use crate::state::{Edit, Eras, SnapshotEdit};
 use crate::waiting::{Halt, Wait};
@@ -33,7 +33,8 @@ impl Draft<'_> {
     pub fn seal(mut self, cx: &Context) -> Result<Change, Halt> {
         let changed = self.change.puts.keys().rfind(|it| is_versioned(it)).map(|(home, _)| *home);
         // A transaction that has its verdict is what the snapshot is waiting for.
-        if self.heeds_intents && changed.is_some_and(|home| cx.freezes.is_frozen(home)) {
+        if self.heeds_intents && changed.is_some_and(|home| cx.freezes.at(home) == Frozen::Changes)
+        {
             return Err(Wait::Thaw.into());
         }
         let condemned = self.change.edits.iter().find_map(|edit| match edit {

@@ -16,6 +16,7 @@ pub enum Stage {
     Failed,
     Flushing,
     Flushed,
+    Drained,
     Still,
     /// It has ended the era.
     Ending,
@@ -35,6 +36,7 @@ pub struct Readiness {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SnapshotMessage {
     Flush(Era),
+    Drain(Era),
     Freeze(Era),
     /// Ends the era, if the volume has been still since the answer with this ticket.
     End {
@@ -54,6 +56,7 @@ impl SnapshotMessage {
     pub fn kind(&self) -> &'static str {
         match self {
             SnapshotMessage::Flush(_) => "flush",
+            SnapshotMessage::Drain(_) => "drain",
             SnapshotMessage::Freeze(_) => "freeze",
             SnapshotMessage::End { .. } => "end-era",
             SnapshotMessage::Ready(..) => "ready",

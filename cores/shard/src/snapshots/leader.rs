@@ -42,6 +42,7 @@ enum Cause {
 enum Step {
     Drawing(Lsn),
     Flushing,
+    Draining,
     Freezing,
     /// With the tickets of the shards that have yet to answer.
     Ending(Moment, BTreeMap<ShardId, Ticket>),
@@ -185,8 +186,11 @@ impl Attempt {
         };
         let next = match &mut self.step {
             Step::Drawing(lsn) => (*lsn <= cx.log.durable).then_some(Step::Flushing),
-            Step::Flushing => cover(volume, owners(Stage::Flushed)).then_some(Step::Freezing),
-            Step::Freezing if owners(Stage::Failed).next().is_some() => return false,
+            Step::Flushing => cover(volume, owners(Stage::Flushed)).then_some(Step::Draining),
+            Step::Draining | Step::Freezing if owners(Stage::Failed).next().is_some() => {
+                return false;
+            }
+            Step::Draining => cover(volume, owners(Stage::Drained)).then_some(Step::Freezing),
             Step::Freezing => cover(volume, owners(Stage::Still)).then(|| {
                 let unflushed = owners(Stage::Still).map(|(_, it)| it.unflushed).sum();
                 let tickets = owners(Stage::Still).map(|(shard, it)| (*shard, it.ticket));
@@ -226,6 +230,7 @@ impl Attempt {
         for shard in all_shards(cx, peers) {
             let command = match &self.step {
                 Step::Flushing => SnapshotMessage::Flush(era),
+                Step::Draining => SnapshotMessage::Drain(era),
                 Step::Freezing => SnapshotMessage::Freeze(era),
                 Step::Ending(_, awaited) if let Some(&ticket) = awaited.get(&shard) => {
                     let mut eras = cx.state.own.snapshots.catalogs[&volume].eras_before(era.next());

@@ -9,24 +9,29 @@ use baton_protocol::{Id, Region, SessionId, ShardId, Tick};
 
 use super::Post;
 use crate::commit::Clients;
-use crate::context::{Context, Watch};
+use crate::context::{Context, Frozen, Watch};
 use crate::format::{Key, PastCuts, Stamp};
 use crate::peer::{Readiness, SnapshotMessage, Stage, Ticket};
 use crate::state::{Call, Edit, Eras, Lsn, Role, SnapshotEdit};
 use crate::waiting::Wait;
 
-/// By volume.
 #[derive(Default)]
-pub(super) struct Member(BTreeMap<Id, Part>);
+pub(super) struct Member {
+    /// By volume.
+    parts: BTreeMap<Id, Part>,
+    /// The transactions that have outlasted a drain. Nothing is made to wait again until they have ended.
+    stuck: BTreeSet<(Id, Call)>,
+}
 
 struct Part {
     era: Era,
     leader: ShardId,
     heard: Tick,
     step: Step,
-    is_to_freeze: bool,
-    /// The transactions that were under way at the start. One may be stuck, so they end before any freeze.
-    earlier: BTreeSet<(Id, Call)>,
+    /// How far the leader has asked it to go.
+    goal: Frozen,
+    /// Nothing waits for the snapshot after this. Each step that it takes puts that off.
+    frozen_until: Tick,
     unflushed: u32,
     /// The last answer, and what had happened by then.
     told: Option<(Ticket, Stage)>,
@@ -38,11 +43,9 @@ enum Step {
     New,
     Flushing(Round),
     Flushed,
-    Frozen {
-        until: Tick,
-    },
-    /// Changes go on, but the ticket is good until one is made.
-    Thawed,
+    Draining,
+    /// Once that has lapsed, the ticket is still good until a change is made.
+    Frozen,
     Ended(Lsn),
     Failed,
 }
@@ -110,8 +113,8 @@ impl Round {
 }
 
 impl Member {
-    pub fn join(&mut self, cx: &mut Context, from: (ShardId, Id), era: Era, is_to_freeze: bool) {
-        self.part(cx, from, era).into_iter().for_each(|it| it.is_to_freeze |= is_to_freeze);
+    pub fn join(&mut self, cx: &mut Context, from: (ShardId, Id), era: Era, goal: Frozen) {
+        self.part(cx, from, era).into_iter().for_each(|it| it.goal = it.goal.max(goal));
     }
 
     /// A later attempt replaces an earlier one, and what is said of that is ignored from then on.
@@ -121,24 +124,24 @@ impl Member {
         (leader, volume): (ShardId, Id),
         era: Era,
     ) -> Option<&mut Part> {
-        if self.0.get(&volume).is_none_or(|part| part.era < era) {
+        if self.parts.get(&volume).is_none_or(|part| part.era < era) {
             thaw(cx, volume);
-            cx.freezes.0.insert(volume, Watch::default());
+            cx.freezes.0.insert(volume, Watch { frozen: Frozen::Moves, ..Watch::default() });
             let part = Part {
                 era,
                 leader,
                 heard: cx.now(),
                 step: Step::New,
-                is_to_freeze: false,
-                earlier: transactions_in(cx, volume).copied().collect(),
+                goal: Frozen::Nothing,
+                frozen_until: cx.now() + cx.timing().drain(cx.log.latency),
                 unflushed: 0,
                 told: None,
                 seen: Watch::default(),
                 is_owed_an_answer: true,
             };
-            self.0.insert(volume, part);
+            self.parts.insert(volume, part);
         }
-        let part = self.0.get_mut(&volume).filter(|part| part.era == era)?;
+        let part = self.parts.get_mut(&volume).filter(|part| part.era == era)?;
         (part.heard, part.is_owed_an_answer) = (cx.now(), true);
         Some(part)
     }
@@ -166,10 +169,9 @@ impl Member {
 
     /// Ends the freezes that have lasted too long, and forgets the attempts whose leaders have gone quiet.
     pub fn lapse(&mut self, cx: &mut Context) {
-        self.0.retain(|&volume, part| {
+        self.parts.retain(|&volume, part| {
             let is_wanted = cx.now() - part.heard < cx.timing().read_lease();
-            if matches!(part.step, Step::Frozen { until } if until <= cx.now() || !is_wanted) {
-                part.step = Step::Thawed;
+            if part.frozen_until <= cx.now() || !is_wanted {
                 thaw(cx, volume);
             }
             if !is_wanted {
@@ -180,8 +182,10 @@ impl Member {
     }
 
     pub fn poll(&mut self, cx: &mut Context, post: &mut Post, clients: &mut Clients) {
-        for (&volume, part) in &mut self.0 {
-            let stage = part.advance(cx, clients, volume);
+        let own = &cx.state.own;
+        self.stuck.retain(|it| own.intents.contains_key(it) || own.transactions.contains_key(it));
+        for (&volume, part) in &mut self.parts {
+            let stage = part.advance(cx, clients, volume, &mut self.stuck);
             let watch = cx.freezes.0[&volume];
             let seen = std::mem::replace(&mut part.seen, watch);
             let is_news = part.told.is_none_or(|(_, told)| told != stage)
@@ -200,20 +204,33 @@ impl Member {
     }
 
     pub fn check_invariants(&self, cx: &Context) {
-        let parts = self.0.iter().map(|(id, it)| (id, matches!(it.step, Step::Frozen { .. })));
-        assert!(parts.eq(cx.freezes.0.iter().map(|(id, it)| (id, it.is_frozen))));
+        assert!(self.parts.keys().eq(cx.freezes.0.keys()));
     }
 }
 
 impl Part {
-    fn advance(&mut self, cx: &mut Context, clients: &mut Clients, volume: Id) -> Stage {
+    fn advance(
+        &mut self,
+        cx: &mut Context,
+        clients: &mut Clients,
+        volume: Id,
+        stuck: &mut BTreeSet<(Id, Call)>,
+    ) -> Stage {
         let watch = cx.freezes.0[&volume];
         let has_imported = watch.imports != self.seen.imports;
+        let has_lapsed = watch.frozen == Frozen::Nothing;
         match self.step {
             // The writers of what has arrived may not have been asked.
-            Step::Flushing(_) | Step::Flushed if has_imported => self.step = Step::New,
-            Step::Frozen { .. } if has_imported => self.step = Step::Failed,
-            Step::Thawed if watch.changes != self.seen.changes => self.step = Step::Failed,
+            Step::Flushing(_) | Step::Flushed | Step::Draining if has_imported => {
+                self.step = Step::New
+            }
+            Step::Frozen if has_imported || has_lapsed && watch.changes != self.seen.changes => {
+                self.step = Step::Failed
+            }
+            Step::Draining | Step::Frozen if has_lapsed && !is_settled(cx, volume) => {
+                stuck.extend(transactions_in(cx, volume));
+                self.step = Step::Failed;
+            }
             _ => {}
         }
         loop {
@@ -227,24 +244,28 @@ impl Part {
                     match round.directories[0].is_empty() {
                         _ if !round.awaited.is_empty() => return Stage::Flushing,
                         false => Step::Flushing(Round::after(Some(round), cx, clients, volume)),
-                        true if transactions_in(cx, volume).any(|it| self.earlier.contains(it)) => {
+                        true if transactions_in(cx, volume).any(|it| stuck.contains(it)) => {
                             return Stage::Flushing;
                         }
                         true => Step::Flushed,
                     }
                 }
-                Step::Flushed if self.is_to_freeze => {
-                    cx.freezes.0.insert(volume, Watch { is_frozen: true, ..watch });
-                    Step::Frozen { until: cx.now() + cx.timing().freeze(cx.log.latency) }
+                Step::Flushed if self.goal >= Frozen::Transactions => {
+                    cx.freezes.0.insert(volume, Watch { frozen: Frozen::Transactions, ..watch });
+                    self.frozen_until = cx.now() + cx.timing().drain(cx.log.latency);
+                    Step::Draining
                 }
-                Step::Frozen { .. } | Step::Thawed if is_settled(cx, volume) => {
-                    return Stage::Still;
+                Step::Draining if self.goal == Frozen::Changes => {
+                    cx.freezes.0.insert(volume, Watch { frozen: Frozen::Changes, ..watch });
+                    self.frozen_until = cx.now() + cx.timing().freeze(cx.log.latency);
+                    Step::Frozen
                 }
-                Step::Flushed | Step::Frozen { .. } => return Stage::Flushed,
+                Step::Draining if is_settled(cx, volume) => return Stage::Drained,
+                Step::Frozen if is_settled(cx, volume) => return Stage::Still,
+                Step::Flushed | Step::Draining | Step::Frozen => return Stage::Flushed,
                 Step::Ended(lsn) if *lsn <= cx.log.durable => return Stage::Ended,
                 Step::Ended(_) => return Stage::Ending,
-                Step::Thawed | Step::Failed => {
-                    self.step = Step::Failed;
+                Step::Failed => {
                     thaw(cx, volume);
                     return Stage::Failed;
                 }
@@ -254,7 +275,12 @@ impl Part {
 }
 
 fn thaw(cx: &mut Context, volume: Id) {
-    if cx.freezes.0.get_mut(&volume).is_some_and(|it| std::mem::take(&mut it.is_frozen)) {
+    if cx
+        .freezes
+        .0
+        .get_mut(&volume)
+        .is_some_and(|it| std::mem::take(&mut it.frozen) > Frozen::Moves)
+    {
         cx.waiting.wake(Wait::Thaw);
     }
 }

@@ -4,11 +4,12 @@
 //!
 //! 1. The leader draws an era, and has the store take that.
 //! 2. **Flush.** Each member has its writers flush what they had buffered, since `close` commits nothing.
-//! 3. **Freeze.** Each makes changes wait, lets its transactions end, and answers with a ticket and the
-//!    regions that it owns.
-//! 4. **End.** Once those cover the volume, each ends the era and thaws, but only if nothing has happened
+//!    From now on it puts moves off.
+//! 3. **Drain.** Each lets its transactions end, aborts those that linger, and begins no more.
+//! 4. **Freeze.** Each makes changes wait, and answers with a ticket and the regions that it owns.
+//! 5. **End.** Once those cover the volume, each ends the era and thaws, but only if nothing has happened
 //!    since its ticket. So there was a moment at which all were as the snapshot has them.
-//! 5. When the store has that of each, the leader names the snapshot.
+//! 6. When the store has that of each, the leader names the snapshot.
 //!
 //! Changes wait for one round trip, and for no write to the store. Reads do not wait. An attempt that is
 //! disturbed is given up, and the next has a new era. **Notices** tell the members of that, and of
@@ -26,7 +27,7 @@ pub use self::leader::Leader;
 use self::member::Member;
 use self::notices::Notices;
 use crate::commit::Clients;
-use crate::context::Context;
+use crate::context::{Context, Frozen};
 use crate::peer::{Message, SnapshotMessage, Ticket};
 
 #[derive(Default)]
@@ -69,8 +70,11 @@ impl Snapshotting {
         // The leader has that level, so the cluster has.
         cx.io.raise_level(Level::L15);
         match message {
-            SnapshotMessage::Flush(era) => member.join(cx, (from, volume), era, false),
-            SnapshotMessage::Freeze(era) => member.join(cx, (from, volume), era, true),
+            SnapshotMessage::Flush(era) => member.join(cx, (from, volume), era, Frozen::Moves),
+            SnapshotMessage::Drain(era) => {
+                member.join(cx, (from, volume), era, Frozen::Transactions)
+            }
+            SnapshotMessage::Freeze(era) => member.join(cx, (from, volume), era, Frozen::Changes),
             SnapshotMessage::End { era, ticket, eras } => {
                 member.end(cx, (from, volume), (era, ticket), eras)
             }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use baton_protocol::{Error, Id, Ino, Outcome, Region, Tick, Watermark};
 
 use super::mailbox::Mailbox;
-use crate::context::Context;
+use crate::context::{Context, Frozen};
 use crate::interface::Event;
 use crate::io::StoreRefusal;
 use crate::namespace::Plan;
@@ -91,9 +91,17 @@ impl Coordinator {
 
     /// The same for those that are taking too long, as when a thief has lined many up behind a reader
     /// that ignores revocations. Their clients try again, behind whoever has been waiting.
+    ///
+    /// A snapshot waits only for the store, and not for readers, since it keeps all new ones waiting.
     pub fn abort_overdue(&mut self, cx: &mut Context, mailbox: &mut Mailbox) {
-        let limit = cx.timing().txn_limit(cx.log.latency);
-        let old = self.rounds.iter().filter(|(_, round)| cx.served().since(round.began) >= limit);
+        let (timing, one_append) = (cx.timing(), cx.log.latency);
+        let limit = |key: &(Id, Call)| match cx.freezes.at(key.0) >= Frozen::Transactions {
+            true => {
+                timing.hurried_txn_limit(one_append, cx.state.own.transactions[key].parts.len())
+            }
+            false => timing.txn_limit(one_append),
+        };
+        let old = self.rounds.iter().filter(|(key, it)| cx.served().since(it.began) >= limit(key));
         for key in Vec::from_iter(old.map(|(key, _)| *key)) {
             if cx.state.own.transactions[&key].verdict.is_none() {
                 self.decide(cx, mailbox, key, Err(Error::Raced));

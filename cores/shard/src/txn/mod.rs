@@ -26,7 +26,7 @@ use self::mailbox::Mailbox;
 use self::participant::Participant;
 pub use self::participant::refusal_of_verdicts;
 use crate::commit::Clients;
-use crate::context::Context;
+use crate::context::{Context, Frozen};
 use crate::namespace::{Plan, trial};
 use crate::peer::TxnMessage;
 use crate::routing::Routing;
@@ -55,6 +55,9 @@ impl Transactions {
         plan: Plan,
     ) -> Result<TxnId, Wait> {
         let (call, request) = (admitted.call(), &admitted.request);
+        if cx.freezes.at(request.op.target()) >= Frozen::Transactions {
+            return Err(Wait::Thaw);
+        }
         self.coordinator.charge((request.op.target(), call), admitted.rights.credential, &plan)?;
         cx.advance_watermark(call.session, &Watermark::at(request.answered_below.min(call.seq)));
         cx.charge_session(call.session, admitted.rights.credential);

@@ -255,7 +255,8 @@ impl Album {
                 sleep(world().dice.up_to(cluster.settings.leases.read / 2)).await;
             }
             self.pictures.replace(heir.pictures.take());
-            for _ in 0..6 {
+            // The heads of a removed tree go one level at a time.
+            for _ in 0..40 {
                 sleep(cluster.settings.limits.dirty_age + 2 * cluster.settings.leases.read).await;
                 let is_clean = cluster.running().iter().all(|it| it.status().dirty_bytes == 0);
                 if is_clean && page_with_past_keys().is_none() {
@@ -265,7 +266,7 @@ impl Album {
             assert_eq!(page_with_past_keys(), None, "left behind");
         };
         let audit = audit::nothing_is_left_behind_after(cluster, last_rites);
-        within(secs(600), audit).await.unwrap_or_else(|| audit::hung(cluster));
+        within(secs(1200), audit).await.unwrap_or_else(|| audit::hung(cluster));
         self.judge();
     }
 

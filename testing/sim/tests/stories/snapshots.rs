@@ -15,7 +15,7 @@ use baton_sim::picture::Picture;
 use baton_sim::workload::snapshots::Album;
 use baton_sim::world::{Gate, Machine, Rule, Traffic, ms, secs, sleep, world};
 use baton_sim::{audit, workload};
-use futures::future::join;
+use futures::future::{join, join_all, join3};
 
 use crate::stage::*;
 
@@ -303,6 +303,45 @@ fn a_schedule_keeps_the_newest_of_each_rule_and_says_when_it_cannot() {
         drop(deaf);
         sleep(READ_LEASE).await;
         assert!(!client.snapshots(album.volume).await.unwrap().1.is_failing);
+    });
+}
+
+#[test]
+fn h214_a_snapshot_is_prompt_among_constant_moves_and_renames_that_wait_for_a_reader() {
+    tell(async |stage| {
+        let ((album, dirs), cluster) = (spread_volume(&stage).await, &stage.cluster);
+        let (reader, is_over) = (cluster.client(), &Cell::new(false));
+        let slow = cluster.slow_client(&reader, ms(400));
+        let renaming = (0..6).map(async |number| {
+            let (client, it, [mut from, mut to]) =
+                (cluster.client(), name(&format!("f{number}")), dirs);
+            client.create(from, &it, Kind::File).await.unwrap();
+            sleep(ms(150) * number).await;
+            while !is_over.get() {
+                reader.lookup(from, &it).await.unwrap();
+                client
+                    .rename((from, it.clone()), (to, it.clone()), RenameMode::Replace)
+                    .await
+                    .unwrap();
+                (from, to) = (to, from);
+            }
+        });
+        let moving = async {
+            for shard in [ROOT, A].into_iter().cycle().take_while(|_| !is_over.get()) {
+                cluster.wish(dirs[0], shard);
+                sleep(ms(20)).await;
+            }
+        };
+        let taking = async {
+            for _ in 0..20 {
+                sleep(ms(700)).await;
+                let took = timed(async { album.take().await.unwrap() }).await;
+                assert!(took < ms(400), "{took:?}");
+            }
+            is_over.set(true);
+        };
+        join3(join_all(renaming), moving, taking).await;
+        slow.heal();
     });
 }
 
