@@ -86,7 +86,7 @@ fn the_late_answer_to_a_withdrawn_write_fails_no_call_that_began_after_the_refus
         for it in [&file, &rival, &file] {
             it.write(0..1).await.unwrap();
         }
-        let refusal = stage.cluster.make_store_refuse(Refusing::Log(A));
+        let refusal = stage.cluster.make_store_refuse(Refusing::Writes);
         assert!(matches!(failure_of(file.write(0..1)).await, Error::OutcomeUnknown { .. }));
         let cut = stage.cluster.isolate_client(&writer);
         let death = stage.cluster.kill_server(stage.server_of(A));
