@@ -67,6 +67,7 @@ defences! {
     EarlyAnswersNeedTheClaim,
     EarlyAnswersStayRecent,
     ContentsWaitForTheStore,
+    UpgradesWaitForTheStore,
     BlindFencesSkipInodeNumbers,
     BlindFencesSkipDirectoryIds,
     SyncsSettleEveryShard,

@@ -11,6 +11,7 @@ use baton_protocol::{
 
 use super::{Handler, Response};
 use crate::commit::Clients;
+use crate::context::Context;
 use crate::ids::ClientId;
 use crate::namespace::{Change, Written, plan};
 use crate::quarantine::{Action, Task};
@@ -63,6 +64,8 @@ impl Handler<'_> {
             return Err(Error::Overdue.into());
         }
         let answered_below = answered_below.min(call.seq);
+        let buffers = |cx: &Context| cx.state.own.holds.get(&(id, call.session)).map(Hold::buffers);
+        let may_upgrade = matches!(op, Op::Acquire { .. }) && buffers(self.cx) == Some(false);
         let (outcome, written) =
             match vouched.map_err(Halt::from).and_then(|()| self.draft_change(admitted)) {
                 Ok((change, outcome, written)) => {
@@ -94,6 +97,9 @@ impl Handler<'_> {
         let record = Completion { id, outcome: outcome.clone() };
         let credential = admitted.rights.credential;
         self.cx.log(Edit::Completed { call, credential, part: None, answered_below, record });
+        if may_upgrade && buffers(self.cx) == Some(true) {
+            self.clients.sessions.hold_upgraded(self.cx, id);
+        }
         if matches!(op, Op::Flush(_) | Op::SetAttr { change: AttrChange { size: Some(_), .. }, .. })
             && !id.is_directory()
         {

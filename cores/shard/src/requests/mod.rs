@@ -23,7 +23,6 @@ use crate::maintenance::Compaction;
 use crate::migration::Exporter;
 use crate::namespace::Draft;
 use crate::routing::Routing;
-use crate::sessions::Keeper;
 use crate::snapshots::Leader;
 use crate::state::{Lsn, Ownership};
 use crate::storage::{Cache, WriteBack};
@@ -157,7 +156,7 @@ impl Handler<'_> {
             early: None,
             reach: Default::default(),
         };
-        let keeper = Keeper::of(self.cx, op);
+        let keeper = self.clients.sessions.keeper_of(self.cx, op);
         if keeper.may_be_early()
             && self.cx.log.witnesses.is_named()
             && let Some(client) = self.clients.sessions.get_mut(admitted.client)

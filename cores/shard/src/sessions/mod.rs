@@ -21,8 +21,7 @@ use rustc_hash::FxHashMap;
 pub use self::client::ClientSession;
 use self::client::Link;
 pub use self::records::RecordShares;
-pub use self::replies::Keeper;
-use self::replies::{EarlyReplies, tell_what_is_stored};
+use self::replies::{EarlyReplies, Keeper, tell_what_is_stored};
 use self::room::ReplyRoom;
 use self::window::FlowWindow;
 use crate::context::Context;
@@ -44,6 +43,8 @@ pub struct Sessions {
     inquiring: BTreeSet<ClientId>,
     /// The files whose contents have been changed by edits that the store does not have yet.
     unstored_contents: BTreeMap<Id, Lsn>,
+    /// The same for those on which a hold that existed already has been given the right to buffer.
+    unstored_upgrades: BTreeMap<Id, Lsn>,
     room: ReplyRoom,
     /// The store was known to refuse the log at the last tick.
     was_refused: bool,

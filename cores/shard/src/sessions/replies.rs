@@ -119,6 +119,21 @@ impl Sessions {
         }
     }
 
+    /// The latest edits have let an existing hold buffer. If those were lost, its token would stay good. Its
+    /// client would then not expire, and would commit writes that readers and truncates have passed.
+    pub fn hold_upgraded(&mut self, cx: &Context, file: Id) {
+        if cx.log.witnesses.is_named() && !is_off(Defence::UpgradesWaitForTheStore) {
+            self.unstored_upgrades.insert(file, cx.log.latest);
+        }
+    }
+
+    pub fn keeper_of(&self, cx: &Context, op: &Op) -> Keeper {
+        match self.unstored_upgrades.contains_key(&op.target()) {
+            true => Keeper::of(cx, op).without_witnesses(),
+            false => Keeper::of(cx, op),
+        }
+    }
+
     fn shows_unstored_contents(&self, fact: &Fact) -> bool {
         match fact {
             Fact::Name { .. } | Fact::Quota { .. } => false,
@@ -132,6 +147,7 @@ impl Sessions {
 
     /// Sends the parked replies that may leave now, and answers the questions about early ones.
     pub fn release_replies(&mut self, cx: &mut Context) {
+        self.unstored_upgrades.retain(|_, lsn| *lsn > cx.log.durable);
         self.unstored_contents.retain(|_, lsn| *lsn > cx.log.durable);
         for id in std::mem::take(&mut self.inquiring) {
             self.answer_inquiry(cx, id);

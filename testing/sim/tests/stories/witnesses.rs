@@ -125,6 +125,29 @@ fn a_client_that_has_been_away_for_many_blind_fences_reports_no_loss_of_what_was
     baton_known_bugs::expect_failure("K43", "nothing is lost, and the sync gave", || tell(66));
 }
 
+/// The hold would outlive its right to buffer, so nothing would tell the writer (W218).
+#[test]
+fn no_write_is_buffered_under_an_old_hold_until_the_store_has_that_right() {
+    needs(Defence::UpgradesWaitForTheStore, "stale read", async |stage| {
+        let writer = client(&stage).await;
+        let file = writer.open(stage.file, Access::Write);
+        let (kind, mode) = (LockKind::Range, LockMode::Shared);
+        file.lock(Lock { kind, mode, owner: 1, pid: 1, first: 0, last: 0 }, false).await.unwrap();
+        let (no_appends, flushes) = (Rule::lose(is_append_by(OWNER)), Gate::default());
+        let _slow = Rule::hold(&flushes, sent_by(&writer, None, is_flush));
+        let outage = async {
+            sleep(ms(10)).await;
+            kill(&stage, [OWNER, WITNESSES[0], WITNESSES[1]]).heal();
+            drop(no_appends);
+            Fault::new(move || flushes.open()).heal_after(secs(6));
+            stage.cluster.client().truncate(stage.file, 0).await.unwrap();
+        };
+        futures::join!(file.write(0..4), outage).0.unwrap();
+        _ = file.sync().await;
+        stage.cluster.client().open(stage.file, Access::Read).read(0..4).await.unwrap();
+    });
+}
+
 /// Its client would have forgotten a hold that the successor still knows.
 #[test]
 fn no_hold_comes_back_when_three_servers_die_just_after_it_was_given_up() {
