@@ -50,6 +50,21 @@ leaves a reader behind. Readers were forgotten by the clock of time served, whic
 for that clock (`7afaa07`). A unit test shows the leak and the fix. We have not repeated the outage at full size, so we do not know that this was all of the growth.
 A shard whose store dies *during its replay* does no housekeeping, and still keeps each old link's reader and requests until the store returns.
 
+## A second pass
+The pause was 61 to 69 ms with 2,000 clients, and once 1.5 s under heavy load. A profile gave about 20 ms of the two shards' threads for each move, mostly in splitting, encoding, decoding and absorbing the bundle. The rest is waiting.
+
+| Change | Why |
+|---|---|
+| Chunks go ahead until 96 KiB are left, or the rest stops shrinking | Up to 1.5 MB were left. With 1,000 clients bundles now have 0.15 to 0.23 MB |
+| Each logged chunk prolongs the offer, up to 2 *R* | A busy shard ran out of its 0.75 s, and put all the rest into the bundle |
+| A bundle goes whole only if the importer says that it lacks the chunks | It did after 375 ms without an answer, so a slow importer got up to 48 MB more |
+| The export and the import wait for no append in flight, and the import goes ahead of the requests that have waited | Each could wait for a large group commit |
+| The offer travels on the bundle's connection | A large bundle dialled in mid-pause, behind the handshakes of all the clients that had been sent to the importer |
+
+The last four were found by reading. **None has been timed by itself, or on a quiet machine.** Together they gave 27 to 48 ms with 1,000 clients on four cores at a load of 150.
+On separate machines with 4,300 clients the longest pause went from 1,044 to 745 ms, in two runs that differed in much else. There a bundle with 128 dirty bytes still took 260 ms.
+We suspect the four packets that each holder costs, which compete with the appends and the bundle.
+
 ## What is left
 [docs/scale-failures.md](figures-of-the-three-failures.md) has the figures. The longest pause of a run fell from 211 to 289 ms to 60 to 126, and p99 from over three times that
 without moves to about twice: on the target, not safely under it. Every writer meets every move, and one shard serves only 20 to 35 syncs per writer in a second, so the calls that meet a move are more than 1%

@@ -112,6 +112,6 @@ We ran 73,600 in all modes, on the code as it changed from 799bf1cb to 4c2c4ec2.
 | 40002634 (`--damage`) | The lost head of a removed directory was put back, and its removed child was then reported as damaged |
 | 40041232 (`--gateways`) | It ran out of steps. It passes since [heartbeats are simulated for each link](bugs/H118-one-overdraft-a-second.md#a-seed-that-only-looked-the-same) |
 | 40044451 (`--slow-store`, on ff4ab8a0) | A sync of all files took 8.8 s, beyond its bound. Not traced, and on later code it takes another course (K61) |
-| 40201281 (`--volumes`) | A quota was lifted while its volume's root moved. Another shard heard of that after the call had returned, and refused a write meanwhile |
-| 40202847 (`--volumes`) | A writer met a full store, and could not reach its shard for the next 9 s. For at least 0.2 s after that, others' `stat` of its file still got `ENOSPC`, though there was room |
+| 40201281 (`--volumes`) | A quota was lifted while its volume's root moved. Another shard heard of that after the call had returned, and refused a write meanwhile. The exporter now tells of the table too. The seed was not replayed |
+| 40202847 (`--volumes`) | A writer met a full store, and could not reach its shard for the next 9 s. For at least 0.2 s after that, others' `stat` of its file still got `ENOSPC`, though there was room. A late `Keeping` can do that, so it now echoes its request's nonce. The seed was not replayed |
 | 40208278 (`--buffer-names`) | A sync took 1.2 s with no fault. With no cache and pages of 200 bytes, its shard read leaves one after another, and a move made that begin again (K61) |

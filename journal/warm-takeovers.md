@@ -32,6 +32,7 @@ A compaction changes a layout and not its inode. But it revokes nothing either, 
         --clients 100 --tasks-per-second 30 --warm-up 15 --seconds 12
 
 Caches were still warming in that run, and each kill came after its calm wave, which flatters it. We did not run it on the older code, whose benchmark cannot strike that server.
+Whole tasks on RADOS, with 40 clients and three strikes of each kind, made 30.6 requests with no fault, 30.6 with a kill and 31.3 with a freeze.
 
 ## What is left
 A call does not wait for the `Reclaim`. While a successor loads the pages, its first clients therefore ask for a few directories singly.
