@@ -30,19 +30,21 @@ use crate::families::Families;
 use crate::heat::Heat;
 use crate::picture::{Picture, owner};
 
-/// Requests a second that make a server busy. So does a shard that uses half a processor.
+/// Requests a second that make a server busy. So does a shard that uses most of a processor. One that is
+/// woken for each request uses half of one long before any has to wait.
 pub const BUSY: u32 = 5000;
-const BUSY_UTILISATION: f64 = 0.5;
+const BUSY_UTILISATION: f64 = 0.8;
 /// How far above the mean a server must be.
 const TRIGGER: f64 = 1.2;
 const SUSTAINED: Duration = Duration::from_secs(4);
 /// Noise can hold a server just over the trigger for a few seconds, so below this it takes longer.
 const GROSS: f64 = 1.5;
 const SUSTAINED_MILDLY: Duration = Duration::from_secs(12);
-/// Shots that were throttled by one server speed up unevenly on many, and by then no server may be
-/// busy. So a plan may be corrected this many times, each within [`CORRECTION`] of the last.
+/// Shots that were throttled by one server speed up unevenly on many, and by then a server may be only
+/// nearly busy. So a plan may be corrected this many times, each within [`CORRECTION`] of the last.
 const CORRECTIONS: u32 = 2;
 const CORRECTION: Duration = Duration::from_secs(8);
+const NEARLY_BUSY: f64 = 0.75;
 const REST: Duration = Duration::from_secs(30);
 /// For what somebody else has moved.
 const COURTESY: Duration = Duration::from_secs(10);
@@ -125,7 +127,7 @@ impl Balancer {
         if shifts_load || !self.planned.is_empty() {
             self.measuring_until = now + SUSTAINED;
         } else if !rules.off && now >= self.measuring_until {
-            self.plan(now, &mut picture);
+            self.plan(now, rules, &mut picture);
         }
 
         while self.in_flight.len() < most
@@ -183,7 +185,7 @@ impl Balancer {
         self.strained = servers.into_keys().map(since).collect();
     }
 
-    fn plan(&mut self, now: Tick, picture: &mut Picture) {
+    fn plan(&mut self, now: Tick, rules: &Rules, picture: &mut Picture) {
         let sustained = self.strained.iter().filter(|&(&server, &since)| {
             let is_gross = picture.load(server) > GROSS * picture.mean();
             now - since >= if is_gross { SUSTAINED } else { SUSTAINED_MILDLY }
@@ -191,7 +193,8 @@ impl Balancer {
         let mut exporters: BTreeSet<_> = sustained.map(|(&server, _)| server).collect();
         let is_correction = exporters.is_empty();
         if self.corrections_left > 0 && now < self.measuring_until + CORRECTION {
-            exporters.extend(fresh(&self.reports, now).map(|report| report.server));
+            let servers = fresh(&self.reports, now).map(|report| report.server);
+            exporters.extend(servers.filter(|it| picture.load(*it) >= NEARLY_BUSY * rules.busy()));
         }
         exporters.retain(|&server| picture.load(server) > threshold(picture));
 

@@ -169,6 +169,16 @@ fn what_is_left_after_a_wave_is_not_worth_spreading() {
 }
 
 #[test]
+fn a_plan_is_not_corrected_for_a_server_that_is_far_from_busy() {
+    let mut farm = Farm::of(24, 1);
+    (0..24).for_each(|number| farm.heat(shot(number), 300.0));
+    farm.owners.insert(shot(24), ShardId(1));
+    farm.heat(shot(24), 1500.0);
+    let moves = farm.run(60);
+    assert!(!moves.is_empty() && moves.iter().all(|wish| wish.from.0 == 0), "{moves:?}");
+}
+
+#[test]
 fn a_server_that_joins_gets_its_share() {
     let mut farm = Farm::of(23, 1);
     (0..96).for_each(|number| farm.heat(shot(number), 4000.0));
