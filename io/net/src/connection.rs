@@ -145,7 +145,6 @@ impl Connection {
         let length = (bytes.len() - start - LENGTH) as u32;
         bytes[start..start + LENGTH].copy_from_slice(&length.to_le_bytes());
         self.outbox.bytes = bytes;
-        self.silence.iter().for_each(|silence| silence.sent());
     }
 
     fn poll_flush(&mut self, cx: &mut Context) -> Poll<Result<(), Error>> {
@@ -246,6 +245,15 @@ impl<T: Serialize> Sender<T> {
     /// Holds the message back until [`Sender::flush`], so that many share one system call. Breaks
     /// the connection if the other end is far behind and has stopped reading.
     pub fn queue(&self, message: &T) {
+        let mut connection = self.0.lock();
+        connection.queue(message);
+        if let (Some(silence), Some(_)) = (&connection.silence, &connection.transport) {
+            silence.sent();
+        }
+    }
+
+    /// The same for a message that has no answer, so that silence after it is no cause for suspicion.
+    pub fn queue_unanswered(&self, message: &T) {
         self.0.lock().queue(message);
     }
 

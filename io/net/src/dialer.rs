@@ -1,5 +1,6 @@
 //! Finds the server that runs a shard, and keeps finding it as servers come and go.
 
+mod informants;
 mod turns;
 mod ways;
 
@@ -10,17 +11,15 @@ use std::time::Duration;
 
 use baton_protocol::message::{MESSAGE_MAX, Rights, ToClient, ToShard};
 use baton_protocol::{Denial, Identity, SessionId, ShardId, Tick, Timestamp, shorten_for_drift};
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{SetOnce, watch};
 use tokio::time::{sleep, timeout};
 
+use self::informants::Informants;
 use self::ways::Ways;
 use crate::activity::Activity;
 use crate::greeting::{self, About, Hello, Purpose, Welcome};
-use crate::names::Packets;
 use crate::security::{Credential, SessionSecret};
 use crate::{Cluster, Connection, Error, Receiver, Sender, Server, clock, names};
 
@@ -36,8 +35,6 @@ const SURVEY_GAP: Duration = Duration::from_millis(50);
 /// How long a server has to answer a survey before another is asked too.
 const HEDGE: Duration = Duration::from_millis(100);
 const SURVEY: Duration = Duration::from_secs(3);
-/// The first survey is not repeated, so it must outwait a busy server that has taken the connection.
-const FIRST_SURVEY: Duration = Duration::from_secs(10);
 /// A client asks for news about this often even if all is well. Otherwise every server could have
 /// moved to a new address by the time that it has a reason to ask.
 const SURVEY_EVERY: Duration = Duration::from_secs(4);
@@ -72,6 +69,7 @@ struct Shared {
     links: Mutex<BTreeMap<Path, Links>>,
     ways: Mutex<Ways>,
     turns: turns::Turns,
+    informants: Informants,
     sessions: Mutex<BTreeMap<SessionId, SessionSecret>>,
     surveys: watch::Sender<Surveys>,
     /// Surveys run here. A caller's runtime may end first, as a shard's does, and a survey that
@@ -149,7 +147,9 @@ impl Dialer {
         credential: Option<Credential>,
     ) -> Result<Dialer, Error> {
         let asked = clock::tick();
-        let cluster = survey((seeds.to_vec(), Vec::new()), None, credential.as_ref()).await?;
+        let cluster = Informants::default()
+            .survey((seeds.to_vec(), Vec::new()), None, credential.as_ref())
+            .await?;
         let lease = cluster.no_witnesses_for;
         let dialer = Dialer::knowing(cluster, seeds, credential);
         dialer.rule_out_witnesses(asked, lease);
@@ -172,6 +172,7 @@ impl Dialer {
             links: Mutex::default(),
             ways: Mutex::default(),
             turns: Default::default(),
+            informants: Informants::default(),
             sessions: Mutex::default(),
             surveys: watch::Sender::default(),
             runtime: Handle::current(),
@@ -392,7 +393,9 @@ impl Dialer {
         addresses.dedup();
         let addresses = (addresses, self.narrowed_addresses());
         let asked = clock::tick();
-        if let Ok(news) = survey(addresses, Some(cluster.id), self.credential()).await {
+        if let Ok(news) =
+            self.0.informants.survey(addresses, Some(cluster.id), self.credential()).await
+        {
             self.rule_out_witnesses(asked, news.no_witnesses_for);
             self.learn(news);
         }
@@ -485,43 +488,6 @@ async fn follow_roster(dialer: Weak<Shared>) {
                 }
             };
             tokio::select! { _ = timeout(Dialer::WATCH, watch.recv::<()>()) => {}, () = is_needless => {} }
-        }
-    }
-}
-
-/// Asks the servers in a random order, so that one with old news is not believed for long.
-async fn survey(
-    (mut addresses, narrowed): (Vec<String>, Vec<String>),
-    cluster: Option<u64>,
-    credential: Option<&Credential>,
-) -> Result<Cluster, Error> {
-    let mut failure = Error::Unreachable(addresses.join(", "));
-    fastrand::shuffle(&mut addresses);
-    let ask = async |address: String| {
-        let hello =
-            Hello { cluster, purpose: Purpose::Survey, secret: None, about: About::default() };
-        let packets = Packets::to(&address, &narrowed);
-        let stream = timeout(SURVEY, names::connect_with(&address, packets)).await??;
-        match greeting::call(stream, None, credential, &hello).await? {
-            (_, Welcome::Cluster(news)) if cluster.is_none_or(|id| id == news.id) => Ok(news),
-            _ => Err(Error::Junk),
-        }
-    };
-    let ask = async |address: String| {
-        // The first survey is not repeated, so it must outwait the resolver.
-        if cluster.is_none() {
-            names::resolved(&address).await;
-        }
-        timeout(if cluster.is_none() { FIRST_SURVEY } else { SURVEY }, ask(address)).await
-    };
-    let mut asking = FuturesUnordered::new();
-    loop {
-        asking.extend(addresses.pop().map(ask));
-        match timeout(HEDGE, asking.next()).await {
-            Ok(Some(Ok(Ok(news)))) => return Ok(news),
-            Ok(Some(Ok(Err(error)))) if Error::is_final(&error) => failure = error,
-            Ok(None) => return Err(failure),
-            _ => {}
         }
     }
 }

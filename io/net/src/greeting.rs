@@ -68,7 +68,7 @@ pub struct Peer {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
-    /// Answered by [`Welcome::Cluster`].
+    /// Answered by [`Welcome::Cluster`]. So is each `()` that follows, unless the server has hung up.
     Survey,
     /// The server hangs up once its roster has a later revision than this.
     Watch(u64),

@@ -26,6 +26,8 @@ struct Farm {
     freeze: Arc<SetOnce<()>>,
     /// The next connection that asks for a link is kept open, and never answered.
     swallows_a_dial: Arc<Mutex<bool>>,
+    /// The connections that were made for surveys, and the surveys.
+    surveys: Arc<Mutex<(u32, u32)>>,
 }
 
 impl Farm {
@@ -43,6 +45,7 @@ impl Farm {
             addresses,
             freeze: Arc::default(),
             swallows_a_dial: Arc::default(),
+            surveys: Arc::default(),
         };
         farm.host_on(0, 1);
         for (me, listener) in (0..).zip(listeners) {
@@ -79,7 +82,16 @@ impl Farm {
             let welcome = if to == me { Welcome::Echo(bytes) } else { Welcome::Cluster(cluster) };
             return connection.send(&welcome).await;
         }
-        if hello.purpose == Purpose::Survey || server != me {
+        if hello.purpose == Purpose::Survey {
+            self.surveys.lock().0 += 1;
+            loop {
+                let news = Welcome::Cluster(self.told.lock().clone());
+                self.surveys.lock().1 += 1;
+                connection.send(&news).await?;
+                connection.recv::<()>().await?;
+            }
+        }
+        if server != me {
             return connection.send(&Welcome::Cluster(cluster)).await;
         }
         if std::mem::take(&mut *self.swallows_a_dial.lock()) {
@@ -122,6 +134,20 @@ async fn a_link_to_a_silent_host_breaks_once_its_shard_is_taken_over() {
     link.0.send(&ToShard::Renew { nonce: 0 });
     assert!(link.1.recv().await.is_err());
     assert_eq!(term_behind(&mut dial(&dialer).await).await, 2);
+}
+
+#[tokio::test]
+async fn surveys_share_connections_and_yet_bring_the_latest_news() {
+    let farm = Farm::start().await;
+    let dialer = farm.dialer().await;
+    for term in 2..40 {
+        farm.host_on(0, term);
+        while dialer.cluster().term_of(ShardId(0)) < term {
+            dialer.refresh().await;
+        }
+    }
+    let (connections, surveys) = *farm.surveys.lock();
+    assert!(connections < surveys, "{connections} connections for {surveys} surveys");
 }
 
 #[tokio::test]

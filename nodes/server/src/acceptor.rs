@@ -32,6 +32,8 @@ pub const GREETING: Duration = Duration::from_secs(5);
 const EVICTION: Duration = Duration::from_millis(1500);
 /// That is fewer than the seats that strangers may have, so the last address still finds one.
 const RELAYS_PER_GREETING: usize = 4;
+/// No honest caller asks for news again so soon.
+const SURVEY_REST: Duration = Duration::from_millis(40);
 const CLIENT_NAME_MAX: usize = 255;
 const REPORT_MAX: usize = 16 << 10;
 
@@ -140,7 +142,17 @@ async fn serve(
     let astray = hello.cluster.is_some_and(|id| id != cluster.id);
     match hello.purpose {
         _ if astray => direct(node, connection).await,
-        Purpose::Survey => direct(node, connection).await,
+        Purpose::Survey => {
+            send_news(&node.dialer, &mut connection).await?;
+            let Some(_seat) = parts.seats.take_spare(rights.credential) else { return Ok(()) };
+            drop(place);
+            let mut connection = connection.limit(0);
+            while let Ok(Ok(())) = timeout(2 * Dialer::WATCH, connection.recv()).await {
+                send_news(&node.dialer, &mut connection).await?;
+                sleep(SURVEY_REST).await;
+            }
+            Ok(())
+        }
         Purpose::Heartbeats { to } | Purpose::Witness { to } | Purpose::Echo { to, .. }
             if to != node.me.shard =>
         {
@@ -234,6 +246,10 @@ async fn direct(node: &Node, connection: Connection) -> Result<(), Error> {
 }
 
 pub async fn tell_of(dialer: &Dialer, mut connection: Connection) -> Result<(), Error> {
+    send_news(dialer, &mut connection).await
+}
+
+async fn send_news(dialer: &Dialer, connection: &mut Connection) -> Result<(), Error> {
     let cluster = Cluster {
         no_witnesses_for: dialer.no_witnesses_for(),
         ..Cluster::clone(&dialer.cluster())

@@ -109,6 +109,12 @@ impl Seats {
         self.take_some(credential, 1)
     }
 
+    /// For a connection that its caller can do without. It gets none unless most seats are free.
+    pub fn take_spare(&self, credential: u64) -> Option<Seat> {
+        let are_plenty = self.taken.lock().total() < self.limit / 4;
+        are_plenty.then(|| self.take(credential).ok())?
+    }
+
     /// A link for blocks can also have a thousand calls that wait for buffers.
     pub fn take_for_blocks(&self, credential: u64) -> Result<Seat, Error> {
         self.take_some(credential, 2)

@@ -33,6 +33,8 @@ pub(super) struct Ways {
     shunned: BTreeMap<ShardId, Tick>,
     /// It loses large packets and no relay does better, so its connections keep to small ones. The same.
     narrowed: BTreeMap<ShardId, Tick>,
+    /// Until when it is taken to accept connections.
+    accepted: BTreeMap<ShardId, Tick>,
 }
 
 impl Dialer {
@@ -202,14 +204,16 @@ impl Dialer {
         links.filter_map(|(_, link)| link.upgrade()).for_each(|link| link.lock().close());
     }
 
-    /// Only its kernel need answer. It is greeted so that it does not log a stranger.
+    /// Only its kernel need answer. A host that does is probably busy, so it is left alone for a while.
     async fn accepts(&self, host: &Server) -> bool {
-        let Ok(Ok(stream)) = timeout(CONNECT, names::connect(&host.address)).await else {
-            return false;
-        };
-        let hello = self.hello(Purpose::Echo { to: host.shard, bytes: Vec::new() });
-        _ = timeout(HEDGE, greeting::call(stream, None, self.credential(), &hello)).await;
-        true
+        if self.0.ways.lock().accepted.get(&host.shard).is_some_and(|it| clock::tick() < *it) {
+            return true;
+        }
+        let accepts = matches!(timeout(CONNECT, names::connect(&host.address)).await, Ok(Ok(_)));
+        if accepts {
+            self.0.ways.lock().accepted.insert(host.shard, clock::tick() + CONNECT);
+        }
+        accepts
     }
 
     /// Whether so many bytes get to the host and back through this relay.

@@ -28,7 +28,10 @@ impl Drop for Cork {
 }
 
 pub(crate) fn send(link: &Arc<Sender<ToShard>>, message: &ToShard) {
-    link.queue(message);
+    match message {
+        ToShard::Request(_) | ToShard::Renew { .. } | ToShard::Settle(_) => link.queue(message),
+        _ => link.queue_unanswered(message),
+    }
     QUEUED.with_borrow_mut(|queued| match queued {
         Some(links) if links.iter().any(|it| Arc::ptr_eq(it, link)) => {}
         Some(links) => links.push(link.clone()),
