@@ -68,3 +68,9 @@ cluster that has never been busy still meets one server.
 ## Limits
 It weighs requests, not their cost, and takes all servers to be equally fast. It cannot split one directory. It runs beside shard 0
 and keeps nothing durable, so after a takeover of that shard it starts measuring afresh, and has forgotten whose siblings to deal.
+
+## Too many moves in a full night
+On 24 separate servers with 4,300 clients, the balancer made about 80 moves in 100 s. Many were from servers with 1,300 to 3,000 requests a second, and each paused for 100 to 600 ms.
+A correction of a plan could take load from any server above the mean. Now that server must have three quarters of what makes one busy. And a shard is busy at 80% of a processor, not half, which it uses at a few thousand requests a second just for being woken. Neither has been tried at that size.
+
+We also tried to stop relieving a server once it is down to half of busy. That left one server with eleven times the mean in `shots_that_turn_hot_at_once_…`, so a busy server is still brought down to the mean.

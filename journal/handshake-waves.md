@@ -12,3 +12,7 @@ Resumption was not tried. After a takeover the callers go to a server that has g
 
 ## What is left
 Once connected, 10,000 readers take two of the four cores at rest, and a write waits 3 to 6 s, with the clients using three quarters of the processors. That needs a larger machine to judge.
+
+## Benchmarks that dial early
+A mount dials every server at its start. The benchmarks' library clients dial when they first need to, so a wave on a server that few have used brings up to 2,000 handshakes into its tasks' waits. In a profile of a cold wave they took 29% of the servers' time, as much as all shards.
+`bench --dial-early` has those clients dial as mounts do. It is off so that runs compare with older ones. Use it to stand for a farm of mounts.

@@ -136,7 +136,8 @@ pub enum Op {
     },
     /// As `CatchUp`, with a `ToClient::Warn`. It is for a writer that buffers, and lets it leave writes in its
     /// buffer that end within the file's last page, or before. That holds until the writer next gets a
-    /// `FlushRequest` or a `Watched`, and for a read lease at most.
+    /// `FlushRequest` or a `Watched`, and for a read lease at most. A crowd is not warned: the answer
+    /// is `Error::TooLarge`, and the writer sends a `CatchUp` instead.
     Warn {
         id: Id,
     },
