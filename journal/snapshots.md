@@ -31,7 +31,7 @@ A block whose check was deferred to a backlog has lost that era, and counts as o
 `cores/shard/src/snapshots/mod.rs` has the steps, and `testing/model/src/snapshots.rs` shows that each of seven rules is needed.
 
 - **The freeze is only advice.** Every edit passes `Context::log`, and one that a snapshot could notice spoils the shard's ticket. So a path that forgets to wait costs an attempt, and never a wrong snapshot.
-  Moves and transactions need not know of snapshots: the first design parked exports and refused new prepares.
+  The first design relied on parking exports and refusing new prepares.
 - **No write to the store lies within the pause.** A shard thaws as it logs the era's end, and only its answer waits for the store.
 - **The owner of the volume's top directory leads,** and not the root's. With the names in the table of volumes, each snapshot would send every volume's names to every shard.
 - **Eras merge:** an era that either side has given up stays so. Notices and bundles therefore need no order and no revision.
@@ -45,3 +45,37 @@ Instead the state lists, for each snapshot, the directories in which it is the n
 To bound the list, a directory can be replaced in it by its birthplace, which gets a mark for it, as the counts of heads are passed on. A moved directory leaves its marks behind, so its importer looks at it once.
 
 A file that had been removed and not yet reaped when a snapshot was taken is kept with it, although no name leads there.
+
+## H214: attempts starved
+The first version only froze changes, and trusted retries for the rest. 2,500 seeds of the simulator agreed, since it demands no speed of a snapshot. The independent check moves four regions a second
+and keeps renames waiting a second for cached names. There only 2 of about 8 snapshots were taken, and one failed after 28.8 s with no fault.
+
+A longer freeze would have stopped all changes for as long as the slowest rename. Instead moves wait from the flush on, and a new step, the drain, begins no transaction and aborts those that wait for a reader.
+Their clients try again. Other changes go on meanwhile. A transaction that outlasts a drain is remembered, and nothing is made to wait again until it has ended.
+
+`baton-check run --snapshots --faults none --seconds 40` then took 16 of 16: thirteen in 0.4 to 1.0 s, and the others in 1.1, 1.3 and 3.7 s. The machine's load was near 200, and an `fsync` took up to 2.8 s.
+
+## fsck
+Walking each snapshot would take the files times the snapshots. Summing names against inodes for each snapshot fails on a busy directory, since a value that is replaced between two excerpts is met twice.
+So `fsck` checks each kept version once, against the newest snapshot that spans it. A hidden extent, or one of a removed file, can be kept after its block has rightly gone, so a missing block counts only if the shard shows it in some snapshot.
+
+## Figures
+Four servers on four cores of a busy machine, with the store in memory. A volume was filled by `baton bench rate --files 500000 --prepare`, and with 20 files of 10 MiB.
+
+| | |
+|---|---|
+| `baton snapshot create`, empty | 36 ms |
+| The same, full | 70 ms with the 20 files just closed, then 36 to 44 ms |
+| Pages before and after `baton rm` of all | 4.5 MB, 21.0 MB. Past keys are compressed, but not packed as live ones are |
+| `find` in the snapshot, through a mount | 5.6 s |
+| Blocks and pages, 8 s after the snapshots were deleted | none, 6.5 MB |
+| After 16 s | none, 6 kB |
+
+The night with 100 clients, one run for each seed. The noise is larger than the 5% that it should show.
+
+| | Task p99, ms | Servers' CPU, s | Store writes for a task |
+|---|---|---|---|
+| 10 s, plain directory | 77, 141, 75 | 4.62, 5.07, 4.25 | 17.7, 18.0, 17.5 |
+| 10 s, volume with a quota | 76, 112, 85 | 5.03, 5.05, 4.65 | 17.8, 17.6, 17.6 |
+| 20 s, volume with a quota | 181, 63 | 7.82, 7.86 | 13.0, 12.2 |
+| 20 s, and `--keep 5s=3` | 172, 52 | 7.96, 7.96 | 12.8, 12.1 |

@@ -79,3 +79,14 @@ the servers' 26,000 samples, without what they call or what was inlined into oth
 After that, 5,000 seeds of `--volumes` passed, with 90,255 refusals and 54,973 volumes removed. Each ends by comparing every volume's usage with a walk.
 Three rules were switched off in turn, to see the tests fail. Refusing any flush lost a write in the first seed. Refusing without a census failed three stories, and no random run, which does not judge
 whether a volume was really full. A scope that opens any volume failed the test with a modified client.
+
+## The census with 24 servers
+Each server had one volume, and one mount called `statfs`. All ran on four cores of a busy machine, for 8 s each.
+
+| | Of a core, for each server |
+|---|---|
+| No volumes | 3.3% |
+| 24 idle volumes | 3.4% |
+| Each asked once a second | 3.8% |
+| One asked 151 times a second | 4.1% |
+| All asked, 2,342 times a second together | 10.5%, and a p99 of 21 ms |
