@@ -74,19 +74,29 @@ pub enum Writing {
     /// The lock of a page: the next that it writes, or one of a piece that has been answered.
     AwaitsPage,
     AwaitsBuffer,
+    /// Neither our answer nor a write-back, nor anything else that we know by name.
+    AwaitsUnknown,
 }
 
-/// `None` while the thread runs, or its write waits for something else.
+/// `None` while the thread runs, or waits for our answer, a write-back or the inode's lock.
 pub fn writing(thread: u32) -> Option<Writing> {
-    let stack = stack_of_sleeper(thread).ok().filter(|it| !it.is_empty())?;
-    if !is_in_a_write(&stack) {
-        Some(Writing::No)
-    } else if stack.contains("fault") {
-        Some(Writing::AwaitsBuffer)
-    } else {
-        let waits = stack.contains("folio_wait_bit") || stack.contains("folio_lock");
-        (waits && !stack.contains("writeback")).then_some(Writing::AwaitsPage)
-    }
+    writing_in(&stack_of_sleeper(thread).ok()?)
+}
+
+/// Some kernels hide the functions that sleep, and show only their caller.
+fn writing_in(stack: &str) -> Option<Writing> {
+    let innermost = stack.lines().next()?;
+    let locks = ["folio_wait_bit", "folio_lock", "filemap_get_folio"];
+    Some(match () {
+        () if !is_in_a_write(stack) => Writing::No,
+        () if stack.contains("fault") => Writing::AwaitsBuffer,
+        () if stack.contains("writeback") || stack.contains("request") => return None,
+        () if is_in_a_write(innermost) => return None,
+        () if stack.contains(locks[0]) || locks.iter().any(|it| innermost.contains(it)) => {
+            Writing::AwaitsPage
+        }
+        () => Writing::AwaitsUnknown,
+    })
 }
 
 /// Whether a thread that is not asleep has ended, or is seen outside any write. It blocks.
@@ -150,4 +160,16 @@ pub fn would_have_shown_its_wait(thread: u32) -> Option<bool> {
 
 fn is_before_lookup(stack: &str) -> bool {
     (stack.contains("lookup_slow") || stack.contains("walk_component")) && !stack.contains("fuse_")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Writing::*, writing_in};
+
+    #[test]
+    fn a_wait_for_a_page_is_known_without_the_function_that_sleeps() {
+        let inner = ["folio_wait_bit_common", "__filemap_get_folio", "reclaim\nfilemap_get_folio"];
+        let seen = inner.map(|it| writing_in(&format!("{it}\nfuse_file_write_iter")));
+        assert!(seen == [AwaitsPage, AwaitsPage, AwaitsUnknown].map(Some));
+    }
 }

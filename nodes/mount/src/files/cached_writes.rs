@@ -224,12 +224,13 @@ impl Files {
         (thread, fetcher): (u32, Caller),
         pages: &Range<u64>,
     ) -> Result<()> {
-        let began = now();
+        let (began, mut understood_at) = (now(), now());
         loop {
             let writing = stacks::writing(thread);
             let is_blocked = match writing {
                 Some(Writing::No) => return Ok(()),
                 Some(Writing::AwaitsPage) => true,
+                Some(Writing::AwaitsUnknown) => false,
                 Some(Writing::AwaitsBuffer) => {
                     stacks::writing(fetcher.thread) == writing
                         || caller::writes_from_mapping_of(thread, node.ino().0).await
@@ -240,7 +241,12 @@ impl Files {
                 }
                 None => false,
             };
-            if is_blocked && pages.end - pages.start > page_size() as u64 {
+            // A wait that we do not know may be for these pages, and then only our failure ends it.
+            let is_unknown = writing == Some(Writing::AwaitsUnknown);
+            understood_at = if is_unknown { understood_at } else { now() };
+            let until = (began + self.read_lease * BUFFER_PATIENCE_LEASES)
+                .min(understood_at + self.read_lease);
+            if (is_blocked || is_unknown) && pages.end - pages.start > page_size() as u64 {
                 // The kernel unlocks the pages of a readahead that fails, and asks for the one that it needs.
                 return Err(Errno::AGAIN.into());
             } else if is_blocked {
@@ -252,7 +258,7 @@ impl Files {
                 {
                     return Ok(());
                 }
-            } else if now() - began > self.read_lease * BUFFER_PATIENCE_LEASES {
+            } else if now() > until {
                 tracing::warn!(node = node.0, thread, "a read fails, since a write stands still");
                 return Err(Errno::IO.into());
             }
