@@ -1,5 +1,5 @@
 """S3 servers that answer in unusual ways."""
-import calendar, email.utils, os, subprocess, time
+import calendar, email.utils, os, subprocess, signal, time
 from harness import BATON, case, error_of, get, put, run
 from helpers.buckets import Bucket, bucket
 from helpers.stores import WRITE_BACK, address, frame, mount, serve, settle_on_pages, shown, start, stop, within
@@ -214,7 +214,14 @@ def read_that_takes_longer_than_the_store_may_be_silent(c):
     url = bucket(c)
     assert run(BATON, "format", url) == 0
     server, texture = serve(c, url, "s3"), frame("t", 20_000)
-    put(mount(c, "writer", server) + "/texture", texture)
+    put(path := mount(c, "writer", server) + "/texture", texture)
+    with open(path, "r+b") as file:
+        os.fsync(file)
+    # Its gateway has kept the block.
+    c.signal("s3", signal.SIGKILL)
+    while c.is_running("s3"):
+        time.sleep(0.05)
+    assert serve(c, url, "s3", server)
     reader, answer = mount(c, "reader", server), Bucket.do_GET
 
     def trickle(it):
