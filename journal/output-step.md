@@ -15,6 +15,8 @@ A task's output took 45 ms at p50, and the whole task is to take 54. `baton benc
 - **A sync settles early answers beside its upload.** It did so after its flush. On a mount with several tasks, another task had often been answered early meanwhile, so the sync waited for a third write that it did not need.
 - **The note of the log's end does not queue behind an older one.** There was one object, so a record that came while a note was under way waited for the rest of that and then for its own. Where the log has spare ends, the first spare takes it. That costs one more write, and only when somebody waits.
 
+On the same machine the step went from 36.6 and 61 ms (397a3a09) to 35.8 and 56 (d7cc6d30), with `fsync` at 11 and 20. The task took 74 and 164. Those are single runs, so the gain is within their noise, and the two changes were not timed apart. The target is missed.
+
 Reading the first showed a gap: a sync of a file did not wait for that file's buffered rename if the flush was still to be sent. It does now.
 
 ## What was not built
