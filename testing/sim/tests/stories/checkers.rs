@@ -279,6 +279,27 @@ fn a_blind_fence_excuses_exactly_the_answers_after_it() {
     is_caught(&after_a_blind_fence(seen(), [(0, Ask::SyncAll, Told::Done)]), "hid a lost answer");
 }
 
+#[test]
+fn a_buffered_rename_vouches_for_its_file_unless_it_is_lost_too() {
+    let ending_as = |text, is_buffered| {
+        let (from, to) = ((Id::ROOT, name("file")), (Id::ROOT, name("published")));
+        let entry = Entry { id: file(), ino: Ino(2), kind: Kind::File };
+        let mut history = with_dead_writer(history([
+            write(1, 1),
+            write(1, 2),
+            (1, Ask::Rename { from, to, mode: RenameMode::Replace }, Told::Done),
+            read(2, 1),
+            stat(1, 5),
+            (2, Ask::List { dir: Id::ROOT }, Told::Names(vec![(name(text), entry)])),
+        ]));
+        (history.calls[3].is_buffered, history.names_at_risk) = (is_buffered, true);
+        history
+    };
+    check::all(&ending_as("file", true)).unwrap();
+    is_caught(&ending_as("published", true), "durable");
+    check::all(&ending_as("file", false)).unwrap_err();
+}
+
 /// Client 1 buffers a create, and is in trouble during `silence`.
 fn after_a_buffered_create(
     silence: Range<Duration>,
