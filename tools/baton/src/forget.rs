@@ -4,6 +4,7 @@ use anyhow::ensure;
 use baton_net::admin::{Order, ShardReport, Status};
 use baton_protocol::ShardId;
 
+use crate::output::Output;
 use crate::target::{self, Target};
 
 /// Long enough for a takeover.
@@ -18,9 +19,11 @@ pub struct Args {
     server: String,
     #[command(flatten)]
     target: Target,
+    #[command(flatten)]
+    output: Output,
 }
 
-pub async fn run(Args { server: name, target }: Args) -> anyhow::Result<()> {
+pub async fn run(Args { server: name, target, output }: Args) -> anyhow::Result<()> {
     let dialer = target.connect().await?;
     let server = target::server_named(&dialer, &name)?.shard;
     let deadline = Instant::now() + PATIENCE;
@@ -48,7 +51,9 @@ pub async fn run(Args { server: name, target }: Args) -> anyhow::Result<()> {
     {
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
-    say!("{name} is forgotten. The next new server takes its place.");
+    output.print(&serde_json::json!({ "forgotten": name, "vacant_shard": server }), || {
+        format!("{name} is forgotten. The next new server takes its place.")
+    });
     Ok(())
 }
 
