@@ -44,10 +44,18 @@ pub struct Findings {
     pub children: Vec<Id>,
 }
 
-async fn excerpt(client: &mut AdminClient, home: Id, from: Bytes, most: u16) -> Result<Excerpt> {
-    match client.ask(Op::Audit { home, from, most }).await?.0 {
-        Outcome::Excerpt(excerpt) => Ok(*excerpt),
-        _ => Err(baton_net::Error::Junk.into()),
+/// The inner error is the shard's refusal, as when the store denies it a page.
+async fn excerpt(
+    client: &mut AdminClient,
+    home: Id,
+    from: Bytes,
+    most: u16,
+) -> Result<Result<Excerpt, Error>> {
+    match client.ask(Op::Audit { home, from, most }).await {
+        Ok((Outcome::Excerpt(excerpt), _)) => Ok(Ok(*excerpt)),
+        Ok(_) => Err(baton_net::Error::Junk.into()),
+        Err(AdminError::Refused(why)) => Ok(Err(why)),
+        Err(error) => Err(error.into()),
     }
 }
 
@@ -55,8 +63,9 @@ async fn excerpt(client: &mut AdminClient, home: Id, from: Bytes, most: u16) -> 
 pub async fn is_cut_off(client: &mut AdminClient, home: Id) -> Result<bool> {
     let Some(birthplace) = home.birthplace() else { return Ok(false) };
     let listed = excerpt(client, birthplace, Contents::key_of_child(home), 1).await?;
-    Ok(!Contents::of(&listed)?.children.contains(&home)
-        && !excerpt(client, home, Bytes::new(), 1).await?.entries.is_empty())
+    let children = listed.map_or(Ok(Contents::default()), |it| Contents::of(&it))?.children;
+    Ok(!children.contains(&home)
+        && excerpt(client, home, Bytes::new(), 1).await?.is_ok_and(|it| !it.entries.is_empty()))
 }
 
 impl Job {
@@ -66,15 +75,17 @@ impl Job {
 
     pub async fn step(mut self, client: &mut AdminClient, scope: &Scope) -> Result<Findings> {
         let (home, mut found) = (self.home, Findings::default());
-        let shown = excerpt(client, home, self.from.clone(), KEYS_MAX).await?;
+        let shown = match excerpt(client, home, self.from.clone(), KEYS_MAX).await? {
+            Ok(shown) => shown,
+            Err(why) => {
+                found.report(Fault::Unreadable, (home, Timestamp(0)), why.to_string());
+                return Ok(found);
+            }
+        };
         let Contents { directory, children, names, files, versions, next, is_damaged } =
             Contents::of(&shown)?;
         if is_damaged {
-            found.problems.push(Problem::about(
-                Fault::Unreadable,
-                home,
-                Error::Corrupt.to_string(),
-            ));
+            found.report(Fault::Unreadable, (home, Timestamp(0)), Error::Corrupt.to_string());
         }
         if self.from.is_empty() && scope.has_metadata && scope.reads(home) {
             found.check_pages(client, scope, &shown).await?;
@@ -141,7 +152,9 @@ impl Findings {
         // A head is written before its directory stops being all dirty, and deleted after it is so again.
         if let Some(writes) = head_writes.filter(|writes| head < Some(*writes))
             && let Some(lack) = pages::lack_in_head(&*scope.store, home, writes).await?
-            && excerpt(client, home, Bytes::new(), 1).await?.head_writes.is_some()
+            && excerpt(client, home, Bytes::new(), 1)
+                .await?
+                .is_ok_and(|it| it.head_writes.is_some())
         {
             self.problems.push(lack);
         }
