@@ -37,6 +37,7 @@ A block whose check was deferred to a backlog has lost that era, and counts as o
 - **Eras merge:** an era that either side has given up stays so. Notices and bundles therefore need no order and no revision.
 - **`close` commits nothing,** so each shard first has its writers flush: directories, then their new subdirectories, then files. A writer that is silent or cannot flush is counted in the snapshot's `unflushed`.
   Failing instead would mean no snapshot for as long as one of 4,300 clients is dead.
+  A silent writer that has shown a program the size of its writes is waited for, as readers wait for it, though for half a write lease at most. The first version passed it, and the simulator saw a size go backward.
 
 ## Giving space back
 The first design had each shard spill lists of touched directories to the store, and a driver send `Prune` to each. Those lists do not follow moves, so it needed listing, routing, acknowledgements and pacing.

@@ -333,7 +333,7 @@ impl Timing {
     }
 
     /// How long a snapshot waits for the writers of directories, and then for those of files, if they
-    /// are heard from and still do not flush.
+    /// are heard from or have shown their writes, and still do not flush.
     pub fn snapshot_flush(self) -> Duration {
         self.0.write / 2
     }

@@ -152,8 +152,8 @@ impl Callbacks {
         wait
     }
 
-    /// `Ok` once the writer has flushed all that it had buffered at that arrival, or is silent or cannot.
-    /// It says whether it has.
+    /// `Ok` once the writer has flushed all that it had buffered at that arrival, or cannot, or is silent
+    /// and has shown none of it. It says whether it has flushed.
     pub fn await_flush(
         &mut self,
         cx: &mut Context,
@@ -167,7 +167,7 @@ impl Callbacks {
         {
             Ok(true)
         } else if request.and_then(|it| it.keeping).is_some_and(|(said, _)| said >= arrived)
-            || liveness.is_silent(cx, sessions, id, writer)
+            || !cx.state.own.holds[&key].is_shown && liveness.is_silent(cx, sessions, id, writer)
         {
             Ok(false)
         } else {

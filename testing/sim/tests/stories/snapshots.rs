@@ -386,6 +386,19 @@ fn a_snapshot_says_that_a_silent_writer_has_not_flushed() {
 }
 
 #[test]
+fn a_snapshot_waits_for_a_silent_writer_that_has_shown_its_size() {
+    tell(async |stage| {
+        let ((album, [dir, _]), client) = (spread_volume(&stage).await, stage.cluster.client());
+        let file = client.create_open(dir, &name("frame")).await.unwrap();
+        file.write(0..5).await.unwrap();
+        assert_eq!(file.stat().await.unwrap().size, 5);
+        stage.cluster.pause_client(&client).heal_after(2 * READ_LEASE);
+        let (snapshot, picture) = take_and_look(&stage, &album).await;
+        assert_eq!((snapshot.unflushed, picture.0[&file.id].cells.len()), (0, 5));
+    });
+}
+
+#[test]
 fn wrong_requests_are_refused_and_a_volume_outlasts_its_snapshots() {
     tell(async |stage| {
         let (operator, it) = (&stage.operator, name("it"));
