@@ -53,6 +53,11 @@ fn a_store_of_level_14_is_read_whole_before_and_after_its_upgrade() {
     is_read_whole_before_and_after_its_upgrade(Level::L14);
 }
 
+#[test]
+fn a_store_of_level_15_is_read_whole_before_and_after_its_upgrade() {
+    is_read_whole_before_and_after_its_upgrade(Level::L15);
+}
+
 fn is_read_whole_before_and_after_its_upgrade(level: Level) {
     let cluster = Cluster::builder().prepare();
     output("tar", &["-xzf", &format!("{level}.tar.gz"), "-C", cluster.dir().to_str().unwrap()]);
@@ -64,6 +69,11 @@ fn is_read_whole_before_and_after_its_upgrade(level: Level) {
     let expected = lines(output("zcat", &[&format!("{level}.txt.gz")]));
     assert_shows(&root, &expected);
     assert_eq!(cluster.json(&["fsck", "--deep"])["sound"], true);
+    if level >= Level::L15 {
+        let sizes = ["inline", "blocks"]
+            .map(|name| fs::read(root.join("volume/.snapshot/final").join(name)).unwrap().len());
+        assert_eq!(sizes, [100, (4 << 20) + 70_000]);
+    }
 
     // What this release has made of it must last too.
     fs::File::open(root.join("paged/held")).unwrap().lock().unwrap();
@@ -76,12 +86,14 @@ fn is_read_whole_before_and_after_its_upgrade(level: Level) {
         let volume = &cluster.json(&["volume", "list"])["volumes"][0];
         assert!(volume["name"] == "volume" && volume["files"].as_u64() > Some(30), "{volume}");
     }
-    cluster.kill("server-3");
-    let why = refusal(cluster.command(&["upgrade"]));
-    assert!(why.contains("server-3 does not answer"), "{why}");
-    assert_eq!(highest_level(&cluster), level);
-    cluster.up();
-    cluster.baton(&["upgrade"]);
+    if level < Level::NEWEST {
+        cluster.kill("server-3");
+        let why = refusal(cluster.command(&["upgrade"]));
+        assert!(why.contains("server-3 does not answer"), "{why}");
+        assert_eq!(highest_level(&cluster), level);
+        cluster.up();
+        cluster.baton(&["upgrade"]);
+    }
     assert!(cluster.status().servers.iter().all(|server| server.level == Level::NEWEST));
     assert!(cluster.baton(&["upgrade"]).contains("already"));
     assert_shows(&root, &expected);

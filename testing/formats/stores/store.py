@@ -7,6 +7,7 @@
 The store is left as by a power cut in an outage. Shard 0 has an undelivered move to shard 1 and an
 undecided rename into shard 2, whose last changes are only in a deposit. Every shard has a log tail,
 and shard 3 a checkpoint with holds, a lock and an orphan. From level 14 on there is a volume.
+From 15 on it has a snapshot, and imports have left whole heads, and packed puts in a log.
 """
 
 import fcntl
@@ -104,10 +105,22 @@ def make(binary: str, level: str, top: Path) -> None:
         held, _ = (os.open(root / "paged" / it, os.O_CREAT | os.O_RDWR) for it in ["held", "gone"])
         fcntl.lockf(held, fcntl.LOCK_EX, 10)
         (root / "paged/gone").unlink()
+        if int(level) >= 15:
+            for number in range(1300):
+                (top / f"shots/{number}").mkdir(parents=True)
+            run(binary, "import", top / "shots", "/paged/shots")
         fill(root / "paged", 1500)
         wait_until(lambda: any(store.glob("leaf/*")) and any(store.glob("snap/3/*")))
         for name in ["logged", "moving", "volume"]:
             fill(root / name, 3)
+        if int(level) >= 15:
+            run(binary, "snapshot", "create", "volume@final")
+            (root / "volume/blocks").unlink()
+            (root / "volume/inline").write_text("changed")
+            (top / "frames").mkdir()
+            for number in range(40):
+                (top / f"frames/frame.{number:04}.exr").touch()
+            run(binary, "import", top / "frames", "/logged/frames")
         (root / "from/renamed").write_text("renamed")
         os.link(root / "paged/inline", root / "logged/across")
         run("sync", "-f", root)
