@@ -31,6 +31,7 @@ Three servers and `fsck` shared four cores of a busy machine.
 | RADOS | 2 million | 100 | 220,000 | 3.9; 2.8 | 77 |
 
 Those runs went depth first, which sends every request to one shard at a time. Jobs are now taken at random. One run of 4 million then gave 650,000 a second.
+With 20 files in a directory it gave 196,000 for 1 million files and 195,000 for 10 million, in 82 MB. But the servers' CPU for a file rose from 3.8 µs to 7.4, probably because caches of 64 MiB had lost the birthplaces.
 
 ## What went wrong
 At first the shard's reply ignored buffering writers, and a file that cannot be read for its kept writes passed for sound. Such files are asked for one by one again.
@@ -38,3 +39,4 @@ At first the shard's reply ignored buffering writers, and a file that cannot be 
 ## What is left
 Each block takes a read, so files with blocks go at the store's pace. A file system that is in use nearly always takes a second pass, which reads no blocks, and wrong link counts take four.
 `--resume` starts the listing of the store afresh.
+A page that the store denies its shard ends the check after 30 s, with no report. A refusal by the shard itself is reported as unreadable, but no test has brought one about.

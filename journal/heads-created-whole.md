@@ -29,6 +29,7 @@ Three smaller faults showed at this rate:
 
 One shard then took 7,800 new directories a second, of one file each, with 87 µs of its thread for each and 194 ms for the longest call. That was before the last of those fixes,
 with the store in memory, and on four cores of a busy machine that the clients shared.
+After it, half a million went at 9,200 a second, with 80 µs and 184 ms. The thread alone would allow 12,500.
 
 ## A wrong guess
 A count of zero says nothing, so we left it out of the state. But without a count a head needs its birthplace, and seed 710232 of the simulator with `--damage` got `EIO` in a sound directory whose parent was damaged. It is kept again.

@@ -27,6 +27,7 @@ The files of a batch share their ctime, as in an import.
 | 100 | 20 million | directory | 15.2 |
 | 100 | 2 million | RADOS | 15.9 |
 | 20 | 1 million | directory | 28.2 |
+| 20 | 10 million | directory | 25.2 |
 
 These are the objects' lengths. A store that allocates 4 KiB at a time takes 41 bytes a file at 100 in a directory, and 205 at 20.
 

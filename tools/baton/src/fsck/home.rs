@@ -44,7 +44,7 @@ pub struct Findings {
     pub children: Vec<Id>,
 }
 
-/// The inner error is the shard's refusal, as when the store denies it a page.
+/// The inner error is the shard's refusal, as of a directory in quarantine.
 async fn excerpt(
     client: &mut AdminClient,
     home: Id,
