@@ -166,12 +166,6 @@ impl Kernel {
         has_ended(self.device.as_fd())
     }
 
-    /// Waits for whoever has this regular file locked. A notice about a name in it takes the lock
-    /// before the kernel sees that it is no directory.
-    pub(crate) fn pass_through_lock(&self, file: NodeId) {
-        self.notify(Notice::Name(file, b"any"));
-    }
-
     /// Puts a `NOTIFY_REPLY` at the end of the kernel's queue, by asking for no bytes of a regular
     /// file. Fails with `ENOENT` if the kernel does not have that file. It has `number` for its id.
     pub(crate) fn ask_for_echo(&self, file: NodeId, number: u64) -> Result<(), Errno> {

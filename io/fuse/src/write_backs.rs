@@ -100,7 +100,8 @@ impl WriteBacks {
         }
         let (kernel, (passing, passed)) = (self.kernel.clone(), mpsc::channel::<()>());
         Unstarted::new(move || {
-            kernel.pass_through_lock(file);
+            // A notice about a name takes the lock before the kernel sees that this is no directory.
+            kernel.notify(crate::Notice::Name(file, b"any"));
             drop(passing);
         })
         .start();

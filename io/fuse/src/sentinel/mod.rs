@@ -117,7 +117,7 @@ impl Sentinel {
     pub fn stand_down(&self) {
         // Otherwise the kernel might write the page after we have gone, and log an I/O error.
         if self.kernel.is_unmounted() {
-            self.device.fire();
+            _ = self.device.0.sync_data();
         }
     }
 }

@@ -55,9 +55,4 @@ impl Device {
             std::thread::sleep(Duration::from_secs(1));
         }
     }
-
-    /// Fires the trigger if it is armed, and waits for the outcome.
-    pub fn fire(&self) {
-        let _ = self.0.sync_data();
-    }
 }

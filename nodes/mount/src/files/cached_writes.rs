@@ -73,10 +73,6 @@ impl CachedWrites {
         let copied = if piece.is_cached { piece.bytes() } else { 0..0 };
         InHand(self, node, self.update(|it| it.arrived(node, piece.caller.thread, copied)))
     }
-
-    async fn until(&self, test: impl Fn(&RunningWrites) -> bool) {
-        until(&self.changed, || test(&self.running.lock())).await
-    }
 }
 
 impl Files {
@@ -132,7 +128,8 @@ impl Files {
             return Ok(());
         }
         let ended = async move {
-            let landed = || this.cached_writes.until(|it| it.is_past(node, step));
+            let CachedWrites { running, changed, .. } = &this.cached_writes;
+            let landed = || until(changed, || running.lock().is_past(node, step));
             if timeout(FIRST_LOOK, landed()).await.is_err() {
                 tokio::select! {
                     () = landed() => {}
@@ -202,18 +199,18 @@ impl Files {
         if !self.abilities.announces_writes {
             return Ok(());
         }
-        let writes = &self.cached_writes;
+        let writes @ CachedWrites { running, changed, .. } = &self.cached_writes;
         let copying = writes.running.lock().copying(node);
         for (thread, step) in copying {
             tokio::select! {
                 biased;
-                () = writes.until(|it| !it.copying(node).contains(&(thread, step))) => {}
+                () = until(changed, || !running.lock().copying(node).contains(&(thread, step))) => {}
                 harmless = self.until_harmless(node, (thread, caller), bytes), if has_locked => harmless?,
                 () = Driver::pass_lock(&*self.caches, node) => writes.update(|it| it.ended(node, step)),
             }
         }
         let arrived = writes.running.lock().now();
-        writes.until(|it| !it.has_unsettled(node, bytes, arrived)).await;
+        until(changed, || !running.lock().has_unsettled(node, bytes, arrived)).await;
         Ok(())
     }
 

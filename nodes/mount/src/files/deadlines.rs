@@ -52,11 +52,6 @@ impl Files {
         _ = self.handles.get(handle).inspect(|open| self.set_deadline(open));
     }
 
-    /// For before the kernel hears that a call of this mount has changed the size, so that no later copy fails for that.
-    pub fn note_own_size(&self, node: NodeId) {
-        self.plan(node, None);
-    }
-
     /// For before the kernel may count no link to the file, since its own gate cannot be relied on then.
     pub fn note_lost_name(&self, id: Id) {
         for node in self.nodes_of(id) {
@@ -66,7 +61,7 @@ impl Files {
     }
 
     /// Without `id`, it only renews a plan. Returns the file if it needs a catch-up that nobody has begun.
-    pub(super) fn plan(&self, node: NodeId, id: Option<Id>) -> Option<Id> {
+    pub fn plan(&self, node: NodeId, id: Option<Id>) -> Option<Id> {
         let Deadlines { lead, posts, gate, rule } = &self.deadlines;
         let (deputy, posts) = &mut *posts.lock();
         let id = id.or(posts.get(&node).map(|(id, _)| *id))?;

@@ -141,7 +141,11 @@ impl<'a> Fetching<'a> {
             && caches.size(node, |size| size.own_cut_below(u64::MAX)).is_none();
         // The kernel listens to nothing else until it has the answer to its own truncate.
         if !is_under_way && !caches.pages(node, |pages| pages.is_being_truncated()) {
-            self.count_correction()?;
+            self.corrections += 1;
+            if self.corrections > CORRECTIONS_MAX {
+                tracing::warn!(node = node.0, "a read fails, since the kernel keeps a wrong size");
+                return Err(Errno::IO.into());
+            }
             let shorten = move |caches: &Caches| caches.shorten(node, Pages::is_being_truncated);
             let shortening = async move {
                 // However long it waits for its turn, its answer must go around our pages.
@@ -186,15 +190,6 @@ impl<'a> Fetching<'a> {
             }
             pages.in_hand.end_reading(turn)
         })
-    }
-
-    fn count_correction(&mut self) -> Result<()> {
-        self.corrections += 1;
-        if self.corrections > CORRECTIONS_MAX {
-            tracing::warn!(node = self.node.0, "a read fails, since the kernel keeps a wrong size");
-            return Err(Errno::IO.into());
-        }
-        Ok(())
     }
 }
 

@@ -174,7 +174,9 @@ impl Caches {
             for file in doubtful {
                 tokio::spawn(self.clone().check_pages(client.clone(), file, patience));
             }
-            self.settle_sizes();
+            // We find out early that answers have been taken in, so that a reader seldom has to.
+            let unsettled = self.ledger().unsettled_sizes();
+            unsettled.into_iter().for_each(|node| self.start_pass(node));
             // Long names keep the kernel from letting go.
             if pruning.as_mut().is_none_or(|it: &mut Outcome<_>| it.now_or_never().is_some()) {
                 let (this, old) =

@@ -49,18 +49,12 @@ impl Caches {
             if self.size(node, |size| size.late_against(inode.size)) != late {
                 return;
             }
-            self.pass_lock(node);
+            self.start_pass(node);
             settled.await;
         }
     }
 
-    /// Finds out early that answers have been taken in, so that a reader seldom has to.
-    pub(super) fn settle_sizes(self: &Arc<Self>) {
-        let unsettled = self.ledger().unsettled_sizes();
-        unsettled.into_iter().for_each(|node| self.pass_lock(node));
-    }
-
-    fn pass_lock(self: &Arc<Self>, node: NodeId) {
+    pub(super) fn start_pass(self: &Arc<Self>, node: NodeId) {
         if self.size(node, Size::start_pass) {
             let caches = self.clone();
             drop(Pool::Locks.run(move || {
@@ -78,7 +72,7 @@ impl Caches {
             // A pass that is under way may have begun before the size was set.
             for _ in 0..2 {
                 if self.size(node, |size| size.has_doubts()) {
-                    self.pass_lock(node);
+                    self.start_pass(node);
                 }
                 let is_over = |it: &mut Size| !it.is_passing() || it.is_locked_for_us();
                 until(&self.settled, || self.size(node, is_over)).await;
@@ -116,7 +110,7 @@ impl Caches {
 
     pub(super) fn follow_late_cut(self: &Arc<Self>, node: NodeId) {
         if self.size(node, |size| size.has_late_cut()) {
-            self.pass_lock(node);
+            self.start_pass(node);
         }
     }
 
@@ -175,7 +169,7 @@ impl Caches {
             } else if began.elapsed() > STARVED_PATIENCE {
                 return false;
             }
-            self.pass_lock(node);
+            self.start_pass(node);
             sleep(STARVED_LOOK_EVERY).await;
         }
     }

@@ -100,7 +100,8 @@ impl FileSystem {
             Answer::Count(count) => reply.count(count as u32),
             Answer::Wrote { node, end, count } => {
                 caches.size(node, |size| size.will_reach(end, context.thread));
-                self.files.note_own_size(node);
+                // No later copy may fail because our own call has changed the size.
+                self.files.plan(node, None);
                 match count {
                     Some(count) => reply.count(count as u32),
                     None => reply.done(),
@@ -137,7 +138,7 @@ impl FileSystem {
                 );
                 ledger.mode_is_taken_in(context.node);
                 drop(ledger);
-                self.files.note_own_size(context.node);
+                self.files.plan(context.node, None);
                 reply.attr(&convert::attr(&attr.value), Duration::ZERO);
             }
             Answer::LookedUp(LookedUp::Absent(name)) => {
