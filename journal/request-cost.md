@@ -37,6 +37,8 @@ Median µs, in two runs. Each pair of rows was measured together.
 - **A request's future** had 24 KB, because the write's future was passed by value through three levels. Its large parts are now boxed. The gain is within the noise: an `open` took 37, 34 and 36 µs before, and 34, 70 and 32 after.
 
 ## A queue for each core
+This has since been [removed](smaller-mount.md), and H212 with it. [On idle cores](cold-night.md) it gained no more than here.
+
 With `-o core_queues` each request is served on the core that made it. The night's median wait, cold and on a store in memory, was 54 and 45 ms with it, and 64 and 54 without. Before all of this it was 68 and 101.
 
 What the device had given us for nothing:

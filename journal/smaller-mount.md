@@ -10,6 +10,9 @@ The rules deleted much, but the read gate, announced writes and FUSE over io_uri
 | [FUSE over io_uring](request-cost.md), whose code is in `7d9f736f` and `0dc89994` | 539 |
 | Second and third mechanisms for one job, listed below | 979 |
 | A second type for a write, and the bell by which an old kernel's sync woke a reader. Most of this row is layout, since rustfmt now gives each operation one line | 77 |
+| A second way to renew attributes, a second wait for a sync's write-backs, and repeated plumbing | About 280 |
+
+Snapshots, fixes and work on speed added about 210, and it ends a few lines below the mark.
 
 | Job | It had | It has |
 |---|---|---|
