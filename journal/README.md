@@ -22,6 +22,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [The handoff](handoff.md) | A move that waits for no client, and what a review found in it |
 | [Moving under load](moving-under-load.md) | Where a busy subtree's pause goes |
 | [Takeover](takeover.md) | Who takes a dead server's shard; resignation; overload |
+| [Warm takeovers](warm-takeovers.md) | Reclaiming a cache in one request |
 | [A dead server](dead-server.md) | Why a successor still waits out the read lease |
 | [The time bound](time-bound.md) | The timers that made calls late, and that we had blamed on load |
 | [Where a rename's time goes](slow-renames.md) | The queue for Linux's rename lock, and the names that were not worth caching |
@@ -33,6 +34,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [Records of losses](records-of-losses.md) | Naming the files that a dead mount may have lost |
 | [Promises that had drifted](promises-that-had-drifted.md) | Four that the manual had narrowed, and which could be kept |
 | [Levels](levels.md) | Freezing the stored format, raising a cluster's level, and negotiating the wire |
+| [Snapshots](snapshots.md) | Versions in a directory's own pages, and one cut across all shards |
 | [The balancer](balancer.md) | Three policies, why the reluctant one stayed, and placing shots before they are hot |
 | [The shard's components](shard-components.md) | Taking one large struct apart, and showing that nothing changed |
 
@@ -59,6 +61,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [io_uring's position](ring-positions.md) | Which handles use the page cache, and the stall that made that look hopeless |
 | [Cached writes](cached-writes.md) | Hearing of a write before Linux copies it |
 | [Volumes](volumes.md) | Usage, quotas and the scope of a credential |
+| [`.snapshot`](snapshot-directory.md) | Showing snapshots in a mount |
 | [Security](security.md) | Mutual TLS with no extra step |
 | [Permissions](permissions.md) | Checking modes without knowing who asks, and a signed permit in place of a logged open |
 | [Gateways](gateways.md) | Blocks that cannot be forged, mounts without keys, and telling a failed gateway from a slow store |
@@ -95,7 +98,21 @@ An entry tells what was so when it was written, and older entries use older name
 | [Socket threads](socket-threads.md) | Taking sockets off a shard's thread, and why they are back |
 | [Waves of handshakes](handshake-waves.md) | Why thousands of callers kept each other out |
 | [Idle mounts](idle-mounts.md) | What woke them |
+| [Writing trees](fewer-waits-for-writers.md) | Buffered `mkdir`, and changes that travel in groups |
+| [The output step](output-step.md) | What a task's writes still wait for |
+| [A smaller mount](smaller-mount.md) | What was deleted, and bounding its threads |
 | Earlier figures | Every run [on one machine](figures-on-one-machine.md), [on many](figures-on-many-machines.md), and [of the three failures of scale](figures-of-the-three-failures.md) |
+
+## Size
+| | |
+|---|---|
+| [Full size](full-size.md) | 4,300 clients on separate machines, and how their guesses filled every link |
+| [Packed pages](packed-pages.md) | A ninth of the bytes for each file |
+| [Heads created whole](heads-created-whole.md) | One request to read or create a directory |
+| [Filling](filling.md) | Making two billion files |
+| [`fsck`](fsck-in-bounded-memory.md) | Checking them in bounded memory |
+| [The sweep](sweep.md) | Finding garbage without listing the store each day |
+| [Import](import.md) | Bringing trees in, counting and removing them |
 
 ## Evidence
 | | |
