@@ -2,6 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::time::Duration;
 
 use baton_testing::{Cluster, command, refusal};
 
@@ -79,4 +80,14 @@ fn up_starts_only_what_is_missing_and_down_keeps_what_was_there() {
     assert_says(refusal(cluster.command(&["status"])), &["no server answers"]);
     cluster.up();
     assert_eq!(cluster.server_of("/"), "server-23");
+}
+
+#[test]
+fn a_move_waits_for_a_server_that_is_only_slow() {
+    let cluster = Cluster::builder().mounts(0).start();
+    cluster.pause("server-2");
+    let mut moving = cluster.command(&["move", "/", "--to", "server-2"]).spawn().unwrap();
+    std::thread::sleep(Duration::from_secs(5));
+    cluster.resume("server-2");
+    assert!(moving.wait().unwrap().success());
 }

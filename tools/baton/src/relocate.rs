@@ -98,6 +98,10 @@ pub async fn await_server(dialer: &Dialer, server: &Server) -> anyhow::Result<Or
         let status = match dialer.ask(server, &Request::Status).await {
             Ok(Reply::Status(status)) => status,
             Err(error) if error.is_final() => return Err(error.into()),
+            Err(baton_net::Error::Silent) if Instant::now() < deadline => {
+                progress(&format!("waiting for {name} to answer"));
+                continue;
+            }
             _ => bail!("{name} is down; start it, or choose another server"),
         };
         if status.shards.iter().any(|shard| shard.id == server.shard && shard.serving) {
