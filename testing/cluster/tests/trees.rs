@@ -171,3 +171,21 @@ fn an_import_outlasts_its_own_death_a_move_and_a_servers_death() {
     assert!(second.wait().unwrap().success());
     assert_eq!(describe(&copy), describe(&source));
 }
+
+#[test]
+fn w219_names_that_are_no_longer_links_of_one_file_get_their_own_modes() {
+    let cluster = Cluster::start();
+    let (source, copy) = (source(&cluster), cluster.mount(0).join("shot"));
+    let (one, other) = (source.join("one"), source.join("other"));
+    fs::write(&one, "pixels").unwrap();
+    fs::hard_link(&one, &other).unwrap();
+    cluster.baton(&["import", text(&source), "/shot"]);
+
+    fs::remove_file(&other).unwrap();
+    fs::write(&other, "pixels").unwrap();
+    let other = File::open(other).unwrap();
+    other.set_modified(fs::metadata(one).unwrap().modified().unwrap()).unwrap();
+    other.set_permissions(fs::Permissions::from_mode(0o400)).unwrap();
+    cluster.baton(&["import", text(&source), "/shot", "--replace"]);
+    assert_eq!(describe(&copy), describe(&source));
+}

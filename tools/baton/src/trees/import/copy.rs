@@ -328,7 +328,8 @@ impl Import {
         } else if is_right {
             self.counts.lock().unchanged += 1;
             return Ok(entry);
-        } else if is_same {
+        } else if is_same && (old.nlink == 1 || earlier == Some(entry)) {
+            // Otherwise its other names may belong to another file by now.
             self.copier.give_attrs(entry.id, &old, attrs).await?;
         } else if let Some(done) = progress_of(&old, attrs) {
             let source = Copier::open(&dir.source, item).await?;
