@@ -4,7 +4,7 @@
 Since [the last check](check-of-the-fast-path.md) there are snapshots, `import` and `rm`, packed pages, buffered `mkdir`, caches that outlast a takeover, and a smaller mount. Do [the promises](../docs/promises.md) still hold?
 Snapshots add four. One holds all that was synced or closed before it, is of one moment on all shards, never changes, and gives its space back.
 
-The check was made by someone who wrote none of that code, on Linux 7.3, on four cores of a machine whose load was 60 to 330. A round wants six quiet cores, and ours often ran two clusters. We ran no recorded history twice. The release is 7b54c586.
+The check was made by someone who wrote none of that code, on Linux 7.3, on four cores of a machine whose load was 60 to 330. A round wants six quiet cores, and ours often ran two clusters. We ran no recorded history twice. The release was named at 7b54c586, and the last code that we ran is 167a1d19.
 
 ## What we found
 No run lost synced data, and no snapshot gave a wrong answer.
@@ -12,7 +12,7 @@ No run lost synced data, and no snapshot gave a wrong answer.
 | Id | What happened | State |
 |---|---|---|
 | [W218](bugs/W218-lost-upgrade.md) | After three servers died, old buffered writes undid another client's truncate | Mended by eec1cc2e |
-| W219 | Two names were hard links at a first import, and have since become two files of one size and mtime, with different modes. `import --replace` leaves them linked, gives one the wrong mode, and succeeds | **Open** |
+| W219 | Two names were hard links at a first import, and have since become two files of one size and mtime, with different modes. `import --replace` leaves them linked, gives one the wrong mode, and succeeds | Mended by 167a1d19 |
 | [H213](bugs/H213-stray-intent.md) | A stray intent of a finished rename held a directory for ever | Mended by 8e309017 |
 | H214 | With constant moves and renames and no fault, `snapshot create` failed after 29 s. A round of three minutes got two snapshots | Mended by 7b7b3b1b. A round of five minutes then got 95 |
 | | `baton rm` of a local symbolic link into a mount removed the tree that it led to | Mended by 9c9a3460, before any release |
@@ -22,7 +22,7 @@ A trial on separate machines found [H215](bugs/H215-write-whose-sleep-is-hidden.
 ### Not traced
 - **One `EINTR`,** in seed 13008, as a server was killed. The history does not say which call it was. D19 allows that to a ring's write, but nobody else was changing the file. 14,700 more such changes under 17 kills gave none, nor did a thousand that aimed at an old size.
 - **One read of bytes that nobody had written as a whole,** in `directory-extremes-1`. It overlapped another mount's store into a mapping, and we take it for half of that store. The history has no bytes. Against constant stores, 51 of 3,229 reads mixed two values, and the last value was right. We left the judge as it is.
-- **Late calls,** in 11 rounds. Those that the reports print took up to 8.6 s, for a bound of 4 s. Starved cores explain some: `reset-connections` was late beside another cluster, and in time without it. They may not explain all.
+- **Late calls,** in 12 rounds. Those that the reports print took up to 8.6 s, for a bound of 4 s. Starved cores explain some: `reset-connections` was late beside another cluster, and in time without it. They may not explain all.
   Twice, with no fault but the load, a read of a log took 9 s. In the case that we read, three mounts' `sendfile`, libaio and io_uring waited together, each append took a second, and the library read the file in a tenth of that.
 - **One cluster did not start,** at b8042f92. Our script had hidden its logs.
 
@@ -48,11 +48,17 @@ Its moment must follow the beginning of the first kind, precede the end of any s
 | 13009 | 2892bf06 | `ring_pages`, TLS, gateways | 83,230 | 18 | Kept |
 | 13010 | 2892bf06 | The default | 104,782 | 15 | Kept |
 | 13011 | 2892bf06 | Only `wander` and kills, in a copy that logs each kind of call | 40,795 | 17 | Kept |
+| 13012 | 7b54c586 | The default | 93,796 | 15 | Kept |
+| 13013 | 7b54c586 | `dirsync`, no witnesses | 89,689 | 23 | Kept |
+| 13014 | 7b54c586 | The default | 99,000 | 17 | Kept |
+| 13015 | 7b54c586 | `ring_pages`, TLS, gateways | 90,832 | 24 | Kept |
+| 13016 | 7b54c586 | The default | 87,747 | 20 | Kept |
+| 13017 | 167a1d19 | The default | 95,013 | 17 | Kept |
 
 Of its 92 cases of losses and wrong answers, 90 passed at 94cd575e. The two that boot Linux 6.1 did not start, probably because our binary lay where the guest cannot see it. We did not play `testing/cases`, which `make test` does.
 
 ### `scripts/check-promises`
-**It has still not been run in full, and has not passed.** Of its 42 rounds, 22 ran on seed 130, one at a time and each on the newest code, and 10 passed.
+**It has still not been run in full, and has not passed.** Of its 42 rounds, 24 ran on seed 130, one at a time and each on the newest code, and 11 passed.
 
 | Round | Commit | Calls | Faults | Result |
 |---|---|---:|---:|---|
@@ -78,6 +84,8 @@ Of its 92 cases of losses and wrong answers, 90 passed at 94cd575e. The two that
 | `directory-snapshots-1` | 7b7b3b1b | 231,738 | 12 | **45 late calls** |
 | `directory-snapshots-2` | 7b7b3b1b | 466,654 | 13 | **1 late call** |
 | `directory-snapshots-3` | 2892bf06 | 320,043 | 12 | **3 late calls** |
+| `directory-snapshots-4` | 7b54c586 | 400,075 | 12 | **14 late calls** |
+| `black-box-outages` | 7b54c586 | 33,862 | 15 | Kept |
 
 | Our own round | Commit | What | Result |
 |---|---|---|---|
@@ -110,7 +118,7 @@ Faults here are moves three times a second, and a server that is killed, stopped
 | 4111e006 | Real programs on two mounts, under faults, while snapshots come and go |
 | 4111e006, 2892bf06 | A volume of level 14, upgraded and then given snapshots |
 | 2842f7b2, 2892bf06 | A store of e4e4725c after a crash: opened, written, given back, upgraded and crashed again. One of 799bf1cb too, at the first |
-| ead91c8a, 2892bf06 | An import of every kind of file, killed four times and under faults, compared by `rsync`. Then `baton rm` under open files |
+| ead91c8a, 2892bf06, 167a1d19 | An import of every kind of file, killed four times and under faults, compared by `rsync`. Then `baton rm` under open files |
 | 2842f7b2 | Runs of `mkdir` with other calls at once behind them, also under faults. Three mounts race for 4,000 directories. Seven ways to sync a tree or not, and then the death of everything. Random calls against a tmpfs |
 | 5c367eeb | Files change, also with their size and time kept, while a takeover has other mounts' caches on the shelf. Cold mounts walk trees that change, under faults |
 
@@ -127,7 +135,6 @@ We read every change from 397a3a09 to the release that removes or alters a line 
 | 3140fb37 | A little weaker than it need be: it goes by the old name, and not by the file that has it |
 | 90d9bec4, 7b7b3b1b | A workload's trees have other sizes, and the last audit of snapshots waits longer for heads to go |
 | ac20e77f, 94cd575e | Tests went with their code |
-| 97b37d33 | The unit test of times before 1970 went from `convert.rs` |
 | 2aef9025, 56ed2e5f, c0ce4128 | Stricter. A cut-off server excuses no client, the tests of expiry run with the default options, and a dead writer's block must go unasked |
 
 All others are as strict.
