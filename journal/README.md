@@ -23,6 +23,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [Moving under load](moving-under-load.md) | Where a busy subtree's pause goes |
 | [Takeover](takeover.md) | Who takes a dead server's shard; resignation; overload |
 | [Warm takeovers](warm-takeovers.md) | Reclaiming a cache in one request |
+| [Forgetting a server](forgetting-a-server.md) | Why its shard stays |
 | [A dead server](dead-server.md) | Why a successor still waits out the read lease |
 | [The time bound](time-bound.md) | The timers that made calls late, and that we had blamed on load |
 | [Where a rename's time goes](slow-renames.md) | The queue for Linux's rename lock, and the names that were not worth caching |
@@ -100,6 +101,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [Idle mounts](idle-mounts.md) | What woke them |
 | [Writing trees](fewer-waits-for-writers.md) | Buffered `mkdir`, and changes that travel in groups |
 | [The output step](output-step.md) | What a task's writes still wait for |
+| [The cold night](cold-night.md) | Its requests by kind, and what each costs |
 | [A smaller mount](smaller-mount.md) | What was deleted, and bounding its threads |
 | Earlier figures | Every run [on one machine](figures-on-one-machine.md), [on many](figures-on-many-machines.md), and [of the three failures of scale](figures-of-the-three-failures.md) |
 
@@ -127,6 +129,8 @@ An entry tells what was so when it was written, and older entries use older name
 | [The rules, measured](ending-the-bugs-by-rules.md) | What they cost and gained, and what is left |
 | [The fast path, checked](check-of-the-fast-path.md) | Recorded histories, attacks and a review of the changed tests |
 | [The fast path, measured](figures-of-the-fast-path.md) | Every run beside the peers, and each miss |
+| [Release 0.2.0, checked](check-of-the-release.md) | Snapshots and imports under faults, and the changed tests |
+| [Release 0.2.0, measured](figures-of-the-release.md) | Crowds, and a night in a volume |
 | [The runs of the checks](runs-of-the-checks.md) | What each found |
 | [The test runner](test-runner.md) | One scheduler for every test, and what each group costs |
 | [Slow starts](slow-starts.md) | Where the time of a start under emulation went |
