@@ -143,3 +143,13 @@ All others are as strict.
 - We reported W218 at once and did not ask again. The report had gone astray, and the bug stayed open for an hour while speed work went on.
 - Our first round with snapshots passed, with two snapshots. Every failed command had met some fault, which excused it. Only a round without faults showed H214.
 - One attack read a FIFO and hung, and two counted the anchors as blocks that were left over.
+
+## A last run, on an overloaded machine
+This was added afterwards, by one of the release's authors. `JOBS=7 scripts/check-promises DIR 137` ran at 167a1d19 on 32 cores. That is too many at once: the load was about 500. **19 of 42 rounds passed and 22 failed, and 1 had not ended.**
+Most failed only by late calls, which prove little there. These others are **not traced**:
+
+| Round | What happened |
+|---|---|
+| `directory-defaults-1` | [W220](bugs/W220-empty-read-after-an-append.md) |
+| `black-box-edges-options`, `black-box-options-farm` | **W221.** 15 and 33 reads or `stat`s of a growing file gave less than a `read` on another mount had shown, by 80 bytes in those that are printed. That mount had just been cut off, or made deaf. Both rounds have `dirsync`, TLS, gateways and no witnesses. We did not look whether that mount was the writer |
+| `rados-combined-0` | Under moves and faults, `fsck` said once that no shard owned a subtree. At the end it found all sound, so we take that for a false alarm, against D61 |
