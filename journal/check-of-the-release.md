@@ -151,6 +151,6 @@ Most failed only by late calls, which prove little there. These others are **not
 | Round | What happened |
 |---|---|
 | `directory-defaults-1` | [W220](bugs/W220-empty-read-after-an-append.md) |
-| `black-box-edges-options`, `black-box-options-farm` | **W221.** 15 and 33 reads or `stat`s of a growing file gave less than a `read` on another mount had shown, by 80 bytes in those that are printed. That mount had just been cut off, or made deaf. Both rounds have `dirsync`, TLS, gateways and no witnesses. We did not look whether that mount was the writer |
+| `black-box-edges-options`, `black-box-options-farm` | **W221.** 15 and 33 reads or `stat`s of a growing file gave less than a `read` on another mount had shown, by 80 bytes in those that are printed. That mount had just been cut off, or made deaf. Both rounds have `dirsync`, TLS, gateways and no witnesses. In the first it was the writer, and the file ended at its full size. So it had probably read its own buffered bytes. To try: let a writer's read that finds a buffered end [show the size](shown-sizes.md), as its `fstat` does |
 | `rados-combined-0` | Under moves and faults, `fsck` said once that no shard owned a subtree. At the end it found all sound, so we take that for a false alarm, against D61 |
 | `directory-extremes-2` | At least three calls got an `EOPNOTSUPP` that the judge did not excuse |
