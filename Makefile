@@ -8,12 +8,15 @@ unexport MAKEFLAGS MFLAGS
 # From 16 cores on, the groups of .config/nextest.toml run side by side, and only their own limits count.
 TEST_THREADS ?= $(shell n=$$(nproc); echo $$((n < 16 ? n : 4 * n)))
 
-.PHONY: run stop build deb test test-long test-programs lint compare
+.PHONY: help run stop build deb test test-long test-programs test-tools lint compare
 
 run: ## Build, and start three servers and two mounts under ./run
 	scripts/setup run
 	$(MAKE) build
 	$(BATON) up $(DIR) --tls
+
+help:
+	@sed -n 's/^\([a-z-]*\):.* ## /make \1\n    /p' Makefile
 
 stop: ## Stop that cluster, and keep its data
 	$(BATON) down $(DIR)
@@ -38,17 +41,24 @@ lint:
 
 # Some tests need the switches of a debug build. nextest cannot run the examples in comments.
 test-programs:
-	cargo test --locked --workspace --no-run
-	cargo build --locked --workspace --bin baton
+	cargo build --locked --workspace --bins --tests --examples
 	cargo test --locked --workspace --doc
 
-test: ## Install what is missing, and run every test. ONLY=WORD runs those with that in their name
+# The builds need none of them, so they are installed meanwhile.
+test-tools:
 	scripts/setup
-	$(MAKE) --no-print-directory --jobs 3 --output-sync lint build test-programs
+	$(MAKE) --no-print-directory lint
+
+test: ## Install what is missing, and run every test. ONLY=WORD runs those with that in their name
+	scripts/setup run
+	$(MAKE) --no-print-directory --jobs 3 --output-sync test-tools build test-programs
 	BATON_BINARY=$(abspath $(BATON)) cargo nextest run --locked --workspace --test-threads $(TEST_THREADS) $(ONLY)
 
-test-long: test ## Also the campaigns, the whole suites under other kernels, and both checks of the promises (many hours)
+test-long: test ## Also the large tests, the fuzzers, the campaigns, the whole suites under other kernels, and both checks of the promises (many hours)
 	status=0; \
+	BATON_BINARY=$(abspath $(BATON)) cargo nextest run --locked --workspace --run-ignored only --test-threads 1 \
+	  --filterset 'package(baton-testing)' || status=1; \
+	for target in wire requests log page; do scripts/fuzz $$target 600 || status=1; done; \
 	scripts/campaign || status=1; \
 	scripts/model || status=1; \
 	BATON_BINARY=$(abspath $(BATON)) scripts/test-kernels || status=1; \

@@ -35,6 +35,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [Records of losses](records-of-losses.md) | Naming the files that a dead mount may have lost |
 | [Promises that had drifted](promises-that-had-drifted.md) | Four that the manual had narrowed, and which could be kept |
 | [Levels](levels.md) | Freezing the stored format, raising a cluster's level, and negotiating the wire |
+| [A rolling upgrade](rolling-upgrade.md) | A farm that upgrades while it renders |
 | [Snapshots](snapshots.md) | Versions in a directory's own pages, and one cut across all shards |
 | [The balancer](balancer.md) | Three policies, why the reluctant one stayed, and placing shots before they are hot |
 | [The shard's components](shard-components.md) | Taking one large struct apart, and showing that nothing changed |
@@ -71,6 +72,8 @@ An entry tells what was so when it was written, and older entries use older name
 | [Damage](damage.md) | Telling a lost object from an absent one, and a copy from the original |
 | [Quarantine](quarantine.md) | Work that kills one server does not kill the next |
 | [Operators' tools](operator-tools.md) | An online `fsck`, and fuzzing behind the checksum |
+| [Alerts, the web page and recipes](operators.md) | What trying them showed |
+| [One program](one-program.md) | Why `cargo install` builds what `make` does |
 
 ## Speed
 | | |
@@ -102,13 +105,17 @@ An entry tells what was so when it was written, and older entries use older name
 | [Writing trees](fewer-waits-for-writers.md) | Buffered `mkdir`, and changes that travel in groups |
 | [The output step](output-step.md) | What a task's writes still wait for |
 | [The cold night](cold-night.md) | Its requests by kind, and what each costs |
+| [A task's round trips](round-trips-of-a-task.md) | Which of its thirty requests could go |
+| [Packets](packets.md) | Where a full night's go, and sending fewer |
+| [Everyday requests](everyday-requests.md) | What `ls -l`, `rsync` and long reads asked for needlessly |
 | [A smaller mount](smaller-mount.md) | What was deleted, and bounding its threads |
 | Earlier figures | Every run [on one machine](figures-on-one-machine.md), [on many](figures-on-many-machines.md), and [of the three failures of scale](figures-of-the-three-failures.md) |
 
 ## Size
 | | |
 |---|---|
-| [Full size](full-size.md) | 4,300 clients on separate machines, and how their guesses filled every link |
+| [Full size](full-size.md) | Every run with 4,300 clients, and on two billion files |
+| [Cold lookups](cold-lookups.md) | Requests that are not in memory, and a move after a crawler |
 | [Packed pages](packed-pages.md) | A ninth of the bytes for each file |
 | [Heads created whole](heads-created-whole.md) | One request to read or create a directory |
 | [Filling](filling.md) | Making two billion files |
@@ -131,7 +138,9 @@ An entry tells what was so when it was written, and older entries use older name
 | [The fast path, measured](figures-of-the-fast-path.md) | Every run beside the peers, and each miss |
 | [Release 0.2.0, checked](check-of-the-release.md) | Snapshots and imports under faults, and the changed tests |
 | [Release 0.2.0, measured](figures-of-the-release.md) | Crowds, and a night in a volume |
+| [Release 0.2.1, checked](check-of-the-round.md) | Every run, and what it found |
 | [The runs of the checks](runs-of-the-checks.md) | What each found |
 | [The test runner](test-runner.md) | One scheduler for every test, and what each group costs |
+| [A shorter manual](shorter-manual.md) | Where 20,000 words went |
 | [Slow starts](slow-starts.md) | Where the time of a start under emulation went |
 | [The changes up to format 12](changes-up-to-format-12.md) | What was mended, one bug at a time |

@@ -42,6 +42,30 @@ A write that waits for a buffer elsewhere holds the fetch up, and after 30 read 
 - **A write that is killed between its copy and our reading of its request.** Linux takes the request back, so we never get the bytes, and it marks the pages as unread. The dying process's `close` writes their stores back, unless another process has them fetched first.
 - **Which page a blocked write is waiting for** is not shown. We take it to be the last that a request has locked. A thread that has locked a later one and lost its processor before its request would deceive us, if the earlier page had also been dropped and fetched within that one copy.
 
+### Whether that guess can go
+Take a fetch of page A, while a write sleeps at a page's lock. In one history it waits for A. In the other it has copied into A, A has been read and dropped, and it waits for a later page whose holder is starved.
+Requests, stacks and `/proc` are the same in both. To wait is a deadlock in the first, to fail gives `SIGBUS` there with no fault, and to answer shows old bytes in the second. So **no rule is right while one request can carry several pages.**
+
+| Attempt | Outcome |
+|---|---|
+| Pass the locks of all later pages by a notice, and see that the writer has slept on | Not built. An unlock wakes one waiter, so the writer can sleep behind a starved one, at a page that has left the file. It is a rarer guess, and drops good pages |
+| Answer only if A cannot have been dropped during this copy, and otherwise fail | Not built. Each write changes the mtime, at which Linux drops all pages for the next `read`. So one reader beside one writer would get errors |
+| Fail the fetch, and have a tracer repeat the reader's call | Not built. A fault inside another call cannot be repeated, and a ring's worker cannot be traced |
+| Take the write's range from `/proc` | It settles only the last page, and nothing for a ring |
+| **One page in each request,** by leaving `BIG_WRITES` out of the handshake | By our reading it ends the guess, and the first item above too: a write that sleeps has copied nothing. But 512 MiB took 4.4 and 4.5 s, against 0.86 and 0.81. `cp -a` of 4,300 small files took 5.0 and 4.4 s, against 5.0 and 6.2 |
+
+Those are single runs in turn, with `ring_pages`, on a busy machine. Speed alone would be no reason to keep a wrong answer. But **that fix breaks the bound of 4 s, with no fault,** once another mount has the file open.
+
+| Seconds for one `write` of 16 MiB, while another mount | As it is | One page in each request |
+|---|---:|---:|
+| Does nothing | 0.06 | 0.21 |
+| Has the file open | 0.12 | 13.1 |
+| Reads it | 0.13 | 9.7 |
+| Writes it | 0.15 | 8.7 |
+
+So the guess stays. Its failure has never been seen, needs a program that reads the bytes which it is writing, and leaves the file right.
+The second item stands, since those bytes never reach us.
+
 ## The other two limits of these handles
 **K10 with `O_DIRECT`, before Linux 6.6.** Such a handle must use the page cache, or fio's rings would be refused, and `mmap` sends no request. So the mount now fails the fetches of a process that has the file mapped shared and writable, which gives `SIGBUS`.
 A page that another process has fetched is mapped with no request at all, so K10 can still reach that.

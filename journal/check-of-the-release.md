@@ -26,6 +26,15 @@ A trial on separate machines found [H215](bugs/H215-write-whose-sleep-is-hidden.
   Twice, with no fault but the load, a read of a log took 9 s. In the case that we read, three mounts' `sendfile`, libaio and io_uring waited together, each append took a second, and the library read the file in a tenth of that.
 - **One cluster did not start,** at b8042f92. Our script had hidden its logs.
 
+### Traced since
+- **The `EINTR`.** Its client draws its calls from the seed, so we ran it again on a local disk. The first 380 calls were those of the history, and the next was a write by io_uring of 9,000 bytes at 2,832, through a descriptor that it had just opened.
+  The file had grown from nothing while it was closed there. An `open` ruled such old sizes out by passing the inode's lock, but waited only 50 ms for that. Holding the mount's threads back gives the same error every time.
+  With no other writable handle, no call can have an old size, so there is now no pass. The case is `write_by_io_uring_through_a_new_descriptor_gets_eintr`.
+- **The torn read.** A process stored 512 bytes of noise without pause, and another mount read them after each of 10,744 write-backs. 1,183 were whole, 9,561 were the start of one value and the rest of the one before, and none was anything else.
+  So a write-back can stop a store halfway, and shows what had been stored. On ext4, 4% of the reads beside such stores are torn. The history has no bytes, so this fits that read and does not prove it.
+- **The `EOPNOTSUPP`** of [the last run](#a-last-run-on-an-overloaded-machine), whose history was not kept. On Linux 7.3 the load can get that only for a ring's uncached read, while its process stores into a mapping, which D19 allows.
+  The judge took it that a read-only descriptor is cached. It is not if the file had just changed, or was open for reading and writing, when it was opened. Of 20 reads through each kind, 14 and 10 were refused, and none through a cached one.
+
 ## Snapshots in `baton-check`
 With `--snapshots` the whole load runs in a volume. An operator takes and deletes snapshots under every fault, each mount reads them again and again, and those that are left are read after the final power cut.
 

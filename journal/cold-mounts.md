@@ -27,7 +27,7 @@ What is left of `ls -l` is two requests of the kernel for each file. We take the
 ## Blocks
 The second wait in a directory used to fetch its other small files, but only into a sixteenth of the free cache. So a mount whose cache had once been full never guessed again, and each directory cost two waits.
 
-Guesses are now paid for out of a credit, which starts at a third of the cache. A wait earns 256 KiB, and a guess that is used earns three times its size. The second wait under one parent also fetches the small files of the sibling directories. Those stop if one takes over 50 ms, which spares a busy gateway.
+Guesses are now paid for out of a credit, which starts at a third of the cache. A wait earns 256 KiB, and a guess that is used earned three times its size, [later only its own](round-trips-of-a-task.md#the-credit-for-guessed-blocks). The second wait under one parent also fetches the small files of the sibling directories. Those stop if one takes over 50 ms, which spares a busy gateway.
 
 At first each directory was offered only once. A trace then showed a task that waited for most of its textures, as it would if one slow guess had ended the rest for good. A directory is now offered again after 250 ms.
 

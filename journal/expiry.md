@@ -71,3 +71,24 @@ arguments. A request from the same thread in the same call is old. A lookup no l
 `testing/sim/tests/stories/expiry.rs` switches each defence off in turn and requires the failure to be noticed. In the random runs a client now works under a lock, is frozen, cut off
 or has its requests held for longer than a write lease, and carries on with its old handles. The checker takes another client's grant of that
 lock as proof of the expiry, and checks the history again as if the old client's calls had ended there.
+
+## The rules in release 0.2.0
+So a client treats all of its locks and grants as one lease, which is sure to last until *W* after the oldest of their confirmed renewals was sent. Ahead of its changes it sends a `Deadline` in the
+receiving shard's own clock, which is never later than that, nor more than *W*/2 away. The shard checks the deadline when it is about to make the change. If the deadline has passed, or the link has carried none, it answers `Overdue`, and the client
+sends the change again once it is sure of its lease. Taking a hold and giving something up need no deadline.
+
+Small writes travel inside their flushes, and on a thin link those can take longer than *W*. So renewals go first once more requests wait than the window takes. While changes of 1 KiB or more keep coming from a client
+that has not had the answer to one of a read lease before, or renewals that it first sent over a second ago, whatever it says renews all of its holds at that shard.
+It also renews a hold that the client cannot name yet, because the answer that grants it is waiting for the store.
+
+A wrong hint can send a renewal to a shard that is away. So a client with a hold that is unconfirmed for *W*/2 gets in touch with every shard that it has used, and the owner says `Owns`.
+
+A lock must not pass on before its holder's last deadline, however its hold ends:
+
+- A successor counts the holds' leases from the end of its grace, since a deposed owner may confirm renewals until then. That is no sign of life from a writer, here or wherever its hold moves.
+- An evicted hold loses its grant at once and cannot be renewed, but keeps its locks until *W* after its last renewal, or until its client releases it.
+- A client that has expired releases a hold that had locks only once all of its older changes have been answered, or their deadlines have passed.
+- An operator's eviction has three steps, each taken at every shard before the next. `Survey` finds the session's newest hold with locks. `Order` evicts it and breaks its links, so that no shard
+  makes its older changes. `FreeLocks` then ends the locks of the holds up to the one that was found. A newer hold may be from after the client had heard of the order.
+
+A change whose caller has been killed is sent again as withdrawn. A shard that has it waiting then refuses it, and aborts its transaction. Until that answer or the change's deadline, the client gives up no lock. It waits no longer once the only shard that has had the change has dropped it, since the store refuses its log.

@@ -38,3 +38,14 @@ The plain nights are of 7b54c586 and the others of 167a1d19, which differs only 
 | The servers' CPU, s | 28.6, 27.3, 28.1 | 27.3, 27.8, 28.7 |
 
 Neither median rises, so the 5% is met on four mounts. One pair's p99 rose by 5.8%. It is not measured with thousands of writers, each of which must flush for a snapshot.
+
+## The cold night of release 0.2.1
+In turn, on an idle machine with 32 cores and Linux 6.18, through mounts, with RADOS, TLS, two gateways and each system's defaults:
+
+| | p99, ms | p50 | Wrong |
+|---|---|---|---|
+| `e4e4725c` | 893, 954, 852 | 492, 537, 487 | 0 |
+| `e1ea297e` | 131, 148, 136 | 62, 69, 67 | 0 |
+| MooseFS | 204, 227, 251 | 151, 150, 178 | 17, 18, 18 |
+
+The medians are 0.60 of the peer's p99 and 0.45 of its p50. The targets were a half and a third.

@@ -80,3 +80,86 @@ Three of those 11 shards had both witnesses on their side, and were [fenced blin
 
 The independent check ran beside that night. In 208,335 calls nothing was lost, stale or doubled. Three syncs and 45 other calls passed their bound, and 15 programs failed because that machine had no `rsync`.
 **Three of its mounts hung each other before any fault (H215),** so its last audit never ran.
+
+## The third trial: two billion files
+At becbc95f, which is the code of release 0.2.0, for 328 core-hours. The machines were those of the second trial, but the servers had 8 cores, and were in four racks of six.
+The store, the servers and six machines of clients came first, and the rest only when the fill was nearly over.
+
+    rate --kind fill --name big --files 2000000000 --per-directory 100 --data-percent 1 --data-bytes 512 --clients 96 --depth 64 --trades-per-minute 60
+
+**That made 2,000,000,000 files in 905 s,** in 20 million directories. 20 million of them have 512 bytes of data, and the rest none, because the store had only 1,232 GiB.
+It began at 2.85 million a second with every shard's thread full, and slowed to 2.4 as the trades left some servers with six parts and others with none. We evened that out by hand near the end.
+The longest call took 5 s and the longest of 532 pauses 3.6 s. One daemon then used 8.0 GB, so about 450 GB in all: 75 bytes a file in each replica, most of it Ceph's units and records.
+
+After the nights and faults below, 48 runs of `baton du` counted exactly 2,000,000,000 files and 10,240,000,000 bytes, in 292 s. `fsck` would have taken hours, and was not run.
+
+| Night, at 700 tasks a second | Wait p50; p99, ms | The mounts' | Longest `fsync`; publish; pause | Wrong |
+|---|---|---|---|---|
+| 60 s after 40, with 30 moves and the balancer | 528; 7,111 | 1,098; 29,884 | 3,405; 5,720; 1,352 | 0 |
+| 70 s after 20, with 70 moves, the balancer and three faults | 991; 3,867 | 1,049; 4,260 | 2,422; 4,388; 1,416 | 0 |
+| **The floor:** 8 library clients and 6 tasks a second, on the idle farm | 148; 272 | | 81; 90; 63 | 0 |
+
+- **The first night's p99 is one machine's.** Its host took 30 to 76% of it for 50 s, and its 63 mounts, which are 1.5% of the clients, fell 30 s behind.
+- Between waves, once the clients were warm, p50 was about 210 ms and p99 500. In a wave's worst seconds p50 was 1,800 to 2,400.
+- **With 8 cores no server is full any more.** The busiest thread passed 80% for three seconds. But every server took 24,000 to 83,000 packets a second at its peak, for 1,000 to 16,000 requests.
+- In a wave the gateways sent 15 GB/s. Their machines and the clients' were then 80 to 85% busy, counting what the hosts took.
+- **The floor is above the targets.** Of its 148 ms, the output takes 85 (a create 7, an `fsync` 38) and the software 40.
+
+| CPU, % | The median machine | The busiest |
+|---|---|---|
+| Seen from outside, over half a minute: the fill | 75 | 94, of the store |
+| The first night | 52 | 77, of the store |
+| The night with faults | 49 | 85, the check's |
+| Seen from inside, in the first night's busiest 5 s: gateways; store; servers; library clients; mounts | 60; 56; 32; 61; 70 | 74; 70; 40; 79; 77 |
+| Taken by the hosts besides | 20 to 28 | 48 to 72 |
+
+### Faults
+A server's power was cut at 21 s, and a store machine's at 41. Each was started again 7 s later. The daemon's disk kept its unsynced writes, so for Ceph that was a kill with no reset of its connections. From 61 s, one rack was cut off from everything for 15 s.
+There was no blind fence, and nothing was lost but unsynced lines of the logs of the clients that play dead. The median task took 2.3 s just after the cut.
+
+**The independent check passed:** of 432,839 calls none was lost, stale, doubled or late. Four met W4. The longest sync took 2.5 s of its 4.
+
+### Lookups
+`rate --kind lookup` with 12,288 calls in flight made 260,000 requests a second. That is 85,000 lookups, of which 93% loaded a page, so only one request in three was cold.
+The p50 was 32 ms and the p99 3.4 s: one shard had 38% more requests than the others, was full, and gathered nearly all the calls in flight. The others were 60 to 70% busy.
+
+## The fourth trial: do fewer packets and round trips help?
+Only separate machines charge 100 µs for a packet, so [those changes](packets.md) could be judged nowhere else. This took 459 core-hours, about 140 of them while the machines stood idle between our commands.
+The machines were like the last. Release 0.2.0 made the same two billion files in 822 s, with their parts evened out each minute. Its 24 idle servers were then replaced by f22e215c, a second apart.
+
+| Night, at 700 tasks a second | Wait p50; p99, ms | The mounts' | Longest `fsync`; publish; pause | Wrong | Taken by the servers' hosts, % | Load from outside: median; busiest |
+|---|---|---|---|---|---|---|
+| With 30 moves | 541; 3,244 | 651; 3,654 | 1,978; 4,525; 645 | 35 | 25 | 52; 72 |
+| The same again | 840; 14,483 | 1,114; 13,631 | 5,505; 6,300; 2,034 | 0 | 36 | 53; 74 |
+| With 70 moves and the three faults | 1,679; 25,428 | 1,704; 24,510 | 10,258; 16,725; 3,112 | 0 | 31 | 55; 73 |
+| The floor | 130; 307 | | 156; 96 | 0 | | |
+
+**The first night does not count.** The ten of its 35 stale reads that were printed began 10.6 to 13.9 ms after the write, and we allow the clocks 10. We had set those of the fill's six machines 20 minutes earlier.
+Just after the run they were 13 to 22 ms off, and all others under 5. That explains it, though the report does not say whose reads they were. We kept the limit, set all clocks before each later night, and saw none.
+
+In that night the servers used 22% less CPU than 0.2.0's had, a task made 29.1 requests for 31.4 and 9.1 writes to the store for 10.6, and its software took 25 ms for 44. **The median wait did not fall.**
+An `fsync` took 75 ms for 57, and on the idle farm 54 for 38. We do not know whether that was these machines or our changes.
+
+**The other two nights met H226.** In a wave, a hot server fell behind with handshakes, other servers could make no new connection to it, and its shard was taken although it lived. Its clients all dialled the successor, which fell behind too.
+In the third night that server was also standing in for the rack that was cut off. The two nights of 0.2.0 had no such takeover, with 25 and 28% taken by the hosts. We did not run both builds on the same machines, so **we cannot say whether the new build is more prone to it.**
+
+The independent check ran beside the third night. Nothing was lost, stale or doubled. **One sync took 4.6 s, and eight other calls were late too,** those that were printed all in the seconds after that takeover. There was no blind fence.
+
+| `rate --kind cold`, with 12,288 in flight | Requests a second | Not in memory | p50; p99 of 32, ms | The longest pause |
+|---|---|---|---|---|
+| Just after the first night | 142,000 | 99% | 36; 635 | |
+| Then, with 10 moves | 193,000 | 99% | 35; 399 | 153 ms |
+
+In the first, the shards' threads were about 45% busy and the store's machines 42%, with up to 58% taken by a host. Each stream waits for the slowest of 32 reads, so we take the slowest daemon for the limit. Full threads would allow about 300,000.
+
+## What was smaller than the brief, and what bounds it
+- One file in a hundred has data, and the nights read only their own files.
+- A night lasted 100 s, and the storm of moves 90 s and not ten minutes, since each writes 150 GB.
+- 64 library clients or mounts shared each machine, with 96 MiB of cache each.
+
+| Target | Best that counts | The bottleneck, and its roofline |
+|---|---|---|
+| p50 60 ms | 528 | Waits in turn. Five creates, a rename and a sync take 85 to 99 ms on this network when it is idle |
+| p99 250 ms | 3,867 | A wave moves 15 GB/s through tunnels that use the machines' own cores, and the gateways and clients are then over 80% busy. The idle farm's p99 is 272 to 307 |
+| 400,000 cold requests a second | 193,000 | As above |
+| A pause of 100 ms | 153 under those requests; 1,352 in a night | Two appends in turn, and 4,300 holders. The idle farm's is 63 |

@@ -74,3 +74,14 @@ A late pulse is written under further names too, and any of them shows that the 
 - A gateway probed its store again only after 100 ms, and clients pass it over after 80. It now does so after 20. We did not measure that by itself.
 - A daemon takes 256 requests at once, and those that wait for a frozen replica count. Our set-up lifts that limit. This is reasoned: our runs stayed below it.
 - With eight notes to read, a shard at first went on after the first, and took one answer for another. The simulator showed that in one seed of nine.
+
+## Ceph's own settings
+We hoped that a longer read lease would keep replicas answering until the daemon is marked down. Each row is one run of the command above with `--seconds 18 --warm-up 4`, on a busy machine.
+
+| `osd heartbeat grace`, and `osd pool default read lease ratio` | Longest task of each freeze, s |
+|---|---|
+| 4 and 0.8, as we set it up | 5.5, 5.7, 5.4 |
+| 4 and 1.5 | 5.2, 5.7, 5.6 |
+| 2 and 0.8 | 3.4, 3.5, 3.5 |
+
+None caused a takeover. We keep 4, since we have not tried whether 2 marks busy daemons down. Some syncs also waited 5 s, which we did not trace.

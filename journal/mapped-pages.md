@@ -118,3 +118,17 @@ so the other mount's grant can go first.
 | Give the kernel a page that may be stored into only under a capability, and a grant to write | Every other mount's write then has the page written back and dropped first, so no dirty page is ever stale. Each such write waits for that, and the shard must grant a contended file. This is the one to try. It might also make most originals needless |
 
 [What we then built](stores-in-order.md) is half of that row.
+
+## The rules in release 0.2.0
+- **A page that can be stored into is lent to the kernel only under the right to buffer.** That is any page of a file which the mount has open for reading and writing.
+  `Acquire` with `to_keep` gets that right even if others write too, and their flushes then recall it. A dirty page is thus one more buffered write.
+- **The right is released only when the pages have been taken back,** and their stores committed. No timer cuts that short. A silent mount is waited for until its hold expires, and its write-backs are then refused.
+- **A loan is a claim only if something was stored.** If the hold ends under it, the mount's changes go on waiting until the pages are back. It expires if a store comes with them, or after half a write lease if a change of that file is waiting, since that may hold them up. Otherwise it waits for eight.
+- **Fetches wait meanwhile, with their pages locked, so the take-back goes around them.** A `write` that has filled pages, as before Linux 6.6, joins the loan and drops those pages itself.
+- **A punch or a long append keeps the loan until its call has ended.** Linux erases a hole in the pages only after the answer. Such a call may wait for a page, so fetches go on meanwhile, and are taken back afterwards. It waits for other mounts to catch up, so a catch-up goes around the fetches that wait for the right.
+- **A revocation does not wait for dirty pages,** since nobody else can change the file's bytes.
+- **A mount that keeps its writes says `Keeping` with `gives_way` only to a recall, and only while it has lent no page.** Only then may a truncate overtake them. Before it lends another page it sends `Reconcile`, which ends the offer.
+
+A writer that cannot flush, because the store is full or refuses, answers `Keeping`. The reads and writes that were waiting then fail, and `GetAttr` gets the committed inode.
+A truncate is made all the same once the writer has said that it [gives way](../docs/protocol.md), and its size is logged in the writer's hold. Until the writer has fetched that size with `Reconcile` and cut its buffer, the shard neither
+shows it the file nor takes its flushes. `Reconcile` also frees a removed file that nobody has open, and the writer then discards the rest.

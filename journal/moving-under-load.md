@@ -41,7 +41,7 @@ size of buffer. A server on a directory store has some sixty threads, and whiche
 | Without huge pages | 109 / 323 | 185 / 538 | 251 / 899 | 259 / 1,123 |
 | *Chosen:* without mimalloc's 4 MiB pages (`c350ccf`) | 111 / 742 | 186 / 725 | 269 / 826 | 329 / 880 |
 
-So huge pages only made it worse, and servers kept them [until later](bugs/K48-memory-in-a-storm.md). The fix is a flag for the C compiler in `.cargo/config.toml`, and a test fails if a build lacks it.
+So huge pages only made it worse, and servers kept them [until later](bugs/K48-memory-in-a-storm.md). The fix is a flag for the C compiler ([now in `build.rs`](one-program.md)), and a test fails if a build lacks it.
 
 ## A leak while the store is dead
 When a long storm killed its store, the servers' memory went from 995 MB to 1,233 in 151 s, with nothing served. We first suspected writes that we had
@@ -64,6 +64,39 @@ The pause was 61 to 69 ms with 2,000 clients, and once 1.5 s under heavy load. A
 The last four were found by reading. **None has been timed by itself, or on a quiet machine.** Together they gave 27 to 48 ms with 1,000 clients on four cores at a load of 150.
 On separate machines with 4,300 clients the longest pause went from 1,044 to 745 ms, in two runs that differed in much else. There a bundle with 128 dirty bytes still took 260 ms.
 We suspect the four packets that each holder costs, which compete with the appends and the bundle.
+
+## After a crawler
+Lookups all over an archive leave a capability table in each directory, and a bundle carried them all. With 180,000 of them the pause was 1,014 ms, on four busy cores.
+
+| Option | |
+|---|---|
+| Send the tables ahead, as the dirty keys are | It needs a new message, and a record of what has changed since |
+| Move the region in parts | A region has one root, so that is one move for each of thousands of subdirectories |
+| Grant nothing in a directory's first visit | A real crawler makes several requests in each, and every cold task would pay a round trip more |
+| Always keep the tables few | A second `find` or `git status` of a large tree would be cold, though nothing has moved |
+| **Recall them just before the move** | Chosen (`caps/thinning.rs`). A recall is allowed at any time, so the handoff's rules and its model are unchanged |
+
+With over 8,192 tables that have at most 16 capabilities and no grant in the last second, the exporter recalls those, 1,024 in a turn, and then offers the region anew. It goes on for two read leases at most, so a slow client cannot stop the move.
+A crowd's tables stay. With 200,000 tables the pause was then 75 ms, and the longest call fell from 947 ms to 378. The command took 6.1 s in place of 4.0, and the crawler loses that part of its cache. That is one run of each:
+
+    baton bench rate --kind cold --name big --files 300000 --per-directory 1 --unspread --prepared --clients 6 --depth 4 &
+    sleep 13; baton move /big --to server-1
+
+The threshold follows from the limit on capabilities, which half of the simulator's seeds set so low that any idle table is recalled.
+
+## Where the pause goes with 2,000 writers
+It has two round trips to the store, one for the export's append and one for the import's, and one between the servers. On a quiet machine with RADOS, `flush-move --clients 2000 --rest-ms 100 --seconds 6` gave these at f22e215c, in nine moves.
+They are from the servers' logs under `BATON_LOG=info,baton_server::history=debug`.
+
+| From; to | ms |
+|---|---|
+| The commit; the bundle is ready | 7 to 16 |
+| Then; it has been sent, decoded and applied | 22 to 42 |
+| Then; the exporter has the importer's answer | 13 to 28 |
+
+The longest pause of each run was 59 to 76 ms, and 57 to 71 before notices were paced and tables thinned: here every client is a writer, and no table is idle. **The target of 25 ms is missed.**
+A profile on a busy machine gave about 40 ms of the two threads for each move, chunks included, with no one part above two fifths. Every bundle has all sessions and all of the region's holds, which are split off, copied, encoded twice and decoded.
+To get to 25 ms they would have to go ahead as the dirty keys do, and that needs a new message and a new edit.
 
 ## What is left
 [docs/scale-failures.md](figures-of-the-three-failures.md) has the figures. The longest pause of a run fell from 211 to 289 ms to 60 to 126, and p99 from over three times that

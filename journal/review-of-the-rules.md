@@ -106,4 +106,4 @@ We judged the proofs by reading. We did not repeat their authors' experiments.
 | K10, in a page that another process has fetched | Stands | Neither the mapping nor the fault sends a request |
 | K11 and L204, for a write from its own page and for a killed writer | Stand | The first can only be answered or failed, and the second's bytes never reach us |
 | K11, for the page at which a write is blocked | Stands, **but is a guess** | A stack there turns doubt into success, against the rule. The other answers are a deadlock, or `SIGBUS` in plain use |
-| W203, for a rewound listing | **Refuted, and left** | To store each `rmdir` before answering ends it. But D13 lets that change be lost, and the independent case of W203 fails unless it is |
+| W203, for a rewound listing | Refuted, and since [fixed](bugs/W202-kernel-acts-on-what-it-found.md#what-is-left) | To store each `rmdir` before answering would end it. The gate on reads does so for less |

@@ -115,3 +115,20 @@ We ran 73,600 in all modes, on the code as it changed from 799bf1cb to 4c2c4ec2.
 | 40201281 (`--volumes`) | A quota was lifted while its volume's root moved. Another shard heard of that after the call had returned, and refused a write meanwhile. The exporter now tells of the table too. The seed was not replayed |
 | 40202847 (`--volumes`) | A writer met a full store, and could not reach its shard for the next 9 s. For at least 0.2 s after that, others' `stat` of its file still got `ENOSPC`, though there was room. A late `Keeping` can do that, so it now echoes its request's nonce. The seed was not replayed |
 | 40208278 (`--buffer-names`) | A sync took 1.2 s with no fault. With no cache and pages of 200 bytes, its shard read leaves one after another, and a move made that begin again (K61) |
+
+## Open seeds, traced on their own commits
+| Seed | Cause | State |
+|---|---|---|
+| 40044451 | All servers died under an extended lease, and a full store then refused the claims. The successor had never heard its predecessor, so it dated the last record at its replay, and waited the extension out | Mended. A refused successor looks at the log's end once, which dates it |
+| 40002634 | Write-back took in the old head of a dead directory, and dropped the evidence of its death | Mended while that evidence is dirty. A head that its birthplace has forgotten is still believed, since it may be all that a restore has left |
+| 50033001 | The audit looked between a leaf's write and its head's | The audit looks again after a second |
+| 40208278 | As above | Not mended. It passes on later code, by another course |
+
+## Seeds from 60,000,000
+We ran 25,000 in all modes, of the 200,000 that we aimed for: 14,000 on becbc95f with the fix of H222, and 11,000 on d011bd04 with that of H94. Three failed, and none of those is mended.
+
+| Seed | What the trace shows |
+|---|---|
+| 60013562 (`--snapshots`) | The last write-back of a large directory was still running when the audit's second was over |
+| 60013782 (`--snapshots`) | A volume was charged 280 bytes more than its names held, and reported just that much as removed. We take it for a removed file that was not yet freed |
+| 60017734 (`--gateways`) | **A size went backward, as in W221.** On a full store, a writer read its own buffered append, and was then cut off. After a read lease another client's `stat` gave the old size |

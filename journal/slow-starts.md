@@ -40,6 +40,6 @@ adds the processor's random instruction if there is one. With that change alone,
 A mount's user time until it works fell from between 0.8 and 1.8 s to between 0.1 and 0.3 s.
 
 The cost is that keys now rest on the kernel's generator. A build that needs a seed independent of it
-can set the variable to 0 in its environment.
+can set the variable to 0 in its environment. [We have since done without the variable](one-program.md).
 
 A guest whose cores are taken by other work can still miss the 60 s.

@@ -55,3 +55,23 @@ On a busy machine, `a_mapping_shows_another_mounts_write_and_its_own_stores_reac
 - Three loops in one guest passed 12 times. Then all three waited 60 s in vain for the file to be mapped, which comes before the takeover. That panic was captured, and the test waited for its script, which waited for the test. The test now lets the script go, and fails.
 - The three clusters shared only the guest, where each open of a program or library waits for the host. Our `python3` is pyenv's shim, which runs 39 programs and makes 1,374 opens. The interpreter alone makes 113, so `scripts/in-kernel` now puts that first in `PATH`.
 - We have no stacks from that minute. Later samples, of runs that passed, found the shim waiting in `p9_client_rpc`. So a slow host is the likely cause of the wait, and not a proven one.
+
+## The critical path was half as wide as we thought
+The table at the top says that 32 tests of clusters run at once. It was 16: nextest applies overrides setting by setting, so that group took `threads-required = 2` from the rule for all other tests. The sums of two whole runs showed it:
+
+| Group | Slots | Seconds for each slot, in a run of 741 s | In one of 805 s |
+|---|---:|---:|---:|
+| Clusters | 16 | 729 | 792 |
+| Busy | 4 | 547 | 601 |
+| Ceph | 6 | 176 | 212 |
+| Computing | 16 | 142 | 201 |
+
+Running 32 would double the load on sixteen cores under fault tests, and gain nothing beyond the busy group's time. Instead the cases of stores, about 2,200 s, now use Ceph's idle slots. The peak is 22 tests on those cores, as it was in the first 200 s.
+
+Two steps before the tests were in series. The debug `baton` was built after the tests and with other features of Tokio, which took 39 to 91 s. It is now built with them. And a fresh machine installed all of the tests' tools before it began to build.
+
+## Two failures before release 0.2.1
+The fix of W221 made `SEEK_HOLE` commit, which H201's case caught only in the full run. The mount now shows the size first, as it did.
+
+`sync_misses_stores` failed in both full runs, with its writer expired. The case freezes that writer while an emulated machine reads 16 files, and its ten rounds have taken 133 to 235 s when they passed. So we take it that a freeze outlasted the write lease of 20 s.
+The case now has a lease of 120 s, and the same assertion. We did not time the freezes themselves.

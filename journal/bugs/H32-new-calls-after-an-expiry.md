@@ -22,3 +22,7 @@ The case `new_calls_wait_for_the_look_at_all_threads`. `shell_takes_a_lost_lock_
 
 ## Since then
 Unseen callers are refused, since [a mount now serves only callers that it can see](../seen-callers.md). The error for an older thread stays, for the reason above. One that computes through the expiry is cleared by its stack (`program_that_computes_through_an_expiry_fails_its_next_call`).
+
+## The exact conditions in release 0.2.0
+- An expired mount looks at every thread of its machine, and new calls wait for that. It takes seconds if there are thousands, and the mount is short of processors and may not raise its priority.
+  Meanwhile the first change of a thread that is older than the expiry, and has not used the mount lately, can fail (H32).

@@ -1,6 +1,6 @@
 # H92: truncates beside `sendfile` on several mounts stand still
 
-This is open.
+This is [mended in part](#two-changes-that-were-kept).
 
 ## How it showed
 We found it while we tried to repeat a wait of two seconds that the check under faults had seen on one file. Three mounts had a file open for reading and writing, and each kept truncating it and reading it with `sendfile`.
@@ -34,3 +34,23 @@ Left to try for the second cycle: a punch could let others' fetches in before it
 
 ## Tests
 The cases `truncates_beside_sendfile_on_three_mounts` and `punches_and_truncates_beside_sendfile_on_three_mounts` are expected to fail sometimes.
+
+## Two changes that were kept
+Kernel stacks confirmed the second cycle. The other mount's own `statx` had lowered the size, and waited to cut a page whose fetch the punch kept out. Until then that mount could not raise the size, and so not catch up.
+
+- **A truncate that finds a fetch in hand** takes the right to buffer, answers with the newest size, and keeps the right until its call has ended.
+- **A punch of a watched file** has the others catch up before the change too. If that stalls while the right is wanted, it gives way and tries again, for up to half a read lease. That costs each such punch one more round.
+
+We did not answer such a catch-up by shutting the gate, since a mapping would then keep too small a size after a sync.
+
+Four clusters shared four cores for 20 s, at a load of about 150. Each figure is of one run. Only the first change acts in the first row.
+
+| | Before: changes, calls over 0.9 s, the longest | After |
+|---|---|---|
+| Truncates and `sendfile` | 1,477, 30, 4.2 s, and one `EIO` | 1,530, 10, **16.4 s**, and no error |
+| Punches and writes too | 1,340, 107, 12.4 s | 2,440, 39, 1.9 s |
+
+**The wait of 16.4 s is not traced, and may come of the first change.** A hundred more such clusters had no wait over 1.6 s. So the two cases are still allowed to fail.
+A truncate by path takes no right, nor does one whose fetch arrives just after its answer.
+
+The punch at first gave way after 50 ms, doubled each time. On a slow machine that cost it four tries and 2 s, so its patience now follows from how long the right took.

@@ -14,3 +14,7 @@ Some bound must stay: each removed file that is kept takes memory, and a shard h
 
 ## Test
 `a_file_that_is_opened_when_no_holds_are_left_outlives_its_name`, in the simulator's `crowds.rs`.
+
+## The exact conditions in release 0.2.0
+- With the default `--memory`, a shard has at most 524,288 holds and locks, besides a reserve for each credential, and one mount 131,072 of them. Beyond that, writing or locking another file fails with `ENFILE`, and the shard takes no
+  directory from another. The holds that only cover an open file end at twice those numbers. A client that is refused one still keeps a removed file, up to a bound (K21).

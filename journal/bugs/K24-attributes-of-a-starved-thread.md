@@ -37,3 +37,10 @@ So the proposal works as described, and only if no lookup and no listing gives a
 
 So it would make a rare wrong answer rarer, by a timer, and every cold task would pay. We did not build it. The proof above holds against any design: it needs only that no task of ours runs.
 What would end the bug is an absolute deadline in FUSE's answers.
+
+## The exact conditions in release 0.2.0
+Linux starts a timeout only when the thread that asked gets a processor. So each timeout ends a margin before its lease, which for attributes is 0.15 s.
+A thread that is starved for longer can make its mount show old attributes for that much longer, if the mount is frozen or cut off or its lease
+lapses just then (K24). A starved thread can also hold up a change of the file that it is
+looking up, by one read lease at most, and paths through that file's directory until it runs.
+One that is starved while it closes a file with stores in a mapping holds up `syncfs` on its mount until it runs, even beyond the bound on calls (K63).

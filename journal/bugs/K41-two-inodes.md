@@ -13,3 +13,10 @@ None. Bind the file's directory instead.
 
 ## Tests
 The cases `bind_mount_of_a_file_leads_to_its_old_inode` and `file_handle_leads_to_an_old_inode` are expected to fail. They show the mappings, and not the changes that can fail.
+
+## The exact conditions in release 0.2.0
+- A file that has old descriptors is a second inode to the kernel, with the same inode number (K41). `/proc` shows the old descriptors' paths as deleted, `inotify` watches
+  on the file stay with the old inode, and whatever was mounted on the file is detached. An older file handle or a bind mount of the file itself leads to the old inode too.
+  Changes that way may fail, and mappings share no memory with those made by name, so bind the file's directory instead.
+  A program that was running through the expiry no longer keeps its file from being written (`ETXTBSY`). A file whose descriptors date from 128 different expiries cannot be opened for writing until some are closed.
+- If a file was stored into through a mapping before the expiry, its old read-only descriptors can fail to read until every old one that can write is closed, even after `munmap` (K41).

@@ -31,3 +31,18 @@ Nor can the call be made again unseen: `fuse_dev_do_write` refuses every error f
 
 ## Since then
 The rest is refused: [a mount now serves only callers that it can see](../seen-callers.md). Cases above that had `unseen` in their names now run with callers that are seen, or are gone.
+
+## The exact conditions in release 0.2.0
+- The kernel can cut a write in two, usually at the end of a page, and marks no piece as the last. Another mount can read or write between the pieces. The mount joins those of an append. For io_uring, libaio and `splice`, each append through an
+  `O_RDWR` descriptor that got `O_APPEND` from `fcntl` takes the right to buffer, which is slow beside other writers. Open logs with `O_APPEND`.
+  If the caller's buffer cannot be read for 10 s, as when it maps the very page that is being written, the call fails with `EINTR` and writes nothing (K43).
+- Linux also takes over the size in the answer to a change only when its thread runs, and then cuts off the pages beyond it, with their unsynced stores. The mount waits for that, and after 20 s refuses such pages to mappings (K43).
+  A `stat` goes on waiting. And a file that is being created may be opened here, by a name that another mount has given it, before the mount knows which file it is.
+- Before Linux 6.16 the rename of a directory waits for the locks of the mapped files in it, and [cannot know whether its own caller holds one](../../journal/sync-on-old-kernels.md#write-backs-that-a-drop-does-not-wait-for).
+  If no write, truncate or sync of such a file explains the wait for 4 s, it fails with `ESTALE` and changes nothing (K43).
+- A mount makes brief calls on itself, and counts as busy during each. The package's `umount` helper tries again for 3 s. Without it, or with `umount -i`, an idle mount can give `EBUSY` (K43).
+- Removing a file discards its kept writes. A mount that had it open, and was frozen just then, gets `ESTALE` for it, since a read would need those writes (K43).
+- **The head of a removed directory that is put back into the store** is never deleted, and `fsck` can report its removed subdirectories as damaged (K43). No name leads to any of them.
+- A shard remembers its last 64 blind fences. A mount that has been away for more of them reports a loss, whether or not there was one (K43).
+- **Paths through a directory wait** while a name there has changed and a lookup has it locked, which can take a read lease. So they do behind a slow change of
+  this mount's if more than about 60 absent names have changed meanwhile. An NFS server that changes a name there gets `ESTALE` after 3 s of such a wait (K43).

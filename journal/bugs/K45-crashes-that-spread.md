@@ -25,3 +25,13 @@ A kill or a restart leaves no strike, unless one step has been stuck for 10 s. B
 A shard whose checkpoint always took that long could not have started. A strike from the running term no longer counts. The test is `a_replay_goes_on_after_a_step_that_was_so_slow_that_it_got_a_strike`.
 
 The test of memory never ends if a swelling gives no strike.
+
+## The exact conditions in release 0.2.0
+- **While a shard cannot start because its log, checkpoint or claim is damaged,** calls on its directories fail with `EIO`, from a read lease after a server has met the damage until up to 10 s after the repair. `status` names the object.
+- A takeover waits for the shard's anchor in the data store. While that is away the shard's calls wait, and while it refuses they fail with `EIO`.
+- A rename between shards that is already decided returns, but calls that need its names fail with `EIO` for as long as its page is damaged or its commit is in quarantine.
+- With more than 256 MiB of changes waiting for damaged pages, a shard refuses all changes. A directory with more than 56 MiB of them cannot be moved.
+- A removed file is freed only up to a damaged page of its own. The rest stays until that page is put back. If the freeing of a file is in quarantine,
+  a change that needs room in its backlog waits until the quarantine is cleared or expires.
+- The quarantine covers requests, transactions' steps and background jobs that abort their server, are stuck for 10 s, or take a quarter of `--memory` in one step. It covers a replay, an import or a checkpoint once that has done so twice:
+  calls on the shard then fail, calls on the imported directory wait, or the log grows. It does not cover a task that has its server killed sooner for its memory. That can stop one server after another, but changes no answer (K45).

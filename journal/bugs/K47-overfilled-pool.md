@@ -17,3 +17,7 @@ In a pool with that little room, each block waits for one small write and one re
 
 ## Tests
 `pace::tests::so_do_several`, and on a real pool `several_fast_writers_that_fill_a_small_pool_are_told_so_and_kill_no_daemon`, which needs 9 GB and is run by hand. `so_does_one_on_a_cluster_without_a_manager` is expected to fail.
+
+## The exact conditions in release 0.2.0
+- RADOS without a manager daemon gives no figures, or stale ones, so uploads are not paced. A pool of a few gigabytes can then
+  be filled faster than Ceph notices, which aborts its daemons (K47).

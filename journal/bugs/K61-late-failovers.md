@@ -32,3 +32,13 @@ the directory's inode. The shard was short of capabilities and recalled it at on
 
 Those later grants had the new times. The directory's table now notes when the leases end of all who may have had the old ones, and the sync waits for no revocation that begins after that.
 `a_sync_of_a_directory_does_not_wait_for_the_recalls_of_later_grants` in `cores/shard/src/caps/mod.rs` shows it.
+
+## Servers that start together
+After `kill-all-servers`, calls passed their bound by up to 0.2 s even under half of the check's load. The first returned 2.8 s after the restart, though a shard took only 1.2 s to serve.
+Each server listened, and then called the others twice before it answered anybody, so all waited out two timeouts. A server now hangs up on callers until it has joined.
+The case is `server_that_is_starting_keeps_no_caller_waiting`. The gain of 1.5 s is by arithmetic: we did not run that fault again.
+
+## Late calls with no fault
+The check's whole load fills four cores, with a flat profile. Renames of one name then queue for 4 to 8 s. A mount whose rename loses a race waits for its turn, finds that its kernel must begin again, and queues a second time. We did not change that.
+
+H223, the reads of 9 s, was at least in part the check's own: it followed a growing log by many calls, and timed them as one.

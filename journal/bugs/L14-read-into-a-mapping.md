@@ -53,3 +53,9 @@ A program that has stored and then reads is served at the second try (`read_by_i
 Each such read costs its process the cached pages of its writable mappings. Ten reads into a mapping took 85 s to fail while every try dropped them, so only four tries in 32 do, and they take 34 s on the same busy machine.
 
 `O_DIRECT` from another file system stays impossible. That read sends us nothing, and its dirty page looks like any store. So there is no call to fail, and no time at which we know that it has ended.
+
+## The exact conditions in release 0.2.0
+- **Bytes that the kernel puts straight into a shared mapping can be lost, and nobody is told** (L14). Linux pins the page and fills it later, and the page may be dropped meanwhile: when another mount changes the file, or a process opens or maps it on this one.
+  A mount prevents that for its own `read`, `pread`, `readv` and libaio, whose buffers it finds in `/proc`. Reads of one `io_submit` that overlap in the file fail with `EIO` if one fills such a mapping and their process has several threads.
+  It cannot for a read with `O_DIRECT` on another file system or one that bypasses the page cache on another mount.
+  [Linux makes some of those drops itself, and tells us of no pin](../../journal/stores-in-order.md#a-read-into-a-mapping). Read into private memory, and copy from there.

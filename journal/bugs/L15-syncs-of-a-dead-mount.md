@@ -33,3 +33,10 @@ So each further failure needs a page that has been dirtied since the last, and w
 
 The answer could only be made true, by having nothing to lose. That means writing every `write` through and refusing shared mappings, on the kernels that Debian ships. A program that heeds the first failure would gain nothing,
 and SQLite's WAL mode would stop working, which is promised too. We chose against it. Whoever wants it can open files with `O_SYNC`.
+
+## The exact conditions in release 0.2.0
+- **On Linux 6.1 and 6.12, `syncfs` reports errors [much as a local disk does](../../journal/sync-on-old-kernels.md#what-remains-worse-than-with-the-request).** Threads that call it at the same time
+  need a descriptor each, or only one may be told. It can fail once more after a failure has ended, as when a full store has room again, because
+  the kernel's own write-back looks to the mount like a `syncfs`, and Linux keeps its error for the next caller (K43). Call it again.
+  Once the mount has died or been detached, only one of several callers at the same time is sure
+  to be told. If the mount's small process `fuse-heir` is killed with it, only the first call after that fails (L15). A process that waits in it, or in `sync`, cannot be killed (K43).

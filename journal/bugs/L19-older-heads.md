@@ -63,3 +63,8 @@ We asked again who outlives the servers, and knows more than the store.
 
 So the rest stands. Take a history in which every server and every mount that saw a change dies, and the store then drops that change together with `end/N`, before the anchor covers it. Take another in which they die just before the change.
 The store has the same bytes in both, as the story asserts, and every process that is left has the same memory. In the second the shard must serve (D54), so it does in the first. Only a store that breaks its own promise of durability brings the first about.
+
+## The exact conditions in release 0.2.0
+- **The last quarter of a second of a log** is not yet covered by its anchor, nor is anything written while the data store takes no writes. If that part is lost, `end/N` tells.
+  But if a copy that recent is put back in the log's very place, `end/N` and all, only a server or a mount that has seen the shard get further notices (L19).
+  A move, and another shard's part of a rename, do not wait for that shard's `end/N`, which follows one write later.

@@ -75,3 +75,8 @@ Giving the container the machine's `/run/baton` avoids that. The search asks eve
 **What it misses.** A predecessor of a build without labels, or a mount that has no `/sys`. A file whose only descriptor, during the search, is on its way through a socket or in a thread's table of its own.
 
 The cases are `holder_of_a_lock_outlives_the_container_of_its_mount` and `holder_of_a_lock_outlives_its_detached_mount_in_another_container`. `opener_is_taken_for_a_holder_by_a_mount_with_another_run` is expected to fail.
+
+## The exact conditions in release 0.2.0
+- A mount learns who had locks on the last mount at its path from a file in `/run/baton`, and a lock gets `ENOLCK` if it cannot be noted there. A lost lock stops no change through a mount at another path (L48).
+  A mount with another `/run/baton`, as in a new container, cannot read those notes. It stops every process that still has a file of the last mount open, and its descendants, until it closes that (W43).
+  A dead mount hears of no `close`. So a `flock` there, or the lock of an open file description, stops each process that has its file open until that process closes it (W43).

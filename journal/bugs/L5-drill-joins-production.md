@@ -82,3 +82,7 @@ Take another in which an image is made at T, the cluster goes on, and that serve
 - *Ask the mounts.* None need be running. One that has seen the original go further is turned away, fails its calls and reports that to `status` ([L16](L16-ids-after-a-repair.md)), so it is not served the past. A new mount knows nothing.
 
 `server_that_finds_an_image_of_the_stores_disk` and `server_whose_usual_endpoint_leads_to_a_copy` are those two histories, and are expected to fail.
+
+## The exact conditions in release 0.2.0
+- **A copy that nobody has adopted** (L5) passes for its original with a server if it is an image of a whole disk or Ceph cluster, or a bucket at the very same endpoint, for as long as no server with the original answers.
+  A mount or a gateway stores no block until a server has read its probe, and until then its blocks go by the servers.

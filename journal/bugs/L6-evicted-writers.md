@@ -84,3 +84,8 @@ A thief that puts off its first answer gains up to a write lease, within the sam
 ## Random runs that allow no eviction
 We ran 4,500 strained seeds with faults of up to four write leases, with links that are thin towards the client or with shards that no server can take, and failed any run that evicted a writer. One did, and that writer was paused.
 A real mount that ran for 0.1 s in every 6, while another wanted its file, lost nothing. Reading found [L62](L62-evicted-where-it-had-never-been.md).
+
+## The exact conditions in release 0.2.0
+- A mount on a thin link keeps others waiting for its flush. It buffers only what it has lately flushed in a quarter of a write lease, but always 8 MiB. If it neither commits nor is uploading anything for a write lease
+  while the store and the gateways are ready for it, or needs sixteen in all, their calls fail with `EIO` until it has flushed (L6). The writer loses nothing.
+  Below about 2 Mbit/s, most flushes of a burst of small files come too late and are sent again, so the burst takes many times longer than the link would need. Below about 52 kbit/s, no block of over 64 KiB gets through a gateway or a server (H114).

@@ -30,3 +30,6 @@ Now a client whose hold has gone unconfirmed for half a write lease gets in touc
 It costs a message, and a renewal of the read lease with each of those shards for as long as the outage lasts.
 The test is `a_writer_keeps_its_writes_if_a_wrong_hint_sends_its_renewals_to_a_shard_that_is_away`, in the simulator's `takeovers.rs`.
 Four real mounts with 1,200 open files waited out an outage of the store. No process took more than a twentieth of a processor, and every `fsync` succeeded afterwards.
+
+## The exact conditions in release 0.2.0
+- A hold that has moved, and that its client has not named since, does not end while any shard is away. So writers wait that long for a dead client's file, unless an operator evicts it (L60). Nor are removed files freed meanwhile.

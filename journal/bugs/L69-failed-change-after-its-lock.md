@@ -45,3 +45,9 @@ After the mend, a link, unlink, rmdir, rename, replacing rename and move of a di
 
 ## The judges' excuses
 Both excused any client that had ever asked for a lock, and `baton-check` did so for any change. Now the reader must hold a lock during the read, and the change must have been made under one, or be one of names.
+
+## The exact conditions in release 0.2.0
+- If the store stops a rename, link or removal between shards halfway, its names and the listings of their directories fail until it takes the logs again. So does `stat` of the file,
+  and any path through a directory that is being moved. The file's bytes can still be read through a descriptor.
+- A change that a mount with any lock has sent in the first second, and any between shards that was begun then, is hidden in the same way, but only from mounts that hold any lock. If it changes a directory's mode or owner, no path leads through that for them. A mapping of such a file gets `SIGBUS` there (L69).
+- While a file's writes are kept because its metadata is damaged, its mount buffers no others. Restore the object, or unmount.

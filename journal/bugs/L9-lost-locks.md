@@ -73,3 +73,7 @@ To refuse both would stop every process of the machine that is younger than the 
 
 A record of all forks, from the kernel's process connector, would tell these two apart. It drops events under load, and then the mount would have to refuse everybody. It would also only move the line: H can have
 `at`, `systemd-run` or `ssh` start D, and then no fork connects them. A lock protects what its holder does, and a daemon that has closed the descriptor has said that it holds none. It must take its own.
+
+## The exact conditions in release 0.2.0
+- A process that has lost a lock [changes nothing](../../docs/semantics.md#when-a-mount-expires). Nor, while a lost `flock` lasts, or a lost lock of an open file description whose taker has gone, does any other that had its file open through the expiry.
+  So a supervisor that keeps a lock on the mount must take it again after an expiry, or the jobs that it starts can change nothing. A child that has left its parent, as a daemon does, and has no descriptor of the lock, is not stopped (L9).

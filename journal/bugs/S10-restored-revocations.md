@@ -24,3 +24,6 @@ Servers keep nothing outside the store, so in both a server starts from the same
 
 We looked again for somebody who could know. A gateway that has kept running writes the newer authority back, as a server does. A mount is never told of others' revocations, and if it were, none need be running.
 A note on a server's own disk is ruled out by D54, and would be missing on a new machine. Short-lived credentials bound the harm, and do not end it.
+
+## The exact conditions in release 0.2.0
+- **A whole store that is put back without `adopt`** has its old revocations, unless a server has kept running (S10). A mount that has seen a later state fails its calls, or waits if the shard has since had more than one new term.

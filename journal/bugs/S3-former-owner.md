@@ -41,3 +41,8 @@ The black box then found the new owner refused with `buffer_names`. A `chown` to
 Now it tells nobody only if the directory is still delegated too, and the file is open nowhere else. The case is `new_owner_of_a_file_that_was_created_in_a_buffer`.
 
 After the mend, a new owner's utime, futimesat and setxattrat succeeded behind a paused server.
+
+## The exact conditions in release 0.2.0
+- **A new owner can be refused with `EPERM`** after another mount's `chown`, until a `stat`, since Linux tests ownership with what it remembers (S3). A `chown` sets that right for open files and directories, and for the name that it was given,
+  on mounts that answer within half a read lease. It can miss an `O_PATH` descriptor, another hard link and the mount point,
+  if their mount no longer caches their attributes.

@@ -19,3 +19,10 @@ The cases `fsck_of_a_shard_that_cannot_start`, `fsck_after_the_metadata_has_move
 
 ## Attack
 fsck found nothing wrong in sound stores that had been split, joined or crashed dozens of times, with and without --store where they had been moved. It named the record when one of three shards could not start.
+
+## A subtree without an owner
+Under moves and faults, `fsck` once said that no shard owned a subtree. We have no trace of that run, but reading gave three ways to it: a shard that did not answer counted as saying no,
+a move lasts for seconds if its exporter or importer dies, and a subtree that keeps moving can slip between the questions. Five rounds, 300 ms apart, had been taken to outlast all that.
+
+Rounds now count only while every shard serves and answers, none has a move under way, and their terms and counts of moves stay the same. A subtree is cleared as soon as one round finds its one owner.
+If neither happens in a minute, `fsck` says that it cannot tell.

@@ -48,9 +48,15 @@ No call failed in either. Nearly every one of those renames loses a race, and so
 Linux never clears its mark. After a lost removal, paths lead to the new node, but descriptors and working directories on the mount that made it keep the old one.
 They used to show a live directory that was empty. Now the old node's attributes are refused with `ESTALE` once the directory is back, and `fstat`, `opendir`, `fdopendir` and every name in it need those.
 
-A bare `getdents` on a descriptor from before the removal asks nothing (`iterate_dir`), and gets `ENOENT`. That is an error, though glibc's `readdir` takes it for the end.
-Such a stream was opened on a directory that was then empty or emptied, and a stream need not show later names. So only one that is rewound after the loss is misled.
-To store every removal of a directory before answering would end that too, at one write to the store for each. We did not, since D13 lets this change be lost, the loss is reported, and the mount had told that program that its directory was gone.
+A bare `getdents` on a descriptor from before the removal sends no request (`iterate_dir`), and gets `ENOENT`, which glibc's `readdir` takes for the end. So a stream that was rewound after the loss found a live directory empty.
+We took it that Linux asks nobody. But it asks fanotify before it looks at its mark. While a directory that this mount has removed is open, its listings now come to [the gate on reads](../read-gate.md). They pass if it is still gone, and otherwise get `EIO`, or `EPERM` before Linux 6.14.
+
+| Other option | Why not |
+|---|---|
+| Store every `rmdir` before answering, or those of open directories | It costs a write to the store, for a change that D13 lets be lost. And a process that works there can open it afterwards |
+| Have the kernel remove a stand-in | inotify would not tell of the removal, and every such `rmdir` would be made twice |
+
+The gate's keeper opens what it guards, and its made-up attributes were always a regular file's. Linux then took the directory for a bad inode, and our first try failed every call on it.
 
 A caller that does not start again, such as the kernel's NFS server, gets the `ESTALE` of a race.
 

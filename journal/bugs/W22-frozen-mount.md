@@ -68,3 +68,8 @@ So every `read` of every mount would wait for our process, and cost it an `OPEN`
 
 Nor can the gate shut by itself. An ignore mark ends in three ways: by a call, by a write through its mount, and with its inode, mount or group. Each takes a task, and the end of the group lets every read pass.
 Even a timer inside the kernel would not do. When a paused machine goes on, a reader on one processor can run before the timer on another, and the machine's clocks may not show the pause at all.
+
+## The exact conditions in release 0.2.0
+- **A frozen mount relies on its process `fuse-deputy`** (W22), and a dead one on its watchdog (W90). The deputy shuts the gate on reads and drops the pages an eighth of a read lease
+  before another mount could replace them. That fails if it cannot run, as in a paused container, so stop a mount and do not pause it. Linux keeps a dirty page until the mount has answered for it, and stops a drop there and at a page
+  that is being fetched. The deputy goes around about 500 such pages of a file, and a mapping can show old bytes behind more.

@@ -37,7 +37,7 @@ pub enum Damaged {
 pub enum Newer {
     #[error(
         "it is in store format {0}, and this program reads levels up to {newest}; run a newer release",
-        newest = Level::NEWEST
+        newest = Level::ceiling()
     )]
     Level(Level),
     #[error("it has a kind of entry that this program does not know; run a newer release")]
@@ -177,6 +177,7 @@ impl Level {
     }
 
     pub fn seal_bytes(self, key: &str, mut object: Vec<u8>) -> Bytes {
+        object.extend(self.suffix());
         object.extend(self.0.to_le_bytes());
         object.extend(checksum(key, &object));
         object.into()
@@ -197,8 +198,8 @@ pub fn unseal<T: DeserializeOwned>(key: &str, object: &[u8]) -> Result<T, Damage
 pub fn unseal_bytes<'a>(key: &str, object: &'a [u8]) -> Result<&'a [u8], Damaged> {
     match break_seal(key, object)? {
         (_, level) if level < Level::FIRST => Err(Damaged::Older(level)),
-        (_, level) if level > Level::NEWEST => Err(Damaged::Newer(Newer::Level(level))),
-        (value, _) => Ok(value),
+        (_, level) if level > Level::ceiling() => Err(Damaged::Newer(Newer::Level(level))),
+        (value, level) => value.strip_suffix(level.suffix()).ok_or(Damaged::Malformed),
     }
 }
 

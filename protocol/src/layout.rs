@@ -22,6 +22,13 @@ pub struct BlockId {
     pub number: u64,
 }
 
+impl Token {
+    /// That of the blocks which a shard writes in one term.
+    pub fn of_term(shard: crate::ShardId, term: u64) -> Token {
+        Token(term << 16 | u64::from(shard.0))
+    }
+}
+
 impl BlockId {
     /// A client numbers the blocks of a file from 1. Each has this many numbers, and is stored under one of
     /// them: the first, unless that upload was late.

@@ -1,6 +1,7 @@
 //! Levels of the stored format. `docs/format.md` says what each has added, and how to add one.
 
 use std::fmt;
+use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +17,24 @@ impl Level {
     pub const L14: Level = Level(14);
     pub const L15: Level = Level(15);
     pub const NEWEST: Level = Level::L15;
+    /// Stands for the next level in tests, and no release will ever have it. Each value that is sealed
+    /// with it has one more byte.
+    pub const OF_TESTS: Level = Level(9999);
+
+    /// The highest that this process reads, and to which its `baton upgrade` raises a cluster.
+    ///
+    /// With `BATON_TEST_LEVEL` set, that is [`Level::OF_TESTS`]. Only a build with debug assertions has
+    /// this, since no release opens such a store. See journal/rolling-upgrade.md.
+    pub fn ceiling() -> Level {
+        static IS_A_TEST: LazyLock<bool> =
+            LazyLock::new(|| std::env::var_os("BATON_TEST_LEVEL").is_some());
+        if cfg!(debug_assertions) && *IS_A_TEST { Level::OF_TESTS } else { Level::NEWEST }
+    }
+
+    /// What comes between a value and a seal of this level.
+    pub(crate) fn suffix(self) -> &'static [u8] {
+        if self == Level::OF_TESTS { b"T" } else { b"" }
+    }
 }
 
 impl Default for Level {

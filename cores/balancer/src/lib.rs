@@ -62,6 +62,8 @@ pub struct Balancer {
     decided: Option<Tick>,
     /// Since when each server has been in need of relief.
     strained: BTreeMap<ShardId, Tick>,
+    /// Since when each has been nearly busy.
+    warm: BTreeMap<ShardId, Tick>,
     planned: VecDeque<Move>,
     in_flight: Vec<(Tick, Move)>,
     /// No plan before this.
@@ -127,7 +129,7 @@ impl Balancer {
         if shifts_load || !self.planned.is_empty() {
             self.measuring_until = now + SUSTAINED;
         } else if !rules.off && now >= self.measuring_until {
-            self.plan(now, rules, &mut picture);
+            self.plan(now, &mut picture);
         }
 
         while self.in_flight.len() < most
@@ -176,16 +178,17 @@ impl Balancer {
             *utilisation = utilisation.max(report.utilisation);
         }
         let busy = rules.busy();
+        let warm = servers.iter().filter(|(_, (load, _))| *load >= NEARLY_BUSY * busy);
+        self.warm = since(&self.warm, warm.map(|(&server, _)| server), now);
         let uneven = threshold(picture);
         servers.retain(|_, &mut (load, utilisation)| {
             load > uneven
                 && (load >= busy || utilisation >= BUSY_UTILISATION && load >= busy / 10.0)
         });
-        let since = |server| (server, self.strained.get(&server).copied().unwrap_or(now));
-        self.strained = servers.into_keys().map(since).collect();
+        self.strained = since(&self.strained, servers.into_keys(), now);
     }
 
-    fn plan(&mut self, now: Tick, rules: &Rules, picture: &mut Picture) {
+    fn plan(&mut self, now: Tick, picture: &mut Picture) {
         let sustained = self.strained.iter().filter(|&(&server, &since)| {
             let is_gross = picture.load(server) > GROSS * picture.mean();
             now - since >= if is_gross { SUSTAINED } else { SUSTAINED_MILDLY }
@@ -193,8 +196,9 @@ impl Balancer {
         let mut exporters: BTreeSet<_> = sustained.map(|(&server, _)| server).collect();
         let is_correction = exporters.is_empty();
         if self.corrections_left > 0 && now < self.measuring_until + CORRECTION {
-            let servers = fresh(&self.reports, now).map(|report| report.server);
-            exporters.extend(servers.filter(|it| picture.load(*it) >= NEARLY_BUSY * rules.busy()));
+            // A wave that passes from server to server must not be chased.
+            let warm = self.warm.iter().filter(|(_, since)| now - **since >= SUSTAINED);
+            exporters.extend(warm.map(|(&server, _)| server));
         }
         exporters.retain(|&server| picture.load(server) > threshold(picture));
 
@@ -215,6 +219,15 @@ impl Balancer {
                 if is_correction { self.corrections_left - 1 } else { CORRECTIONS };
         }
     }
+}
+
+/// Since when each of the `servers` has been among them.
+fn since(
+    before: &BTreeMap<ShardId, Tick>,
+    servers: impl Iterator<Item = ShardId>,
+    now: Tick,
+) -> BTreeMap<ShardId, Tick> {
+    servers.map(|server| (server, before.get(&server).copied().unwrap_or(now))).collect()
 }
 
 /// The load above which a server has more than its share.

@@ -179,6 +179,19 @@ fn a_plan_is_not_corrected_for_a_server_that_is_far_from_busy() {
 }
 
 #[test]
+fn a_wave_that_follows_a_plan_is_not_taken_for_a_flaw_in_it() {
+    let mut farm = Farm::of(24, 1);
+    farm.owners.extend((10..24).map(|number| (shot(number), ShardId(number as u16))));
+    (0..3).for_each(|number| _ = farm.demand.insert(shot(number), 3000.0));
+    while farm.run(1).is_empty() {}
+    for number in 10..24 {
+        farm.heat(shot(number), 20_000.0);
+        assert_eq!(farm.run(2), []);
+        farm.heat(shot(number), 0.0);
+    }
+}
+
+#[test]
 fn a_server_that_joins_gets_its_share() {
     let mut farm = Farm::of(23, 1);
     (0..96).for_each(|number| farm.heat(shot(number), 4000.0));

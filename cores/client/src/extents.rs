@@ -61,10 +61,17 @@ pub struct View {
     pub range: Range<u64>,
     pub extents: Vec<Extent>,
     pub size: u64,
+    /// The size without the buffered writes.
+    pub committed_size: u64,
     pub data_version: u64,
 }
 
 impl View {
+    /// Whether it proves that the file is longer than its shard knows.
+    pub fn shows_growth(&self) -> bool {
+        !self.range.is_empty() && self.range.end > self.committed_size
+    }
+
     /// Lays newer extents over the view, oldest first. The view is cut short if they are too many.
     pub(crate) fn overlay<'a>(&mut self, layers: impl Iterator<Item = &'a Extents>) {
         let layers: Vec<_> = layers.collect();
@@ -135,7 +142,13 @@ impl KnownLayout {
                 range.end = last.end();
             }
         }
-        Some(View { range, extents, size, data_version: inode.data_version })
+        Some(View {
+            range,
+            extents,
+            size,
+            committed_size: inode.size,
+            data_version: inode.data_version,
+        })
     }
 
     pub fn weight(&self) -> usize {
@@ -175,7 +188,8 @@ mod tests {
         let mut buffer = Extents::default();
         (0..3 * VIEW_EXTENTS_MAX as u64).for_each(|number| buffer.write(text(2 * number, "x")));
         let extents = vec![text(1 << 20, "far")];
-        let mut view = View { range: 0..1 << 30, extents, size: 1 << 30, data_version: 0 };
+        let mut view =
+            View { range: 0..1 << 30, extents, size: 1 << 30, committed_size: 0, data_version: 0 };
         view.overlay([&buffer].into_iter());
         assert_eq!(view.range, 0..2 * VIEW_EXTENTS_MAX as u64);
         assert_eq!(view.extents.len(), VIEW_EXTENTS_MAX);

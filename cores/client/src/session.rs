@@ -178,6 +178,7 @@ impl Session {
         outcome: Option<&Outcome>,
         facts: &[Learned],
     ) {
+        let source = Source { link, asked, refused: self.requests.handled() };
         let is_buffered = matches!(pending.purpose, Purpose::AsyncName(_));
         if is_buffered || matches!(pending.op, Op::Flush(_) | Op::Register(_)) {
             // Our own copy stands only if the shard grants it again.
@@ -195,10 +196,13 @@ impl Session {
         if let (Op::Flush(flush), Some(Outcome::Flushed { data_version, .. })) =
             (&pending.op, outcome)
         {
-            self.cache.apply_flush(flush.id, &flush.extents, *data_version);
+            // Our copy lacks the flush, so it stands only if the reply's inode takes its place.
+            match self.cache.takes(&source, Cap::Inode(flush.id)) {
+                true => self.cache.apply_flush(flush.id, &flush.extents, *data_version),
+                false => self.cache.revoke(Cap::Inode(flush.id)),
+            }
         }
         if pending.trusted {
-            let source = Source { link, asked, refused: self.requests.handled() };
             let listed = facts.iter().filter(|it| it.is_listing() && !pending.op.is_change());
             let (wanted, mut guessed): (Vec<_>, Vec<_>) =
                 listed.map(Learned::home).partition(|dir| *dir == pending.op.target().home());

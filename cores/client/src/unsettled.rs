@@ -57,15 +57,35 @@ impl Unsettled {
     }
 
     /// Done once every early reply so far is known to be stored. Fails if one of them is lost.
-    pub fn settle(&mut self, turn: &mut Turn, links: &mut Links, ticket: Ticket) {
+    ///
+    /// The `flushing` shard is not asked until [`Unsettled::inquire`], since it will tell with its next reply.
+    pub fn settle(
+        &mut self,
+        turn: &mut Turn,
+        links: &mut Links,
+        ticket: Ticket,
+        flushing: Option<ShardId>,
+    ) {
         if self.shards.is_empty() || is_off(Defence::SyncsSettleEveryShard) {
             return turn.done(ticket, Ok(Answer::at(0)));
         }
         self.syncs
             .insert(ticket, self.shards.iter().map(|(shard, it)| (*shard, it.last)).collect());
-        for (shard, early) in &self.shards {
+        self.inquire(turn, links, ticket, flushing);
+    }
+
+    /// Asks the shards for which this sync is still waiting.
+    pub fn inquire(
+        &self,
+        turn: &mut Turn,
+        links: &mut Links,
+        ticket: Ticket,
+        but: Option<ShardId>,
+    ) {
+        let awaited = self.syncs.get(&ticket).into_iter().flat_map(BTreeMap::keys);
+        for shard in awaited.filter(|shard| Some(**shard) != but) {
             links.use_shard(turn, *shard);
-            if let Some(link) = links.current(*shard) {
+            if let Some((link, early)) = links.current(*shard).zip(self.shards.get(shard)) {
                 turn.send(link, ToShard::Settle(early.last));
             }
         }

@@ -113,6 +113,7 @@ pub enum Input {
     },
     /// The store has answered, but not with a claim.
     ClaimIsDamaged(ShardId),
+    WholeStoreTried(Result<(), NoAnswer>),
     StoreHeartbeatWritten(Result<(), NoAnswer>),
     StoreHeartbeatRead {
         server: ShardId,
@@ -132,6 +133,8 @@ pub enum Effect {
     WriteStoreHeartbeat(StoreHeartbeat),
     /// Answered by [`Input::StoreHeartbeatRead`].
     ReadStoreHeartbeat(ShardId),
+    /// Have every part of the store answer this server. Answered by [`Input::WholeStoreTried`].
+    TryWholeStore,
     /// Run the shard here, unless its claim has passed the term `succeeds`.
     Start { shard: ShardId, succeeds: u64, sighting: Option<Sighting>, reason: Reason },
     /// Tell the shard that another server may be about to take it. Repeated while that is so.

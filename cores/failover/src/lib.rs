@@ -10,7 +10,7 @@
 //! | Cut off from the store | It says so, while their own writes succeed | The same |
 //! | The same, and heard only by others that are too | Its store heartbeat stands still | The same |
 //! | Gone with most of the cluster | Its store heartbeat in the store stands still | The largest camp left |
-//! | Nothing, but it stands in for a server that is back | That server asks it to resign | That server |
+//! | Nothing, but it stands in for a server that is back | That server asks it to resign, once all of the store answers it | That server |
 //! | The store stalls for all | Their own writes stall too | Nobody |
 //!
 //! ```text
@@ -26,6 +26,7 @@
 mod interface;
 mod peers;
 mod store_heartbeats;
+mod trial;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -35,6 +36,7 @@ pub use interface::*;
 
 use crate::peers::Peers;
 use crate::store_heartbeats::{OUTAGE, StoreHeartbeats};
+use crate::trial::Trial;
 
 const HEARTBEAT: Duration = Duration::from_millis(100);
 const SILENCE: Duration = Duration::from_millis(800);
@@ -65,6 +67,7 @@ pub struct FailoverMonitor {
     peers: Peers,
     store_heartbeats: StoreHeartbeats,
     fit_since: Option<Tick>,
+    trial: Trial,
     shards: BTreeMap<ShardId, Ward>,
     runs: BTreeMap<ShardId, Run>,
     resigning: BTreeSet<ShardId>,
@@ -102,6 +105,7 @@ impl FailoverMonitor {
             peers: Peers::new(config.me),
             store_heartbeats: StoreHeartbeats::default(),
             fit_since: None,
+            trial: Trial::default(),
             shards: BTreeMap::new(),
             runs: BTreeMap::new(),
             resigning: BTreeSet::new(),
@@ -211,6 +215,7 @@ impl FailoverMonitor {
                 }
             }
             Input::Claim { shard, claim } => self.consider(shard, claim, out),
+            Input::WholeStoreTried(result) => self.trial.ended(now, result),
             Input::ClaimIsDamaged(shard) => self.meet_damage(shard),
             Input::StoreHeartbeatWritten(result) => self.store_heartbeats.written(now, result),
             Input::StoreHeartbeatRead { server, store_heartbeat } => {
@@ -325,6 +330,12 @@ impl FailoverMonitor {
         self.store_heartbeats.watch(now, &self.peers.strangers(now), out);
         let fit = self.prevails() && self.store_heartbeats.outage(now) < OUTAGE;
         self.fit_since = fit.then(|| self.fit_since.unwrap_or(now));
+        let me = self.config.me;
+        if self.shards.get(&me).is_none_or(|ward| ward.host.server == me) {
+            self.trial.forget();
+        } else if let Some(since) = self.fit_since {
+            out.extend(self.trial.pursue(now, since));
+        }
 
         self.resign_what_is_wanted(out);
         self.wants.clear();
@@ -410,7 +421,7 @@ impl FailoverMonitor {
     fn prevails(&self) -> bool {
         self.peers.is_majority(self.now)
             || !self.peers.knows_of_a_majority(self.now)
-                && self.store_heartbeats.prevails(&self.camp())
+                && self.store_heartbeats.prevails(&self.camp(), |it| self.peers.was_leaving(it))
     }
 
     /// Why this server should run a shard that it does not.
@@ -448,7 +459,7 @@ impl FailoverMonitor {
                     && now - ward.since >= self.config.leases.read + SETTLE);
         match shard {
             _ if !settled => None,
-            _ if shard == me => Some(Reason::Own),
+            _ if shard == me => self.trial.is_passed(self.fit_since?).then_some(Reason::Own),
             _ => self.should_relieve(shard, ward.host.server).then_some(Reason::HostCrowded),
         }
     }

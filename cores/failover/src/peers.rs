@@ -102,6 +102,11 @@ impl Peers {
         self.peers.get(&server).filter(|peer| now < peer.in_touch_until).map(|peer| &peer.heartbeat)
     }
 
+    /// Whether it was about to stop when it was last heard.
+    pub fn was_leaving(&self, server: ShardId) -> bool {
+        self.peers.get(&server).is_some_and(|peer| peer.heartbeat.is_leaving)
+    }
+
     /// This server and its allies.
     pub fn camp(&self, now: Tick) -> BTreeSet<ShardId> {
         self.allies(now).map(|(id, _)| id).chain([self.me]).collect()

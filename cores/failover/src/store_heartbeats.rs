@@ -122,15 +122,20 @@ impl StoreHeartbeats {
     }
 
     /// Whether each watched server is either gone, or in a lesser camp. Of two camps of one size,
-    /// the one with the lowest id that is not in both prevails.
-    pub fn prevails(&self, camp: &BTreeSet<ShardId>) -> bool {
+    /// the one with the lowest id that is not in both prevails. One that `was_leaving` takes no shard, and so
+    /// counts as gone until it shows a sign of life.
+    pub fn prevails(
+        &self,
+        camp: &BTreeSet<ShardId>,
+        was_leaving: impl Fn(ShardId) -> bool,
+    ) -> bool {
         let strength = |camp: &BTreeSet<ShardId>| (camp.len(), Reverse(camp.clone()));
-        self.watched.values().all(|watch| match &watch.seen {
+        self.watched.iter().all(|(server, watch)| match &watch.seen {
             _ if watch.still => true,
             Some((Some(store_heartbeat), _)) if watch.beating => {
                 strength(camp) > strength(&store_heartbeat.camp)
             }
-            _ => false,
+            _ => was_leaving(*server),
         })
     }
 }

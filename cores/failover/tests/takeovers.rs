@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use baton_failover::{Config, Effect, FailoverMonitor, Host, Input, Run, StoreHeartbeat};
+use baton_failover::{Config, Effect, FailoverMonitor, Host, Input, NoAnswer, Run, StoreHeartbeat};
 use baton_protocol::{Leases, ShardId, Tick};
 
 const STEP: Duration = Duration::from_millis(10);
@@ -29,6 +29,8 @@ struct Farm {
     store_heartbeats: BTreeMap<ShardId, StoreHeartbeat>,
     /// This server's reads of claims wait, although the rest of the store answers it.
     cannot_read_claims: Option<u16>,
+    /// This server's claims and store heartbeats are within its reach, but not all of the store.
+    lacks_a_daemon: Option<u16>,
     claims_are_damaged: bool,
     takeovers: u32,
     resignations: u32,
@@ -139,6 +141,10 @@ impl Farm {
             Effect::ReadClaim(_) if self.cannot_read_claims == Some(id) => {
                 server.waiting.push(effect)
             }
+            Effect::TryWholeStore => {
+                let result = (self.lacks_a_daemon != Some(id)).then_some(()).ok_or(NoAnswer);
+                server.inbox.push(Input::WholeStoreTried(result))
+            }
             Effect::ReadClaim(shard) if self.claims_are_damaged => {
                 server.inbox.push(Input::ClaimIsDamaged(shard))
             }
@@ -193,6 +199,21 @@ fn a_server_that_cannot_take_its_shard_yet_does_not_keep_its_hosts_resigning() {
 }
 
 #[test]
+fn a_shard_goes_home_only_once_all_of_the_store_answers_its_server() {
+    let mut farm = Farm::of(5);
+    for returns in 0..2 {
+        farm.separate(&[0, 1, 2, 3], &[4]);
+        farm.run(20.0);
+        (farm.cut, farm.lacks_a_daemon) = (BTreeSet::new(), Some(4));
+        farm.run(30.0);
+        assert_eq!((farm.hosts()[4], farm.resignations), (0, returns));
+        farm.lacks_a_daemon = None;
+        farm.run(1.0);
+        assert_eq!((farm.hosts()[4], farm.resignations), (4, returns + 1));
+    }
+}
+
+#[test]
 fn a_server_that_leaves_resigns_and_does_not_take_its_shard_again() {
     let mut farm = Farm::of(3);
     farm.servers.get_mut(&0).unwrap().inbox.push(Input::Leave);
@@ -219,9 +240,7 @@ fn the_shard_of_a_server_that_ends_once_it_has_resigned_is_taken_at_once() {
         farm.hosts()[0] == 1
     };
     assert!(is_taken(3));
-    baton_known_bugs::expect_failure("H94", "has no host", || {
-        assert!(is_taken(2), "of two servers' shards, one has no host");
-    });
+    assert!(is_taken(2), "of two servers' shards, one has no host");
 }
 
 #[test]

@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use baton_client_core::Leased;
 use baton_protocol::{Kind, Name, Tick};
 
 use crate::errands::Errand;
@@ -106,6 +105,10 @@ pub async fn pass_gate(
     let dir = context.node;
     if let Some(passes) = driver.with_ledger(|it| it.errands().lets_through(context.thread, dir)) {
         return passes.then_some(()).ok_or(Refused);
+    }
+    let stays_shut = |gate: &mut Gate| gate.stays_shut_for(context.thread);
+    if driver.with_ledger(|ledger| ledger.with_gate(dir, stays_shut)) == Some(true) {
+        driver.start(Chore::Drop(dir));
     }
     let holds_until = |ledger: &Ledger| ledger.renewal(dir).map_or(Tick(0), |it| it.holds_until);
     let (has_long_names, held_until) = driver.with_ledger(|ledger| {
@@ -223,13 +226,13 @@ pub async fn before_carrying(
     driver: &impl Driver,
     change: &Change,
     from: usize,
-    found: Leased<Option<NodeId>>,
+    found: Option<NodeId>,
 ) {
     let ((dir, name), believed) = change.source(from);
     let Some(node) = driver.with_ledger(|ledger| ledger.gate(*dir)?.last_node(name)) else {
         return;
     };
-    if believed.iter().any(|node| *node != found.value) {
+    if believed.iter().any(|node| *node != found) {
         // Another mount has replaced the name. Walks that are past the gate would find the wrong inode.
         driver.run(Errand::Expire { dir: *dir, name: name.clone(), node }).await;
     }
@@ -243,7 +246,7 @@ pub async fn do_chore(driver: &impl Driver, chore: Chore) {
         Chore::RenewAttrs(dir) => {
             let names = driver.with_ledger(|ledger| ledger.gate(dir).map(Gate::present_names));
             driver.run(Errand::Renew { dir, names: names.unwrap_or_default() }).await;
-            driver.with_ledger(|ledger| ledger.renewal_mut(dir).map(Renewal::end));
+            driver.with_ledger(|ledger| ledger.renewal_mut(dir).map(std::mem::take));
         }
         Chore::Unlink { dir, file } => {
             driver.pass_lock(dir).await;
@@ -311,7 +314,7 @@ async fn renew_names(driver: &impl Driver, dir: NodeId) {
         if holds_walks {
             ledger.attrs_changed(dir);
         }
-        ledger.renewal_mut(dir).map(Renewal::end)
+        ledger.renewal_mut(dir).map(std::mem::take)
     });
 }
 

@@ -38,6 +38,8 @@ pub struct Gate {
     /// Doubtful long names that have been expired without the lock, during one of those changes.
     expired: FxHashSet<Name>,
     is_expiring: bool,
+    /// A thread that has been told of this name's removal, if no name has become doubtful since.
+    pub remover: Option<(u32, Name)>,
 }
 
 impl Gate {
@@ -94,7 +96,16 @@ impl Gate {
     }
 
     fn shut(&mut self, oldest: Doubt) -> &mut Batch {
+        self.remover = None;
         self.waiting.get_or_insert_with(|| Batch { oldest, ..Batch::default() })
+    }
+
+    /// A thread drops the name that it has removed before it makes another request.
+    pub fn stays_shut_for(&mut self, thread: u32) -> bool {
+        if let Some((_, name)) = self.remover.take_if(|it| it.0 == thread) {
+            self.waiting.take_if(|it| it.long.remove(&name).is_some() && it.long.is_empty());
+        }
+        self.is_shut()
     }
 
     fn batches(&self) -> impl Iterator<Item = &Batch> {

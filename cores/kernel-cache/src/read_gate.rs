@@ -80,6 +80,11 @@ impl ReadGate {
         is_ungated && !was_ungated
     }
 
+    /// The same for a directory whose removal may be lost. Linux lists it as empty without asking.
+    pub fn distrust(&mut self, dir: NodeId) -> bool {
+        self.trust(dir, Standing { until: Tick(0), sizes: 0..=0, is_nameless: false }, Tick(0))
+    }
+
     /// The file is no longer open for reading.
     pub fn close(&mut self, node: NodeId) {
         let Some(file) = self.files.remove(&node) else { return };

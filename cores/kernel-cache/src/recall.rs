@@ -17,6 +17,13 @@ pub struct Recall {
     pub gates: FxHashSet<NodeId>,
 }
 
+impl Recall {
+    /// For an `unlink`. As a rule the next walk is its own thread's, which needs no drop.
+    pub fn leave_drops_to_walks(&mut self) {
+        self.attrs.extend(std::mem::take(&mut self.gates).into_iter().map(|dir| (dir, Tick(0))));
+    }
+}
+
 /// Work that may wait for a directory's lock, and so has a task of its own.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Chore {

@@ -62,10 +62,6 @@ impl Renewal {
         self.names.drain().map(|(name, _)| name).collect()
     }
 
-    pub fn end(&mut self) {
-        *self = Renewal::default();
-    }
-
     pub fn is_idle(&self, now: Tick) -> bool {
         !self.is_running && now - self.since > REQUESTS_COUNT_FOR
     }

@@ -106,6 +106,8 @@ pub struct Limits {
     pub listing_bytes: usize,
     /// A directory whose listing so many clients have is served in a pack.
     pub crowd: usize,
+    /// When more clients than this are to be told the same, only so many are unanswered at a time.
+    pub notices: usize,
     /// A directory with this many leaves takes nothing new, since its head is rewritten whole.
     pub leaves: usize,
     /// Heads whose count of writes the state keeps. Beyond it, counts go to their birthplaces.
@@ -134,6 +136,7 @@ impl Default for Limits {
             arriving_bytes: 256 << 20,
             listing_bytes: 64 << 20,
             crowd: 8,
+            notices: 128,
             leaves: 1 << 16,
             head_counts: 1 << 14,
             kept_homes: 1 << 14,
@@ -458,6 +461,8 @@ pub struct Counters {
     pub pages_written: u64,
     pub exports: u64,
     pub imports: u64,
+    /// Holds with a right to write that have expired.
+    pub expiries: u64,
     /// How often a request was tried, and how many keys and holds all work has looked at.
     pub tries: u64,
     pub keys_visited: u64,

@@ -15,7 +15,8 @@ use bytes::Bytes;
 
 use crate::format::PageId;
 use crate::ids::Window;
-use crate::interface::{Counters, Effect, Event, LinkId, Stop, Ticket};
+use crate::interface::{Config, Counters, Effect, Event, LinkId, Stop, Ticket};
+use crate::notices::Notices;
 use crate::peer::{Message, PeerMessage};
 
 const LONGEST_BACKOFF: Duration = Duration::from_millis(320);
@@ -134,6 +135,7 @@ pub struct Io {
     pub effects: Vec<Effect>,
     pub counters: Counters,
     pub stopped: bool,
+    pub notices: Notices,
     level: Level,
     tickets: u64,
     pending: BTreeMap<Ticket, Pending>,
@@ -155,12 +157,25 @@ impl Io {
     /// The cluster has been seen to have this level. Whatever is taken from a predecessor or an
     /// exporter raises it too, so that no object is sealed lower than what it holds.
     pub fn raise_level(&mut self, level: Level) {
-        self.level = self.level.max(level.min(Level::NEWEST));
+        self.level = self.level.max(level.min(Level::ceiling()));
     }
 
     pub fn send(&mut self, link: LinkId, message: ToClient) {
+        self.send_notices(link);
         self.counters.messages += 1;
         self.effects.push(Effect::Send { link, message });
+    }
+
+    pub fn send_due_notices(&mut self, now: Tick, config: &Config) {
+        while let Some(link) = self.notices.next(now, config) {
+            self.send_notices(link);
+        }
+    }
+
+    fn send_notices(&mut self, link: LinkId) {
+        let notices = self.notices.take(link);
+        self.counters.messages += notices.len() as u64;
+        self.effects.extend(notices.into_iter().map(|message| Effect::Send { link, message }));
     }
 
     pub fn tell(&mut self, to: ShardId, message: Message) {
@@ -221,7 +236,7 @@ impl Io {
         if let Ok(StoreReply::Found { body, .. }) = &result
             && let Some(level) = self.level.passed_by(pending.op.key(), body)
         {
-            if level > Level::NEWEST {
+            if level > Level::ceiling() {
                 self.stop(Stop::Newer { key: pending.op.key().into(), why: Newer::Level(level) });
                 return None;
             }

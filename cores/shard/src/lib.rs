@@ -22,6 +22,7 @@ mod log;
 mod maintenance;
 mod migration;
 mod namespace;
+mod notices;
 mod peer;
 mod quarantine;
 mod requests;
@@ -44,7 +45,7 @@ mod writers;
 pub use audit::{
     BornFile, Contents, Inventory, LOG_PROBE, Leftovers, PAGE_PREFIXES, PREFIXES, PastValue,
     Suspects, Version, anchor_and_head, has_past_keys, home_of_page, inodes_in, lack_in_head,
-    read_head, read_leaf,
+    level_needed, read_head, read_leaf,
 };
 pub use format::{Claim, format};
 pub use interface::*;

@@ -295,6 +295,7 @@ impl Shard {
             self.resignation.advance(&mut self.cx, &mut self.clients);
             self.cx.poll_log();
             self.importer.admit_waiting(&mut self.cx);
+            self.cx.io.send_due_notices(now.tick, &self.cx.config);
         }
         out.append(&mut self.cx.io.effects);
         self.cx.budget.begin_turn();

@@ -178,6 +178,28 @@ impl Timing {
         self.0.read / 2
     }
 
+    /// A directory that has changed within this time is expected to change again.
+    pub fn change_memory(self) -> Duration {
+        self.0.read * 30
+    }
+
+    /// A notice to one of a crowd waits no longer for its turn. A client that is using its cache has renewed
+    /// its lease by then, and has had the notice with the answer.
+    pub fn notice_wait(self) -> Duration {
+        self.0.read / 2
+    }
+
+    /// A notice that nobody waits for gets in line only if its link has carried nothing for this long.
+    pub fn wait_for_company(self) -> Duration {
+        self.0.read * 3
+    }
+
+    /// A reader is called slow only if it has had this long to answer a revocation. Among thousands of idle
+    /// clients, some leases are always about to end.
+    pub fn time_to_answer(self) -> Duration {
+        self.0.read / 4
+    }
+
     /// How long it is remembered that a directory's old times are gone. A sync that waits for that is
     /// woken by the end of a revocation, which may come a read lease later.
     pub fn old_times_memory(self) -> Duration {

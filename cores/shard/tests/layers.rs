@@ -7,7 +7,7 @@ fn imports_run_one_way() {
     #[rustfmt::skip]
     let lowest_first = [
         "ids", "timing", "budget", "format", "state", "peer", "quarantine", "interface",
-        "io", "waiting", "shared_map", "log", "context", "testkit",
+        "notices", "io", "waiting", "shared_map", "log", "context", "testkit",
         "storage", "namespace", "routing", "usage", "sessions", "caps", "writers", "commit",
         "txn", "migration", "maintenance", "snapshots", "requests", "resignation",
         "audit", "shard",

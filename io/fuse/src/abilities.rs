@@ -3,7 +3,18 @@
 //! Each is found by trying it, or from a feature that the kernel offers in the handshake. A version
 //! says nothing, since distributions carry features back into old kernels.
 
-use crate::LostPositions;
+/// When io_uring loses its position in a handle that was opened as `direct`.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum LostPositions {
+    Never,
+    /// As before Linux 6.13.
+    WithODirect,
+    /// As from then on, until it was mended.
+    Always,
+    /// This process may not use io_uring, but its callers may.
+    #[default]
+    Unknown,
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Abilities {

@@ -12,28 +12,18 @@ use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::time::Duration;
 
+use baton_protocol::{Ino, Inode, Kind};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::CWD;
 use rustix::io::Errno;
 use rustix::mount::{MoveMountFlags, OpenTreeFlags};
 
-use crate::{Attr, Entry, Kernel, NodeId, Opened, Operation, Reply, Request, sys};
+use crate::wire::REAL_ROOT;
+use crate::{Entry, Kernel, NodeId, Opened, Operation, Reply, Request, sys};
 
 /// The name of the real root in the hidden directory. `/proc/self/mountinfo` shows it.
 pub const ROOT_NAME: &str = ".mount-root";
-/// The kernel's number for the real root. No file system may use it for another inode.
-pub(crate) const REAL_ROOT: NodeId = NodeId(u64::MAX - 1);
 pub(crate) const FOR_EVER: Duration = Duration::from_secs(u32::MAX as u64);
-
-/// Translates a number that the kernel has sent.
-pub(crate) fn from_kernel(number: u64) -> NodeId {
-    if NodeId(number) == REAL_ROOT { NodeId::ROOT } else { NodeId(number) }
-}
-
-/// The number to send to a kernel that knows the file system's root as `root`.
-pub(crate) fn for_kernel(node: NodeId, root: NodeId) -> u64 {
-    if node == NodeId::ROOT { root.0 } else { node.0 }
-}
 
 /// Returns a mount of the real root that is attached nowhere. The hidden directory must be mounted
 /// at `mountpoint`, and nobody else may be reading the kernel's requests.
@@ -63,19 +53,16 @@ pub(crate) fn attach(real_root: &OwnedFd, mountpoint: &Path) -> Result<(), Errno
 
 /// Those of the hidden directory, and of the real root until the kernel has taken in the true ones.
 /// They let only root in.
-fn made_up() -> Attr {
-    Attr { ino: 1, mode: libc::S_IFDIR | 0o700, nlink: 2, ..Attr::default() }
+pub(crate) fn made_up() -> Inode {
+    Inode { ino: Ino(1), kind: Kind::Directory, mode: 0o700, nlink: 2, ..Inode::default() }
 }
 
 fn answer_walk(node: NodeId, operation: Operation, reply: Reply) {
     let attr = made_up();
     match operation {
-        Operation::Lookup { .. } => reply.entry(&Entry {
-            node: REAL_ROOT,
-            attr,
-            name_timeout: FOR_EVER,
-            attr_timeout: Duration::ZERO,
-        }),
+        Operation::Lookup { .. } => {
+            reply.entry(&Entry { node: REAL_ROOT, attr: attr.into(), ..Entry::absent(FOR_EVER) })
+        }
         Operation::GetAttr { .. } if node == NodeId::ROOT => reply.attr(&attr, FOR_EVER),
         Operation::GetAttr { .. } => reply.attr(&attr, Duration::ZERO),
         // A security module may ask for a label.

@@ -17,7 +17,7 @@ use crate::attach::device_of;
 use crate::hidden_root::SideDoor;
 use crate::kernel::Generation;
 use crate::probers::Probers;
-use crate::{NodeId, hidden_root, sys};
+use crate::{NodeId, sys, wire};
 
 /// An extended attribute that no file has, and that [`Visited::pass_lock`] asks to remove.
 pub(crate) const LOCK_XATTR: &str = "system.fuse_lock";
@@ -39,8 +39,7 @@ pub struct Visited(pub(crate) OwnedFd);
 impl InodeProbe {
     /// The kernel expires the name of what is visited.
     pub fn visit(&self, node: NodeId) -> Result<Visited, Errno> {
-        let handle =
-            (hidden_root::for_kernel(node, hidden_root::REAL_ROOT), self.generation.of(node));
+        let handle = (wire::for_kernel(node, wire::REAL_ROOT), self.generation.of(node));
         sys::open_node(&self.open_root()?, handle, OFlags::PATH).map(Visited)
     }
 

@@ -9,9 +9,9 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
-use crate::couriers::Couriers;
-use crate::wire::Record;
-use crate::{NodeId, hidden_root, sys};
+use crate::notifiers::Notifiers;
+use crate::wire::{OWN_FILE, REAL_ROOT, Record, for_kernel};
+use crate::{NodeId, sys};
 
 /// A length that the kernel reads as negative means "to the end".
 pub const ALL_PAGES: Range<u64> = 0..u64::MAX;
@@ -28,7 +28,7 @@ pub struct Kernel {
     pub(crate) generation: Generation,
     is_unmounted: Arc<AtomicBool>,
     /// If there are these, the notices that can block go by them.
-    pub(crate) couriers: Option<Arc<Couriers>>,
+    pub(crate) notifiers: Option<Arc<Notifiers>>,
 }
 
 /// See [`MountOptions::generation`](crate::MountOptions::generation).
@@ -38,8 +38,7 @@ pub(crate) struct Generation(pub u32);
 impl Generation {
     /// Linux insists on zero for the root, and our own file is in no file system.
     pub fn of(self, node: NodeId) -> u32 {
-        let none =
-            [NodeId(0), NodeId::ROOT, crate::hidden_root::REAL_ROOT, crate::request::OWN_FILE];
+        let none = [NodeId(0), NodeId::ROOT, REAL_ROOT, OWN_FILE];
         if none.contains(&node) { 0 } else { self.0 }
     }
 }
@@ -67,8 +66,8 @@ pub enum Notice<'a> {
 
 impl Kernel {
     pub(crate) fn new(device: OwnedFd, root: NodeId, generation: Generation) -> Kernel {
-        let (is_unmounted, couriers) = Default::default();
-        Kernel { device: Arc::new(device), root, generation, is_unmounted, couriers }
+        let (is_unmounted, notifiers) = Default::default();
+        Kernel { device: Arc::new(device), root, generation, is_unmounted, notifiers }
     }
 
     /// Whether the kernel has said that the last user of the file system has gone. The end of the
@@ -97,7 +96,7 @@ impl Kernel {
         const EXPIRE_ONLY: u32 = 1 << 0;
         const NO_PAGES: u64 = -1i64 as u64;
 
-        let (mut out, number) = (Record::new(), |node| hidden_root::for_kernel(node, self.root));
+        let (mut out, number) = (Record::new(), |node| for_kernel(node, self.root));
         let (code, out) = match notice {
             Notice::Attributes(node) => (INVAL_INODE, out.u64(number(node)).u64(NO_PAGES).zeros(8)),
             Notice::Pages(node, Range { start, end }) => {
@@ -125,11 +124,11 @@ impl Kernel {
                 _ => rustix::io::write(device, &bytes).map(drop),
             }
         };
-        let sent = match self.couriers.as_ref().filter(|_| !matches!(notice, Notice::Attributes(_)))
-        {
-            Some(it) => it.send(&self.device, write),
-            None => write(&self.device),
-        };
+        let sent =
+            match self.notifiers.as_ref().filter(|_| !matches!(notice, Notice::Attributes(_))) {
+                Some(it) => it.send(&self.device, write),
+                None => write(&self.device),
+            };
         match sent {
             Ok(()) | Err(Errno::FAULT) => true,
             Err(Errno::NOENT | Errno::NOTDIR | Errno::NODEV) => false,

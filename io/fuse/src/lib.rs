@@ -10,7 +10,6 @@
 
 mod abilities;
 mod attach;
-mod couriers;
 mod deputy;
 mod drops;
 mod handshake;
@@ -19,6 +18,7 @@ mod inode_probe;
 mod kernel;
 mod last_fetches;
 mod loop_device;
+mod notifiers;
 mod own_file;
 mod polling;
 mod probers;
@@ -38,7 +38,7 @@ mod watchdog;
 mod wire;
 mod write_backs;
 
-pub use abilities::Abilities;
+pub use abilities::{Abilities, LostPositions};
 pub use attach::{MountError, MountOptions, node_at, resolve_mountpoint, unmount};
 pub use baton_kernel_cache::NodeId;
 pub use deputy::{Deputy, Post};
@@ -49,16 +49,16 @@ pub use last_fetches::{Fetch, Fetches};
 pub use loop_device::Label;
 pub use queue::Queue;
 pub use read_gate::{Gates, HeldRead, ReadGate};
-pub use reply::{Attr, Entry, Listing, Opened, Reply};
+pub use reply::{Entry, Listing, Opened, Reply};
 pub use request::{Caller, LockRequest, Operation, Piece, Request, SetAttr, SetTime};
 pub use requirements::check_requirements;
 pub use restart::on_the_way_out;
-pub use ring_positions::LostPositions;
 pub use rustix::io::Errno;
 pub use rustix::param::page_size;
 pub use session::{REQUEST_COUNT_XATTR, Session};
 pub use sys::{apart, memory_file, own_control_groups, page_out, this_thread};
 pub use unstarted::Unstarted;
+pub use wire::kind_of;
 pub use write_backs::WriteBacks;
 
 /// The number by which the kernel names an open file or directory.

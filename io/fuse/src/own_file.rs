@@ -5,31 +5,26 @@ use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::Path;
 
+use baton_protocol::{Ino, Inode};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use rustix::process::{getgid, getuid};
 
 use crate::handshake::{BUFFER, shake_hands};
-use crate::hidden_root::FOR_EVER;
-use crate::request::OWN_FILE;
-use crate::{Attr, Entry, HandleId, Kernel, NodeId, Opened, Operation, Reply, sys};
+use crate::hidden_root::{FOR_EVER, made_up};
+use crate::wire::OWN_FILE;
+use crate::{Entry, Kernel, NodeId, Opened, Operation, Reply, sys};
 
 /// Two pages, on any machine.
 pub(crate) const SIZE: u64 = 128 << 10;
 
 /// Never answers `ENOSYS`, after which the kernel would spare a whole mount that kind of request.
 pub(crate) fn answer(operation: &Operation, reply: Reply, direct: bool) {
-    let mode = libc::S_IFREG | 0o600;
-    let attr = Attr { ino: OWN_FILE.0, size: SIZE, mode, nlink: 1, ..Attr::default() };
+    let attr = Inode { ino: Ino(OWN_FILE.0), size: SIZE, mode: 0o600, nlink: 1, ..<_>::default() };
     match operation {
-        Operation::Lookup { .. } => reply.entry(&Entry {
-            node: OWN_FILE,
-            attr,
-            name_timeout: FOR_EVER,
-            attr_timeout: FOR_EVER,
-        }),
+        Operation::Lookup { .. } => reply.entry(&Entry::cached_for(FOR_EVER, OWN_FILE, attr)),
         Operation::GetAttr { .. } => reply.attr(&attr, FOR_EVER),
-        Operation::Open { .. } => reply.opened(&Opened { direct, ..Opened::file(HandleId(!0)) }),
+        Operation::Open { .. } => reply.opened(&Opened { direct, ..Opened::default() }),
         Operation::Read { size, .. } | Operation::Fetch { size, .. } => {
             reply.data(&vec![0; *size as usize])
         }
@@ -79,7 +74,7 @@ fn serve(device: OwnedFd, mut admit: impl FnMut(&Operation) -> Result<(), Errno>
         };
         match operation.and_then(|it| admit(&it).map(|()| it)) {
             Ok(Operation::GetAttr { .. }) if header.node == NodeId::ROOT => {
-                reply.attr(&Attr { mode: libc::S_IFDIR | 0o700, ..Attr::default() }, FOR_EVER)
+                reply.attr(&made_up(), FOR_EVER)
             }
             Ok(operation) => answer(&operation, reply, true),
             Err(error) => reply.error(error),

@@ -66,6 +66,7 @@ pub struct Gates<'a> {
     groups: &'a [OwnedFd; 2],
     file: &'a OwnedFd,
     generation: Generation,
+    probers: &'a Probers,
 }
 
 impl ReadGate {
@@ -92,7 +93,7 @@ impl ReadGate {
         let Groups { descriptors, most_waiting } = self.groups()?;
         sys::with_only_these(descriptors, move |descriptors| {
             let groups = Groups { descriptors, most_waiting };
-            probers.probe(None, || keep(&groups, generation, &names, judge))
+            probers.probe(None, || keep(&groups, (generation, &probers), &names, judge))
         })?;
         let how = FAN_MARK_ADD | FAN_MARK_FILESYSTEM;
         Ok(sys::mark_reads(self.groups.descriptors[0].as_fd(), how, hidden_root.as_fd(), c".")?)
@@ -126,7 +127,7 @@ impl ReadGate {
 /// The keeper's work. Returns once the gate has been dropped.
 fn keep(
     Groups { descriptors: groups, most_waiting }: &Groups,
-    generation: Generation,
+    (generation, probers): (Generation, &Probers),
     answered: &Receiver<RawFd>,
     mut judge: impl FnMut(HeldRead, Gates) -> bool,
 ) {
@@ -146,7 +147,7 @@ fn keep(
             let (name, is_at_files_gate) =
                 (file.as_raw_fd(), group.as_raw_fd() == groups[1].as_raw_fd());
             let node = link_to(&file).into_with_c_str(sys::node_of).map(NodeId);
-            let gates = Gates { groups, file: &file, generation };
+            let gates = Gates { groups, file: &file, generation, probers };
             match node.map(|node| judge(HeldRead { node, thread, is_at_files_gate, name }, gates)) {
                 Ok(false) => {
                     // The number must stay in use, but the file would keep the mount busy.
@@ -183,11 +184,12 @@ impl Gates<'_> {
         _ = hidden_root.and_then(|it| sys::mark_reads(group, how, it.as_fd(), c"."));
     }
 
-    /// Gives a regular file a gate of its own, and calls `then`. The gate goes when the kernel forgets the
+    /// Gives a file or a directory a gate of its own, and calls `then`. The gate goes when the kernel forgets the
     /// inode, or lets go of any name of it while it counts no link.
     pub fn put_up_for(&self, node: NodeId, then: impl FnOnce()) {
-        let handle = (node.0, self.generation.of(node));
-        if let Ok(file) = sys::open_node(self.file, handle, OFlags::PATH)
+        let open = |flags| sys::open_node(self.file, (node.0, self.generation.of(node)), flags);
+        *self.probers.directory.lock() = open(OFlags::PATH | OFlags::DIRECTORY).ok().map(|_| node);
+        if let Ok(file) = open(OFlags::PATH)
             && self.mark(&file, FAN_MARK_ADD | libc::FAN_MARK_EVICTABLE).is_ok()
         {
             then()

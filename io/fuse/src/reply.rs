@@ -1,39 +1,25 @@
 //! What we answer, encoded.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_protocol::volume::Capacity;
-use baton_protocol::{Lock, LockMode, Timestamp};
+use baton_protocol::{Inode, Kind, Lock, LockMode};
 use bytes::Bytes;
 use rustix::io::Errno;
 
 use crate::request::{Header, Operation};
-use crate::wire::{Fields, NANOS, Record};
-use crate::{HandleId, Kernel, NodeId, RequestId, hidden_root};
+use crate::wire::{Fields, NANOS, Record, for_kernel, type_bits};
+use crate::{HandleId, Kernel, NodeId, RequestId};
 
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Attr {
-    pub ino: u64,
-    pub size: u64,
-    /// In units of 512 bytes.
-    pub blocks: u64,
-    pub atime: Timestamp,
-    pub mtime: Timestamp,
-    pub ctime: Timestamp,
-    /// Type and permissions.
-    pub mode: u32,
-    pub nlink: u32,
-    pub uid: u32,
-    pub gid: u32,
-    pub rdev: u32,
-    pub block_size: u32,
-}
+/// `st_blksize`, by which `stdio`, Python and `cp` size their buffers.
+const PREFERRED_TRANSFER: u32 = 128 << 10;
 
 /// What a name leads to. Each one that the kernel receives is later taken back by a `Forget`.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Entry {
     pub node: NodeId,
-    pub attr: Attr,
+    pub attr: Arc<Inode>,
     /// How long the kernel may use the name, and the attributes, without asking again.
     pub name_timeout: Duration,
     pub attr_timeout: Duration,
@@ -42,7 +28,11 @@ pub struct Entry {
 impl Entry {
     /// Says that a name does not exist, in a way that the kernel can cache.
     pub fn absent(name_timeout: Duration) -> Entry {
-        Entry { node: NodeId(0), attr: Attr::default(), name_timeout, attr_timeout: Duration::ZERO }
+        Entry { name_timeout, ..Entry::cached_for(Duration::ZERO, NodeId(0), Inode::default()) }
+    }
+
+    pub fn cached_for(timeout: Duration, node: NodeId, attr: impl Into<Arc<Inode>>) -> Entry {
+        Entry { node, attr: attr.into(), name_timeout: timeout, attr_timeout: timeout }
     }
 }
 
@@ -51,17 +41,8 @@ pub struct Opened {
     pub handle: HandleId,
     /// Reads and writes bypass the page cache.
     pub direct: bool,
-    /// Pages cached before this open stay.
-    pub keep_pages: bool,
     /// `close` sends a `Flush` and waits for it.
     pub flush_on_close: bool,
-}
-
-impl Opened {
-    /// We drop stale pages ourselves: the kernel would do it too late for a concurrent open.
-    pub fn file(handle: HandleId) -> Opened {
-        Opened { handle, keep_pages: true, ..Opened::default() }
-    }
 }
 
 /// The right and the duty to answer one request. Dropped unsent, it answers `EIO`, so that no
@@ -143,12 +124,12 @@ impl Reply {
 
     pub fn entry(self, entry: &Entry) {
         // Only a lookup of `.` or `..` leads to the root, so no other reply needs this.
-        let node = NodeId(hidden_root::for_kernel(entry.node, self.kernel.root));
+        let node = NodeId(for_kernel(entry.node, self.kernel.root));
         let generation = self.kernel.generation.of(node);
-        self.record(|out| out.entry(&Entry { node, ..*entry }, generation));
+        self.record(|out| out.entry(&Entry { node, ..entry.clone() }, generation));
     }
 
-    pub fn attr(self, attr: &Attr, timeout: Duration) {
+    pub fn attr(self, attr: &Inode, timeout: Duration) {
         self.record(|out| {
             out.u64(timeout.as_secs()).u32(timeout.subsec_nanos()).zeros(4).attr(attr)
         });
@@ -253,25 +234,26 @@ impl Listing {
 
     /// `cookie` resumes the listing after this name. `entry` is sent only if entries were asked
     /// for, and may be left out even then.
-    pub fn push(&mut self, name: &[u8], ino: u64, mode: u32, cookie: u64, entry: Option<&Entry>) {
+    pub fn push(&mut self, name: &[u8], ino: u64, kind: Kind, cookie: u64, entry: Option<&Entry>) {
         assert!(self.has_room_for(name), "a listing outgrew the kernel's buffer");
         if self.with_entries {
             self.entries.extend(entry.map(|it| (self.out.0.len(), it.node)));
             self.out.entry(entry.unwrap_or(&Entry::absent(Duration::ZERO)), 0);
         }
-        self.out.u64(ino).u64(cookie).u32(name.len() as u32).u32((mode & libc::S_IFMT) >> 12);
+        self.out.u64(ino).u64(cookie).u32(name.len() as u32).u32(type_bits(kind) >> 12);
         self.out.bytes(name).zeros(name.len().next_multiple_of(8) - name.len());
     }
 }
 
 impl Record {
-    fn attr(&mut self, attr: &Attr) -> &mut Self {
+    fn attr(&mut self, attr: &Inode) -> &mut Self {
         let times = [attr.atime.0, attr.mtime.0, attr.ctime.0];
-        self.u64(attr.ino).u64(attr.size).u64(attr.blocks);
+        let size = if attr.kind == Kind::Symlink { attr.target.len() as u64 } else { attr.size };
+        self.u64(attr.ino.0).u64(size).u64(attr.stored.div_ceil(512));
         times.iter().for_each(|it| _ = self.u64(it.div_euclid(NANOS) as u64));
         times.iter().for_each(|it| _ = self.u32(it.rem_euclid(NANOS) as u32));
-        self.u32(attr.mode).u32(attr.nlink).u32(attr.uid).u32(attr.gid).u32(attr.rdev);
-        self.u32(attr.block_size).zeros(4)
+        self.u32(type_bits(attr.kind) | u32::from(attr.mode)).u32(attr.nlink);
+        self.u32(attr.uid).u32(attr.gid).u32(attr.rdev).u32(PREFERRED_TRANSFER).zeros(4)
     }
 
     fn entry(&mut self, entry: &Entry, generation: u32) -> &mut Self {
@@ -285,9 +267,8 @@ impl Record {
         const KEEP_CACHE: u32 = 1 << 1;
         const NOFLUSH: u32 = 1 << 5;
         let flag = |set: bool, bit: u32| if set { bit } else { 0 };
-        let flags = flag(opened.direct, DIRECT_IO)
-            | flag(opened.keep_pages, KEEP_CACHE)
-            | flag(!opened.flush_on_close, NOFLUSH);
-        self.u64(opened.handle.0).u32(flags).zeros(4)
+        let flags = flag(opened.direct, DIRECT_IO) | flag(!opened.flush_on_close, NOFLUSH);
+        // We drop stale pages ourselves: the kernel would do it too late for a concurrent open.
+        self.u64(opened.handle.0).u32(flags | KEEP_CACHE).zeros(4)
     }
 }

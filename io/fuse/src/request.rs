@@ -4,11 +4,8 @@ use baton_protocol::{Lock, LockKind, LockMode, Timestamp};
 use bytes::Bytes;
 use rustix::io::Errno;
 
-use crate::wire::{Fields, NANOS};
-use crate::{HandleId, NodeId, RequestId, hidden_root};
-
-/// The number of a file that this crate serves itself. No file system may use it for an inode.
-pub(crate) const OWN_FILE: NodeId = NodeId(u64::MAX - 2);
+use crate::wire::{Fields, NANOS, OWN_FILE, from_kernel};
+use crate::{HandleId, NodeId, RequestId};
 
 #[derive(Debug)]
 pub struct Request {
@@ -321,8 +318,7 @@ impl Operation {
             BATCH_FORGET => {
                 let count = f.u32()?;
                 f.skip(4)?;
-                let forgotten =
-                    (0..count).map(|_| Ok((hidden_root::from_kernel(f.u64()?), f.u64()?)));
+                let forgotten = (0..count).map(|_| Ok((from_kernel(f.u64()?), f.u64()?)));
                 forget(forgotten.collect::<Result<_, Errno>>()?)
             }
             INTERRUPT => Interrupt(RequestId(f.u64()?)),
@@ -347,13 +343,13 @@ impl Operation {
             UNLINK => Unlink { name: f.name()? },
             RMDIR => RemoveDir { name: f.name()? },
             RENAME => Rename {
-                to_dir: hidden_root::from_kernel(f.u64()?),
+                to_dir: from_kernel(f.u64()?),
                 name: f.name()?,
                 to_name: f.name()?,
                 flags: 0,
             },
             RENAME2 => Rename {
-                to_dir: hidden_root::from_kernel(f.u64()?),
+                to_dir: from_kernel(f.u64()?),
                 flags: f.u32()?,
                 name: f.skip(4)?.name()?,
                 to_name: f.name()?,

@@ -11,19 +11,7 @@ use std::os::fd::AsRawFd;
 use io_uring::{IoUring, opcode, types};
 use rustix::fs::{OFlags, fcntl_setfl};
 
-use crate::own_file;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub enum LostPositions {
-    Never,
-    /// As before Linux 6.13.
-    WithODirect,
-    /// As from then on, until it was mended.
-    Always,
-    /// This process may not use io_uring, but its callers may.
-    #[default]
-    Unknown,
-}
+use crate::{LostPositions, own_file};
 
 /// Tries it, on a file system that is made for the purpose.
 pub(crate) fn find_lost_positions() -> LostPositions {

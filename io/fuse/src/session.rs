@@ -16,12 +16,14 @@ use crate::hidden_root::SideDoor;
 use crate::inode_probe::LOCK_XATTR;
 use crate::loop_device::{Label, LoopDevice};
 use crate::polling::Polling;
-use crate::request::{Header, OWN_FILE, opcode};
-use crate::ring_positions::{LostPositions, find_lost_positions};
+use crate::request::{Header, opcode};
+use crate::ring_positions::find_lost_positions;
 use crate::sentinel::Sentinel;
+use crate::wire::{OWN_FILE, REAL_ROOT, from_kernel};
 use crate::{
-    Abilities, Caller, Deputy, Gates, HeldRead, InodeProbe, Kernel, NodeId, Operation, Queue,
-    ReadGate, Reply, Request, WriteBacks, check_requirements, hidden_root, probers, sys, watchdog,
+    Abilities, Caller, Deputy, Gates, HeldRead, InodeProbe, Kernel, LostPositions, NodeId,
+    Operation, Queue, ReadGate, Reply, Request, WriteBacks, check_requirements, hidden_root, sys,
+    watchdog,
 };
 
 /// There is work for two after this many requests without a pause, or with a read this long.
@@ -215,9 +217,9 @@ impl Session {
         use Operation::*;
         let requests = self.requests.fetch_add(1, Ordering::Relaxed);
         let is_hidden = node == NodeId::ROOT && !matches!(operation, SyncFs | StatFs);
-        let request = Request { node: hidden_root::from_kernel(node.0), caller, operation };
+        let request = Request { node: from_kernel(node.0), caller, operation };
         if self.inode_probe.probers.have_made(&request) {
-            return probers::answer(&self.kernel, request, reply);
+            return self.inode_probe.probers.answer(&self.kernel, request, reply);
         }
         self.write_backs.iter().for_each(|it| it.note(&request, &mut reply));
         match &request.operation {
@@ -254,8 +256,8 @@ fn connect(
         sys::enter_private_namespace().map_err(refused)?;
         attach::mount(&device, loop_device, mountpoint, options).map_err(refused)?;
         let generation = crate::kernel::Generation(options.generation);
-        let mut kernel = Kernel::new(device, hidden_root::REAL_ROOT, generation);
-        kernel.couriers = is_old.then(Arc::default);
+        let mut kernel = Kernel::new(device, REAL_ROOT, generation);
+        kernel.notifiers = is_old.then(Arc::default);
         let offered = shake_hands(&kernel, |maps_direct_files| {
             lost_positions != LostPositions::Never || !maps_direct_files
         })?;

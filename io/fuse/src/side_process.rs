@@ -132,12 +132,12 @@ impl Alarm {
 /// Starting one neither allocates nor locks, and only the places that are used take memory.
 pub struct Writers(Box<[MaybeUninit<Writer>]>);
 
-type Errand = (Pid, i32, [u8; 40]);
+type Job = (Pid, i32, [u8; 40]);
 
 #[repr(C, align(16))]
 struct Writer {
     stack: [u8; 16 << 10],
-    errand: Errand,
+    job: Job,
 }
 
 impl Writers {
@@ -147,9 +147,9 @@ impl Writers {
 
     /// The place's last child must have been waited for. It is killed if we end first, and our memory outlasts us.
     pub fn start(&mut self, place: usize, to: BorrowedFd, notice: [u8; 40]) -> Option<Pid> {
-        extern "C" fn write(errand: *mut libc::c_void) -> i32 {
+        extern "C" fn write(job: *mut libc::c_void) -> i32 {
             // SAFETY: `start` has written it, and nobody writes it again while this runs.
-            let (parent, to, notice) = unsafe { errand.cast::<Errand>().read() };
+            let (parent, to, notice) = unsafe { job.cast::<Job>().read() };
             let _ = rustix::process::set_parent_process_death_signal(Some(Signal::KILL));
             if getppid() == Some(parent) {
                 // SAFETY: it is only passed to the kernel.
@@ -158,11 +158,11 @@ impl Writers {
             0
         }
         let (writer, flags) = (self.0[place].as_mut_ptr(), libc::CLONE_VM | libc::CLONE_FILES);
-        // SAFETY: the stack grows down from the errand, and the child has both for itself.
+        // SAFETY: the stack grows down from the job, and the child has both for itself.
         let child = unsafe {
-            let errand = &raw mut (*writer).errand;
-            errand.write((getpid(), to.as_raw_fd(), notice));
-            libc::clone(write, errand.cast(), flags | libc::SIGCHLD, errand.cast())
+            let job = &raw mut (*writer).job;
+            job.write((getpid(), to.as_raw_fd(), notice));
+            libc::clone(write, job.cast(), flags | libc::SIGCHLD, job.cast())
         };
         Pid::from_raw(child.max(0))
     }

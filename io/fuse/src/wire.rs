@@ -1,9 +1,44 @@
 //! The kernel's structs are runs of native-endian integers, read and written here field by field.
 
+use baton_protocol::Kind;
 use bytes::{Buf, Bytes};
 use rustix::io::Errno;
 
+use crate::NodeId;
+
 pub const NANOS: i64 = 1_000_000_000;
+/// The kernel's number for the real root. No file system may use it for another inode.
+pub(crate) const REAL_ROOT: NodeId = NodeId(u64::MAX - 1);
+/// The number of a file that this crate serves itself. No file system may use it for an inode.
+pub(crate) const OWN_FILE: NodeId = NodeId(u64::MAX - 2);
+
+/// Translates a number that the kernel has sent.
+pub(crate) fn from_kernel(number: u64) -> NodeId {
+    if NodeId(number) == REAL_ROOT { NodeId::ROOT } else { NodeId(number) }
+}
+
+/// The number to send to a kernel that knows the file system's root as `root`.
+pub(crate) fn for_kernel(node: NodeId, root: NodeId) -> u64 {
+    if node == NodeId::ROOT { root.0 } else { node.0 }
+}
+
+const TYPES: [(Kind, u32); 7] = [
+    (Kind::File, libc::S_IFREG),
+    (Kind::Directory, libc::S_IFDIR),
+    (Kind::Symlink, libc::S_IFLNK),
+    (Kind::Fifo, libc::S_IFIFO),
+    (Kind::Socket, libc::S_IFSOCK),
+    (Kind::CharDevice, libc::S_IFCHR),
+    (Kind::BlockDevice, libc::S_IFBLK),
+];
+
+pub fn type_bits(kind: Kind) -> u32 {
+    TYPES.iter().find(|it| it.0 == kind).map_or(0, |it| it.1)
+}
+
+pub fn kind_of(mode: u32) -> Kind {
+    TYPES.iter().find(|it| it.1 == mode & libc::S_IFMT).map_or(Kind::File, |it| it.0)
+}
 
 /// Reads a request. Every method fails with `EINVAL` if the request ends too soon.
 pub struct Fields<'a>(pub &'a [u8]);

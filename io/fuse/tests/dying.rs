@@ -5,6 +5,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use baton_fuse::*;
+use baton_protocol::{Inode, Kind};
 use rustix::process::{Signal, getpid, kill_process};
 
 const TEST: &str = "a_killed_mount_frees_its_callers_also_without_the_control_file_system";
@@ -23,7 +24,7 @@ fn mount_and_die(at: &Path) {
     let options = MountOptions { name: "test", ..MountOptions::default() };
     let session = Session::mount(at, &options).unwrap();
     std::fs::write(at.with_extension("ready"), "").unwrap();
-    let root = Attr { mode: libc::S_IFDIR | 0o755, nlink: 2, ..Attr::default() };
+    let root = Inode { kind: Kind::Directory, mode: 0o755, nlink: 2, ..Inode::default() };
     let answer = |request: Request, reply: Reply, ()| match request.operation {
         Operation::Lookup { .. } => reply.entry(&Entry::absent(Duration::ZERO)),
         Operation::GetAttr { .. } => reply.attr(&root, Duration::ZERO),

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use baton_fuse::*;
+use baton_protocol::{Inode, Kind};
 
 const FILE: NodeId = NodeId(2);
 const LONG: Duration = Duration::from_secs(600);
@@ -65,20 +66,24 @@ impl Drop for OneFile {
 fn answer(state: &mut State, request: Request, reply: Reply) {
     let content = state.content.unwrap_or("");
     let attr = |node: NodeId| {
-        let mode = if node == FILE { libc::S_IFREG } else { libc::S_IFDIR } | 0o755;
-        Attr { ino: node.0, mode, nlink: 1, size: content.len() as u64, ..Attr::default() }
+        let kind = if node == FILE { Kind::File } else { Kind::Directory };
+        Inode {
+            ino: node.ino(),
+            kind,
+            mode: 0o755,
+            nlink: 1,
+            size: content.len() as u64,
+            ..Inode::default()
+        }
     };
-    let opened =
-        Opened { handle: HandleId(0), direct: false, keep_pages: true, flush_on_close: false };
+    let opened = Opened { handle: HandleId(0), direct: false, flush_on_close: false };
     state.requests += usize::from(request.operation != Operation::SyncFs);
     match request.operation {
         Operation::Lookup { .. } if state.held.is_some() => {
             state.held.as_mut().unwrap().push(reply)
         }
         Operation::Lookup { .. } if state.content.is_none() => reply.entry(&Entry::absent(LONG)),
-        Operation::Lookup { .. } => {
-            reply.entry(&Entry { node: FILE, attr: attr(FILE), ..Entry::absent(LONG) })
-        }
+        Operation::Lookup { .. } => reply.entry(&Entry::cached_for(LONG, FILE, attr(FILE))),
         Operation::GetAttr { .. } => reply.attr(&attr(request.node), LONG),
         Operation::Open { .. } | Operation::OpenDir => reply.opened(&opened),
         Operation::Read { .. } | Operation::Fetch { .. } => reply.data(content.as_bytes()),

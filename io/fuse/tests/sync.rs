@@ -12,6 +12,7 @@ use std::thread::{scope, sleep, spawn};
 use std::time::Duration;
 
 use baton_fuse::*;
+use baton_protocol::{Inode, Kind};
 
 const FILE: NodeId = NodeId(2);
 const PAGE: usize = 4096;
@@ -120,11 +121,18 @@ impl Drop for Counting {
 
 fn answer(shared: &Shared, request: Request, reply: Reply) {
     let attr = |node: NodeId| {
-        let mode = if node == FILE { libc::S_IFREG } else { libc::S_IFDIR } | 0o755;
-        Attr { ino: node.0, mode, nlink: 1, size: SIZE as u64, ..Attr::default() }
+        let kind = if node == FILE { Kind::File } else { Kind::Directory };
+        Inode {
+            ino: node.ino(),
+            kind,
+            mode: 0o755,
+            nlink: 1,
+            size: SIZE as u64,
+            ..Inode::default()
+        }
     };
     let handle = HandleId(reply.id().0);
-    let opened = Opened { handle, direct: false, keep_pages: true, flush_on_close: false };
+    let opened = Opened { handle, direct: false, flush_on_close: false };
     let unless_held = |answer: Box<dyn FnOnce() + Send>| {
         let mut state = shared.lock().unwrap();
         if let Some(held) = &mut state.held {
@@ -135,9 +143,7 @@ fn answer(shared: &Shared, request: Request, reply: Reply) {
     };
     let shared = shared.clone();
     match request.operation {
-        Operation::Lookup { .. } => {
-            reply.entry(&Entry { node: FILE, attr: attr(FILE), ..Entry::absent(LONG) })
-        }
+        Operation::Lookup { .. } => reply.entry(&Entry::cached_for(LONG, FILE, attr(FILE))),
         Operation::GetAttr { .. } => reply.attr(&attr(request.node), LONG),
         Operation::Open { .. } | Operation::OpenDir => reply.opened(&opened),
         Operation::Read { size, .. } | Operation::Fetch { size, .. } => {

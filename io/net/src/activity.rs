@@ -1,4 +1,4 @@
-//! Lets periodic chores stop while nothing happens.
+//! Lets periodic tasks stop while nothing happens.
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
@@ -11,7 +11,7 @@ use crate::clock;
 
 /// Activity is noted no more often than this, so that busy threads only ever read here.
 const GRAIN: Duration = Duration::from_millis(50);
-/// Chores rest once nothing has happened for so long, and then take one turn in as long a time.
+/// Tasks rest once nothing has happened for so long, and then take one turn in as long a time.
 pub const QUIET: Duration = Duration::from_secs(5);
 
 pub struct Activity {
@@ -52,8 +52,8 @@ impl Activity {
         }
     }
 
-    /// Tells one chore since when it should have been running, although the process may have been frozen
-    /// before that chore woke.
+    /// Tells one task since when it should have been running, although the process may have been frozen
+    /// before that task woke.
     pub fn take_first(&self) -> Tick {
         clock::tick().min(Tick(self.first.swap(u64::MAX, SeqCst)))
     }
@@ -66,7 +66,7 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn a_chore_rests_only_while_all_is_quiet_and_learns_when_that_ended() {
+    async fn a_task_rests_only_while_all_is_quiet_and_learns_when_that_ended() {
         let activity = Activity::none();
         let (mut rest, now) = (std::pin::pin!(activity.rest()), clock::tick());
         assert!(poll!(&mut rest).is_pending());

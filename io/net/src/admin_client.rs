@@ -1,13 +1,15 @@
 //! A client that caches nothing and changes nothing: enough to find, inspect and move directories.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use baton_protocol::flow::IN_FLIGHT_MAX;
 use baton_protocol::message::{Fact, Listing, Reply, Request, ToClient, ToShard};
 use baton_protocol::volume::VolumeReport;
 use baton_protocol::{
     Entry, Id, Inode, Kind, Name, NameHash, Op, Outcome, Seq, SessionId, ShardId, codec,
 };
+use futures::future::join_all;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
@@ -34,8 +36,11 @@ pub struct AdminClient {
     session: SessionId,
     seq: Seq,
     owners: BTreeMap<Id, ShardId>,
-    links: BTreeMap<ShardId, (Sender<ToShard>, mpsc::Receiver<ToClient>)>,
+    links: BTreeMap<ShardId, Line>,
 }
+
+/// A link, of whose messages only the answers are kept.
+type Line = (Sender<ToShard>, mpsc::Receiver<ToClient>);
 
 impl AdminClient {
     /// What servers call it, so that it can be left out of lists of clients.
@@ -53,20 +58,35 @@ impl AdminClient {
 
     /// Follows redirects and takeovers until the target's owner has answered.
     pub async fn ask(&mut self, op: Op) -> Result<(Outcome, Vec<Fact>), AdminError> {
-        assert!(!op.is_change(), "an errand may give up, which a change must never do");
-        self.seq.0 += 1;
-        let (seq, handled) = (self.seq, Vec::new());
-        let request = Request {
-            seq,
-            answered_below: seq,
-            age: 0,
-            handled,
-            permit: None,
-            has_locks: false,
-            op,
-        };
+        let request = self.request(op);
         let reply = timeout(PATIENCE, self.pursue(request)).await.map_err(Error::from)??;
         Ok((reply.outcome?, reply.facts))
+    }
+
+    /// Asks each once, if there is a link to its likely owner already. The requests to one shard share their
+    /// packets. Returns the outcomes that have come in time, by their places among `ops`.
+    pub async fn try_all(&mut self, ops: Vec<Op>, patience: Duration) -> BTreeMap<usize, Outcome> {
+        let (first, mut by_owner) = (self.seq.0 + 1, BTreeMap::<ShardId, Vec<Request>>::new());
+        for op in ops {
+            by_owner.entry(self.owner(op.target())).or_default().push(self.request(op));
+        }
+        let mut exchanges = Vec::new();
+        for (shard, line) in &mut self.links {
+            exchanges.extend(by_owner.remove(shard).map(|it| exchange(line, it, patience)));
+        }
+        let replies = join_all(exchanges).await.into_iter().flatten();
+        replies.filter_map(|it| Some(((it.seq.0 - first) as usize, it.outcome.ok()?))).collect()
+    }
+
+    fn request(&mut self, op: Op) -> Request {
+        assert!(!op.is_change(), "this client may give up, which a change must never do");
+        self.seq.0 += 1;
+        let (seq, handled) = (self.seq, Vec::new());
+        Request { seq, answered_below: seq, age: 0, handled, permit: None, has_locks: false, op }
+    }
+
+    fn owner(&self, id: Id) -> ShardId {
+        id.lineage().find_map(|prefix| self.owners.get(&prefix).copied()).unwrap_or_default()
     }
 
     /// `path` starts at the root of the file system. Relative symlinks are followed; an absolute
@@ -174,8 +194,7 @@ impl AdminClient {
         let (target, mut redirects) = (request.op.target(), 0);
         let message = ToShard::Request(request);
         loop {
-            let owner = target.lineage().find_map(|prefix| self.owners.get(&prefix).copied());
-            let owner = owner.unwrap_or_default();
+            let owner = self.owner(target);
             if !self.links.contains_key(&owner) {
                 let (sender, receiver) =
                     match self.dialer.dial(owner, self.session, AdminClient::NAME).await {
@@ -183,7 +202,7 @@ impl AdminClient {
                         link => link?,
                     };
                 sender.queue(&ToShard::Visiting);
-                let (answers, inbox) = mpsc::channel(16);
+                let (answers, inbox) = mpsc::channel(IN_FLIGHT_MAX);
                 tokio::spawn(listen((sender.clone(), receiver), answers));
                 self.links.insert(owner, (sender, inbox));
             }
@@ -219,6 +238,36 @@ impl Drop for AdminClient {
             sender.close();
         }
     }
+}
+
+async fn exchange(
+    (sender, inbox): &mut Line,
+    requests: Vec<Request>,
+    patience: Duration,
+) -> Vec<Reply> {
+    let (mut replies, mut requests) = (Vec::new(), requests.into_iter());
+    let converse = async {
+        let mut unanswered = BTreeSet::new();
+        while requests.len() > 0 {
+            for request in requests.by_ref().take(IN_FLIGHT_MAX / 2) {
+                unanswered.insert(request.seq);
+                sender.queue(&ToShard::Request(request));
+            }
+            sender.flush();
+            while !unanswered.is_empty() {
+                match inbox.recv().await {
+                    Some(ToClient::Reply(reply)) if unanswered.remove(&reply.seq) => {
+                        replies.push(reply)
+                    }
+                    Some(ToClient::Redirect { seq, .. }) => _ = unanswered.remove(&seq),
+                    Some(_) => {}
+                    None => return,
+                }
+            }
+        }
+    };
+    _ = timeout(patience, converse).await;
+    replies
 }
 
 /// Keeps the link drained, also while the client is busy elsewhere. A shard stops answering a link

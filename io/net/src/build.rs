@@ -4,7 +4,6 @@ use std::fmt;
 use std::sync::OnceLock;
 
 use baton_protocol::Level;
-use baton_protocol::codec::WIRE_VERSION;
 use serde::{Deserialize, Serialize};
 
 static COMMIT: OnceLock<&str> = OnceLock::new();
@@ -23,8 +22,8 @@ impl Build {
         Build {
             release: env!("CARGO_PKG_VERSION").into(),
             commit: COMMIT.get().map(|it| it.to_string()),
-            wire: WIRE_VERSION,
-            newest_level: Level::NEWEST,
+            wire: crate::wire::newest(),
+            newest_level: Level::ceiling(),
         }
     }
 

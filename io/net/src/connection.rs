@@ -20,6 +20,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use crate::dialer::Silence;
 use crate::greeting::Peer;
 use crate::transport::Transport;
+use crate::wire::length_mask;
 use crate::{Error, clock};
 
 const LENGTH: usize = 4;
@@ -142,7 +143,7 @@ impl Connection {
         let start = bytes.len();
         bytes.extend([0; LENGTH]);
         bytes = codec::encode_onto(message, bytes);
-        let length = (bytes.len() - start - LENGTH) as u32;
+        let length = (bytes.len() - start - LENGTH) as u32 ^ length_mask(self.peer.wire);
         bytes[start..start + LENGTH].copy_from_slice(&length.to_le_bytes());
         self.outbox.bytes = bytes;
     }
@@ -180,7 +181,7 @@ impl Connection {
     fn poll_length(&mut self, cx: &mut Context) -> Poll<Result<usize, Error>> {
         ready!(self.poll_fill(cx, LENGTH))?;
         let length = self.inbox.unread().first_chunk().expect("it has been filled");
-        let length = u32::from_le_bytes(*length) as usize;
+        let length = (u32::from_le_bytes(*length) ^ length_mask(self.peer.wire)) as usize;
         Poll::Ready(if length > self.message_max {
             Err(Error::TooLong(length))
         } else {

@@ -56,6 +56,8 @@ pub struct Dialer(Arc<Shared>);
 struct Shared {
     seeds: Vec<String>,
     credential: Option<Credential>,
+    /// The server that this process is, and the credential that it has signed for itself.
+    itself: SetOnce<(ShardId, Credential)>,
     revoked: SetOnce<()>,
     /// Why the last dial that was answered has failed.
     denial: Mutex<Option<Denial>>,
@@ -163,6 +165,7 @@ impl Dialer {
         let shared = Arc::new(Shared {
             seeds: seeds.to_vec(),
             credential,
+            itself: SetOnce::new(),
             revoked: SetOnce::new(),
             denial: Mutex::default(),
             successor: SetOnce::new(),
@@ -212,12 +215,28 @@ impl Dialer {
     /// Why the cluster has just turned this process away, if that will last until a person acts.
     pub fn denial(&self) -> Option<Denial> {
         // One clock may be wrong, and the credential may have been renewed since.
-        let has_expired = || self.credential_expires().is_some_and(|at| at <= clock::wall());
-        self.0.denial.lock().filter(|denial| *denial != Denial::Expired || has_expired())
+        self.0.denial.lock().filter(|denial| *denial != Denial::Expired || self.has_expired())
     }
 
     pub fn credential_expires(&self) -> Option<Timestamp> {
         self.credential().map(Credential::expires)
+    }
+
+    /// Servers whose credentials have expired cannot talk to each other, so one of them takes all shards.
+    /// Those must still reach each other, and then show this credential.
+    pub fn call_itself_with(&self, server: ShardId, credential: Credential) {
+        let _ = self.0.itself.set((server, credential));
+    }
+
+    fn credential_for(&self, server: &Server) -> Option<&Credential> {
+        match self.0.itself.get() {
+            Some((itself, own)) if *itself == server.shard && self.has_expired() => Some(own),
+            _ => self.credential(),
+        }
+    }
+
+    fn has_expired(&self) -> bool {
+        self.credential_expires().is_some_and(|at| at <= clock::wall())
     }
 
     fn note_denial<T>(&self, answer: Result<T, Error>) -> Result<T, Error> {
@@ -228,9 +247,9 @@ impl Dialer {
         answer
     }
 
-    /// Fails if one of these servers runs a release that cannot work with this one. Two such would each
-    /// take the other for dead, and its shards.
-    pub async fn check_releases(&self, servers: &[Server]) -> Result<(), Error> {
+    /// Fails if one of these servers runs a release that cannot work with this one, or finds our credential
+    /// expired. Two such would each take the other for dead, and its shards.
+    pub async fn check_welcome(&self, servers: &[Server]) -> Result<(), Error> {
         let ask = async |server: &Server| match timeout(CONNECT, self.call(server, Purpose::Survey))
             .await
         {
@@ -238,6 +257,7 @@ impl Dialer {
                 let Server { name, address, .. } = server;
                 Err(Error::Refused(format!("{name} is running at {address}, but {error}")))
             }
+            Ok(Err(Error::Expired)) if self.has_expired() => Err(Error::Expired),
             _ => Ok(()),
         };
         futures::future::try_join_all(servers.iter().map(ask)).await.map(drop)

@@ -11,7 +11,6 @@
 
 use std::ops::RangeInclusive;
 
-use baton_protocol::codec::{OLDEST_WIRE_VERSION, WIRE_VERSION};
 use baton_protocol::message::Rights;
 use baton_protocol::{SessionId, ShardId};
 use serde::{Deserialize, Deserializer, Serialize};
@@ -20,12 +19,11 @@ use tokio::net::TcpStream;
 
 use crate::security::{Credential, SessionSecret, explain};
 use crate::transport::Socket;
-use crate::{Build, Cluster, Connection, Error, names};
+use crate::{Build, Cluster, Connection, Error, names, wire};
 
 const PLAIN: [u8; 4] = *b"BATN";
 const SECURE: [u8; 4] = *b"BATS";
 const DIRECT: u16 = u16::MAX;
-pub(crate) const SPOKEN: RangeInclusive<u16> = OLDEST_WIRE_VERSION..=WIRE_VERSION;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
@@ -171,9 +169,11 @@ pub(crate) async fn call(
     hello: &Hello,
 ) -> Result<(Connection, Welcome), Error> {
     let mut socket = Socket::dialled(stream)?;
-    Preamble { secure: credential.is_some(), wire: WIRE_VERSION, beyond }.send(&mut socket).await?;
+    Preamble { secure: credential.is_some(), wire: wire::newest(), beyond }
+        .send(&mut socket)
+        .await?;
     let Preamble { wire, .. } = Preamble::read(&mut socket).await?;
-    if !SPOKEN.contains(&wire) {
+    if !wire::spoken().contains(&wire) {
         return Err(Error::Version(wire));
     }
     let keys = credential.map(Credential::keys);

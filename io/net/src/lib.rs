@@ -30,10 +30,10 @@ pub mod problems;
 pub mod security;
 mod transport;
 pub mod waiting;
+mod wire;
 
 pub use admin_client::{AdminClient, AdminError};
 pub use baton_failover::Host;
-use baton_protocol::codec::WIRE_VERSION;
 use baton_protocol::{Denial, Identity};
 pub use build::Build;
 pub use cluster::{Cluster, Gateway, Server};
@@ -58,8 +58,9 @@ pub enum Error {
     #[error("a message of {0} bytes is too long")]
     TooLong(usize),
     #[error(
-        "the other end speaks protocol {0} and this program speaks {WIRE_VERSION}; \
-         run the same release on both, or two that are neighbours"
+        "the other end speaks protocol {0} and this program speaks {ours}; \
+         run the same release on both, or two that are neighbours",
+        ours = wire::newest()
     )]
     Version(u16),
     #[error("refused: {0}")]

@@ -77,6 +77,12 @@ impl Lanes {
         }
     }
 
+    /// For a store in which a read takes a round trip, and no thread.
+    pub fn with_more_pages(self, more: usize) -> Self {
+        self.pages.add_permits(more);
+        self
+    }
+
     /// Waits for a place. An operation with a bad key gets none.
     pub async fn enter(&self, op: &StoreOp) -> Result<Place, StoreError> {
         let key = op.key();

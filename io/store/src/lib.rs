@@ -65,9 +65,10 @@ pub trait Store: Send + Sync + 'static {
     fn list(&self, prefix: &str) -> Listing;
 
     /// The same keys, perhaps without those of logs, from a [`Stop::Mark`] on. `from` is empty at the start.
-    /// A store that cannot resume a listing gives no marks.
-    fn tour(&self, prefix: &str, _from: &str) -> Tour {
-        self.list(prefix).map_ok(|listed| Stop::Key(listed.key)).boxed()
+    /// A store that cannot resume a listing gives no marks, and has all its keys in the first share.
+    fn tour(&self, prefix: &str, _from: &str, share: Share) -> Tour {
+        let listing = futures::stream::iter((share.number == 0).then(|| self.list(prefix)));
+        listing.flatten().map_ok(|listed| Stop::Key(listed.key)).boxed()
     }
 
     /// The room for file blocks.
@@ -98,6 +99,21 @@ pub type Listing = BoxStream<'static, Result<Listed, StoreError>>;
 pub struct Listed {
     pub key: String,
     pub size: u64,
+}
+
+/// One of so many parts of a store. Each key is in exactly one, and a part costs less to list than the whole.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Share {
+    pub number: usize,
+    pub of: usize,
+}
+
+impl Share {
+    pub const ALL: Share = Share { number: 0, of: 1 };
+
+    fn has(self, lot: usize) -> bool {
+        lot % self.of == self.number
+    }
 }
 
 /// The stream that [`Store::tour`] returns. Nothing after an error counts.

@@ -9,8 +9,8 @@ use futures::future::join_all;
 use tokio::sync::OnceCell;
 
 use crate::{
-    Condition, Listing, OpenError, Store, StoreError, StoreOp, StoreReply, StoreResult, Tour,
-    Usage, Version, key,
+    Condition, Listing, OpenError, Share, Store, StoreError, StoreOp, StoreReply, StoreResult,
+    Tour, Usage, Version, key,
 };
 
 const ROUNDS: usize = 10;
@@ -113,8 +113,8 @@ impl<S: Store> Store for Checked<S> {
         self.store.list(prefix)
     }
 
-    fn tour(&self, prefix: &str, from: &str) -> Tour {
-        self.store.tour(prefix, from)
+    fn tour(&self, prefix: &str, from: &str, share: Share) -> Tour {
+        self.store.tour(prefix, from, share)
     }
 
     async fn usage(&self) -> Result<Usage, StoreError> {

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, future::ready};
 
-use crate::{Listing, OpenError, Stop, Store, StoreError, StoreOp, StoreResult, Tour, Usage, key};
+use crate::{
+    Listing, OpenError, Share, Stop, Store, StoreError, StoreOp, StoreResult, Tour, Usage, key,
+};
 
 pub struct Split {
     pub metadata: Arc<dyn Store>,
@@ -37,12 +39,13 @@ impl Store for Split {
     }
 
     /// A mark in the data store begins as its keys do, and any other with a slash.
-    fn tour(&self, prefix: &str, from: &str) -> Tour {
+    fn tour(&self, prefix: &str, from: &str, share: Share) -> Tour {
         let half = |store: &dyn Store, prefix, sign: &'static str| {
-            store.tour(prefix, from.strip_prefix(sign).unwrap_or("")).map_ok(move |stop| match stop
-            {
-                Stop::Mark(mark) => Stop::Mark(format!("{sign}{mark}")),
-                key => key,
+            store.tour(prefix, from.strip_prefix(sign).unwrap_or(""), share).map_ok(move |stop| {
+                match stop {
+                    Stop::Mark(mark) => Stop::Mark(format!("{sign}{mark}")),
+                    key => key,
+                }
             })
         };
         let is_metadata = |it: &Stop| ready(!matches!(it, Stop::Key(key) if key::is_block(key)));

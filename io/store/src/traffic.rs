@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use async_trait::async_trait;
 
-use crate::{Listing, Store, StoreError, StoreOp, StoreReply, StoreResult, Tour, Usage};
+use crate::{Listing, Share, Store, StoreError, StoreOp, StoreReply, StoreResult, Tour, Usage};
 
 /// A store that counts the operations that succeed.
 pub struct Counted {
@@ -47,8 +47,8 @@ impl Store for Counted {
         self.store.list(prefix)
     }
 
-    fn tour(&self, prefix: &str, from: &str) -> Tour {
-        self.store.tour(prefix, from)
+    fn tour(&self, prefix: &str, from: &str, share: Share) -> Tour {
+        self.store.tour(prefix, from, share)
     }
 
     async fn usage(&self) -> Result<Usage, StoreError> {

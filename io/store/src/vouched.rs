@@ -16,8 +16,8 @@ use tokio::time::timeout;
 
 use crate::backend::unavailable;
 use crate::{
-    Condition, Listing, OpenError, Store, StoreError, StoreOp, StoreReply, StoreResult, Tour,
-    Usage, key, probe_key,
+    Condition, Listing, OpenError, Share, Store, StoreError, StoreOp, StoreReply, StoreResult,
+    Tour, Usage, key, probe_key,
 };
 
 /// For each step. After that the attempt has failed, and the next call makes another.
@@ -147,8 +147,8 @@ impl Store for Vouched {
         stream::once(listing).try_flatten().boxed()
     }
 
-    fn tour(&self, prefix: &str, from: &str) -> Tour {
-        let (this, tour) = (self.clone(), self.0.store.tour(prefix, from));
+    fn tour(&self, prefix: &str, from: &str, share: Share) -> Tour {
+        let (this, tour) = (self.clone(), self.0.store.tour(prefix, from, share));
         stream::once(async move { this.vouch().await.map(|()| tour) }).try_flatten().boxed()
     }
 

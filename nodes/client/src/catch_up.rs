@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use baton_client_core::LinkId;
+use baton_client_core::{Generation, LinkId};
 use baton_protocol::{Error as Refusal, Id, Name, Op, Tick};
 use futures::future::{OptionFuture, join, select, try_join_all};
 use parking_lot::Mutex;
@@ -138,6 +138,27 @@ impl Client {
             false => self.driver().begin(|core, ticket| core.prepare_to_show(ticket, id)).1.await?,
         };
         if generation() == began { Ok(()) } else { Err(Error::Lost) }
+    }
+
+    /// For a read that an upper cache may answer by itself. See [`Client::commit_for_a_read`].
+    pub async fn commit_growth(&self, id: Id) -> Result<()> {
+        match self.driver().with(|core| core.has_buffered_growth(id).then(|| core.generation())) {
+            Some(began) => self.commit_for_a_read(began, id).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Whoever finds bytes has learned a size, which must not go back. Only a `stat` may make others
+    /// wait for us, so unless one has, the writes are committed. Fails if any is lost since `began`.
+    pub async fn commit_for_a_read(&self, began: Generation, id: Id) -> Result<()> {
+        if !self.may_show(id) {
+            self.driver().flush_for_reading(id).await?;
+        }
+        if self.driver().with(|core| core.generation()) == began {
+            Ok(())
+        } else {
+            Err(Error::Lost)
+        }
     }
 
     /// The attributes that `fetch` gives, once they [may be shown](Client::prepare_to_show).

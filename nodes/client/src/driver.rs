@@ -30,6 +30,8 @@ const BLOCK_CACHE_BYTES: usize = 64 << 20;
 const STEPS_ALL_CHECKED: u64 = 4096;
 /// While more files than this are catching up, each does so once at a time.
 const CATCHING_UP_FEW: usize = 256;
+/// The answers to so many messages that have come together share a packet.
+const ANSWERED_TOGETHER: usize = 8;
 
 pub(crate) struct Driver {
     pub host: Arc<dyn Host>,
@@ -291,7 +293,7 @@ impl Driver {
         }
         if state.stopped {
             // The goodbyes must have left before anybody hears of the end, and ends the process.
-            drop(cork);
+            cork.pull();
             // Without links the core caches and buffers nothing. Otherwise a write could fail here,
             // and yet be shown to the next read.
             std::mem::take(&mut state.links).into_keys().for_each(|it| state.core.unlinked(it));
@@ -466,7 +468,7 @@ impl Driver {
 
     async fn run_link(self: Arc<Self>, id: LinkId) {
         match self.host.dial(id.shard, self.session, &self.options.name).await {
-            Ok(mut link) => {
+            Ok(link) => {
                 if let Some(end) = self.state.lock().links.get_mut(&id) {
                     end.send = Some(link.send);
                 }
@@ -474,10 +476,14 @@ impl Driver {
                 let waits = self.options.dirsync && self.host.has_witnesses();
                 self.with(|core| core.wait_for_store(waits));
                 self.with(|core| core.connected(id));
-                while let Some(mut message) = link.receive.next().await {
-                    self.options.top.iter().for_each(|top| top.renumber(&mut message));
-                    tracing::trace!("from shard {}: {message:?}", id.shard);
-                    self.with(|core| core.receive(id, message));
+                let mut arrivals = link.receive.ready_chunks(ANSWERED_TOGETHER);
+                while let Some(messages) = arrivals.next().await {
+                    let _cork = Cork::new();
+                    for mut message in messages {
+                        self.options.top.iter().for_each(|top| top.renumber(&mut message));
+                        tracing::trace!("from shard {}: {message:?}", id.shard);
+                        self.with(|core| core.receive(id, message));
+                    }
                 }
             }
             Err(why) => {

@@ -21,8 +21,20 @@ impl Client {
             (core.moment(), core.is_dirty(id), core.is_relinking(id))
         });
         // What other calls are answered meanwhile is not waited for.
-        let settled = OptionFuture::from(is_dirty.then(|| self.settle()));
-        let (settled, committed) = join(settled, self.commit(id)).await;
+        let settle = || {
+            self.driver().begin(|core, ticket| {
+                core.settle(ticket, Some(id));
+                ticket
+            })
+        };
+        let (ticket, settled) = is_dirty.then(settle).unzip();
+        let flushed = self.driver().flush_and_wait(id).await;
+        ticket.inspect(|ticket| self.driver().with(|core| core.inquire(*ticket)));
+        let committed = async {
+            flushed?;
+            self.driver().announce(id).await
+        };
+        let (settled, committed) = join(OptionFuture::from(settled), committed).await;
         committed.and(settled.transpose())?;
         let has_stored = is_dirty && self.driver().with(|core| core.owner_has_stored(id, began));
         if is_relinking || !has_stored && self.driver().host.may_have_witnesses() {
@@ -43,6 +55,6 @@ impl Client {
 
     /// Returns once the store has all that this client has been answered early.
     pub(crate) async fn settle(&self) -> Result<()> {
-        self.driver().begin(|core, ticket| core.settle(ticket)).1.await.map(drop)
+        self.driver().begin(|core, ticket| core.settle(ticket, None)).1.await.map(drop)
     }
 }

@@ -61,6 +61,11 @@ impl File {
         self.client.driver().with(|core| core.is_sole_writer(self.id))
     }
 
+    /// Whether its shard has said that another client may have the file open.
+    pub fn is_watched(&self) -> bool {
+        self.client.driver().with(|core| core.is_watched(self.id))
+    }
+
     /// The tenure in which the file has this size, if that is cached and no other client can be changing it.
     pub fn ends_at(&self, size: u64) -> Option<Tenure> {
         self.client.driver().with(|core| {

@@ -15,11 +15,11 @@ use crate::{Error, File, Result};
 static ZEROS: [u8; 128 << 10] = [0; 128 << 10];
 /// How much of a layout to ask for, when it is likely to be cached.
 pub(crate) const LAYOUT_SPAN: u64 = 64 * WINDOW;
-/// The kernel's own read-ahead arrives out of order by about this much.
-const REORDERING: u64 = 1 << 20;
+/// The kernel has two read-aheads under way, whose requests are served in any order.
+const REORDERING: u64 = 8 << 20;
 /// The neighbours of a larger file would slow its own fetch down, so they are guessed only after that.
 const TINY_FILE: u64 = 2 * block::STRIPE;
-const AHEAD_MAX: u64 = 8 * WINDOW;
+const AHEAD_MAX: u64 = 16 * WINDOW;
 /// A read that takes several layouts starts again this often if the file changes between them.
 const RESTARTS_MAX: u32 = 8;
 
@@ -30,6 +30,7 @@ pub(crate) struct ReadaheadState {
     /// Bytes read in order, up to `next`.
     streak: u64,
     fetched_to: u64,
+    passed_to: u64,
     /// The last layout could not be cached.
     contended: bool,
 }
@@ -45,12 +46,23 @@ impl ReadaheadState {
         // A lone tile is no reason to fetch more, but the first part of a file is.
         let in_order = read.start == 0 || self.streak > read.end - read.start;
         let window = self.streak.saturating_mul(4).min(limit);
-        let due = self.fetched_to.saturating_sub(self.next) <= window / 2;
+        let (start, mut end) = (self.fetched_to.max(self.next), self.next + window);
+        // A long stream keeps its window full, with one request for each block.
+        if window >= 4 * WINDOW {
+            end -= end % WINDOW;
+        }
+        let due = start + WINDOW.min(window / 2) <= end;
         (in_order && due && self.streak >= block::STRIPE).then(|| {
-            let start = self.fetched_to.max(self.next);
-            self.fetched_to = self.next + window;
-            start..self.fetched_to
+            self.fetched_to = end;
+            start..end
         })
+    }
+
+    /// What a long stream has left behind since this was last asked.
+    fn passed(&mut self) -> Option<Range<u64>> {
+        let end = self.next.saturating_sub(REORDERING) / WINDOW * WINDOW;
+        let start = std::mem::replace(&mut self.passed_to, end);
+        (self.streak > AHEAD_MAX && start < end).then_some(start..end)
     }
 }
 
@@ -154,6 +166,19 @@ impl File {
 
     /// May end before `range` does. With `afresh`, the cached layout is not to be believed.
     async fn view(&self, range: Range<u64>, afresh: bool) -> Result<View> {
+        loop {
+            let began = self.client.driver().with(|core| core.generation());
+            let view = self.own_view(range.clone(), afresh).await?;
+            if !view.shows_growth()
+                || self.client.commit_for_a_read(began, self.id).await != Err(Error::Lost)
+            {
+                return Ok(view);
+            }
+        }
+    }
+
+    /// The same, but other clients may yet find the file shorter.
+    async fn own_view(&self, range: Range<u64>, afresh: bool) -> Result<View> {
         let (driver, id) = (self.client.driver(), self.id);
         let cached = || {
             driver.with(|core| {
@@ -173,7 +198,7 @@ impl File {
             }
             let span = if self.readahead.lock().contended { 1 } else { LAYOUT_SPAN };
             let len = (range.end - range.start).max(span).min(u64::MAX - range.start);
-            let neighbours = driver.with(|core| core.wants_neighbours(id));
+            let neighbours = driver.wants_neighbours(id);
             if std::mem::take(&mut may_be_packed) && driver.unpack_layout(id, neighbours).await {
                 continue;
             }
@@ -204,6 +229,19 @@ impl File {
             && let Some(view) = driver.with(|core| core.cached_view(self.id, ahead))
         {
             claim(driver, self.id, view.range, view.extents);
+        }
+        // Such a file would push all else out of the cache, and then its own start. Its memory is used again instead.
+        if read.size > driver.blocks.capacity() as u64
+            && let Some(passed) = { self.readahead.lock().passed() }
+            && let Some(view) = driver.with(|core| core.cached_view(self.id, passed))
+        {
+            for extent in view.extents {
+                if let Source::Block { block: id, at, block_len: len, hash } = extent.source
+                    && u64::from(at) + extent.len == u64::from(len)
+                {
+                    driver.blocks.evict(Block { id, file: self.id, len, hash });
+                }
+            }
         }
     }
 }
@@ -286,5 +324,18 @@ mod tests {
         assert_eq!(readahead.ahead_of(0..128 * K, AHEAD_MAX), Some(128 * K..640 * K));
         assert_eq!(readahead.ahead_of(128 * K..256 * K, AHEAD_MAX), Some(640 * K..1280 * K));
         assert_eq!(readahead.ahead_of(5000 * K..5128 * K, AHEAD_MAX), None);
+    }
+
+    #[test]
+    fn a_stream_whose_requests_come_out_of_order_is_fetched_and_passed_block_by_block() {
+        const M: u64 = K * K;
+        let (mut readahead, mut steps, mut passed) = (ReadaheadState::default(), vec![], vec![]);
+        for at in (0..400).map(|number| if number < 32 { number } else { number ^ 3 }) {
+            steps.extend(readahead.ahead_of(at * M..(at + 1) * M, AHEAD_MAX).filter(|_| at >= 32));
+            passed.extend(readahead.passed());
+        }
+        let blocks = |numbers: Range<u64>| numbers.map(|it| it * WINDOW..(it + 1) * WINDOW);
+        assert_eq!(steps, Vec::from_iter(blocks(24..116)));
+        assert_eq!(passed, Vec::from_iter(blocks(14..98)));
     }
 }

@@ -254,6 +254,7 @@ impl RealRoutes {
     ) -> Result<(Reply, Bytes), Failure> {
         let gone = || Failure::Unreachable("the gateway has left the cluster".into());
         let link = self.link(route).ok_or_else(gone)?;
+        tracing::trace!("to a gateway: {request:?}");
         let answer =
             link.call(request, body).await.inspect_err(|why| self.warn(Warning::Unreachable, why));
         match answer.map_err(Failure::Unreachable)? {

@@ -260,7 +260,8 @@ impl Driver {
             StoreError::Refused(_) => {
                 let (now, patience) = (self.host.now(), self.host.leases().read / 2);
                 if now - *attempts.refused_since.get_or_insert(now) >= patience {
-                    return Err(Error::Store(error.to_string()));
+                    let by_the_store = || Error::Store(error.to_string());
+                    return Err(self.host.denial().map_or_else(by_the_store, Error::Denied));
                 }
             }
             StoreError::Lost | StoreError::Unavailable(_) => attempts.refused_since = None,

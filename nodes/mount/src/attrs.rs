@@ -189,7 +189,9 @@ impl Attrs {
 
     pub async fn get_xattr(&self, id: Id, name: &[u8]) -> Result<Bytes> {
         let inode = self.client.getattr(id).await?.value;
-        Ok(acl::xattr(&inode, name).ok_or(Errno::NODATA)?.clone())
+        // No security module takes its labels from us. Told so, `ls -l` stops asking for each file's.
+        let absence = if name == b"security.selinux" { Errno::OPNOTSUPP } else { Errno::NODATA };
+        Ok(acl::xattr(&inode, name).ok_or(absence)?.clone())
     }
 
     pub async fn list_xattrs(&self, id: Id, caller: Caller) -> Result<Bytes> {
@@ -249,7 +251,7 @@ impl Attrs {
         caller: Caller,
         xattr: (Bytes, Option<Bytes>, XattrMode),
     ) -> Result<()> {
-        let name = xattr.0.clone();
+        let (name, removes_any) = (xattr.0.clone(), matches!(xattr, (_, None, XattrMode::Any)));
         check_name(&name)?;
         let change = AttrChange { xattr: Some(xattr), ..AttrChange::default() };
         if !(is_acl(&name) || caller.uid != 0 && name.starts_with(b"user.")) {
@@ -261,7 +263,7 @@ impl Attrs {
                 true => standing.require_owner(&mut change.presumed)?,
                 false => standing.judge_user_attribute(&mut change.presumed)?,
             }
-            Ok(Some(change))
+            Ok((!removes_any || acl::xattr(inode, &name).is_some()).then_some(change))
         };
         self.change(id, draft).await
     }

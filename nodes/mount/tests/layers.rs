@@ -18,3 +18,8 @@ fn only_the_callers_module_reads_proc() {
     let readers = sources.containing("\"/proc");
     assert!(readers.iter().all(|it| it.starts_with("caller/")), "{readers:?}");
 }
+
+#[test]
+fn so_do_those_inside_each_folder() {
+    Sources::read(env!("CARGO_MANIFEST_DIR")).assert_no_circles();
+}

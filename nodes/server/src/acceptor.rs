@@ -47,6 +47,7 @@ pub struct Place {
 pub async fn run(parts: Arc<Parts>, listener: TcpListener) {
     let node = &parts.hosting.node;
     let (gate, places) = (node.gate.clone(), node.memory.greetings());
+    node.dialer.call_itself_with(node.me.shard, gate.own.clone());
     tokio::spawn(crate::credentials::ask_for_revocations(gate.clone(), node.dialer.clone()));
     let admit = move |arrival, place| admit(parts.clone(), arrival, place);
     greet_callers(gate, listener, places, admit).await;
@@ -299,7 +300,8 @@ async fn answer(parts: &Parts, request: Request) -> Reply {
             Reply::Evicted(answers.into_iter().flatten().collect())
         }
         Request::Settle(uploads) => {
-            Reply::Settled(settlement::settle(&node.dialer, &*node.store, uploads).await)
+            let clients = (&node.dialer, &parts.settlers);
+            Reply::Settled(settlement::settle(clients, &*node.store, uploads).await)
         }
         Request::Revocations => Reply::Revocations(node.gate.revocations()),
         Request::Delayed => Reply::Delayed(parts.gateway.delayed()),

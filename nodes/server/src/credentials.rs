@@ -122,6 +122,7 @@ async fn warn_of_expiries(gate: Arc<Gate>, problems: Arc<Problems>) {
         for (credential, at) in gate.expiring(now) {
             let detail = match (at.0 - now.0) / HOUR_NS {
                 _ if at < now => "it has expired".into(),
+                0 => "it expires within an hour".into(),
                 hours @ ..48 => format!("it expires within {} hours", hours + 1),
                 hours => format!("it expires in {} days", hours / 24),
             };

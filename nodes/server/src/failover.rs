@@ -11,6 +11,8 @@ use baton_net::{Cluster, LARGE, clock};
 use baton_protocol::{ShardId, Tick};
 use baton_shard::Claim;
 use baton_store::{Condition, Hedger, StoreError};
+use futures::future::ready;
+use futures::{StreamExt, stream};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
@@ -46,6 +48,9 @@ const ABANDONED_MAX: usize = 2;
 const STUCK_ROUNDS: u32 = 300;
 const LATE_STORE_HEARTBEAT: Duration = Duration::from_millis(50);
 const STORE_HEARTBEAT_KEYS: u32 = 10;
+/// Of a hundred daemons, so many keys miss about one.
+const TRIAL_KEYS: u32 = 512;
+const TRIAL_KEYS_AT_ONCE: usize = 32;
 const ROSTER_GAP: Duration = Duration::from_millis(50);
 
 /// Since a shard last reported. Rounds stand still while the process is paused.
@@ -113,7 +118,7 @@ pub async fn run(hosting: Arc<Hosting>, gossiper: Arc<Gossiper>, mut news: mpsc:
         let only_beats = watch.effects.iter().all(|effect| matches!(effect, Effect::Broadcast(_)));
         std::mem::take(&mut watch.effects).into_iter().for_each(|effect| watch.carry_out(effect));
         watch.publish_hosts();
-        watch.hosting.stand_ins.review(&watch.hosting);
+        watch.hosting.review_stand_ins();
         if only_beats && watch.monitor.is_calm() {
             // Lets the heartbeats go out first.
             tokio::task::yield_now().await;
@@ -208,6 +213,9 @@ impl FailoverDriver {
                 };
                 Input::StoreHeartbeatRead { server, store_heartbeat }
             }),
+            Effect::TryWholeStore => {
+                self.ask_store(async move { Input::WholeStoreTried(try_every_daemon(&node).await) })
+            }
             Effect::Start { shard, succeeds, sighting, reason } => {
                 info!(%shard, from = node.host_name(shard), %reason, "taking a shard");
                 match Hosted::start(hosting.clone(), shard, succeeds, sighting) {
@@ -323,6 +331,15 @@ async fn write_store_heartbeat(node: &Node, hedger: &Hedger, heartbeat: StoreHea
     };
     let written = hedger.run((STORE_HEARTBEAT_KEYS, Duration::ZERO), attempt).await;
     Input::StoreHeartbeatWritten(written.map_err(|_| NoAnswer))
+}
+
+/// Looks for objects that are not there, on the connections that shards use. Only RADOS has parts.
+async fn try_every_daemon(node: &Node) -> Result<(), NoAnswer> {
+    let look = |number| async move {
+        objects::is_within_reach(&*node.store, &format!("absent/{number}")).await
+    };
+    let looks = stream::iter(0..TRIAL_KEYS).map(look).buffer_unordered(TRIAL_KEYS_AT_ONCE);
+    (!node.is_on_rados || looks.all(ready).await).then_some(()).ok_or(NoAnswer)
 }
 
 async fn read_claim(hosting: &Hosting, shard: ShardId) -> Input {

@@ -75,7 +75,7 @@ impl GatewayProcess {
             Vouched::new(guarded.clone(), &url, move |number| asking.clone().sees_probe(number));
         let counted = Counted::new(reporting(Arc::new(vouched.clone())));
         if let Ok(roster) = Roster::read(&*store).await {
-            dialer.check_releases(&roster.servers).await?;
+            dialer.check_welcome(&roster.servers).await?;
         }
         let gateway = Gateway::start(counted.clone(), dialer.clone(), memory.blocks);
         let (started, seats) = (clock::tick(), memory.seats());

@@ -106,13 +106,22 @@ impl Gossip {
 pub fn speak_to(us: Arc<Gossiper>, server: ShardId) -> mpsc::Sender<Gossip> {
     let (sender, mut queue) = mpsc::channel(QUEUED_MAX);
     tokio::spawn(async move {
+        let mut was_turned_away = false;
         loop {
             let began = Instant::now();
-            if let Err(Error::Io(error)) = converse(&us, server, &mut queue).await
-                && error.kind() == std::io::ErrorKind::ConnectionRefused
-            {
-                let _ = us.monitor.send(News::Input(Input::Refused(server))).await;
+            let ended = converse(&us, server, &mut queue).await;
+            match &ended {
+                Err(Error::Io(error)) if error.kind() == std::io::ErrorKind::ConnectionRefused => {
+                    let _ = us.monitor.send(News::Input(Input::Refused(server))).await;
+                }
+                Err(error) if error.is_final() && !was_turned_away => {
+                    let cluster = us.node.dialer.cluster();
+                    let by = cluster.server(server).map(|it| it.name.as_str());
+                    tracing::warn!(by, "this server is turned away: {error}");
+                }
+                _ => {}
             }
+            was_turned_away = ended.is_err_and(|error| error.is_final());
             // After a long conversation the next dial is at once: it tells whether the peer died.
             sleep(REDIAL.saturating_sub(began.elapsed())).await;
         }

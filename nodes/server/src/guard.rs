@@ -19,7 +19,7 @@ use baton_net::clock;
 use baton_protocol::codec::unseal;
 use baton_protocol::{Level, Tick};
 use baton_store::{
-    Listing, Owner, Store, StoreError, StoreOp, StoreReply, StoreResult, Tour, Usage,
+    Listing, Owner, Share, Store, StoreError, StoreOp, StoreReply, StoreResult, Tour, Usage,
 };
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
@@ -217,8 +217,8 @@ impl Store for Guarded {
         self.store.list(prefix)
     }
 
-    fn tour(&self, prefix: &str, from: &str) -> Tour {
-        self.store.tour(prefix, from)
+    fn tour(&self, prefix: &str, from: &str, share: Share) -> Tour {
+        self.store.tour(prefix, from, share)
     }
 
     async fn usage(&self) -> Result<Usage, StoreError> {

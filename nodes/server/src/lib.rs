@@ -68,7 +68,7 @@ pub use quarantine::Strikes;
 pub use roster::Roster;
 pub use store::wait_for_store;
 pub use superblock::Superblock;
-pub use sweep::{Swept, sweep, sweep_a_part};
+pub use sweep::{Aftermath, Swept, sweep, sweep_a_part};
 use tokio::sync::mpsc;
 
 use crate::credentials::Security;
@@ -155,9 +155,16 @@ impl Server {
         refuse_a_namesake(&dialer, &earlier, &name, &address).await?;
         let mut others = earlier.servers;
         others.retain(|it| it.name != name && it.address != address && !it.address.is_empty());
-        dialer.check_releases(&others).await?;
         let admit = || Compared::admitted(store.clone(), &url, dialer.clone(), others.clone());
-        let compared = Arc::new(wait_for_store(admit, say).await?);
+        let ask_the_others = async {
+            dialer.check_welcome(&others).await?;
+            wait_for_store(admit, say).await
+        };
+        // They may be starting too, as after a power cut, and must not wait for our answer meanwhile.
+        let compared = tokio::select! {
+            compared = ask_the_others => Arc::new(compared?),
+            never = baton_net::waiting::say_so(&listener) => match never {},
+        };
         let store: Arc<dyn Store> = compared.clone();
         let enrol = || Roster::update(&*store, |roster| roster.enrol(&name, &address));
         let roster = wait_for_store(enrol, say).await?;
@@ -268,8 +275,8 @@ fn start_components(
     let watched = hosting.clone();
     on_own_thread("failover".into(), move || failover::run(watched, Arc::new(gossiper), news))?;
     on_own_thread("witness".into(), move || witness::run(witnessing, callers))?;
-    let started = clock::tick();
-    Ok(Arc::new(Parts { hosting, seats, gateway, witness_callers, counted, started }))
+    let (started, settlers) = (clock::tick(), Default::default());
+    Ok(Arc::new(Parts { hosting, seats, gateway, witness_callers, counted, started, settlers }))
 }
 
 /// Two servers of one name would take their shard from each other for ever.

@@ -2,6 +2,51 @@
 //!
 //! The caches and the buffers for blocks come off first. Of the rest, a gateway gives all to its
 //! connections, and a server gives two fifths to those and three fifths to its shards.
+//!
+//! These are each shard's limits with the default of 16 GiB. With less, the large ones shrink alike. A
+//! server is sized for two shards of at most 3.7 GiB; if it comes to run more, they share that.
+//!
+//! - **The shard's time.** A session: as many messages in a round as each other session of its
+//!   credential. A credential: as much as each other credential that wants any. Beyond that: requests
+//!   wait.
+//! - **Room in a log that is behind.** A session: sessions take turns. A credential: credentials take
+//!   turns. Beyond that: changes wait.
+//! - **Connections to the whole server. One for blocks counts twice, and all relays count as one
+//!   credential.** A session: 1 link. A credential: about 22,000. All: about 29,000. Beyond that:
+//!   closed.
+//! - **Replies that no socket has taken.** A session: 128 KiB, and the replies of one turn. A
+//!   credential: 512 MiB. All: 1 GiB. Beyond that: requests wait.
+//! - **Messages on their way in.** A session: 4 MiB. A credential: 128 MiB. All: 256 MiB. Beyond that:
+//!   long messages are not read.
+//! - **Either of those, in links that have not been empty for 10 s.** All: a quarter. Beyond that: the
+//!   fullest links of the credential with most are closed.
+//! - **Requests that wait.** A session: 384, and 8 MiB of large ones. A credential: 256 MiB, of which
+//!   the last eighth is for reads. Large ones other than flushes are kept only below 8 MiB. All: 512
+//!   MiB. Beyond that: clients send them again later.
+//! - **Holds and locks.** A session: 131,072. A credential: 32,768 even if others have taken the rest.
+//!   All: 524,288, besides those reserves. Beyond that: `ENFILE`.
+//! - **Read capabilities.** All: 4,194,304. Beyond that: the coldest are recalled. A quarter further
+//!   on, only writers get more.
+//! - **Directories and files in unfinished operations that span shards.** A credential: 32,768. All:
+//!   twice that. Beyond that: clients send them again later.
+//! - **Completion records, kept for up to an hour.** A session: 8,192. A credential: 2,097,152. All:
+//!   twice that. Beyond that: each session has few changes under way at a time.
+//! - **Unanswered changes that watermarks name, beyond 8 a session.** A session: 65,536. A credential:
+//!   half of all. All: 4,194,304, divided by the number of shards. Beyond that: records are kept for
+//!   longer, and then changes wait.
+//! - **Sessions that have changed something in the last hour.** A credential: 262,144. All: twice that.
+//!   Beyond that: a new session's changes wait.
+//! - **Removed files that are not freed yet.** All: 2,097,152. Beyond that: removals wait.
+//! - **Unused blocks that are not deleted yet.** All: 524,288. Beyond that: they are left to the daily
+//!   sweep. From half of that, removed files are not freed.
+//! - **Files about which sessions that watch every file have been asked, in a read lease.** A
+//!   credential: 32,768. All: twice that. Beyond that: writers wait a read lease for them.
+//! - **Reported problems.** All: 32 of each kind, shown only as warnings. Beyond that: gathered into
+//!   one.
+//! - **Lines in the server's own log.** All: 1,000 of each kind in a minute. Beyond that: left out.
+//!
+//! The records of an operation that spans shards count at each shard that keeps one. Moves can bring a
+//! shard up to twice its limit of sessions and records, which takes no share from another credential.
 
 use std::sync::Arc;
 

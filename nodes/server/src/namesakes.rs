@@ -19,8 +19,8 @@ use baton_net::{Dialer, Server, clock};
 use baton_protocol::Tick;
 use baton_protocol::codec::unseal;
 use baton_store::{
-    Bucket, Condition, Listing, Owner, Store, StoreError, StoreOp, StoreReply, StoreResult, Tour,
-    Usage, Version, metadata_probe_key, probe_key,
+    Bucket, Condition, Listing, Owner, Share, Store, StoreError, StoreOp, StoreReply, StoreResult,
+    Tour, Usage, Version, metadata_probe_key, probe_key,
 };
 use futures::StreamExt;
 use futures::future::{join_all, select_all, try_join_all};
@@ -32,7 +32,7 @@ use crate::{objects, ownership, superblock};
 
 pub const KEY: &str = "endpoints";
 const ENDPOINTS_MAX: usize = 64;
-/// A server that is frozen, or is starting too, holds up a start by this much.
+/// A server that is frozen holds up a start by this much.
 const GREETING: Duration = Duration::from_secs(1);
 const ASK_AGAIN: Duration = Duration::from_secs(2);
 
@@ -242,8 +242,8 @@ impl Store for Compared {
         self.store.list(prefix)
     }
 
-    fn tour(&self, prefix: &str, from: &str) -> Tour {
-        self.store.tour(prefix, from)
+    fn tour(&self, prefix: &str, from: &str, share: Share) -> Tour {
+        self.store.tour(prefix, from, share)
     }
 
     async fn usage(&self) -> Result<Usage, StoreError> {

@@ -44,7 +44,9 @@ pub async fn in_time(store: &dyn Store, op: StoreOp) -> StoreResult {
 
 pub fn unless_newer(key: &str, reply: StoreReply) -> StoreResult {
     match &reply {
-        StoreReply::Found { body, .. } if let Some(level) = Level::NEWEST.passed_by(key, body) => {
+        StoreReply::Found { body, .. }
+            if let Some(level) = Level::ceiling().passed_by(key, body) =>
+        {
             Err(newer(key, Newer::Level(level)))
         }
         _ => Ok(reply),

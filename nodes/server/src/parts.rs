@@ -13,6 +13,7 @@ use crate::Roster;
 use crate::host::{Hosted, Hosting, Reading};
 use crate::memory::Seats;
 use crate::process::resident_bytes;
+use crate::settlement::IdleClients;
 
 pub struct Parts {
     pub hosting: Arc<Hosting>,
@@ -23,6 +24,7 @@ pub struct Parts {
     /// The server's store, for its figures.
     pub counted: Arc<Counted>,
     pub started: Tick,
+    pub settlers: IdleClients,
 }
 
 impl Parts {

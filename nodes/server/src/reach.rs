@@ -28,7 +28,7 @@ const PROMPT: Duration = Duration::from_millis(300);
 const PROOF: Duration = Duration::from_millis(900);
 /// An object that nobody reaches must not keep others from being looked at.
 const ENQUIRY: Duration = Duration::from_secs(5);
-const ERRANDS_MAX: usize = 4;
+const PROBES_MAX: usize = 4;
 
 pub struct Reach {
     node: Arc<Node>,
@@ -36,7 +36,7 @@ pub struct Reach {
     /// One object at a time.
     enquiry: watch::Sender<Option<Enquiry>>,
     /// The reads that are being made for other servers.
-    errands: Arc<Semaphore>,
+    probes: Arc<Semaphore>,
 }
 
 struct Enquiry {
@@ -49,8 +49,8 @@ struct Enquiry {
 
 impl Reach {
     pub fn new(node: Arc<Node>, peers: Arc<Peers>) -> Arc<Reach> {
-        let errands = Arc::new(Semaphore::new(ERRANDS_MAX));
-        Arc::new(Reach { node, peers, enquiry: Default::default(), errands })
+        let probes = Arc::new(Semaphore::new(PROBES_MAX));
+        Arc::new(Reach { node, peers, enquiry: Default::default(), probes })
     }
 
     pub fn vouch_for(&self, key: &str) {
@@ -163,14 +163,14 @@ impl Reach {
 
     /// Reads the object on another server's behalf, and tells it if that was quick.
     pub fn try_for(self: &Arc<Self>, server: ShardId, key: String) {
-        let Ok(errand) = self.errands.clone().try_acquire_owned() else { return };
+        let Ok(probe) = self.probes.clone().try_acquire_owned() else { return };
         let this = self.clone();
         self.node.main.spawn(async move {
             let began = clock::tick();
             if this.is_within_reach(&key).await && clock::tick() - began <= PROMPT {
                 this.peers.tell(server, Gossip::WithinReach { key });
             }
-            drop(errand);
+            drop(probe);
         });
     }
 }

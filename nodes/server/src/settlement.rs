@@ -2,14 +2,16 @@
 //! that never will be committed. Gateways themselves delete nothing.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_net::admin::{SETTLE_MAX, SETTLE_PATIENCE, Unsettled};
 use baton_net::{AdminClient, Dialer};
-use baton_protocol::{BlockId, Id};
+use baton_protocol::{BlockId, Id, Op, Outcome};
 use baton_store::{Store, StoreOp, StoreReply};
 use futures::future::join_all;
-use tokio::time::Instant;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 
 use crate::objects;
 use crate::sweep::{Holds, find_garbage};
@@ -20,9 +22,32 @@ const STORE_OPS_AT_ONCE: usize = 32;
 const ADMIN_CLIENTS_MAX: usize = 8;
 /// Each admin client dials shards for itself, which is not worth while for fewer files than this.
 const FILES_PER_CLIENT_MIN: usize = 64;
+const IDLE_MAX: Duration = Duration::from_secs(8);
+
+/// The admin clients that earlier questions have left. A new one shakes hands with every shard, and is
+/// redirected once for each subtree, while the gateways of a farm ask dozens of times a second.
+#[derive(Clone, Default)]
+pub struct IdleClients(Arc<Mutex<Vec<(Instant, AdminClient)>>>);
+
+impl IdleClients {
+    fn take(&self, dialer: &Dialer) -> AdminClient {
+        self.0.lock().pop().map_or_else(|| AdminClient::new(dialer), |(_, idle)| idle)
+    }
+
+    fn keep(&self, admin_client: AdminClient) {
+        let (all, mut idle) = (self.0.clone(), self.0.lock());
+        if idle.len() < ADMIN_CLIENTS_MAX {
+            idle.push((Instant::now(), admin_client));
+            tokio::spawn(async move {
+                sleep(IDLE_MAX).await;
+                all.lock().retain(|(since, _)| since.elapsed() < IDLE_MAX);
+            });
+        }
+    }
+}
 
 pub async fn settle(
-    dialer: &Dialer,
+    (dialer, idle): (&Dialer, &IdleClients),
     store: &dyn Store,
     uploads: Vec<Unsettled>,
 ) -> Vec<(Id, BlockId)> {
@@ -31,25 +56,55 @@ pub async fn settle(
         files.entry(upload.file).or_default().push(upload);
     }
     let (mut files, deadline) = (Vec::from_iter(files), Instant::now() + SETTLE_PATIENCE);
+    let mut admin_client = idle.take(dialer);
+    let committed = take_committed(&mut admin_client, &mut files).await;
+    idle.keep(admin_client);
     // Otherwise the same slow files would always come first.
     fastrand::shuffle(&mut files);
     let shares = files.chunks(FILES_PER_CLIENT_MIN.max(files.len().div_ceil(ADMIN_CLIENTS_MAX)));
-    let settle_share = |share| settle_files(dialer, store, share, deadline);
-    join_all(shares.map(settle_share).collect::<Vec<_>>()).await.concat()
+    let settle_share = |share| settle_files((dialer, idle), store, share, deadline);
+    [committed, join_all(shares.map(settle_share).collect::<Vec<_>>()).await.concat()].concat()
+}
+
+/// Nearly every upload has been committed by now. Takes out the files of which one answer shows that.
+async fn take_committed(
+    admin_client: &mut AdminClient,
+    files: &mut Vec<(Id, Vec<Unsettled>)>,
+) -> Vec<(Id, BlockId)> {
+    let mut questions = Vec::new();
+    for (id, uploads) in files.iter() {
+        let blocks = uploads.iter().map(|upload| upload.block).collect();
+        questions.push(Op::FindGarbage { id: *id, blocks, offset: 0, ignore_holds: true });
+    }
+    let mut committed = Vec::new();
+    for (place, outcome) in
+        admin_client.try_all(questions, SHARD_PATIENCE / 2).await.into_iter().rev()
+    {
+        if matches!(outcome, Outcome::Garbage { blocks, resume_at: None } if blocks.is_empty()) {
+            committed.extend(files.swap_remove(place).1.iter().map(|it| (it.file, it.block)));
+        }
+    }
+    committed
 }
 
 async fn settle_files(
-    dialer: &Dialer,
+    (dialer, idle): (&Dialer, &IdleClients),
     store: &dyn Store,
     files: &[(Id, Vec<Unsettled>)],
     deadline: Instant,
 ) -> Vec<(Id, BlockId)> {
-    let (mut admin_client, mut settled) = (AdminClient::new(dialer), Vec::new());
+    let (mut admin_client, mut settled, mut is_well) = (idle.take(dialer), Vec::new(), true);
     for (file, uploads) in files {
         if Instant::now() >= deadline {
             break;
         }
-        let _ = settle_file(&mut admin_client, store, *file, uploads, deadline, &mut settled).await;
+        is_well &= settle_file(&mut admin_client, store, *file, uploads, deadline, &mut settled)
+            .await
+            .is_ok();
+    }
+    // Otherwise its hints may lead to a shard that is away, and so cannot redirect it.
+    if is_well {
+        idle.keep(admin_client);
     }
     settled
 }

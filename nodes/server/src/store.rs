@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use baton_net::problems::{Problems, Report};
-use baton_store::{Listing, OpenError, Store, StoreError, StoreOp, StoreResult, Tour, Usage};
+use baton_store::{
+    Listing, OpenError, Share, Store, StoreError, StoreOp, StoreResult, Tour, Usage,
+};
 use tokio::net::TcpListener;
 
 const RETRY: Duration = Duration::from_secs(1);
@@ -64,8 +66,8 @@ impl Store for Reporting {
         self.store.list(prefix)
     }
 
-    fn tour(&self, prefix: &str, from: &str) -> Tour {
-        self.store.tour(prefix, from)
+    fn tour(&self, prefix: &str, from: &str, share: Share) -> Tour {
+        self.store.tour(prefix, from, share)
     }
 
     async fn usage(&self) -> Result<Usage, StoreError> {

@@ -19,7 +19,7 @@ use crate::roster::Trial;
 use crate::{Roster, Superblock};
 
 pub async fn run(store: &dyn Store, dialer: &Dialer, level: Level) -> anyhow::Result<()> {
-    let newest = Level::NEWEST;
+    let newest = Level::ceiling();
     ensure!(level <= newest, "a server reads levels only up to {newest}; give it this release");
     raise(store, level, |roster| all_can_read(dialer, roster, level)).await
 }

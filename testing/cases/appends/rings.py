@@ -3,7 +3,7 @@ import ctypes, errno, mmap, os, struct, subprocess, time
 from harness import case, error_of, get, libc, put, run, uring
 from helpers.constants import PAGE
 from helpers.files import appends_that_are_left, opened_on_a
-from helpers.mounts import behind_a_frozen_mount
+from helpers.mounts import behind_a_frozen_mount, with_late_notices
 from helpers.rings import RING_PAGES, RWF_NOAPPEND, ring_write, submit
 
 
@@ -24,6 +24,15 @@ def made_again_after_eintr(call):
 @case(bug="L12")
 def append_by_io_uring_overwrites_synced_appends(c):
     return appends_that_are_left(c, c.a, append_by_io_uring)
+
+
+@case(bug="L12")
+def write_by_io_uring_through_a_new_descriptor_gets_eintr(c):
+    """The file has grown while it was closed. The mount's own calls are too late to show that nobody has the old size."""
+    put(c.a + "/f", b"old")
+    os.stat(c.a + "/f"), put(c.b + "/f", b"older bytes"), os.close(os.open(c.a + "/f", os.O_RDONLY))
+    if (result := with_late_notices(c, 3, lambda: ring_write(os.open(c.a + "/f", os.O_RDWR), [b"new"], 3))) != 3:
+        return f"with nobody else changing the file, a write at its old size gave {result}"
 
 
 APPENDER_OF_32_BITS = """

@@ -60,7 +60,8 @@ def syncfs_misses_stores(c):
         return f"syncfs returned 0, the mount died, and the stores into {lost} of {files * pages} pages are gone"
 
 
-@case(*IN_MEMORY, small="1G", *LOOSE_MAPPINGS, bug="L2", kernel="6.1")
+# The writer is frozen for as long as an emulated machine takes to read every file, and must not expire meanwhile.
+@case(*IN_MEMORY, "--write-lease", "120s", small="1G", *LOOSE_MAPPINGS, bug="L2", kernel="6.1")
 def sync_misses_stores(c):
     """`sync` waits for every mount of its machine, frozen ones too, so this needs a machine of its own."""
     assert os.environ.get("TMPDIR") == "/scratch", "this case runs only under scripts/in-kernel"

@@ -1,6 +1,6 @@
 """Linux acts on the inode that it has looked up, and directories that are removed while they are in use."""
-import os, random, signal, stat, threading, time
-from harness import background, case, error_of, get, put
+import ctypes, os, random, signal, stat, threading, time
+from harness import background, case, error_of, get, libc, put
 from helpers.constants import SHORT_LEASE
 from helpers.processes import wait_until
 from helpers.renames import BUFFERED, exchange, outcome
@@ -74,6 +74,17 @@ def file_that_unlink_did_not_remove_has_no_links(c):
         os.close(held)
 
 
+def stream_of(fd):
+    libc.fdopendir.restype = libc.readdir.restype = ctypes.c_void_p
+    return ctypes.c_void_p(libc.fdopendir(os.dup(fd)))
+
+
+def seems_empty(stream):
+    """Unlike `os.listdir`, this asks for no attributes first."""
+    libc.rewinddir(stream), ctypes.set_errno(0)
+    return not libc.readdir(stream) and not ctypes.get_errno()
+
+
 @case(*BUFFERED, bug="W203")
 def directory_whose_removal_was_lost_is_dead(c):
     """Both an `rmdir` and a `rename` can remove it."""
@@ -85,7 +96,7 @@ def directory_whose_removal_was_lost_is_dead(c):
             a, b = (f"{it}/{remove.__name__}-{n}" for it in (c.a, c.b))
             os.mkdir(a), os.mkdir(a + ".staged")
             held, servers = os.open(a, os.O_RDONLY), [c.pid(f"server-{it}") for it in range(3)]
-            ino = os.fstat(held).st_ino
+            ino, stream = os.fstat(held).st_ino, stream_of(held)
             assert wait_until(lambda: not error_of(os.fsync, held))
             time.sleep(2)
             remove(a)
@@ -97,6 +108,8 @@ def directory_whose_removal_was_lost_is_dead(c):
         else:
             raise AssertionError("no removal was lost")
         put(b + "/frame", b"pixels")
+        if seems_empty(stream) or seems_empty(stream):
+            return "after another mount's fsync, an old stream of a directory whose removal was lost ends at once"
         if (seen := (outcome(os.listdir, a), outcome(get, a + "/frame"))) != (["frame"], b"pixels"):
             return f"after another mount's fsync, a directory whose removal was lost gives {seen}"
         calls = (os.listdir, os.fstat, lambda it: os.stat("frame", dir_fd=it), lambda it: os.open(".", os.O_RDONLY, dir_fd=it))

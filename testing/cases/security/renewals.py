@@ -2,7 +2,7 @@
 import fcntl, os, time
 from harness import case, error_of, get, put
 from helpers.lab import ask, wait_for
-from helpers.stores import address, frame, mount, servers, start, within
+from helpers.stores import address, frame, mount, said, servers, start, within
 
 TLS = ("--servers", "2", "--mounts", "1", "--gateways", "1", "--tls")
 
@@ -18,6 +18,11 @@ def warnings(c):
     return [it["subject"] for it in ask(c.dir, "status")["problems"] if it["kind"] == "credential_expires"]
 
 
+def shards(c):
+    """How many each server is serving, in rising order."""
+    return sorted(sum(shard["serving"] for shard in it["shards"]) for it in (ask(c.dir, "status") or {}).get("servers", []))
+
+
 def serials(c):
     return {it["credential"] for it in ask(c.dir, "clients")["clients"] if it["name"] == "node"}
 
@@ -30,12 +35,11 @@ def expired_credential_fails_calls_until_it_is_renewed(c):
     fd = os.open(node + "/plate", os.O_RDONLY)
     time.sleep(max(0, ends - time.time()))
     assert wait_for(lambda: within(30, os.stat, node + "/absent") != "ENOENT", 30)
-    for call, *arguments in (os.mkdir, node + "/shot"), (os.listdir, node), (get, node + "/frame"), (put, node + "/new", b"x"):
+    for call, *arguments in (os.mkdir, node + "/shot"), (os.listdir, node), (get, node + "/frame"), (put, node + "/new", b"x"), (os.statvfs, node):
         if (outcome := within(30, call, *arguments)) != "EKEYEXPIRED":
             return f"{call.__name__} gets {outcome!r:.30}"
-    for call, *arguments in (os.pread, fd, 10, 0), (os.statvfs, node):
-        if within(30, call, *arguments) == "a hang":
-            return f"{call.__name__} hangs"
+    if within(30, os.pread, fd, 10, 0) == "a hang":
+        return "pread hangs"
     issue(c, "farm", "read-write")
     if not wait_for(lambda: within(30, get, node + "/frame") == frame("p"), 30):
         return "the mount does not take up its new credential"
@@ -88,3 +92,25 @@ def server_and_gateway_take_up_a_renewal(c):
             return f"nothing moves to {server}"
     if b"took up a renewed credential" not in get(c.dir + "/log/gateway-new.log"):
         return "the gateway keeps its old credential"
+
+
+@case("--servers", "3", "--mounts", "1", "--tls", bug="H205")
+def credential_of_all_servers_expires(c):
+    os.mkdir(c.a + "/far"), put(c.a + "/far/frame", frame("p"))
+    assert c.baton("move", "/far", "--to", "server-1") == 0 and c.baton("down", c.dir) == 0
+    pem, store = issue(c, "servers", "server"), c.dir + "/store"
+    for number, at in enumerate(servers(c)):
+        start(c, f"server-{number}", "server", store, "--name", f"server-{number}", "--listen", at, "--tls=on", "--credential", pem)
+    assert wait_for(lambda: shards(c) == [1, 1, 1], 60) and c.baton("up", c.dir) == 0
+    issue(c, "servers", "server", "--valid-for", "5s")
+    assert wait_for(lambda: shards(c) == [0, 0, 3], 90), shards(c)
+    for call, *arguments in (os.rename, c.a + "/far/frame", c.a + "/frame"), (os.link, c.a + "/frame", c.a + "/far/link"):
+        if outcome := within(60, call, *arguments):
+            return f"{call.__name__} between two shards gets {outcome}"
+    for role in "server", "gateway":
+        has_started, words = said(c, role, store, "--name", "late", "--listen", address(), "--tls=on", "--credential", pem)
+        if has_started or "the credential has expired" not in words:
+            return f"a {role} says {words!r}"
+    issue(c, "servers", "server")
+    if not wait_for(lambda: shards(c) == [1, 1, 1], 60):
+        return f"after the renewal the servers have {shards(c)} shards"

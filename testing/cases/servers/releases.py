@@ -78,3 +78,13 @@ def server_and_gateway_that_start_beside_another_release(c):
         has_started, words = said(c, role, store, "--name", "near", "--listen", address())
         if has_started or "far is running" not in words or "speaks protocol 99" not in words:
             return f"a {role} says {words!r}"
+
+
+@case("--servers", "1", "--mounts", "0", bug="H206")
+def running_server_that_another_release_leaves_behind(c):
+    front, store = impostor(c)
+    start(c, "near", "server", store, "--name", "near", "--listen", address())
+    assert wait_for(lambda: b"in touch" in get(c.dir + "/log/near.log"), 60)
+    front.become_later()
+    if not wait_for(lambda: b"speaks protocol 99" in get(c.dir + "/log/near.log"), 60):
+        return "the server does not say why it has lost touch"

@@ -192,6 +192,31 @@ def end_that_a_seek_for_a_hole_has_shown_goes_back(c):
         return f"SEEK_HOLE showed {first} bytes on one mount, and then stat showed {second} on another"
 
 
+def end_that_is_read_goes_back(c, write_flags):
+    """Whole pages, since a write through the page cache leaves those there, and no fetch follows."""
+    put(c.a + "/f", b"x" * PAGE)
+    writer, reader = os.open(c.a + "/f", write_flags), os.open(c.a + "/f", os.O_RDONLY)
+    os.fsync(writer)
+    os.pread(reader, PAGE, 0)
+    os.pwrite(writer, b"y" * PAGE, PAGE)
+    first = PAGE + len(os.pread(reader, PAGE, PAGE))
+    assert first == 2 * PAGE
+    c.signal("mount-0", signal.SIGSTOP)
+    threading.Timer(4, c.signal, ("mount-0", signal.SIGCONT)).start()
+    if (second := os.stat(c.b + "/f").st_size) < first:
+        return f"a read showed {first} bytes on one mount, and then stat showed {second} on another"
+
+
+@case(bug="W221")
+def end_that_a_read_has_shown_goes_back(c):
+    return end_that_is_read_goes_back(c, os.O_WRONLY | os.O_APPEND)
+
+
+@case("--mount-options", "ring_pages", bug="W221")
+def end_that_a_read_has_found_in_the_page_cache_goes_back(c):
+    return end_that_is_read_goes_back(c, os.O_RDWR)
+
+
 SLOW_CLOCK = """#define _GNU_SOURCE
 #include <dlfcn.h>
 #include <time.h>

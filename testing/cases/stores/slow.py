@@ -276,6 +276,30 @@ def server_and_mount_start_before_the_store(c):
     put(node + "/frame", frame("f"))
 
 
+@case("--servers", "1", "--mounts", "0", bug="K61")
+def server_that_is_starting_keeps_no_caller_waiting(c):
+    """After a power cut each server calls the others. This one is held while it puts the probe that they are to look for."""
+    url, at, answer, is_asking = bucket(c), address(), Bucket.do_PUT, threading.Event()
+    assert run(BATON, "format", url) == 0
+    first = start(c, "first", "server", url, "--name", "first", "--listen", address(), "--keyless")
+    while b"joined the cluster" not in get(c.dir + "/log/first.log"):
+        assert first.poll() is None
+        time.sleep(0.1)
+    first.kill(), first.wait()
+    Bucket.do_PUT = lambda it: ("/data/probe." in it.path and (is_asking.set(), threading.Event().wait()), answer(it))
+    second = start(c, "second", "server", url, "--name", "second", "--listen", at, "--keyless")
+    assert is_asking.wait(60)
+    while error_of(lambda: socket.create_connection(tuple(at.split(":"))).close()):
+        assert second.poll() is None
+        time.sleep(0.1)
+    with socket.create_connection(tuple(at.split(":")), timeout=20) as caller:
+        caller.sendall(b"BATS\0\0\xff\xff")
+        try:
+            assert caller.recv(8) == b"", "the server has joined"
+        except TimeoutError:
+            return "a server that is starting has neither answered its caller nor hung up"
+
+
 @case("--servers", "1", "--mounts", "0", bug="H115")
 def mount_that_starts_while_its_server_tries_the_conditions(c):
     url, at, answer, is_trying, may_go_on = bucket(c), address(), Bucket.do_GET, threading.Event(), threading.Event()

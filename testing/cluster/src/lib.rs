@@ -29,7 +29,7 @@ use std::time::{Duration, Instant};
 
 pub use attacks::{ATTACKS, Attack, Attacker, Session};
 use baton_net::admin::Status;
-pub use binary::{binary, outside_cargo, use_own_build};
+pub use binary::{binary, outside_cargo, own_build, use_own_build};
 pub use clients::{Clients, Writers};
 pub use load::Load;
 use rustix::process::{Pid, Signal, kill_process};

@@ -157,6 +157,7 @@ fn a_fill_makes_only_what_is_missing_and_its_files_can_be_looked_up() {
     assert_eq!(cluster.json(&["fsck"])["files"], 4000);
     let lookup = format!("rate --kind lookup {archive} --prepared --seconds 2 --warm-up 0");
     bench(&cluster, &lookup, &["requests_per_s"]);
+    bench(&cluster, &lookup.replace("lookup", "cold"), &["ops_per_s"]);
 }
 
 #[test]

@@ -75,6 +75,7 @@ fn the_package_holds_a_binary_that_runs_and_units_that_it_understands() {
     assert_eq!(root.join("sbin/mount.baton").read_link().unwrap(), Path::new("/usr/bin/baton"));
     assert!(root.join("sbin/umount.fuseblk.baton").is_file());
     assert!(root.join("usr/share/bash-completion/completions/baton").is_file());
+    assert!(root.join("usr/share/batonfs/alerts.yml").is_file());
 
     let units: Vec<_> = fs::read_dir(root.join("lib/systemd/system")).unwrap().collect();
     assert_eq!(units.len(), 4);
@@ -97,6 +98,20 @@ fn the_package_holds_a_binary_that_runs_and_units_that_it_understands() {
         let why = refusal(start);
         assert!(why.contains("not formatted") || why.contains("no server answers"), "{why}");
     }
+}
+
+/// It reads the manifests and the build scripts, and neither of these files.
+#[test]
+fn cargo_install_from_git_builds_what_make_builds() {
+    let read = |name| fs::read_to_string(format!("{}/../../{name}", env!("CARGO_MANIFEST_DIR")));
+    let settings = read(".cargo/config.toml").unwrap_or_default();
+    assert!(
+        !["[env", "[profile", "rustflags"].iter().any(|it| settings.contains(it)),
+        "{settings}"
+    );
+    let makefile = read("Makefile").unwrap();
+    assert!(makefile.contains("\nbuild:\n\tcargo build --locked --release --bin baton\n"));
+    assert!(!makefile.contains("\nexport "));
 }
 
 #[test]

@@ -5,8 +5,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_protocol::{BlockId, Id, Level, SessionId, Token};
-use baton_store::{Condition, Listing, Stop, Store, StoreError, StoreOp, StoreResult, Tour, Usage};
+use baton_protocol::{BlockId, Id, Level, SessionId, ShardId, Token};
+use baton_store::{
+    Condition, Listing, Share, Stop, Store, StoreError, StoreOp, StoreResult, Tour, Usage,
+};
 use baton_testing::{Clients, Cluster, command, eventually, refusal};
 use bytes::Bytes;
 
@@ -165,7 +167,7 @@ impl Store for Faltering {
         self.0.list(prefix)
     }
 
-    fn tour(&self, _: &str, from: &str) -> Tour {
+    fn tour(&self, _: &str, from: &str, _: Share) -> Tour {
         let next = self.1.iter().find(|key| key.as_str() > from).cloned();
         let failure = Err(StoreError::Unavailable("it falters".into()));
         let stops = next.map(|key| [Ok(Stop::Key(key.clone())), Ok(Stop::Mark(key)), failure]);
@@ -195,6 +197,41 @@ fn after_an_error_and_on_the_next_day_a_sweep_goes_on_from_where_it_was() {
             assert_eq!((swept.blocks_seen, swept.bytes_freed), (seen, freed));
         }
     });
+}
+
+#[test]
+fn h220_a_days_sweep_judges_what_is_new_or_has_lost_its_writer_and_nothing_without_a_crash() {
+    let cluster = Cluster::builder().servers(1).mounts(0).start();
+    let clients = Clients::of(&cluster);
+    let writer = clients.client();
+    (0..5).for_each(|it| clients.run(writer.paths().write(format!("/{it}"), filled(1, MIB))));
+    let file = clients.run(writer.paths().create("/empty")).id();
+    clients.run(writer.shutdown());
+
+    let (runtime, store) = (&clients.runtime, cluster.dir().join("store"));
+    let store = runtime.block_on(baton_store::open(store.to_str().unwrap())).unwrap();
+    let dialer = runtime.block_on(baton_net::Dialer::connect(&cluster.addresses())).unwrap();
+    let term = || runtime.block_on(dialer.status()).unwrap().servers[0].shards[0].term;
+    let mut aftermath = baton_server::Aftermath::default();
+    let mut day = |with_a_crash: bool| {
+        if with_a_crash {
+            let before = term();
+            cluster.kill("server-0");
+            cluster.up();
+            eventually("it has a new term", || term() > before);
+        }
+        runtime.block_on(aftermath.look(&dialer)).unwrap();
+        let swept = runtime.block_on(aftermath.sweep(&dialer, &*store, Share::ALL)).unwrap();
+        (swept.blocks_seen, swept.blocks_deleted)
+    };
+    let compact = |token, number| {
+        let key = BlockId { session: SessionId(0), token, number }.key(file);
+        let (body, when) = (filled(0, 10), Condition::Always);
+        runtime.block_on(store.execute(StoreOp::Put { key, body, when })).unwrap();
+    };
+    assert_eq!([day(false), day(true), day(true)], [(5, 0), (5, 0), (0, 0)]);
+    compact(Token::of_term(ShardId(0), term()), 7);
+    assert_eq!([day(false), day(true)], [(0, 0), (1, 1)]);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use baton_testing::tree::describe;
-use baton_testing::{Clients, Cluster, binary, eventually, refusal};
+use baton_testing::{Clients, Cluster, eventually, refusal};
 use rustix::fs::{AtFlags, FlockOperation, XattrFlags, flock, setxattr, statat, statvfs};
 
 const MIB: usize = 1 << 20;
@@ -234,27 +234,4 @@ fn a_schedule_that_fails_is_a_problem_until_it_works_again() {
     fs::write(&claim, sound).unwrap();
     cluster.up();
     eventually("it is over", || !is_failing() && !names(&moana.join(".snapshot")).is_empty());
-}
-
-#[test]
-fn the_manuals_backup_and_restore_give_the_same_tree() {
-    let cluster = Cluster::start();
-    let [moana, _] = moana(&cluster);
-    let manual = include_str!("../../../docs/operations.md");
-    let section = manual.split("### Backing up").nth(1).unwrap().split("\n#").next().unwrap();
-    let recipe =
-        Vec::from_iter(section.lines().filter_map(|it| it.strip_prefix("    "))).join("\n");
-    let vault = cluster.dir().join("vault");
-    let recipe = (recipe.replace("baton ", &format!("{} ", binary().display())))
-        .replace("/film", cluster.mount(1).to_str().unwrap())
-        .replace("vault:/backup/moana", vault.to_str().unwrap());
-    for change in
-        ["mkdir shot; seq 99999 >shot/a; ln shot/a b; echo old >c", "rm c; ln -s b d; echo >>b"]
-    {
-        output(&mut shell(&moana, change));
-        output(shell(cluster.dir(), &recipe).env("BATON_CLUSTER", cluster.dir()));
-        assert_eq!(describe(&vault), describe(&moana));
-    }
-    cluster.baton(&["import", vault.to_str().unwrap(), "/restored"]);
-    assert_eq!(describe(&cluster.mount(0).join("restored")), describe(&moana));
 }

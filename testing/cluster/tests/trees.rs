@@ -81,6 +81,7 @@ fn every_kind_of_file_is_imported_counted_and_removed() {
 
     cluster.move_to("/moana/shot", "server-1");
     fs::write(copy.join("shot/unsynced"), "12345").unwrap();
+    assert_eq!(cluster.json(&["du", "-sh", "/moana"])["path"], "/moana");
     let du = cluster.json(&["du", "/moana", "--depth", "1"]);
     let volume = &cluster.json(&["volume", "list"])["volumes"][0];
     assert_eq!([&du["files"], &du["directories"]], [1216, 3]);

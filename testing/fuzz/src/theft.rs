@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use baton_protocol::bulk::WholeFile;
 use baton_protocol::message::{Fact, Request, Rights, ToShard};
 use baton_protocol::permission::Identities;
 use baton_protocol::{
@@ -162,7 +163,7 @@ impl Theft {
         let own = self.rng.choice(Vec::from_iter(own.copied()));
         let (_, id, token, delegation) = own.unwrap_or((thief, entry.id, Token(self.seq), None));
         let (write, at) = (self.rng.bool(), Timestamp(1));
-        match (self.rng.u8(..20), delegation) {
+        match (self.rng.u8(..22), delegation) {
             (0..2, _) => Op::Create { dir: self.directory(), name: fresh, new, write },
             (2..4, _) => Op::Link { dir: self.directory(), name: fresh, entry, grounds: None },
             (4..6, _) => Op::Unlink { dir, name: old, entry, grounds: None },
@@ -214,6 +215,11 @@ impl Theft {
                     write,
                 }))
             }
+            (20, _) => {
+                let file = WholeFile { name: fresh, new, atime: at, mtime: at, data: "".into() };
+                Op::CreateMany { dir: self.directory(), files: vec![file; 1 + usize::from(write)] }
+            }
+            (21, _) => Op::UnlinkMany { dir, names: vec![(old, entry); 1 + usize::from(write)] },
             _ => Op::Rename(Box::new(self.rename((dir, old, entry), fresh))),
         }
     }

@@ -10,6 +10,8 @@
 //! the root's re-exports. It does not see a call of a method that a higher module adds to a lower
 //! module's type.
 
+mod circles;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 

@@ -179,8 +179,16 @@ pub async fn nothing_is_left_behind_after(cluster: &Cluster, freeing: impl Futur
         }
         assert!(is_named && is_used, "left behind: {key}");
     }
-    for (key, _) in world().store.list("leaf/") {
-        assert!(is_listed(&key), "left behind: {key}");
+    // A write-back may be between a leaf and its head. Only a sweep deletes a leaf that none finishes.
+    let unlisted = || {
+        let keys = world().store.list("leaf/").into_iter().map(|(key, _)| key);
+        BTreeSet::from_iter(keys.filter(|key| !is_listed(key)))
+    };
+    let suspects = unlisted();
+    if !suspects.is_empty() {
+        sleep(secs(1)).await;
+        let left = &suspects & &unlisted();
+        assert!(left.is_empty(), "left behind: {left:?}");
     }
 }
 

@@ -49,9 +49,12 @@ struct Arguments {
     /// As --buffer-names, and programs also copy and empty directories
     #[arg(long, conflicts_with_all = ["buffer_names", "digest", "volumes"])]
     trees: bool,
-    /// Work in a volume whose snapshots come and go.
-    #[arg(long, conflicts_with_all = ["buffer_names", "digest", "damage", "gateways", "squashed", "slow_store", "strained", "volumes", "trees"])]
+    /// Work in a volume whose snapshots come and go. It can be combined with --gateways.
+    #[arg(long, conflicts_with_all = ["buffer_names", "digest", "damage", "squashed", "slow_store", "strained", "volumes", "trees"])]
     snapshots: bool,
+    /// Raise the level step by step in mid-run, and check that no object holds more than its seal says.
+    #[arg(long, conflicts_with_all = ["buffer_names", "digest", "damage", "gateways", "squashed", "slow_store", "strained", "volumes", "trees", "snapshots"])]
+    levels: bool,
 }
 
 async fn workload(arguments: Arguments) {
@@ -59,7 +62,9 @@ async fn workload(arguments: Arguments) {
         arguments;
     match (damage, gateways) {
         (true, _) => workload::damage::run().await,
+        (_, true) if arguments.snapshots => workload::run_with_snapshots_through_gateways().await,
         (_, true) => workload::run_through_gateways().await,
+        _ if arguments.levels => workload::run_through_the_levels().await,
         _ if arguments.trees => workload::run_with_trees().await,
         _ if arguments.snapshots => workload::run_with_snapshots().await,
         _ if arguments.volumes => workload::run_in_volumes().await,
@@ -127,6 +132,8 @@ fn campaign(arguments: &Arguments) -> bool {
             " --buffer-names"
         } else if damage {
             " --damage"
+        } else if gateways && arguments.snapshots {
+            " --gateways --snapshots"
         } else if gateways {
             " --gateways"
         } else if arguments.squashed {
@@ -137,6 +144,8 @@ fn campaign(arguments: &Arguments) -> bool {
             " --strained"
         } else if arguments.snapshots {
             " --snapshots"
+        } else if arguments.levels {
+            " --levels"
         } else if arguments.trees {
             " --trees"
         } else if arguments.volumes {

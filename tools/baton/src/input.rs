@@ -1,6 +1,6 @@
 //! Addresses, times, sizes and counts as a person types them. What could be meant in two ways is refused.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -46,6 +46,12 @@ pub fn address(text: &str) -> anyhow::Result<String> {
 /// Port 0 lets Linux choose one.
 pub fn address_to_listen_at(text: &str) -> anyhow::Result<String> {
     port_of(text).map(|_| text.into())
+}
+
+/// The same, with a name such as `localhost` looked up at once.
+pub fn resolved_address(text: &str) -> anyhow::Result<SocketAddr> {
+    let found = address_to_listen_at(text)?.to_socket_addrs()?;
+    found.min_by_key(SocketAddr::is_ipv6).with_context(|| format!("`{text}` has no address"))
 }
 
 fn port_of(text: &str) -> anyhow::Result<u16> {

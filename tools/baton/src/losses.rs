@@ -11,8 +11,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
-use baton_client::{Client, RecordedLosses, Unstored};
-use baton_net::clock;
+use baton_client::{Client, Options, RealHost, RecordedLosses, Unstored};
+use baton_net::admin::ClusterProblem;
+use baton_net::problems::Kind;
+use baton_net::{AdminClient, Dialer, clock};
 use baton_protocol::{Certainty, Id, LossReport, Tick};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -26,6 +28,8 @@ const QUESTION_BYTES_MAX: u64 = 64 << 10;
 const QUESTION_PATIENCE: Duration = Duration::from_secs(5);
 /// A silent writer holds a path up for a read lease.
 const SERVERS_PATIENCE: Duration = Duration::from_secs(5);
+/// A report must come even when some servers are down.
+const LEAVING: Duration = Duration::from_millis(500);
 const PAUSE: Duration = Duration::from_millis(100);
 
 /// List the files that lack a write which some mount has lost, or that this one is keeping for want of room
@@ -166,8 +170,27 @@ pub fn describe(files: &[File]) -> String {
 }
 
 /// What all other mounts have lost, or may have.
-pub async fn of_others(client: &Client) -> Vec<File> {
-    list_of_others(client, "/".as_ref(), false).await
+pub async fn recorded(dialer: &Dialer) -> Vec<File> {
+    let options = Options { name: AdminClient::NAME.into(), ..Options::default() };
+    let client = Client::new(RealHost::keyless(dialer.clone()), options);
+    let files = list_of_others(&client, "/".as_ref(), false).await;
+    drop(timeout(LEAVING, client.shutdown()).await);
+    files
+}
+
+pub fn are_among(problems: &[ClusterProblem]) -> bool {
+    problems.iter().any(|it| it.problem.kind == Kind::LostWrites)
+}
+
+/// A server ends its warning with the file's id, since only a client can find the path.
+pub fn put_paths_in(problems: &mut [ClusterProblem], files: &[File]) {
+    for ClusterProblem { problem, .. } in problems {
+        if let Some((text, id)) = problem.detail.rsplit_once(' ')
+            && let Some(path) = files.iter().find(|it| it.id == id).and_then(|it| it.path.as_ref())
+        {
+            problem.detail = format!("{text} {}", path.escape_debug());
+        }
+    }
 }
 
 async fn list_of_others(client: &Client, below: &Path, acknowledge: bool) -> Vec<File> {

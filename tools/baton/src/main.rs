@@ -30,6 +30,7 @@ mod monitor;
 mod mount;
 mod mounts;
 mod output;
+mod paths;
 mod pin;
 mod quarantine;
 mod relocate;
@@ -197,7 +198,7 @@ mod tests {
     use std::collections::BTreeSet;
     use std::sync::Barrier;
 
-    /// As the threads of a directory store do when they read pages. It needs `.cargo/config.toml`.
+    /// As the threads of a directory store do when they read pages. It needs `build.rs`.
     #[test]
     fn buffers_that_many_threads_allocate_share_their_huge_pages() {
         let all_alive = Barrier::new(32);

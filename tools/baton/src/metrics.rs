@@ -33,7 +33,7 @@ pub struct Watching {
     // tells anybody who can reach it. Turn it on in production, at an address that only the
     // monitors reach. It has no journal entry; docs/operations.md says what it shows.
     /// Serve /metrics for Prometheus, and /health, here. Neither asks for a password
-    #[arg(long, env = "BATON_METRICS", value_name = "IP:PORT")]
+    #[arg(long, env = "BATON_METRICS", value_name = "HOST:PORT", value_parser = crate::input::resolved_address)]
     metrics: Option<SocketAddr>,
     #[arg(long, env = "BATON_LOG_FORMAT", default_value = "text", value_name = "FORMAT")]
     pub log_format: crate::logging::Format,

@@ -1,19 +1,17 @@
-use std::time::Duration;
+use std::collections::BTreeMap;
 
-use baton_client::{Client, Options, RealHost};
-use baton_net::admin::{ClusterProblem, MoveReport, ServerStatus, Status};
-use baton_net::problems::{Kind, Severity};
-use baton_net::{AdminClient, Cluster, Dialer};
+use baton_net::admin::{ClusterProblem, MoveReport, ServerStatus, Space, Status};
+use baton_net::problems::Severity;
+use baton_net::{Cluster, Dialer};
 use bytesize::ByteSize;
 
 use crate::losses;
 use crate::output::{Output, age, table};
+use crate::paths::Paths;
 use crate::target::Target;
 
 const MOVES_SHOWN: usize = 5;
 const LOSSES_SHOWN: usize = 20;
-/// The status must come even when the directories' servers are down.
-const NAMING: Duration = Duration::from_millis(500);
 
 /// Show the servers and gateways, their load, any problems, and the latest moves
 #[derive(clap::Args)]
@@ -34,10 +32,12 @@ struct Report<'a> {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let dialer = args.target.connect().await?;
-    let status = dialer.status().await?;
+    let mut status = dialer.status().await?;
     let moves = if args.output.json { String::new() } else { moves(&dialer, &status).await };
     let cluster = dialer.cluster();
-    let losses = losses(&dialer, &status).await;
+    let has_losses = losses::are_among(&status.problems);
+    let losses = if has_losses { losses::recorded(&dialer).await } else { Vec::new() };
+    losses::put_paths_in(&mut status.problems, &losses);
     args.output.print(&Report { status: &status, losses: &losses }, || {
         let heading = [
             "SERVER",
@@ -145,18 +145,6 @@ fn problems(status: &Status) -> String {
     paragraphs.collect()
 }
 
-/// Only a client can find their paths.
-async fn losses(dialer: &Dialer, status: &Status) -> Vec<losses::File> {
-    if !status.problems.iter().any(|it| it.problem.kind == Kind::LostWrites) {
-        return Vec::new();
-    }
-    let options = Options { name: "baton status".into(), ..Options::default() };
-    let client = Client::new(RealHost::keyless(dialer.clone()), options);
-    let files = losses::of_others(&client).await;
-    drop(tokio::time::timeout(NAMING, client.shutdown()).await);
-    files
-}
-
 fn describe_losses(files: &[losses::File]) -> String {
     match files.len() {
         0 => String::new(),
@@ -168,9 +156,13 @@ fn describe_losses(files: &[losses::File]) -> String {
     }
 }
 
+/// How full each store is, by its name.
+pub fn stores(status: &Status) -> BTreeMap<String, Space> {
+    status.servers.iter().flat_map(|server| server.space.clone()).collect()
+}
+
 fn space(status: &Status) -> String {
-    let stores = status.servers.iter().map(|server| &server.space).max_by_key(|space| space.len());
-    let lines = stores.into_iter().flatten().map(|(store, space)| {
+    let lines = stores(status).into_iter().map(|(store, space)| {
         match (space.used_bytes.map(ByteSize), space.capacity_bytes.map(ByteSize)) {
             (Some(used), Some(capacity)) => format!("In {store}, {used} of {capacity} are used.\n"),
             (Some(used), None) => format!("In {store}, {used} are used. It tells of no limit.\n"),
@@ -213,13 +205,12 @@ fn orders(cluster: &Cluster, status: &Status) -> String {
 }
 
 async fn moves(dialer: &Dialer, status: &Status) -> String {
-    let (mut admin_client, mut rows) = (AdminClient::new(dialer), Vec::new());
-    let deadline = tokio::time::Instant::now() + NAMING;
-    for report in status.moves.iter().rev().take(MOVES_SHOWN) {
+    let (mut paths, mut rows) = (Paths::start(dialer), Vec::new());
+    let latest = status.moves.iter().rev().take(MOVES_SHOWN);
+    paths.learn(latest.clone().map(|report| report.dir).collect()).await;
+    for report in latest {
         let MoveReport { at, dir, from, to, pause_ms, reason, .. } = report.clone();
-        let path = tokio::time::timeout_at(deadline, admin_client.path_of(dir)).await;
-        let path = path.ok().and_then(Result::ok).unwrap_or(dir.to_string());
-        rows.push([path, from, to, age(at), format!("{pause_ms:.1} ms"), reason]);
+        rows.push([paths.of(dir), from, to, age(at), format!("{pause_ms:.1} ms"), reason]);
     }
     if rows.is_empty() {
         return String::new();

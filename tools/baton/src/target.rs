@@ -90,7 +90,9 @@ pub async fn have_all_follow(
     has_followed: impl Fn(&ServerStatus) -> bool,
     patience: Duration,
 ) -> anyhow::Result<Option<()>> {
-    let server = dialer.status().await?.servers.into_iter().find(|it| it.up);
+    // Only one that reads a level can raise it, or name all who keep it from that.
+    let up = dialer.status().await?.servers.into_iter().filter(|it| it.up);
+    let server = up.min_by_key(|it| std::cmp::Reverse(it.build.newest_level));
     dialer.ask_at(&server.context("no server is up")?.address, &request).await?;
     let all_follow = async {
         while dialer.status().await?.servers.iter().any(|it| it.up && !has_followed(it)) {

@@ -1,7 +1,7 @@
 //! Directories that are fetched before anybody wants them, and packs.
 //!
 //! A guess is cached under ordinary capabilities. One that nobody has used is soon given back, so that no
-//! writer waits for us on its account.
+//! writer waits for us on its account. It is kept if a quarter of its siblings have been used.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -10,7 +10,7 @@ use std::sync::Arc;
 use baton_protocol::message::Listing;
 use baton_protocol::pack::{PackId, Part};
 use baton_protocol::{BRANCHES_GUESSED, GUESSES_MAX, Id, Layout, Tick};
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 
 use super::{Cache, Sponsor, home};
 use crate::turn::Turn;
@@ -20,6 +20,8 @@ use crate::{LinkId, extents};
 const SIBLINGS: usize = 24;
 /// A longer listing is fetched from its pack only when it is wanted.
 const LISTING_GUESSED_MAX: u32 = 16 << 10;
+/// So many small files under one parent are fetched without their neighbours.
+const WAITS_ALONE: u32 = 3;
 /// More guesses than this are kept as if they had been used.
 const TRACKED_MAX: usize = 1 << 16;
 
@@ -29,14 +31,14 @@ pub(super) struct Guesses {
     due: VecDeque<(Tick, Id)>,
     /// The directories that have had their first use in this turn.
     pub entered: Vec<Id>,
-    given_back: FxHashSet<Id>,
-    given_back_at: Tick,
+    /// When each was given back, for as long as a request from before then may be unanswered.
+    given_back: FxHashMap<Id, Tick>,
 }
 
 impl Guesses {
     /// The shard may have made this grant before it heard that the home was given back.
     pub fn voids_grant(&self, home: Id, asked: Tick) -> bool {
-        asked <= self.given_back_at && self.given_back.contains(&home)
+        self.given_back.get(&home).is_some_and(|at| asked <= *at)
     }
 }
 
@@ -79,13 +81,29 @@ impl Cache {
             }
             if let Some(parent) = dir.birthplace()
                 && let Some(home) = self.homes.get_mut(&parent)
-                && home.first_entered.get_or_insert(dir) != &dir
             {
-                wanted.push((parent, home.next_subdirectories(SIBLINGS)));
+                home.entries += 1;
+                if home.first_entered.get_or_insert(dir) != &dir {
+                    wanted.push((parent, home.next_subdirectories(SIBLINGS)));
+                }
             }
         }
         wanted.iter_mut().for_each(|(_, dirs)| dirs.retain(|it| !self.has_listing(*it)));
         wanted
+    }
+
+    /// Whether to ask for the data of the small files beside this one too. A program that keeps waiting for such
+    /// files under one parent gets those at once, if the caller `can_afford` so many bytes.
+    pub fn wants_neighbours(&mut self, id: Id, can_afford: impl FnOnce(u64) -> bool) -> bool {
+        let Some(home) = self.homes.get_mut(&id.home()) else { return false };
+        let Some(bytes) = home.lacking_data(id) else { return false };
+        let is_due = home.wants_neighbours(bytes);
+        let parent = id.home().birthplace().and_then(|it| self.homes.get_mut(&it));
+        let waits = parent.map_or(0, |parent| {
+            parent.waits_below = parent.waits_below.saturating_add(1);
+            parent.waits_below
+        });
+        is_due || waits > WAITS_ALONE && self.weight < self.weight_max / 2 && can_afford(bytes)
     }
 
     /// From the second file of a directory on, its listing. From the second under one parent on, those of
@@ -119,20 +137,20 @@ impl Cache {
         if !guesses.due.front().is_some_and(|(due, _)| turn.reached(*due)) {
             return by_link;
         }
-        if oldest_request().is_none_or(|it| guesses.given_back_at < it) {
-            guesses.given_back.clear();
-        }
+        let oldest = oldest_request();
+        guesses.given_back.retain(|_, at| oldest.is_some_and(|asked| asked <= *at));
         // Those that are nearly due go in the same message.
         let soon = turn.now + self.read_lease / 4;
         while let Some((due, dir)) = guesses.due.pop_front_if(|(due, _)| *due <= soon) {
+            let parent = dir.birthplace().and_then(|it| self.homes.get(&it));
             if let Some(home) = self.homes.get(&dir).filter(|it| it.is_unused(dir, due))
+                && !parent.is_some_and(home::Home::is_used_throughout)
                 && let Sponsor::Link(link) = home.sponsor
                 && guesses.given_back.len() < TRACKED_MAX
                 && is_free(dir)
             {
                 self.homes.remove(&dir);
-                guesses.given_back.insert(dir);
-                guesses.given_back_at = turn.now;
+                guesses.given_back.insert(dir, turn.now);
                 by_link.entry(link).or_default().push(dir);
             }
         }

@@ -19,6 +19,7 @@ use crate::{Attr, DirPage, Stale};
 const PAGE_NAMES: usize = 1024;
 /// A request is taken to cost as much as sending this many bytes.
 const REQUEST_BYTES: u64 = 64 << 10;
+const ENTRIES_OF_A_TOUR: usize = 8;
 
 pub(super) struct Home {
     pub sponsor: Sponsor,
@@ -29,6 +30,10 @@ pub(super) struct Home {
     /// It is a guess that nobody has used, and is to be given back then.
     pub unused_until: Option<Tick>,
     pub first_entered: Option<Id>,
+    /// How many of its subdirectories have had their first use.
+    pub entries: usize,
+    /// How often a reader has waited for a small file's data in one of those.
+    pub waits_below: u32,
     /// So many of its subdirectories have been asked for on a guess.
     explored: usize,
     /// How many of its subdirectories' packs a caller has waited for.
@@ -90,6 +95,8 @@ impl Home {
             explored,
             names,
             inodes,
+            entries: 0,
+            waits_below: 0,
             packs_awaited: 0,
             read_singly: 0,
             next_hint: Tick(0),
@@ -181,18 +188,23 @@ impl Home {
     /// True when the small files read singly have cost as much as all of them would. Whether a
     /// program reads one file here or every one, it then pays at most twice what it had to. A busy
     /// shard declines, and is asked again after as many more.
-    pub fn wants_neighbours(&mut self, id: Id) -> bool {
-        let Some(listing) = &self.listing else { return false };
-        let lacking = listing.files.iter().filter(|(_, inode, layout)| {
+    pub fn wants_neighbours(&mut self, bytes: u64) -> bool {
+        self.read_singly = (self.read_singly + 1) % bytes.div_ceil(REQUEST_BYTES).max(1);
+        self.read_singly == 0
+    }
+
+    /// What one request would bring of the small files' data that the listing lacks, if that of `id` is among it.
+    pub fn lacking_data(&self, id: Id) -> Option<u64> {
+        let lacking = self.listing.as_ref()?.files.iter().filter(|(_, inode, layout)| {
             inode.kind == Kind::File && layout.is_none() && inode.stored <= Listing::LAYOUT_MAX
         });
-        if !lacking.clone().any(|file| file.0 == id) {
-            return false;
-        }
-        let bytes: u64 = lacking.map(|(_, inode, _)| inode.stored).sum();
-        let price = bytes.min(Listing::DATA_MAX).div_ceil(REQUEST_BYTES).max(1);
-        self.read_singly = (self.read_singly + 1) % price;
-        self.read_singly == 0
+        lacking.clone().find(|file| file.0 == id)?;
+        Some(lacking.map(|(_, inode, _)| inode.stored).sum::<u64>().min(Listing::DATA_MAX))
+    }
+
+    /// Whether so many of its subdirectories have been used that the others are likely to be.
+    pub fn is_used_throughout(&self) -> bool {
+        self.entries >= ENTRIES_OF_A_TOUR && self.subdirectories().nth(4 * self.entries).is_none()
     }
 
     /// Returns the listing, and then no more for `pause`.

@@ -141,10 +141,6 @@ impl Cache {
         self.homes.get(&dir).is_some_and(Home::is_listed)
     }
 
-    pub fn wants_neighbours(&mut self, id: Id) -> bool {
-        self.homes.get_mut(&id.home()).is_some_and(|home| home.wants_neighbours(id))
-    }
-
     /// Lease or no lease.
     pub fn has_inode(&mut self, id: Id) -> bool {
         let Some(home) = self.homes.get_mut(&id.home()) else { return false };
@@ -159,6 +155,11 @@ impl Cache {
             Stale::Name(_, name) => home.name(name, true).is_some(),
             Stale::Inode(id) => home.inode(*id).map(|cached| cached.told = true).is_some(),
         }
+    }
+
+    /// Whether [`Cache::learn`] would take a grant of this from the reply.
+    pub fn takes(&self, source: &Source, cap: Cap) -> bool {
+        !source.refused.contains_key(&cap) && !self.guesses.voids_grant(cap.home(), source.asked)
     }
 
     pub fn learn(&mut self, now: Tick, source: &Source, fact: &Learned) {

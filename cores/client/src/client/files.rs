@@ -9,6 +9,7 @@ use baton_protocol::{
 
 use super::{Core, Moment};
 use crate::losses::Missing;
+use crate::session::Session;
 use crate::{
     Access, Answer, Attr, Borrower, Error, Generation, Handle, Tenure, Ticket, Urgency, View, Write,
 };
@@ -107,6 +108,12 @@ impl Core {
     /// Done once [`Core::may_show`] holds for the writes so far, or they are lost or kept.
     pub fn prepare_to_show(&mut self, ticket: Ticket, id: Id) {
         self.files.prepare_to_show(&mut self.session, ticket, id);
+    }
+
+    /// Whether buffered writes may have made the file longer than its shard knows.
+    pub fn has_buffered_growth(&mut self, id: Id) -> bool {
+        let Session { turn, links, cache, .. } = &mut self.session;
+        self.files.buffered_end(id) > cache.inode(turn, links, id).map_or(0, |(it, _)| it.attr.size)
     }
 
     /// Whether some write to it has returned and is not committed.

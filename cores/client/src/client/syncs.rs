@@ -133,12 +133,21 @@ impl Core {
     }
 
     /// Done once every early reply so far is known to be stored. Fails if one of them is lost.
-    pub fn settle(&mut self, ticket: Ticket) {
+    ///
+    /// The shard of a file that the caller is `flushing` is not asked before [`Core::inquire`].
+    pub fn settle(&mut self, ticket: Ticket, flushing: Option<Id>) {
         let session = &mut self.session;
-        session.unsettled.settle(&mut session.turn, &mut session.links, ticket);
+        let owner = flushing.map(|id| session.requests.map.owner(id));
+        session.unsettled.settle(&mut session.turn, &mut session.links, ticket, owner);
         if session.unsettled.has_syncs() {
             session.turn.wake_by(session.turn.now + session.config.leases.read / 4);
         }
+    }
+
+    /// Asks whichever shards this [`Core::settle`] is still waiting for.
+    pub fn inquire(&mut self, ticket: Ticket) {
+        let Session { turn, links, unsettled, .. } = &mut self.session;
+        unsettled.inquire(turn, links, ticket, None);
     }
 
     /// A hold that was lost with early replies is found to have expired when it is next used.

@@ -379,6 +379,14 @@ impl File {
         let keeps_inode = last.is_accepted() && then.is_none() && session.cache.has_inode(id);
         let is_awaited = self.may_fail_first_batch();
         let leaves_writes = batches < self.batches.len() || !self.buffer.is_empty();
+        // As the timed flush of a log is. A stream's would hold up the batches behind it.
+        let is_a_trickle = then.is_none()
+            && !id.is_directory()
+            && !leaves_writes
+            && last.is_accepted()
+            && extents.iter().all(|it| it.block().is_none());
+        let can_wait =
+            (then == Some(Release::Hold) || is_a_trickle) && !self.keeps_somebody_waiting();
         let op = Op::Flush(Flush {
             stays_shown: self.shown.ends_unless(session, leaves_writes),
             id,
@@ -390,11 +398,12 @@ impl File {
             attrs,
             then,
             is_awaited,
-            can_wait: then == Some(Release::Hold) && !self.keeps_somebody_waiting(),
+            can_wait,
         });
         self.watchers.flush_sent();
         if keeps_inode {
             self.begin(Change::Flush { batches, then });
+            self.can_wait = can_wait;
             session.ask_keeping(op, Purpose::FileChange(id));
         } else {
             self.send(session, Change::Flush { batches, then }, op);

@@ -6,8 +6,7 @@
 use baton_client_core::Stale;
 use baton_protocol::{Entry, Id, Kind, Name, Tick};
 
-use super::held::Held;
-use super::{Ledger, Node};
+use super::{Ledger, Node, RequestContext};
 use crate::gate::{Doubt, Gate};
 use crate::node_id::NodeId;
 use crate::places::Place;
@@ -20,6 +19,7 @@ use crate::renewal::Renewal;
 #[must_use = "a change must be ended"]
 pub struct Change {
     pub(super) places: Vec<Place>,
+    pub thread: u32,
     pub held: Vec<Held>,
     /// The call has had `ESTALE` already.
     pub(super) is_repeated: bool,
@@ -29,6 +29,14 @@ pub struct Change {
     unlocked: Vec<NodeId>,
     /// The inodes that the change may touch without the kernel's knowing, or the other way round.
     pub(super) misled: Vec<NodeId>,
+}
+
+/// What one of a change's names leads to in the kernel.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Held {
+    Nothing,
+    Node(NodeId),
+    Unknown,
 }
 
 impl Change {
@@ -72,6 +80,11 @@ impl Ledger {
             self.live.insert(dir);
         }
         Some(outcome)
+    }
+
+    /// The request's thread is about to hear that it has removed this name.
+    pub fn tell_removed(&mut self, context: &RequestContext, name: Name) {
+        self.with_gate(context.node, |gate| gate.remover = Some((context.thread, name)));
     }
 
     pub(crate) fn renewal(&self, dir: NodeId) -> Option<&Renewal> {
@@ -144,7 +157,7 @@ impl Ledger {
     /// the change before the kernel does, so the recall must be carried out first. Walks there then
     /// wait until the kernel has let go of the lock.
     pub fn begin_change(&mut self, places: Vec<Place>, thread: u32) -> (Change, Recall) {
-        let (mut change, mut recall) = (Change::default(), Recall::default());
+        let (mut change, mut recall) = (Change { thread, ..Change::default() }, Recall::default());
         (change.held, change.is_repeated) = self.take_held(thread, &places);
         // A rename carries each name's timeout to the other.
         let has_a_timeout =

@@ -13,7 +13,7 @@
 
 use baton_protocol::{Entry, Inode};
 
-use super::{Change, Ledger};
+use super::{Change, Held, Ledger};
 use crate::node_id::NodeId;
 use crate::places::Place;
 use crate::recall::Recall;
@@ -29,14 +29,6 @@ pub(super) struct Call {
     double: Option<NodeId>,
     /// Where its `chdir` has met a stand-in, and has got `ESTALE`.
     reenters: Option<Place>,
-}
-
-/// What one of a change's names leads to in the kernel.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Held {
-    Nothing,
-    Node(NodeId),
-    Unknown,
 }
 
 /// The kernel would act on the wrong inode.

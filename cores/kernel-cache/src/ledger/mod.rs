@@ -23,9 +23,9 @@ use baton_protocol::{Entry, Id, Ino, Inode, Kind, Tick, acl};
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-pub use self::gates::Change;
+pub use self::gates::{Change, Held};
 use self::held::Call;
-pub use self::held::{Held, MustStartAgain};
+pub use self::held::MustStartAgain;
 use self::live::{Live, Standing};
 pub use self::names::{Found, Naming, Occasion, Terms};
 use self::twins::Users;
@@ -161,7 +161,7 @@ pub struct Ledger {
     revocations: u64,
     /// The latest revocations, newest first.
     recent: VecDeque<Stale>,
-    naming: Naming,
+    pub naming: Naming,
     last_doubt: Doubt,
     /// Nodes in the order in which the kernel got them. Some may have been forgotten since.
     by_age: VecDeque<NodeId>,

@@ -67,10 +67,6 @@ pub struct Terms {
 }
 
 impl Ledger {
-    pub fn set_naming(&mut self, naming: Naming) {
-        self.naming = naming;
-    }
-
     /// The timeout for a name that is absent. The kernel never revalidates such a name.
     pub fn tell_absent(
         &mut self,

@@ -12,7 +12,7 @@ const ROOT: NodeId = NodeId::ROOT;
 
 fn ledger(naming: Naming) -> Ledger {
     let mut ledger = Ledger::rooted_at(baton_protocol::Id::ROOT);
-    ledger.set_naming(naming);
+    ledger.naming = naming;
     ledger
 }
 

@@ -230,3 +230,15 @@ pub async fn rename(world: &Shared, from: Place, to: Place) -> bool {
     }
     is_made
 }
+
+pub async fn unlink(world: &Shared, place: Place) -> bool {
+    world.tasks.dawdle(4, ms(800)).await;
+    world.tasks.dawdle(16, ms(10_000)).await;
+    let (mut cluster, key) = (world.cluster.borrow_mut(), Key::Name(place));
+    let is_made = ![ABSENT, MOVABLE.0].contains(&cluster.value(&key));
+    if is_made {
+        cluster.cached.retain(|it, _| *it != key);
+        cluster.set(key, ABSENT, world.tasks.now());
+    }
+    is_made
+}

@@ -32,6 +32,8 @@ const DIRS: [NodeId; 2] = [NodeId::ROOT, NodeId(2)];
 const NAMES: [&str; 3] = ["a", "b", "c"];
 /// Those with higher numbers are the mount's own.
 const THREADS: u32 = 4;
+/// From this seed on, programs remove names too.
+const WITH_UNLINKS: u64 = 10_000;
 const LOAD_FOR: Duration = Duration::from_secs(20);
 const FINISH_WITHIN: Duration = Duration::from_secs(60);
 
@@ -50,6 +52,7 @@ enum Sabotage {
     LeaseIsNotChecked,
     OwnChangesKeepNames,
     ReplacedNamesAreCarried,
+    AnotherThreadVouchesForARemoval,
 }
 
 struct World {
@@ -60,6 +63,7 @@ struct World {
     kernel: kernel::Kernel,
     naming: Naming,
     has_faults: bool,
+    has_unlinks: bool,
     /// When the last thread runs again that is late by more than any margin.
     starved_until: Cell<Tick>,
     sabotage: Option<Sabotage>,
@@ -98,6 +102,7 @@ fn run(seed: u64, naming: Naming, sabotage: Option<Sabotage>) -> Result<(), Stri
         kernel: kernel::Kernel::new(),
         naming,
         has_faults,
+        has_unlinks: seed >= WITH_UNLINKS,
         starved_until: Cell::default(),
         sabotage,
         fault: Default::default(),
@@ -135,6 +140,11 @@ fn long_names_are_never_stale_and_nothing_deadlocks() {
 }
 
 #[test]
+fn nor_are_those_that_are_removed_without_a_notice() {
+    seeds().try_for_each(|seed| run(WITH_UNLINKS + seed, Naming::Long, None)).unwrap();
+}
+
+#[test]
 fn uncached_names_are_never_stale_and_need_no_notice() {
     seeds().try_for_each(|seed| run(seed, Naming::Uncached, None)).unwrap();
 }
@@ -156,6 +166,7 @@ fn each_duty_of_the_mount_is_missed_when_it_is_left_out() {
         (LeaseIsNotChecked, 378, "stale"),
         (OwnChangesKeepNames, 3, "stale"),
         (ReplacedNamesAreCarried, 32, "stale"),
+        (AnotherThreadVouchesForARemoval, WITH_UNLINKS, "stale"),
     ] {
         let fault =
             (first_seed..20_000).find_map(|seed| run(seed, Naming::Long, Some(sabotage)).err());

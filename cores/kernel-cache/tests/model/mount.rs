@@ -139,7 +139,7 @@ impl Driver for Mount {
 pub fn new_ledger(naming: Naming) -> Ledger {
     let mut ledger = Ledger::rooted_at(baton_protocol::Id::ROOT);
     ledger.remember(cluster::entry(DIRS[1]), &Inode::default());
-    ledger.set_naming(naming);
+    ledger.naming = naming;
     ledger
 }
 
@@ -265,15 +265,30 @@ pub async fn rename(world: &Shared, thread: u32, [from, to]: [Place; 2], held: [
         }
     }
     if is_made && change.carries_a_timeout(0) && !world.has(ReplacedNamesAreCarried) {
-        let Leased { value, valid_for } = cluster::read(world, Key::Name(to.clone())).await;
+        let value = cluster::read(world, Key::Name(to.clone())).await.value;
         let value = (value != ABSENT).then_some(NodeId(value));
-        duties::before_carrying(&Mount(world.clone()), &change, 0, Leased { value, valid_for })
-            .await;
+        duties::before_carrying(&Mount(world.clone()), &change, 0, value).await;
     }
     if is_made && !change.held.is_empty() {
         ledger.borrow_mut().renamed(&change, false);
     }
     ledger.borrow_mut().end_change(change, tasks.now());
+    is_made
+}
+
+/// Returns whether the name was removed.
+pub async fn unlink(world: &Shared, thread: u32, place: Place) -> bool {
+    let (ledger, context) = (&world.ledger, begin(world, thread, place.0));
+    let (change, mut recall) = ledger.borrow_mut().begin_change(vec![place.clone()], thread);
+    recall.leave_drops_to_walks();
+    duties::recall(&Mount(world.clone()), &recall).await;
+    let is_made = cluster::unlink(world, place.clone()).await;
+    ledger.borrow_mut().end_change(change, world.tasks.now());
+    if is_made {
+        let another = begin(world, thread % THREADS + 1, place.0);
+        let remover = if world.has(AnotherThreadVouchesForARemoval) { another } else { context };
+        ledger.borrow_mut().tell_removed(&remover, place.1);
+    }
     is_made
 }
 

@@ -230,6 +230,25 @@ impl Thread {
         Ok(())
     }
 
+    async fn unlink(&self, place: Place) -> Result<(), Stale> {
+        let (world, dir) = (&self.world, place.0);
+        self.attributes(dir, true).await?;
+        kernel::lock(world, dir).await;
+        let removed = self.look_up_with_lock(&place).await?;
+        let is_a_file = |it: &Rc<Inode>| !world.ledger.borrow().id(it.node).unwrap().is_directory();
+        if removed.inode.as_ref().is_some_and(is_a_file) {
+            self.attributes(dir, false).await?;
+            let unlink = async move |it: &Shared, thread| mount::unlink(it, thread, place).await;
+            let is_made = self.ask(unlink).await;
+            self.be_late([]).await;
+            if is_made {
+                world.kernel.unhash(&removed);
+            }
+        }
+        world.kernel.unlock(dir);
+        Ok(())
+    }
+
     async fn rename(&self, from: Place, to: Place) -> Result<(), Stale> {
         let (world, dirs) = (&self.world, BTreeSet::from([from.0, to.0]));
         for dir in &dirs {
@@ -271,6 +290,8 @@ pub async fn application(world: Shared, number: u32) {
         let (place, other) = (world.any_place(), world.any_place());
         let outcome = if number <= 2 && place != other && world.tasks.below(renames_one_in) == 0 {
             thread.rename(place, other).await
+        } else if world.has_unlinks && world.tasks.below(renames_one_in) == 0 {
+            thread.unlink(place).await
         } else if world.tasks.below(8 * NAMES.len() as u64) == 0 {
             thread.list(place.0).await
         } else {

@@ -3,6 +3,7 @@
 mod contents;
 mod inventory;
 mod leftovers;
+mod levels;
 mod past;
 #[cfg(test)]
 mod pinned;
@@ -13,6 +14,7 @@ use baton_protocol::{Id, Ino};
 pub use self::contents::{BornFile, Contents};
 pub use self::inventory::Inventory;
 pub use self::leftovers::{Leftovers, Suspects};
+pub use self::levels::level_needed;
 pub use self::past::{PastValue, Version, has_past_keys};
 use crate::format::{Checkpoint, Claim, Head, PageId, StoredPage, head_anchor_key, open};
 use crate::log::Record;

@@ -21,6 +21,7 @@ const HOLES_MAX: usize = 256;
 const BUSY_CHANGES: u32 = 8;
 /// A directory is taken from no more clients than this, so that one of them may empty it.
 const FEW_READERS: usize = 4;
+const FEW_NAMES: usize = 6;
 const TABLES_SWEPT: usize = 256;
 
 #[derive(Default)]
@@ -35,6 +36,8 @@ pub struct CapTable {
     /// When a name last changed, or may still be about to.
     pub changed: Option<Tick>,
     stillness: Stillness,
+    /// The names that have been granted singly since then, until they are more than [`FEW_NAMES`].
+    sought: Vec<Slot>,
 
     pub granted: Tick,
     /// Some holder of the directory's inode may have times from before its last change of a name.
@@ -67,6 +70,7 @@ impl CapTable {
             changers_differ,
             changed,
             stillness,
+            sought: Vec::new(),
             granted: now,
             times_lag: true,
             times_revoked: 0,
@@ -115,6 +119,12 @@ impl Caps {
         table.granted = now;
         if let Cap::Name(..) = cap {
             table.stillness.name_granted();
+            if table.stillness.is_followed_by_a_crowd()
+                && table.sought.len() <= FEW_NAMES
+                && !table.sought.contains(&Slot::of(cap))
+            {
+                table.sought.push(Slot::of(cap));
+            }
         }
         self.capabilities += table.add(Slot::of(cap), client);
     }
@@ -228,6 +238,7 @@ impl Caps {
             .stillness
             .name_changed(table.changed.filter(|_| table.changes > 1).map(|it| now - it));
         (table.changed, table.times_lag) = (Some(now), true);
+        table.sought.clear();
     }
 
     /// Whether nobody but `reader` can be caching a name in the directory.
@@ -252,6 +263,16 @@ impl Caps {
     pub fn is_quiet(&self, dir: Id, now: Tick) -> bool {
         self.tables.get(&dir).is_none_or(|table| {
             !table.changed_within(now, table.stillness.needed(self.timing.contention()))
+        })
+    }
+
+    /// Whether a crowd follows the directory's changes, and wants only a few of its names, as when versions
+    /// are published there. With listings, each step of the next publish would be a round with all of them.
+    pub fn is_followed(&self, dir: Id, now: Tick) -> bool {
+        self.tables.get(&dir).is_some_and(|table| {
+            table.stillness.is_followed_by_a_crowd()
+                && table.sought.len() <= FEW_NAMES
+                && table.changed_within(now, self.timing.change_memory())
         })
     }
 

@@ -1,6 +1,7 @@
 //! The capabilities' part in a move. The bundle carries who holds what, what is left of each lease,
 //! and the revocations under way. A move neither shortens nor restarts any of them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_protocol::message::Cap;
@@ -12,6 +13,7 @@ use super::Caps;
 use super::cap_table::CapTable;
 use crate::context::Context;
 use crate::ids::ClientId;
+use crate::notices::Haste;
 use crate::peer::ExportedCaps;
 use crate::sessions::Sessions;
 use crate::state::ids_in;
@@ -42,10 +44,13 @@ impl Caps {
         self.contended.retain(|cap, _| !region.contains(&cap.home()));
 
         let writers: Vec<_> = writers.filter_map(|writer| sessions.id_of(writer)).collect();
+        let urgent = BTreeSet::from_iter(writers.iter().copied());
+        let for_readers = Haste::InTurn.among(sessions.link_count(), &cx.config);
         let (mut exported, mut places) = (ExportedCaps::default(), FxHashMap::default());
         let mut place = |client: ClientId| {
             *places.entry(client).or_insert_with(|| {
-                exported.clients.push(sessions.export(cx, client, (id, region, to))?);
+                let haste = if urgent.contains(&client) { Haste::AtOnce } else { for_readers };
+                exported.clients.push(sessions.export(cx, (client, haste), (id, region, to))?);
                 Some(ClientId(exported.clients.len() as u32 - 1))
             })
         };
@@ -73,8 +78,10 @@ impl Caps {
         moved: (MoveId, &Region),
         (exported, age): (ExportedCaps, Duration),
     ) {
-        let (now, clients) = (cx.now(), exported.clients.into_iter());
-        let adopted: Vec<_> = clients.map(|it| sessions.import(cx, (it, age), moved)).collect();
+        let (now, count, clients) =
+            (cx.now(), exported.clients.len(), exported.clients.into_iter());
+        let adopted: Vec<_> =
+            clients.map(|it| sessions.import(cx, (it, age), moved, count)).collect();
         let ours = |place: &ClientId| adopted.get(place.0 as usize).copied();
         for mut table in exported.tables {
             table.slots.retain(|_, holders| {

@@ -6,6 +6,7 @@ mod exported_caps;
 mod facts;
 mod listings;
 mod revocation;
+mod thinning;
 
 use std::collections::BTreeMap;
 

@@ -12,6 +12,7 @@ use super::Caps;
 use crate::context::Context;
 use crate::ids::ClientId;
 use crate::interface::{Event, LinkId};
+use crate::notices::Haste;
 use crate::sessions::Sessions;
 use crate::waiting::{Admitted, Wait};
 
@@ -26,6 +27,7 @@ const STRIKES: u32 = 3;
 
 pub struct Revocation {
     pub number: u64,
+    began: Tick,
     /// The holders that have not answered, and until when each is waited for.
     pub waiting: FxHashMap<ClientId, Tick>,
 }
@@ -199,17 +201,20 @@ impl Caps {
         // for this one's. Those who were already being waited for are asked again.
         self.revocations_made += 1;
         let number = self.revocations_made;
-        let mut waiting = FxHashMap::default();
+        let (mut waiting, mut began) = (FxHashMap::default(), cx.now());
         if let Some(earlier) = self.revocations.remove(&cap) {
             self.by_number.remove(&earlier.number);
+            began = earlier.began;
             holders.extend(earlier.waiting);
         }
+        let count = holders.len();
         for (id, limit) in holders {
             let Some(client) = sessions.get_mut(id) else { continue };
             client.withdraw(cap);
-            client.send(ToClient::Revoke { number, cap }, &mut cx.io);
             cx.io.counters.revocations += 1;
             let deadline = client.lease_until().min(limit);
+            let haste = if deadline > cx.now() { Haste::InTurn } else { Haste::None };
+            client.notify(ToClient::Revoke { number, cap }, haste.among(count, &cx.config), cx);
             if deadline > cx.now() {
                 let latest = waiting.entry(id).or_insert(deadline);
                 *latest = deadline.max(*latest);
@@ -217,7 +222,7 @@ impl Caps {
         }
         if !waiting.is_empty() {
             self.by_number.insert(number, cap);
-            self.revocations.insert(cap, Revocation { number, waiting });
+            self.revocations.insert(cap, Revocation { number, began, waiting });
         }
         true
     }
@@ -266,9 +271,10 @@ impl Caps {
         let mut further = Vec::new();
         for (cap, revocation) in &mut self.revocations {
             let before = revocation.waiting.len();
-            for (id, _) in revocation.waiting.extract_if(|_, deadline| *deadline <= now) {
+            for (id, until) in revocation.waiting.extract_if(|_, deadline| *deadline <= now) {
                 if let Some(client) = sessions.get_mut(id)
                     && !matches!(cap, Cap::Times(_))
+                    && until - revocation.began >= self.timing.time_to_answer()
                 {
                     client.count_slow_revocation();
                     cx.io.report(Event::SlowReader { session: client.session(), home: cap.home() });

@@ -2,7 +2,24 @@
 //!
 //! A name is stored without its hash, in the order of inode numbers, where it resembles its neighbours.
 //! An inode is stored as its difference from the one before. The numbers go into `rows`, and whatever
-//! a compressor can shorten into `text`. `docs/format.md` has the bytes.
+//! a compressor can shorten into `text`.
+//!
+//! Each row begins with a byte, whose lowest two bits give its kind. Numbers, keys, ids and strings are
+//! as postcard writes them.
+//!
+//! | Kind | The rest of the row | What it takes from the text |
+//! |---|---|---|
+//! | 0 | Any key | Its value, as a string |
+//! | 1 | An extent's key, and its value as a string | |
+//! | 2, a name | The step from the last name's inode number | With bit 4, what follows that number in the value. With bit 5, the id; otherwise that is a file's in the last id's birthplace. Then the name and `/` |
+//! | 3, an inode | The step from the last inode's key. With bit 5, new *ways*. Then the differences | With bit 4, what follows the first 14 numbers of the value |
+//!
+//! The step is 1,024 and left out, unless bit 2 says that it is stored in multiples of that, or bit 3
+//! that it is stored as it is. Without bit 4, a value ends as the last of its kind did.
+//! The ways have two bits for each of the 14 numbers. The lower compares it with the number before it,
+//! or the first with the key's, and not with the last inode's. The higher says that a signed difference
+//! is stored.
+//! A section starts from zeros, empty strings and the root.
 
 use baton_protocol::codec::{Damaged, encode_onto};
 use baton_protocol::{Id, Ino, NameHash, ShardId};
@@ -74,8 +91,17 @@ fn put<T: Serialize>(out: &mut Vec<u8>, value: T) {
     *out = encode_onto(&value, std::mem::take(out));
 }
 
+/// The same as [`put`], which takes a call of `memmove` for each number.
+fn put_number(out: &mut Vec<u8>, mut number: u64) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
+}
+
 fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
-    put(out, bytes.len());
+    put_number(out, bytes.len() as u64);
     out.extend_from_slice(bytes);
 }
 
@@ -197,6 +223,7 @@ impl<'a> Streams<&'a [u8]> {
     pub fn unpack(mut self, most: usize) -> Result<Page, Damaged> {
         let (mut last, mut cost) = (START, 0);
         let (mut values, mut entries) = (Vec::with_capacity(most), Vec::with_capacity(most / 48));
+        let mut names = Vec::with_capacity(most / 48);
         while let Some(&flags) = self.rows.split_off_first() {
             let start = values.len();
             let key = match flags & KIND {
@@ -213,13 +240,19 @@ impl<'a> Streams<&'a [u8]> {
             if cost > most {
                 return Err(Damaged::Malformed);
             }
-            entries.push((key, start..values.len()));
+            match key {
+                Key::Name(hash) => names.push((hash, start as u32, values.len() as u32)),
+                _ => entries.push((key, start..values.len())),
+            }
         }
-        entries.sort_unstable_by_key(|(key, _)| *key);
-        if !entries.is_sorted_by(|a, b| a.0 < b.0) {
-            return Err(Damaged::Malformed);
-        }
-        Ok(Page::of(&Vec::from_iter(entries.into_iter().map(|(key, at)| (key, &values[at])))))
+        // Only names are out of order, and their hashes are far quicker to sort than keys.
+        names.sort_unstable_by_key(|(hash, ..)| *hash);
+        let names = names.iter().map(|it| (Key::Name(it.0), it.1 as usize..it.2 as usize));
+        let (before, after) =
+            entries.split_at(entries.partition_point(|it| it.0 < Key::Name(NameHash(0))));
+        let all = before.iter().cloned().chain(names).chain(after.iter().cloned());
+        let all = Vec::from_iter(all.map(|(key, at)| (key, &values[at])));
+        all.is_sorted_by(|a, b| a.0 < b.0).then(|| Page::of(&all)).ok_or(Damaged::Malformed)
     }
 
     fn take_start(&mut self, flags: u8, ino: &mut u64, rest: &mut &'a [u8]) -> Result<(), Damaged> {
@@ -248,11 +281,12 @@ impl<'a> Streams<&'a [u8]> {
             last.birthplace = id.birthplace().unwrap_or(Id::ROOT);
             id
         };
-        let len = self.text.iter().position(|byte| *byte == b'/').ok_or(Damaged::Malformed)?;
+        let len = memchr::memchr(b'/', self.text).ok_or(Damaged::Malformed)?;
         let name = &self.text[..len];
         self.text = &self.text[len + 1..];
         put_bytes(value, name);
-        put(value, (id, last.named));
+        put_bytes(value, id.as_bytes());
+        put_number(value, last.named);
         value.extend_from_slice(last.name_rest);
         Ok(Key::Name(NameHash::of(name)))
     }
@@ -274,8 +308,8 @@ impl<'a> Streams<&'a [u8]> {
             let step = if way & DIFFERS == 0 { 0 } else { take(&mut self.rows)? };
             *field = base.wrapping_add_signed(step);
             left = *field;
+            put_number(value, left);
         }
-        put(value, last.fields);
         value.extend_from_slice(last.inode_rest);
         Ok(Key::File { serial: last.serial, end: 0 })
     }

@@ -1,4 +1,17 @@
 //! A page stays packed in memory just as it is stored, and is searched in place.
+//!
+//! It has all the values, then for each a key of 16 bytes and the offset of its end in 4, and then
+//! their number in 4, all little-endian.
+//!
+//! | Key | Its upper and lower 64 bits | Value |
+//! |---|---|---|
+//! | `Directory` | 0, 0 | The directory's inode |
+//! | `DirAllocator` | 0, 1 | The count of its subdirectories' serial numbers |
+//! | `AllDirty` | 0, 2 | None. It is only ever a dirty key, and says that the store need not have the head |
+//! | `Child` | 0, 3 + 2 × serial + 1 if of kind 1 | A count of writes that the head of a directory born here has had |
+//! | `Name` | 1, the upper 63 bits of the name's XXH3-64, and at least 3 | The name, and what it leads to |
+//! | `File` | 2 + inode number, 0 | The file's inode. ACLs are extended attributes |
+//! | `File` | 2 + inode number, layer × 2^60 + the offset of the extent's end | An extent: the bytes themselves, or a place in a block with its BLAKE3 hash. The layer is 0 unless the file is being freed |
 
 use std::iter::Peekable;
 use std::ops::Range;

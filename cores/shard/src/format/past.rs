@@ -3,6 +3,16 @@
 //! In a volume that has any, each inode, name and extent ends with a [`Stamp`]. A value that a snapshot
 //! still needs when it is replaced moves to a **past key**, which says when that was. So it **spans** the
 //! eras from its stamp until then. Past keys sort after all others, and no live read looks at them.
+//!
+//! | Its upper and lower 64 bits | Value, before the stamp |
+//! |---|---|
+//! | Those of a live key | What that key had before it was changed in that era |
+//! | 2 + inode number, 2^64 − 1 | The cuts that hid extents of the file when a snapshot was taken |
+//! | 2^63 + inode number, the start of the BLAKE3 hash of the block's id | The file, and a block that only snapshots use. The block is deleted with this key |
+//! | 2^64 − 2, 2 × serial + 1 if of kind 1 | A directory born here, which must be pruned with this one |
+//!
+//! A page that has any adds 2^30 to its count, and each of its slots has 4 more bytes: the era of a
+//! past key, or zero. A removed directory keeps its head for as long as that has past keys.
 
 use std::ops::Range;
 

@@ -1,5 +1,9 @@
 //! A page as it is stored. From level 15 on it may be **packed**, as a series of **sections** that are
 //! each unpacked when a key in them is first wanted. See `journal/packed-pages.md`.
+//!
+//! A packed page ends with the byte 255. A section has up to 256 names or 64 other keys, and is
+//! unpacked by itself. It is a `SectionHeader`, its **rows**, and its **text**, which may be one frame
+//! of Zstandard.
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::ops::Range;
@@ -61,6 +65,10 @@ pub struct StoredPage {
 }
 
 impl StoredPage {
+    pub fn is_packed(&self) -> bool {
+        !self.packed.is_empty()
+    }
+
     pub fn plain(entries: &[(Key, &[u8])]) -> StoredPage {
         StoredPage { plain: Page::of(entries), ..StoredPage::default() }
     }

@@ -87,7 +87,7 @@ pub struct Record {
     /// a lost record from a late one.
     durable_below: u64,
     inos_drawn: u64,
-    edits: Vec<Edit>,
+    pub edits: Vec<Edit>,
     /// In the place of `edits`, if the group is too long for one record.
     part: Option<Part>,
 }
@@ -273,7 +273,7 @@ impl Log {
 
     /// Sends the witnesses what a reply waits for. If that cannot be done, the store is needed.
     fn poll_witnesses(&mut self, now: Tick, config: &Config, state: &State, io: &mut Io) {
-        if let Some(awaited) = self.witnesses.awaited() {
+        if let Some(awaited) = self.witnesses.awaited().filter(|_| self.witnesses.has_room()) {
             self.close_batch(now, state);
             if !(self.may_answer_early(now) && self.witnesses.send(now, self.term, config, io)) {
                 self.need(awaited);

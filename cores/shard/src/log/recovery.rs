@@ -16,7 +16,7 @@ use baton_protocol::message::Reach;
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::store::{Condition, Version};
 use baton_protocol::witness::{FromWitness, LogMark};
-use baton_protocol::{Id, Level, SessionId, Tick, stretch_for_drift};
+use baton_protocol::{Id, Level, SessionId, Sighting, Tick, stretch_for_drift};
 use bytes::Bytes;
 
 use super::anchor::{BEHIND, Note, anchor_key};
@@ -44,7 +44,10 @@ enum Phase {
         log_exists: bool,
     },
     ProbingLog,
-    Claiming,
+    /// While the claim is refused, the end of the log is looked at once, so that its leases run meanwhile.
+    Claiming {
+        has_looked: bool,
+    },
     Loading(Loading),
     Replaying {
         read: BTreeMap<u64, Option<Bytes>>,
@@ -115,6 +118,8 @@ pub struct Recovery {
     last_dated: Tick,
     /// By then the extension of the last of them has passed, if it has one.
     extended_until: Tick,
+    /// The newest record that was seen before the claim was won. It tells of its writer's clock as a heartbeat does.
+    glimpse: Option<Sighting>,
     state: State,
     position: u64,
     anchor: Option<Note>,
@@ -165,6 +170,7 @@ impl Recovery {
             claimed: now,
             last_dated: now,
             extended_until: Tick(0),
+            glimpse: None,
             state: State::new(config.id),
             position: 0,
             anchor: None,
@@ -200,6 +206,15 @@ impl Recovery {
     /// Called at every tick.
     pub fn poll(&mut self, now: Tick, config: &Config, io: &mut Io) {
         match self.phase {
+            Phase::Claiming { has_looked: false }
+                if io.refusal_of(|it| it == Purpose::Log(LogIo::WriteClaim)).is_some() =>
+            {
+                self.phase = Phase::Claiming { has_looked: true };
+                let last = self.least_end.max(self.noted_end).unwrap_or(0).saturating_sub(1);
+                for position in last..last.saturating_add(READ_AHEAD) {
+                    io.get(Purpose::Log(LogIo::Read(position)), record_key(config.id, position));
+                }
+            }
             Phase::Sealing => self.seal_or_fence(now, config, io),
             Phase::Outwaiting { fence_started } => self.confirm(now, fence_started, config, io),
             _ => {}
@@ -229,6 +244,20 @@ impl Recovery {
             (LogIo::Probe, _) => {
                 self.sealing.probed(now, config);
                 return Ok(None);
+            }
+            (LogIo::Read(position), _) if matches!(self.phase, Phase::Claiming { .. }) => {
+                if let Answer::Found(body, _) = answer
+                    && self.glimpse.is_none_or(|it| it.position < position)
+                    && let Ok(Record { term, dated, .. }) =
+                        open(&record_key(config.id, position), &body)
+                {
+                    self.glimpse = Some(Sighting { term, theirs: dated, ours: now, position });
+                }
+                return Ok(None);
+            }
+            (LogIo::WriteClaim, _) => {
+                io.cancel(|purpose| matches!(purpose, Purpose::Log(LogIo::Read(_))));
+                (what, answer)
             }
             (LogIo::ReadDeposit, _) => {
                 self.sealing.deposit_read(answer, &self.state, config)?;
@@ -276,7 +305,7 @@ impl Recovery {
             (Phase::ProbingLog, ..) => {
                 self.read_claim(Phase::ReadingClaim { log_exists: true }, config, io);
             }
-            (Phase::Claiming, _, Answer::Won(version)) => {
+            (Phase::Claiming { .. }, _, Answer::Won(version)) => {
                 self.claim_version = Some(version);
                 (self.claimed, self.last_dated) = (now, now);
                 self.position = self.claim.replay_from();
@@ -291,7 +320,9 @@ impl Recovery {
             }
             // The old owner may only have noted a checkpoint. A rival would have raised the term,
             // and `stake` then gives way.
-            (Phase::Claiming, LogIo::WriteClaim, Answer::Lost) if config.succeeds.is_some() => {
+            (Phase::Claiming { .. }, LogIo::WriteClaim, Answer::Lost)
+                if config.succeeds.is_some() =>
+            {
                 self.read_claim(Phase::ReadingClaim { log_exists: true }, config, io);
             }
             (Phase::Loading(loading), LogIo::ReadCheckpoint(part), Answer::Found(body, _)) => {
@@ -376,7 +407,7 @@ impl Recovery {
         }
         let term = old.term.max(config.least_term()) + 1;
         self.claim = Claim { term, host: config.host.clone(), nonce: config.nonce, ..old };
-        self.phase = Phase::Claiming;
+        self.phase = Phase::Claiming { has_looked: false };
         let key = Claim::key(config.id);
         io.put(
             Purpose::Log(LogIo::WriteClaim),
@@ -413,8 +444,9 @@ impl Recovery {
             if record.term >= self.claim.term {
                 return Err(Stop::Deposed);
             }
-            let sighting = config.sighting.filter(|it| it.term == record.term);
-            self.last_dated = sighting.map_or(now, |it| it.latest(record.dated).min(now));
+            let sightings = config.sighting.iter().chain(&self.glimpse);
+            let of_its_writer = sightings.filter(|it| it.term == record.term);
+            self.last_dated = of_its_writer.map(|it| it.latest(record.dated)).fold(now, Tick::min);
             self.extended_until = match record.extension {
                 Duration::ZERO => Tick(0),
                 _ if is_off(Defence::SuccessorWaitsOutExtensions) => Tick(0),

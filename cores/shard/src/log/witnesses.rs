@@ -21,6 +21,8 @@ use crate::timing::Timing;
 
 /// A witness that takes longer than this is not waited for: the append starts beside it.
 const LATE: Duration = Duration::from_millis(2);
+/// While so many orders are unanswered, further edits wait and then share one. Each costs four packets.
+const ORDERS_IN_FLIGHT: usize = 2;
 
 #[derive(Default)]
 pub struct Witnesses {
@@ -33,6 +35,8 @@ pub struct Witnesses {
     unstored: VecDeque<Unstored>,
     sent: usize,
     sent_bytes: usize,
+    /// The last edit of each of the latest orders, the oldest first.
+    ordered: [Lsn; ORDERS_IN_FLIGHT],
     stored: Lsn,
     stored_inos_drawn: u64,
     /// The last edit that a reply waits for, and that the witnesses may vouch for.
@@ -147,6 +151,11 @@ impl Witnesses {
         self.unstored.push_back(Unstored { through, inos_drawn, made: now, sent: now, batch });
     }
 
+    /// Whether another order may go. If none may for long, the witnesses are [late](Self::late_at).
+    pub fn has_room(&self) -> bool {
+        self.ordered[0] <= self.witnessed.max(self.stored)
+    }
+
     /// Sends the witnesses the batches that they lack. Returns whether all that a reply waits for
     /// has been sent.
     pub fn send(&mut self, now: Tick, term: u64, config: &Config, io: &mut Io) -> bool {
@@ -161,7 +170,9 @@ impl Witnesses {
             batches.push(batch.clone());
             next.sent = now;
         }
-        if !batches.is_empty() {
+        if let Some(last) = batches.last() {
+            self.ordered[0] = Lsn(last.through);
+            self.ordered.rotate_left(1);
             for WitnessId { server, .. } in pair {
                 self.tell(now, server, (config.id, term), batches.clone(), io);
             }

@@ -174,7 +174,7 @@ impl Compaction {
     fn start_rewriting(&mut self, cx: &mut Context, window: Window, old: Vec<Extent>) {
         self.blocks_made += 1;
         // No client has session zero, and no other start of any shard has this token.
-        let token = Token(cx.log.term << 16 | u64::from(cx.config.id.0));
+        let token = Token::of_term(cx.config.id, cx.log.term);
         // But a client's disk cache may have known another file system, or this one before a restore.
         let number = (cx.config.nonce >> 16) + self.blocks_made;
         let block = BlockId { session: SessionId(0), token, number };

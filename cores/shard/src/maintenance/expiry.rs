@@ -33,7 +33,7 @@ pub fn expire_hold(
         let (is_evicted, credential) = (hold.is_evicted, hold.credential);
         let may_have_lost = hold.buffers();
         let next = BlockId { session, token: hold.token, number: hold.next_block };
-        let may_have_uploaded = hold.grant.is_some() && !id.is_directory();
+        let may_have_written = hold.grant.is_some();
         if may_have_lost {
             let record =
                 losses::recording(cx, &clients.sessions, (id, session), (credential, false));
@@ -61,7 +61,8 @@ pub fn expire_hold(
         if may_have_lost {
             losses::announce(cx, &clients.sessions, (id, session));
         }
-        if may_have_uploaded {
+        cx.io.counters.expiries += u64::from(may_have_written);
+        if may_have_written && !id.is_directory() {
             cx.io.report(Event::Abandoned { file: id, next });
         }
         if !keeps_locks {

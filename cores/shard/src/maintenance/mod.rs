@@ -24,7 +24,7 @@ use crate::context::Context;
 use crate::migration::Exporter;
 use crate::sessions::{ClientSession, Sessions};
 use crate::state::{SESSION_MEMORY, ServiceTime};
-use crate::storage::{WriteBack, pass_count_to_birthplace};
+use crate::storage::{WriteBack, is_hurried, pass_count_to_birthplace};
 use crate::waiting::{MaintenanceJob, Work};
 use crate::writers::{Evictions, Liveness, losses};
 
@@ -60,7 +60,7 @@ impl Maintenance {
         let (dirty, limits) = (&cx.state.own.dirty, &cx.config.limits);
         // Writing a directory costs about the same however little of it has changed. So in a hurry,
         // those with less than half their share wait for more.
-        let is_hurried = cx.writable_bytes() > limits.dirty_bytes / 2;
+        let is_hurried = is_hurried(cx);
         if !is_hurried && cx.now() < self.dirty_rest_until {
             return;
         }

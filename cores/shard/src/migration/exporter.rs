@@ -2,9 +2,9 @@
 //! something to.
 //!
 //! ```text
-//! Offered ──► Accepted ──► Committed ──► Delivering ──► (none, once the importer has logged it)
-//!    └───────────┴─► (none, if the move is dropped)
-//!                          after a takeover: Inherited ──► (none)
+//! Thinning ◄─► Offered ──► Accepted ──► Committed ──► Delivering ──► (none, once the importer has logged it)
+//!    └────────────┴───────────┴─► (none, if the move is dropped)
+//!                                       after a takeover: Inherited ──► (none)
 //! ```
 
 use std::collections::BTreeMap;
@@ -20,7 +20,7 @@ use crate::interface::Event;
 use crate::peer::{Bundle, ExportedCaps, Message};
 use crate::routing::Routing;
 use crate::state::{Edit, ExportedState, Lsn, PrecopyCursor, ServiceTime};
-use crate::storage::{Cache, may_part_from_birthplace};
+use crate::storage::{Cache, is_hurried, may_part_from_birthplace};
 use crate::waiting::Wait;
 use crate::writers::Evictions;
 
@@ -32,6 +32,8 @@ const BUNDLE_DIRTY_MAX: usize = 56 << 20;
 const BUNDLE_REST_MAX: usize = 192 << 20;
 
 enum Export {
+    /// The region's idle capability tables are being recalled, from this home on. Then it is offered anew.
+    Thinning(Offer, Id),
     /// The importer has not answered yet.
     Offered(Offer),
     /// The shard still serves the subtree, and sends its dirty keys ahead if there are many.
@@ -48,8 +50,16 @@ enum Export {
 struct Offer {
     dir: Id,
     made: Tick,
-    /// When the importer last logged a chunk, or else the same.
+    /// When it was last thinned, or the importer last logged a chunk, or else the same.
     advanced: Tick,
+    /// Its capability tables have been counted, and thinned if there were too many.
+    is_weighed: bool,
+}
+
+impl Offer {
+    fn new(dir: Id, now: Tick) -> Offer {
+        Offer { dir, made: now, advanced: now, is_weighed: false }
+    }
 }
 
 #[derive(Clone)]
@@ -70,7 +80,9 @@ impl Export {
     /// The move's offer, as long as the move can still be dropped.
     fn offer(&self) -> Option<Offer> {
         match *self {
-            Export::Offered(offer) | Export::Accepted(offer, _) => Some(offer),
+            Export::Thinning(offer, _) | Export::Offered(offer) | Export::Accepted(offer, _) => {
+                Some(offer)
+            }
             Export::Committed(_) | Export::Delivering(..) | Export::Inherited(_) => None,
         }
     }
@@ -121,8 +133,7 @@ impl Exporter {
             && !self.moves.contains_key(&to)
             && self.moves.values().filter_map(Export::offer).all(|offer| offer.dir != dir)
         {
-            self.moves
-                .insert(to, Export::Offered(Offer { dir, made: cx.now(), advanced: cx.now() }));
+            self.moves.insert(to, Export::Offered(Offer::new(dir, cx.now())));
             tell_offer(cx, dir, to);
             // Starts any read that the move needs while the offer is on its way.
             may_part_from_birthplace(cx, cache, dir);
@@ -191,13 +202,21 @@ impl Exporter {
             return None;
         }
         let Export::Accepted(_, series) = export else {
-            tell_offer(cx, dir, to);
+            if let Export::Offered(_) = export {
+                tell_offer(cx, dir, to);
+            }
             return None;
         };
         if !may_part_from_birthplace(cx, cache, dir) {
             return None;
         }
         let region = cx.state.ownership.region(dir);
+        let is_held_back = cx.freezes.hold_back(&region);
+        // Changes may need write-back long before the snapshot lets the move go on.
+        if is_held_back && is_hurried(cx) {
+            *series = None;
+            return None;
+        }
         let is_due = waited > cx.timing().precopy_limit()
             || series.is_none() && cx.state.own.dirty.bytes_in(&region) <= rest_bytes(cx);
         if !is_due {
@@ -209,7 +228,7 @@ impl Exporter {
                 return None;
             }
         }
-        if cx.freezes.hold_back(&region) {
+        if is_held_back {
             return None;
         }
         // The importer's log would not have the keys that only ours has.
@@ -259,8 +278,35 @@ impl Exporter {
         self.moves = cx.state.outbox.keys().map(|to| (*to, inherited())).collect();
     }
 
+    /// Puts off the offers of regions that have too many capability tables, and thins those.
+    fn thin(&mut self, cx: &mut Context, Clients { caps, sessions, .. }: &mut Clients) {
+        for (&to, export) in &mut self.moves {
+            if let Export::Offered(offer) = export
+                && !std::mem::replace(&mut offer.is_weighed, true)
+                && caps.needs_thinning(cx, &cx.state.ownership.region(offer.dir))
+            {
+                *export = Export::Thinning(*offer, offer.dir);
+            }
+            let Export::Thinning(Offer { dir, made, advanced, .. }, next) = export else {
+                continue;
+            };
+            let (region, now) = (cx.state.ownership.region(*dir), cx.now());
+            let rest = caps.thin(cx, sessions, &region, *next);
+            match rest.or_else(|| caps.needs_thinning(cx, &region).then_some(*dir)) {
+                Some(home) if now - *made < cx.timing().longest_precopy() => {
+                    (*next, *advanced) = (home, now)
+                }
+                _ => {
+                    tell_offer(cx, *dir, to);
+                    *export = Export::Offered(Offer { is_weighed: true, ..Offer::new(*dir, now) });
+                }
+            }
+        }
+    }
+
     /// Sends the bundles whose exports have become durable, and those that are due again.
     pub fn send_bundles(&mut self, cx: &mut Context, clients: &mut Clients) {
+        self.thin(cx, clients);
         let now = cx.now();
         for (&to, export) in &mut self.moves {
             let Some((number, whole)) = cx.state.outbox.get(&to).cloned() else { continue };
@@ -285,7 +331,7 @@ impl Exporter {
                     (resend, Some(caps.clone()), now - *taken)
                 }
                 Export::Inherited(resend) => (resend, None, cx.served().since(ServiceTime::START)),
-                Export::Offered(_) | Export::Accepted(..) | Export::Committed(_) => continue,
+                _ => continue,
             };
             if now < resend.due {
                 continue;
@@ -364,8 +410,11 @@ fn fits_in_a_bundle(cx: &Context, cache: &Cache, dir: Id) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use baton_protocol::message::Cap;
+
     use super::*;
     use crate::format::Key;
+    use crate::ids::ClientId;
     use crate::testkit::*;
 
     #[test]
@@ -392,5 +441,28 @@ mod tests {
         exporter.send_bundles(&mut cx, &mut clients);
         exporter.check_invariants(&cx);
         assert_eq!((told(&mut cx), cx.owns(dir)), (vec!["bundle"], false));
+    }
+
+    #[test]
+    fn a_crawlers_tables_are_recalled_before_the_commit_and_a_crowds_are_not() {
+        let (mut cx, mut cache, mut routing) = (context(), Cache::default(), Routing::default());
+        let (mut clients, mut exporter, dir) =
+            (Clients::new(cx.timing()), Exporter::default(), directory());
+        routing.set_peers(vec![cx.config.id, OTHER_SHARD]);
+        for serial in 0..20_000 {
+            let visited = dir.subdirectory(serial, baton_protocol::Ino(2));
+            clients.caps.grant(Cap::Home(visited), ClientId(0), cx.now());
+        }
+        (0..100).for_each(|it| clients.caps.grant(Cap::Home(dir), ClientId(it), cx.now()));
+        (0..100).for_each(|_| pass(&mut cx, LEASE / 2));
+
+        exporter.offer(&mut cx, &mut cache, &routing, dir, OTHER_SHARD);
+        let mut turn = || {
+            exporter.send_bundles(&mut cx, &mut clients);
+            clients.caps.check_invariants();
+            exporter.accepted(&mut cx, OTHER_SHARD, dir)
+        };
+        assert!(matches!((0..100).find(|_| turn()), Some(10..)));
+        assert_eq!(clients.caps.count(), 100);
     }
 }

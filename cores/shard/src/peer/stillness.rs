@@ -12,6 +12,8 @@ const RUN_MIN: u32 = 8;
 const GAPS: u32 = 3;
 /// After so many names have been granted singly with no change between them, a listing is the cheaper way.
 const SINGLE_NAMES_MAX: u32 = 64;
+/// So many show what a crowd wants of the directory.
+const SAMPLE: u32 = 16;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stillness {
@@ -35,6 +37,11 @@ impl Stillness {
         let run = gap.map(|gap| (self.changes.saturating_add(1), self.longest_gap.max(gap)));
         let (changes, longest_gap) = run.unwrap_or((1, Duration::ZERO));
         *self = Stillness { changes, longest_gap, ..Stillness::default() };
+    }
+
+    /// Whether a crowd has come for single names since the last of several changes.
+    pub fn is_followed_by_a_crowd(&self) -> bool {
+        self.changes > 1 && self.single_names >= SAMPLE
     }
 
     pub fn needed(&self, at_most: Duration) -> Duration {

@@ -241,7 +241,7 @@ impl Handler<'_> {
                 return Err(Error::NotDirectory.into());
             }
             Op::Lookup { dir, ref name, whole } => {
-                let entry = if whole && facts.listing(dir)? {
+                let entry = if whole && facts.listing_if_worth_it(dir)? {
                     let found = facts.view.name(dir, name.hashed())?;
                     found.map(|(_, entry)| entry).filter(|entry| entry.id.home() != dir)
                 } else {
@@ -253,7 +253,7 @@ impl Handler<'_> {
             }
             Op::GetAttr { id, whole } => {
                 facts.inode(id)?;
-                _ = whole && facts.listing(id)?;
+                _ = whole && facts.listing_if_worth_it(id)?;
             }
             Op::Layout { id, offset, len, neighbours } => {
                 let inode = facts.view.inode(id)?;
@@ -286,6 +286,11 @@ impl Handler<'_> {
         }
         if facts.has_listed(op.target()) {
             facts.tree_of_a_crowd(op.target(), &admitted.rights.scope);
+        }
+        if let Op::Lookup { dir, ref name, .. } = *op
+            && let Ok(Some((_, entry))) = facts.view.name(dir, name.hashed())
+        {
+            facts.rest_of_a_path(dir, entry, &admitted.rights.scope);
         }
         let (facts, after) = facts.grant();
         let listings = facts.iter().filter(|fact| matches!(fact, Fact::Listing { .. }));

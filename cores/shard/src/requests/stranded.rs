@@ -3,6 +3,16 @@
 //! A read is answered from the stored state if it can be. Of a change, an ordinary refusal is logged,
 //! so that no other copy of the request can succeed later. Without a log the shard can only drop the
 //! request and say what it knows. The client decides the rest.
+//!
+//! While its log is refused:
+//!
+//! - **Buffering writers are asked as ever.** Service time stands still, so a writer counts as silent
+//!   once the shard has answered reads for *R* without a word from it.
+//! - **A shard tells the other shards** (`LogRefused`). They begin no transaction with it, abort those
+//!   that have no verdict, and drop the requests that wait for one that has.
+//! - **A server whose claim is refused takes links all the same,** and drops every request. The other
+//!   servers name it to clients as the shard's *claimant*. So they do the first that would take a shard
+//!   but for its damaged claim.
 
 use baton_protocol::message::{Cap, Fate};
 use baton_protocol::sabotage::{Defence, is_off};

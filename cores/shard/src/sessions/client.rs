@@ -13,6 +13,7 @@ use super::window::{Admission, FlowWindow};
 use crate::context::Context;
 use crate::interface::{ClientStatus, LinkId};
 use crate::io::{Io, StoreRefusal};
+use crate::notices::Haste;
 use crate::state::{Lsn, ServiceTime};
 
 /// How many messages are kept for a client that came with a move and has not linked yet.
@@ -225,6 +226,16 @@ impl ClientSession {
             Link::Awaited(backlog) if backlog.len() < BACKLOG_MAX => backlog.push(message),
             Link::Awaited(_) | Link::Broken => self.link = Link::Broken,
         }
+    }
+
+    /// Sends a [notice](crate::notices).
+    pub fn notify(&mut self, notice: ToClient, haste: Haste, cx: &mut Context) {
+        let now = cx.now();
+        let urgent = match self.link {
+            Link::Up(link) => cx.io.notices.hold(now, link, notice, haste),
+            _ => Some(notice),
+        };
+        urgent.into_iter().for_each(|notice| self.send(notice, &mut cx.io));
     }
 
     /// Takes a request on, unless it is here already or does not fit in the client's window.

@@ -27,6 +27,7 @@ use self::window::FlowWindow;
 use crate::context::Context;
 use crate::ids::ClientId;
 use crate::interface::{ClientStatus, Effect, LinkId};
+use crate::notices::Haste;
 use crate::peer::{ExportedClient, Message};
 use crate::state::Lsn;
 use crate::waiting::Wait;
@@ -164,6 +165,7 @@ impl Sessions {
         let id = *self.by_link.get(&link)?;
         let client = self.all.get_mut(&id)?;
         (client.heard, client.heard_at) = (cx.served(), cx.now());
+        cx.io.notices.heard(link);
         cx.hearing.client_spoke(client.heard_at, cx.config.timing());
         Some((id, client))
     }
@@ -286,12 +288,12 @@ impl Sessions {
     pub fn export(
         &mut self,
         cx: &mut Context,
-        client: ClientId,
+        (client, haste): (ClientId, Haste),
         (id, region, to): (MoveId, &Region, ShardId),
     ) -> Option<ExportedClient> {
         let client = self.all.get_mut(&client)?;
         client.withdraw_region(region);
-        client.send(ToClient::Moved { id, region: region.clone(), to }, &mut cx.io);
+        client.notify(ToClient::Moved { id, region: region.clone(), to }, haste, cx);
         if !client.exported_to.contains(&to) {
             client.exported_to.push(to);
         }
@@ -300,12 +302,13 @@ impl Sessions {
         Some(ExportedClient { session: client.session, lease_left, silent_for })
     }
 
-    /// Adopts a client that was exported at least `age` ago.
+    /// Adopts one of so many `clients` that were exported at least `age` ago.
     pub fn import(
         &mut self,
         cx: &mut Context,
         (exported, age): (ExportedClient, Duration),
         (id, region): (MoveId, &Region),
+        clients: usize,
     ) -> ClientId {
         let (client_id, client) = self.find_or_add(exported.session);
         if !is_off(Defence::LeasesMove) {
@@ -313,7 +316,10 @@ impl Sessions {
             let until = cx.now() + exported.lease_left.saturating_sub(age);
             client.lease_until = client.lease_until.max(until);
         }
-        client.send(ToClient::Adopted { id, region: region.clone() }, &mut cx.io);
+        // It renews here once it has its `Moved`, unless it just has. Being told sooner would cost it its cache.
+        let has_asked = cx.now() - client.heard_at < cx.timing().time_to_answer();
+        let haste = if has_asked { Haste::InTurn } else { Haste::None }.among(clients, &cx.config);
+        client.notify(ToClient::Adopted { id, region: region.clone() }, haste, cx);
         // A writer may buffer for a lease from when its session was heard, by whichever shard.
         client.heard = client.heard.max(cx.served().earlier_by(exported.silent_for));
         client_id
@@ -336,6 +342,8 @@ impl Sessions {
 
 #[cfg(test)]
 mod tests {
+    use baton_protocol::witness::WitnessId;
+
     use super::*;
     use crate::state::Edit;
     use crate::testkit::*;
@@ -366,6 +374,26 @@ mod tests {
         sessions.release_replies(&mut cx);
         assert_eq!(sent(&mut cx).len(), 1);
         assert_eq!(sessions.last_lease(), cx.now() + LEASE);
+    }
+
+    #[test]
+    fn edits_share_an_order_to_the_witnesses_while_two_are_unanswered() {
+        let (mut cx, servers) = (context(), [ShardId(1), ShardId(2)]);
+        let pair = servers.map(|server| WitnessId { server, incarnation: 1 });
+        let (now, timing, stored) = (cx.now(), cx.timing(), Lsn(0));
+        let mut witnesses = crate::log::Log::default().witnesses;
+        witnesses.set_candidates(&servers);
+        witnesses.name(Some(pair), stored);
+        for _ in 0..2 {
+            assert!(witnesses.has_room());
+            let edit = Edit::Put { home: Id::ROOT, key: Default::default(), value: None };
+            witnesses.add(now, (&[edit], 64), 0);
+            witnesses.send(now, 1, &cx.config, &mut cx.io);
+        }
+        assert!(!witnesses.has_room());
+        pair.into_iter().for_each(|witness| witnesses.heard(now, witness, Lsn(stored.0 + 1)));
+        witnesses.advance(now, timing);
+        assert!(witnesses.has_room());
     }
 
     #[test]

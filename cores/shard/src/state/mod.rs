@@ -50,7 +50,6 @@ pub use self::packed_puts::PackedPuts;
 use self::precopy::PrecopyBuffer;
 pub use self::precopy::PrecopyCursor;
 pub use self::snapshots::{Catalog, Eras, SnapshotEdit, Snapshots};
-#[cfg(test)]
 pub use self::tail::Table;
 use self::terms::Terms;
 pub use self::terms::{NUMBERS_AT_RISK, WitnessPair};

@@ -42,6 +42,21 @@ pub enum Table {
     Snapshots(Snapshots),
 }
 
+impl SubtreeState {
+    pub fn tail(&self) -> Vec<Table> {
+        let SubtreeState { holds, losses, names, volumes, usage, snapshots, .. } = self;
+        let mut tail = Vec::from_iter((!losses.is_empty()).then(|| Table::Losses(losses.clone())));
+        tail.extend((!names.is_empty()).then(|| Table::Names(names.clone())));
+        tail.extend((volumes.revision > 0).then(|| Table::Volumes(volumes.clone())));
+        tail.extend((!usage.is_empty()).then(|| Table::Usage(usage.clone())));
+        let shown = Vec::from_iter(holds.iter().filter(|(_, it)| it.is_shown).map(|(key, _)| *key));
+        tail.extend((!shown.is_empty()).then_some(Table::Shown(shown)));
+        let has_snapshots = *snapshots != Snapshots::default();
+        tail.extend(has_snapshots.then(|| Table::Snapshots(snapshots.clone())));
+        tail
+    }
+}
+
 impl Serialize for SubtreeState {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let SubtreeState {
@@ -54,20 +69,13 @@ impl Serialize for SubtreeState {
             transactions,
             intents,
             head_counts,
-            losses,
-            names,
-            volumes,
-            usage,
-            snapshots,
+            losses: _,
+            names: _,
+            volumes: _,
+            usage: _,
+            snapshots: _,
         } = self;
-        let mut tail = Vec::from_iter((!losses.is_empty()).then(|| Table::Losses(losses.clone())));
-        tail.extend((!names.is_empty()).then(|| Table::Names(names.clone())));
-        tail.extend((volumes.revision > 0).then(|| Table::Volumes(volumes.clone())));
-        tail.extend((!usage.is_empty()).then(|| Table::Usage(usage.clone())));
-        let shown = Vec::from_iter(holds.iter().filter(|(_, it)| it.is_shown).map(|(key, _)| *key));
-        tail.extend((!shown.is_empty()).then_some(Table::Shown(shown)));
-        let has_snapshots = *snapshots != Snapshots::default();
-        tail.extend(has_snapshots.then(|| Table::Snapshots(snapshots.clone())));
+        let tail = self.tail();
         let mut head_counts = Cow::Borrowed(head_counts);
         if !tail.is_empty() {
             head_counts.to_mut().extend([mark()]);

@@ -388,10 +388,16 @@ impl Cache {
         let Some(has_anchor) = has_anchor.or(is_vouched_for.then_some(true)) else {
             return self.load_with_anchor(home, io);
         };
+        let keys = dirty.range(home, Key::default()..Key::END);
         let fault = match evidence {
             // Its creation has landed after the directory had died.
             Evidence::NoHead if head.is_created_whole() && !dirty.has_a_value(home) => {
                 head.page = StoredPage::default();
+                None
+            }
+            // It had been lost, and has been put back since the directory died.
+            Evidence::NoHead if keys.map(|(key, _)| key).eq([Key::AllDirty]) => {
+                (head.page, head.leaves) = Default::default();
                 None
             }
             Evidence::NoHead | Evidence::Perhaps(None) => None,

@@ -13,4 +13,4 @@ pub use self::absence::{
 };
 pub use self::cache::{Cache, Evidence, Loaded};
 pub use self::collector::Collector;
-pub use self::write_back::{BULK_EXTENTS, WriteBack};
+pub use self::write_back::{BULK_EXTENTS, WriteBack, is_hurried};

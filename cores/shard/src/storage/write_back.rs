@@ -346,7 +346,8 @@ impl WriteBack {
     }
 }
 
-fn is_hurried(cx: &Context) -> bool {
+/// Whether so much is dirty that changes may soon have to wait for write-back.
+pub fn is_hurried(cx: &Context) -> bool {
     cx.writable_bytes() > cx.config.limits.dirty_bytes / 2
 }
 

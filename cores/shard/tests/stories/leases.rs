@@ -48,6 +48,20 @@ fn a_reader_that_renews_but_never_answers_costs_one_lease() {
 }
 
 #[test]
+fn a_reader_whose_lease_was_about_to_end_is_not_called_slow() {
+    for (idle, is_slow) in [(Duration::ZERO, true), (LEASES.read * 7 / 8, false)] {
+        let mut stage = Stage::new();
+        let id = stage.make(A, Id::ROOT, "texture", Kind::File).id;
+        stage.call(READER, A, Op::GetAttr { id, whole: false });
+        stage.pass(idle);
+
+        let change = stage.ask(WRITER, A, chmod(id, 0o600));
+        assert!(!stage.await_reply(WRITER, A, &change).1.is_zero());
+        assert_eq!(stage.events.iter().any(|it| matches!(it, Event::SlowReader { .. })), is_slow);
+    }
+}
+
+#[test]
 fn a_reader_whose_link_broke_is_asked_again_on_its_next() {
     let mut stage = Stage::new();
     let id = stage.make(A, Id::ROOT, "texture", Kind::File).id;

@@ -14,6 +14,8 @@ mod levels;
 mod losses;
 mod many_files;
 mod mappings;
+mod notices;
+mod publishing;
 mod removals;
 mod rights;
 mod stage;

@@ -49,3 +49,22 @@ fn a_directory_that_has_been_reaped_is_not_moved() {
     assert_eq!(moved.outcome, Err(Error::Stale));
     assert_eq!(stage.status(A).counters.exports, 0);
 }
+
+/// Its owner keeps only the evidence of its death, until the owner of its birthplace takes it.
+#[test]
+fn an_old_head_that_is_put_back_brings_no_dead_directory_back() {
+    let mut stage =
+        Stage::with(Limits { dirty_age: 10 * STEP, cache_bytes: 0, ..Limits::default() });
+    let gone = stage.make(A, Id::ROOT, "gone", Kind::Directory);
+    stage.pass(LEASES.read);
+    let key = format!("dir/{}", gone.id);
+    let head = stage.store[&key].clone();
+    stage.hand_over(gone.id, A, B);
+    remove(&mut stage, gone);
+    stage.losing = Some("offer");
+    stage.pass_quickly(2 * LEASES.write);
+    assert!(stage.store.insert(key.clone(), head).is_none());
+    stage.pass(LEASES.read);
+    assert_eq!(stage.inode(B, gone.id), Err(Error::Stale));
+    assert!(!stage.store.contains_key(&key));
+}

@@ -23,8 +23,8 @@ use rustix::io::Errno;
 
 pub(crate) use self::trigger::Trigger;
 use self::trigger::{Device, Firing};
-use crate::request::OWN_FILE;
 use crate::unstarted::Unstarted;
+use crate::wire::OWN_FILE;
 use crate::{InodeProbe, Kernel, Operation, Reply, RequestId, own_file, side_process, sys};
 
 pub(crate) struct Sentinel {

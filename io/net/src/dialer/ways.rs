@@ -62,7 +62,7 @@ impl Dialer {
         let path = Path { shard, relay: None, is_one_way };
         let is_shunned = self.0.ways.lock().shunned.contains_key(&host.shard);
         if !is_shunned && let Ok(stream) = self.open(&host.address).await {
-            let greeted = greeting::call(stream, None, self.credential(), hello);
+            let greeted = greeting::call(stream, None, self.credential_for(host), hello);
             let greeted = timeout(*patience, greeted).await.unwrap_or_else(|_| {
                 *patience *= 2;
                 Err(Error::Silent)
@@ -233,7 +233,9 @@ impl Dialer {
     ) -> Result<(), Error> {
         let stream = names::connect_with(&relay.unwrap_or(host).address, packets).await?;
         let hello = self.hello(Purpose::Echo { to: host.shard, bytes: vec![0; bytes] });
-        match greeting::call(stream, relay.map(|_| host.shard), self.credential(), &hello).await? {
+        match greeting::call(stream, relay.map(|_| host.shard), self.credential_for(host), &hello)
+            .await?
+        {
             (_, Welcome::Echo(_)) => Ok(()),
             _ => Err(Error::Junk),
         }

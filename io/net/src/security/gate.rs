@@ -16,9 +16,9 @@ use super::register::Register;
 use super::role::Holder;
 use super::{Authority, Credential, Role};
 use crate::connection::GREETING_MAX;
-use crate::greeting::{About, Arrival, Hello, Peer, Preamble, Purpose, Relay, SPOKEN, Welcome};
+use crate::greeting::{About, Arrival, Hello, Peer, Preamble, Purpose, Relay, Welcome};
 use crate::transport::{Socket, Transport};
-use crate::{Connection, Error, clock};
+use crate::{Connection, Error, clock, wire};
 
 const MISSING: &str = "this cluster wants a credential; get one from `baton credential issue`, \
                        and name its file in --credential or BATON_CREDENTIAL";
@@ -28,6 +28,8 @@ const HELLO_MAX: usize = 16 << 10;
 const RELEASE_MAX: usize = 40;
 
 pub struct Gate {
+    /// The one with which it answers.
+    pub own: Credential,
     acceptor: TlsAcceptor,
     /// Otherwise a caller without a credential may do anything.
     credential_required: bool,
@@ -51,7 +53,8 @@ struct Pass {
 
 impl Gate {
     pub fn new(own: &Credential, credential_required: bool) -> Gate {
-        Gate { acceptor: own.keys().acceptor.clone(), credential_required, known: Mutex::default() }
+        let acceptor = own.keys().acceptor.clone();
+        Gate { own: own.clone(), acceptor, credential_required, known: Mutex::default() }
     }
 
     /// Call it every few seconds. From then on, connections whose credential has been revoked or
@@ -108,7 +111,7 @@ impl Gate {
         if let Some(server) = beyond.filter(|_| admitted) {
             return Ok(Arrival::Relay(Relay::new(server, preamble, socket)));
         }
-        let wire = preamble.answer(&mut socket, SPOKEN).await?;
+        let wire = preamble.answer(&mut socket, wire::spoken()).await?;
 
         let (transport, holder) = match secure {
             true => self.shake_hands(socket).await?,
@@ -116,6 +119,7 @@ impl Gate {
             false => (Box::new(socket) as _, Err(Error::Refused(MISSING.into()))),
         };
         let mut connection = Connection::new(transport).limit(HELLO_MAX);
+        connection.peer.wire = wire;
         let hello: Hello = connection.recv().await?;
         let mut connection = connection.limit(GREETING_MAX);
         let release = hello.about.release.chars().filter(char::is_ascii_graphic).take(RELEASE_MAX);

@@ -14,7 +14,8 @@ pub struct SessionSecret([u8; 16]);
 impl SessionSecret {
     pub fn random() -> SessionSecret {
         let mut secret = [0; 16];
-        aws_lc_rs::rand::fill(&mut secret).expect("the kernel always has random bytes");
+        // The first use of AWS-LC's generator measures the processor's jitter, which is slow.
+        getrandom::fill(&mut secret).expect("the kernel always has random bytes");
         SessionSecret(secret)
     }
 

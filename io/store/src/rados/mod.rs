@@ -34,7 +34,7 @@ use crate::backend::{SILENCE, failure, if_present, on_a_thread, unavailable};
 use crate::lanes::Lanes;
 use crate::url::PoolUrl;
 use crate::{
-    Condition, Hedger, Listed, Listing, OpenError, Store, StoreError, StoreOp, StoreReply,
+    Condition, Hedger, Listed, Listing, OpenError, Share, Store, StoreError, StoreOp, StoreReply,
     StoreResult, Tour, Usage, Version, key,
 };
 
@@ -67,7 +67,8 @@ impl Rados {
         let pool = tokio::task::spawn_blocking(move || Pool::shared(&owned))
             .await
             .map_err(|error| OpenError::new(format!("{url}: {error}")))??;
-        let (lanes, segments) = (Lanes::new(LANE_WIDTH), Segments::new(pool));
+        let lanes = Lanes::new(LANE_WIDTH).with_more_pages(LANE_WIDTH);
+        let segments = Segments::new(pool);
         let canary = format!("probe/{:x}", fastrand::u64(..));
         let pace = Mutex::new(Pace::new(Instant::now()));
         let (has_had_figures, reads) = (false.into(), Hedger::new(LATE_READ, LANE_WIDTH as u32));
@@ -229,8 +230,8 @@ impl Store for Rados {
         self.reads.run(limits, |_| self.carry_out(op.clone(), None)).await
     }
 
-    fn tour(&self, prefix: &str, from: &str) -> Tour {
-        slices::tour(self.pool, prefix, from)
+    fn tour(&self, prefix: &str, from: &str, share: Share) -> Tour {
+        slices::tour(self.pool, prefix, from, share)
     }
 
     /// RADOS keeps no order among names, so this reads all of them, whatever the prefix.

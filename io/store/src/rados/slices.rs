@@ -10,11 +10,11 @@ use super::ffi::{Handle, ListItem};
 use super::pool::{Pool, check};
 use super::{LIST_BATCH, TALLY, segments};
 use crate::backend::{failure, on_a_thread};
-use crate::{Stop, Tour};
+use crate::{Share, Stop, Tour};
 
 const SLICES: usize = 1024;
 
-pub fn tour(pool: &'static Pool, prefix: &str, from: &str) -> Tour {
+pub fn tour(pool: &'static Pool, prefix: &str, from: &str, share: Share) -> Tour {
     let prefix = prefix.to_owned();
     let stops_in = move |number: usize| {
         let batches = stream::try_unfold(Slice::new(pool, number), |mut slice| {
@@ -29,7 +29,8 @@ pub fn tour(pool: &'static Pool, prefix: &str, from: &str) -> Tour {
         }
         Stop::Mark(_) => true,
     };
-    let stops = stream::iter(from.parse().unwrap_or(0)..SLICES).flat_map(stops_in);
+    let slices = (from.parse().unwrap_or(0)..SLICES).filter(move |it| share.has(*it));
+    let stops = stream::iter(slices).flat_map(stops_in);
     stops.try_filter(move |stop| std::future::ready(is_wanted(stop))).boxed()
 }
 

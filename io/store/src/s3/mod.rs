@@ -3,6 +3,7 @@
 mod errors;
 mod room;
 mod settings;
+mod tour;
 
 use std::time::Duration;
 
@@ -23,7 +24,7 @@ use self::settings::Settings;
 use crate::lanes::Lanes;
 use crate::url::BucketUrl;
 use crate::{
-    Condition, Listed, Listing, OpenError, Stop, Store, StoreError, StoreOp, StoreReply,
+    Condition, Listed, Listing, OpenError, Share, Store, StoreError, StoreOp, StoreReply,
     StoreResult, Tour, Usage, Version, key,
 };
 
@@ -195,21 +196,8 @@ impl Store for S3 {
             .boxed()
     }
 
-    /// A bucket lists its keys in order, so any of them is a mark.
-    fn tour(&self, prefix: &str, from: &str) -> Tour {
-        const LEG: usize = 50_000;
-        let (folder, prefix) = (folder_of(prefix), prefix.to_owned());
-        let objects = match from {
-            "" => self.bucket.list(Some(&folder)),
-            _ => self.bucket.list_with_offset(Some(&folder), &from.into()),
-        };
-        let keys = objects.map_err(failure).map_ok(|object| String::from(object.location));
-        let legs = keys.try_filter(move |key| ready(key.starts_with(&prefix))).try_chunks(LEG);
-        let stops = legs.map_err(|error| error.1).map_ok(|keys| {
-            let mark = keys.last().cloned().map(Stop::Mark);
-            futures::stream::iter(keys.into_iter().map(Stop::Key).chain(mark).map(Ok))
-        });
-        stops.try_flatten().boxed()
+    fn tour(&self, prefix: &str, from: &str, share: Share) -> Tour {
+        tour::tour(self.bucket.clone().into(), prefix, from, share)
     }
 
     async fn usage(&self) -> Result<Usage, StoreError> {

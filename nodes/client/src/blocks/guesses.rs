@@ -23,8 +23,6 @@ const CACHE_SHARE: usize = 3;
 const CACHE_MIN: usize = 16 << 20;
 /// A wait is taken to cost as much as fetching this.
 const WAIT_BYTES: usize = 256 << 10;
-/// A guess that is used earns so many times its bytes.
-const REWARD: usize = 3;
 /// More would stand in the way of what a reader is waiting for.
 const BYTES_IN_FLIGHT: u32 = 2 * SMALL_BLOCK;
 const BLOCKS_IN_FLIGHT: u32 = 16;
@@ -49,8 +47,9 @@ impl Credit {
         }
     }
 
+    /// It earns only what it has cost. With more, guesses that are mostly wrong would go on for ever.
     pub fn guess_was_used(&self, block: Block) {
-        self.earn(REWARD * block.len as usize);
+        self.earn(block.len as usize);
     }
 
     fn earn(&self, more: usize) {
@@ -58,14 +57,23 @@ impl Credit {
         *bytes = self.limit.min(*bytes + more);
     }
 
-    fn spend(&self, block: Block) -> Option<()> {
+    fn spend(&self, cost: usize) -> Option<()> {
         let mut bytes = self.bytes.lock();
-        *bytes = bytes.checked_sub(block.len as usize)?;
+        *bytes = bytes.checked_sub(cost)?;
         Some(())
     }
 }
 
 impl Driver {
+    /// A reader is about to wait for a small file's data. Returns whether its neighbours' is to come along.
+    pub fn wants_neighbours(self: &Arc<Self>, file: baton_protocol::Id) -> bool {
+        let (credit, is_crowded) = (&self.blocks.credit, self.host.is_crowded());
+        let can_afford = |bytes| {
+            !is_crowded && credit.spend((bytes as usize).saturating_sub(WAIT_BYTES)).is_some()
+        };
+        self.with(|core| core.wants_neighbours(file, can_afford))
+    }
+
     /// A reader is waiting for a block of this file.
     pub fn fetch_neighbours(self: &Arc<Self>, file: baton_protocol::Id) {
         if self.host.is_crowded() {
@@ -105,7 +113,7 @@ impl Driver {
         if cache.memory.lock().runs.contains_key(&(block, 0)) {
             return Some(Duration::ZERO);
         }
-        cache.credit.spend(block)?;
+        cache.credit.spend(block.len as usize)?;
         let (began, stripes) =
             (self.host.now(), cache.claim(self, block, block::stripes(0..block.len.into())));
         cache.memory.lock().note_guess(block);

@@ -118,6 +118,18 @@ impl BlockCache {
         self.capacity
     }
 
+    /// Drops what is here of the block. What is coming still comes.
+    pub(crate) fn evict(&self, block: Block) {
+        let mut memory = self.memory.lock();
+        let runs = memory.runs.range((block, 0)..=(block, u64::MAX));
+        for key in Vec::from_iter(runs.map(|(key, _)| *key)) {
+            if let Some(cost) = memory.costs.pop(&key) {
+                memory.remove(&key);
+                memory.bytes -= cost;
+            }
+        }
+    }
+
     /// Each run of stripes that is neither here nor coming is fetched in one request.
     pub(crate) fn claim(
         &self,

@@ -11,19 +11,29 @@ thread_local! {
     static QUEUED: RefCell<Option<Vec<Arc<Sender<ToShard>>>>> = const { RefCell::new(None) };
 }
 
-/// What its thread [sends](send) leaves when this is dropped, or sooner.
-pub(crate) struct Cork(());
+/// What its thread [sends](send) leaves when the outermost of these is dropped, or sooner.
+pub(crate) struct Cork {
+    is_outermost: bool,
+}
 
 impl Cork {
     pub fn new() -> Cork {
+        let is_outermost = QUEUED.with_borrow(Option::is_none);
         QUEUED.with_borrow_mut(|queued| _ = queued.get_or_insert_default());
-        Cork(())
+        Cork { is_outermost }
+    }
+
+    /// Lets everything leave now.
+    pub fn pull(mut self) {
+        self.is_outermost = true;
     }
 }
 
 impl Drop for Cork {
     fn drop(&mut self) {
-        QUEUED.take().into_iter().flatten().for_each(|link| link.flush());
+        if self.is_outermost {
+            QUEUED.take().into_iter().flatten().for_each(|link| link.flush());
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_fuse::{ALL_PAGES, NodeId};
+use baton_fuse::{ALL_PAGES, Errno, NodeId};
 use baton_kernel_cache::{Busy, Pages};
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Inode, Kind, Tick};
@@ -117,7 +117,7 @@ impl Files {
         now()
     }
 
-    /// For a reader, it fails if another mount keeps writes, and waits for no fetch that it can go around.
+    /// For a reader, it goes around fetches, and fails if another mount keeps writes or a removal has been lost.
     pub(super) async fn show_latest(
         &self,
         node: NodeId,
@@ -130,6 +130,9 @@ impl Files {
             false => self.client.getattr(id).await,
         };
         let inode = attr.inspect_err(|_| self.fall_behind(node))?.value;
+        if is_for_a_reader && id.is_directory() {
+            return if inode.nlink == 0 { Ok(()) } else { Err(Errno::STALE.into()) };
+        }
         self.caches.show_owner(node, &inode).await;
         if inode.kind != Kind::File {
             return Ok(());

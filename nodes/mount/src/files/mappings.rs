@@ -8,14 +8,14 @@ use std::sync::Arc;
 
 use baton_client::{Error, File};
 use baton_fuse::NodeId;
-use baton_kernel_cache::{Originals, Serial};
+use baton_kernel_cache::Originals;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, RwLock};
 use tokio::time::timeout;
 
-use super::{OpenFile, Piece};
+use super::Piece;
 use crate::convert::Result;
 use crate::kernel::{Caches, LOCK_PATIENCE};
 use crate::threads::{Pool, until};
@@ -70,14 +70,6 @@ impl Drop for Mappable {
     }
 }
 
-/// Pages that the kernel has asked for.
-pub struct Fetch {
-    node: NodeId,
-    bytes: Range<u64>,
-    thread: u32,
-    began: Serial,
-}
-
 impl Mappings {
     pub fn new(caches: Arc<Caches>, most_bytes: u64) -> Arc<Mappings> {
         Arc::new(Mappings {
@@ -117,21 +109,20 @@ impl Mappings {
         self.caches.until_none_is_held_back(node, starts).await
     }
 
-    pub async fn begin_fetch(&self, node: NodeId, bytes: Range<u64>, thread: u32) -> Fetch {
+    /// What it returns must be given the bytes before the kernel is.
+    pub async fn begin_fetch(
+        self: &Arc<Self>,
+        (node, thread): (NodeId, u32),
+        bytes: Range<u64>,
+    ) -> impl FnOnce(&[Bytes]) {
         let began = self.originals.lock().begin_fetch(node, bytes.clone(), thread);
         self.until_there_is_room(node, &bytes).await;
-        Fetch { node, bytes, thread, began }
-    }
-
-    pub fn end_fetch(
-        self: &Arc<Self>,
-        Fetch { node, bytes, thread, began }: Fetch,
-        data: &[Bytes],
-    ) {
-        if self.may_be_stored_into(node) {
-            let data = data.concat();
-            self.originals.lock().end_fetch((node, began), bytes, &data, thread);
-            self.shed();
+        move |data| {
+            if self.may_be_stored_into(node) {
+                let data = data.concat();
+                self.originals.lock().end_fetch((node, began), bytes, &data, thread);
+                self.shed();
+            }
         }
     }
 
@@ -196,7 +187,7 @@ impl Mappings {
     /// Makes a write whose bytes the kernel has already put into its pages, as it does before Linux 6.6.
     pub async fn write_through<T>(
         self: &Arc<Self>,
-        &OpenFile { node, ref file, .. }: &OpenFile,
+        (node, file): (NodeId, &File),
         piece: &Piece,
         write: impl Future<Output = Result<T>>,
     ) -> Result<T> {

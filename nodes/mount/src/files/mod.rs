@@ -69,7 +69,7 @@ use crate::options::Options;
 pub struct Files {
     client: Client,
     caches: Arc<Caches>,
-    attrs: Attrs,
+    pub attrs: Attrs,
     handles: Handles<OpenFile>,
     mappings: Arc<Mappings>,
     revocations: Arc<Revocations>,
@@ -148,7 +148,7 @@ impl Files {
             (file.is_direct, !Caller { uid: 0, gid: 0, thread }.is_the_mount());
         let (node, handle) = (file.node, self.handles.insert(file.node, file));
         self.note_handles(node);
-        Ok(Opened { direct, flush_on_close, ..Opened::file(handle) })
+        Ok(Opened { direct, flush_on_close, handle })
     }
 
     /// Whether `test` holds for any of the node's open files.
@@ -193,6 +193,9 @@ impl Files {
         self.caches.show_file(node, &attr.value).await;
         self.caches.pages(node, |pages| pages.caught_up(began));
         if open.is_writable() {
+            // Only a call through another such handle can have taken an older size.
+            let is_first = || !self.any_of(node, OpenFile::is_writable);
+            self.caches.size(node, |size| is_first().then(|| size.forget_doubts()));
             self.caches.rule_out_old_sizes(node, LOCK_PATIENCE).await;
             self.note_cover(&open);
         }

@@ -7,7 +7,7 @@ use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use baton_fuse::{Errno, HeldRead, Session};
+use baton_fuse::{Errno, HeldRead, NodeId, Session};
 use baton_kernel_cache::{Pages, Verdict};
 use baton_net::clock::tick as now;
 use tokio::time::sleep;
@@ -66,6 +66,18 @@ impl Files {
             }
             verdict == Verdict::Pass
         })
+    }
+
+    /// For after a directory has been removed, opened or closed.
+    pub fn gate_if_removed(&self, dir: NodeId, is_open: impl FnOnce() -> bool) {
+        if self.caches.ledger().is_dead(dir) {
+            let mut rule = self.deadlines.rule.lock();
+            if !is_open() {
+                rule.close(dir);
+            } else if rule.distrust(dir) {
+                self.deadlines.gate.shut();
+            }
+        }
     }
 
     async fn hold(self: Arc<Self>, read: HeldRead, least: u64, is_in_doubt: bool) {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use baton_client::{Attr, Error};
+use baton_client::Attr;
 use baton_fuse::{Caller, Errno, HandleId, NodeId, page_size};
 use baton_kernel_cache::{Pages, Transit};
 use baton_protocol::Inode;
@@ -72,7 +72,7 @@ impl Files {
         let (mut fetching, mut has_shown_size) =
             (Fetching::start(&self.caches, node, asked.clone()), false);
         self.follow_cached_writes((node, caller), &asked, true).await?;
-        let fetch = self.mappings.begin_fetch(node, asked.clone(), caller.thread).await;
+        let keep_originals = self.mappings.begin_fetch((node, caller.thread), asked.clone()).await;
         loop {
             // Whichever handle fetches a page, a mapping of another can store into it.
             if self.borrows_pages(node) {
@@ -102,7 +102,7 @@ impl Files {
             } else if self.prepare_for_stores(&fetching, (node, began_at), offset..end).await?
                 && fetching.settle(*turn, began_at, end)
             {
-                self.mappings.end_fetch(fetch, &pieces);
+                keep_originals(&pieces);
                 self.set_deadline(open);
                 return Ok(pieces);
             }
@@ -198,12 +198,10 @@ impl Files {
     /// Finds data or a hole. What a mapping has stored into a hole is data.
     pub async fn seek(&self, open: &OpenFile, offset: u64, whence: i32) -> Result<u64> {
         self.follow_stores(open.node).await;
-        let (found, id) = (open.seek(offset, whence).await?, open.file.id());
-        // The last hole shows the size, as a `stat` does.
-        let shows_writes = whence == libc::SEEK_HOLE && self.client.is_dirty(id);
-        if shows_writes && self.client.prepare_to_show(id).await == Err(Error::Lost) {
-            return open.seek(offset, whence).await;
+        // The last hole shows the size, as a `stat` does. If this fails, the seek commits instead.
+        if whence == libc::SEEK_HOLE && self.client.is_dirty(open.file.id()) {
+            self.client.prepare_to_show(open.file.id()).await.ok();
         }
-        Ok(found)
+        open.seek(offset, whence).await
     }
 }

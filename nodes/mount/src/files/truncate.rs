@@ -1,14 +1,16 @@
 //! Changes of attributes, which concern open files when they set the size.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_client::{Attr, Leased};
-use baton_fuse::{Caller, Errno, NodeId, SetAttr};
+use baton_fuse::{Caller, Errno, HandleId, NodeId, SetAttr};
 use baton_kernel_cache::{Busy, Pages};
 use baton_protocol::Id;
 use tokio::time::timeout;
 
 use super::Files;
+use super::erasures::Eraser;
 use crate::caller;
 use crate::convert::Result;
 use crate::kernel::LOCK_PATIENCE;
@@ -18,7 +20,7 @@ const RAISING_ATTEMPTS: usize = 64;
 
 impl Files {
     pub async fn setattr(
-        &self,
+        self: &Arc<Self>,
         (node, id): (NodeId, Id),
         caller: Caller,
         asked: SetAttr,
@@ -50,11 +52,31 @@ impl Files {
             let attr = change().await?;
             self.drop_page_to_be_cut(node, size).await;
             self.client.let_others_catch_up(id).await?;
+            if self.caches.pages(node, |pages| pages.has_fetches()) {
+                _ = timeout(self.read_lease / 2, self.hold_size((node, id), asked.handle)).await;
+            }
             // A cut may be waiting for a write-back that this call holds back.
             _ = timeout(LOCK_PATIENCE, self.caches.until_cut(node, size)).await;
             Ok(attr)
         };
         self.mappings.truncating(node, truncate).await
+    }
+
+    /// A truncate that has had its answer waits for every fetch, and until then the kernel takes in no smaller
+    /// size. A fetch that found one could only fail. So the answer has the newest size, which nobody may change.
+    async fn hold_size(
+        self: &Arc<Self>,
+        (node, id): (NodeId, Id),
+        by: Option<HandleId>,
+    ) -> Result<()> {
+        if let Some(handle) = by {
+            self.keep_others_out(&*self.get(handle)?, self.erasures.begin(node, Eraser::Punch))
+                .await?;
+        }
+        let inode = self.client.getattr(id).await?.value;
+        self.drop_page_to_be_cut(node, inode.size).await;
+        self.caches.size(node, |size| size.rely_on(&inode));
+        Ok(())
     }
 
     /// The kernel would fill the rest of the new last page with zeros, under a reader that has found

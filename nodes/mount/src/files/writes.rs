@@ -16,6 +16,7 @@ use super::erasures::Eraser;
 use super::placing::Plan;
 use super::{Files, OpenFile};
 use crate::convert::Result;
+use crate::kernel::LOCK_PATIENCE;
 
 /// The most that one `copy_file_range` copies. Callers loop.
 const COPY_MAX: u64 = 4 << 20;
@@ -54,7 +55,7 @@ impl Files {
                         cached.settle();
                         landed
                     };
-                    Box::pin(self.mappings.write_through(open, piece, write)).await
+                    Box::pin(self.mappings.write_through((node, &open.file), piece, write)).await
                 }
                 None => self.mappings.bypass(node, write).await,
             }
@@ -109,7 +110,7 @@ impl Files {
             open.file.lost(piece.bytes(), &baton_client::Error::Lost);
         }
         let refusal = async { Result::<()>::Err(Errno::IO.into()) };
-        _ = self.mappings.write_through(&open, piece, refusal).await;
+        _ = self.mappings.write_through((open.node, &open.file), piece, refusal).await;
         Ok(())
     }
 
@@ -187,7 +188,7 @@ impl Files {
         lengthens: bool,
     ) -> Result<()> {
         let (this, node, bytes) = (self.clone(), open.node, hole.clone());
-        self.let_others_go_first(open).await;
+        let _alone = self.take_turn(open).await?;
         let eraser = if lengthens { Eraser::Zeroing(hole.clone()) } else { Eraser::Punch };
         let erased = self.erasures.begin(node, eraser);
         let ended = async move {
@@ -203,6 +204,24 @@ impl Files {
             Ok(hole)
         };
         self.mappings.bypass(node, punch).await.map(drop)
+    }
+
+    /// Our call will keep others out while they catch up. One that has a cut to finish first cannot, if that
+    /// waits for a fetch which we keep out. So they catch up before the change too, or else get another turn.
+    async fn take_turn(&self, open: &OpenFile) -> Result<impl Sized + use<>> {
+        let first = now();
+        loop {
+            self.let_others_go_first(open).await;
+            let alone = open.file.cover_pages().await?;
+            let patience = (LOCK_PATIENCE + (now() - first) * 4).min(self.read_lease / 4);
+            if !open.file.is_watched()
+                || now() - first > self.read_lease / 2
+                || timeout(patience, self.client.let_others_catch_up(open.file.id())).await.is_ok()
+                || !alone.is_being_taken_back()
+            {
+                return Ok(alone);
+            }
+        }
     }
 
     /// Otherwise one call after another could [keep them out](Files::keep_others_out) for ever.

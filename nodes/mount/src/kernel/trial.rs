@@ -99,7 +99,7 @@ impl Caches {
             return Err("has stacks that do not tell a path walk from a lock's holder");
         }
         tracing::info!("the kernel will keep names until they are revoked");
-        self.ledger().set_naming(Naming::Long);
+        self.ledger().naming = Naming::Long;
         Ok(())
     }
 

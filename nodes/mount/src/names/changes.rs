@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use baton_client::{Error, Leased, RenameMode};
+use baton_client::{Error, RenameMode};
 use baton_fuse::{Caller, Errno, NodeId, Operation};
 use baton_kernel_cache::duties::{self, Driver};
-use baton_kernel_cache::{Change, Chore, Found, MustStartAgain, Place};
+use baton_kernel_cache::{Change, Chore, Found, Held, MustStartAgain, Place};
 use baton_net::clock::tick as now;
 use baton_protocol::{Entry, Error as Refusal, Id, Name};
 use parking_lot::Mutex;
@@ -17,7 +17,6 @@ use crate::convert::Result;
 /// While this lasts, the kernel is promised no names in the directories that a request changes.
 pub struct ChangingNames<'a> {
     names: &'a Names,
-    thread: u32,
     change: Change,
     chore: Option<Chore>,
 }
@@ -27,6 +26,9 @@ impl Drop for ChangingNames<'_> {
         let (caches, change) = (&self.names.caches, std::mem::take(&mut self.change));
         if change.misleads() {
             self.names.watch.look_at_once();
+        }
+        if let Some(&Held::Node(last)) = change.held.last() {
+            self.names.gate_if_removed(last);
         }
         caches.ledger().end_change(change, now());
         self.chore.take().into_iter().for_each(|chore| caches.start(chore));
@@ -66,8 +68,9 @@ impl Names {
     ) -> Option<ChangingNames<'_>> {
         let places = changed_by(dir, operation)?;
         let unlinked = places.last().filter(|_| may_unlink(operation)).cloned();
-        let (change, recall) = self.caches.ledger().begin_change(places, thread);
-        let mut changing = ChangingNames { names: self, thread, change, chore: None };
+        let (change, mut recall) = self.caches.ledger().begin_change(places, thread);
+        matches!(operation, Operation::Unlink { .. }).then(|| recall.leave_drops_to_walks());
+        let mut changing = ChangingNames { names: self, change, chore: None };
         self.caches.recall(recall).await;
         if let Some(place) = unlinked.filter(|_| self.caches.ledger().has_linked_files()) {
             changing.chore = self.begin_unlink(place).await;
@@ -156,10 +159,8 @@ impl Names {
         let change = &changing.change;
         for source in moved.clone().filter(|source| change.carries_a_timeout(*source)) {
             let (dir, name) = names[1 - source];
-            let Leased { value, valid_for } =
-                self.client.lookup(dir, name).await.unwrap_or(Leased::uncached(None));
-            let value = value.map(|entry| self.caches.ledger().node_for(entry.ino));
-            let found = Leased { value, valid_for };
+            let found = self.client.lookup(dir, name).await.ok().and_then(|it| it.value);
+            let found = found.map(|entry| self.caches.ledger().node_for(entry.ino));
             duties::before_carrying(&*self.caches, change, source, found).await;
         }
         self.caches.ledger().renamed(change, mode == RenameMode::Exchange);
@@ -175,7 +176,7 @@ impl Names {
     ) -> Result<T> {
         match (outcome, refusal.into_inner()) {
             (Err(Error::Refused(Refusal::Stale)), Some(MustStartAgain { moved })) => {
-                let thread = changing.into_inner().thread;
+                let thread = changing.into_inner().change.thread;
                 self.caches.ledger().starts_again(thread, places.to_vec(), removes);
                 self.follow_before_second_try((places[0].0, thread), moved).await;
                 Err(Errno::STALE.into())

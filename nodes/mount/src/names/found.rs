@@ -5,8 +5,6 @@ use baton_fuse::{self as fuse, Listing, NodeId};
 use baton_kernel_cache::{Chore, Found, Ledger, Occasion, RequestContext, Terms};
 use baton_protocol::{Entry, Name, Tick};
 
-use crate::convert;
-
 /// The outcome of a lookup.
 pub enum LookedUp {
     Absent(Leased<Name>),
@@ -33,10 +31,7 @@ pub fn enter(
 ) -> (fuse::Entry, Option<Chore>) {
     let Terms { node, name_timeout, attr_timeout, chore } =
         ledger.tell_entry(context, occasion, found, now);
-    (
-        fuse::Entry { node, attr: convert::attr(&found.attr.value), name_timeout, attr_timeout },
-        chore,
-    )
+    (fuse::Entry { node, attr: found.attr.value.clone(), name_timeout, attr_timeout }, chore)
 }
 
 impl Listed {
@@ -54,8 +49,13 @@ impl Listed {
             });
             // Only a revalidation causes a chore.
             let known = found.map(|it| enter(ledger, context, (self.occasion, &it), now).0);
-            let mode = convert::type_bits(entry.kind);
-            self.listing.push(name.as_bytes(), entry.ino.0, mode, name.hashed().0, known.as_ref());
+            self.listing.push(
+                name.as_bytes(),
+                entry.ino.0,
+                entry.kind,
+                name.hashed().0,
+                known.as_ref(),
+            );
         }
         self.listing
     }

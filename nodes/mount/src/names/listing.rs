@@ -7,7 +7,7 @@ use baton_client::{DirPage, Leased};
 use baton_fuse::{Caller, HandleId, Listing, NodeId};
 use baton_kernel_cache::{Found, Occasion, RequestContext};
 use baton_net::clock::tick as now;
-use baton_protocol::{Entry, Id, Name, NameHash};
+use baton_protocol::{Entry, Id, Kind, Name, NameHash};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
@@ -20,6 +20,7 @@ const AFTER_DOT_DOT: u64 = 2;
 const WATCHED_AT_ONCE: usize = 64;
 
 pub struct OpenDirectory {
+    node: NodeId,
     /// A shard's page of names is larger than the kernel's buffer, so the rest is kept for its next
     /// request, along with the cookies at which the last reply began and ended. A request for any
     /// other place follows a seek, which begins a new listing.
@@ -33,8 +34,14 @@ pub struct OpenDirectory {
 impl Names {
     pub fn open_dir(&self, node: NodeId, opener: Caller) -> HandleId {
         let (page, shown_owner) = Default::default();
-        self.directories
-            .insert(node, OpenDirectory { page, is_a_users: opener.uid != 0, shown_owner })
+        let open = OpenDirectory { node, page, is_a_users: opener.uid != 0, shown_owner };
+        let handle = self.directories.insert(node, open);
+        self.gate_if_removed(node);
+        handle
+    }
+
+    pub(super) fn gate_if_removed(&self, dir: NodeId) {
+        self.files.gate_if_removed(dir, || self.directories.oldest_of(dir).is_some());
     }
 
     /// Keeps the attributes of open directories cached, so that another mount's `chown` has us catch
@@ -61,7 +68,7 @@ impl Names {
     }
 
     pub fn release_dir(&self, handle: HandleId) -> Result<()> {
-        self.directories.remove(handle).map(drop)
+        self.directories.remove(handle).map(|open| self.gate_if_removed(open.node))
     }
 
     pub async fn read_dir(
@@ -79,12 +86,18 @@ impl Names {
             return Ok(Listed { listing, names, occasion: Occasion::Renewal });
         }
         if cookie < AFTER_DOT {
-            listing.push(b".", real.ino().0, libc::S_IFDIR, AFTER_DOT, None);
+            listing.push(b".", real.ino().0, Kind::Directory, AFTER_DOT, None);
         }
         if cookie < AFTER_DOT_DOT {
             let parent = self.client.getattr(dir).await.map_err(in_directory)?.value.parent;
             let parent = parent.and_then(|parent| self.caches.ledger().node(parent));
-            listing.push(b"..", parent.unwrap_or(real).ino().0, libc::S_IFDIR, AFTER_DOT_DOT, None);
+            listing.push(
+                b"..",
+                parent.unwrap_or(real).ino().0,
+                Kind::Directory,
+                AFTER_DOT_DOT,
+                None,
+            );
         }
 
         let after = NameHash(if cookie <= AFTER_DOT_DOT { 0 } else { cookie });
@@ -119,7 +132,7 @@ impl Names {
         let mut ledger = self.caches.ledger();
         let left = ledger.errands().names_to_renew(context.thread, context.node)?;
         while let Some(name) = left.pop_if(|name| room.has_room_for(name.as_bytes())) {
-            room.push(name.as_bytes(), 0, 0, 0, None);
+            room.push(name.as_bytes(), 0, Kind::File, 0, None);
             names.push(name);
         }
         drop(ledger);

@@ -81,6 +81,11 @@ impl Names {
             if id.is_directory() || self.client.may_show(id) {
                 break attr;
             } else if !caller::may_see_size(caller).await {
+                // A read may find the new bytes in pages that their write has filled.
+                let reads = is_reading && !caller.is_the_mount();
+                if reads && self.client.commit_growth(id).await == Err(Error::Lost) {
+                    continue;
+                }
                 break Leased::uncached(attr.value);
             }
             match self.client.prepare_to_show(id).await {
@@ -232,13 +237,10 @@ impl Names {
             && (is_anothers_in_a_sticky_one || caller::acts_as_owner(caller.thread).await)
     }
 
-    /// A `stat` must ask before it shows writes that are not committed.
+    /// A `stat` must ask before it shows writes that other mounts could miss.
     fn unless_buffered(&self, id: Id, attr: Leased<Attr>) -> Leased<Attr> {
-        if !id.is_directory() && self.client.is_dirty(id) {
-            Leased::uncached(attr.value)
-        } else {
-            attr
-        }
+        let may_show = id.is_directory() || self.client.may_show(id);
+        if may_show { attr } else { Leased::uncached(attr.value) }
     }
 
     /// Attributes for the request in hand, if the kernel has the node and so can be made to ignore them.

@@ -48,7 +48,7 @@ impl FileSystem {
             self.locks.guard_write(id, caller).await?;
             let has_setid = self.client.getattr(id).await?.value.mode & (SETUID | SETGID) != 0;
             if has_setid && writes().await != Some(false) {
-                self.attrs.drop_setid(id, caller, self.squash.is_some()).await?;
+                self.files.attrs.drop_setid(id, caller, self.squash.is_some()).await?;
             }
             files.admit_write(&open, &write).await
         };

@@ -10,17 +10,16 @@ use baton_fuse::{self as fuse, Caller, Errno, NodeId, Opened, Reply};
 use baton_kernel_cache::duties::Driver;
 use baton_kernel_cache::{Found, Occasion, RequestContext};
 use baton_net::clock::tick as now;
-use baton_protocol::{Entry, Inode};
+use baton_protocol::{Entry, Inode, Name};
 use bytes::Bytes;
 
 use super::FileSystem;
-use crate::convert;
 use crate::files::OpenFile;
 use crate::names::{Listed, LookedUp, enter};
 
 pub enum Answer {
     Done,
-    Data(Bytes),
+    Removed(Name),
     /// With the caller's room for it.
     Xattr(Bytes, u32),
     Pieces(Vec<Bytes>),
@@ -48,8 +47,10 @@ pub enum Answer {
     File(OpenFile),
     Directory(Caller),
     Listing(Listed),
-    OfSnapshot(super::snapshots::Sender),
+    OfSnapshot(Sender),
 }
+
+type Sender = Box<dyn FnOnce(&baton_client::SnapshotTree, Reply) + Send>;
 
 impl Answer {
     /// Visits the inodes that the kernel will know after this answer.
@@ -93,8 +94,11 @@ impl FileSystem {
         }
         match answer {
             Answer::Done => reply.done(),
+            Answer::Removed(name) => {
+                caches.ledger().tell_removed(context, name);
+                reply.done()
+            }
             Answer::OfSnapshot(send) => send(&self.snapshots, reply),
-            Answer::Data(data) => reply.data(&data),
             Answer::Xattr(value, room) => reply.xattr(&value, room),
             Answer::Pieces(pieces) => reply.pieces(&pieces),
             Answer::Count(count) => reply.count(count as u32),
@@ -113,17 +117,17 @@ impl FileSystem {
             Answer::Attr(Leased { value, valid_for }) => {
                 let about = (context.node, &*value);
                 let timeout = caches.ledger().promise_attrs(context, about, true, valid_for, now());
-                reply.attr(&convert::attr(&value), timeout);
+                reply.attr(&value, timeout);
             }
             Answer::Size(Leased { value, valid_for }) => {
-                let (mut ledger, mut attr) = (caches.ledger(), convert::attr(&value));
+                let mut ledger = caches.ledger();
                 let unlinks = if value.nlink > 0 { ledger.unlinks_of(context.id) } else { 0 };
                 let valid_for = if unlinks > 0 { Duration::ZERO } else { valid_for };
                 let about = (context.node, &*value);
                 let timeout = ledger.promise_attrs(context, about, true, valid_for, now());
                 drop(ledger);
-                attr.nlink = attr.nlink.saturating_add(unlinks);
-                reply.attr(&attr, timeout);
+                let nlink = value.nlink.saturating_add(unlinks);
+                reply.attr(&Inode { nlink, ..Inode::clone(&value) }, timeout);
             }
             Answer::Changed(mut attr) => {
                 let mut ledger = caches.ledger();
@@ -139,7 +143,7 @@ impl FileSystem {
                 ledger.mode_is_taken_in(context.node);
                 drop(ledger);
                 self.files.plan(context.node, None);
-                reply.attr(&convert::attr(&attr.value), Duration::ZERO);
+                reply.attr(&attr.value, Duration::ZERO);
             }
             Answer::LookedUp(LookedUp::Absent(name)) => {
                 let timeout = caches.ledger().tell_absent(context, &name, now());
@@ -151,7 +155,7 @@ impl FileSystem {
             Answer::LookedUp(LookedUp::Double(Found { name, entry, attr })) => {
                 let asked = (context.thread, (context.node, name));
                 let node = caches.ledger().tell_double(asked, entry.value, &attr.value);
-                reply.entry(&uncached(node, &attr.value));
+                reply.entry(&fuse::Entry::cached_for(Duration::ZERO, node, attr.value));
             }
             Answer::Nameless(entry, attr) => {
                 let mut ledger = caches.ledger();
@@ -160,12 +164,14 @@ impl FileSystem {
                 ledger.remember_by_handle(node, entry, &attr.value);
                 ledger.promise_attrs(context, (node, &attr.value), false, attr.valid_for, now());
                 drop(ledger);
-                reply.entry(&uncached(node, &attr.value));
+                reply.entry(&fuse::Entry::cached_for(Duration::ZERO, node, attr.value));
             }
             Answer::LookedUp(LookedUp::Again(node)) => {
                 let inode = caches.ledger().tell_again(node);
                 match inode {
-                    Some(inode) => reply.entry(&uncached(node, &inode)),
+                    Some(inode) => {
+                        reply.entry(&fuse::Entry::cached_for(Duration::ZERO, node, inode))
+                    }
                     None => reply.error(Errno::NOENT),
                 }
             }
@@ -211,8 +217,4 @@ impl FileSystem {
         self.files.set_first_deadline(opened.handle);
         if let Some(it) = made { reply.created(&it, &opened) } else { reply.opened(&opened) }
     }
-}
-
-fn uncached(node: NodeId, inode: &Inode) -> fuse::Entry {
-    fuse::Entry { node, attr: convert::attr(inode), ..fuse::Entry::absent(Duration::ZERO) }
 }

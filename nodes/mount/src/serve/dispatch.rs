@@ -44,14 +44,14 @@ impl FileSystem {
             None => (caller, operation),
         };
         let new = |mode, rdev| NewInode {
-            kind: convert::kind(mode),
+            kind: baton_fuse::kind_of(mode),
             mode: convert::permissions(mode),
             uid: caller.uid,
             gid: caller.gid,
             rdev,
             ..NewInode::default()
         };
-        let FileSystem { client, attrs, files, locks, names, .. } = self;
+        let (FileSystem { client, files, locks, names, .. }, attrs) = (self, &self.files.attrs);
         let namer = |other_dir| Namer::of(caller, &self.caches, [node, other_dir]);
         let _locked = files.hear(node, caller, &operation);
         let mut changing = names.begin_change((node, caller.thread), &operation).await;
@@ -84,11 +84,10 @@ impl FileSystem {
                 for_user(namer(node), link).await.map(Answer::Made)
             }
             Unlink { name: ref it } | RemoveDir { name: ref it } => {
-                let (place, is_directory) =
-                    ((node, name(it.clone())?), matches!(operation, RemoveDir { .. }));
-                let remove =
-                    names.remove(changing.as_mut().ok_or(Errno::INVAL)?, place, is_directory);
-                done(for_user(namer(node), remove).await)
+                let (it, is_directory) = (name(it.clone())?, matches!(operation, RemoveDir { .. }));
+                let changing = changing.as_mut().ok_or(Errno::INVAL)?;
+                let remove = names.remove(changing, (node, it.clone()), is_directory);
+                for_user(namer(node), remove).await.map(|()| Answer::Removed(it))
             }
             Rename { name: it, to_dir, to_name, flags } => {
                 let places = [(node, name(it)?), (to_dir, name(to_name)?)];
@@ -121,7 +120,7 @@ impl FileSystem {
                     && announcements::drops_setid(&change, caller);
                 Box::pin(files.setattr((node, id), caller, change)).await.map(Answer::Changed)
             }
-            ReadLink => Ok(Answer::Data(client.getattr(id).await?.value.target.clone())),
+            ReadLink => Ok(Answer::Pieces(vec![client.getattr(id).await?.value.target.clone()])),
             GetXattr { name, size } => {
                 client.check_access(id, Need::Read).await?;
                 Ok(Answer::Xattr(attrs.get_xattr(id, &name).await?, size))

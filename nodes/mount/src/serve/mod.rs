@@ -30,7 +30,6 @@ use tracing::{Instrument, trace};
 use self::answer::Answer;
 use self::patience::Wait;
 use self::upper_cache::KernelCache;
-use crate::attrs::Attrs;
 use crate::caller::{Listener, Signals};
 use crate::convert::{Failure, Result};
 use crate::expiry::{Arrivals, Expiry};
@@ -46,7 +45,6 @@ use crate::squash::Squash;
 pub struct FileSystem {
     pub client: Client,
     pub caches: Arc<Caches>,
-    attrs: Attrs,
     pub files: Arc<Files>,
     pub locks: Locks,
     names: Arc<Names>,
@@ -89,7 +87,6 @@ impl FileSystem {
             abilities: session.abilities,
             squash: Squash::new(client.clone(), caches.clone()),
             snapshots: SnapshotTree::new(client.clone()),
-            attrs: Attrs::new(client.clone(), caches.clone()),
             client,
             caches,
             files,

@@ -1,14 +1,12 @@
 //! Requests about `.snapshot` and all below it. Nothing there changes, so the ledger knows none of it.
 
 use baton_client::{PastNode, SnapshotTree};
-use baton_fuse::{Caller, Entry, Errno, HandleId, Listing, NodeId, Opened, Operation, Reply};
+use baton_fuse::{Caller, Entry, Errno, Listing, NodeId, Opened, Operation, Reply};
 use baton_protocol::{LockMode, acl};
 
 use super::FileSystem;
 use super::answer::Answer;
 use crate::convert::{self, Result};
-
-pub type Sender = Box<dyn FnOnce(&SnapshotTree, Reply) + Send>;
 
 pub fn concern(node: NodeId, operation: &Operation) -> bool {
     matches!(operation, Operation::Rename { to_dir: it, .. } | Operation::Link { target: it, .. }
@@ -23,7 +21,7 @@ fn later(send: impl FnOnce(&SnapshotTree, Reply) + Send + 'static) -> Answer {
 fn enter(tree: &SnapshotTree, dir: &PastNode, found: Option<PastNode>) -> Option<Entry> {
     let (PastNode { attr, .. }, timeout) =
         (found.inspect(|it| tree.remember(it))?, dir.names_last());
-    let (node, attr) = (NodeId(attr.ino.0), convert::attr(&attr));
+    let node = NodeId(attr.ino.0);
     Some(Entry { node, attr, name_timeout: timeout, attr_timeout: SnapshotTree::CACHED_FOR })
 }
 
@@ -62,28 +60,31 @@ impl FileSystem {
                     while let Some(next) = names.next().filter(|it| listing.has_room_for(&it.name))
                     {
                         let entry = enter(tree, &it, next.node.filter(|_| with_entries));
-                        let mode = convert::type_bits(next.kind);
-                        listing.push(&next.name, next.ino.0, mode, next.cookie, entry.as_ref());
+                        listing.push(
+                            &next.name,
+                            next.ino.0,
+                            next.kind,
+                            next.cookie,
+                            entry.as_ref(),
+                        );
                     }
                     reply.listing(&listing)
                 })
             }
-            GetAttr { .. } => later(move |_, reply| {
-                reply.attr(&convert::attr(&it.attr), SnapshotTree::CACHED_FOR)
-            }),
-            Open { .. } | OpenDir => later(|_, reply| reply.opened(&Opened::file(HandleId(0)))),
+            GetAttr { .. } => later(move |_, reply| reply.attr(&it.attr, SnapshotTree::CACHED_FOR)),
+            Open { .. } | OpenDir => later(|_, reply| reply.opened(&Opened::default())),
             Read { offset, size, .. } | Fetch { offset, size, .. } => {
                 Answer::Pieces(tree.read(&it, offset, size).await?)
             }
             Seek { offset, whence, .. } => {
                 Answer::Offset(tree.seek(&it, offset, whence == libc::SEEK_DATA).await?)
             }
-            ReadLink => Answer::Data(it.attr.target.clone()),
+            ReadLink => Answer::Pieces(vec![it.attr.target.clone()]),
             GetXattr { name, size } => {
                 Answer::Xattr(acl::xattr(&it.attr, &name).ok_or(Errno::NODATA)?.clone(), size)
             }
             ListXattr { size } => Answer::Xattr(convert::xattr_names(&it.attr, caller), size),
-            StatFs => Answer::Space(self.attrs.statfs(it.id(), caller).await?),
+            StatFs => Answer::Space(self.files.attrs.statfs(it.id(), caller).await?),
             // The kernel then reads and writes.
             CopyRange { .. } => Err(Errno::XDEV)?,
             TestLock(_) => Answer::Conflict(None),

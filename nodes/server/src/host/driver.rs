@@ -6,7 +6,7 @@
 //! Credentials get equal [`shares`](super::shares) of the time, and so do the links of each, so a client
 //! that floods the shard delays mostly itself.
 
-use std::future::poll_fn;
+use std::future::{pending, poll_fn};
 use std::ops::ControlFlow;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -45,6 +45,8 @@ const REVIEW: Duration = Duration::from_millis(200);
 const TURN: Duration = Duration::from_millis(2);
 /// The same, with the time in which answers leave. One request can make thousands of messages.
 const TURN_WITH_ANSWERS: Duration = Duration::from_millis(5);
+/// With so many under way in the store, other threads start the loads of heads, which is a quarter of their cost.
+const MANY_OPERATIONS: usize = 32;
 const COMMANDS_PER_TURN: usize = 64;
 const REPORT: Duration = Duration::from_millis(100);
 /// How long damage is shown after the shard last reported it.
@@ -103,7 +105,7 @@ impl Driver {
         shard.raise_level(node.level());
         Driver {
             verdicts: watchdog::start(node.clone(), id, shard.current_task(), suspicion),
-            links: Links::new(hosting.socket_threads.errands()),
+            links: Links::new(hosting.socket_threads.jobs()),
             hosting,
             node,
             id,
@@ -332,6 +334,8 @@ impl Driver {
                     let (hosting, patience) = (self.hosting.clone(), self.patience.clone());
                     let is_append =
                         matches!(&op, StoreOp::Put { key, .. } if key.starts_with("log/"));
+                    let is_one_of_many_loads = self.stores.len() >= MANY_OPERATIONS
+                        && matches!(&op, StoreOp::Get { key } if key.starts_with("dir/"));
                     let result = async move {
                         let execute = |op| patience.execute(&*hosting.node.store, op);
                         let result = hosting.reach.watch(op, execute).await;
@@ -340,8 +344,15 @@ impl Driver {
                         }
                         result
                     };
-                    self.stores
-                        .push(result.map(move |result| Input::Stored { ticket, result }).boxed());
+                    let input = result.map(move |result| Input::Stored { ticket, result }).boxed();
+                    self.stores.push(if is_one_of_many_loads {
+                        // It ends without an answer only if the process is ending.
+                        let task = self.node.main.spawn(input);
+                        task.then(async |it| if let Ok(it) = it { it } else { pending().await })
+                            .boxed()
+                    } else {
+                        input
+                    });
                 }
                 Effect::Report(Event::Evicted { number, settled_for, newest }) => {
                     let answer = settled_for.map(|settled_for| Evicted { settled_for, newest });

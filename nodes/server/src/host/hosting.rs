@@ -86,6 +86,11 @@ impl Hosting {
         self.get(shard).is_some_and(|hosted| hosted.reading().status.serving)
     }
 
+    pub fn review_stand_ins(self: &Arc<Self>) {
+        let start = |shard| Hosted::stand_in(self.clone(), shard).ok();
+        self.stand_ins.review(&self.node, |shard| self.get(shard), start);
+    }
+
     /// A store that is silent gives no error to report, so we go by how long the shards have waited.
     async fn watch_stalls(self: Arc<Self>) {
         let node = &self.node;

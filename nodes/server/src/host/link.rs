@@ -12,9 +12,9 @@ use baton_shard::{LinkId, Shard};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
-use super::shares::{Chore, Shares};
+use super::shares::{Shares, Step};
 use super::socket::{Room, Socket, Weight};
-use super::socket_threads::Errand;
+use super::socket_threads::SocketJob;
 use crate::memory::Seat;
 
 pub struct Link {
@@ -28,12 +28,12 @@ pub struct Link {
     away: Option<Away>,
     /// Unless this is set, reading the socket would find nothing, and it will ring.
     pub must_be_read: bool,
-    /// An errand has met what only the shard may read, such as a long message.
+    /// A job has met what only the shard may read, such as a long message.
     pub has_more: bool,
     /// The messages that wait for a flush, and the memory that they take.
     outgoing: Vec<ToClient>,
     outgoing_bytes: usize,
-    /// For each kind of chore, whether it is in that queue.
+    /// For each kind of step, whether it is in that queue.
     waits_for: [bool; 3],
     /// It was waiting for a visit at the last review, and has had none since.
     pub is_overdue: bool,
@@ -91,27 +91,27 @@ impl Link {
         }
     }
 
-    /// Whether a socket thread has it. Its chores then wait until it is back.
+    /// Whether a socket thread has it. Its steps then wait until it is back.
     pub fn is_away(&self) -> bool {
         self.away.is_some()
     }
 
-    pub fn enqueue(&mut self, chore: Chore, shares: &mut Shares<LinkId>) {
-        if !self.is_away() && !std::mem::replace(&mut self.waits_for[chore as usize], true) {
-            shares.push(self.credential, chore, self.id);
+    pub fn enqueue(&mut self, step: Step, shares: &mut Shares<LinkId>) {
+        if !self.is_away() && !std::mem::replace(&mut self.waits_for[step as usize], true) {
+            shares.push(self.credential, step, self.id);
         }
     }
 
-    /// Returns whether the chore can be done now.
-    pub fn dequeue(&mut self, chore: Chore) -> bool {
-        self.waits_for[chore as usize] = false;
+    /// Returns whether the step can be done now.
+    pub fn dequeue(&mut self, step: Step) -> bool {
+        self.waits_for[step as usize] = false;
         !self.is_away()
     }
 
     /// Whether its client may have said something that the shard has not had.
     pub fn is_unread(&self) -> bool {
         self.must_be_read
-            || self.waits_for[Chore::Visit as usize]
+            || self.waits_for[Step::Visit as usize]
             || self.away == Some(Away::ToBeRead)
     }
 
@@ -120,22 +120,22 @@ impl Link {
     }
 
     /// Another thread is to flush it, and to read it if that is given room.
-    pub fn leave(&mut self, room: Option<Room>) -> Errand {
+    pub fn leave(&mut self, room: Option<Room>) -> SocketJob {
         let room = room.filter(|_| std::mem::take(&mut self.must_be_read));
         let is_unread = room.is_some() || self.is_unread();
         self.away = Some(if is_unread { Away::ToBeRead } else { Away::ToBeFlushed });
         self.socket_weight.replies += self.outgoing_bytes;
         self.pass_on();
-        Errand { link: self.id, socket: self.socket.clone(), room }
+        SocketJob { link: self.id, socket: self.socket.clone(), room }
     }
 
     pub fn come_back(&mut self, weight: Weight, shares: &mut Shares<LinkId>) {
         (self.away, self.socket_weight) = (None, weight);
         if self.must_be_read || weight.requests > 0 {
-            self.enqueue(Chore::Visit, shares);
+            self.enqueue(Step::Visit, shares);
         }
         if !self.outgoing.is_empty() {
-            self.enqueue(Chore::Flush, shares);
+            self.enqueue(Step::Flush, shares);
         }
     }
 

@@ -16,9 +16,9 @@ use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 
 use super::link::Link;
-use super::shares::{Chore, Shares};
+use super::shares::{Shares, Step};
 use super::socket::{Intake, Pause, Room, Weight};
-use super::socket_threads::{Errands, Report};
+use super::socket_threads::{Report, SocketJobs};
 use crate::memory::Seat;
 
 /// The messages that a link may hand over in one visit. An honest client that has had to wait has sent
@@ -31,8 +31,8 @@ const LINGERING: Duration = Duration::from_secs(10);
 const LINGERING_SHARE: usize = 4;
 /// Fewer links of one credential than this are not worth waking a socket thread for.
 const MANY: usize = 4;
-/// Beyond so many errands the shard reads by itself, which bounds what has been read and not weighed.
-const READING_ERRANDS_MAX: usize = 512;
+/// Beyond so many jobs the shard reads by itself, which bounds what has been read and not weighed.
+const READING_JOBS_MAX: usize = 512;
 
 pub struct Links {
     all: FxHashMap<LinkId, Link>,
@@ -45,7 +45,7 @@ pub struct Links {
     arriving: Holdings,
     /// The links that have been given messages since the last flush.
     grown: Vec<LinkId>,
-    errands: Errands,
+    jobs: SocketJobs,
 }
 
 /// What the links hand their messages to.
@@ -57,7 +57,7 @@ pub struct Core<'a> {
 }
 
 impl Links {
-    pub fn new(errands: Errands) -> Links {
+    pub fn new(jobs: SocketJobs) -> Links {
         let (ring, rung) = mpsc::unbounded_channel();
         Links {
             all: FxHashMap::default(),
@@ -67,7 +67,7 @@ impl Links {
             rung,
             arriving: Holdings::default(),
             grown: Vec::new(),
-            errands,
+            jobs,
         }
     }
 
@@ -81,7 +81,7 @@ impl Links {
         let id = LinkId(self.made);
         let mut link = Link::new((id, client, credential), connection, self.ring.clone());
         self.shares.link(credential);
-        link.enqueue(Chore::Visit, &mut self.shares);
+        link.enqueue(Step::Visit, &mut self.shares);
         self.all.insert(id, link);
         id
     }
@@ -108,7 +108,7 @@ impl Links {
 
     /// Returns whether any link can be visited or flushed. If not, the task is woken when one can.
     pub fn poll_ready(&mut self, cx: &mut Context, shard: &mut Shard) -> bool {
-        while let Some(reports) = self.errands.poll_reports(cx) {
+        while let Some(reports) = self.jobs.poll_reports(cx) {
             let now = clock::tick();
             for Report { link, weight, has_more } in reports {
                 let Some(link) = self.all.get_mut(&link) else { continue };
@@ -122,9 +122,9 @@ impl Links {
         }
         let has_room =
             |credential| self.arriving.has_room(credential, shard.limits().arriving_bytes);
-        if let Some(credential) = self.shares.next(Chore::Admit, has_room) {
+        if let Some(credential) = self.shares.next(Step::Admit, has_room) {
             for _ in 0..ADMITTED_AT_ONCE {
-                let Some(id) = self.pop(credential, Chore::Admit) else { break };
+                let Some(id) = self.pop(credential, Step::Admit) else { break };
                 self.ask_for_visit(id);
             }
         }
@@ -134,18 +134,18 @@ impl Links {
     fn ask_for_visit(&mut self, id: LinkId) {
         if let Some(link) = self.all.get_mut(&id) {
             link.must_be_read = true;
-            link.enqueue(Chore::Visit, &mut self.shares);
+            link.enqueue(Step::Visit, &mut self.shares);
         }
     }
 
-    fn pop(&mut self, credential: u64, chore: Chore) -> Option<LinkId> {
-        std::iter::from_fn(|| self.shares.pop(credential, chore))
-            .find(|id| self.all.get_mut(id).is_some_and(|link| link.dequeue(chore)))
+    fn pop(&mut self, credential: u64, step: Step) -> Option<LinkId> {
+        std::iter::from_fn(|| self.shares.pop(credential, step))
+            .find(|id| self.all.get_mut(id).is_some_and(|link| link.dequeue(step)))
     }
 
-    /// Whether the credential's links go on errands. It then stays the `crowd` for the rest of the slice.
-    fn is_crowd(&self, credential: u64, chore: Chore, crowd: &mut Option<u64>) -> bool {
-        if self.shares.count(credential, chore) >= MANY {
+    /// Whether the credential's links go to the socket threads. It then stays the `crowd` for the rest of the slice.
+    fn is_crowd(&self, credential: u64, step: Step, crowd: &mut Option<u64>) -> bool {
+        if self.shares.count(credential, step) >= MANY {
             *crowd = Some(credential);
         }
         *crowd == Some(credential)
@@ -157,22 +157,22 @@ impl Links {
         let (mut now, mut crowd) = (clock::now(), None);
         let until = now.tick + self.shares.slice(now.tick);
         let has_more = loop {
-            let Some(credential) = self.shares.next(Chore::Visit, |_| true) else {
-                break self.shares.wants(Chore::Visit);
+            let Some(credential) = self.shares.next(Step::Visit, |_| true) else {
+                break self.shares.wants(Step::Visit);
             };
-            let is_crowd = self.is_crowd(credential, Chore::Visit, &mut crowd);
-            if let Some(id) = self.pop(credential, Chore::Visit) {
+            let is_crowd = self.is_crowd(credential, Step::Visit, &mut crowd);
+            if let Some(id) = self.pop(credential, Step::Visit) {
                 self.shares.hear(credential, now.tick);
                 self.visit_one(id, is_crowd, now, &mut core);
             }
             let began = std::mem::replace(&mut now, clock::now());
             self.shares.charge(credential, now.tick - began.tick);
-            let has_more = self.shares.count(credential, Chore::Visit) > 0;
+            let has_more = self.shares.count(credential, Step::Visit) > 0;
             if !has_more || now.tick >= until {
                 break has_more;
             }
         };
-        self.errands.dispatch();
+        self.jobs.dispatch();
         has_more
     }
 
@@ -181,10 +181,10 @@ impl Links {
         let link = self.all.get_mut(&id).expect("only open links are chosen");
         let has_room = self.arriving.has_room(link.credential, shard.limits().arriving_bytes);
         let for_replies = shard.has_room_for_replies(link.credential);
-        let may_leave = is_crowd && has_room && self.errands.under_way() < READING_ERRANDS_MAX;
+        let may_leave = is_crowd && has_room && self.jobs.under_way() < READING_JOBS_MAX;
         if may_leave && link.is_worth_reading_elsewhere() {
             let room = Room { for_requests: Intake::FewShortOnes, for_replies };
-            return self.errands.add(link.leave(Some(room)));
+            return self.jobs.add(link.leave(Some(room)));
         }
         let socket = link.socket.clone();
         let mut socket = socket.lock();
@@ -213,9 +213,9 @@ impl Links {
         }
         link.is_overdue &= pause == Pause::Room;
         if socket.has_messages() || pause == Pause::Enough {
-            link.enqueue(Chore::Visit, &mut self.shares);
+            link.enqueue(Step::Visit, &mut self.shares);
         } else if pause == Pause::Room {
-            link.enqueue(Chore::Admit, &mut self.shares);
+            link.enqueue(Step::Admit, &mut self.shares);
         }
         link.socket_weight = socket.weight();
         link.weigh(now.tick, &mut self.arriving, shard);
@@ -224,7 +224,7 @@ impl Links {
     /// Holds the message back until [`Links::flush`]. Now and then, returns how long its request took.
     pub fn queue(&mut self, id: LinkId, message: ToClient, now: Tick) -> Option<Duration> {
         let link = self.all.get_mut(&id)?;
-        link.enqueue(Chore::Flush, &mut self.shares);
+        link.enqueue(Step::Flush, &mut self.shares);
         if self.grown.last() != Some(&id) {
             self.grown.push(id);
         }
@@ -236,13 +236,13 @@ impl Links {
         let (mut now, mut crowd) = (clock::tick(), None);
         let until = now + self.shares.slice(now);
         while now < until
-            && let Some(credential) = self.shares.next(Chore::Flush, |_| true)
+            && let Some(credential) = self.shares.next(Step::Flush, |_| true)
         {
-            let is_crowd = self.is_crowd(credential, Chore::Flush, &mut crowd);
-            if let Some(id) = self.pop(credential, Chore::Flush) {
+            let is_crowd = self.is_crowd(credential, Step::Flush, &mut crowd);
+            if let Some(id) = self.pop(credential, Step::Flush) {
                 let link = self.all.get_mut(&id).expect("only open links are chosen");
                 match is_crowd {
-                    true => self.errands.add(link.leave(None)),
+                    true => self.jobs.add(link.leave(None)),
                     false => link.flush(),
                 }
                 link.weigh(now, &mut self.arriving, shard);
@@ -250,7 +250,7 @@ impl Links {
             let began = std::mem::replace(&mut now, clock::tick());
             self.shares.charge(credential, now - began);
         }
-        self.errands.dispatch();
+        self.jobs.dispatch();
         for id in self.grown.drain(..) {
             if let Some(link) = self.all.get_mut(&id) {
                 link.weigh(now, &mut self.arriving, shard);

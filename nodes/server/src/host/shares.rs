@@ -19,7 +19,7 @@ const SAVINGS_MAX: Duration = Duration::from_micros(200);
 
 /// What a link waits for.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Chore {
+pub enum Step {
     /// To be read, and to hand its messages to the shard.
     Visit,
     Flush,
@@ -29,15 +29,15 @@ pub enum Chore {
 
 struct Share<T> {
     links: usize,
-    /// For each kind of chore, the links that wait for it, in order.
+    /// For each kind of step, the links that wait for it, in order.
     queues: [VecDeque<T>; 3],
     /// How much of the thread's time it has had.
     used: Duration,
 }
 
 impl<T> Share<T> {
-    fn wants(&self, chore: Chore) -> bool {
-        !self.queues[chore as usize].is_empty()
+    fn wants(&self, step: Step) -> bool {
+        !self.queues[step as usize].is_empty()
     }
 }
 
@@ -82,42 +82,42 @@ impl<T> Shares<T> {
         if now < self.contested_until { CONTESTED_SLICE } else { SLICE }
     }
 
-    pub fn push(&mut self, credential: u64, chore: Chore, link: T) {
+    pub fn push(&mut self, credential: u64, step: Step, link: T) {
         let share = self.by_credential.get_mut(&credential).expect("it has a link");
         share.used = share.used.max(self.floor.saturating_sub(SAVINGS_MAX));
-        share.queues[chore as usize].push_back(link);
+        share.queues[step as usize].push_back(link);
     }
 
     /// How many of the credential's links wait for this.
-    pub fn count(&self, credential: u64, chore: Chore) -> usize {
-        self.by_credential.get(&credential).map_or(0, |share| share.queues[chore as usize].len())
+    pub fn count(&self, credential: u64, step: Step) -> usize {
+        self.by_credential.get(&credential).map_or(0, |share| share.queues[step as usize].len())
     }
 
     /// The credential that has had least, of those that wait for this and that `may`. Links are not
     /// visited while their credential's answers wait to be flushed.
-    pub fn next(&mut self, chore: Chore, may: impl Fn(u64) -> bool) -> Option<u64> {
+    pub fn next(&mut self, step: Step, may: impl Fn(u64) -> bool) -> Option<u64> {
         let is_due =
-            |it: &Share<T>| it.wants(chore) && !(chore == Chore::Visit && it.wants(Chore::Flush));
+            |it: &Share<T>| it.wants(step) && !(step == Step::Visit && it.wants(Step::Flush));
         let due = self.by_credential.iter().filter(|(of, share)| is_due(share) && may(**of));
         let (credential, share) = due.min_by_key(|(_, share)| share.used)?;
         self.floor = self.floor.max(share.used);
         Some(*credential)
     }
 
-    pub fn pop(&mut self, credential: u64, chore: Chore) -> Option<T> {
-        self.by_credential.get_mut(&credential)?.queues[chore as usize].pop_front()
+    pub fn pop(&mut self, credential: u64, step: Step) -> Option<T> {
+        self.by_credential.get_mut(&credential)?.queues[step as usize].pop_front()
     }
 
     pub fn charge(&mut self, credential: u64, time: Duration) {
         self.by_credential.entry(credential).and_modify(|share| share.used += time);
     }
 
-    pub fn wants(&self, chore: Chore) -> bool {
-        self.by_credential.values().any(|it| it.wants(chore))
+    pub fn wants(&self, step: Step) -> bool {
+        self.by_credential.values().any(|it| it.wants(step))
     }
 
     pub fn is_idle(&self) -> bool {
-        !self.wants(Chore::Visit) && !self.wants(Chore::Flush)
+        !self.wants(Step::Visit) && !self.wants(Step::Flush)
     }
 }
 
@@ -139,22 +139,22 @@ mod tests {
     fn credentials_get_equal_time_however_many_links_they_have_and_however_long_they_were_idle() {
         let (mut shares, mut used) = (Shares::new(), [0u64; 2]);
         let mut serve = |shares: &mut Shares<()>| {
-            let credential = shares.next(Chore::Visit, |_| true).unwrap();
-            shares.pop(credential, Chore::Visit).unwrap();
+            let credential = shares.next(Step::Visit, |_| true).unwrap();
+            shares.pop(credential, Step::Visit).unwrap();
             let micros = [100, 10][credential as usize];
             used[credential as usize] += micros;
             shares.charge(credential, Duration::from_micros(micros));
-            shares.push(credential, Chore::Visit, ());
+            shares.push(credential, Step::Visit, ());
             used
         };
         shares.link(1);
         for _ in 0..16_384 {
             shares.link(0);
-            shares.push(0, Chore::Visit, ());
+            shares.push(0, Step::Visit, ());
         }
         let [alone, _] = (0..1000).map(|_| serve(&mut shares)).fold([0; 2], |_, used| used);
 
-        shares.push(1, Chore::Visit, ());
+        shares.push(1, Step::Visit, ());
         let [many, one] = (0..1100).map(|_| serve(&mut shares)).fold([0; 2], |_, used| used);
         assert!(
             (many - alone + SAVINGS_MAX.as_micros() as u64).abs_diff(one) <= 200,

@@ -1,7 +1,7 @@
 //! Threads that read, decrypt, encrypt and write for a server's shards.
 //!
 //! That is most of what a request costs. But a request that crosses threads takes longer, so a shard works
-//! its sockets itself until several wait at once. It then sends each on an **errand**, which is one flush
+//! its sockets itself until several wait at once. It then gives each a **job**, which is one flush
 //! and one read. Limits and turns stay with the shard, which leaves a socket alone until it is back.
 
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use tokio::sync::mpsc;
 use super::socket::{Pause, Room, Socket, Weight};
 
 const THREADS_MAX: usize = 6;
-/// So many errands share the cost of waking a thread, and of waking the shard again.
+/// So many jobs share the cost of waking a thread, and of waking the shard again.
 const BATCH: usize = 16;
 
 pub struct SocketThreads(Option<Runtime>);
@@ -27,10 +27,10 @@ impl SocketThreads {
         Ok(SocketThreads(Some(builder.worker_threads(threads).thread_name("sockets").build()?)))
     }
 
-    pub fn errands(&self) -> Errands {
+    pub fn jobs(&self) -> SocketJobs {
         let threads = self.0.as_ref().expect("it is taken only by the drop").handle().clone();
         let (report, reports) = mpsc::unbounded_channel();
-        Errands { threads, batch: Vec::new(), under_way: 0, report, reports }
+        SocketJobs { threads, batch: Vec::new(), under_way: 0, report, reports }
     }
 }
 
@@ -40,7 +40,7 @@ impl Drop for SocketThreads {
     }
 }
 
-pub struct Errand {
+pub struct SocketJob {
     pub link: LinkId,
     pub socket: Arc<Mutex<Socket>>,
     /// `None` if it is not to be read.
@@ -54,7 +54,7 @@ pub struct Report {
     pub has_more: bool,
 }
 
-impl Errand {
+impl SocketJob {
     fn run(self) -> Report {
         let mut socket = self.socket.lock();
         socket.flush();
@@ -64,23 +64,23 @@ impl Errand {
 }
 
 /// Those of one shard. A link is on one at most, which bounds them.
-pub struct Errands {
+pub struct SocketJobs {
     threads: Handle,
-    batch: Vec<Errand>,
+    batch: Vec<SocketJob>,
     under_way: usize,
     report: mpsc::UnboundedSender<Vec<Report>>,
     reports: mpsc::UnboundedReceiver<Vec<Report>>,
 }
 
-impl Errands {
+impl SocketJobs {
     pub fn under_way(&self) -> usize {
         self.under_way
     }
 
-    /// It may not begin before [`Errands::dispatch`].
-    pub fn add(&mut self, errand: Errand) {
+    /// It may not begin before [`SocketJobs::dispatch`].
+    pub fn add(&mut self, job: SocketJob) {
         self.under_way += 1;
-        self.batch.push(errand);
+        self.batch.push(job);
         if self.batch.len() == BATCH {
             self.dispatch();
         }
@@ -92,7 +92,7 @@ impl Errands {
             let report = self.report.clone();
             // Tokio's budget would make a socket that is ready look idle.
             self.threads.spawn(tokio::task::unconstrained(async move {
-                _ = report.send(batch.into_iter().map(Errand::run).collect());
+                _ = report.send(batch.into_iter().map(SocketJob::run).collect());
             }));
         }
     }

@@ -5,14 +5,14 @@
 //! or hears that another has.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use baton_net::clock;
 use baton_protocol::{ShardId, Tick};
 use parking_lot::Mutex;
 
-use super::{Hosted, Hosting};
+use super::Hosted;
+use crate::node::Node;
 
 /// A shard is tried much more often than this, so the damage is over unless it has been met again.
 const MEMORY: Duration = Duration::from_secs(30);
@@ -38,11 +38,15 @@ impl StandIns {
     }
 
     /// Starts and stops them. Another server may see the store differently, so it has a read lease to try.
-    pub fn review(&self, hosting: &Arc<Hosting>) {
-        let node = &hosting.node;
+    pub fn review(
+        &self,
+        node: &Node,
+        running: impl Fn(ShardId) -> Option<Hosted>,
+        start: impl Fn(ShardId) -> Option<Hosted>,
+    ) {
         let (now, cluster) = (clock::tick(), node.dialer.cluster());
         self.0.lock().retain(|&shard, damage| {
-            let hosted = hosting.get(shard);
+            let hosted = running(shard);
             let is_over = now - damage.last_met >= MEMORY
                 || hosted.as_ref().is_some_and(|it| it.reading().status.serving);
             // What is wrong with a copy is no concern of the original's clients.
@@ -54,7 +58,7 @@ impl StandIns {
             if !is_wanted {
                 damage.stand_in.take().inspect(Hosted::stop);
             } else if damage.stand_in.is_none() {
-                damage.stand_in = Hosted::stand_in(hosting.clone(), shard).ok();
+                damage.stand_in = start(shard);
             }
             !is_over
         });

@@ -2,8 +2,10 @@
 //!
 //! Nearly all of it is blocks that a client uploaded and did not live to commit. Their names follow from its
 //! hold, so [`strays`] finds them as soon as that expires, whatever the size of the store. The rest is a few
-//! objects for each crash of a server. Only a listing finds those, of which [`daily`] does a bounded part.
+//! objects for each crash of a server. Only a listing finds those, which the servers share each day
+//! in [`aftermath`]. What is left by no crash at all is rarer still, and [`daily`] looks for it in a bounded part.
 
+mod aftermath;
 mod daily;
 mod judge;
 mod strays;
@@ -11,6 +13,7 @@ mod tour;
 
 use std::sync::Arc;
 
+pub use self::aftermath::Aftermath;
 pub use self::daily::sweep_a_part;
 pub use self::judge::Swept;
 pub(crate) use self::judge::{Holds, find_garbage};
@@ -21,5 +24,5 @@ use crate::host::Hosting;
 pub(crate) const KEY: &str = "sweep";
 
 pub async fn run(hosting: Arc<Hosting>) {
-    tokio::join!(daily::run(&hosting), strays::run(&hosting));
+    tokio::join!(aftermath::run(&hosting), daily::run(&hosting), strays::run(&hosting));
 }

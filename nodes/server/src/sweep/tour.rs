@@ -6,7 +6,7 @@ use std::time::Duration;
 use baton_net::{AdminClient, AdminError, Dialer};
 use baton_protocol::{BlockId, Id};
 use baton_shard::Suspects;
-use baton_store::{Stop, Store, StoreError, Tour};
+use baton_store::{Share, Stop, Store, StoreError, Tour};
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 
@@ -15,7 +15,8 @@ use crate::Superblock;
 
 /// Sorted together, so that the files of one directory are asked about while its page is loaded.
 const BATCH: usize = 100_000;
-const ADMIN_CLIENTS: usize = 8;
+/// At 10 ms a question, 24 servers get through three billion files in a day.
+const ADMIN_CLIENTS: usize = 16;
 const TRIES: u32 = 3;
 const PAUSE: Duration = Duration::from_secs(1);
 
@@ -23,6 +24,9 @@ pub struct Sweep<'a> {
     store: &'a dyn Store,
     admin_clients: Vec<AdminClient>,
     prefix: &'static str,
+    pub share: Share,
+    /// Which keys are judged.
+    pub is_suspect: Box<dyn FnMut(&str) -> bool + Send + 'a>,
     /// It stands at the mark.
     tour: Option<Tour>,
     /// Where the next leg begins. It is empty at the start, and after the last.
@@ -58,7 +62,18 @@ impl<'a> Sweep<'a> {
         let prefix = if is_whole { "" } else { "data/" };
         let admin_clients = (0..ADMIN_CLIENTS).map(|_| AdminClient::new(dialer)).collect();
         let (tour, keys_listed, total) = Default::default();
-        Ok(Sweep { store, admin_clients, prefix, tour, mark, keys_listed, total })
+        let (share, is_suspect) = (Share::ALL, Box::new(|_: &str| true));
+        Ok(Sweep {
+            store,
+            admin_clients,
+            prefix,
+            share,
+            is_suspect,
+            tour,
+            mark,
+            keys_listed,
+            total,
+        })
     }
 
     /// Returns whether another follows.
@@ -75,11 +90,17 @@ impl<'a> Sweep<'a> {
     }
 
     async fn try_leg(&mut self, progress: &mut impl FnMut(Swept)) -> anyhow::Result<bool> {
-        let mut tour = self.tour.take().unwrap_or_else(|| self.store.tour(self.prefix, &self.mark));
+        let mut tour = self
+            .tour
+            .take()
+            .unwrap_or_else(|| self.store.tour(self.prefix, &self.mark, self.share));
         let mut keys = Vec::new();
         let mark = loop {
             match tour.try_next().await? {
-                Some(Stop::Key(key)) => keys.push(key),
+                Some(Stop::Key(key)) => {
+                    self.keys_listed += 1;
+                    keys.extend((self.is_suspect)(&key).then_some(key));
+                }
                 Some(Stop::Mark(mark)) => break Some(mark),
                 None => break None,
             }
@@ -95,7 +116,6 @@ impl<'a> Sweep<'a> {
     }
 
     async fn judge(&mut self, keys: Vec<String>) -> anyhow::Result<()> {
-        self.keys_listed += keys.len() as u64;
         let mut files = BTreeMap::<Id, Vec<BlockId>>::new();
         for (file, block) in keys.iter().filter_map(|key| BlockId::from_key(key)) {
             files.entry(file).or_default().push(block);

@@ -48,7 +48,7 @@ impl Cluster<'_> {
         self.occupants.lock().expect("no panics")[&seat].name.clone()
     }
 
-    fn mountpoint(&self, seat: Seat) -> PathBuf {
+    pub fn mountpoint(&self, seat: Seat) -> PathBuf {
         self.dir.join(format!("mnt/{seat}"))
     }
 

@@ -193,10 +193,7 @@ fn exercise(cluster: &Cluster, faults: &[&Fault], seed: u64, length: Duration) -
     })?;
     eprint!("{}", lab::output(&mut cluster.fsck(lab::PATIENCE, "--deep"))?);
     if let Some(snapshots) = snapshots {
-        // Their going must take nothing that the live files need.
-        snapshots.into_iter().for_each(|snapshot| _ = cluster.command_snapshot(snapshot, true));
-        cluster.baton(lab::PATIENCE, &["gc"])?;
-        eprint!("{}", lab::output(&mut cluster.fsck(lab::PATIENCE, "--deep"))?);
+        cluster.account_for_blocks(snapshots)?;
     }
     cluster.check_alive()
 }

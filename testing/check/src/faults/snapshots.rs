@@ -3,9 +3,11 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 
 use super::cluster::{Cluster, VOLUME};
+use super::lab::{PATIENCE, output, shell, wait_for};
 use crate::history::{Line, Snapshot, SnapshotCommand, now};
 
 /// Beyond so many, one is deleted for each that is taken.
@@ -29,8 +31,40 @@ impl Cluster<'_> {
         [passing, lasting].concat()
     }
 
+    /// Fails if a block is missing, or is left over once neither a snapshot nor a file has any bytes.
+    /// Only what crashes have left may need `gc`, so that comes first.
+    pub fn account_for_blocks(&self, snapshots: Vec<Snapshot>) -> Result<()> {
+        let none_is_missing =
+            || output(&mut self.fsck(PATIENCE, "--deep")).map(|said| eprint!("{said}"));
+        self.baton(PATIENCE, &["gc"])?;
+        none_is_missing()?;
+        let in_use = self.store.blocks()?.len();
+        ensure!(in_use > 0, "the check finds no block in the store, and so could miss any");
+        snapshots.into_iter().for_each(|snapshot| _ = self.command_snapshot(snapshot, true));
+        none_is_missing()?;
+
+        // The files stay, since a removal could take along what a snapshot had failed to give back.
+        let (patience, root) = (PATIENCE.as_secs(), self.mountpoint(0));
+        shell(&format!(
+            "cd '{}'
+             timeout {patience} find . -type f -size +0 -exec truncate -s 0 {{}} +
+             timeout {patience} sync -f .",
+            root.display()
+        ))?;
+        wait_for("the space to come back", || self.store.blocks().is_ok_and(|it| it.is_empty()))
+            .with_context(|| match self.store.blocks() {
+                Ok(left) => {
+                    let some = &left[..left.len().min(10)];
+                    format!("{} of {in_use} blocks are left over, such as {some:?}", left.len())
+                }
+                Err(error) => format!("{error:#}"),
+            })?;
+        eprintln!("All {in_use} blocks went with the snapshots and the files' bytes.");
+        none_is_missing()
+    }
+
     /// Creates or deletes one, and says whether that succeeded.
-    pub fn command_snapshot(&self, snapshot: Snapshot, deletes: bool) -> bool {
+    fn command_snapshot(&self, snapshot: Snapshot, deletes: bool) -> bool {
         let (verb, begin) = (if deletes { "delete" } else { "create" }, now());
         let words = ["snapshot", verb, &format!("{VOLUME}@{snapshot}")];
         let error = self.baton(Duration::from_secs(30), &words).err();

@@ -119,6 +119,27 @@ impl Store {
         Ok(names.split_whitespace().filter_map(number).collect())
     }
 
+    /// The blocks of file data, as the store itself lists them. Any object under `data/` counts, but
+    /// for the three kinds that docs/format.md says are something else.
+    pub fn blocks(&self) -> Result<Vec<String>> {
+        let apart = if self.data_apart { "-data" } else { "" };
+        let names = shell(&match self.kind {
+            Kind::Directory => format!(
+                "cd '{}/ext4/store{apart}'; find data -ignore_readdir_race -type f",
+                self.dir.display()
+            ),
+            Kind::Rados => {
+                format!("timeout 60 rados -c '{}' -p baton{apart} ls", self.ceph_conf().display())
+            }
+        })?;
+        let is_block = |name: &&str| {
+            let last = name.rsplit('/').next().unwrap_or_default();
+            name.starts_with("data/")
+                && !["owner", "anchor.", "tally"].iter().any(|other| last.starts_with(other))
+        };
+        Ok(names.lines().filter(is_block).map(String::from).collect())
+    }
+
     /// The files of the directory store that hold directory pages with this text in them.
     pub fn pages_with(&self, text: &str) -> Result<Vec<PathBuf>> {
         let folder = self.dir.join("ext4/store/dir");

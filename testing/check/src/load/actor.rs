@@ -155,6 +155,10 @@ impl<'a> Actor<'a> {
         if means::was_interrupted() {
             self.recorder.writer.write(&Line::Interrupted(stamp));
         }
+        // To follow a growing log takes any number of calls, and each has a bound of its own.
+        for at in means::read_on_at().into_iter().filter(|_| matches!(call, Call::Tail(..))) {
+            self.recorder.writer.write(&Line::Step(stamp, at));
+        }
         let reply = reply.unwrap_or_else(|error| Reply::Failed(error.raw_os_error().unwrap_or(0)));
         for stamp in [Some(stamp), sync_before, sync_after].into_iter().flatten() {
             self.recorder.writer.write(&Line::End(stamp, now(), reply.clone()));

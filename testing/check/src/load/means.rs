@@ -16,7 +16,7 @@ use rustix::fs::{
 };
 use rustix::pipe::{SpliceFlags, splice};
 
-use crate::history::Means;
+use crate::history::{Means, Time, now};
 
 /// What a pipe is sure to hold, wherever in a page the bytes begin.
 const PIPEFUL: usize = 32 << 10;
@@ -80,10 +80,19 @@ pub fn read(
         // Each copy costs a commit, and copying on would chase a log for as long as it grew.
         if read == 0 || matches!(means, Means::Plain | Means::CopyFileRange) {
             break;
+        } else if filled < len {
+            READ_ON.with_borrow_mut(|moments| moments.push(now()));
         }
     }
     bytes.truncate(filled);
     Ok(bytes)
+}
+
+thread_local!(static READ_ON: RefCell<Vec<Time>> = const { RefCell::new(Vec::new()) });
+
+/// When a system call had given some bytes and the next began, since this thread last asked.
+pub fn read_on_at() -> Vec<Time> {
+    READ_ON.take()
 }
 
 fn read_some(

@@ -64,11 +64,10 @@ pub fn attempt(
         Trial::Hoist => hoist(&chain.take().expect("the chain was made"), step),
     };
     step();
-    let removed = if matches!(trial, Trial::Ballast | Trial::Descend | Trial::Hoist) {
-        Ok(())
-    } else {
-        fs.unlink(path)
-    };
+    // The file of a wrong answer is evidence.
+    let is_kept = matches!(trial, Trial::Ballast | Trial::Descend | Trial::Hoist)
+        || matches!(finding, Ok(Some(_)));
+    let removed = if is_kept { Ok(()) } else { fs.unlink(path) };
     finding?.map_or_else(|| removed.map(|()| Reply::Done), |wrong| Ok(Reply::Wrong(wrong)))
 }
 
@@ -125,22 +124,30 @@ fn long_append(fs: &dyn FileSystem, path: &str, stamp: Stamp, step: Step) -> Fin
     drop(fs.open(path, Access::Create)?);
     step();
     let (file, bytes) = (fs.open(path, Access::Append)?, stamped(stamp, 0, 3 << 20));
-    file.choose(if fastrand::bool() { Means::IoUring } else { Means::Libaio });
+    let means = if fastrand::bool() { Means::IoUring } else { Means::Libaio };
+    file.choose(means);
     file.append(&bytes)?;
     step();
     file.sync()?;
     step();
     file.choose(Means::Plain);
     let read = file.read(0, bytes.len() + 1)?;
-    let right = read.iter().zip(&bytes).take_while(|(found, written)| found == written).count();
-    if right == read.len() && right < bytes.len() {
-        // A read that meets an error halfway is short, and leaves the error to the next one.
-        file.read(right as u64, 1)?;
+    if read == bytes {
+        return Ok(None);
     }
-    Ok((read != bytes).then(|| {
-        let (written, read) = (bytes.len(), read.len());
-        format!("a long asynchronous append of {written} bytes read back as {read}, {right} of them right")
-    }))
+    let right = read.iter().zip(&bytes).take_while(|(found, written)| found == written).count();
+    // A read that meets an error halfway is short, and leaves the error to the next one.
+    let next = (right == read.len()).then(|| file.read(right as u64, 1)).transpose()?;
+    // These tell bytes that were lost from bytes that were missed.
+    let size = file.stat().map(|it| it.size);
+    let anew = fs.open(path, Access::Read).and_then(|file| read_to_end(&*file, 0));
+    Ok(Some(format!(
+        "an append of {} bytes by {means:?} to {path} read back as {}, {right} of them right. \
+         The next byte was {next:?}, the size {size:?}, and a new descriptor read {:?}",
+        bytes.len(),
+        read.len(),
+        anew.map(|found| (found.len(), if found == bytes { "right" } else { "wrong" })),
+    )))
 }
 
 /// `tar` and `cp` take a file with too few blocks for its data to be a hole.

@@ -374,6 +374,14 @@ fn extended_attributes_outlast_a_move_and_a_takeover() {
     assert_eq!(farm.bash("cd $THERE; getfattr -d f"), "# file: f\nuser.shot=\"010\"\n\n");
 }
 
+#[test]
+fn a_label_is_kept_but_its_absence_tells_ls_to_stop_asking() {
+    let farm = Farm::start();
+    farm.bash("touch plain labelled; setfattr -n security.selinux -v label labelled");
+    let label = |name| rustix::fs::getxattr(farm.there.join(name), "security.selinux", &mut [0; 8]);
+    assert_eq!(["labelled", "plain"].map(label), [Ok(5), Err(rustix::io::Errno::OPNOTSUPP)]);
+}
+
 /// The kernel is kept from hearing the file's link count meanwhile, and must still hear its size.
 #[test]
 fn a_seek_finds_the_new_end_of_a_file_while_its_other_names_are_removed() {

@@ -4,6 +4,7 @@ mod keyless;
 mod packs;
 mod procedures;
 mod refusals;
+mod snapshots;
 
 use std::fs::{self, File};
 use std::io::{self, Write};

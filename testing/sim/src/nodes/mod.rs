@@ -56,6 +56,8 @@ pub struct Settings {
     /// When the cluster goes from the first level to the newest. Each server hears of it a second
     /// after the one before.
     pub upgraded_at: Duration,
+    /// For how long it then stays at each level in between.
+    pub level_lasts: Duration,
     pub cached_facts: usize,
     pub dirty_bytes: usize,
     pub inline_bytes: usize,
@@ -80,6 +82,7 @@ impl Default for Settings {
             is_strained: false,
             hedges: false,
             upgraded_at: Duration::ZERO,
+            level_lasts: Duration::ZERO,
             cached_facts,
             dirty_bytes,
             inline_bytes: 64,
@@ -91,11 +94,14 @@ impl Default for Settings {
 impl Settings {
     pub fn level_at(&self, server: usize) -> Level {
         let delay = if self.upgraded_at.is_zero() { 0 } else { 1000 * server as u64 };
-        if now().saturating_sub(ms(delay)) >= self.upgraded_at {
-            Level::NEWEST
-        } else {
-            Level::FIRST
-        }
+        let since = now().saturating_sub(ms(delay)).checked_sub(self.upgraded_at);
+        let steps = 0..u32::from(Level::NEWEST.0 - Level::FIRST.0);
+        let taken = steps.filter(|step| since >= Some(self.level_lasts * *step)).count();
+        Level(Level::FIRST.0 + taken as u16)
+    }
+
+    fn has_mixed_levels(&self) -> bool {
+        self.level_at(0) != self.level_at(self.servers - 1)
     }
 
     /// A client that takes this long to find a successor is as good as cut off.

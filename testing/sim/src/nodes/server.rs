@@ -206,6 +206,10 @@ impl Driver {
                     }
                 })
             }
+            Effect::TryWholeStore => self
+                .ask_store(StoreOp::Get { key: baton_shard::anchor_key(from) }, |result| {
+                    Input::WholeStoreTried(result.map(drop).map_err(|_| NoAnswer))
+                }),
             Effect::Start { shard, succeeds, sighting, reason } => {
                 trace!(here, "takes s{shard}: {reason}");
                 self.start(shard, succeeds, sighting);

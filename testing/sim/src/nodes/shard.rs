@@ -8,7 +8,7 @@ use std::time::Duration;
 use baton_protocol::message::{Reply, ToClient};
 use baton_protocol::store::StoreOp;
 use baton_protocol::witness::LogMark;
-use baton_protocol::{Contact, ShardId};
+use baton_protocol::{Contact, Level, ShardId};
 use baton_shard::{Config, Effect, Event, Input, LinkId, Shard, Status, Stop};
 use futures::StreamExt;
 use futures::channel::mpsc;
@@ -209,6 +209,9 @@ impl Running {
                 if let StoreOp::Put { key, body, .. } = &op {
                     let level = cluster.settings.level_at(0).passed_by(key, body);
                     assert_eq!(level, None, "{key} is written before the upgrade");
+                    if !cluster.settings.level_lasts.is_zero() {
+                        check_seal(key, body);
+                    }
                     if cluster.settings.level_at(self.server).passed_by(key, body).is_some() {
                         world().trace.count("levels: raised by a predecessor or an exporter");
                     }
@@ -255,6 +258,14 @@ impl Running {
 
     fn report(&self, cluster: &Cluster, event: Event) {
         trace!(self.pid.machine(), "s{} EVENT {event:?}", self.id);
+        match event {
+            _ if !cluster.settings.has_mixed_levels() => {}
+            Event::Imported { .. } => world().trace.count("levels: moves while servers differ"),
+            Event::Serving { term: 2.., .. } => {
+                world().trace.count("levels: takeovers while servers differ")
+            }
+            _ => {}
+        }
         world().trace.count(match &event {
             Event::Serving { term, .. } => {
                 cluster.break_links_to_predecessors(self, *term);
@@ -289,5 +300,15 @@ impl Running {
             Event::Damaged { key, why } => panic!("s{} finds {key} damaged: {why}", self.id),
         });
         cluster.events.borrow_mut().push((now(), self.id, event));
+    }
+}
+
+/// A release that reads no more than the seal's level must understand all that is under it.
+fn check_seal(key: &str, object: &[u8]) {
+    let sealed = Level::FIRST.passed_by(key, object).unwrap_or_default();
+    let needed = baton_shard::level_needed(key, object).expect("a shard has encoded it");
+    assert!(needed <= sealed, "{key} is sealed with level {sealed}, and needs {needed}");
+    if needed > Level::FIRST {
+        world().trace.count("levels: objects that an older release could not read");
     }
 }

@@ -1,4 +1,4 @@
-//! The [farm](super::farm) and its faults, with clients that reach the store only through gateways.
+//! A workload and its faults, with clients that reach the store only through gateways.
 //! Those have faults of their own, and often next to no allowance for uncommitted blocks.
 
 use std::cell::Cell;
@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use baton_gateway::Limits;
 
-use super::farm;
 use crate::faults::{Fault, both_ways};
 use crate::history::Victim;
 use crate::nodes::{Cluster, Gateways};
@@ -26,7 +25,7 @@ enum Kind {
     CutFromClients,
 }
 
-pub(super) async fn run(cluster: &Cluster) {
+pub(super) async fn around<T>(cluster: &Cluster, workload: impl Future<Output = T>) -> T {
     let dice = &world().dice;
     let (is_tight, mut limits) = (dice.chance(0.5), Limits::default());
     if is_tight {
@@ -38,9 +37,10 @@ pub(super) async fn run(cluster: &Cluster) {
     let gateways = cluster.start_gateways(dice.among(1..4) as usize, limits, dice.among(1..3));
     let is_over = Rc::new(Cell::new(false));
     let faults = Pid::DIRECTOR.spawn(afflict(cluster.clone(), gateways, is_over.clone()));
-    farm::run(cluster).await;
+    let outcome = workload.await;
     is_over.set(true);
     faults.await;
+    outcome
 }
 
 /// One fault at a time.

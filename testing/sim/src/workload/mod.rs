@@ -34,6 +34,7 @@ fn tiny_limits(cell: u64) -> Limits {
         keys_per_turn: dice.pick(&[8, 8, 40, 1 << 16]),
         record_bytes: dice.pick(&[64 * cell as usize, 4 << 20]),
         crowd: [0, 1, 2, 8][world().seed as usize / 8 % 4],
+        notices: [1, 2, 128][world().seed as usize / 5 % 3],
         kept_homes: [0, 3, 1 << 14][world().seed as usize % 3],
         ..Limits::default()
     }
@@ -63,6 +64,7 @@ fn settings(buffer_names: bool) -> Settings {
         hedges: !world().seed.is_multiple_of(3),
         upgraded_at: [Duration::ZERO, ms(1 + world().seed * 37 % 10_000), Duration::MAX]
             [world().seed as usize % 3],
+        level_lasts: Duration::ZERO,
         cached_facts: dice.pick(&[8, 40, 10_000, 10_000]),
         dirty_bytes: dice.pick(&[16 * cell as usize, 1 << 20]),
         inline_bytes: dice.pick(&[0, 24, 16 << 10]),
@@ -114,9 +116,19 @@ pub async fn run_with_snapshots() {
     run_with(world().seed % 4 >= 2, Mode::Snapshots).await;
 }
 
+/// The same without keys to the store, and neither strained nor slow.
+pub async fn run_with_snapshots_through_gateways() {
+    run_with(world().seed % 4 >= 2, Mode::SnapshotsThroughGateways).await;
+}
+
 /// Clients also buffer renames and unlinks.
 pub async fn run_with_trees() {
     run_with(true, Mode::Trees).await;
+}
+
+/// The cluster goes through every level in mid-run. Every other pair of seeds buffers names, renames and unlinks.
+pub async fn run_through_the_levels() {
+    run_with(world().seed % 4 >= 2, Mode::Levels).await;
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -128,7 +140,9 @@ enum Mode {
     Strained,
     Volumes,
     Snapshots,
+    SnapshotsThroughGateways,
     Trees,
+    Levels,
 }
 
 async fn run_with(buffer_names: bool, mode: Mode) {
@@ -142,8 +156,12 @@ async fn run_with(buffer_names: bool, mode: Mode) {
         settings.limits = Limits { waiting_bytes: 32 << 10, records: 400, ..settings.limits };
     }
     settings.copies_trees = mode == Mode::Trees || mode == Mode::Snapshots && world.seed % 8 >= 6;
-    if matches!(mode, Mode::Volumes | Mode::Snapshots) {
+    if matches!(mode, Mode::Volumes | Mode::Snapshots | Mode::SnapshotsThroughGateways) {
         settings.upgraded_at = Duration::ZERO;
+    } else if mode == Mode::Levels {
+        settings.copies_trees = buffer_names;
+        settings.upgraded_at = ms(1) + dice.up_to(secs(5));
+        settings.level_lasts = dice.spread(ms(300), secs(5));
     }
     world.net.weather.set(Weather { lossy: dice.pick(&[0.0, 0.0, 0.03]), ..fair_weather() });
     world.store.weather.set(fair_weather());
@@ -166,7 +184,10 @@ async fn run_with(buffer_names: bool, mode: Mode) {
         }
         match (is_chase, mode) {
             (true, _) => chase::run(&cluster).await,
-            (_, Mode::Gateways) => gateways::run(&cluster).await,
+            (_, Mode::Gateways) => gateways::around(&cluster, farm::run(&cluster)).await,
+            (_, Mode::SnapshotsThroughGateways) => {
+                album = Some(gateways::around(&cluster, snapshots::run(&cluster)).await)
+            }
             (_, Mode::SlowStore) => slow_store::run(&cluster).await,
             (_, Mode::Volumes) => volumes::run(&cluster).await,
             (_, Mode::Snapshots) => album = Some(snapshots::run(&cluster).await),

@@ -2,7 +2,7 @@
 
 use baton_client::Access;
 use baton_protocol::message::{ToClient, ToShard};
-use baton_protocol::{Id, Kind};
+use baton_protocol::{Id, Kind, NewInode, Op};
 use baton_sim::nodes::{Actor, Settings, name};
 use baton_sim::world::{Traffic, ms, sleep};
 
@@ -114,6 +114,57 @@ fn no_writer_waits_for_a_guess_of_an_empty_directory_or_for_an_old_guess() {
         assert_eq!([is_revoked("site").await, is_revoked("2").await], [false, true]);
         sleep(3 * READ_LEASE).await;
         assert_eq!([is_revoked("3").await, is_revoked("0").await], [false, true]);
+    });
+}
+
+#[test]
+fn a_program_that_reads_in_package_after_package_soon_waits_once_for_each_and_keeps_its_guesses() {
+    let settings = Settings { block_cache_bytes: 64 << 20, cell: 4000, ..small_files() };
+    tell_with(settings, async |stage| {
+        let (lib, reader) = (install(&stage).await, stage.cluster.client());
+        for package in 0..PACKAGES / 2 {
+            import(&reader, lib, package, 0).await;
+        }
+        sleep(3 * READ_LEASE).await;
+        import(&reader, lib, 0, 0).await;
+        let requests = Tally::of(sent_by(&reader, None, |it| matches!(it, ToShard::Request(_))));
+        for module in 0..MODULES {
+            import(&reader, lib, PACKAGES - 1, module).await;
+        }
+        assert_eq!(requests.get(), 1);
+    });
+}
+
+#[test]
+fn a_symlink_to_a_version_that_others_have_wanted_is_followed_in_one_request() {
+    tell_with(small_files(), async |stage| {
+        let (lib, publisher) = (install(&stage).await, stage.cluster.client());
+        let readers = Vec::from_iter((0..8).map(|_| stage.cluster.client()));
+        for reader in &readers {
+            find(reader, lib, "site").await;
+        }
+        let version = publisher.create(lib, &name("v2"), Kind::Directory).await.unwrap().id;
+        publisher.create(version, &name("model"), Kind::File).await.unwrap();
+        let link = NewInode { kind: Kind::Symlink, target: "v2".into(), ..NewInode::default() };
+        publisher.client.create(lib, &name("latest"), link).await.unwrap();
+        sleep(READ_LEASE).await;
+
+        let mut counts = Vec::new();
+        for reader in &readers {
+            let requests = Tally::of(sent_by(
+                reader,
+                None,
+                |it| matches!(it, ToShard::Request(it) if matches!(it.op, Op::Lookup { .. })),
+            ));
+            assert!(reader.client.lookup(lib, &name("latest")).await.unwrap().value.is_some());
+            find(reader, find(reader, lib, "v2").await, "model").await;
+            counts.push(requests.get());
+        }
+        assert!(counts[0] > 1 && counts[7] == 1, "{counts:?}");
+
+        publisher.client.unlink(lib, &name("latest")).await.unwrap();
+        publisher.create(version, &name("rig"), Kind::File).await.unwrap();
+        find(&readers[7], version, "rig").await;
     });
 }
 

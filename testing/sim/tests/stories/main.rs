@@ -15,6 +15,7 @@ mod guesses;
 mod hedges;
 mod hostile;
 mod kept;
+mod levels;
 mod pages;
 mod reclaims;
 mod refusals;

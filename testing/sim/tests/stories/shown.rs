@@ -35,6 +35,31 @@ fn readers_wait_for_a_silent_writer_that_has_shown_its_size_wherever_the_file_go
 }
 
 #[test]
+fn a_read_of_buffered_bytes_beyond_the_committed_end_commits_them() {
+    tell(async |stage| {
+        let (writer, file) = stage.writer();
+        file.read(0..4).await.unwrap();
+        file.write(4..8).await.unwrap();
+        file.read(2..6).await.unwrap();
+        stage.cluster.pause_client(&writer).heal_after(7 * READ_LEASE / 2);
+        assert!(timed(stage.cluster.client().stat(stage.file)).await < 2 * READ_LEASE);
+        file.sync().await.unwrap();
+    });
+}
+
+#[test]
+fn a_read_that_ends_before_it_commits_nothing() {
+    tell(async |stage| {
+        let (writer, file) = stage.writer();
+        file.read(0..4).await.unwrap();
+        file.write(2..8).await.unwrap();
+        let flushes = Tally::of(sent_by(&writer, None, is_flush));
+        file.read(0..4).await.unwrap();
+        assert_eq!(flushes.get(), 0);
+    });
+}
+
+#[test]
 fn they_wait_no_more_once_it_has_flushed() {
     tell(async |stage| {
         let (writer, file) = stage.writer();

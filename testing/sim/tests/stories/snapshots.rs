@@ -57,6 +57,21 @@ fn random_runs_with_snapshots_keep_every_promise_and_leave_nothing_behind() {
     }
 }
 
+#[test]
+fn random_runs_with_snapshots_through_gateways_do_so_too() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let run = workload::run_with_snapshots_through_gateways;
+    let campaign = Campaign::of(0..30, threads, run, |_, _| {});
+    if let Some((seed, why)) = campaign.failures.first_key_value() {
+        panic!(
+            "{why}\nFor its trace: cargo run -p baton-sim -- --gateways --snapshots --trace {seed}"
+        );
+    }
+    for path in ["snapshots: read again", "gateways: uploads that could overdraw"] {
+        assert!(campaign.counts.contains_key(path), "never reached: {path}");
+    }
+}
+
 async fn closed_files_are_kept(stage: Stage) {
     let ((album, [dir, _]), client) = (spread_volume(&stage).await, stage.cluster.client());
     let own = client.create(dir, &name("own"), Kind::Directory).await.unwrap().id;
@@ -342,6 +357,31 @@ fn h214_a_snapshot_is_prompt_among_constant_moves_and_renames_that_wait_for_a_re
         };
         join3(join_all(renaming), moving, taking).await;
         slow.heal();
+    });
+}
+
+#[test]
+fn h221_write_back_goes_on_in_a_region_whose_move_a_snapshot_holds_back() {
+    let limits = Limits { dirty_bytes: 4 << 10, ..Limits::default() };
+    tell_with(Settings { limits, ..Settings::default() }, async |stage| {
+        let ((album, [dir, _]), cluster) = (spread_volume(&stage).await, &stage.cluster);
+        let (client, silent) = (cluster.client(), cluster.client());
+        let file = silent.create_open(dir, &name("log")).await.unwrap();
+        file.write(0..1).await.unwrap();
+        let frames = client.create(dir, &name("frames"), Kind::Directory).await.unwrap().id;
+        let pause = cluster.pause_client(&silent);
+        let working = async {
+            for number in 0..200 {
+                if number == 10 {
+                    cluster.wish(dir, B);
+                }
+                let took =
+                    timed(client.create(frames, &name(&number.to_string()), Kind::File)).await;
+                assert!(took < ms(200), "{took:?}");
+            }
+        };
+        join(album.take(), working).await.0.unwrap();
+        pause.heal();
     });
 }
 

@@ -13,7 +13,7 @@ use baton_sim::faults::{Fault, both_ways};
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Settings, name};
 use baton_sim::world::{
-    Gate, Machine, Pid, Refusing, Rule, Traffic, Verdict, ms, secs, sleep, within, world,
+    Gate, Machine, Pid, Refusing, Room, Rule, Traffic, Verdict, ms, secs, sleep, within, world,
 };
 use futures::future::join_all;
 
@@ -236,6 +236,22 @@ fn so_does_one_that_is_as_slow_to_read() {
     for (writes, reads) in [(2200, 2200), (1100, 1100), (1900, 1300), (2200, 700), (4500, 4500)] {
         only_slows_calls(ms(writes), ms(reads));
     }
+}
+
+#[test]
+fn an_extension_passes_while_the_store_refuses_a_successor_that_never_heard_its_predecessor() {
+    tell(async |stage| {
+        let cluster = &stage.cluster;
+        let slow = cluster.slow_store(ms(4500), ms(2000));
+        sleep(secs(25)).await;
+        let killed = Fault::all((0..cluster.settings.servers).map(|it| cluster.kill_server(it)));
+        slow.lasting(secs(5)).await;
+        let full = cluster.fill_store(Room::None);
+        killed.heal();
+        full.lasting(secs(15)).await;
+        sleep(secs(1)).await;
+        within(secs(3), stage.publish()).await.expect("the extension was waited out again");
+    });
 }
 
 #[test]

@@ -432,6 +432,20 @@ fn a_sync_stores_its_clients_early_answers_beside_its_own_writes() {
 }
 
 #[test]
+fn a_sync_asks_no_shard_to_settle_that_will_answer_its_flush() {
+    tell_with(five_servers(), async |stage| {
+        let client = client(&stage).await;
+        let asked = Tally::of(sent_by(&client, None, |it| matches!(it, ToShard::Settle(_))));
+        let file = client.create_open(stage.shot, &name("new")).await.unwrap();
+        file.write(0..40).await.unwrap();
+        file.sync().await.unwrap();
+        assert_eq!(asked.get(), 0);
+        kill(&stage, 0..5).heal();
+        assert_it_survives(&stage).await;
+    });
+}
+
+#[test]
 fn a_sync_of_a_directory_stores_what_other_clients_have_done_in_it() {
     needs(Defence::SyncsAskTheOwner, GONE, async |stage| {
         let (client, syncer) = (client(&stage).await, client(&stage).await);

@@ -100,7 +100,7 @@ pub async fn a_record_survives_the_deletion_of_its_last_neighbour(store: Handle)
 }
 
 pub async fn a_tour_has_each_key_once_and_goes_on_from_any_mark(store: Handle) {
-    use baton_store::Stop;
+    use baton_store::{Share, Stop};
     use futures::TryStreamExt;
     let keys = Vec::from_iter(
         ["data", "leaf"].map(|it| (10..30).map(move |n| format!("{it}/{n}"))).into_iter().flatten(),
@@ -109,7 +109,7 @@ pub async fn a_tour_has_each_key_once_and_goes_on_from_any_mark(store: Handle) {
         store.put(key, "x", Always).await.unwrap();
     }
     let tour = async |prefix, from: &str| -> Vec<Stop> {
-        store.store.tour(prefix, from).try_collect().await.unwrap()
+        store.store.tour(prefix, from, Share::ALL).try_collect().await.unwrap()
     };
     let keys_of = |stops: &[Stop]| {
         let key = |it: &Stop| if let Stop::Key(key) = it { Some(key.clone()) } else { None };
@@ -120,6 +120,12 @@ pub async fn a_tour_has_each_key_once_and_goes_on_from_any_mark(store: Handle) {
     let stops = tour("", "").await;
     assert_eq!(keys_of(&stops), keys);
     assert_eq!(keys_of(&tour("data/", "").await), keys[..20]);
+    let mut shares = Vec::new();
+    for number in 0..3 {
+        let share = store.store.tour("", "", Share { number, of: 3 });
+        shares.extend(share.try_collect::<Vec<_>>().await.unwrap());
+    }
+    assert_eq!(keys_of(&shares), keys);
     for (at, stop) in stops.iter().enumerate().rev().step_by(stops.len() / 100 * 30 + 1) {
         if let Stop::Mark(mark) = stop {
             assert_eq!(keys_of(&tour("", mark).await), keys_of(&stops[at..]));

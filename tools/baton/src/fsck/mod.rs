@@ -15,7 +15,6 @@ mod volumes;
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use baton_net::admin::ClusterProblem;
@@ -34,10 +33,6 @@ use self::scope::{Counts, Scope};
 use self::sums::Sums;
 use crate::output::{Output, bytes, count};
 use crate::target::Target;
-
-const OWNERSHIP_PASSES: usize = 5;
-/// Far longer than a move leaves a subtree without an owner.
-const OWNERSHIP_GAP: Duration = Duration::from_millis(300);
 
 /// Check names, link counts, ownership, blocks and the usage of volumes, while the file system is in use
 #[derive(clap::Args)]
@@ -83,7 +78,7 @@ pub async fn run(Args { deep, store, resume, target, output }: Args) -> Result<(
     let scope = Scope { store, has_metadata, deep, doubted: None };
     let stopped = stopped_shards(dialer).await?;
     let (subtrees, mut problems) =
-        if stopped.is_empty() { check_ownership(dialer).await? } else { (0, Vec::new()) };
+        if stopped.is_empty() { ownership::check(dialer).await? } else { (0, Vec::new()) };
     let mut report = Report { subtrees, ..Report::default() };
     // No walk gets through a subtree that has no owner, or means much where it has two.
     if !stopped.is_empty() && has_metadata {
@@ -151,17 +146,6 @@ async fn open(dialer: &Dialer, url: Option<String>) -> Result<(Arc<dyn Store>, b
          machine's CEPH_CONF, AWS_ENDPOINT or disks"
     );
     Ok((store, found == *ours))
-}
-
-async fn check_ownership(dialer: &Dialer) -> Result<(u64, Vec<Problem>)> {
-    let (subtrees, mut problems) = ownership::check(dialer).await?;
-    for _ in 1..OWNERSHIP_PASSES {
-        if !problems.is_empty() {
-            tokio::time::sleep(OWNERSHIP_GAP).await;
-            confirm(&mut problems, &ownership::check(dialer).await?.1);
-        }
-    }
-    Ok((subtrees, problems))
 }
 
 /// All that can be checked while some shard does not answer. The others go on changing the store.

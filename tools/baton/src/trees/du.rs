@@ -19,7 +19,7 @@ use crate::target::Target;
 
 /// Count the bytes and the files in a tree. For a whole volume, `baton volume list` knows at once
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  baton du /moana/seq010 --depth 1")]
+#[command(after_help = "Example:\n  baton du /moana/seq010 --depth 1", disable_help_flag = true)]
 pub struct Args {
     /// From the file system's root, or inside one of this machine's mounts
     path: String,
@@ -28,6 +28,12 @@ pub struct Args {
     depth: usize,
     #[arg(short, long, hide = true, conflicts_with = "depth")]
     summarize: bool,
+    /// As in `du -sh`. Sizes always are
+    #[arg(short, long, hide = true)]
+    human_readable: bool,
+    /// Print help
+    #[arg(long, action = clap::ArgAction::HelpShort)]
+    help: Option<bool>,
     #[command(flatten)]
     jobs: Jobs,
     #[command(flatten)]

@@ -44,7 +44,12 @@ impl Guard {
             let shown = file.display();
             let text =
                 std::fs::read_to_string(&file).with_context(|| format!("cannot read {shown}"))?;
-            let password = text.lines().next().unwrap_or_default();
+            let password = text
+                .trim_start_matches('\u{feff}')
+                .lines()
+                .next()
+                .unwrap_or_default()
+                .trim_ascii_end();
             ensure!(!password.is_empty(), "{shown} is empty; put a password in its first line");
             Ok(blake3::hash(password.as_bytes()))
         };
@@ -83,5 +88,5 @@ fn password_of(request: &Request) -> Option<blake3::Hash> {
     let (scheme, encoded) = request.headers().get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     let pair =
         BASE64_STANDARD.decode(encoded).ok().filter(|_| scheme.eq_ignore_ascii_case("basic"))?;
-    pair.splitn(2, |byte| *byte == b':').nth(1).map(blake3::hash)
+    pair.splitn(2, |byte| *byte == b':').nth(1).map(|it| blake3::hash(it.trim_ascii_end()))
 }

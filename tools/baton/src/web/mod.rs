@@ -24,7 +24,7 @@ type Snapshots = watch::Receiver<Snapshot>;
 #[command(after_help = "Example:\n  baton web --cluster 10.0.0.1:7420")]
 pub struct Args {
     /// Beyond loopback, give --password-file too
-    #[arg(long, default_value = "127.0.0.1:7480", value_name = "IP:PORT")]
+    #[arg(long, default_value = "127.0.0.1:7480", value_name = "HOST:PORT", value_parser = crate::input::resolved_address)]
     listen: SocketAddr,
     #[command(flatten)]
     guard: GuardArgs,

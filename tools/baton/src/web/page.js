@@ -8,7 +8,11 @@ const TRACES = [
   ["p99_ms", "p99", "var(--accent)"],
   ["append_p99_ms", "store append p99", "var(--warn)"],
 ];
-const MARGIN = { left: 54, right: 8, top: 12, bottom: 20 };
+const FLOWS = [
+  ["read_bytes_per_s", "read", "var(--accent)"],
+  ["written_bytes_per_s", "written", "var(--warn)"],
+];
+const MARGIN = { left: 66, right: 8, top: 12, bottom: 20 };
 const byId = (id) => document.getElementById(id);
 
 function fill(node, attributes, children) {
@@ -37,15 +41,22 @@ function duration(ms) {
 }
 
 function bytes(size) {
-  const power = Math.min(4, Math.floor(Math.log2(Math.max(size, 1)) / 10));
-  return `${(size / 1024 ** power).toFixed(power > 2 ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
+  const power = Math.min(5, Math.floor(Math.log2(Math.max(size, 1)) / 10));
+  return `${(size / 1024 ** power).toFixed(power > 2 ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB"][power]}`;
 }
+const speed = (rate) => `${bytes(rate)}/s`;
 
 const swatch = (colour, label) =>
   html("span", {}, html("i", { class: "swatch", style: `background:${colour}` }), label);
 const bar = (label, share, colour) =>
   html("span", {}, label, html("span", { class: "bar" },
     html("i", { style: `width:${Math.min(100, 100 * share)}%;background:${colour}` })));
+function fullness(used, most, show) {
+  if (most === null) return "none";
+  const colour = used >= most ? "bad" : used >= 0.9 * most ? "warn" : "good";
+  const share = most > 0 ? used / most : 1;
+  return bar(`${Math.floor(100 * share)}% of ${show(most)}`, share, `var(--${colour})`);
+}
 const path = (text) => html("bdi", { dir: "ltr", title: text }, text);
 
 // A column is [heading, class, cell of a row].
@@ -111,7 +122,46 @@ function drawLatency({ history }) {
   }));
 }
 
-function drawTables({ servers, hot, moves, slow_clients }, colourOf) {
+function drawBandwidth({ history }) {
+  const peak = Math.max(4096, ...history.flatMap((point) => FLOWS.map(([key]) => point[key])));
+  // Each tick is a whole number of its unit.
+  const unit = 1024 ** Math.floor(Math.log2(peak) / 10);
+  const step = unit * [0.25, 1, 2, 5, 10, 25, 50, 100, 256].find((factor) => 4 * factor * unit >= peak);
+  chart("bandwidth", history, [0, 1, 2, 3, 4].map((tick) => speed(tick * step)), (x, y) => FLOWS.map(([key, , colour]) => {
+    const points = history.map((point) => `${x(point)},${y(point[key] / (4 * step))}`).join(" ");
+    return svg("polyline", { class: "trace", points, style: `stroke:${colour}` });
+  }));
+}
+
+function drawCapacity({ space }) {
+  const stores = Object.entries(space).map(([name, { used_bytes: used, capacity_bytes: most }]) => ({ name, used, most }));
+  const ifLimited = (cell) => ({ used, most }) => (used === null || most === null ? "not told" : cell(used, most));
+  table("capacity", stores, "No server has heard from the store yet.", [
+    ["Store", "", ({ name }) => name],
+    ["Used", "number", ({ used }) => (used === null ? "not told" : bytes(used))],
+    ["Free", "number", ifLimited((used, most) => bytes(Math.max(0, most - used)))],
+    ["Full", "number", ifLimited((used, most) => fullness(used, most, bytes))],
+  ]);
+}
+
+function drawGateways({ gateways }) {
+  const ifUp = (cell) => (gateway) => (gateway.up ? cell(gateway) : "–");
+  byId("gateways-card").hidden = gateways.length === 0;
+  table("gateways", gateways, "None.", [
+    ["Name", "", (gateway) => gateway.name],
+    ["State", "", ({ up }) => html("span", { class: up ? "good" : "bad" }, up ? "up" : "down")],
+    ["Address", "faint", (gateway) => gateway.address],
+    ["Read", "number", ifUp((gateway) => speed(gateway.read_bytes_per_s))],
+    ["Written", "number", ifUp((gateway) => speed(gateway.written_bytes_per_s))],
+    ["From cache", "number", ({ from_cache }) => (from_cache === null ? "–" : `${count(100 * from_cache)}%`)],
+    ["Calls throttled", "number", ifUp((gateway) => count(gateway.throttled))],
+    ["Links", "number", ifUp((gateway) => count(gateway.links))],
+    ["Cache", "number", ifUp((gateway) => bytes(gateway.cache_bytes))],
+    ["Memory", "number", ifUp((gateway) => bytes(gateway.memory_bytes))],
+  ]);
+}
+
+function drawTables({ servers, hot, moves }, colourOf) {
   const named = (name) => swatch(colourOf(name), name);
   const ifUp = (cell) => (server) => (server.state === "down" ? "–" : cell(server));
   const state = ({ state, fosters }) => html("span", { class: { up: "good", down: "bad" }[state] ?? "warn" },
@@ -143,10 +193,21 @@ function drawTables({ servers, hot, moves, slow_clients }, colourOf) {
     ["Why", "faint", (move) => move.reason],
     ["Pause", "number", (move) => duration(move.pause_ms)],
   ]);
-  table("slow", slow_clients, "No client has kept a writer waiting.", [
-    ["Client", "", (client) => client.name],
+}
+
+function drawClients({ busiest_clients: busiest, slow_clients }) {
+  const who = [
+    ["Client", "name", (client) => html("span", { title: client.name }, client.name)],
     ["Session", "faint", (client) => html("code", {}, client.session)],
+  ];
+  table("busiest", busiest, "No client is asking anything of the servers.", [
+    ...who,
     ["Linked to", "", (client) => plural(client.servers.length, "server")],
+    ["Requests/s", "number", ({ requests_per_s: rate }) =>
+      bar(rate < 10 ? round(rate) : count(rate), rate / busiest[0].requests_per_s, "var(--accent)")],
+  ]);
+  table("slow", slow_clients, "No client has kept a writer waiting.", [
+    ...who,
     ["Read lease", "", (client) => (client.lease_left_ms > 0 ? `${duration(client.lease_left_ms)} left` : "lapsed")],
     ["Requests", "number", (client) => count(client.requests)],
     ["Times waited for", "number", (client) => count(client.slow_revocations)],
@@ -154,39 +215,36 @@ function drawTables({ servers, hot, moves, slow_clients }, colourOf) {
 }
 
 function drawVolumes({ volumes }) {
-  const quota = (used, most, show) => {
-    if (most === null) return "none";
-    const colour = used >= most ? "bad" : used >= 0.9 * most ? "warn" : "good";
-    return bar(`${Math.floor((100 * used) / most)}% of ${show(most)}`, used / most, `var(--${colour})`);
-  };
   const newest = ({ newest, is_failing }) => {
     const taken = newest ? new Date(newest.taken / 1e6).toLocaleString("en-GB") : "none";
     return is_failing ? html("strong", { style: "color: var(--bad)" }, `${taken}; the schedule is failing`) : taken;
   };
   byId("volumes-card").hidden = volumes.length === 0;
   table("volumes", volumes, "None.", [
-    ["Volume", "path", (volume) => path(`/${volume.name}`)],
+    ["Volume", "", (volume) => html("code", {}, `/${volume.name}`)],
     ["Used", "number", (volume) => bytes(volume.bytes)],
-    ["Quota", "number", (volume) => quota(volume.bytes, volume.quota.bytes, bytes)],
+    ["Quota", "number", (volume) => fullness(volume.bytes, volume.quota.bytes, bytes)],
     ["Files", "number", (volume) => count(volume.files)],
-    ["Quota of files", "number", (volume) => quota(volume.files, volume.quota.files, count)],
+    ["Quota of files", "number", (volume) => fullness(volume.files, volume.quota.files, count)],
     ["Snapshots", "number", (volume) => count(volume.snapshots?.count ?? 0)],
+    ["Schedule", "", (volume) => volume.keep ?? "–"],
     ["Newest snapshot", "", (volume) => newest(volume.snapshots ?? {})],
   ]);
 }
 
 const kindOf = (problem) => problem.kind.replaceAll("_", " ");
+const withCommands = (text) => text.split("`").map((part, index) => (index % 2 ? html("code", {}, part) : part));
 const tone = (problem) => (problem.severity === "error" ? "bad" : "warn");
 
 function drawProblems({ problems }) {
   byId("problems-card").hidden = problems.length === 0;
   table("problems", problems, "None.", [
     ["Problem", "", (problem) => html("span", { class: tone(problem) }, kindOf(problem))],
-    ["Of", "prose", (problem) => problem.subject],
     ["Since", "faint", (problem) => new Date(problem.since / 1e6).toLocaleString("en-GB")],
-    ["Seen by", "prose", (problem) => problem.servers.join(", ")],
-    ["What was seen", "prose", (problem) => problem.detail],
-    ["What to do", "prose", (problem) => problem.advice],
+    ["Seen by", "", ({ servers }) =>
+      html("span", { title: servers.join(", ") }, servers[0], servers.length > 1 ? ` and ${servers.length - 1} more` : "")],
+    ["What was seen, and what to do", "prose", ({ subject, detail, advice }) =>
+      html("div", {}, `${subject}: ${detail}`, html("p", { class: "faint" }, ...withCommands(advice)))],
   ]);
 }
 
@@ -195,11 +253,12 @@ function say(kind, verdict) {
 }
 
 function draw(snapshot) {
-  const { servers, history, trouble, problems } = snapshot;
+  const { servers, gateways, history, trouble, problems } = snapshot;
   const unwell = servers.filter(({ state }) => state !== "up" && state !== "drained");
+  unwell.push(...gateways.filter(({ up }) => !up).map(({ name }) => ({ name, state: "down" })));
+  const ills = [...unwell.map(({ name, state }) => `${name}: ${state}`), ...new Set(problems.map(kindOf))];
   if (trouble) say("bad", trouble);
-  else if (problems.length > 0) say(tone(problems[0]), [...new Set(problems.map(kindOf))].join(" · "));
-  else if (unwell.length > 0) say("warn", unwell.map(({ name, state }) => `${name}: ${state}`).join(" · "));
+  else if (ills.length > 0) say(problems.map(tone).includes("bad") ? "bad" : "warn", ills.join(" · "));
   else if (servers.length > 0) say("good", "All servers are serving");
   drawProblems(snapshot);
   if (history.length === 0) return;
@@ -210,6 +269,8 @@ function draw(snapshot) {
     "Clients": count(snapshot.clients),
     "Requests a second": count(sum(servers.map((server) => server.requests_per_s))),
     "p99 at the servers": duration(history.at(-1).p99_ms),
+    "Read": speed(history.at(-1).read_bytes_per_s),
+    "Written": speed(history.at(-1).written_bytes_per_s),
     "Moves": count(snapshot.moves_completed),
     "Balancer": snapshot.balancer ? "on" : "off",
   };
@@ -218,7 +279,11 @@ function draw(snapshot) {
   const colourOf = (name) => COLOURS[servers.findIndex((server) => server.name === name) % COLOURS.length] ?? "gray";
   drawLoad(snapshot, colourOf);
   drawLatency(snapshot);
+  drawBandwidth(snapshot);
+  drawCapacity(snapshot);
   drawTables(snapshot, colourOf);
+  drawGateways(snapshot);
+  drawClients(snapshot);
   drawVolumes(snapshot);
 }
 
@@ -231,4 +296,6 @@ async function refresh() {
 }
 
 byId("latency-legend").append(...TRACES.map(([, label, colour]) => swatch(colour, label)), "▾ a move");
+byId("bandwidth-legend").append(...FLOWS.map(([, label, colour]) => swatch(colour, label)),
+  "without mounts that open the store themselves");
 refresh();

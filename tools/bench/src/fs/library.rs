@@ -109,6 +109,19 @@ impl FileSystem for Session {
         Ok(names.map(|(name, _)| String::from_utf8_lossy(name.as_bytes()).into_owned()).collect())
     }
 
+    async fn subdirectories(&self, dir: &str) -> io::Result<Vec<Directory>> {
+        let path = |name: Name| format!("{dir}/{}", String::from_utf8_lossy(name.as_bytes()));
+        let names = errno(self.paths.list(self.at(dir)).await)?.into_iter();
+        Ok(names.map(|(name, it)| Directory { path: path(name), id: Some(it.id) }).collect())
+    }
+
+    async fn size_in(&self, dir: &Directory, name: &str) -> io::Result<u64> {
+        let Some(id) = dir.id else { return self.size(&format!("{}/{name}", dir.path)).await };
+        let (client, name) = (self.paths.client(), Name::new(name));
+        let found = errno(client.lookup(id, &errno(name.map_err(Into::into))?).await)?.value;
+        Ok(errno(client.stat(found.ok_or(io::ErrorKind::NotFound)?.id).await)?.value.size)
+    }
+
     async fn read_link(&self, path: &str) -> io::Result<String> {
         Ok(errno(self.paths.read_link(self.at(path)).await)?.to_string_lossy().into_owned())
     }

@@ -110,6 +110,17 @@ pub trait FileSystem: Clone + Send + Sync + 'static {
             Ok(made)
         }
     }
+    /// All that is in a directory which has only subdirectories.
+    fn subdirectories(&self, dir: &str) -> impl Future<Output = io::Result<Vec<Directory>>> + Send {
+        async move {
+            let names = self.list(dir).await?.into_iter();
+            Ok(names.map(|name| Directory { path: format!("{dir}/{name}"), id: None }).collect())
+        }
+    }
+    /// `fstatat`.
+    fn size_in(&self, dir: &Directory, name: &str) -> impl Future<Output = io::Result<u64>> + Send {
+        async move { self.size(&format!("{}/{name}", dir.path)).await }
+    }
 
     /// `fstat`.
     fn length(&self, file: &Self::File) -> impl Future<Output = io::Result<u64>> + Send;

@@ -8,12 +8,13 @@
 mod archive;
 mod fill;
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
@@ -30,11 +31,14 @@ use crate::run::{Run, Settings, Tally, Workload};
 const SYNCED_BYTES: u64 = 4096;
 /// Of each stream's new files, another client reads back this many, the last among them.
 const AUDITED: u64 = 16;
+const COLD_AT_ONCE: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum, Serialize, Deserialize)]
 pub enum Kind {
     /// Stat files at random among --files
     Lookup,
+    /// The same, but one file in each directory in turn, 32 at once, so that servers have none in memory
+    Cold,
     /// Create empty files, each client in a directory of its own
     Create,
     /// Create empty files, all in one directory
@@ -81,7 +85,7 @@ impl Rate {
         Filler { archive: &self.flags.archive, seed: self.settings.seed, fs }
     }
 
-    fn groups(&self, stream: Stream) -> impl Iterator<Item = u64> + use<> {
+    fn groups(&self, stream: Stream) -> impl Iterator<Item = u64> + Clone + use<> {
         let streams = self.settings.clients as usize * self.flags.depth as usize;
         (stream.0..self.flags.archive.groups()).step_by(streams)
     }
@@ -126,6 +130,40 @@ impl Rate {
             let size =
                 tally.time(Timing::Wait, fs.size(&path)).await.with_context(|| path.clone())?;
             ensure!(size == written, "{path} has {size} bytes, and {written} were written");
+        }
+        Ok(0)
+    }
+
+    /// One listing of a group spares the lookups of its directories, which are in memory.
+    async fn look_up_cold<F: FileSystem>(
+        &self,
+        tally: &mut Tally,
+        fs: &F,
+        stream: Stream,
+    ) -> Result<u64> {
+        let (archive, mut random) =
+            (&self.flags.archive, self.settings.random("cold", stream.0 as u32));
+        for group in self.groups(stream).cycle() {
+            let numbers = Vec::from_iter(archive.directories_in(group));
+            let (parent, _) = archive.place(numbers[0]);
+            let listed = fs.subdirectories(&parent).await.context(parent)?;
+            let listed = &HashMap::<_, _>::from_iter(listed.iter().map(|it| (&it.path, it)));
+            for numbers in numbers.chunks(COLD_AT_ONCE) {
+                if !tally.goes_on() {
+                    return Ok(0);
+                }
+                let files =
+                    numbers.iter().map(|it| (*it, random.random_range(archive.files_in(*it))));
+                let all = try_join_all(files.map(|(number, file)| async move {
+                    let (path, written) = (|| archive.path(file), archive.size(file));
+                    let dir = listed.get(&archive.directory(number));
+                    let dir = dir.with_context(|| format!("no directory of {}", path()))?;
+                    let size = fs.size_in(dir, &archive.name(file)).await.with_context(path)?;
+                    ensure!(size == written, "{} has {size} bytes, not {written}", path());
+                    Ok(())
+                }));
+                tally.time_many(Timing::Wait, numbers.len() as u64, all).await?;
+            }
         }
         Ok(0)
     }
@@ -188,7 +226,7 @@ impl Workload for Rate {
         let top: Vec<_> = (0..PARTS).map(part).chain(["shared".into()]).collect();
         populate(driver, self.settings.clients, top.clone(), 0, |_| unreachable!()).await?;
         operator.spread(top.into_iter().filter(|_| !self.flags.unspread)).await?;
-        if self.flags.kind == Kind::Lookup {
+        if matches!(self.flags.kind, Kind::Lookup | Kind::Cold) {
             let (archive, seed) = (self.flags.archive.clone(), self.settings.seed);
             let groups = (0..archive.groups()).filter_map(|it| archive.group(it));
             let all = groups.chain((0..archive.directories()).map(|it| archive.directory(it)));
@@ -210,6 +248,7 @@ impl Workload for Rate {
             run.supervise(&fs, async move {
                 match this.flags.kind {
                     Kind::Lookup => this.look_up(&mut tally, &client, stream).await,
+                    Kind::Cold => this.look_up_cold(&mut tally, &client, stream).await,
                     Kind::Fill => this.fill(&mut tally, &client, stream).await,
                     _ => this.create(&mut tally, &client, stream).await,
                 }
@@ -252,7 +291,11 @@ impl Workload for Rate {
     fn report(&self, record: &Record, report: &mut Report) {
         let wait = record.timed(Phase::Measured, Timing::Wait);
         let fills = self.flags.kind == Kind::Fill;
-        let ops = if fills { record.total(Count::Done) } else { wait.count() };
+        let ops = match self.flags.kind {
+            Kind::Fill => record.total(Count::Done),
+            Kind::Cold => record.measured(Count::Done) as u64,
+            _ => wait.count(),
+        };
         let (calls, requests) = (ops as f64, record.measured(Count::ServerRequests));
         let finish = record.timed(Phase::Measured, Timing::Finish);
         let filled = finish.count() > 0 && record.total(Count::Unfinished) == 0;
@@ -277,6 +320,7 @@ impl Workload for Rate {
             record.measured(Count::BusiestThreadMicros) / calls,
         );
         report.number("pages_loaded_per_op", record.measured(Count::PagesLoaded) / calls);
+        report.number("pages_loaded_per_request", record.measured(Count::PagesLoaded) / requests);
         report.number("op_p50_ms", wait.ms(0.5));
         report.number("op_p99_ms", wait.ms(0.99));
         report.number("op_max_ms", wait.max_ms());

@@ -168,6 +168,11 @@ impl<'a> Facts<'a> {
         Ok(true)
     }
 
+    /// The same for a client that can do without.
+    pub fn listing_if_worth_it(&mut self, dir: Id) -> Result<bool, Halt> {
+        Ok(!self.caps.is_followed(dir, self.now) && self.listing(dir)?)
+    }
+
     pub fn has_listed(&self, dir: Id) -> bool {
         self.listed.iter().any(|(listed, _)| *listed == dir)
     }

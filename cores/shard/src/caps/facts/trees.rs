@@ -6,7 +6,7 @@ use baton_protocol::codec::encoded_len;
 use baton_protocol::message::{Cap, Fact};
 use baton_protocol::pack::Part;
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{BRANCHES_GUESSED, GUESSES_MAX, Id, Scope};
+use baton_protocol::{BRANCHES_GUESSED, Entry, GUESSES_MAX, Id, Kind, Name, Scope};
 use rustc_hash::FxHashSet;
 
 use super::Facts;
@@ -30,6 +30,32 @@ impl Facts<'_> {
             let roots = encoded.subdirectories.iter().take(CANDIDATES_MAX).copied().collect();
             self.trees(roots, scope, false);
         }
+    }
+
+    /// A lookup in `dir` has found `entry`. If that is a popular directory, or a symlink to one beside it, tells
+    /// the next steps of the path too.
+    pub fn rest_of_a_path(&mut self, dir: Id, entry: Entry, scope: &Scope) -> Option<()> {
+        if !self.cx.quarantine.is_empty() || !self.is_stored(dir) {
+            return None;
+        }
+        let (name, next) = match entry.kind {
+            Kind::Symlink if entry.id.home() == dir => {
+                let target = self.view.inode(entry.id).ok()?.target;
+                let step = target.slice_ref(target.split(|byte| *byte == b'/').next()?);
+                let (name, next) =
+                    self.view.name(dir, Name::try_from(step).ok()?.hashed()).ok()??;
+                (Some(name), next)
+            }
+            _ => (None, entry),
+        };
+        self.listings.demand(next.id, false, self.now).filter(|it| it.is_popular())?;
+        if let Some(name) = name.filter(|_| !self.has_listed(dir)) {
+            self.known_name(dir, name, Some(next), true);
+        }
+        if self.guesses.iter().all(|(guessed, _)| *guessed != next.id) {
+            self.trees([next.id].into(), scope, false);
+        }
+        Some(())
     }
 
     /// Tells the nearest directories first. Unless it `explores`, it keeps to those that others have wanted.
@@ -112,11 +138,17 @@ impl Facts<'_> {
     }
 
     /// What nobody waits for must not make its reply wait for the log, or show an edit that could be lost.
-    fn may_tell_unasked(&self, dir: Id) -> Result<bool, Halt> {
-        let (cx, now) = (self.cx, self.now);
-        Ok(cx.state.own.dirty.homes.get(&dir).is_none_or(|it| it.latest <= cx.log.durable)
+    fn is_stored(&self, dir: Id) -> bool {
+        let cx = self.cx;
+        cx.state.own.dirty.homes.get(&dir).is_none_or(|it| it.latest <= cx.log.durable)
             && cx.log_refusal().is_none()
             && self.view.own.buffering(dir).is_none()
+    }
+
+    fn may_tell_unasked(&self, dir: Id) -> Result<bool, Halt> {
+        let now = self.now;
+        Ok(self.is_stored(dir)
+            && !self.caps.is_followed(dir, now)
             && [Cap::Inode(dir), Cap::Home(dir)].iter().all(|it| self.caps.may_grant(*it, now))
             && self.may_list(dir)?)
     }

@@ -1,5 +1,8 @@
 //! What an operator asks of a running cluster: who is in the way, and how is it doing.
 
+mod alerts;
+mod panels;
+
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
@@ -53,14 +56,21 @@ fn watched(builder: Builder) -> Cluster {
     builder.env("BATON_METRICS", "127.0.0.1:0").env("BATON_LOG_FORMAT", "json").start()
 }
 
-/// The status and the body.
-fn get(cluster: &Cluster, process: &str, path: &str) -> (u16, String) {
+fn metrics_address(cluster: &Cluster, process: &str) -> String {
     let log = cluster.log(process);
     let mut lines = log.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
     let said = lines.rfind(|line| line["message"] == "serving /metrics and /health").unwrap();
-    let url = format!("http://{}{path}", said["address"].as_str().unwrap());
+    said["address"].as_str().unwrap().into()
+}
+
+fn get(cluster: &Cluster, process: &str, path: &str) -> (u16, String) {
+    fetch(&format!("http://{}{path}", metrics_address(cluster, process)))
+}
+
+/// The status and the body.
+fn fetch(url: &str) -> (u16, String) {
     let curl =
-        Command::new("curl").args(["-s", "--noproxy", "*", "-w", "%{http_code}", &url]).output();
+        Command::new("curl").args(["-s", "--noproxy", "*", "-w", "%{http_code}", url]).output();
     let mut body = String::from_utf8(curl.unwrap().stdout).unwrap();
     (body.split_off(body.len() - 3).parse().unwrap(), body)
 }
@@ -317,13 +327,6 @@ fn the_web_page_shows_it_too_in_a_real_browser() {
     let disk = Disk::new(256);
     let (cluster, _load) = eventful(&disk);
     let (_web, url) = Running::until_it_speaks(cluster.command(&["web", "--listen=127.0.0.1:0"]));
-    let page = || {
-        let mut chromium = Command::new("timeout");
-        chromium.args(["60", "chromium", "--headless", "--no-sandbox", "--disable-gpu"]);
-        chromium.args(["--no-proxy-server", "--virtual-time-budget=500", "--dump-dom", &url]);
-        chromium.arg(format!("--user-data-dir={}", cluster.dir().join("chromium").display()));
-        String::from_utf8(chromium.output().unwrap().stdout).unwrap()
-    };
     let expected = [
         ("verdict", "server-2: down"),
         ("figures", "2 of 3"),
@@ -335,6 +338,19 @@ fn the_web_page_shows_it_too_in_a_real_browser() {
         ("load", "<polygon"),
         ("latency", " d=\"M"),
     ];
+    eventually_shows(&cluster, &url, &expected);
+}
+
+/// Each of `expected` is the id of an element, and some of its markup.
+fn eventually_shows(cluster: &Cluster, url: &str, expected: &[(&str, &str)]) {
+    let page = || {
+        let mut chromium = Command::new("timeout");
+        chromium.args(["60", "chromium", "--headless", "--no-sandbox", "--disable-gpu"]);
+        chromium.args(["--no-proxy-server", "--virtual-time-budget=500", "--dump-dom", url]);
+        chromium.args(["--disable-background-networking", "--disable-component-update"]);
+        chromium.arg(format!("--user-data-dir={}", cluster.dir().join("chromium").display()));
+        String::from_utf8(chromium.output().unwrap().stdout).unwrap()
+    };
     eventually("the page shows it all", || {
         let page = page();
         assert!(!page.contains("<img src=\"x\""), "a directory's name became markup");
@@ -350,8 +366,8 @@ fn the_web_page_shows_it_too_in_a_real_browser() {
 fn the_web_page_answers_only_to_its_own_names_and_can_want_a_password() {
     let cluster = Cluster::builder().servers(1).mounts(0).start();
     let file = cluster.dir().join("password");
-    std::fs::write(&file, "open: sesame\n").unwrap();
-    let mut web = cluster.command(&["web", "--listen=127.0.0.1:0", "--host=farm.example"]);
+    std::fs::write(&file, "\u{feff}open: sesame \r\n").unwrap();
+    let mut web = cluster.command(&["web", "--listen=localhost:0", "--host=farm.example"]);
     web.arg("--password-file").arg(file);
     let (_web, url) = Running::until_it_speaks(web);
     for (host, login, expected) in [

@@ -1,20 +1,26 @@
 //! Watches a cluster second by second, for `baton top` and `baton web`.
 
+mod busiest;
+mod lost_files;
+mod traffic;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use baton_net::admin::{ClusterProblem, ServerStatus, Status};
+use baton_net::admin::{ClusterProblem, ServerStatus, Space, Status};
 use baton_net::latency::Latencies;
-use baton_net::{AdminClient, Dialer, clock};
-use baton_protocol::Id;
+use baton_net::{Dialer, clock};
 use baton_protocol::volume::VolumeReport;
-use parking_lot::Mutex;
 use serde::Serialize;
-use std::sync::Arc;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval};
 
+use self::busiest::{Busiest, Busy};
+use self::lost_files::LostFiles;
+use self::traffic::{Bandwidth, Gateway, Traffic};
 use crate::clients::{self, Client};
+use crate::paths::Paths;
+use crate::schedule;
 
 const PERIOD: Duration = Duration::from_secs(1);
 const HISTORY: usize = 600;
@@ -34,11 +40,15 @@ pub struct Snapshot {
     pub moves_completed: u64,
     pub clients: usize,
     pub servers: Vec<Server>,
-    pub volumes: Vec<VolumeReport>,
+    pub gateways: Vec<Gateway>,
+    /// By the name of the store.
+    pub space: BTreeMap<String, Space>,
+    pub volumes: Vec<Volume>,
     /// The busiest first.
     pub hot: Vec<Hot>,
     /// The latest first.
     pub moves: Vec<Move>,
+    pub busiest_clients: Vec<Busy>,
     pub slow_clients: Vec<Client>,
     /// The oldest first.
     pub history: VecDeque<Point>,
@@ -60,6 +70,14 @@ pub struct Server {
     pub clients: u64,
     pub capabilities: u64,
     pub waiting: u64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Volume {
+    #[serde(flatten)]
+    pub report: VolumeReport,
+    /// Its schedule of snapshots, as `--keep` takes it.
+    pub keep: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -89,6 +107,8 @@ pub struct Point {
     pub p50_ms: Option<f64>,
     pub p99_ms: Option<f64>,
     pub append_p99_ms: Option<f64>,
+    #[serde(flatten)]
+    pub bandwidth: Bandwidth,
     pub moves: u64,
 }
 
@@ -96,14 +116,23 @@ pub struct Point {
 pub fn start(dialer: Dialer) -> watch::Receiver<Snapshot> {
     let (publish, snapshots) = watch::channel(Snapshot::default());
     tokio::spawn(async move {
-        let mut monitor = Monitor { names: Names::start(&dialer), dialer, before: BTreeMap::new() };
+        let mut monitor = Monitor {
+            paths: Paths::start(&dialer),
+            lost_files: LostFiles::start(dialer.clone()),
+            dialer,
+            traffic: Traffic::default(),
+            busiest: Busiest::default(),
+            before: BTreeMap::new(),
+        };
         let mut snapshot = Snapshot::default();
         let mut periods = interval(PERIOD);
         periods.set_missed_tick_behavior(MissedTickBehavior::Delay);
         for period in 0.. {
             periods.tick().await;
             snapshot.at_ms = clock::wall().0 / 1_000_000;
-            let looked = monitor.look(&mut snapshot, period % CLIENTS_EVERY == 0).await;
+            // The first two give `top --json` its rates.
+            let with_clients = period < 2 || period % CLIENTS_EVERY == 0;
+            let looked = monitor.look(&mut snapshot, with_clients).await;
             snapshot.trouble = looked.err().map(|error| error.to_string());
             if publish.send(snapshot.clone()).is_err() {
                 return;
@@ -115,7 +144,10 @@ pub fn start(dialer: Dialer) -> watch::Receiver<Snapshot> {
 
 struct Monitor {
     dialer: Dialer,
-    names: Names,
+    paths: Paths,
+    lost_files: LostFiles,
+    traffic: Traffic,
+    busiest: Busiest,
     /// What each server said when it last answered.
     before: BTreeMap<String, ServerStatus>,
 }
@@ -142,13 +174,19 @@ impl Monitor {
         }
         (point.p50_ms, point.p99_ms) = (requests.quantile_ms(0.5), requests.quantile_ms(0.99));
         point.append_p99_ms = appends.quantile_ms(0.99);
+        (snapshot.gateways, point.bandwidth) = self.traffic.measure(&status);
         if snapshot.history.len() == HISTORY {
             snapshot.history.pop_front();
         }
         snapshot.history.push_back(point);
         snapshot.problems.clone_from(&status.problems);
-        snapshot.volumes.clone_from(&status.volumes);
-        (snapshot.hot, snapshot.moves) = (self.hot(&status), self.moves(&status));
+        self.lost_files.name_in(&mut snapshot.problems);
+        snapshot.space = crate::status::stores(&status);
+        snapshot.volumes = Vec::from_iter(status.volumes.iter().map(|report| Volume {
+            keep: report.snapshots.as_ref().map(|it| schedule::show(&it.schedule)),
+            report: report.clone(),
+        }));
+        (snapshot.hot, snapshot.moves) = self.directories(&status).await;
         anyhow::ensure!(status.servers.iter().any(|server| server.up), "no server answers");
 
         snapshot.balancer = !status.orders.balancer_off;
@@ -156,6 +194,8 @@ impl Monitor {
         if with_clients {
             let all = clients::list(&self.dialer).await?;
             snapshot.clients = all.len();
+            snapshot.busiest_clients = self.busiest.rank(Instant::now(), &all);
+            snapshot.busiest_clients.truncate(ROWS);
             let slow = all.into_iter().filter(|client| client.slow_revocations > 0);
             snapshot.slow_clients = slow.take(ROWS).collect();
         }
@@ -191,73 +231,34 @@ impl Monitor {
         }
     }
 
-    fn hot(&self, status: &Status) -> Vec<Hot> {
+    async fn directories(&mut self, status: &Status) -> (Vec<Hot>, Vec<Move>) {
         let mut all = Vec::new();
         for server in &status.servers {
             all.extend(server.shards.iter().flat_map(|shard| &shard.hot).map(|hot| (hot, server)));
         }
         all.sort_by(|(a, _), (b, _)| b.requests_per_s.total_cmp(&a.requests_per_s));
+        all.truncate(ROWS);
+        let moves = status.moves.iter().rev().take(ROWS);
+        let dirs =
+            all.iter().map(|(hot, _)| hot.dir).chain(moves.clone().map(|it| it.dir)).collect();
+        self.paths.learn(dirs).await;
+
         let pinned = status.orders.pins.iter().flat_map(|pin| &pin.dirs);
-        let rows = all.into_iter().take(ROWS).map(|(hot, server)| Hot {
-            path: self.names.of(hot.dir),
+        let hot = all.into_iter().map(|(hot, server)| Hot {
+            path: self.paths.of(hot.dir),
             server: server.name.clone(),
             requests_per_s: hot.requests_per_s,
             pinned: pinned.clone().any(|pin| hot.dir.is_under(pin)),
         });
-        rows.collect()
-    }
-
-    fn moves(&self, status: &Status) -> Vec<Move> {
-        let rows = status.moves.iter().rev().take(ROWS).map(|report| Move {
+        let moves = moves.map(|report| Move {
             at_ms: report.at.0 / 1_000_000,
-            path: self.names.of(report.dir),
+            path: self.paths.of(report.dir),
             from: report.from.clone(),
             to: report.to.clone(),
             pause_ms: report.pause_ms,
             bytes: report.bytes,
             reason: report.reason.clone(),
         });
-        rows.collect()
-    }
-}
-
-/// Paths of directories, found in the background: the picture must go on moving when the
-/// directory that everyone is waiting for cannot be read.
-struct Names {
-    known: Arc<Mutex<BTreeMap<Id, (String, Instant)>>>,
-    wanted: mpsc::Sender<Id>,
-}
-
-impl Names {
-    /// A directory may have been renamed after this long.
-    const TRUSTED: Duration = Duration::from_secs(60);
-    const KEPT: usize = 4096;
-
-    fn start(dialer: &Dialer) -> Names {
-        let (wanted, mut wishes) = mpsc::channel(2 * ROWS);
-        let names = Names { known: Arc::default(), wanted };
-        let (known, mut admin_client) = (names.known.clone(), AdminClient::new(dialer));
-        tokio::spawn(async move {
-            while let Some(dir) = wishes.recv().await {
-                if let Ok(path) = admin_client.path_of(dir).await {
-                    known.lock().insert(dir, (path, Instant::now()));
-                }
-            }
-        });
-        names
-    }
-
-    /// Its id, until its path is known.
-    fn of(&self, dir: Id) -> String {
-        let mut known = self.known.lock();
-        if known.len() > Names::KEPT {
-            known.clear();
-        }
-        let due = known.get(&dir).is_none_or(|(_, asked)| asked.elapsed() > Names::TRUSTED);
-        let path = known.get(&dir).map_or_else(|| dir.to_string(), |(path, _)| path.clone());
-        if due && self.wanted.try_send(dir).is_ok() {
-            known.insert(dir, (path.clone(), Instant::now()));
-        }
-        path
+        (hot.collect(), moves.collect())
     }
 }

@@ -1,0 +1,51 @@
+//! A directory of versions, whose symlink a crowd follows.
+
+use baton_protocol::message::Fact;
+use baton_protocol::*;
+
+use crate::stage::*;
+
+const LATECOMER: Client = Client(1);
+
+fn look_up(stage: &mut Stage, client: Client, dir: Id, called: &str) -> Vec<Fact> {
+    stage.call(client, A, Op::Lookup { dir, name: name(called), whole: true }).facts
+}
+
+fn listed(facts: &[Fact]) -> Vec<Id> {
+    let dir = |fact: &Fact| if let Fact::Listing { dir, .. } = fact { Some(*dir) } else { None };
+    facts.iter().filter_map(dir).collect()
+}
+
+/// Returns the directory and its version.
+fn published() -> (Stage, Id, Id) {
+    let mut stage = Stage::new();
+    let dir = stage.make(A, Id::ROOT, "asset", Kind::Directory).id;
+    let version = stage.make(A, dir, "v1", Kind::Directory).id;
+    stage.make(A, version, "model", Kind::File);
+    let new = NewInode { kind: Kind::Symlink, target: "v1".into(), ..NewInode::default() };
+    stage.call_once(A, Op::Create { dir, name: name("latest"), new, write: false });
+    (100..120).for_each(|it| _ = look_up(&mut stage, Client(it), dir, "latest"));
+    stage.pass(LEASES.read / 2);
+    (100..104).for_each(|it| _ = look_up(&mut stage, Client(it), version, "model"));
+    (stage, dir, version)
+}
+
+#[test]
+fn one_lookup_leads_into_the_version_and_the_next_version_waits_for_no_reader() {
+    let (mut stage, dir, version) = published();
+    let facts = look_up(&mut stage, LATECOMER, dir, "latest");
+    assert!(facts.iter().any(|it| matches!(it, Fact::Name { name: it, .. } if *it == name("v1"))));
+    assert_eq!(listed(&facts), [version]);
+
+    let next = stage.ask(Client(2), A, create(dir, "v2", Kind::Directory, false));
+    assert!(stage.reply(Client(2), A, &next).is_some());
+}
+
+#[test]
+fn it_is_listed_for_whoever_reads_it_and_once_it_is_searched() {
+    let (mut stage, dir, _) = published();
+    let list = Op::ReadDir { dir, after: NameHash(0) };
+    assert!(listed(&stage.call(Client(2), A, list).facts).contains(&dir));
+    let mut search = (0..10).map(|it| look_up(&mut stage, LATECOMER, dir, &format!("module{it}")));
+    assert!(search.any(|facts| listed(&facts).contains(&dir)));
+}
