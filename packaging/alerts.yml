@@ -61,19 +61,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} runs an absent server's shard. Start that server, or `baton forget` it."
 
-      # A file system without witnesses has never had any.
-      - alert: BatonShardWithoutWitnesses
-        expr: max by (shard) (baton_shard_witnesses) == 0 and on () max(max_over_time(baton_shard_witnesses[1d])) > 0
-        for: 1m
-        labels: {severity: warning}
-        annotations:
-          summary: "Shard {{ $labels.shard }} reaches fewer than two other servers, so its changes wait for the store."
-
       - alert: BatonBlindTakeover
         expr: max by (shard) (baton_shard_blind_fences) > max by (shard) (max_over_time(baton_shard_blind_fences[1d] offset 15m))
         labels: {severity: warning}
         annotations:
-          summary: "A takeover of shard {{ $labels.shard }} reached neither witness. Mounts report it if anything was lost."
+          summary: "A takeover of shard {{ $labels.shard }} followed a server of release 0.2.0 that answered ahead of the store. Mounts report it if anything was lost."
 
       - alert: BatonChangesLost
         expr: increase(baton_mount_lost_writes_total[15m]) > 0 or increase(baton_mount_lost_answers_total[15m]) > 0

@@ -13,11 +13,10 @@ pub struct Cluster {
     pub id: u64,
     pub identity: Identity,
     pub leases: Leases,
-    /// Whether its shards may answer early, once two other servers hold their edits. A process that has
-    /// heard so never forgets it, which at worst costs its syncs a question.
+    /// Whether servers of release 0.2.0 may answer ahead of the store. A process that has heard so
+    /// never forgets it.
     pub has_witnesses: bool,
-    /// For how long from the question no shard will answer early, whatever an operator does meanwhile.
-    /// It is only of use in an answer: a [`Dialer`](crate::Dialer) turns it into a time.
+    /// For how long such a server promises that none will. Later releases promise nothing here.
     pub no_witnesses_for: Duration,
     /// The store that holds file blocks.
     pub data_url: String,

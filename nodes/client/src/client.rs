@@ -55,8 +55,8 @@ impl Default for Options {
             inline_bytes: 16 << 10,
             blocks: None,
             write_through: false,
-            dirsync: false,
-            buffer_names: true,
+            dirsync: true,
+            buffer_names: false,
             upper_cache: None,
             top: None,
         }

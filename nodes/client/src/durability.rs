@@ -37,7 +37,7 @@ impl Client {
         let (settled, committed) = join(OptionFuture::from(settled), committed).await;
         committed.and(settled.transpose())?;
         let has_stored = is_dirty && self.driver().with(|core| core.owner_has_stored(id, began));
-        if is_relinking || !has_stored && self.driver().host.may_have_witnesses() {
+        if is_relinking || !has_stored {
             // The answer to its own buffered create may have come since.
             try_join(self.have_owner_store(id), self.settle()).await?;
         }

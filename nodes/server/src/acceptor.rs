@@ -25,7 +25,7 @@ use crate::memory::{STRANGERS, Seats};
 use crate::news::News;
 use crate::node::Node;
 use crate::parts::Parts;
-use crate::{Roster, ownership, settlement, upgrade, witness};
+use crate::{Roster, ownership, settlement, upgrade};
 
 pub const GREETING: Duration = Duration::from_secs(5);
 /// Less than an operator waits for a server, so that one stalled shard does not hide the others.
@@ -154,9 +154,7 @@ async fn serve(
             }
             Ok(())
         }
-        Purpose::Heartbeats { to } | Purpose::Witness { to } | Purpose::Echo { to, .. }
-            if to != node.me.shard =>
-        {
+        Purpose::Heartbeats { to } | Purpose::Echo { to, .. } if to != node.me.shard => {
             direct(node, connection).await
         }
         Purpose::Echo { bytes, .. } => {
@@ -164,9 +162,6 @@ async fn serve(
         }
         Purpose::Link { session, name, .. } if session.0 == 0 || name.len() > CLIENT_NAME_MAX => {
             refuse(connection, "a client needs a session, and a name of at most 255 bytes").await
-        }
-        Purpose::Link { .. } if node.must_tell_of_witnesses(&connection.peer) => {
-            direct(node, connection).await
         }
         Purpose::Link { shard, session, name } => {
             let (seat, name) = (parts.seats.take(rights.credential)?, shown_name(&name, &rights));
@@ -187,10 +182,7 @@ async fn serve(
             connection.send(&node.incarnation).await?;
             parts.hosting.monitor.send(News::Caller(connection)).await.map_err(|_| Error::Closed)
         }
-        Purpose::Witness { .. } => {
-            connection.send(&Welcome::Accepted { term: 0 }).await?;
-            parts.witness_callers.send(connection).await.map_err(|_| Error::Closed)
-        }
+        Purpose::Witness { .. } => refuse(connection, "this release is no witness").await,
         Purpose::Blocks => {
             let _seat = parts.seats.take_for_blocks(rights.credential)?;
             drop(place);
@@ -251,10 +243,7 @@ pub async fn tell_of(dialer: &Dialer, mut connection: Connection) -> Result<(), 
 }
 
 async fn send_news(dialer: &Dialer, connection: &mut Connection) -> Result<(), Error> {
-    let cluster = Cluster {
-        no_witnesses_for: dialer.no_witnesses_for(),
-        ..Cluster::clone(&dialer.cluster())
-    };
+    let cluster = Cluster { no_witnesses_for: Duration::ZERO, ..Cluster::clone(&dialer.cluster()) };
     timeout(GREETING, connection.send(&Welcome::Cluster(cluster))).await?
 }
 
@@ -306,7 +295,8 @@ async fn answer(parts: &Parts, request: Request) -> Reply {
         Request::Revocations => Reply::Revocations(node.gate.revocations()),
         Request::Delayed => Reply::Delayed(parts.gateway.delayed()),
         Request::Upgrade(level) => done(upgrade::run(&*node.store, &node.dialer, level).await),
-        Request::Witnesses(on) => done(witness::switch(&*node.store, on).await),
+        Request::Witnesses(false) => done(upgrade::retire_witnesses(&*node.store).await),
+        Request::Witnesses(true) => done(Err(anyhow::anyhow!("this release has no witnesses"))),
         Request::Order(order) => {
             match Roster::update(&*node.store, |roster| roster.obey(&order)).await {
                 Ok(roster) => {

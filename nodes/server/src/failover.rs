@@ -84,7 +84,6 @@ struct FailoverDriver {
 /// The store is used from the main runtime, because its pooled connections must not belong to a thread that
 /// naps.
 pub async fn run(hosting: Arc<Hosting>, gossiper: Arc<Gossiper>, mut news: mpsc::Receiver<News>) {
-    crate::witness::prepare(&hosting.witnessing).await;
     let node = hosting.node.clone();
     let leases = node.dialer.cluster().leases;
     let mut watch = FailoverDriver {
@@ -182,7 +181,7 @@ impl FailoverDriver {
             Effect::Broadcast(heartbeat) => {
                 let (from, revision) = (node.me.shard, node.roster.borrow().revision);
                 let clock = self.clocks.show(clock::tick(), clock::own_wall());
-                let rack = node.rack.clone();
+                let rack = String::new();
                 let gossip = Gossip::Heartbeat { from, rack, revision, clock, heartbeat };
                 self.gossiper.peers.tell_all(&gossip);
                 self.log_changes_of_camp();

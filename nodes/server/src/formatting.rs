@@ -15,7 +15,7 @@ use crate::{Roster, credentials, objects, ownership};
 const READ_LEASE_MIN: Duration = Duration::from_millis(200);
 
 /// The superblock is written last, so a format that is interrupted can simply be run again.
-pub async fn format(url: &str, leases: Leases, has_witnesses: bool) -> anyhow::Result<Superblock> {
+pub async fn format(url: &str, leases: Leases) -> anyhow::Result<Superblock> {
     ensure!(leases.read >= READ_LEASE_MIN, "choose a --read-lease of at least {READ_LEASE_MIN:?}");
     ensure!(leases.write >= 2 * leases.read, "choose a --write-lease of at least two read leases");
     baton_store::create(url).await?;
@@ -27,7 +27,7 @@ pub async fn format(url: &str, leases: Leases, has_witnesses: bool) -> anyhow::R
         sites,
         is_unadopted: false,
         leases,
-        has_witnesses,
+        has_witnesses: false,
         level: Level::NEWEST,
     };
     if Superblock::find(&*store).await?.is_none() {

@@ -81,8 +81,7 @@ impl Checks {
 impl Gossip {
     fn deliver(self, us: &Arc<Gossiper>) {
         match self {
-            Gossip::Heartbeat { from, rack, revision, clock, heartbeat } => {
-                us.node.racks.lock().insert(from, rack);
+            Gossip::Heartbeat { from, revision, clock, heartbeat, .. } => {
                 drop(us.monitor.try_send(News::Heartbeat { from, revision, clock, heartbeat }));
             }
             Gossip::Load(report) => drop(us.balancer.try_send(balance::News::Load(report))),

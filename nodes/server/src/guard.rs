@@ -81,11 +81,6 @@ impl Guarded {
         self.superblock.lock().as_ref().map(|it| it.level).unwrap_or_default()
     }
 
-    /// The same. `None` until the superblock has been read.
-    pub(crate) fn has_witnesses(&self) -> Option<bool> {
-        self.superblock.lock().as_ref().map(|it| it.has_witnesses)
-    }
-
     fn unless_newer(&self, key: &str, reply: StoreReply) -> StoreResult {
         objects::unless_newer(key, reply).inspect_err(|why| _ = self.farewell.set(why.to_string()))
     }

@@ -5,7 +5,6 @@
 //! | One for each shard ([`host`]) | The core and its links' sockets: a lone request crosses no thread |
 //! | The socket threads | Read and write for a shard that has several links waiting at once |
 //! | The failover monitor's ([`failover`]) | Heartbeats and takeovers, which must not wait for a busy shard |
-//! | The witness's ([`witness`]) | Holds other servers' newest edits, and must not wait for a busy shard either |
 //! | The caller's runtime ([`acceptor`]) | New connections, relays, operators, blocks for clients, [`balance`] and [`mod@sweep`] |
 
 mod acceptor;
@@ -42,7 +41,6 @@ mod store;
 mod superblock;
 mod sweep;
 mod upgrade;
-mod witness;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -54,7 +52,6 @@ pub use baton_gateway::Limits as GatewayLimits;
 use baton_net::admin::ServerStatus;
 use baton_net::problems::Problems;
 use baton_net::{Cluster, Dialer, clock};
-use baton_protocol::ShardId;
 use baton_store::{Counted, Store};
 pub use formatting::format;
 pub use gateway::{GatewayOptions, GatewayProcess};
@@ -80,7 +77,6 @@ use crate::parts::Parts;
 use crate::peers::Peers;
 use crate::process::{on_own_thread, reachable};
 use crate::reach::Reach;
-use crate::witness::Witnessing;
 
 /// For the last append of a shard that resigns.
 const LEAVING: Duration = Duration::from_secs(1);
@@ -91,8 +87,6 @@ pub struct Options {
     pub listen: String,
     /// Where others find it, if not at `listen`.
     pub advertise: Option<String>,
-    /// Servers that may fail together have the same. Empty if it is not known.
-    pub rack: String,
     pub memory: Memory,
     // Off by default: tools/baton/src/server.rs says why, and when to turn it on.
     /// Tells clients not to open the store, even while there is no gateway.
@@ -101,7 +95,7 @@ pub struct Options {
 }
 
 /// It runs until the process ends, which may be at any moment: all that it has acknowledged is in
-/// the store or with two witnesses, and its closed port tells the others to take over.
+/// the store, and its closed port tells the others to take over.
 #[derive(Clone)]
 pub struct Server {
     parts: Arc<Parts>,
@@ -112,7 +106,7 @@ impl Server {
     /// Returns once it listens and is in the roster, however long the store takes. Its shard
     /// follows within seconds.
     pub async fn start(options: Options) -> anyhow::Result<Server> {
-        let Options { url, name, listen, advertise, rack, memory, keyless, security } = options;
+        let Options { url, name, listen, advertise, memory, keyless, security } = options;
         let say = |waiting: &str| tracing::warn!("{waiting}");
         let open = async {
             let file_system = wait_for_store(|| FileSystem::open(&url), say).await?;
@@ -129,7 +123,7 @@ impl Server {
         let is_copy =
             file_system.copied_metadata().inspect(|why| tracing::error!("{why}")).is_some();
         let FileSystem { store, superblock, identity } = file_system;
-        let Superblock { id, generation, leases, has_witnesses, level, .. } = superblock;
+        let Superblock { id, generation, leases, level, .. } = superblock;
         let (guarded, problems) = (Guarded::new(store, id), Arc::<Problems>::default());
         let reporting = store::Reporting { store: guarded.clone(), problems: problems.clone() };
         let counted = Counted::new(Arc::new(reporting));
@@ -149,7 +143,7 @@ impl Server {
         let establish = || security.clone().establish((&store, &problems), &name, bound);
         let (gate, credential) = wait_for_store(establish, say).await?;
         let permit_key = wait_for_store(|| credentials::read(&*store), say).await?.permit_key();
-        let cluster = Cluster { has_witnesses, data_url, keyless, ..Cluster::of(identity, leases) };
+        let cluster = Cluster { data_url, keyless, ..Cluster::of(identity, leases) };
         let dialer = Dialer::knowing(cluster, &[], credential);
         let earlier = wait_for_store(|| Roster::read(&*store), say).await?;
         refuse_a_namesake(&dialer, &earlier, &name, &address).await?;
@@ -172,8 +166,6 @@ impl Server {
         let me = me.context("the roster has lost this server")?.clone();
 
         let node = Arc::new(Node {
-            racks: std::collections::BTreeMap::from([(me.shard, rack.clone())]).into(),
-            rack,
             me,
             incarnation: fastrand::u64(..),
             memory,
@@ -193,7 +185,7 @@ impl Server {
         });
         node.adopt_roster(roster);
         tracing::info!(name, address, shard = %node.me.shard, "joined the cluster");
-        let parts = start_components(node, counted, has_witnesses)?;
+        let parts = start_components(node, counted)?;
         tokio::spawn(acceptor::run(parts.clone(), listener));
         Ok(Server { parts, compared })
     }
@@ -208,32 +200,14 @@ impl Server {
     }
 
     /// Resigns its shards, so that the end of the process costs their writers no wait. That takes
-    /// up to one read lease, and is given up if the store does not answer. It then fails if this
-    /// server has changes, as their shard's host or as a witness, that were answered and are not stored.
-    pub async fn leave(&self) -> anyhow::Result<()> {
-        let Hosting { node, monitor, shards, witnessing, .. } = &*self.parts.hosting;
+    /// up to one read lease, and is given up if the store does not answer.
+    pub async fn leave(&self) {
+        let Hosting { node, monitor, shards, .. } = &*self.parts.hosting;
         let _ = monitor.send(news::News::Input(baton_failover::Input::Leave)).await;
         let deadline = clock::tick() + node.dialer.cluster().leases.read + LEAVING;
         while !shards.lock().is_empty() && clock::tick() < deadline {
             tokio::time::sleep(Duration::from_millis(2)).await;
         }
-        // A witness deposits what it has been left with after a quarter of a read lease.
-        let deadline = clock::tick() + node.dialer.cluster().leases.read / 2 + LEAVING;
-        let mut held = witnessing.witness.lock().unsaved();
-        while !held.is_empty() && clock::tick() < deadline {
-            tokio::time::sleep(Duration::from_millis(2)).await;
-            held.retain(|shard, mark| !witnessing.witness.lock().is_saved(*shard, *mark));
-        }
-        let mut own = shards.lock().clone();
-        own.retain(|_, hosted| hosted.reading().status.is_ahead_of_the_store);
-        let unsaved = Vec::from_iter(own.keys().chain(held.keys()).map(ShardId::to_string));
-        anyhow::ensure!(
-            unsaved.is_empty(),
-            "the store has not taken the last changes of shard {}, which were answered early. They \
-             are lost unless another server that has them runs until the store is back",
-            unsaved.join(" and ")
-        );
-        Ok(())
     }
 
     /// Returns if another process takes this server's name, or another file system its store, or if its
@@ -253,30 +227,22 @@ impl Server {
     }
 }
 
-fn start_components(
-    node: Arc<Node>,
-    counted: Arc<Counted>,
-    has_witnesses: bool,
-) -> std::io::Result<Arc<Parts>> {
+fn start_components(node: Arc<Node>, counted: Arc<Counted>) -> std::io::Result<Arc<Parts>> {
     let (monitor, news) = mpsc::channel(news::NEWS_MAX);
     let (balancer, loads) = mpsc::channel(balance::NEWS_MAX);
-    let (witness_callers, callers) = mpsc::channel(witness::CALLERS_MAX);
     let peers = Arc::<Peers>::default();
     let reach = Reach::new(node.clone(), peers.clone());
-    let witnessing = Witnessing::new(node.clone(), has_witnesses);
-    let hosting = Hosting::start(node.clone(), reach.clone(), witnessing.clone(), monitor.clone())?;
+    let hosting = Hosting::start(node.clone(), reach.clone(), monitor.clone())?;
     let gateway = Gateway::start(node.store.clone(), node.dialer.clone(), node.memory.blocks);
     let seats = node.memory.seats();
-    tokio::spawn(witness::follow_setting(witnessing.clone()));
     tokio::spawn(balance::run(hosting.clone(), peers.clone(), (balancer.clone(), loads)));
     tokio::spawn(patrol::run(hosting.clone()));
     tokio::spawn(sweep::run(hosting.clone()));
     let gossiper = Gossiper { node, peers, reach, monitor, balancer, checks: Default::default() };
     let watched = hosting.clone();
     on_own_thread("failover".into(), move || failover::run(watched, Arc::new(gossiper), news))?;
-    on_own_thread("witness".into(), move || witness::run(witnessing, callers))?;
     let (started, settlers) = (clock::tick(), Default::default());
-    Ok(Arc::new(Parts { hosting, seats, gateway, witness_callers, counted, started, settlers }))
+    Ok(Arc::new(Parts { hosting, seats, gateway, counted, started, settlers }))
 }
 
 /// Two servers of one name would take their shard from each other for ever.

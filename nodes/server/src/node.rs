@@ -1,6 +1,5 @@
 //! What every component of a server knows: who it is, its store, and its view of the cluster.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use baton_net::problems::Problems;
@@ -19,9 +18,6 @@ pub struct Node {
     pub me: baton_net::Server,
     /// Tells this process from others that have had its name.
     pub incarnation: u64,
-    pub rack: String,
-    /// Of each server that has named one, this one too.
-    pub racks: parking_lot::Mutex<BTreeMap<ShardId, String>>,
     pub memory: crate::Memory,
     pub permit_key: PermitKey,
     pub generation: u64,
@@ -53,10 +49,6 @@ impl Node {
             }
             newer
         });
-    }
-
-    pub fn must_tell_of_witnesses(&self, client: &baton_net::greeting::Peer) -> bool {
-        client.expects_no_witnesses && self.dialer.cluster().has_witnesses
     }
 
     pub fn level(&self) -> Level {

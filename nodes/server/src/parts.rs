@@ -4,10 +4,9 @@ use std::sync::Arc;
 
 use baton_gateway::Gateway;
 use baton_net::admin::ServerStatus;
-use baton_net::{Build, Connection, clock};
+use baton_net::{Build, clock};
 use baton_protocol::Tick;
 use baton_store::Counted;
-use tokio::sync::mpsc;
 
 use crate::Roster;
 use crate::host::{Hosted, Hosting, Reading};
@@ -19,8 +18,6 @@ pub struct Parts {
     pub hosting: Arc<Hosting>,
     pub seats: Seats,
     pub gateway: Arc<Gateway>,
-    /// Connections from shards that want this server as their witness.
-    pub witness_callers: mpsc::Sender<Connection>,
     /// The server's store, for its figures.
     pub counted: Arc<Counted>,
     pub started: Tick,
@@ -29,11 +26,9 @@ pub struct Parts {
 
 impl Parts {
     pub fn status(&self) -> ServerStatus {
-        let Hosting { node, witnessing, history, gauge, .. } = &*self.hosting;
+        let Hosting { node, history, gauge, .. } = &*self.hosting;
         let Roster { revision, orders, .. } = node.roster.borrow().clone();
         let readings: Vec<_> = self.hosting.all().iter().map(Hosted::reading).collect();
-        let answers_early =
-            |it: &Reading| it.status.is_ahead_of_the_store || !it.report().witnesses.is_empty();
         let (waits, history) = (&history.waits, history.totals.lock());
         ServerStatus {
             name: node.me.name.clone(),
@@ -41,9 +36,8 @@ impl Parts {
             up: true,
             build: Build::ours(),
             level: node.level(),
-            uses_witnesses: witnessing.is_used(),
-            answers_early: readings.iter().any(answers_early)
-                || !witnessing.witness.lock().unsaved().is_empty(),
+            uses_witnesses: false,
+            answers_early: false,
             pid: std::process::id(),
             uptime_s: (clock::tick() - self.started).as_secs_f64(),
             cpu_s: clock::cpu_seconds(),

@@ -8,20 +8,30 @@
 //!
 //! An upgrade that is interrupted may leave older releases locked out. The next one ends its trial.
 
-use anyhow::{anyhow, ensure};
+use anyhow::{Context, anyhow, ensure};
 use baton_net::Dialer;
 use baton_net::admin::{Reply, Request};
 use baton_protocol::Level;
-use baton_store::Store;
+use baton_store::{Condition, Store};
 use futures::future::join_all;
 
 use crate::roster::Trial;
-use crate::{Roster, Superblock};
+use crate::{Roster, Superblock, objects};
 
 pub async fn run(store: &dyn Store, dialer: &Dialer, level: Level) -> anyhow::Result<()> {
     let newest = Level::ceiling();
     ensure!(level <= newest, "a server reads levels only up to {newest}; give it this release");
     raise(store, level, |roster| all_can_read(dialer, roster, level)).await
+}
+
+/// Has the servers of release 0.2.0, now or after a rollback, stop answering ahead of the store.
+pub async fn retire_witnesses(store: &dyn Store) -> anyhow::Result<()> {
+    if !Superblock::find(store).await?.context("the superblock is missing")?.has_witnesses {
+        return Ok(());
+    }
+    // Without this object, one of them would tell clients that no other has ever answered early.
+    objects::put(store, "switched", &(), Condition::Always).await?;
+    Superblock::update(store, |superblock| superblock.has_witnesses = false).await
 }
 
 async fn raise<F: Future<Output = anyhow::Result<()>>>(
@@ -88,14 +98,13 @@ mod tests {
     use std::sync::atomic::Ordering::Relaxed;
 
     use baton_protocol::Leases;
-    use baton_store::Condition;
 
     use super::*;
-    use crate::{objects, superblock};
+    use crate::superblock;
 
     async fn store_of_level_12(dir: &tempfile::TempDir) -> Arc<dyn Store> {
         let url = dir.path().to_str().unwrap();
-        let superblock = crate::format(url, Leases::default(), false).await.unwrap();
+        let superblock = crate::format(url, Leases::default()).await.unwrap();
         let store = baton_store::open(url).await.unwrap();
         let old = Superblock { level: Level::FIRST, ..superblock };
         objects::put(&*store, superblock::KEY, &old, Condition::Always).await.unwrap();

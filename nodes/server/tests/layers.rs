@@ -11,7 +11,7 @@ fn imports_run_one_way() {
         "roster", "quarantine", "credentials", "superblock", "ownership", "formatting",
         "guard", "namesakes", "adoption", "upgrade",
         // What shards need.
-        "node", "news", "peers", "reach", "history", "room", "witness", "host",
+        "node", "news", "peers", "reach", "history", "room", "host",
         // Upkeep and membership.
         "patrol", "sweep", "settlement", "balance", "gossip", "failover",
         "parts", "acceptor", "gateway", "pinned",

@@ -2,7 +2,6 @@
 import ctypes, errno, itertools, os, random, signal, time
 from harness import child, error_of, libc
 
-BUFFERED = ("--witnesses", "on", "--mount-options", "buffer_names")
 RENAME_EXCHANGE = 2
 
 

@@ -1,11 +1,9 @@
-"""What a sync stores of the names and attributes that a mount buffers."""
+"""The names and attributes of new files, as a copy leaves them."""
 import os
 import signal
 
 from harness import case
 from helpers.constants import SHORT_LEASE
-
-BUFFERING = ("--witnesses", "on", "--mount-options", "buffer_names", *SHORT_LEASE)
 
 
 def create(c):
@@ -26,7 +24,7 @@ def is_private_after_death(c, mount):
         return f"after the mount's death, the mode, owner and mtime are {left}"
 
 
-@case(*BUFFERING, bug="L202")
+@case(*SHORT_LEASE, bug="L202")
 def fsync_of_the_directory_misses_mode_owner_and_times(c):
     mount, fd = c.pid("mount-0"), create(c)
     make_private(fd)
@@ -34,7 +32,7 @@ def fsync_of_the_directory_misses_mode_owner_and_times(c):
     return is_private_after_death(c, mount)
 
 
-@case(*BUFFERING, bug="L202")
+@case(*SHORT_LEASE, bug="L202")
 def another_mounts_fsync_of_the_directory_misses_them(c):
     mount, fd = c.pid("mount-0"), create(c)
     make_private(fd)
@@ -42,7 +40,7 @@ def another_mounts_fsync_of_the_directory_misses_them(c):
     return is_private_after_death(c, mount)
 
 
-@case(*BUFFERING, bug="L202")
+@case(*SHORT_LEASE, bug="L202")
 def chmod_of_a_closed_file_is_lost(c):
     mount, fd = c.pid("mount-0"), create(c)
     os.write(fd, bytes(100_000))
@@ -53,7 +51,7 @@ def chmod_of_a_closed_file_is_lost(c):
 
 @case(bug="L202")
 def another_mount_misses_buffered_renames_or_unlinks(c):
-    """Each round lasts long enough for its last calls to be buffered, and the other mount looks at once."""
+    """The other mount looks at once."""
     for round in range(5):
         os.mkdir(ours := f"{c.a}/{round}")
         theirs, names = f"{c.b}/{round}", sorted(map(str, range(40)))

@@ -1,9 +1,9 @@
 """Linux acts on the inode that it has looked up, and directories that are removed while they are in use."""
-import ctypes, os, random, signal, stat, threading, time
-from harness import background, case, error_of, get, libc, put
+import os, random, signal, stat, threading, time
+from harness import background, case, error_of, put
 from helpers.constants import SHORT_LEASE
-from helpers.processes import wait_until
-from helpers.renames import BUFFERED, exchange, outcome
+from helpers.outages import power_cut_after
+from helpers.renames import exchange, outcome
 
 
 def race(ours, theirs):
@@ -46,7 +46,7 @@ def directory_that_rmdir_did_not_remove_is_dead(c):
     return directory_is_moved_aside(c, lambda a: os.rmdir(a + "/current"), lambda b: exchange(b + "/current", b + "/other"))
 
 
-@case(*BUFFERED, bug="W202")
+@case(bug="W202")
 def directory_that_is_exchanged_again_and_again_is_dead(c):
     """Linux makes a call only twice, and the second try may lose its race too."""
     def again_and_again(b):
@@ -74,52 +74,22 @@ def file_that_unlink_did_not_remove_has_no_links(c):
         os.close(held)
 
 
-def stream_of(fd):
-    libc.fdopendir.restype = libc.readdir.restype = ctypes.c_void_p
-    return ctypes.c_void_p(libc.fdopendir(os.dup(fd)))
-
-
-def seems_empty(stream):
-    """Unlike `os.listdir`, this asks for no attributes first."""
-    libc.rewinddir(stream), ctypes.set_errno(0)
-    return not libc.readdir(stream) and not ctypes.get_errno()
-
-
-@case(*BUFFERED, bug="W203")
-def directory_whose_removal_was_lost_is_dead(c):
-    """Both an `rmdir` and a `rename` can remove it."""
+@case(bug="W203")
+def removed_directory_comes_back_after_a_power_cut(c):
+    """Both an `rmdir` and a `rename` can remove it. Linux has then given it up for good."""
     def rename_over(path):
         os.rename(path + ".staged", path)
 
     for remove in (os.rmdir, rename_over):
-        for n in range(20):
+        for n in range(2):
             a, b = (f"{it}/{remove.__name__}-{n}" for it in (c.a, c.b))
             os.mkdir(a), os.mkdir(a + ".staged")
-            held, servers = os.open(a, os.O_RDONLY), [c.pid(f"server-{it}") for it in range(3)]
-            ino, stream = os.fstat(held).st_ino, stream_of(held)
-            assert wait_until(lambda: not error_of(os.fsync, held))
+            ino = os.stat(a).st_ino
             time.sleep(2)
-            remove(a)
-            for server in servers:
-                os.kill(server, signal.SIGKILL)
-            assert wait_until(lambda: not any(c.is_running(f"server-{it}") for it in range(3))) and c.baton("up", c.dir) == 0
+            power_cut_after(c, remove, a)
+            assert c.baton("up", c.dir) == 0
             if os.path.isdir(b) and os.stat(b).st_ino == ino:
-                break
-        else:
-            raise AssertionError("no removal was lost")
-        put(b + "/frame", b"pixels")
-        if seems_empty(stream) or seems_empty(stream):
-            return "after another mount's fsync, an old stream of a directory whose removal was lost ends at once"
-        if (seen := (outcome(os.listdir, a), outcome(get, a + "/frame"))) != (["frame"], b"pixels"):
-            return f"after another mount's fsync, a directory whose removal was lost gives {seen}"
-        calls = (os.listdir, os.fstat, lambda it: os.stat("frame", dir_fd=it), lambda it: os.open(".", os.O_RDONLY, dir_fd=it))
-        if (errors := {error_of(call, held) for call in calls}) != {"ESTALE"}:
-            return f"an old descriptor of a directory whose removal was lost gives {errors}"
-        if os.stat(a).st_ino != ino or (error := error_of(lambda: (os.mkdir(a + "/sub"), os.rename(a, a + ".kept")))):
-            return "a directory whose removal was lost has another number, or takes no changes"
-        os.chdir(a + ".kept/sub"), os.rename(b + ".kept", b + ".moved")
-        if (error := outcome(os.getcwd)) != a + ".moved/sub":
-            return f"below a directory whose removal was lost, getcwd gave {error}"
+                return f"a directory is back after its {remove.__name__} had returned"
 
 
 def as_on_a_disk(fd, parent):
@@ -162,7 +132,7 @@ def removed_directory_goes_stale(c):
                 return f"{when}, in the removed directory `{name}`, {wrong}"
 
 
-@case(*BUFFERED, bug="W205")
+@case(bug="W205")
 def renamed_directory_goes_stale_when_its_old_name_is_moved(c):
     """B renames `z` to `e`, below which A has something open. A makes a new `z`, and moves it elsewhere. No calls on these overlap."""
     def story(a, b):

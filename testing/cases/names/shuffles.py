@@ -4,7 +4,7 @@ SEED and ROUNDS in the environment make a longer or another run.
 """
 import ctypes, multiprocessing, os, random, struct, time
 from harness import case, child, error_of, libc
-from helpers.renames import BUFFERED, exchange, outcome
+from helpers.renames import exchange, outcome
 
 PATHS = ["a", "b", "c", "a/a", "a/b", "b/a", "b/b", "a/a/a"]
 # What a local disk can answer. Every other error is wrong.
@@ -112,6 +112,6 @@ def mounts_disagree_after_shuffling_directories(c):
     return shuffled(c, 1)
 
 
-@case("--mounts", "4", *BUFFERED, bug="W202")
+@case("--mounts", "4", bug="W202")
 def mounts_disagree_after_shuffling_directories_with_buffered_names(c):
     return shuffled(c, 2)

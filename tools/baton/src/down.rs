@@ -47,7 +47,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let killed = stop(&mounts, STOP.max(deadline.saturating_duration_since(Instant::now()))).await;
     progress("stopping the servers");
     stop(&gateways, STOP).await;
-    let unsaved = stop_servers(&servers, local.settings.has_witnesses).await;
+    stop(&servers, STOP).await;
     progress("");
     (0..mounts.len()).try_for_each(|number| local.detach(number))?;
 
@@ -62,7 +62,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         };
         *failure = why.map(|why| format!("{name} {why}"));
     }
-    let failures = Vec::from_iter(failures.into_iter().flatten().chain(unsaved));
+    let failures = Vec::from_iter(failures.into_iter().flatten());
     let dir = args.dir.display();
     ensure!(failures.is_empty(), "{}; see {dir}/log", failures.join("; "));
     say!("Stopped. `baton up {dir}` starts it again.");
@@ -98,18 +98,6 @@ fn some_of(files: &[String]) -> String {
         0 => named,
         more => format!("{named} and {more} more"),
     }
-}
-
-/// With witnesses, servers may have answered changes that no mount is left to sync. Returns why
-/// those may be lost.
-async fn stop_servers(servers: &[Process], has_witnesses: bool) -> Option<String> {
-    let logged = Vec::from_iter(servers.iter().map(Process::log_length));
-    let killed = stop(servers, if has_witnesses { SYNC } else { STOP }).await;
-    let failure = |(server, logged): (&Process, usize)| match &server.name {
-        name if killed.contains(&name.as_str()) => Some(format!("{name} had to be killed")),
-        name => server.last_words(logged).map(|why| format!("{name} failed: {why}")),
-    };
-    servers.iter().zip(logged).find_map(failure).filter(|_| has_witnesses)
 }
 
 /// Returns the names of those that had to be killed.

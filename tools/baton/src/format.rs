@@ -17,22 +17,9 @@ pub struct Args {
 
 #[derive(clap::Args)]
 pub struct WitnessArgs {
-    /// Answer changes of names and attributes once two other servers hold them, ahead of the store.
-    /// Losing three servers at once can then lose the last unsynced ones [default: on]
-    #[arg(long, env = "BATON_WITNESSES")]
-    witnesses: Option<Switch>,
-}
-
-#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
-enum Switch {
-    On,
-    Off,
-}
-
-impl WitnessArgs {
-    pub fn or(&self, otherwise: bool) -> bool {
-        self.witnesses.map_or(otherwise, |switch| switch == Switch::On)
-    }
+    /// Changes nothing: no answer leaves ahead of the store
+    #[arg(long, hide = true, value_parser = ["on", "off"])]
+    witnesses: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -54,8 +41,8 @@ impl LeaseArgs {
     }
 }
 
-pub async fn run(Args { url, leases, witnesses }: Args) -> anyhow::Result<()> {
-    baton_server::format(&url, leases.or(Leases::default()), witnesses.or(true)).await?;
+pub async fn run(Args { url, leases, .. }: Args) -> anyhow::Result<()> {
+    baton_server::format(&url, leases.or(Leases::default())).await?;
     say!("Formatted. Next: baton server {url} --name NAME --listen HOST:PORT");
     say!("Clients off loopback need: baton credential issue {url} NAME --role read-write");
     if baton_store::data_url(&url)? == baton_store::absolute_url(&url)? {

@@ -336,7 +336,6 @@ fn measure_shards(status: &ServerStatus, metrics: &mut Metrics) {
     add("busy_ratio", "The share of its thread's time spent on work", Gauge, &|shard| shard.busy);
     add("stalled_seconds", "Its present wait for the store", Gauge, &|s| s.stalled_ms / 1e3);
     add("subtrees", "Subtrees that it owns", Gauge, &|shard| shard.subtrees.len() as f64);
-    add("witnesses", "2 while it can answer early", Gauge, &|shard| shard.witnesses.len() as f64);
     let Some(any) = status.shards.first() else { return };
     for name in any.gauges.keys() {
         add(name, "As it is now", Gauge, &|shard| shard.gauges[name] as f64);

@@ -27,8 +27,8 @@ pub struct Args {
     /// Where clients and other servers find it, if not at --listen
     #[arg(long, value_name = "HOST:PORT", value_parser = crate::input::address)]
     advertise: Option<String>,
-    /// Its rack, or whatever else may fail with it. Witnesses are chosen from other racks
-    #[arg(long, env = "BATON_RACK", value_name = "NAME")]
+    /// Changes nothing
+    #[arg(long, hide = true)]
     rack: Option<String>,
     /// Memory for directories, for each shard that it runs [default: 1/16 of --memory]
     #[arg(long, value_name = "SIZE", value_parser = crate::input::size)]
@@ -102,7 +102,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         name,
         listen,
         advertise,
-        rack,
+        rack: _,
         cache,
         keyless,
         block_cache,
@@ -115,8 +115,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let blocks = gateway.with_cache(gateway.part(block_cache, 64));
     let memory = Memory::for_server(all, gateway.part(cache, 16), blocks)?;
     let security = security.read()?;
-    let rack = rack.unwrap_or_default();
-    let options = Options { url, name, listen, advertise, rack, memory, keyless, security };
+    let options = Options { url, name, listen, advertise, memory, keyless, security };
     let server = Server::start(options).await?;
     endpoint.serve(server.clone());
     let mut terminate = signal(SignalKind::terminate())?;
@@ -126,5 +125,6 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
     }
-    server.leave().await
+    server.leave().await;
+    Ok(())
 }

@@ -180,18 +180,13 @@ fn level(status: &Status) -> String {
     }
 }
 
-fn witnesses(status: &Status) -> String {
-    if !status.servers.iter().any(|server| server.uses_witnesses) {
-        return String::new();
+fn witnesses(status: &Status) -> &'static str {
+    match status.servers.iter().any(|server| server.uses_witnesses) {
+        true => {
+            "Servers of an older release answer ahead of the store. Run `baton witnesses off`.\n"
+        }
+        false => "",
     }
-    let shards: Vec<_> = status.servers.iter().flat_map(|server| &server.shards).collect();
-    let witnessed = shards.iter().filter(|shard| !shard.witnesses.is_empty()).count();
-    let early: u64 = shards.iter().filter_map(|shard| shard.counters.get("early_answers")).sum();
-    let blind: u64 = shards.iter().filter_map(|shard| shard.gauges.get("blind_fences")).sum();
-    format!(
-        "Shards with witnesses: {witnessed} of {}. Early answers: {early}. Blind fences: {blind}.\n",
-        shards.len()
-    )
 }
 
 fn orders(cluster: &Cluster, status: &Status) -> String {

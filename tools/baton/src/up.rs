@@ -163,22 +163,16 @@ async fn choose_addresses(local: &mut Local) -> anyhow::Result<()> {
 }
 
 async fn prepare_store(local: &mut Local, args: &Args, is_new: bool) -> anyhow::Result<()> {
-    let Args { leases, witnesses, .. } = args;
+    let leases = &args.leases;
     let url = local.store();
     // A store that has vanished from under a cluster must not be replaced by an empty one.
     let store =
         if is_new { baton_store::create(&url).await } else { baton_store::open(&url).await }?;
     if is_new && Superblock::find(&*store).await?.is_none() {
-        baton_server::format(&url, leases.or(Leases::default()), witnesses.or(true)).await?;
+        baton_server::format(&url, leases.or(Leases::default())).await?;
     }
     let FileSystem { store, superblock, identity } = FileSystem::open(&url).await?;
-    let Superblock { leases: had, has_witnesses, .. } = superblock;
-    ensure!(
-        witnesses.or(has_witnesses) == has_witnesses,
-        "{url} has --witnesses {}; to change that, run `baton witnesses` once it is up",
-        if has_witnesses { "on" } else { "off" }
-    );
-    local.settings.has_witnesses = has_witnesses;
+    let had = superblock.leases;
     let Leases { read, write } = had;
     ensure!(
         leases.or(had) == had,

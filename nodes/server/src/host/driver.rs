@@ -1,7 +1,7 @@
 //! The loop around one shard core.
 //!
-//! Each **turn** gives the core what has arrived, and lets it make one append for all of it. That append and
-//! the witnesses cost as much as dozens of requests, so the more is waiting, the longer a turn lasts.
+//! Each **turn** gives the core what has arrived, and lets it make one append for all of it. That append
+//! costs as much as dozens of requests, so the more is waiting, the longer a turn lasts.
 //! It is cut into **slices**. After each, answers leave and the driver looks for links that should go first.
 //! Credentials get equal [`shares`](super::shares) of the time, and so do the links of each, so a client
 //! that floods the shard delays mostly itself.
@@ -19,7 +19,6 @@ use baton_net::clock;
 use baton_net::problems::Kind;
 use baton_protocol::message::{Request, ToShard};
 use baton_protocol::store::StoreOp;
-use baton_protocol::witness::ToWitness;
 use baton_protocol::{Op, ShardId, Tick};
 use baton_shard::{Canary, Config, Effect, Event, Input, Shard, Stop};
 use futures::future::BoxFuture;
@@ -37,7 +36,7 @@ use super::watchdog::{Suspicion, Verdicts};
 use super::{Command, Hosting, canary, peer, watchdog};
 use crate::news::News;
 use crate::node::Node;
-use crate::{room, witness};
+use crate::room;
 
 /// How often the shard's limits are reviewed, and links are closed that keep too much memory.
 const REVIEW: Duration = Duration::from_millis(200);
@@ -74,9 +73,8 @@ pub struct Driver {
     turn_ends_by: Tick,
     next_review: Tick,
     peers: FxHashMap<ShardId, peer::Outbox>,
-    witnesses: FxHashMap<ShardId, mpsc::Sender<ToWitness>>,
-    /// The number of servers, and whether to use them as witnesses, as the shard has it.
-    told: (Vec<(String, ShardId)>, bool),
+    /// The other shards, as this one has been told.
+    told: Vec<ShardId>,
     /// The core bounds these.
     stores: FuturesUnordered<BoxFuture<'static, Input>>,
     patience: Arc<Patience>,
@@ -116,7 +114,6 @@ impl Driver {
             turn_ends_by: Tick(0),
             next_review: Tick(0),
             peers: FxHashMap::default(),
-            witnesses: FxHashMap::default(),
             told: Default::default(),
             stores: FuturesUnordered::new(),
             patience: Arc::default(),
@@ -253,8 +250,7 @@ impl Driver {
                 if clock::tick() - called > SLOW_WELCOME {
                     self.step(Input::CallersWaited);
                 }
-                if !self.node.must_tell_of_witnesses(&connection.peer) && connection.adopt().is_ok()
-                {
+                if connection.adopt().is_ok() {
                     let link = self.links.add(
                         (connection, seat),
                         (session, name.clone()),
@@ -321,15 +317,7 @@ impl Driver {
                     let speak = || peer::Outbox::new(&self.node, self.id, to);
                     self.peers.entry(to).or_insert_with(speak).send(message);
                 }
-                Effect::Witness { to, message } => {
-                    let speak = || {
-                        let shard = self.commands.clone();
-                        let deliver =
-                            move |it| drop(shard.try_send(Command::Input(Input::Witness(it))));
-                        witness::speak_to(self.hosting.witnessing.clone(), to, deliver)
-                    };
-                    let _ = self.witnesses.entry(to).or_insert_with(speak).try_send(message);
-                }
+                Effect::Witness { .. } => {}
                 Effect::Store { ticket, op } => {
                     let (hosting, patience) = (self.hosting.clone(), self.patience.clone());
                     let is_append =
@@ -423,20 +411,10 @@ impl Driver {
 
         self.shard.raise_level(self.node.level());
         let cluster = self.node.dialer.cluster();
-        let in_rack =
-            |it: ShardId| (self.node.racks.lock().get(&it).cloned().unwrap_or_default(), it);
-        let servers = cluster.servers.iter().map(|server| in_rack(server.shard)).collect();
-        let told = (servers, self.hosting.witnessing.is_used());
-        if self.told != told {
-            self.told.clone_from(&told);
-            let shards = cluster.shards();
-            for link in self.links.with(|client| self.node.must_tell_of_witnesses(client)) {
-                self.links.close(link);
-                self.step(Input::Unlinked(link));
-            }
-            let others = baton_protocol::witness::candidates(told.0, self.node.me.shard);
-            self.shard.use_witnesses(if told.1 { others } else { Vec::new() });
-            self.shard.set_peers(shards.filter(|&other| other != shard).collect());
+        let others = Vec::from_iter(cluster.shards().filter(|&other| other != shard));
+        if self.told != others {
+            self.told.clone_from(&others);
+            self.shard.set_peers(others);
         }
     }
 }

@@ -19,7 +19,6 @@ use crate::news::News;
 use crate::node::Node;
 use crate::reach::Reach;
 use crate::room::Gauge;
-use crate::witness::Witnessing;
 
 /// A shard that has waited this long for the store is reported.
 const STALL: Duration = Duration::from_secs(5);
@@ -30,7 +29,6 @@ const CONTACT_LASTS: Duration = Duration::from_millis(800);
 pub struct Hosting {
     pub node: Arc<Node>,
     pub reach: Arc<Reach>,
-    pub witnessing: Arc<Witnessing>,
     pub monitor: mpsc::Sender<News>,
     pub gauge: Arc<Gauge>,
     pub history: History,
@@ -45,14 +43,12 @@ impl Hosting {
     pub fn start(
         node: Arc<Node>,
         reach: Arc<Reach>,
-        witnessing: Arc<Witnessing>,
         monitor: mpsc::Sender<News>,
     ) -> std::io::Result<Arc<Hosting>> {
         let (gauge, (history, shards, stand_ins)) = (Gauge::start(&node), Default::default());
         let hosting = Arc::new(Hosting {
             node,
             reach,
-            witnessing,
             monitor,
             gauge,
             history,

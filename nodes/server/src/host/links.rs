@@ -90,10 +90,6 @@ impl Links {
         self.all.values().map(|it| (it.session, Peer::clone(&it.peer))).collect()
     }
 
-    pub fn with(&self, is_wanted: impl Fn(&Peer) -> bool) -> Vec<LinkId> {
-        self.all.iter().filter(|(_, it)| is_wanted(&it.peer)).map(|(id, _)| *id).collect()
-    }
-
     pub fn close(&mut self, id: LinkId) {
         let Some(link) = self.all.remove(&id) else { return };
         self.arriving.give_back(link.credential, link.weight.requests);

@@ -62,7 +62,7 @@ impl Reading {
             stalled_ms: status.stalled_for.as_secs_f64() * 1e3,
             busy: self.busy,
             subtrees: status.subtrees.clone(),
-            witnesses: status.witnesses.clone(),
+            witnesses: Vec::new(),
             gauges,
             counters: numbers(&status.counters),
             hot: busiest.iter().take(HOT_SHOWN).map(hot).collect(),

@@ -39,9 +39,6 @@ pub struct Settings {
     pub cache: Option<String>,
     #[serde(default)]
     pub tls: bool,
-    /// As the store was formatted. `baton down` must know it also while the store is away.
-    #[serde(default)]
-    pub has_witnesses: bool,
     /// As in fstab.
     pub mount_options: Option<String>,
 }

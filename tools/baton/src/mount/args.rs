@@ -76,15 +76,11 @@ pub struct Args {
     /// Make close wait until the file is durable, as fsync does
     #[arg(long)]
     sync_close: bool,
-    /// Changes nothing: names are buffered unless --dirsync is given
+    /// Changes nothing: no name is buffered
     #[arg(long, hide = true)]
     buffer_names: bool,
-    // This mount's changes then survive its own death, and the loss of three servers at once. It is
-    // off because copying a tree then takes about ten times as long. Turn it on for programs that
-    // rely on names which they never sync. See journal/buffered-names.md.
-    /// Make every change of names or attributes wait until it is durable. Otherwise it is seen at
-    /// once, and is durable after a sync or about a second
-    #[arg(long)]
+    /// Changes nothing: every change of names or attributes is durable when it returns
+    #[arg(long, hide = true)]
     dirsync: bool,
     /// Changes nothing: names are always long where the kernel allows it
     #[arg(long, hide = true)]
@@ -122,7 +118,7 @@ pub struct Args {
     // Nothing that has returned is then lost with the mount. It is off because every write waits for the
     // store. Turn it on for programs that never sync, and must lose nothing. It is mount(8)'s usual
     // option: nothing was measured, and it has no journal entry.
-    /// Make every write wait until it is durable, as O_SYNC does. It implies --dirsync
+    /// Make every write wait until it is durable, as O_SYNC does
     #[arg(long)]
     sync: bool,
     // Lets programs that map files for writing, such as SQLite in WAL mode, run before Linux 6.6. It is
@@ -234,7 +230,6 @@ impl Args {
                 blocks: Some(blocks),
                 // A long name lasts only while the client caches it. A listed file that is in use counts four times.
                 cached_facts: (self.memory_cache.as_u64() as usize / 256).max(100_000),
-                dirsync: self.dirsync || self.sync,
                 ..Default::default()
             },
             mapped_bytes: self.memory_cache.as_u64().max(usable_memory() / 8),
