@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::{BlockId, Level};
 
 /// Raise with the first change to a message after a release. A connection uses the lower of its ends'.
-pub const WIRE_VERSION: u16 = 17;
+pub const WIRE_VERSION: u16 = 18;
 /// The oldest that this release still speaks.
 pub const OLDEST_WIRE_VERSION: u16 = 17;
 
@@ -119,6 +119,34 @@ where
     }
 
     deserializer.deserialize_seq(List::<T, MAX>(PhantomData))
+}
+
+/// For `deserialize_with`: an option at the very end of a message. An older wire ends without it.
+pub fn trailing<'de, D, T>(deserializer: D) -> Result<Option<T>, D::Error>
+where
+    D: Deserializer<'de>,
+    T: Deserialize<'de>,
+{
+    struct Tail<T>(PhantomData<T>);
+
+    impl<'de, T: Deserialize<'de>> Visitor<'de> for Tail<T> {
+        type Value = Option<T>;
+
+        fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+            write!(formatter, "a value, or the end of the message")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Option<T>, A::Error> {
+            match items.next_element::<u8>() {
+                // One byte can be wrong in no other way than by being absent.
+                Err(_) => Ok(None),
+                Ok(Some(1)) => items.next_element(),
+                Ok(_) => Err(A::Error::custom("junk follows the message")),
+            }
+        }
+    }
+
+    deserializer.deserialize_tuple(2, Tail(PhantomData))
 }
 
 /// For what was stored or witnessed, and so may be from a later release.
@@ -241,6 +269,28 @@ mod tests {
         };
         assert!(decode::<Request>(&handling(HANDLED_MAX)).is_ok());
         assert_eq!(decode::<Request>(&handling(HANDLED_MAX + 1)), Err(Damaged::Malformed));
+    }
+
+    #[test]
+    fn a_flush_of_wire_17_ends_before_its_assumed_size() {
+        use crate::Op;
+        use crate::message::ToShard;
+        let pinned = include_str!("../../testing/formats/pinned/wire-17.txt");
+        let hex =
+            pinned.lines().find_map(|it| it.strip_prefix("bytes to a shard with Op::Flush = "));
+        let hex = hex.unwrap();
+        let byte = |at| u8::from_str_radix(&hex[at..at + 2], 16).unwrap();
+        let old = Vec::from_iter((0..hex.len()).step_by(2).map(byte));
+
+        let Ok(ToShard::Request(mut request)) = decode(&old) else { panic!("it is no request") };
+        let Op::Flush(flush) = &mut request.op else { panic!("it is no flush") };
+        assert_eq!(flush.assumed_size.replace(300), None);
+        let new = encode(&ToShard::Request(request.clone()));
+        assert_eq!(decode(&new), Ok(ToShard::Request(request.clone())));
+        assert_eq!(decode::<ToShard>(&new[..new.len() - 1]), Err(Damaged::Malformed));
+
+        request.op.fit_to_wire(17);
+        assert_eq!(encode(&ToShard::Request(request)), old);
     }
 
     #[test]

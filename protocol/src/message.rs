@@ -50,6 +50,8 @@
 //! 16. Buffer no write, or no create, in a volume whose last [`Fact::Quota`] said that it is near that limit.
 //! 17. Drop a home from every cache before sending [`ToShard::GiveBack`]. Take no grant of it from the
 //!     reply to any request that has already been sent.
+//! 18. Delete no block that a flush has named, unless the shard has refused that flush under a hold that
+//!     still stood. `Error::Expired` is also the answer to a flush that was made, and is forgotten.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -278,6 +280,8 @@ impl Request {
     /// The age of a change that its client no longer wants. Unless it has been made already, it is
     /// refused with `Error::Withdrawn`. Every later copy must have this age too.
     pub const WITHDRAWN: u32 = u32::MAX;
+    /// A shard may have made an older change, and have forgotten that.
+    pub const AGE_MAX: u32 = 1800;
 
     pub fn is_withdrawn(&self) -> bool {
         self.age == Request::WITHDRAWN

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::bulk::{self, Scanned, Wanted, WholeFile};
-use crate::codec::at_most;
+use crate::codec::{at_most, trailing};
 use crate::permission::Permit;
 use crate::snapshot::{Era, Past, PastRead, Schedule, Snapshot, SnapshotsReport};
 use crate::volume::{QuotaChange, Volume, VolumeReport};
@@ -468,6 +468,10 @@ pub struct Flush {
     pub is_awaited: bool,
     /// See [`Op::can_wait`].
     pub can_wait: bool,
+    /// The size that its writer took the file to have, and by which it has placed the appends that it
+    /// buffered. If the file has another, the answer is `Error::Raced`. From wire 18 on.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "trailing")]
+    pub assumed_size: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -735,6 +739,13 @@ impl Op {
             Op::Rename(rename) => rename.from_dir,
             Op::Flush(flush) => flush.id,
             Op::CreateVolume { .. } | Op::SetQuota { .. } | Op::RemoveVolume { .. } => Id::ROOT,
+        }
+    }
+
+    /// Leaves out what this version of the wire does not have.
+    pub fn fit_to_wire(&mut self, wire: u16) {
+        if let (Op::Flush(flush), ..18) = (self, wire) {
+            flush.assumed_size = None;
         }
     }
 

@@ -48,6 +48,7 @@ impl Learned {
             Learned::Inode { id, granted: true, .. } => {
                 [Cap::Inode(*id), Cap::Times(*id)].contains(&cap)
             }
+            Learned::Listing { dir, granted: true, .. } => cap == Cap::Home(*dir),
             _ => false,
         }
     }

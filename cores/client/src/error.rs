@@ -14,7 +14,9 @@ pub enum Error {
     StoreFull,
     #[error("the store failed: {0}")]
     Store(String),
-    #[error("the store is full or refuses, and it is not known whether the change has been made")]
+    #[error(
+        "it is not known whether the change has been made: the store is full or refuses, or it was too long ago"
+    )]
     OutcomeUnknown { is_full: bool },
     #[error("{key} is damaged ({why}); restore it from a replica or a backup")]
     Damaged { key: String, why: Damaged },
@@ -22,6 +24,10 @@ pub enum Error {
     Denied(Denial),
     #[error("the server's answer does not fit the question")]
     BadAnswer,
+    #[error(
+        "this client had a wrong size of the file, so its writes were refused; please report this bug"
+    )]
+    WrongSize,
     #[error("the file is not open for that")]
     BadHandle,
     #[error("too many levels of symbolic links")]
@@ -109,7 +115,7 @@ impl Error {
             },
             Error::Lost | Error::Store(_) | Error::Damaged { .. } | Error::BadAnswer => libc::EIO,
             Error::StoreFull | Error::OutcomeUnknown { is_full: true } => libc::ENOSPC,
-            Error::OutcomeUnknown { is_full: false } => libc::EIO,
+            Error::OutcomeUnknown { is_full: false } | Error::WrongSize => libc::EIO,
             Error::Denied(Denial::Release) => libc::EPROTONOSUPPORT,
             Error::Denied(Denial::Expired) => libc::EKEYEXPIRED,
             Error::BadHandle => libc::EBADF,

@@ -179,38 +179,8 @@ impl Session {
         facts: &[Learned],
     ) {
         let source = Source { link, asked, refused: self.requests.handled() };
+        self.cache.take_reply(&mut self.turn, &source, pending, outcome, facts);
         let is_buffered = matches!(pending.purpose, Purpose::AsyncName(_));
-        if is_buffered || matches!(pending.op, Op::Flush(_) | Op::Register(_)) {
-            // Our own copy stands only if the shard grants it again.
-            let is_regranted = |cap| pending.trusted && facts.iter().any(|fact| fact.grants(cap));
-            let ended = pending.handled.iter().filter(|cap| !is_regranted(**cap));
-            ended.for_each(|cap| self.cache.revoke(*cap));
-        }
-        if let Op::Register(create) = &pending.op
-            && create.subdirectory.is_some()
-            && !(pending.trusted
-                && facts.iter().any(|it| matches!(it, Learned::Listing { granted: true, .. })))
-        {
-            self.cache.revoke(Cap::Home(create.id()));
-        }
-        if let (Op::Flush(flush), Some(Outcome::Flushed { data_version, .. })) =
-            (&pending.op, outcome)
-        {
-            // Our copy lacks the flush, so it stands only if the reply's inode takes its place.
-            match self.cache.takes(&source, Cap::Inode(flush.id)) {
-                true => self.cache.apply_flush(flush.id, &flush.extents, *data_version),
-                false => self.cache.revoke(Cap::Inode(flush.id)),
-            }
-        }
-        if pending.trusted {
-            let listed = facts.iter().filter(|it| it.is_listing() && !pending.op.is_change());
-            let (wanted, mut guessed): (Vec<_>, Vec<_>) =
-                listed.map(Learned::home).partition(|dir| *dir == pending.op.target().home());
-            guessed.retain(|dir| !self.cache.has_home(*dir));
-            facts.iter().for_each(|fact| self.cache.learn(self.turn.now, &source, fact));
-            wanted.into_iter().for_each(|dir| self.cache.entered(dir));
-            guessed.into_iter().for_each(|dir| self.cache.guessed(&mut self.turn, dir));
-        }
         let may_span = matches!(pending.op, Op::Link { .. } | Op::Unlink { .. } | Op::Rename(_));
         if !pending.handled.is_empty() && (may_span && !is_buffered || !pending.went_only_by(link))
         {

@@ -266,6 +266,11 @@ impl<T: Serialize> Sender<T> {
         }
     }
 
+    /// The version of the wire that both ends speak.
+    pub fn wire(&self) -> u16 {
+        self.0.lock().peer.wire
+    }
+
     /// Bytes that the socket has not taken yet.
     pub fn backlog(&self) -> usize {
         self.0.lock().outbox.unread().len()

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use baton_net::problems::{Problems, Report};
 use baton_net::{Dialer, clock};
+use baton_protocol::message::ToShard;
 use baton_protocol::pack::PackId;
 use baton_protocol::store::{StoreError, StoreOp, StoreResult};
 use baton_protocol::{Leases, SessionId, ShardId, Tick, Timestamp};
@@ -147,8 +148,11 @@ impl Host for RealHost {
         Box::pin(async move {
             let dialled = dialer.dial(shard, session, &name).await;
             let (sender, mut receiver) = dialled.map_err(|error| error.to_string())?;
-            let sender = Arc::new(sender);
-            let send = Box::new(move |message| {
+            let (wire, sender) = (sender.wire(), Arc::new(sender));
+            let send = Box::new(move |mut message| {
+                if let ToShard::Request(request) = &mut message {
+                    request.op.fit_to_wire(wire);
+                }
                 cork::send(&sender, &message);
                 true
             });

@@ -88,6 +88,7 @@ impl Teller {
             is_awaited: false,
             can_wait: false,
             stays_shown: false,
+            assumed_size: None,
         };
         self.ask(Op::Flush(flush.clone()));
         let extents = vec![Extent::inline(0, Bytes::from_static(b"done\n"))];

@@ -195,6 +195,7 @@ impl Theft {
                     is_awaited: false,
                     can_wait: false,
                     stays_shown: false,
+                    assumed_size: None,
                     mtime: at,
                     attrs,
                     then,

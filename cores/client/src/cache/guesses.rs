@@ -38,6 +38,11 @@ pub(super) struct Guesses {
 impl Guesses {
     /// The shard may have made this grant before it heard that the home was given back.
     pub fn voids_grant(&self, home: Id, asked: Tick) -> bool {
+        if super::replies::is_sabotaged() {
+            // To void more is harmless in itself, and has more grants passed over.
+            let latest = self.given_back.values().max();
+            return self.given_back.contains_key(&home) && Some(&asked) <= latest;
+        }
         self.given_back.get(&home).is_some_and(|at| asked <= *at)
     }
 }

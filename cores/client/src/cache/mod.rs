@@ -3,28 +3,27 @@
 
 mod guesses;
 mod home;
+mod replies;
 mod shelf;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use baton_protocol::message::Cap;
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{
-    Entry, Extent, Id, MoveId, Name, NameHash, Region, Tick, Timestamp, shorten_for_drift,
-};
+use baton_protocol::{Entry, Id, MoveId, Name, NameHash, Region, Tick, Timestamp};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::guesses::Guesses;
 pub use self::guesses::PackedLayouts;
 pub(crate) use self::home::CachedInode;
 use self::home::Home;
-use crate::answer::Learned;
+pub(crate) use self::replies::Source;
 use crate::links::Links;
 use crate::turn::Turn;
 use crate::write_lease::NEVER;
-use crate::{Attr, Config, DirPage, Leased, LinkId, Stale, extents};
+use crate::{Attr, Config, DirPage, Leased, LinkId, Stale};
 
 /// Forgetting a move too soon only costs the cache of its region.
 const MOVES_REMEMBERED: usize = 64;
@@ -53,14 +52,6 @@ pub(crate) struct Cache {
     weight_max: usize,
     read_lease: Duration,
     tells: bool,
-}
-
-/// Where and how a reply's facts arrived.
-pub(crate) struct Source<'a> {
-    pub link: LinkId,
-    pub asked: Tick,
-    /// Being changed by other requests of ours, of which the shard will send no revocation.
-    pub refused: &'a BTreeMap<Cap, u32>,
 }
 
 impl Cache {
@@ -157,57 +148,6 @@ impl Cache {
         }
     }
 
-    /// Whether [`Cache::learn`] would take a grant of this from the reply.
-    pub fn takes(&self, source: &Source, cap: Cap) -> bool {
-        !source.refused.contains_key(&cap) && !self.guesses.voids_grant(cap.home(), source.asked)
-    }
-
-    pub fn learn(&mut self, now: Tick, source: &Source, fact: &Learned) {
-        let takes = |cap| !source.refused.contains_key(&cap);
-        let refused_in = |dir| source.refused.keys().filter(move |cap| cap.home() == dir);
-        match fact {
-            _ if self.guesses.voids_grant(fact.home(), source.asked) => {}
-            Learned::Name { dir, name, entry, granted: true }
-                if takes(Cap::Name(*dir, name.hashed())) =>
-            {
-                let twin = self.sponsored(now, source.link, *dir, 1).learn_name(name, *entry);
-                self.stale.extend(twin.map(|twin| Stale::Name(*dir, twin)));
-            }
-            Learned::Inode { id, attr, layout, granted: true, times_granted }
-                if takes(Cap::Inode(*id)) =>
-            {
-                if !takes(Cap::Times(*id)) && self.is_sponsored(source.link, *id) {
-                    // Only its times can differ from ours, and those are about to change again.
-                    return;
-                }
-                let times = match () {
-                    () if !takes(Cap::Times(*id)) => Tick(0),
-                    () if *times_granted || !id.is_directory() => NEVER,
-                    () => source.asked + shorten_for_drift(self.read_lease),
-                };
-                let weight = 1 + extents::weight(layout.iter().flat_map(|it| &it.extents));
-                let home = self.sponsored(now, source.link, id.home(), weight);
-                home.learn_inode(*id, attr, layout.as_ref(), times);
-            }
-            Learned::Listing { dir, listing, pack, granted: true } => {
-                let home = self.sponsored(now, source.link, *dir, home::listing_weight(listing));
-                home.learn_listing(listing.clone(), *pack);
-                refused_in(*dir).for_each(|cap| home.withhold(*cap));
-            }
-            Learned::Pack { dir, listing, granted: true } => {
-                let home = self.sponsored(now, source.link, *dir, 0);
-                home.promise(Some(*listing));
-                refused_in(*dir).for_each(|cap| home.withhold(*cap));
-            }
-            _ => {}
-        }
-    }
-
-    fn is_sponsored(&mut self, link: LinkId, id: Id) -> bool {
-        let home = self.homes.get_mut(&id.home());
-        home.is_some_and(|home| home.sponsor == Sponsor::Link(link) && home.inode(id).is_some())
-    }
-
     /// Enters an inode that we have created under a delegation, before the shard has heard of it.
     pub fn bear(&mut self, dir: Id, name: &Name, entry: Entry, attr: Attr) {
         self.change_name(dir, name, Some(entry), attr.mtime);
@@ -246,16 +186,6 @@ impl Cache {
         let home = self.homes.entry(id).or_insert_with(|| Home::new(sponsor, now, former));
         home.used = now;
         home
-    }
-
-    /// Brings the layout up to `version`, which our own flush of `extents` made.
-    pub fn apply_flush(&mut self, id: Id, extents: &[Extent], version: u64) {
-        let cached = self.homes.get_mut(&id.home()).and_then(|home| home.inode(id));
-        if let Some(cached) = cached.filter(|cached| cached.attr.data_version + 1 == version) {
-            cached.layout.apply(extents);
-            Arc::make_mut(&mut cached.attr).data_version = version;
-            self.weight += 1 + extents::weight(extents);
-        }
     }
 
     pub fn revoke(&mut self, cap: Cap) {

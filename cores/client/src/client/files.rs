@@ -51,6 +51,15 @@ impl Core {
         self.files.write(&mut self.session, ticket, handle, write, mtime);
     }
 
+    /// Each write to this open file goes through, until as many calls of [`Core::resume_buffering`].
+    pub fn stop_buffering(&mut self, id: Id) {
+        self.files.count_unbuffered(id, 1);
+    }
+
+    pub fn resume_buffering(&mut self, id: Id) {
+        self.files.count_unbuffered(id, -1);
+    }
+
     /// Never waits for another holder: it fails with `Locked`.
     pub fn lock(&mut self, ticket: Ticket, handle: Handle, lock: Lock) {
         self.files.lock(&mut self.session, ticket, handle, lock);

@@ -139,6 +139,9 @@ impl Core {
         if let Ok(outcome) = &reply.outcome {
             session.unsettled.made((link.shard, reply.early), (reply.seq, &pending.op), outcome);
         }
+        if let (Op::Flush(flush), Err(refusal)) = (&pending.op, &reply.outcome) {
+            self.files.flush_refused(session, flush.id, asked, *refusal);
+        }
 
         let answer = reply.outcome.map(|outcome| Answer { outcome, offset: 0, facts });
         let is_void = reply.seq < session.turn.write_lease.void_below();

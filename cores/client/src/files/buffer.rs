@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 
+use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{
     AttrChange, BATCH_BYTES_MAX, BlockHash, BlockId, Extent, FLUSH_INLINE_MAX, Op, SessionId,
     Source, Tick, Timestamp, Token, WINDOW,
@@ -37,7 +38,7 @@ pub(super) struct Buffer {
     pub marks: Marks,
 }
 
-/// What some changes do to an inode, beside its data and size.
+/// What some changes assume of an inode, and do to it beside its data and size.
 #[derive(Clone, Default)]
 pub(super) struct Marks {
     /// Of the last write.
@@ -45,6 +46,8 @@ pub(super) struct Marks {
     pub ctime: Timestamp,
     /// Applied after the writes.
     pub attrs: Option<Box<AttrChange>>,
+    /// The least size that any of the writes took the file to have before the first of them.
+    pub assumed_size: Option<u64>,
 }
 
 impl Marks {
@@ -54,8 +57,13 @@ impl Marks {
         self.attrs.iter_mut().flat_map(|attrs| &mut attrs.mtime).for_each(|set| *set = mtime);
     }
 
+    pub fn assume_size(&mut self, size: u64) {
+        self.assumed_size = Some(self.assumed_size.map_or(size, |other| other.min(size)));
+    }
+
     /// A later change has been committed first, and must not be undone.
     pub fn overtaken_by(&mut self, later: &AttrChange) {
+        self.assumed_size.take_if(|_| later.size.is_some());
         if let Some(attrs) = &mut self.attrs {
             attrs.mode.take_if(|_| later.mode.is_some());
             attrs.uid.take_if(|_| later.uid.is_some());
@@ -85,6 +93,8 @@ pub(super) struct Batch {
     pub uploads: Vec<Upload>,
     /// None of them is waiting to be sent.
     pub is_all_sent: bool,
+    /// How many flushes have named its blocks, and are not known to have changed nothing.
+    pub flushes_in_doubt: u32,
     pub waiters: Vec<Waiter>,
     pub cost: usize,
     /// `None` unless it was made from a buffer.
@@ -235,6 +245,7 @@ impl Batch {
             marks,
             uploads: Vec::new(),
             is_all_sent: false,
+            flushes_in_doubt: 0,
             waiters: Vec::new(),
             cost: BATCH_COST,
             sealed: None,
@@ -276,14 +287,17 @@ impl Batch {
         }
     }
 
-    /// Its blocks that the store has.
-    pub fn stored_blocks(&self) -> BTreeSet<BlockId> {
+    /// Its blocks that the store has, and that the file surely does not use. Only these may be deleted.
+    pub fn unused_blocks(&self) -> BTreeSet<BlockId> {
+        if self.flushes_in_doubt > 0 && !is_off(Defence::NamedBlocksAreSpared) {
+            return BTreeSet::new();
+        }
         self.extents.iter().filter_map(Extent::block).filter(|it| !self.awaits(*it)).collect()
     }
 
     /// Has all of its bytes travel in the flush. Returns the stored blocks that it no longer uses.
     pub fn inline(&mut self) -> BTreeSet<BlockId> {
-        let stored = self.stored_blocks();
+        let stored = self.unused_blocks();
         let pieces = Vec::from_iter(self.data.iter().flat_map(split_at_windows));
         let runs = pieces.chunk_by(|a, b| a.end() == b.offset && b.offset % WINDOW > 0);
         self.extents = runs.map(|run| Extent::inline(run[0].offset, joined(run))).collect();
@@ -293,13 +307,13 @@ impl Batch {
 
     /// Drops the bytes from `size` on. Returns the stored blocks that it no longer uses.
     pub fn cut_off(&mut self, size: u64) -> BTreeSet<BlockId> {
-        let stored = self.stored_blocks();
+        let stored = self.unused_blocks();
         self.data.clear(size..u64::MAX);
         self.cost = self.cost.min(BATCH_COST + cost_of(&self.data));
         self.extents = self.extents.iter().filter_map(|it| it.clipped(0..size)).collect();
         let last = self.extents.iter().filter_map(Extent::block).map(|it| it.number).max();
         self.uploads.retain(|upload| Some(upload.number) <= last);
-        &stored - &self.stored_blocks()
+        &stored - &self.unused_blocks()
     }
 
     pub fn inline_bytes(&self) -> u64 {

@@ -65,6 +65,8 @@ pub(super) struct File {
     pub writers: Vec<Handle>,
     /// Something has been written through one of those, or stored.
     pub was_written: bool,
+    /// How many callers need their writes to hear their own fate.
+    pub unbuffered: usize,
     pub jobs: VecDeque<Job>,
     pub change: Option<Change>,
     /// It has been sent as one that [can wait](Op::can_wait).
@@ -124,6 +126,7 @@ impl File {
             handles: 0,
             writers: Vec::new(),
             was_written: false,
+            unbuffered: 0,
             jobs: VecDeque::new(),
             change: None,
             can_wait: false,

@@ -1,10 +1,10 @@
 //! The path of a write: into the buffer if the grant allows that, and otherwise straight through.
 
-use baton_protocol::message::ToShard;
+use baton_protocol::message::{Request, ToShard};
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{
     BlockHash, BlockId, Error as Refusal, Extent, FILE_SIZE_MAX, FLUSH_EXTENTS_MAX,
-    FLUSH_INLINE_MAX, Flush, NextBatch, Op, Outcome, Release, Source, Timestamp, WINDOW,
+    FLUSH_INLINE_MAX, Flush, NextBatch, Op, Outcome, Release, Source, Tick, Timestamp, WINDOW,
     shorten_for_drift,
 };
 
@@ -91,8 +91,8 @@ impl File {
         // A write-back needs nothing of the inode, but only the lease that keeps us from being silent.
         let has_lease = is_awaited && session.stay_in_touch_with_owner(self.id) > session.turn.now;
         let Session { turn, links, cache, .. } = session;
-        let known = cache.inode(turn, links, self.id).map(|(it, _)| (it.attr.size, it.attr.mtime));
-        let known = known.or(has_lease.then(Default::default));
+        let cached = cache.inode(turn, links, self.id).map(|(it, _)| (it.attr.size, it.attr.mtime));
+        let known = cached.or(has_lease.then(Default::default));
         let size = self.size_over(known.map_or(0, |(size, _)| size));
         let (end, data) = match write {
             Write::Append(data) => (size + write.end(), Some(data)),
@@ -100,7 +100,7 @@ impl File {
                 (write.end(), Some(data))
             }
             Write::Back(runs) => (write.end(), runs.last().map(|(_, data)| data)),
-            Write::Punch(_) | Write::ExtendTo(_) => (write.end(), None),
+            Write::Punch(_) | Write::Zero(_) | Write::ExtendTo(_) => (write.end(), None),
         };
         let granted = self.grant().is_some_and(|grant| end <= grant.size);
         let must_go_through = match write.is_of_a_mapping() {
@@ -108,6 +108,7 @@ impl File {
             true => session.config.write_through && !self.loan.is_returning(),
             false => {
                 session.config.write_through
+                    || self.unbuffered > 0
                     || self.must_show_watchers(size, end)
                     || session.quotas.nearing(self.id).bytes
             }
@@ -130,6 +131,10 @@ impl File {
             let (now, offset) = (session.turn.now, end - data.len() as u64);
             // Raised as the shard will raise it, so that it never seems to go back.
             let (ctime, mtime) = (*mtime, self.mtime_over(old_mtime).raised_to(*mtime));
+            if let Some((committed, _)) = cached.filter(|_| !is_off(Defence::AppendsFindTheEnd)) {
+                let ends = self.batches.iter().map(|batch| batch.data.end());
+                self.buffer.marks.assume_size(ends.fold(committed, u64::max));
+            }
             self.buffer.marks.ctime = self.buffer.marks.ctime.max(ctime);
             match write {
                 Write::Back(runs) => self.buffer.write_runs(now, runs, mtime),
@@ -209,9 +214,10 @@ impl File {
                     (batch.append, batch.mends) = (true, false);
                     appended.extend_from_slice(bytes);
                 }
-                Write::Punch(hole) if alone => {
+                Write::Punch(hole) | Write::Zero(hole) if alone => {
                     let (offset, len) = (hole.start, hole.end - hole.start);
                     batch.extents.push(Extent { offset, len, source: Source::Hole });
+                    batch.size_at_least = write.end();
                 }
                 Write::ExtendTo(size) if alone => batch.size_at_least = *size,
                 _ => break,
@@ -318,7 +324,7 @@ impl File {
         }
     }
 
-    /// A batch has not been uploaded or committed, and no copy of that attempt can succeed.
+    /// An attempt to upload or commit a batch has failed, and no copy of it can succeed from now on.
     pub fn failed(&mut self, session: &mut Session, batch: usize, step: Step, error: Error) {
         let is_kept = error.may_pass() && !is_off(Defence::RefusedWritesAreKept);
         match self.batches.get(batch).map(|batch| batch.standing) {
@@ -334,10 +340,10 @@ impl File {
         }
     }
 
-    /// For a batch whose writers are still waiting, and that surely never commits.
+    /// For a batch whose writers are still waiting, and that is not sent again.
     pub fn fail_first_batch(&mut self, session: &mut Session, error: &Error) {
         let batch = self.batches.pop_front().expect("there is a batch");
-        self.discard(session, batch.stored_blocks());
+        self.discard(session, batch.unused_blocks());
         batch.waiters.into_iter().for_each(|it| self.tell(session, it, Err(error.clone())));
     }
 
@@ -356,8 +362,14 @@ impl File {
     /// Sends as many of the first batches as are ready and fit in one flush.
     pub fn commit(&mut self, session: &mut Session, release: Option<Release>) {
         let (mut extents, mut inline, mut batches) = (Vec::new(), 0, 0usize);
-        let mut mtime = None;
+        let assumed_size = self.batches[0].marks.assumed_size;
+        let (mut mtime, mut size) = (None, assumed_size);
         for batch in self.batches.iter().take_while(|batch| batch.uploads.is_empty()) {
+            // The shard checks only the first assumption, so the others must follow from that.
+            if batch.marks.assumed_size.is_some_and(|assumed| Some(assumed) != size) {
+                break;
+            }
+            size = size.map(|size| size.max(batch.data.end()));
             inline += batch.inline_bytes();
             if inline > FLUSH_INLINE_MAX || extents.len() + batch.extents.len() > FLUSH_EXTENTS_MAX
             {
@@ -399,7 +411,9 @@ impl File {
             then,
             is_awaited,
             can_wait,
+            assumed_size,
         });
+        self.batches.range_mut(..batches).for_each(|batch| batch.flushes_in_doubt += 1);
         self.watchers.flush_sent();
         if keeps_inode {
             self.begin(Change::Flush { batches, then });
@@ -407,6 +421,20 @@ impl File {
             session.ask_keeping(op, Purpose::FileChange(id));
         } else {
             self.send(session, Change::Flush { batches, then }, op);
+        }
+    }
+
+    /// The flush in flight, first sent at `asked`, has been refused. An earlier copy may have been made all
+    /// the same: its record is kept only for so long, and some refusals are given without a look at that.
+    pub fn flush_refused(&mut self, session: &mut Session, asked: Tick, refusal: Refusal) {
+        use Refusal::{Kept, NoSpace, OverQuota, PastGrant, Truncated, Withdrawn};
+        let Some(Change::Flush { batches, .. }) = self.change else { return };
+        if (session.turn.now - asked).as_secs() > Request::AGE_MAX.into() {
+            self.leave_in_doubt(session, Error::OutcomeUnknown { is_full: false });
+        } else if let Kept { .. } | NoSpace | OverQuota | PastGrant | Truncated | Withdrawn =
+            refusal
+        {
+            self.batches.iter_mut().take(batches).for_each(|batch| batch.flushes_in_doubt -= 1);
         }
     }
 
@@ -448,6 +476,7 @@ impl File {
                 self.ask_for_grant(session);
             }
             Err(Error::Refused(Refusal::Truncated)) => self.truncated(),
+            Err(Error::Refused(Refusal::Raced)) => self.drop_batches(session, 0, Error::WrongSize),
             Ok(_) => self.drop_batches(session, 0, Error::BadAnswer),
             Err(error) => self.failed(session, 0, Step::Commit, error),
         }

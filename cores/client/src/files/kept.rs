@@ -117,7 +117,7 @@ impl Files {
             self.update(session, id, |file, session| {
                 let Some(why) = file.why_kept().cloned() else { return };
                 if !matches!(file.change, Some(Change::Flush { .. })) {
-                    file.batches.iter().for_each(|it| file.discard(session, it.stored_blocks()));
+                    file.batches.iter().for_each(|it| file.discard(session, it.unused_blocks()));
                 } else if !is_hopeless {
                     return;
                 }

@@ -28,7 +28,8 @@ use std::sync::Arc;
 
 use baton_protocol::message::{Cap, ToShard};
 use baton_protocol::{
-    AttrChange, BlockHash, BlockId, FLUSH_INLINE_MAX, Grant, Id, Op, Seq, Tick, Token, WINDOW,
+    AttrChange, BlockHash, BlockId, Error as Refusal, FLUSH_INLINE_MAX, Grant, Id, Op, Seq, Tick,
+    Token, WINDOW,
 };
 use bytes::Bytes;
 
@@ -60,6 +61,8 @@ pub enum Write {
     /// this tenure, and might undo another client's write in a later one.
     Merged(u64, Bytes, Tenure),
     Punch(Range<u64>),
+    /// A punch that also makes the file reach the hole's end.
+    Zero(Range<u64>),
     ExtendTo(u64),
 }
 
@@ -88,6 +91,7 @@ impl Write {
             Write::Back(runs) => runs.last().map_or(0, |(offset, data)| end_of(*offset, data)),
             Write::Append(data) => data.len() as u64,
             Write::Punch(_) => 0,
+            Write::Zero(hole) => hole.end,
             Write::ExtendTo(size) => *size,
         }
     }
@@ -193,6 +197,12 @@ impl Files {
         self.update(session, id, |file, session| file.uploaded(session, block, result));
     }
 
+    pub fn count_unbuffered(&mut self, id: Id, more: isize) {
+        self.files
+            .entry(id)
+            .and_modify(|it| it.unbuffered = it.unbuffered.saturating_add_signed(more));
+    }
+
     pub fn cancel_lock(&mut self, session: &mut Session, ticket: Ticket, id: Id) {
         self.update(session, id, |file, session| file.cancel_lock(session, ticket));
     }
@@ -248,6 +258,11 @@ impl Files {
 
     pub fn changed(&mut self, session: &mut Session, id: Id, asked: Tick, answer: Answered) {
         self.update(session, id, |file, session| file.changed(session, asked, answer));
+    }
+
+    /// Comes before [`Files::changed`], with the shard's own words.
+    pub fn flush_refused(&mut self, session: &mut Session, id: Id, asked: Tick, refusal: Refusal) {
+        self.files.entry(id).and_modify(|file| file.flush_refused(session, asked, refusal));
     }
 
     pub fn refreshed(&mut self, session: &mut Session, id: Id, op: &Op, answer: Answered) {

@@ -9,6 +9,7 @@ use super::Files;
 use super::buffer::Waiter;
 use super::file::{Change, File, Job};
 use super::kept::Step;
+use crate::Error;
 use crate::error::StoreRefusal;
 use crate::session::Session;
 
@@ -24,15 +25,7 @@ impl Files {
 
     /// The change that has been withdrawn may have been made, and its callers cannot wait to know.
     pub fn abandon_change(&mut self, session: &mut Session, id: Id, why: StoreRefusal) {
-        let Some(file) = self.files.get(&id) else { return };
-        if let Some(Change::SetAttr(ticket, _)) = file.change {
-            return session.turn.done(ticket, Err(why.unknown_outcome()));
-        }
-        for waiter in file.batches.front().into_iter().flat_map(|batch| &batch.waiters) {
-            if let Waiter::Write { ticket, .. } = waiter {
-                session.turn.done(*ticket, Err(why.unknown_outcome()));
-            }
-        }
+        self.files.get(&id).inspect(|file| file.leave_in_doubt(session, why.unknown_outcome()));
     }
 
     /// `refusal_for` says which files are stranded.
@@ -58,6 +51,18 @@ impl Files {
 }
 
 impl File {
+    /// Tells the callers of the change in flight that it may or may not have been made.
+    pub fn leave_in_doubt(&self, session: &mut Session, unknown: Error) {
+        if let Some(Change::SetAttr(ticket, _)) = self.change {
+            return session.turn.done(ticket, Err(unknown));
+        }
+        for waiter in self.batches.front().into_iter().flat_map(|batch| &batch.waiters) {
+            if let Waiter::Write { ticket, .. } = waiter {
+                session.turn.done(*ticket, Err(unknown.clone()));
+            }
+        }
+    }
+
     fn strand(&mut self, session: &mut Session, why: StoreRefusal) {
         if self.may_fail_first_batch() && !matches!(self.change, Some(Change::Flush { .. })) {
             self.fail_first_batch(session, &why.error());

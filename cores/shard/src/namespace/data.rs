@@ -89,6 +89,9 @@ impl Draft<'_> {
     ) -> Result<(Inode, u64, Written), Halt> {
         check_flush(flush, session)?;
         let mut inode = self.inode(flush.id)?;
+        if flush.assumed_size.is_some_and(|assumed| assumed != inode.size) {
+            return Err(Error::Raced.into());
+        }
         let base = if flush.append { inode.size } else { 0 };
         // Writes that a truncate has cut off still raise mtime, since their writer has shown it.
         let raises_mtime =

@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::ids::ClientId;
 use crate::namespace::{Change, Written, plan};
 use crate::quarantine::{Action, Task};
-use crate::state::{Completion, Edit, Hold, Progress, SESSION_MEMORY, ServiceTime, Step};
+use crate::state::{Completion, Edit, Hold, Progress, ServiceTime, Step};
 use crate::storage::BULK_EXTENTS;
 use crate::waiting::{Admitted, Halt, Wait};
 use crate::writers::{conflicts, losses, next_delegation};
@@ -44,9 +44,7 @@ impl Handler<'_> {
                 return Err(Wait::Share.into());
             }
             Progress::Hoarding => return Err(Error::TooLarge.into()),
-            Progress::New
-                if u64::from(age) > SESSION_MEMORY.as_secs() / 2 && op.token().is_none() =>
-            {
+            Progress::New if age > Request::AGE_MAX && op.token().is_none() => {
                 return Err(Error::Forgotten.into());
             }
             Progress::New => self.cx.may_change()?,
@@ -137,6 +135,10 @@ impl Handler<'_> {
     /// A change under a hold that has ended is refused for good, however late it is: that answer
     /// may be the very one that its client needs in order to find out that it has expired.
     fn check_deadline(&self, admitted: &Admitted) -> Result<(), Error> {
+        // Its record may have gone after its hold, and another refusal would say that it was never made.
+        if let Op::Flush(flush) = &admitted.request.op {
+            self.draft().hold(flush.id, admitted.session, flush.token)?;
+        }
         if admitted.request.is_withdrawn() {
             return Err(Error::Withdrawn);
         }

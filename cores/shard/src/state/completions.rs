@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_protocol::codec::encoded_len;
+use baton_protocol::message::Request;
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Error, Id, Outcome, Region, Seq, SessionId, Timestamp, Watermark};
 use serde::{Deserialize, Serialize};
@@ -147,4 +148,4 @@ impl SubtreeState {
 ///
 /// A session is kept for as long as it has a hold, so a change that needs one may be of any age,
 /// and a flush outlasts any outage.
-pub const SESSION_MEMORY: Duration = Duration::from_secs(3600);
+pub const SESSION_MEMORY: Duration = Duration::from_secs(2 * Request::AGE_MAX as u64);

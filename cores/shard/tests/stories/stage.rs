@@ -433,6 +433,7 @@ pub fn flush(id: Id, token: Token, extents: Vec<Extent>) -> Flush {
         is_awaited: false,
         can_wait: false,
         stays_shown: false,
+        assumed_size: None,
         mtime: Timestamp(0),
         attrs: None,
         then: None,

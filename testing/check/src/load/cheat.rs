@@ -168,6 +168,7 @@ pub async fn overrun(host: &dyn Host, client: &Client, path: &Path) -> Option<bo
             is_awaited: false,
             can_wait: false,
             stays_shown: false,
+            assumed_size: None,
             mtime: host.wall(),
             attrs: None,
             then: None,

@@ -226,6 +226,7 @@ fn a_thief_that_uses_an_inode_number_twice_cannot_have_a_file_freed_under_its_na
         is_awaited: false,
         can_wait: false,
         stays_shown: false,
+        assumed_size: None,
         mtime: at,
         attrs,
         then,

@@ -7,6 +7,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use baton_client::{Access, Client, Error, File, Generation, Leased, Options, RenameMode};
+use baton_protocol::message::Request;
 use baton_protocol::volume::Volume;
 use baton_protocol::{
     AttrChange, Entry, Id, Inode, Kind, Lock, Name, NameHash, NewInode, Timestamp,
@@ -124,7 +125,11 @@ impl Actor {
         if let Err(Error::OutcomeUnknown { is_full }) = result {
             let told = Told::Failed(Error::OutcomeUnknown { is_full });
             let failed = Call { told, end: moment(), ..history.calls[index].clone() };
-            assert!(history.store_said_no(is_full, &failed), "the store had not said no: {failed}");
+            let is_too_old = (failed.end - failed.start).as_secs() >= Request::AGE_MAX.into();
+            assert!(
+                is_too_old || history.store_said_no(is_full, &failed),
+                "the store had not said no: {failed}"
+            );
             history.unknown_outcomes.push(failed);
             world().trace.count("calls: outcome unknown");
             // It stays on record as a call that may or may not take effect.

@@ -132,6 +132,7 @@ impl Rogue {
             is_awaited: false,
             can_wait: false,
             stays_shown: false,
+            assumed_size: None,
             mtime,
             attrs: None,
             then: None,

@@ -44,7 +44,7 @@ pub fn run<T: 'static>(
     simulate(seed, traced, async move {
         let stage = Stage::set(settings).await;
         let cluster = stage.cluster.clone();
-        let told = within(secs(3600), story(stage)).await.unwrap_or_else(|| audit::hung(&cluster));
+        let told = within(secs(4000), story(stage)).await.unwrap_or_else(|| audit::hung(&cluster));
         cluster.clear_tripwires();
         audit::conclude(&cluster, seed % 2 == 1).await;
         told

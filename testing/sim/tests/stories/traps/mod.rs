@@ -1,5 +1,7 @@
-//! Twenty-three traps that other file systems and databases have fallen into, one test each.
+//! Traps that file systems and databases have fallen into, one test each.
 
+mod appends;
+mod discards;
 mod flushes;
 mod leases;
 mod moves;
