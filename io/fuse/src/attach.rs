@@ -34,8 +34,7 @@ pub struct MountOptions {
     pub loose_mappings: bool,
     /// Take it, without a trial, that io_uring loses its position in every handle that is `direct`.
     pub ring_pages: bool,
-    /// Goes into every file handle, so that one of another file system with the same node ids is stale.
-    pub generation: u32,
+    pub generation: crate::Generation,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -169,5 +168,5 @@ pub fn node_at(link: &Path, device: (u32, u32)) -> Result<Option<crate::NodeId>,
     if device_of(rustix::fs::CWD, link)? != device {
         return Ok(None);
     }
-    Ok(Some(crate::NodeId(link.into_with_c_str(crate::sys::node_of)?)))
+    Ok(Some(crate::NodeId(link.into_with_c_str(crate::sys::handle_of)?.0)))
 }

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
+pub(crate) use crate::identity::Generation;
 use crate::notifiers::Notifiers;
 use crate::wire::{OWN_FILE, REAL_ROOT, Record, for_kernel};
 use crate::{NodeId, sys};
@@ -31,15 +32,14 @@ pub struct Kernel {
     pub(crate) notifiers: Option<Arc<Notifiers>>,
 }
 
-/// See [`MountOptions::generation`](crate::MountOptions::generation).
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Generation(pub u32);
-
 impl Generation {
-    /// Linux insists on zero for the root, and our own file is in no file system.
-    pub fn of(self, node: NodeId) -> u32 {
-        let none = [NodeId(0), NodeId::ROOT, REAL_ROOT, OWN_FILE];
-        if none.contains(&node) { 0 } else { self.0 }
+    /// Our own file is in no file system.
+    pub(crate) fn of(self, node: NodeId) -> u32 {
+        match node {
+            NodeId(0) | OWN_FILE => 0,
+            NodeId::ROOT | REAL_ROOT => self.top,
+            _ => self.below,
+        }
     }
 }
 

@@ -14,6 +14,7 @@ mod deputy;
 mod drops;
 mod handshake;
 mod hidden_root;
+mod identity;
 mod inode_probe;
 mod kernel;
 mod last_fetches;
@@ -43,6 +44,7 @@ pub use attach::{MountError, MountOptions, node_at, resolve_mountpoint, unmount}
 pub use baton_kernel_cache::NodeId;
 pub use deputy::{Deputy, Post};
 pub use hidden_root::ROOT_NAME;
+pub use identity::{Generation, Identity};
 pub use inode_probe::{InodeProbe, PROBED_BYTES, Visited};
 pub use kernel::{ALL_PAGES, Kernel, Notice};
 pub use last_fetches::{Fetch, Fetches};

@@ -146,7 +146,7 @@ fn keep(
             let Some((mut file, thread)) = sys::take_read(group) else { continue };
             let (name, is_at_files_gate) =
                 (file.as_raw_fd(), group.as_raw_fd() == groups[1].as_raw_fd());
-            let node = link_to(&file).into_with_c_str(sys::node_of).map(NodeId);
+            let node = link_to(&file).into_with_c_str(sys::handle_of).map(|it| NodeId(it.0));
             let gates = Gates { groups, file: &file, generation, probers };
             match node.map(|node| judge(HeldRead { node, thread, is_at_files_gate, name }, gates)) {
                 Ok(false) => {

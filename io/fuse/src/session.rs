@@ -255,8 +255,7 @@ fn connect(
     let in_private = || {
         sys::enter_private_namespace().map_err(refused)?;
         attach::mount(&device, loop_device, mountpoint, options).map_err(refused)?;
-        let generation = crate::kernel::Generation(options.generation);
-        let mut kernel = Kernel::new(device, REAL_ROOT, generation);
+        let mut kernel = Kernel::new(device, REAL_ROOT, options.generation);
         kernel.notifiers = is_old.then(Arc::default);
         let offered = shake_hands(&kernel, |maps_direct_files| {
             lost_positions != LostPositions::Never || !maps_direct_files

@@ -100,8 +100,8 @@ pub fn open_node(
     }
 }
 
-/// The node of a FUSE file system to which this path leads. It sends that file system no request.
-pub fn node_of(path: &CStr) -> Result<u64, Errno> {
+/// The node of a FUSE file system to which this path leads, and its generation. It sends that file system no request.
+pub fn handle_of(path: &CStr) -> Result<(u64, u32), Errno> {
     // `struct file_handle`, as above.
     let (mut handle, mut mount) = ([12u32, 0, 0, 0, 0], 0i32);
     let (cwd, follow) = (libc::AT_FDCWD, libc::AT_SYMLINK_FOLLOW);
@@ -111,7 +111,7 @@ pub fn node_of(path: &CStr) -> Result<u64, Errno> {
         libc::syscall(call, cwd, path.as_ptr(), &raw mut handle, &raw mut mount, follow)
     };
     if status == 0 {
-        Ok(u64::from(handle[2]) << 32 | u64::from(handle[3]))
+        Ok((u64::from(handle[2]) << 32 | u64::from(handle[3]), handle[4]))
     } else {
         Err(last_errno())
     }

@@ -89,6 +89,14 @@ impl AdminClient {
         id.lineage().find_map(|prefix| self.owners.get(&prefix).copied()).unwrap_or_default()
     }
 
+    pub async fn lookup(&mut self, dir: Id, name: Name) -> Result<Option<Entry>, AdminError> {
+        let (_, facts) = self.ask(Op::Lookup { dir, name, whole: false }).await?;
+        Ok(facts.into_iter().find_map(|fact| match fact {
+            Fact::Name { entry, .. } => entry,
+            _ => None,
+        }))
+    }
+
     /// `path` starts at the root of the file system. Relative symlinks are followed; an absolute
     /// one means nothing without knowing where the file system is mounted.
     pub async fn resolve(&mut self, path: &str) -> Result<Entry, AdminError> {
@@ -107,11 +115,7 @@ impl AdminClient {
                 steps.truncate(1.max(steps.len() - 1));
                 continue;
             }
-            let lookup = Op::Lookup { dir: dir.id, name: Name::new(word)?, whole: false };
-            let found = self.ask(lookup).await?.1.into_iter().find_map(|fact| match fact {
-                Fact::Name { entry, .. } => entry,
-                _ => None,
-            });
+            let found = self.lookup(dir.id, Name::new(word)?).await?;
             let entry = found.ok_or(baton_protocol::Error::NotFound)?;
             if entry.kind == Kind::Symlink && symlinks < SYMLINKS_MAX {
                 let target = self.inode(entry.id).await?.target;

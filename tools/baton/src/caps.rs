@@ -7,8 +7,9 @@ use baton_net::AdminClient;
 use baton_protocol::{Holder, Lock, LockKind, LockMode, Op, Outcome};
 use serde::Serialize;
 
+use crate::object::{Object, Purpose};
 use crate::output::{Output, bytes, millis, table};
-use crate::target::{self, Target};
+use crate::target::Target;
 
 /// Beyond this many, clients that merely cache are counted and not listed.
 const READERS_SHOWN: usize = 10;
@@ -49,9 +50,9 @@ struct Row {
 }
 
 pub async fn run(Args { path, target, output }: Args) -> Result<()> {
-    let (dialer, path) = target.connect_at(&path).await?;
+    let (dialer, object) = Object::find(&target, &path, Purpose::Any).await?;
     let mut admin_client = AdminClient::new(&dialer);
-    let id = target::resolve(&mut admin_client, &path).await?.id;
+    let (id, path) = (object.existing()?.id, object.shown());
     let (Outcome::Holders(holders), _) = admin_client.ask(Op::Holders { id }).await? else {
         bail!("the server did not answer the question; run the same release everywhere");
     };

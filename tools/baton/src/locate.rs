@@ -4,8 +4,9 @@ use anyhow::Context;
 use baton_net::AdminClient;
 use serde_json::json;
 
+use crate::object::{Object, Purpose};
 use crate::output::Output;
-use crate::target::{self, Target};
+use crate::target::Target;
 
 /// Say which server serves a file or directory
 #[derive(clap::Args)]
@@ -20,9 +21,9 @@ pub struct Args {
 }
 
 pub async fn run(Args { path, target, output }: Args) -> anyhow::Result<()> {
-    let (dialer, path) = target.connect_at(&path).await?;
+    let (dialer, object) = Object::find(&target, &path, Purpose::Any).await?;
     let mut admin_client = AdminClient::new(&dialer);
-    let id = target::resolve(&mut admin_client, &path).await?.id;
+    let (id, path) = (object.existing()?.id, object.shown());
     let (shard, subtree) = admin_client.locate(id).await?;
     dialer.refresh().await;
     let cluster = dialer.cluster();

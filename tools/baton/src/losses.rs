@@ -12,16 +12,19 @@ use std::time::Duration;
 
 use anyhow::Context;
 use baton_client::{Client, Options, RealHost, RecordedLosses, Unstored};
+use baton_fuse::Identity;
 use baton_net::admin::ClusterProblem;
 use baton_net::problems::Kind;
 use baton_net::{AdminClient, Dialer, clock};
+use baton_protocol::Ino;
 use baton_protocol::{Certainty, Id, LossReport, Tick};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::time::{sleep, timeout};
 
-use crate::mounts::{self, Inside, Mount};
+use crate::landing::Landing;
+use crate::mounts::{self, Mount};
 use crate::output::{self, Output};
 
 const QUESTION_BYTES_MAX: u64 = 64 << 10;
@@ -52,6 +55,8 @@ pub struct Args {
 struct Question {
     /// From the root of the file system, in bytes because a name need not be text.
     below: Vec<u8>,
+    /// The part of that which is a guess, and the inode that it must lead to: without one, to the mount's top.
+    start: Option<(Vec<u8>, Option<Ino>)>,
     acknowledge: bool,
     /// It is about other mounts, and not about this one.
     of_others: bool,
@@ -94,11 +99,11 @@ pub async fn run(Args { path, acknowledge, output }: Args) -> anyhow::Result<()>
 /// Linux keeps the failure of a mapping's write-back for every descriptor that is opened before some
 /// `syncfs` has reported it. So we make that call, unless it is due to a loss that is not accepted.
 async fn accept(path: &Path) -> anyhow::Result<Vec<File>> {
-    let Some(point) = mounts::find(path).map(|it| it.mount.point().to_owned()) else {
+    let Some(point) = Landing::of(path)?.map(|it| it.mount.point().to_owned()) else {
         return ask(path, true).await;
     };
     let sync = || _ = std::fs::File::open(&point).map(rustix::fs::syncfs);
-    if mounts::find(&point) == mounts::find(path) {
+    if mounts::at(path).is_some() {
         // It also brings to light the lost stores that have not been written back.
         ask(path, false).await?;
         sync();
@@ -125,22 +130,31 @@ async fn ask(path: &Path, acknowledge: bool) -> anyhow::Result<Vec<File>> {
 }
 
 async fn ask_about(path: &Path, acknowledge: bool, of_others: bool) -> anyhow::Result<Vec<File>> {
-    let Inside { mount, path: below } = mounts::find(path)
+    let Landing { mount, identity, hint, names, .. } = Landing::of(path)?
         .with_context(|| format!("{} is not in a batonfs mount", path.display()))?;
     let mut stream = connect(&mount)
         .await
         .context("the mount's process does not answer; is it in this network namespace?")?;
-    let below = below.into_os_string().into_encoded_bytes();
+    let start = PathBuf::from_iter(mount.top().iter().chain(&hint));
+    let below = PathBuf::from_iter(start.iter().chain(names.iter().map(|it| &**it)));
+    let [start, below] = [start, below].map(|it| it.into_os_string().into_encoded_bytes());
+    let ino = if let Identity::Below(_, ino) = identity { Some(ino) } else { None };
     let mut answer = Vec::new();
     let exchange = async {
-        let question = Question { below, acknowledge, of_others };
+        let question = Question { below, start: Some((start, ino)), acknowledge, of_others };
         stream.write_all(&serde_json::to_vec(&question)?).await?;
         stream.shutdown().await?;
         stream.read_to_end(&mut answer).await
     };
     let refusal = "the mount gave no answer; only root and the user who mounted it may ask";
     exchange.await.context(refusal)?;
-    let mut files: Vec<File> = serde_json::from_slice(&answer).ok().context(refusal)?;
+    let files: Option<Vec<File>> = serde_json::from_slice(&answer).ok().context(refusal)?;
+    let mut files = files.with_context(|| {
+        format!(
+            "cannot tell what {} leads to; give its path from the host's own mount point",
+            path.display()
+        )
+    })?;
     for path in files.iter_mut().flat_map(|file| &mut file.path) {
         *path = mount.show(path.as_ref()).map_or(path.clone(), |it| it.display().to_string());
     }
@@ -259,8 +273,9 @@ fn is_trusted(stream: &UnixStream, mount: &Mount) -> bool {
 }
 
 /// Answers the command for as long as the process lives.
-pub fn answer_for(mountpoint: &Path, client: Client) {
-    let Some(Inside { mount, .. }) = mounts::find(mountpoint) else { return };
+pub fn answer_for(mountpoint: &Path, volume: &str, client: Client) {
+    let Some(mount) = mounts::at(mountpoint) else { return };
+    let top = Path::new("/").join(volume);
     tokio::spawn(async move {
         let mut name = socket_of(&mount);
         let listener = loop {
@@ -278,7 +293,7 @@ pub fn answer_for(mountpoint: &Path, client: Client) {
         loop {
             match listener.accept().await {
                 Ok((stream, _)) if is_trusted(&stream, &mount) => {
-                    drop(answer(stream, &client).await)
+                    drop(answer(stream, &top, &client).await)
                 }
                 Ok(_) => {}
                 Err(_) => sleep(PAUSE).await,
@@ -287,10 +302,23 @@ pub fn answer_for(mountpoint: &Path, client: Client) {
     });
 }
 
-async fn answer(mut stream: UnixStream, client: &Client) -> io::Result<()> {
+async fn answer(mut stream: UnixStream, top: &Path, client: &Client) -> io::Result<()> {
     let (mut question, mut limited) = (Vec::new(), (&mut stream).take(QUESTION_BYTES_MAX));
     timeout(QUESTION_PATIENCE, limited.read_to_end(&mut question)).await??;
-    let Question { below, acknowledge, of_others } = serde_json::from_slice(&question)?;
+    let Question { below, start, acknowledge, of_others } = serde_json::from_slice(&question)?;
+    if let Some((start, ino)) = start {
+        let start: &Path = OsStr::from_bytes(&start).as_ref();
+        let is_right = match ino {
+            None => start == top,
+            Some(ino) => {
+                let found = timeout(SERVERS_PATIENCE, client.paths().lstat(start)).await;
+                matches!(found, Ok(Ok(it)) if it.ino == ino)
+            }
+        };
+        if !is_right {
+            return stream.write_all(b"null").await;
+        }
+    }
     let below: &Path = OsStr::from_bytes(&below).as_ref();
     let files = match of_others {
         true => list_of_others(client, below, acknowledge).await,

@@ -1,7 +1,7 @@
 use anyhow::bail;
-use baton_net::AdminClient;
 use baton_net::admin::{Order, Pin};
 
+use crate::object::{Object, Purpose};
 use crate::relocate::{self, Relocation};
 use crate::target::Target;
 
@@ -36,10 +36,10 @@ pub async fn run(Args { relocation }: Args) -> anyhow::Result<()> {
 }
 
 pub async fn unpin(UnpinArgs { path, target }: UnpinArgs) -> anyhow::Result<()> {
-    let (dialer, path) = target.connect_at(&path).await?;
+    let (dialer, object) = Object::find(&target, &path, Purpose::Any).await?;
     let pins = dialer.status().await?.orders.pins;
     // It may have been renamed or removed since it was pinned, so either name will do.
-    let now = AdminClient::new(&dialer).resolve(&path).await.ok().map(|entry| entry.id);
+    let (now, path) = (object.entry.map(|entry| entry.id), object.shown());
     let by_id = pins.iter().find(|pin| Some(pin.dirs[0]) == now);
     let Some(pin) = by_id.or(pins.iter().find(|pin| pin.path == path)) else {
         bail!("{path} is not pinned; `baton status` lists the pins");

@@ -13,6 +13,7 @@ use baton_protocol::{Error, Id, Kind, NameHash, Op};
 use serde::Serialize;
 use tokio::time::sleep;
 
+use crate::object::{Object, Purpose};
 use crate::output::{Output, progress};
 use crate::target::{self, Target};
 
@@ -45,10 +46,10 @@ pub struct Relocation {
 
 impl Relocation {
     pub async fn survey(&self) -> anyhow::Result<(Dialer, Server, AdminClient, Plan)> {
-        let (dialer, path) = self.target.connect_at(&self.path).await?;
+        let (dialer, object) = Object::find(&self.target, &self.path, Purpose::Any).await?;
         let to = target::server_named(&dialer, &self.to)?;
         let mut admin_client = AdminClient::new(&dialer);
-        let plan = Plan::survey(&mut admin_client, &path, &to).await?;
+        let plan = Plan::survey(&mut admin_client, &object, &to).await?;
         Ok((dialer, to, admin_client, plan))
     }
 }
@@ -117,10 +118,10 @@ impl Plan {
     /// Walks breadth first, since what is published by a rename is seldom deep.
     async fn survey(
         admin_client: &mut AdminClient,
-        path: &str,
+        object: &Object,
         to: &Server,
     ) -> anyhow::Result<Plan> {
-        let top = target::resolve(admin_client, path).await?;
+        let (top, path) = (object.existing()?, &object.shown());
         ensure!(top.kind == Kind::Directory, "{path} is not a directory; name the one it is in");
         ensure!(top.id.is_subtree(), "{path} is too deep to move alone; name a directory above it");
         let (mut dirs, mut files, mut names_seen) = (vec![top.id], Vec::new(), 0);

@@ -1,16 +1,15 @@
-//! The cluster that a command works on, and the servers and paths that it names.
+//! The cluster that a command works on, and the servers that it names.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, bail};
 use baton_net::admin::{Request, ServerStatus};
 use baton_net::security::{self, Credential};
-use baton_net::{AdminClient, AdminError, Dialer, Server};
-use baton_protocol::{Entry, Error};
+use baton_net::{Dialer, Server};
 
+use crate::input;
 use crate::local::{ADMIN, Local};
-use crate::{input, mounts};
 
 #[derive(clap::Args)]
 pub struct Target {
@@ -42,25 +41,6 @@ impl Target {
 
     pub async fn connect(&self) -> anyhow::Result<Dialer> {
         Ok(connect(&self.seeds()?, self.credential().as_deref()).await?)
-    }
-
-    /// Also returns the path from the file system's root. A path inside one of this machine's
-    /// mounts names its own cluster, unless it is spelled `baton:/path`.
-    pub async fn connect_at(&self, path: &str) -> anyhow::Result<(Dialer, String)> {
-        let Some(inside) = mounts::find(Path::new(path)) else {
-            return Ok((self.connect().await?, path.strip_prefix("baton:").unwrap_or(path).into()));
-        };
-        let seeds = inside.mount.servers().map_or_else(|| self.seeds(), Ok)?;
-        let dialer = match connect(&seeds, self.credential().as_deref()).await {
-            // The servers may have moved. `BATON_CLUSTER` may also name another file system.
-            Err(error @ baton_net::Error::Unreachable(_)) => {
-                let is_its =
-                    |it: &Dialer| Some(it.cluster().identity.id) == inside.mount.file_system();
-                self.connect().await.ok().filter(is_its).ok_or(error)?
-            }
-            connected => connected?,
-        };
-        Ok((dialer, inside.path.to_string_lossy().into()))
     }
 }
 
@@ -108,15 +88,5 @@ pub fn server_named(dialer: &Dialer, name: &str) -> anyhow::Result<Server> {
     cluster.server_named(name).cloned().with_context(|| {
         let names: Vec<_> = cluster.servers.iter().map(|server| server.name.as_str()).collect();
         format!("there is no server {name}; choose one of {}", names.join(", "))
-    })
-}
-
-pub async fn resolve(admin_client: &mut AdminClient, path: &str) -> anyhow::Result<Entry> {
-    admin_client.resolve(path).await.map_err(|error| match error {
-        AdminError::Refused(error @ (Error::NotFound | Error::NotDirectory)) => anyhow!(
-            "{path}: {error}; give a path from the file system's root, such as /shows/a/shot010"
-        ),
-        AdminError::Refused(error) => anyhow!("{path}: {error}"),
-        AdminError::Net(error) => anyhow!("cannot look up {path}: {error}; see `baton status`"),
     })
 }

@@ -9,6 +9,7 @@ use baton_protocol::{Error as Refusal, Id, Kind, Level, Name, NewInode};
 use serde_json::json;
 
 use crate::input::{self, Limit};
+use crate::object::{Object, Purpose};
 use crate::output::{Output, age, bytes, table};
 use crate::schedule;
 use crate::target::Target;
@@ -112,7 +113,9 @@ pub async fn connect(
     changes: bool,
 ) -> Result<(Dialer, Client, String)> {
     let (dialer, path) = match path.trim_matches('/').contains('/') {
-        true => target.connect_at(path).await?,
+        true => {
+            Object::find(target, path, Purpose::ReadTree).await.map(|it| (it.0, it.1.shown()))?
+        }
         false => (target.connect().await?, path.into()),
     };
     let may = dialer.rights().admin || !changes;

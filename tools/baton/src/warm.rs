@@ -13,9 +13,9 @@ use futures::{StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
 use serde::Serialize;
 
-use crate::mounts;
+use crate::object::{Object, Purpose};
 use crate::output::{self, Output, bytes, count};
-use crate::target::{self, Target};
+use crate::target::Target;
 use crate::walk::{self, Named, Visitor};
 
 /// Load a tree into its servers' memory, and with a path inside a mount, its data into that mount
@@ -79,9 +79,8 @@ impl Visitor for Warming<'_> {
 }
 
 pub async fn run(Args { path, target, output }: Args) -> Result<()> {
-    let local = Some(Path::new(&path)).filter(|path| mounts::find(path).is_some());
-    let (dialer, path) = target.connect_at(&path).await?;
-    let top = target::resolve(&mut AdminClient::new(&dialer), &path).await?;
+    let (dialer, object) = Object::find(&target, &path, Purpose::Any).await?;
+    let (top, local) = (object.existing()?, object.is_in_a_mount.then_some(Path::new(&path)));
     let began = Instant::now();
     let warming = Warming {
         local,

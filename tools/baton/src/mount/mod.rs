@@ -141,7 +141,8 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
         };
     }
     // A backup that is restored twice draws the same inode numbers, but each time under a new id.
-    options.kernel.generation = dialer.cluster().identity.id as u32;
+    let top = options.client.top.as_ref().map(|it| it.id).unwrap_or_default();
+    options.kernel.generation = baton_fuse::Generation::new(dialer.cluster().identity.id, top);
     let open = || async {
         let store = RealHost::open_store(&dialer).await;
         store.context("without gateways or --keyless, a mount opens the store itself, but")
@@ -162,11 +163,10 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
     std::env::set_current_dir("/")?;
     let mut mount = Mount::start(host.clone(), &mountpoint, options)?;
     let mountpoint = mount.mountpoint().to_owned();
-    let file_system = dialer.cluster().identity.id;
     tokio::spawn(fail_once_refused(dialer, mount.client().clone()));
     tracing::info!(mountpoint = %mountpoint.display(), session = %mount.client().session(), "mounted");
-    mounts::leave_note(&mountpoint, file_system, (&addresses, &shown), &terms);
-    crate::losses::answer_for(&mountpoint, mount.client().clone());
+    mounts::leave_note(&mountpoint, (&addresses, &shown), &terms);
+    crate::losses::answer_for(&mountpoint, &shown, mount.client().clone());
     endpoint.serve((mount.client().clone(), mount.waits(), host.clone()));
     background::announce_ready();
 
@@ -175,7 +175,7 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
             && renewals.changed().await.is_ok()
         {
             let terms = args.terms(&renewals.borrow_and_update());
-            mounts::leave_note(&mountpoint, file_system, (&addresses, &shown), &terms);
+            mounts::leave_note(&mountpoint, (&addresses, &shown), &terms);
         }
         std::future::pending().await
     };

@@ -14,6 +14,7 @@ use super::faults::{self, Faults, unless_gone};
 use super::jobs::{Jobs, Work};
 use super::place::{Place, inside};
 use super::seen::Seen;
+use crate::object::Purpose;
 use crate::output::{Output, bytes, table};
 use crate::target::Target;
 
@@ -82,14 +83,15 @@ struct Job {
 }
 
 pub async fn run(Args { path, depth, jobs, target, output, .. }: Args) -> Result<()> {
-    let place = Place::find(&target, &path, false).await?;
+    let place = Place::find(&target, &path, Purpose::ReadTree, false).await?;
     place.leave(count(&place, depth, &jobs, &output).await).await
 }
 
 async fn count(place: &Place, depth: usize, jobs: &Jobs, output: &Output) -> Result<()> {
     let (began, (tallies, seen, faults)) = (Instant::now(), Default::default());
     let work = Arc::new(Counting { client: place.client.clone(), depth, tallies, seen, faults });
-    let first = work.job(place.existing()?, place.path.as_path().into(), &Arc::default());
+    let first =
+        work.job(place.object.existing()?, place.object.path.as_path().into(), &Arc::default());
     jobs.run(&work, first).await?;
     let mut below = std::mem::take(&mut *work.tallies.lock());
     let total = below.swap_remove(0);

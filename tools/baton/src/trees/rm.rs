@@ -4,20 +4,24 @@ use std::io::{IsTerminal, Write};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use baton_client::{Client, Error};
 use baton_protocol::bulk::NAMES_MAX;
-use baton_protocol::{Entry, Error as Refusal, Id, Kind, Name, NameHash};
+use baton_protocol::{Entry, Error as Refusal, Id, Name, NameHash};
 use serde::Serialize;
 
 use super::faults::{self, Faults, unless_gone};
 use super::jobs::{Jobs, Work};
 use super::place::{Place, inside};
-use crate::mounts;
+use crate::object::Purpose;
 use crate::output::{Output, count};
 use crate::target::Target;
+
+const MOVED: &str = "it was moved while it was being emptied, so the rest of it stays";
+const FRESH: Duration = Duration::from_secs(1);
+const LOOKS_MAX: usize = 8;
 
 /// Remove a file, or a directory with all that is in it, with the rights of the credential
 #[derive(clap::Args)]
@@ -66,6 +70,8 @@ struct Dir {
     named: Option<(Arc<Dir>, Name)>,
     /// Something in it could not be removed.
     has_failed: AtomicBool,
+    /// Its name has been found to lead to it no more.
+    has_left: AtomicBool,
 }
 
 enum Step {
@@ -82,14 +88,14 @@ pub async fn run(args: Args) -> Result<()> {
         !matches!(last, Some("." | "..")),
         "give the directory by its name, and not as . or .."
     );
-    let place = Place::find(&args.target, &args.path, false).await?;
+    let place = Place::find(&args.target, &args.path, Purpose::ChangeTree, false).await?;
     place.leave(remove(&place, &args).await).await
 }
 
 async fn remove(place: &Place, args: &Args) -> Result<()> {
     let (files, directories, faults) = Default::default();
     let work = Arc::new(Removal { client: place.client.clone(), files, directories, faults });
-    let first = (place.entry.is_some() || !args.force).then(|| first_job(place, args));
+    let first = (place.object.entry.is_some() || !args.force).then(|| first_job(place, args));
     let began = Instant::now();
     if let Some(first) = first {
         args.jobs.run(&work, first?).await?;
@@ -104,13 +110,14 @@ async fn remove(place: &Place, args: &Args) -> Result<()> {
 }
 
 fn first_job(place: &Place, args: &Args) -> Result<Job> {
-    let (entry, path) = (place.existing()?, place.path.display());
-    let (parent, name) =
-        place.named.clone().context("that is the whole file system; name something in it")?;
-    // A link outside the mounts has been followed on the way into one.
-    let typed = Path::new(args.path.trim_end_matches('/'));
+    let (entry, path) = (place.object.existing()?, place.object.path.display());
+    let (parent, name) = place
+        .object
+        .named
+        .clone()
+        .context("that is the whole file system; name something in it")?;
     ensure!(
-        entry.kind == Kind::Symlink || mounts::find(typed).is_none() || !typed.is_symlink(),
+        !place.object.is_behind_a_link,
         "{} is a symbolic link of this machine; to remove what it leads to, name {path}",
         args.path
     );
@@ -123,15 +130,21 @@ fn first_job(place: &Place, args: &Args) -> Result<Job> {
         let answer = std::io::stdin().lines().next().transpose()?.unwrap_or_default();
         ensure!(matches!(&*answer.trim().to_lowercase(), "y" | "yes"), "nothing was removed");
     }
-    Ok(match place.path.parent().filter(|_| !entry.id.is_volume()) {
+    Ok(match place.object.path.parent().filter(|_| !entry.id.is_volume()) {
         Some(above) => (Dir::new(parent, above.into(), None), Step::of(name, entry)),
-        None => (Dir::new(entry.id, (*place.path).into(), None), Step::List(NameHash::default())),
+        None => {
+            (Dir::new(entry.id, (*place.object.path).into(), None), Step::List(NameHash::default()))
+        }
     })
 }
 
 impl Dir {
     fn new(id: Id, path: Box<Path>, named: Option<(Arc<Dir>, Name)>) -> Arc<Dir> {
-        Arc::new(Dir { id, path, named, has_failed: false.into() })
+        Arc::new(Dir { id, path, named, has_failed: false.into(), has_left: false.into() })
+    }
+
+    fn lineage(&self) -> impl Iterator<Item = &Dir> {
+        std::iter::successors(Some(self), |it| Some(&it.named.as_ref()?.0))
     }
 }
 
@@ -164,6 +177,29 @@ impl Work for Removal {
 }
 
 impl Removal {
+    /// Asked just before each removal, so that none is begun in a directory that has been moved away, or below one.
+    /// Leases nearly always cover the names. Where none does, a slow answer is not trusted.
+    async fn is_in_the_tree(&self, dir: &Dir) -> Result<bool> {
+        for _ in 0..LOOKS_MAX {
+            let (began, mut at) = (Instant::now(), dir);
+            while let Some((parent, name)) = &at.named {
+                let now = unless_gone(self.client.lookup(parent.id, name).await)?;
+                if now.and_then(|it| it.value).is_none_or(|it| it.id != at.id) {
+                    let is_news = !at.has_left.swap(true, Relaxed);
+                    if is_news && self.client.parent(at.id).await?.is_some() {
+                        self.faults.judge::<()>(|| at.path.clone(), Err(anyhow!(MOVED)))?;
+                    }
+                    return Ok(false);
+                }
+                at = parent;
+            }
+            if began.elapsed() < FRESH {
+                return Ok(true);
+            }
+        }
+        bail!("the servers are too slow to tell whether it is still in the tree")
+    }
+
     /// A directory that somebody has moved away since it was listed is spared.
     async fn enter(&self, dir: &Arc<Dir>, name: Name, entry: Entry) -> Result<Vec<Job>> {
         let now = self.client.lookup_many(dir.id, std::slice::from_ref(&name), false).await;
@@ -175,6 +211,9 @@ impl Removal {
     }
 
     async fn list(&self, dir: &Arc<Dir>, after: NameHash) -> Result<Vec<Job>> {
+        if dir.lineage().any(|it| it.has_left.load(Relaxed)) {
+            return Ok(Vec::new());
+        }
         let scanned = unless_gone(self.client.scan(dir.id, after).await)?.unwrap_or_default();
         let mut steps = Vec::from_iter(scanned.goes_on_after().map(Step::List));
         let names = scanned.found.into_iter().map(|it| (it.name, it.entry));
@@ -186,7 +225,9 @@ impl Removal {
 
     /// Names that fail together are tried again one by one.
     async fn unlink(&self, dir: &Arc<Dir>, names: Vec<(Name, Entry)>) -> Result<Vec<Job>> {
-        if let [(name, entry)] = &names[..] {
+        if !self.is_in_the_tree(dir).await? {
+            return Ok(Vec::new());
+        } else if let [(name, entry)] = &names[..] {
             self.remove_name(dir.id, name, entry.id).await?;
         } else if self.client.unlink_many(dir.id, &names).await.is_ok() {
             self.files.fetch_add(names.len() as u64, Relaxed);
@@ -211,13 +252,16 @@ impl Removal {
     async fn leave(&self, mut dir: Arc<Dir>, mut has_failed: bool) -> Result<()> {
         loop {
             dir.has_failed.fetch_or(has_failed, Relaxed);
-            let Some(Dir { id, path, named: Some((parent, name)), has_failed: inside }) =
+            let Some(Dir { id, path, named: Some((parent, name)), has_failed: inside, .. }) =
                 Arc::into_inner(dir)
             else {
                 return Ok(());
             };
             has_failed = inside.into_inner() || {
-                let removed = self.remove_name(parent.id, &name, id).await;
+                let removed = match self.is_in_the_tree(&parent).await {
+                    Ok(true) => self.remove_name(parent.id, &name, id).await,
+                    other => other.map(drop),
+                };
                 self.faults.judge(|| path, removed)?.is_none()
             };
             dir = parent;

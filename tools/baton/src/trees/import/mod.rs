@@ -13,6 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
+use baton_protocol::Entry;
 use rustix::fs::{Mode, OFlags};
 use serde::Serialize;
 
@@ -21,7 +22,8 @@ use self::source::Attrs;
 use super::faults;
 use super::jobs::Jobs;
 use super::place::Place;
-use crate::mounts;
+use crate::landing;
+use crate::object::Purpose;
 use crate::output::{Output, bytes, count};
 use crate::target::Target;
 
@@ -68,7 +70,7 @@ pub async fn run(args: Args) -> Result<()> {
             args.directory.display()
         )
     })?;
-    let place = Place::find(&args.target, &args.path, !args.keyless).await?;
+    let place = Place::find(&args.target, &args.path, Purpose::ChangeTree, !args.keyless).await?;
     let began = Instant::now();
     // Only the client's end makes sure that all is durable.
     let import = place.leave(copy_tree(source, &place, &args).await).await?;
@@ -100,24 +102,37 @@ async fn copy_tree(
     place: &Place,
     args: &Args,
 ) -> Result<Arc<Import>> {
-    let is_ours = |id| id == place.dialer.cluster().identity.id;
-    let within = mounts::find(&args.directory.canonicalize()?)
-        .filter(|it| it.mount.file_system().is_none_or(is_ours));
     ensure!(
-        !within.is_some_and(|it| place.path.starts_with(it.path)),
+        !is_within(place, &source).await?,
         "{} is inside what is imported; choose a place outside it",
-        place.path.display()
+        place.object.path.display()
     );
     let attrs = Attrs::read(&source, None).with_context(|| args.directory.display().to_string())?;
     let import = Arc::new(Import::new(place.client.clone(), args.rules.clone(), &attrs));
-    let top = match (&place.named, place.entry) {
+    let top = match (&place.object.named, place.object.entry) {
         (Some((dir, name)), None) => {
             let made = place.client.create(*dir, name, attrs.new.clone()).await;
             import.counts.lock().directories += 1;
-            made.with_context(|| format!("cannot make {}", place.path.display()))?.entry.value
+            made.with_context(|| format!("cannot make {}", place.object.path.display()))?
+                .entry
+                .value
         }
-        _ => place.directory()?,
+        _ => place.object.directory()?,
     };
     let first = copy::listing((source, (*args.directory).into(), attrs), top, false)?;
     args.jobs.run(&import, first).await.map(|()| import)
+}
+
+async fn is_within(place: &Place, source: &std::os::fd::OwnedFd) -> Result<bool> {
+    let Some(source) = landing::identity_of(source)? else { return Ok(false) };
+    let Place { dialer, client, object } = place;
+    let mut next = object.entry.map(|it| it.id).or(object.named.as_ref().map(|it| it.0));
+    while let Some(id) = next {
+        let inode = client.getattr(id).await?.value;
+        if source.is(dialer.cluster().identity.id, Entry { id, ino: inode.ino, kind: inode.kind }) {
+            return Ok(true);
+        }
+        next = inode.parent;
+    }
+    Ok(false)
 }

@@ -1,0 +1,46 @@
+"""Runs the operator's commands beside a case."""
+import os, signal, subprocess, time
+from harness import BATON, error_of, get, libc
+
+
+def begin(c, *arguments, prefix=(), cwd=None):
+    return subprocess.Popen([*prefix, BATON, *arguments], env=os.environ | {"BATON_CLUSTER": c.dir}, cwd=cwd, text=True, stdin=subprocess.DEVNULL,
+                            stdout=subprocess.PIPE, stderr=subprocess.STDOUT, preexec_fn=lambda: libc.prctl(1, signal.SIGKILL))
+
+
+def end_of(process):
+    """Its exit status, and all that it said."""
+    words = " ".join(process.communicate(timeout=150)[0].split())
+    return process.returncode, words
+
+
+def command(c, *arguments, **how):
+    return end_of(begin(c, *arguments, **how))
+
+
+def must(c, *arguments, **how):
+    status, words = command(c, *arguments, **how)
+    assert status == 0, f"{arguments}: {words}"
+    return words
+
+
+def stop_once(process, condition):
+    """Lets the process run a moment at a time, and leaves it stopped once the condition holds."""
+    while True:
+        process.send_signal(signal.SIGSTOP)
+        assert process.poll() is None, "it has ended too soon"
+        time.sleep(0.01)
+        if condition():
+            return
+        process.send_signal(signal.SIGCONT)
+        time.sleep(0.002)
+
+
+def beside(c, name):
+    """A new directory on the local disk."""
+    os.makedirs(path := f"{os.path.dirname(c.dir)}/{name}")
+    return path
+
+
+def content(path):
+    return error_of(os.stat, path) or get(path)

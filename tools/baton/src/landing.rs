@@ -1,0 +1,143 @@
+//! Follows a path of this machine as Linux would, to where it lands in a batonfs mount.
+//!
+//! An operator asks about a file because its mount is stuck. So once the rest of the path can only mean to Linux
+//! what it means to the servers, it is left to them, and the mount gets no request.
+
+use std::ffi::OsString;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::ffi::OsStringExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use baton_fuse::Identity;
+use rustix::fs::{self, AtFlags, CWD, FileType, Mode, OFlags, StatxFlags};
+use rustix::io::Errno;
+
+use crate::mounts::{Mount, Table};
+
+pub const SYMLINKS_MAX: usize = 40;
+const FUSE_SUPER_MAGIC: fs::FsWord = 0x6573_5546;
+
+/// The last thing on a path that Linux has been asked for, and the names that follow it.
+pub struct Landing {
+    pub mount: Mount,
+    pub identity: Identity,
+    /// Where Linux last saw it, below the mount's volume or root. It may have moved since.
+    pub hint: PathBuf,
+    /// None is `..`.
+    pub names: Vec<OsString>,
+    /// The path's last name is a symbolic link outside the mounts.
+    pub is_behind_a_link: bool,
+    /// The mounts that hide something below the whole path.
+    pub covers: Vec<PathBuf>,
+    spot: Spot,
+}
+
+struct Spot {
+    file: OwnedFd,
+    mount: u64,
+    is_link: bool,
+}
+
+impl Spot {
+    fn open(dir: impl std::os::fd::AsFd, name: &Path, flags: OFlags) -> Result<Spot, Errno> {
+        Spot::of(fs::openat(dir, name, flags | OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?)
+    }
+
+    fn of(file: OwnedFd) -> Result<Spot, Errno> {
+        let cached = AtFlags::STATX_DONT_SYNC | AtFlags::EMPTY_PATH;
+        let stat = fs::statx(&file, "", cached, StatxFlags::MNT_ID | StatxFlags::TYPE)?;
+        let is_link = FileType::from_raw_mode(stat.stx_mode.into()) == FileType::Symlink;
+        Ok(Spot { file, mount: stat.stx_mnt_id, is_link })
+    }
+}
+
+/// `None` unless the file is in a batonfs mount.
+pub fn identity_of(file: &OwnedFd) -> Result<Option<Identity>> {
+    let mount = Spot::of(file.try_clone()?)?.mount;
+    Ok(Table::read()?.ours(mount).map(|_| Identity::of(file)).transpose()?)
+}
+
+/// Last first.
+fn steps(path: &Path) -> impl Iterator<Item = OsString> {
+    path.iter().rev().filter(|it| *it != ".").map(OsString::from)
+}
+
+impl Landing {
+    /// `None` if the path has nothing to do with any batonfs mount.
+    pub fn of(path: &Path) -> Result<Option<Landing>> {
+        // To open `.` would take the mount's permission.
+        let start = if path.has_root() { "/" } else { "/proc/self/cwd" };
+        walk(Spot::open(CWD, start.as_ref(), OFlags::empty())?, path)
+    }
+
+    /// Goes on by another path than its names.
+    pub fn follow(self, path: &Path) -> Result<Landing> {
+        walk(self.spot, path)?.context("its mount has gone")
+    }
+
+    fn new(table: &Table, mount: &Mount, spot: Spot, names: Vec<OsString>) -> Result<Landing> {
+        let seen_at = std::fs::read_link(format!("/proc/self/fd/{}", spot.file.as_raw_fd()))?;
+        let whole = seen_at.join(PathBuf::from_iter(&names));
+        let points = table.inside(mount).map(|it| it.point().to_owned());
+        Ok(Landing {
+            mount: mount.clone(),
+            identity: Identity::of(&spot.file).context("Linux does not say which file it is")?,
+            hint: mount.below_its_top(&seen_at).context("its mount has just been moved")?,
+            names,
+            is_behind_a_link: false,
+            covers: points.filter(|it| it.starts_with(&whole)).collect(),
+            spot,
+        })
+    }
+}
+
+fn walk(mut at: Spot, path: &Path) -> Result<Option<Landing>> {
+    let (table, mut left) = (Table::read()?, Vec::from_iter(steps(path)));
+    let (mut links, mut is_behind_a_link, mut has_met_ours) = (0, false, false);
+    while let Some(step) = left.last() {
+        let ours = table.ours(at.mount);
+        has_met_ours |= ours.is_some();
+        let only_descends = left.iter().all(|it| it != ".." && it != "/");
+        // Only Linux knows which directories have a mount on them: their names in the table may be old.
+        if ours.is_some_and(|it| only_descends && table.inside(it).next().is_none())
+            && Identity::of(&at.file) != Ok(Identity::Top(0))
+        {
+            break;
+        }
+        let mut next = match Spot::open(&at.file, step.as_ref(), OFlags::NOFOLLOW) {
+            Err(Errno::NOENT | Errno::NOTDIR) if ours.is_none() || only_descends => break,
+            next => next?,
+        };
+        if next.is_link && ours.is_some() && only_descends {
+            break;
+        } else if next.is_link && table.is_proc(at.mount) {
+            // Such a link need not lead where its text says.
+            next = Spot::open(&at.file, step.as_ref(), OFlags::empty())?;
+            is_behind_a_link |= left.len() == 1;
+        }
+        left.pop();
+        if next.is_link {
+            links += 1;
+            ensure!(links <= SYMLINKS_MAX, Errno::LOOP);
+            is_behind_a_link |= left.is_empty();
+            let text = OsString::from_vec(fs::readlinkat(&next.file, "", [])?.into_bytes());
+            left.extend(steps(text.as_ref()));
+        } else {
+            at = next;
+        }
+    }
+    if let Some(mount) = table.ours(at.mount) {
+        left.reverse();
+        return Ok(Some(Landing { is_behind_a_link, ..Landing::new(&table, mount, at, left)? }));
+    }
+    match table.get(at.mount) {
+        Some(other) if has_met_ours || table.hides_ours(other) => {
+            bail!("it leads out of batonfs, to what is mounted on {}", other.point().display())
+        }
+        None if has_met_ours || fs::fstatfs(&at.file)?.f_type == FUSE_SUPER_MAGIC => {
+            bail!("it leads to a mount that has been detached, or is of another namespace")
+        }
+        _ => Ok(None),
+    }
+}
