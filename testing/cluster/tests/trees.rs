@@ -115,24 +115,29 @@ fn every_kind_of_file_is_imported_counted_and_removed() {
 fn an_import_that_was_stopped_goes_on_and_replaces_nobodys_work_unasked() {
     let cluster = Cluster::start();
     let (source, copy) = (source(&cluster), cluster.mount(0).join("moana/shot"));
-    // Each island of data is a piece, so the copy is marked several times.
+    // Each island of data is a piece, so the copy is synced several times.
     let cache = File::create(source.join("cache")).unwrap();
     (0..700).for_each(|it| cache.write_all_at(&noise(4096), it * MIB as u64).unwrap());
     fs::write(source.join("scene"), "old").unwrap();
     cluster.baton(&["volume", "create", "/moana", "--quota", "2400KiB"]);
     let import = ["import", text(&source), "/moana/shot"];
     assert!(refusal(cluster.command(&import)).contains("quota"));
-    assert_eq!(fs::metadata(copy.join("cache")).unwrap().mode() & 0o7777, 0);
+    let names = fs::read_dir(&copy).unwrap().map(|it| it.unwrap().file_name());
+    let [part] = &Vec::from_iter(names.filter(|it| it != "scene"))[..] else { panic!("no part") };
+    let unfinished = fs::metadata(copy.join(part)).unwrap();
+    assert!(part != "cache" && unfinished.mode() & 0o7777 == 0);
+    let islands = unfinished.len().div_ceil(MIB as u64);
+    assert!(islands >= 512, "{islands}");
     // As if the import had died with writes in its buffer.
     let clients = Clients::of(&cluster);
     let (client, write) = (clients.client(), baton_client::Access::Write);
-    let file = clients.run(client.paths().open("/moana/shot/cache", write));
+    let file = clients.run(client.paths().open(Path::new("/moana/shot").join(part), write));
     file.lost(0..1, &baton_client::Error::Lost);
     clients.runtime.block_on(client.record_losses());
     let losses = || clients.runtime.block_on(client.recorded_losses(Duration::from_secs(60))).files;
     assert_eq!(losses().len(), 1);
     cluster.baton(&["volume", "set", "/moana", "--quota", "none"]);
-    assert_eq!(cluster.json(&import)["bytes"], (700 - 512) * 4096);
+    assert_eq!(cluster.json(&import)["bytes"], (700 - islands) * 4096);
     assert_eq!(losses(), []);
     assert_eq!(describe(&copy), describe(&source));
 

@@ -7,7 +7,7 @@ use tokio::task::JoinSet;
 
 use crate::output;
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Jobs {
     /// How much is done at once. Lower it to spare the farm
     #[arg(long, short, default_value_t = 128, value_name = "N")]

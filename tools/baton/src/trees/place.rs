@@ -4,10 +4,11 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use anyhow::Result;
-use baton_client::{Client, Options, RealHost};
+use baton_client::{Client, Error, Options, RealHost};
 use baton_net::{AdminClient, Dialer};
-use baton_protocol::Name;
+use baton_protocol::{Entry, Error as Refusal, Id, Name};
 
+use super::faults::unless_gone;
 use crate::object::{Object, Purpose};
 use crate::target::Target;
 
@@ -51,4 +52,17 @@ impl Place {
 
 pub fn inside(dir: &Path, name: &Name) -> Box<Path> {
     dir.join(std::ffi::OsStr::from_bytes(name.as_bytes())).into()
+}
+
+/// The condition of a removal or a rename that its name has not come to lead elsewhere.
+pub fn leads_to(id: Id) -> impl Fn(&[Option<Entry>]) -> Result<(), Error> {
+    move |now| match now {
+        [Some(entry), ..] if entry.id == id => Ok(()),
+        _ => Err(Refusal::NotFound.into()),
+    }
+}
+
+/// Does nothing, and returns false, unless the name still leads to `id`.
+pub async fn remove_exactly(client: &Client, name: (Id, &Name), id: Id) -> Result<bool> {
+    Ok(unless_gone(client.remove_if(name, id.is_directory(), &leads_to(id)).await)?.is_some())
 }

@@ -7,14 +7,14 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use baton_client::{Client, Error};
+use baton_client::Client;
 use baton_protocol::bulk::NAMES_MAX;
-use baton_protocol::{Entry, Error as Refusal, Id, Name, NameHash};
+use baton_protocol::{Entry, Id, Name, NameHash};
 use serde::Serialize;
 
 use super::faults::{self, Faults, unless_gone};
 use super::jobs::{Jobs, Work};
-use super::place::{Place, inside};
+use super::place::{Place, inside, remove_exactly};
 use crate::object::Purpose;
 use crate::output::{Output, count};
 use crate::target::Target;
@@ -237,15 +237,10 @@ impl Removal {
         Ok(Vec::new())
     }
 
-    /// Does nothing unless the name still leads to `id`.
     async fn remove_name(&self, dir: Id, name: &Name, id: Id) -> Result<()> {
-        let is_still_it = |now: &[Option<Entry>]| match now {
-            [Some(entry)] if entry.id == id => Ok(()),
-            _ => Err(Error::from(Refusal::NotFound)),
-        };
-        let removed = self.client.remove_if((dir, name), id.is_directory(), &is_still_it).await;
+        let is_removed = remove_exactly(&self.client, (dir, name), id).await?;
         let count = if id.is_directory() { &self.directories } else { &self.files };
-        count.fetch_add(unless_gone(removed)?.is_some().into(), Relaxed);
+        count.fetch_add(is_removed.into(), Relaxed);
         Ok(())
     }
 

@@ -1,7 +1,6 @@
 //! Copies a file that is too large to be born whole.
 //!
-//! Until all of it is stored and verified, the copy has mode 0 and a **mark**: an extended attribute that says
-//! which version of its source it has, and how far. So a later import knows that it is unfinished, and goes on.
+//! Nothing that is in a copy already is believed. It is kept as far as it equals the source.
 
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
@@ -9,15 +8,14 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Result, ensure};
 use baton_client::{Access, Client, File};
-use baton_protocol::{AttrChange, Entry, Id, Inode, Kind, WINDOW, XattrMode, acl};
+use baton_protocol::{AttrChange, Id, Inode, Kind, WINDOW, XattrMode};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::source::{self, Attrs, Item, blocking};
 
-pub const MARK: &[u8] = b"user.baton.import";
-/// The copy is synced, verified and marked after this many pieces, of up to a window each.
+/// The copy is synced and verified after this many pieces, of up to a window each.
 const STRETCH: usize = 256;
 const READS_AT_ONCE: usize = 8;
 /// For data that has been read and is not yet with the client, or is being compared.
@@ -37,29 +35,6 @@ struct Piece {
     hash: blake3::Hash,
 }
 
-/// Whoever has given it a mode may have made it their own.
-pub fn is_unfinished(copy: &Inode) -> bool {
-    copy.kind == Kind::File && copy.mode == 0 && acl::xattr(copy, MARK).is_some()
-}
-
-/// How much of the source an unfinished copy has, unless it is of another version.
-pub fn progress_of(copy: &Inode, source: &Attrs) -> Option<u64> {
-    let mark = std::str::from_utf8(acl::xattr(copy, MARK)?).ok()?;
-    mark.strip_prefix(&version_of(source))?.parse().ok().filter(|it| *it <= copy.size)
-}
-
-/// Devices may have other numbers when the source is mounted again.
-fn version_of(Attrs { version, ctime, .. }: &Attrs) -> String {
-    format!(
-        "ino={} size={} mtime={} ctime={} done=",
-        version.ino, version.size, version.mtime.0, ctime.0
-    )
-}
-
-fn mark(source: &Attrs, done: u64) -> Bytes {
-    format!("{}{done}", version_of(source)).into()
-}
-
 impl Copier {
     pub fn new(client: Client, reads_back: bool) -> Copier {
         Copier { client, reads_back, bytes: 0.into(), memory: Semaphore::new(MEMORY) }
@@ -75,21 +50,17 @@ impl Copier {
         blocking(move || item.open(&dir).map(Arc::new)).await
     }
 
-    pub async fn begin(&self, dir: Id, Item { name, attrs }: &Item) -> Result<(Entry, File)> {
-        let mut new = attrs.new.clone();
-        new.mode = 0;
-        new.xattrs.push((MARK.into(), mark(attrs, 0)));
-        let (created, file) = self.client.create_open(dir, name, new).await?;
-        Ok((created.entry.value, file))
-    }
-
-    /// Copies the data from `offset` on, and then the attributes.
-    pub async fn finish(
+    /// Copies the data that it lacks, and then the attributes.
+    pub async fn fill(
         &self,
         (source, attrs): (&Arc<std::fs::File>, &Attrs),
-        copy: File,
-        mut offset: u64,
+        copy: &File,
     ) -> Result<()> {
+        let mut offset = 0;
+        if copy.attr().await?.value.size > 0 {
+            offset = self.equal_up_to((source, attrs), copy).await?;
+            copy.setattr(AttrChange { size: Some(offset), ..AttrChange::default() }).await?;
+        }
         let mut pieces = Vec::new();
         while let Some((piece, data, room)) = self.next_piece((source, attrs), offset).await? {
             copy.write(piece.offset, data).await?;
@@ -98,12 +69,10 @@ impl Copier {
             offset = piece.offset + piece.len as u64;
             pieces.push(piece);
             if pieces.len() == STRETCH {
-                self.verify(&copy, std::mem::take(&mut pieces)).await?;
-                let xattr = Some((MARK.into(), Some(mark(attrs, offset)), XattrMode::Any));
-                copy.setattr(AttrChange { xattr, ..AttrChange::default() }).await?;
+                self.verify(copy, std::mem::take(&mut pieces)).await?;
             }
         }
-        self.verify(&copy, pieces).await?;
+        self.verify(copy, pieces).await?;
         let inode = copy.attr().await?.value;
         self.give_attrs(copy.id(), &inode, attrs).await
     }
@@ -146,7 +115,13 @@ impl Copier {
 
     /// Compares every byte of two files of one size.
     pub async fn is_equal(&self, source: (&Arc<std::fs::File>, &Attrs), copy: Id) -> Result<bool> {
-        let (copy, mut offset) = (self.client.open(copy, Access::Read), 0);
+        let copy = self.client.open(copy, Access::Read);
+        Ok(self.equal_up_to(source, &copy).await? == source.1.len())
+    }
+
+    /// Where the first piece or hole begins that the copy has not.
+    async fn equal_up_to(&self, source: (&Arc<std::fs::File>, &Attrs), copy: &File) -> Result<u64> {
+        let mut offset = 0;
         loop {
             let piece = self.next_piece(source, offset).await?.map(|(piece, ..)| piece);
             let hole_ends = piece.as_ref().map_or(source.1.len(), |it| it.offset);
@@ -157,28 +132,25 @@ impl Copier {
                 };
                 let len = WINDOW.min(hole_ends - offset) as usize;
                 let zeros = Piece { offset, len, hash: blake3::hash(&vec![0; len]) };
-                if !self.has(&copy, &zeros).await? {
-                    return Ok(false);
+                if !self.has(copy, &zeros).await? {
+                    return Ok(offset);
                 }
                 offset += len as u64;
             }
             match piece {
-                None => return Ok(true),
-                Some(piece) if self.has(&copy, &piece).await? => offset += piece.len as u64,
-                Some(_) => return Ok(false),
+                Some(piece) if self.has(copy, &piece).await? => offset += piece.len as u64,
+                _ => return Ok(offset),
             }
         }
     }
 
     /// Gives a copy, which is now as `old` says, the attributes of its source, and checks that it has them.
-    /// The last step does all that makes a file finished.
     pub async fn give_attrs(&self, id: Id, old: &Inode, source: &Attrs) -> Result<()> {
         let new = &source.new;
         let missing = new.xattrs.iter().filter(|it| !old.xattrs.contains(it));
         let extra = old.xattrs.iter().filter(|(name, _)| new.xattrs.iter().all(|it| it.0 != name));
         let mut xattrs = Vec::from_iter(extra.map(|it| (it.0.clone(), None, XattrMode::Any)));
         xattrs.extend(missing.cloned().map(|(name, value)| (name, Some(value), XattrMode::Any)));
-        xattrs.sort_by_key(|it| it.0 == MARK);
         let last = AttrChange {
             mode: Some(new.mode),
             uid: Some(new.uid).filter(|it| *it != old.uid),

@@ -1,11 +1,13 @@
 //! `baton import`.
 //!
-//! It keeps no record of its own. A small file is born whole, and a large one is marked until it is finished,
+//! It keeps no record of its own. A small file is born whole, and a large one gets its name once it is verified,
 //! so the copy itself says what is left to do.
 
 mod copy;
 mod large;
 mod source;
+mod staging;
+mod survey;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -108,17 +110,18 @@ async fn copy_tree(
         place.object.path.display()
     );
     let attrs = Attrs::read(&source, None).with_context(|| args.directory.display().to_string())?;
-    let import = Arc::new(Import::new(place.client.clone(), args.rules.clone(), &attrs));
     let top = match (&place.object.named, place.object.entry) {
         (Some((dir, name)), None) => {
             let made = place.client.create(*dir, name, attrs.new.clone()).await;
-            import.counts.lock().directories += 1;
             made.with_context(|| format!("cannot make {}", place.object.path.display()))?
                 .entry
                 .value
         }
         _ => place.object.directory()?,
     };
+    let tops = (Arc::new(source.try_clone()?), top.id);
+    let import = Arc::new(Import::new(place, args.rules.clone(), args.jobs.clone(), tops, &attrs));
+    import.counts.lock().directories = place.object.entry.is_none().into();
     let first = copy::listing((source, (*args.directory).into(), attrs), top, false)?;
     args.jobs.run(&import, first).await.map(|()| import)
 }

@@ -5,6 +5,7 @@ use std::fs::File;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_protocol::acl::{self, Acl};
@@ -187,6 +188,15 @@ impl Item {
         let Attrs { ref new, atime, version: Version { mtime, .. }, .. } = self.attrs;
         Ok(WholeFile { name: self.name.clone(), new: new.clone(), atime, mtime, data: data.into() })
     }
+}
+
+pub async fn has(dir: &Arc<OwnedFd>, name: &Name) -> Result<bool> {
+    let (dir, name) = (dir.clone(), name.clone());
+    blocking(move || match fs::statat(&dir, name.as_bytes(), AtFlags::SYMLINK_NOFOLLOW) {
+        Err(Errno::NOENT) => Ok(false),
+        stat => Ok(stat.map(|_| true)?),
+    })
+    .await
 }
 
 /// Fewer than `most` only at the directory's end.

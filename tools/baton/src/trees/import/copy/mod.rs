@@ -1,30 +1,35 @@
 //! Walks the source, and decides what each name needs.
 
+mod one_name;
+
 use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use baton_client::{Access, Client};
+use baton_client::{Access, Client, Error};
 use baton_protocol::bulk::{DATA_MAX, Found, NAMES_MAX, WholeFile};
 use baton_protocol::snapshot::check_new_name;
-use baton_protocol::{Entry, Extent, Kind, Name};
+use baton_protocol::{Entry, Error as Refusal, Extent, Id, Kind, Name};
 use parking_lot::Mutex;
 use serde::Serialize;
 
-use super::large::{Copier, MARK, is_unfinished, progress_of};
+use super::large::Copier;
 use super::source::{self, Attrs, Item, blocking};
+use super::staging::Staging;
+use super::survey::Survey;
 use crate::output::bytes;
 use crate::trees::faults::Faults;
-use crate::trees::jobs::Work;
-use crate::trees::place::inside;
+use crate::trees::jobs::{Jobs, Work};
+use crate::trees::place::{Place, inside};
 use crate::trees::seen::Seen;
 
 const LISTED_AT_ONCE: usize = 4 * NAMES_MAX;
 /// The names of one file take turns. So do those of files whose numbers differ by a multiple of this.
 const TURNS: u64 = 4093;
-const DIFFERS: &str = "a file that differs from it is there already; --replace replaces such files";
+/// How often a name is looked at, if others keep changing it.
+const ATTEMPTS: usize = 8;
 
 #[derive(Clone, clap::Args)]
 pub struct Rules {
@@ -71,6 +76,11 @@ pub struct Import {
     device: u64,
     /// The copy of each file that has several names.
     copies: Seen,
+    /// Made only if it is needed, from the source's top and the copy's.
+    survey: tokio::sync::OnceCell<Arc<Survey>>,
+    tops: (Arc<OwnedFd>, Id),
+    jobs: Jobs,
+    staging: Staging,
     turns: Vec<tokio::sync::Mutex<()>>,
 }
 
@@ -82,16 +92,16 @@ pub struct Dir {
     copy: Entry,
     /// This import has made the copy.
     is_new: bool,
+    /// One of its names has, so a later import may want its parts.
+    has_failed: AtomicBool,
 }
 
 pub enum Step {
     List(rustix::fs::Dir),
     /// Does what can be done for many names at once.
     Batch(Vec<Name>),
-    /// Does all that one name needs, given what it leads to in the copy.
-    One(Box<(Item, Option<Found>)>),
-    /// The same after a batch has failed, when it is not known what the name leads to.
-    Again(Box<Item>),
+    /// Does all that one name needs.
+    One(Box<Item>),
     /// A subdirectory that a batch has made.
     Enter(Box<Item>, Entry),
 }
@@ -104,7 +114,17 @@ pub fn listing(
     is_new: bool,
 ) -> Result<Job> {
     let step = Step::List(rustix::fs::Dir::new(source.try_clone()?)?);
-    Ok((Arc::new(Dir { source: source.into(), path, attrs, copy, is_new }), step))
+    Ok((
+        Arc::new(Dir {
+            source: source.into(),
+            path,
+            attrs,
+            copy,
+            is_new,
+            has_failed: false.into(),
+        }),
+        step,
+    ))
 }
 
 fn jobs_in(dir: &Arc<Dir>, steps: Vec<Step>) -> Vec<Job> {
@@ -120,12 +140,12 @@ impl Work for Import {
                 (None, self.list(&dir, listing).await.map(|it| jobs_in(&dir, it)))
             }
             Step::Batch(names) => (None, self.batch(&dir, names).await.map(|it| jobs_in(&dir, it))),
-            Step::One(it) => (Some(it.0.name.clone()), Box::pin(self.one(&dir, it.0, it.1)).await),
-            Step::Again(item) => (Some(item.name.clone()), Box::pin(self.again(&dir, *item)).await),
+            Step::One(item) => (Some(item.name.clone()), Box::pin(self.one(&dir, *item)).await),
             Step::Enter(it, copy) => (Some(it.name.clone()), enter(&dir, *it, copy, true).await),
         };
         let path = || name.map_or(dir.path.clone(), |it| inside(&dir.path, &it));
         let more = self.faults.judge(path, more)?;
+        dir.has_failed.fetch_or(more.is_none(), Relaxed);
         if let Some(dir) = Arc::into_inner(dir) {
             let finished = Box::pin(self.finish(&dir)).await;
             self.faults.judge(|| dir.path, finished)?;
@@ -147,11 +167,32 @@ async fn enter(dir: &Dir, item: Item, copy: Entry, is_new: bool) -> Result<Vec<J
 }
 
 impl Import {
-    pub fn new(client: Client, rules: Rules, top: &Attrs) -> Import {
-        let (counts, faults, copies) = Default::default();
+    pub fn new(
+        place: &Place,
+        rules: Rules,
+        jobs: Jobs,
+        tops: (Arc<OwnedFd>, Id),
+        top: &Attrs,
+    ) -> Import {
+        let (client, leases) = (place.client.clone(), place.dialer.cluster().leases);
+        let staging = Staging { client: client.clone(), patience: leases.write + 8 * leases.read };
+        let (counts, faults, copies, survey) = Default::default();
         let copier = Copier::new(client.clone(), !rules.no_verify);
         let turns = (0..TURNS).map(|_| Default::default()).collect();
-        Import { copier, counts, faults, client, rules, device: top.version.device, copies, turns }
+        Import {
+            copier,
+            counts,
+            faults,
+            client,
+            rules,
+            device: top.version.device,
+            copies,
+            survey,
+            tops,
+            jobs,
+            staging,
+            turns,
+        }
     }
 
     async fn list(&self, dir: &Dir, mut listing: rustix::fs::Dir) -> Result<Vec<Step>> {
@@ -180,8 +221,6 @@ impl Import {
         let source = dir.source.clone();
         let read = move |name: &Name, is_there: bool| {
             let item = Item { name: name.clone(), attrs: Attrs::read(&source, Some(name))? };
-            let is_marked = item.attrs.new.xattrs.iter().any(|it| it.0 == MARK);
-            ensure!(!is_marked, "it is itself an unfinished copy");
             let is_simple = !is_there && item.attrs.is_small() && !item.attrs.has_other_names;
             Ok((is_simple.then(|| item.read_whole(&source)).transpose()?, item))
         };
@@ -204,16 +243,18 @@ impl Import {
             {
                 self.counts.lock().unchanged += 1;
             } else {
-                steps.push(Step::One(Box::new((item, there))));
+                steps.push(Step::One(Box::new(item)));
             }
         }
         let Ok(made) = self.make(dir, &items, files).await else {
-            steps.extend(items.into_iter().map(|it| Step::Again(Box::new(it))));
+            steps.extend(items.into_iter().map(|it| Step::One(Box::new(it))));
             return Ok(steps);
         };
         for (item, made) in items.into_iter().zip(made) {
             let copy = self.faults.judge(|| inside(&dir.path, &item.name), made)?;
-            let copy = copy.filter(|it| it.kind == Kind::Directory);
+            let copy = copy
+                .inspect(|_| self.count_small(&item.attrs))
+                .filter(|it| it.kind == Kind::Directory);
             steps.extend(copy.map(|it| Step::Enter(Box::new(item), it)));
         }
         Ok(steps)
@@ -232,15 +273,15 @@ impl Import {
         let (copies, mut verdicts) =
             (self.client.lookup_many(dir.copy.id, &names, true).await?, Vec::new());
         for ((item, data), copy) in items.iter().zip(data).zip(copies) {
-            let verdict = self.verify(&item.attrs, data, copy).await;
-            if verdict.is_ok() {
-                self.copier.bytes.fetch_add(item.attrs.len(), Relaxed);
-                let Counts { files, directories, .. } = &mut *self.counts.lock();
-                *if item.attrs.new.kind == Kind::Directory { directories } else { files } += 1;
-            }
-            verdicts.push(verdict);
+            verdicts.push(self.verify(&item.attrs, data, copy).await);
         }
         Ok(verdicts)
+    }
+
+    fn count_small(&self, made: &Attrs) {
+        self.copier.bytes.fetch_add(made.len(), Relaxed);
+        let Counts { files, directories, .. } = &mut *self.counts.lock();
+        *if made.new.kind == Kind::Directory { directories } else { files } += 1;
     }
 
     /// A directory's attributes are checked when it is finished.
@@ -250,7 +291,8 @@ impl Import {
         data: bytes::Bytes,
         copy: Option<Found>,
     ) -> Result<Entry> {
-        let copy = copy.context("somebody has removed its copy")?;
+        let copy =
+            copy.ok_or(Error::from(Refusal::NotFound)).context("somebody has removed its copy")?;
         if [copy.entry.kind, source.new.kind] == [Kind::Directory; 2] {
             return Ok(copy.entry);
         }
@@ -274,110 +316,49 @@ impl Import {
         }
     }
 
-    async fn again(&self, dir: &Dir, item: Item) -> Result<Vec<Job>> {
-        let name = std::slice::from_ref(&item.name);
-        let there = self.client.lookup_many(dir.copy.id, name, false).await?.pop().flatten();
-        self.one(dir, item, there).await
+    async fn look_up(&self, dir: &Dir, name: &Name) -> Result<Option<Found>> {
+        let name = std::slice::from_ref(name);
+        Ok(self.client.lookup_many(dir.copy.id, name, false).await?.pop().flatten())
     }
 
-    async fn one(&self, dir: &Dir, item: Item, there: Option<Found>) -> Result<Vec<Job>> {
-        let version = item.attrs.version;
-        if item.attrs.new.kind == Kind::Directory {
-            let copy = match there {
-                Some(Found { entry: it @ Entry { kind: Kind::Directory, .. }, .. }) => it,
-                _ => self.place(dir, &item, there, None).await?,
-            };
-            return enter(dir, item, copy, false).await;
-        } else if item.attrs.has_other_names {
-            let _turn = self.turns[(version.ino % TURNS) as usize].lock().await;
-            let earlier = self.copies.get(&version)?;
-            let copy = self.place(dir, &item, there, earlier).await?;
-            if earlier.is_none() {
-                self.copies.insert(&version, copy)?;
-            }
-        } else {
-            self.place(dir, &item, there, None).await?;
-        }
-        Ok(Vec::new())
-    }
-
-    /// Makes the name lead to a copy: to the `earlier` one, if another name of the file has been imported.
-    async fn place(
-        &self,
-        dir: &Dir,
-        item: &Item,
-        there: Option<Found>,
-        earlier: Option<Entry>,
-    ) -> Result<Entry> {
-        let attrs = &item.attrs;
-        let Some(there) = there else { return self.copy(dir, item, earlier, false).await };
-        let (entry, old) = (there.entry, self.inode_of(&there).await?);
-        ensure!(
-            entry.kind != Kind::Directory,
-            "a directory is in its place; `baton rm` removes one"
-        );
-        let mut is_same = attrs.looks_like(&old) && !is_unfinished(&old);
-        if is_same && self.rules.checksum && attrs.len() > 0 && earlier != Some(entry) {
-            let source = Copier::open(&dir.source, item).await?;
-            is_same = self.copier.is_equal((&source, attrs), entry.id).await?;
-        }
-        let is_right = is_same && attrs.matches(&old);
-        ensure!(is_right || is_unfinished(&old) || self.rules.replace, DIFFERS);
-        if earlier.is_some_and(|it| it != entry) {
-            return self.copy(dir, item, earlier, true).await;
-        } else if is_right {
-            self.counts.lock().unchanged += 1;
-            return Ok(entry);
-        } else if is_same && (old.nlink == 1 || earlier == Some(entry)) {
-            // Otherwise its other names may belong to another file by now.
-            self.copier.give_attrs(entry.id, &old, attrs).await?;
-        } else if let Some(done) = progress_of(&old, attrs) {
-            let source = Copier::open(&dir.source, item).await?;
-            let copy = self.client.open(entry.id, Access::Write);
-            self.copier.finish((&source, attrs), copy, done).await?;
-            self.client.end_recorded_losses(entry.id).await?;
-        } else {
-            return self.copy(dir, item, None, true).await;
-        }
-        self.counts.lock().files += 1;
-        Ok(entry)
-    }
-
-    /// What is in the way goes only once the source has been opened.
-    async fn copy(
-        &self,
-        dir: &Dir,
-        item: &Item,
-        earlier: Option<Entry>,
-        is_taken: bool,
-    ) -> Result<Entry> {
-        let make_way = async {
-            if is_taken { self.client.unlink(dir.copy.id, &item.name).await } else { Ok(()) }
+    /// Starts afresh if somebody else changes the name, or what it leads to, in between.
+    async fn one(&self, dir: &Dir, item: Item) -> Result<Vec<Job>> {
+        let is_race = |error: &anyhow::Error| {
+            use Refusal::{Exists, NotFound, Stale};
+            matches!(error.downcast_ref(), Some(Error::Refused(Exists | NotFound | Stale)))
         };
-        if let Some(copy) = earlier {
-            make_way.await?;
-            self.client.link(dir.copy.id, &item.name, copy).await?;
-            self.counts.lock().hard_links += 1;
-            Ok(copy)
-        } else if item.attrs.is_small() {
-            let (source, read) = (dir.source.clone(), item.clone());
-            let whole = blocking(move || read.read_whole(&source)).await?;
-            make_way.await?;
-            self.make(dir, std::slice::from_ref(item), vec![whole]).await?.remove(0)
-        } else {
-            let source = Copier::open(&dir.source, item).await?;
-            make_way.await?;
-            let (entry, copy) = self.copier.begin(dir.copy.id, item).await?;
-            self.copier.finish((&source, &item.attrs), copy, 0).await?;
-            self.counts.lock().files += 1;
-            Ok(entry)
+        let mut attempts = 1..ATTEMPTS;
+        let copy = loop {
+            match self.client.as_one_call(Box::pin(self.attempt(dir, &item))).await {
+                Err(error) if is_race(&error) && attempts.next().is_some() => {}
+                outcome => break outcome?,
+            }
+        };
+        match copy.kind {
+            Kind::Directory => enter(dir, item, copy, false).await,
+            _ => Ok(Vec::new()),
         }
     }
 
-    async fn finish(&self, Dir { attrs, copy, is_new, .. }: &Dir) -> Result<()> {
+    async fn attempt(&self, dir: &Dir, item: &Item) -> Result<Entry> {
+        let version = item.attrs.version;
+        if !item.attrs.has_other_names {
+            return self.place(dir, item, None).await;
+        }
+        let _turn = self.turns[(version.ino % TURNS) as usize].lock().await;
+        let copy = self.place(dir, item, self.copies.get(&version)?).await?;
+        self.copies.insert(&version, copy).map(|_| copy)
+    }
+
+    async fn finish(
+        &self,
+        Dir { source, attrs, copy, is_new, has_failed, .. }: &Dir,
+    ) -> Result<()> {
         if *is_new {
             let born = attrs.new.born(copy.ino, copy.id, attrs.ctime);
             return self.copier.give_attrs(copy.id, &born, attrs).await;
+        } else if !has_failed.load(Relaxed) {
+            self.staging.sweep(source, copy.id).await?;
         }
         let old = self.client.stat(copy.id).await?.value;
         if attrs.matches(&old) {

@@ -1,0 +1,111 @@
+"""However an import is interrupted, repeated or raced, each name has a whole file, and nobody's work is lost."""
+import json, os, signal
+from harness import case, get, put, run
+from helpers.commands import begin, beside, command, content, end_of, must, stop_once
+
+SHORT_LEASE = ("--servers", "1", "--write-lease", "6s")
+MIB = 1 << 20
+
+
+def large(path, offset=0):
+    with open(path, "wb") as file:
+        file.seek(offset), file.write(os.urandom(MIB) * 300)
+
+
+def stopped_in_a_large_file(c, source, *options):
+    """An import of which the store has a few blocks."""
+    blocks = lambda: sum(len(files) for _, _, files in os.walk(c.dir + "/store/data"))
+    before, running = blocks(), begin(c, "import", source, "/show", *options)
+    stop_once(running, lambda: blocks() > before + 10)
+    return running
+
+
+def kill(process):
+    process.kill(), process.wait()
+
+
+def difference(source, copy):
+    return f"the copy differs from its source, and has {os.listdir(copy)}" if run("diff", "-r", source, copy) else None
+
+
+@case("--servers", "1", bug="L305")
+def replacement_meets_a_quota(c):
+    source = beside(c, "source")
+    must(c, "volume", "create", "/show")
+    fill = lambda word: [put(f"{source}/{n}", word * 1000) for n in range(100)]
+    fill(b"old"), put(source + "/shot", b"a file at first"), must(c, "import", source, "/show")
+    fill(b"new"), os.unlink(source + "/shot"), os.mkdir(source + "/shot")
+    must(c, "volume", "set", "/show", "--quota", "100KB")
+    command(c, "import", source, "/show", "--replace")
+    if gone := [n for n in range(100) if content(f"{c.b}/show/{n}") not in (b"old" * 1000, b"new" * 1000)]:
+        return f"{len(gone)} of 100 files are neither old nor new"
+    must(c, "volume", "set", "/show", "--quota", "none"), must(c, "import", source, "/show", "--replace")
+    return difference(source, c.b + "/show")
+
+
+@case(*SHORT_LEASE, bug="L305")
+def replacement_is_killed_and_its_source_shrinks(c):
+    large((source := beside(c, "source")) + "/scene")
+    os.mkdir(c.a + "/show"), put(c.a + "/show/scene", b"old")
+    kill(stopped_in_a_large_file(c, source, "--replace"))
+    if content(c.b + "/show/scene") != b"old":
+        return "the name has neither its old file nor its new one"
+    put(source + "/scene", b"new"), must(c, "import", source, "/show", "--replace")
+    return difference(source, c.b + "/show")
+
+
+@case("--servers", "1", bug="L306")
+def file_is_saved_while_its_namesake_is_imported(c):
+    large((source := beside(c, "source")) + "/scene")
+    running = stopped_in_a_large_file(c, source)
+    put(c.a + "/saved", b"an artist's work"), os.rename(c.a + "/saved", c.a + "/show/scene")
+    running.send_signal(signal.SIGCONT)
+    status, words = end_of(running)
+    if status == 0 or get(c.b + "/show/scene") != b"an artist's work" or os.listdir(c.b + "/show") != ["scene"]:
+        return f"the import ended with {status}, and left {os.listdir(c.b + '/show')}: {words}"
+
+
+@case(*SHORT_LEASE, bug="L306")
+def leftover_is_written_to_where_its_source_has_a_hole(c):
+    large((source := beside(c, "source")) + "/scene", offset=MIB)
+    kill(stopped_in_a_large_file(c, source))
+    [leftover] = os.listdir(c.a + "/show")
+    with open(f"{c.a}/show/{leftover}", "r+b", buffering=0) as file:
+        file.write(b"other bytes"), os.fsync(file)
+    must(c, "import", source, "/show")
+    return difference(source, c.b + "/show")
+
+
+@case(*SHORT_LEASE, bug="L306")
+def suspended_import_wakes_after_another_has_succeeded(c):
+    large((source := beside(c, "source")) + "/scene")
+    first = stopped_in_a_large_file(c, source)
+    must(c, "import", source, "/show")
+    put(c.a + "/show/scene", b"edited")
+    first.send_signal(signal.SIGCONT)
+    status, words = end_of(first)
+    if status == 0 or get(c.b + "/show/scene") != b"edited":
+        return f"the first ended with {status}, and the edit reads {get(c.b + '/show/scene')[:10]}: {words}"
+
+
+@case("--servers", "1", bug="L306")
+def two_imports_write_into_one_file(c):
+    large((source := beside(c, "source")) + "/scene")
+    first, second = stopped_in_a_large_file(c, source, "--json"), begin(c, "import", source, "/show", "--json")
+    first.send_signal(signal.SIGCONT)
+    reports = [json.loads(words[words.index("{"):]) for _, words in (end_of(first), end_of(second))]
+    if sum(it["files"] for it in reports) != 1:
+        return f"each has finished the file: {reports}"
+    return difference(source, c.b + "/show")
+
+
+@case("--servers", "1", bug="L306")
+def new_hard_links_take_a_file_from_under_its_writer(c):
+    os.mkdir((source := beside(c, "source")) + "/shot"), put(source + "/shot/scene", b"filer")
+    must(c, "import", source, "/show")
+    os.link(source + "/shot/scene", source + "/scene")
+    with open(c.a + "/show/shot/scene", "r+b", buffering=0) as file:
+        must(c, "import", source, "/show")
+        file.write(b"saved"), os.fsync(file)
+    if (got := [get(c.b + "/show/shot/scene"), get(c.b + "/show/scene")]) != [b"saved"] * 2:
+        return f"after a synced write, the file's names read {got}"

@@ -1,0 +1,168 @@
+//! Makes one name lead to a copy. Whatever happens, the name has its whole old file or its whole new one, and
+//! only `--replace` takes an old one away.
+
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use baton_protocol::{Entry, Kind, Name, NameHash};
+
+use super::{Dir, Import};
+use crate::trees::faults::stops_everything;
+use crate::trees::import::large::Copier;
+use crate::trees::import::source::{Item, blocking};
+use crate::trees::import::staging::spare_name;
+use crate::trees::import::survey::{Job, Survey};
+use crate::trees::place::remove_exactly;
+
+const DIFFERS: &str = "a file that differs from it is there already; --replace replaces such files";
+const SEPARATE: &str =
+    "it is a hard link, and a separate file is there already; --replace replaces such files";
+
+impl Import {
+    /// `earlier` is the copy that another name of the file has got.
+    pub(super) async fn place(
+        &self,
+        dir: &Dir,
+        item: &Item,
+        earlier: Option<Entry>,
+    ) -> Result<Entry> {
+        let attrs = &item.attrs;
+        let Some(there) = self.look_up(dir, &item.name).await? else {
+            return self.copy(dir, item, earlier, None).await;
+        };
+        let entry = there.entry;
+        if entry.kind == Kind::Directory {
+            ensure!(
+                attrs.new.kind == entry.kind,
+                "a directory is in its place; `baton rm` removes one"
+            );
+            return Ok(entry);
+        }
+        let old = self.inode_of(&there).await?;
+        let is_same = attrs.looks_like(&old)
+            && (!self.rules.checksum
+                || earlier == Some(entry)
+                || self.has_its_bytes(dir, item, entry).await?);
+        let is_right = is_same && attrs.matches(&old);
+        ensure!(is_right || self.rules.replace, DIFFERS);
+        if earlier.is_some_and(|it| it != entry) {
+            ensure!(self.rules.replace, SEPARATE);
+        } else if is_right {
+            self.counts.lock().unchanged += 1;
+            return Ok(entry);
+        } else if is_same && (old.nlink == 1 || earlier == Some(entry)) {
+            // Otherwise its other names may belong to another file by now.
+            self.copier.give_attrs(entry.id, &old, attrs).await?;
+            self.counts.lock().files += 1;
+            return Ok(entry);
+        }
+        self.copy(dir, item, earlier, Some(entry)).await
+    }
+
+    async fn has_its_bytes(&self, dir: &Dir, item: &Item, copy: Entry) -> Result<bool> {
+        if item.attrs.len() == 0 {
+            return Ok(true);
+        }
+        self.copier.is_equal((&Copier::open(&dir.source, item).await?, &item.attrs), copy.id).await
+    }
+
+    /// The copy that an earlier import has made under another name of the file.
+    async fn copy_elsewhere(&self, dir: &Dir, item: &Item) -> Result<Option<Entry>> {
+        let survey = self.survey.get_or_try_init(|| async {
+            let (client, likely_copies) = (self.client.clone(), Default::default());
+            let survey = Arc::new(Survey { client, likely_copies });
+            let first = Job::List(self.tops.0.clone(), self.tops.1, NameHash::default());
+            self.jobs.run(&survey, first).await.map(|()| survey)
+        });
+        Ok(match survey.await?.likely_copies.get(&item.attrs.version)? {
+            Some(copy) if self.has_its_bytes(dir, item, copy).await? => Some(copy),
+            _ => None,
+        })
+    }
+
+    /// Fails with `Exists` if the name has come to lead to anything but `old`.
+    async fn copy(
+        &self,
+        dir: &Dir,
+        item: &Item,
+        mut earlier: Option<Entry>,
+        old: Option<Entry>,
+    ) -> Result<Entry> {
+        if earlier.is_none() && item.attrs.has_other_names {
+            earlier = self.copy_elsewhere(dir, item).await?;
+        }
+        let copy = match old {
+            _ if earlier.is_none() && !item.attrs.is_small() => {
+                return self.copy_large(dir, item, old).await;
+            }
+            Some(old) => self.replace(dir, item, earlier, old).await?,
+            None => self.make_whole(dir, item, earlier, &item.name).await?,
+        };
+        match earlier {
+            Some(_) => self.counts.lock().hard_links += 1,
+            None => self.count_small(&item.attrs),
+        }
+        Ok(copy)
+    }
+
+    async fn make_whole(
+        &self,
+        dir: &Dir,
+        item: &Item,
+        earlier: Option<Entry>,
+        name: &Name,
+    ) -> Result<Entry> {
+        if let Some(copy) = earlier {
+            ensure!(
+                item.attrs.matches(&self.client.stat(copy.id).await?.value),
+                "somebody has changed its copy under another name"
+            );
+            return Ok(self.client.link(dir.copy.id, name, copy).await.map(|_| copy)?);
+        }
+        let (source, read) = (dir.source.clone(), item.clone());
+        let mut whole = blocking(move || read.read_whole(&source)).await?;
+        whole.name = name.clone();
+        self.make(dir, std::slice::from_ref(item), vec![whole]).await?.remove(0)
+    }
+
+    async fn replace(
+        &self,
+        dir: &Dir,
+        item: &Item,
+        earlier: Option<Entry>,
+        old: Entry,
+    ) -> Result<Entry> {
+        let (spare, id) = (spare_name(), dir.copy.id);
+        let attempt = async {
+            let copy = self.make_whole(dir, item, earlier, &spare).await?;
+            self.staging.publish(id, (&spare, copy), (&item.name, Some(old))).await?;
+            if copy.kind == Kind::Directory {
+                remove_exactly(&self.client, (id, &spare), old.id).await?;
+            }
+            anyhow::Ok(copy)
+        };
+        let outcome = attempt.await;
+        if outcome.as_ref().is_err_and(|it| !it.downcast_ref().is_some_and(stops_everything))
+            && let Some(left) = self.look_up(dir, &spare).await?
+        {
+            remove_exactly(&self.client, (id, &spare), left.entry.id).await?;
+        }
+        outcome
+    }
+
+    async fn copy_large(&self, dir: &Dir, item: &Item, old: Option<Entry>) -> Result<Entry> {
+        let (source, id) = (Copier::open(&dir.source, item).await?, dir.copy.id);
+        let part = self.staging.part((&dir.source, id), item).await?;
+        self.copier.fill((&source, &item.attrs), &part.file).await?;
+        if !part.is_new {
+            self.client.end_recorded_losses(part.entry.id).await?;
+        }
+        let published = self.staging.publish(id, (&part.name, part.entry), (&item.name, old)).await;
+        if published.as_ref().is_err_and(|it| !stops_everything(it)) {
+            remove_exactly(&self.client, (id, &part.name), part.entry.id).await?;
+        }
+        published?;
+        self.counts.lock().files += 1;
+        Ok(part.entry)
+    }
+}

@@ -1,0 +1,166 @@
+//! The private names under which copies are made. One rename then gives a verified copy its real name, so that
+//! name only ever leads to a whole file.
+//!
+//! A **part** is the copy of a large file. Its name follows from the real one, so a later import finds it and goes on.
+//! Whoever writes, renames or removes it has a lock on it, and a client that has lost that lock can do none of these.
+//! Any other copy is whole from its birth, and has a **spare** name, which is drawn at random.
+
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use baton_client::{Access, Client, Error, File, RenameMode};
+use baton_protocol::{
+    Entry, Error as Refusal, Id, Inode, Kind, Lock, LockKind, LockMode, Name, NameHash, NewInode,
+};
+
+use super::source::{self, Item};
+use crate::trees::faults::unless_gone;
+use crate::trees::place::{leads_to, remove_exactly};
+
+const PREFIX: &str = ".baton-import-";
+const PART: &str = ".part";
+const SPARE: &str = ".new";
+const DIGITS: usize = 32;
+/// The names that one file's part can have, if others have taken the first.
+const PART_NAMES: u8 = 16;
+
+pub struct Staging {
+    pub client: Client,
+    /// Longer than the lock of an import that has died lasts.
+    pub patience: Duration,
+}
+
+pub struct Part {
+    pub name: Name,
+    pub entry: Entry,
+    /// It has the lock.
+    pub file: File,
+    /// This import has made it.
+    pub is_new: bool,
+}
+
+pub fn spare_name() -> Name {
+    private_name(fastrand::u128(..), SPARE)
+}
+
+fn private_name(number: u128, ending: &str) -> Name {
+    Name::new(format!("{PREFIX}{number:0DIGITS$x}{ending}")).expect("it is short and plain")
+}
+
+fn is_private(name: &Name, ending: &str) -> bool {
+    let rest = name.as_bytes().strip_prefix(PREFIX.as_bytes());
+    let digits = rest.and_then(|it| it.strip_suffix(ending.as_bytes()));
+    digits.is_some_and(|it| it.len() == DIGITS && it.iter().all(u8::is_ascii_hexdigit))
+}
+
+/// Whoever has given a part a mode or another name has made it their own.
+fn is_unclaimed(part: &Inode) -> bool {
+    part.kind == Kind::File && part.mode == 0 && part.nlink == 1
+}
+
+impl Staging {
+    /// Makes the file's part, or takes over the one that an earlier import has left.
+    pub async fn part(&self, (source, dir): (&Arc<OwnedFd>, Id), item: &Item) -> Result<Part> {
+        for number in 0..PART_NAMES {
+            let hash = blake3::hash(&[item.name.as_bytes(), &[number]].concat());
+            let name = private_name(u128::from_le_bytes(hash.as_bytes()[..16].try_into()?), PART);
+            if source::has(source, &name).await? {
+                continue;
+            }
+            let new = NewInode { mode: 0, ..item.attrs.new.clone() };
+            let made = self.client.create_open(dir, &name, new).await;
+            let is_new = made.is_ok();
+            let (entry, file) = match made {
+                Ok((created, file)) => (created.entry.value, file),
+                Err(Error::Refused(Refusal::Exists)) => {
+                    let entry = self.client.lookup(dir, &name).await?.value;
+                    match entry.ok_or(Error::from(Refusal::NotFound))? {
+                        it if it.kind == Kind::File => (it, self.client.open(it.id, Access::Write)),
+                        _ => continue,
+                    }
+                }
+                Err(error) => return Err(error.into()),
+            };
+            let part = Part { name, entry, file, is_new };
+            let inode = self.lock(dir, &part).await.context("another import is copying it")??;
+            if is_unclaimed(&inode) || inode.nlink == 1 && item.attrs.matches(&inode) {
+                return Ok(part);
+            }
+        }
+        bail!("others have taken all the names under which it could be copied")
+    }
+
+    /// `None` if somebody keeps the lock. `NotFound` if the file is a part no longer.
+    async fn lock(&self, dir: Id, part: &Part) -> Option<Result<Arc<Inode>, Error>> {
+        let (kind, mode, pid) = (LockKind::Flock, LockMode::Exclusive, std::process::id());
+        let lock = Lock { kind, mode, owner: 1, pid, first: 0, last: u64::MAX };
+        let locked = match part.file.lock(lock, false).await {
+            Err(Error::Refused(Refusal::Locked)) => {
+                tokio::time::timeout(self.patience, part.file.lock(lock, true)).await.ok()?
+            }
+            locked => locked,
+        };
+        let look_again = async {
+            locked?;
+            leads_to(part.entry.id)(&[self.client.lookup(dir, &part.name).await?.value])?;
+            Ok(part.file.attr().await?.value)
+        };
+        Some(look_again.await)
+    }
+
+    /// Fails with `Exists` unless the real name still leads to `old`. A directory cannot replace a file, and so
+    /// leaves it under the private name.
+    pub async fn publish(
+        &self,
+        dir: Id,
+        (private, copy): (&Name, Entry),
+        (name, old): (&Name, Option<Entry>),
+    ) -> Result<(), Error> {
+        let is_as_seen = |now: &[Option<Entry>]| {
+            leads_to(copy.id)(now)?;
+            if now[1] == old { Ok(()) } else { Err(Refusal::Exists.into()) }
+        };
+        let mode = match old {
+            None => RenameMode::NoReplace,
+            Some(_) if copy.kind == Kind::Directory => RenameMode::Exchange,
+            Some(_) => RenameMode::Replace,
+        };
+        self.client.rename_if((dir, private), (dir, name), mode, &is_as_seen).await?;
+        Ok(())
+    }
+
+    /// Removes what interrupted imports have left in a directory that is now complete.
+    pub async fn sweep(&self, source: &Arc<OwnedFd>, dir: Id) -> Result<()> {
+        let mut next = Some(NameHash::default());
+        while let Some(after) = next {
+            let scanned = self.client.scan(dir, after).await?;
+            next = scanned.goes_on_after();
+            for (name, entry) in scanned.found.into_iter().map(|it| (it.name, it.entry)) {
+                let is_part = entry.kind == Kind::File && is_private(&name, PART);
+                if !(is_part || is_private(&name, SPARE)) || source::has(source, &name).await? {
+                    continue;
+                } else if !is_part {
+                    remove_exactly(&self.client, (dir, &name), entry.id).await?;
+                    continue;
+                }
+                let part = Part {
+                    name,
+                    entry,
+                    file: self.client.open(entry.id, Access::Write),
+                    is_new: false,
+                };
+                let remove = async {
+                    let locked = unless_gone(self.lock(dir, &part).await.transpose())?;
+                    if locked.flatten().is_some_and(|it| is_unclaimed(&it)) {
+                        remove_exactly(&self.client, (dir, &part.name), entry.id).await?;
+                    }
+                    anyhow::Ok(())
+                };
+                self.client.as_one_call(remove).await?;
+            }
+        }
+        Ok(())
+    }
+}
