@@ -1,7 +1,8 @@
 """Further mounts of a cluster, and mounts in unusual states."""
-import ctypes, os, signal, subprocess, threading, time
+import contextlib, ctypes, os, select, signal, subprocess, threading, time
 from harness import BATON, background, get, libc, put, run, threads_of
 from helpers.constants import CLONE_NEWNET
+from helpers.processes import is_stopped, wait_until
 
 
 def another_mount(c, *prefix, **how):
@@ -29,16 +30,28 @@ def mount_that_can_be_cut_off(c):
     return another_mount(c, group=4242), lambda: order("add rule ip t out meta skgid 4242 drop"), lambda: order("flush chain ip t out")
 
 
+def has_a_change_under_way():
+    """Whether a thread of this process, or a worker of its rings, waits for the mount in a write or a truncate."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        stacks = [get(f"/proc/{thread}/stack").decode() for thread in threads_of(os.getpid())]
+        return any("request" in it and ("write_iter" in it or "truncate" in it) for it in stacks)
+
+
 def behind_a_frozen_mount(c, change, call):
     """Mount B changes a file that A has open. A's kernel then begins a call, whose result is returned, before A has heard."""
+    # Until a mount has refused its first poll, a ring's write waits for that answer, and has not begun.
+    put(c.b + "/polled", b""), select.select([os.open(c.a + "/polled", os.O_RDONLY)], [], [], 0)
     c.signal("mount-0", signal.SIGSTOP)
+    assert wait_until(lambda: is_stopped(c.pid("mount-0")))
     change(fd := os.open(c.b + "/f", os.O_WRONLY))
     os.fsync(fd)
     result = []
     thread = background(lambda: result.append(call()))
     time.sleep(0.5)
+    has_begun = wait_until(lambda: result or has_a_change_under_way())
     c.signal("mount-0", signal.SIGCONT)
     thread.join()
+    assert has_begun, "the call did not begin while its mount was frozen"
     return result[0]
 
 
