@@ -42,7 +42,7 @@ pub struct Size {
     /// We are waiting for the inode's lock. This is the last answer before that, and the widest
     /// that the bounds have been since.
     pass: Option<(Late, Span)>,
-    /// How many truncates in a row have been refused without their size being ruled out.
+    /// How many writes in a row have been refused without their size being ruled out.
     vain_corrections: u8,
     /// Requests in hand for which the kernel holds the inode's lock.
     locked: u32,
@@ -145,9 +145,9 @@ impl Size {
         self.lately = (self.at_least, self.at_most);
     }
 
-    /// A truncate to this size is being refused as a possible rollback, and we have tried to correct
+    /// A write at this size is being refused as a possible append, and we have tried to correct
     /// the kernel. Returns whether it is worth making again, which ends any loop of tries.
-    pub fn refuse_truncate(&mut self, size: u64) -> bool {
+    pub fn refuse_write(&mut self, size: u64) -> bool {
         self.forget_doubts();
         let in_vain = self.may_be_believed(size);
         self.vain_corrections =
@@ -267,11 +267,6 @@ impl Size {
             }
             _ => self.settle(),
         }
-    }
-
-    /// Whether the last answer was to a write that ended here, and whose call may not have returned.
-    pub fn may_go_on_at(&self, offset: u64) -> bool {
-        self.late.as_ref().is_some_and(|late| late.may_go_on && late.size == offset)
     }
 
     /// A write is about to fail, which ends its call. So the next at that offset is of another.

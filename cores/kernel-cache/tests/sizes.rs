@@ -183,9 +183,9 @@ fn the_kernel_believes_no_size_that_has_been_ruled_out() {
 }
 
 #[test]
-fn a_truncate_that_could_be_a_rollback_is_worth_repeating_a_few_times_and_not_for_ever() {
+fn a_write_that_could_be_an_append_is_worth_repeating_a_few_times_and_not_for_ever() {
     let mut size = Size::new(&Inode { size: 100, ..Inode::default() });
-    let tries = [(); 9].map(|()| size.refuse_truncate(100));
+    let tries = [(); 9].map(|()| size.refuse_write(100));
     assert_eq!(tries, [true, true, true, true, true, true, true, false, true]);
-    assert!((0..20).all(|_| size.refuse_truncate(50)));
+    assert!((0..20).all(|_| size.refuse_write(50)));
 }

@@ -73,16 +73,19 @@ impl InodeProbe {
         starts.iter().try_for_each(|at| rustix::io::pread(&file, &mut *buffer, *at).map(drop))
     }
 
-    /// Sets the offset of another process's descriptor, if that still leads to this file.
+    /// Sets the offset of another thread's descriptor, if that still leads to this file.
     pub fn set_offset(
         &self,
-        (process, descriptor): (u32, i32),
+        (process, thread): (u32, u32),
+        descriptor: i32,
         file: NodeId,
         offset: u64,
     ) -> Result<(), Errno> {
-        let process =
-            pidfd_open(Pid::from_raw(process as i32).ok_or(Errno::SRCH)?, PidfdFlags::empty())?;
-        let copy = pidfd_getfd(process, descriptor, PidfdGetfdFlags::empty())?;
+        let open = |id, flags| pidfd_open(Pid::from_raw(id as i32).ok_or(Errno::SRCH)?, flags);
+        // Before Linux 6.9 only a process's first thread can be asked, which may have ended.
+        let holder = open(thread, PidfdFlags::from_bits_retain(libc::PIDFD_THREAD))
+            .or_else(|_| open(process, PidfdFlags::empty()))?;
+        let copy = pidfd_getfd(holder, descriptor, PidfdGetfdFlags::empty())?;
         rustix::fs::seek(self.if_it_is(file, copy)?.0, SeekFrom::Start(offset)).map(drop)
     }
 

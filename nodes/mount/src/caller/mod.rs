@@ -21,7 +21,7 @@ use baton_fuse::Caller;
 pub use self::memory::{Reader, syncs_all_of, writes_from_mapping_of};
 pub use self::powers::{Power, Powers, links_are_protected};
 pub use self::signals::{Listener, Signals, is_dying};
-pub use self::writers::{Appending, Writer};
+pub use self::writers::{Appending, Writer, may_be_cut};
 
 /// A thread that has a processor is asleep before we have looked so often.
 const QUICK_TRIES: u32 = 64;
@@ -100,13 +100,6 @@ fn may_be_a_stat(call: SystemCall) -> bool {
 /// Whether the thread is known to be in a call that writes a file from its memory.
 pub async fn writes(thread: u32) -> bool {
     system_call(thread).await.is_some_and(|call| WRITES.contains(&call.number))
-}
-
-/// Whether the thread is known to be in an `ftruncate` to this size, or in the like by io_uring.
-pub async fn truncates_to(thread: u32, size: u64) -> bool {
-    let call = system_call(thread).await;
-    call.is_some_and(|it| it.number == libc::SYS_ftruncate && it.arguments[1] == size)
-        || stacks::changes_attributes(thread)
 }
 
 /// Whether the thread is known to be asking for a lock that will be its process's own. It is `None` while

@@ -125,8 +125,10 @@ fn is_in_a_write(stack: &str) -> bool {
 
 /// Whether a program has asked for the change that the thread is waiting for. The kernel's own truncate,
 /// after a write that has failed, does not come this way.
-pub fn changes_attributes(thread: u32) -> bool {
-    stack_of_sleeper(thread).is_ok_and(|stack| stack.contains("notify_change"))
+pub async fn changes_attributes(thread: u32) -> bool {
+    let is_asked =
+        |stack: String| stack.contains("fuse_setattr") || stack.contains("notify_change");
+    stack_of_waiter(thread).await.is_some_and(is_asked)
 }
 
 /// Whether a thread at the read gate is in a `copy_file_range`. It is `None` until it is seen asleep there.

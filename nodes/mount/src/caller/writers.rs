@@ -1,21 +1,28 @@
-//! The call to which a piece of a write belongs: its own flags, and the rest of its bytes.
+//! The call to which a piece of a write belongs: its own flags, and whether it has more to come.
 //!
 //! Nothing is known of a write by io_uring. Its entry is the program's again once it is submitted, so
 //! whatever a ring shows may be of another call.
 
 use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use baton_fuse::Errno;
-use bytes::Bytes;
+use baton_fuse::{Piece, page_size};
+use tokio::time::timeout;
 
-use super::buffers::{IoCall, SUBMITTED_MAX, words_at};
-use super::{SystemCall, WRITES, memory, processes, stacks, system_call};
+use super::buffers::{SUBMITTED_MAX, words_at};
+use super::{SystemCall, stacks, system_call};
 use crate::threads::Pool;
 
-/// For a look into a caller's memory.
+/// For a look into a caller's memory, which may be a mapping of the very page that its write has locked.
 const MEMORY_PATIENCE: Duration = Duration::from_secs(10);
+/// A request has room for so many pages. No two of a vector's buffers share one.
+const PAGES_IN_A_REQUEST: usize = 256;
+const BYTES_IN_A_REQUEST: usize = 1 << 20;
+
+/// Whether Linux may have cut any call here. The page cache can cut one anywhere.
+pub fn may_be_cut(piece: &Piece) -> bool {
+    piece.is_cached || piece.data.len() >= PAGES_IN_A_REQUEST
+}
 
 /// A thread that is waiting for our answer to a piece of its write.
 #[derive(Clone, Copy)]
@@ -65,35 +72,26 @@ impl Writer {
             None => Appending::Unknown,
             Some(call) if call.number == libc::SYS_pwritev2 => Appending::by(call.arguments[5]),
             Some(call) if call.number == libc::SYS_io_submit => {
-                let found = self.look(move |memory| of_all_submitted(memory, call)).await;
+                let memory = format!("/proc/{}/mem", self.thread);
+                let look = move || of_all_submitted(&File::open(memory).ok()?, call);
+                let found = timeout(MEMORY_PATIENCE, Pool::Callers.run(look)).await;
                 found.ok().flatten().unwrap_or(Appending::Unknown)
             }
             Some(_) => Appending::AsOpened,
         }
     }
 
-    /// All that is being written, if the call begins with `piece` and has no more than `at_most`.
-    /// `None` too if Linux will stop short of some bytes, or they cannot be found.
-    ///
-    /// The caller's memory may be a mapping of the very page that the kernel has locked for this write,
-    /// and then cannot be read until we answer. That gives `EINTR`, since nothing has been written.
-    pub async fn whole(self, piece: (u64, Bytes), at_most: u64) -> Result<Option<Bytes>, Errno> {
-        let Some(call) = self.call else { return Ok(None) };
-        let is_plain = matches!(call.number, libc::SYS_write | libc::SYS_pwrite64);
-        if is_plain && call.arguments[2] == piece.1.len() as u64 {
-            return Ok(Some(piece.1));
-        }
-        let read = move |memory: &File| all_bytes((self.thread, memory), call, piece, at_most);
-        self.look(read).await
-    }
-
-    async fn look<T: Send + 'static>(
-        self,
-        look: impl FnOnce(&File) -> Option<T> + Send + 'static,
-    ) -> Result<Option<T>, Errno> {
-        let look = move || look(&File::open(format!("/proc/{}/mem", self.thread)).ok()?);
-        let found = tokio::time::timeout(MEMORY_PATIENCE, Pool::Callers.run(look)).await;
-        found.map_err(|_| Errno::INTR)
+    /// False only if the call's arguments show that the piece is its last.
+    pub fn may_go_on_after(self, piece: &Piece) -> bool {
+        let len = piece.data.len();
+        let buffers = match self.call.map(|it| (it.number, it.arguments[2] as usize)) {
+            Some((libc::SYS_write | libc::SYS_pwrite64, count)) => return count != len,
+            Some((libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2, count)) => count,
+            _ => len,
+        };
+        let pages_at_most = len / page_size() + 2 * buffers.min(len);
+        may_be_cut(piece)
+            && (piece.is_cached || pages_at_most >= PAGES_IN_A_REQUEST || len == BYTES_IN_A_REQUEST)
     }
 }
 
@@ -111,38 +109,4 @@ fn of_all_submitted(memory: &File, call: SystemCall) -> Option<Appending> {
     let list = words_at(memory, list, count, call.word).ok()?;
     let mut writes = list.into_iter().filter_map(of_a_write);
     writes.next().filter(|first| writes.all(|it| it == *first))
-}
-
-fn all_bytes(
-    (thread, memory): (u32, &File),
-    call: SystemCall,
-    (offset, piece): (u64, Bytes),
-    at_most: u64,
-) -> Option<Bytes> {
-    let call = IoCall::of(call).filter(|_| WRITES.contains(&call.number))?;
-    let buffers = call.buffers(memory, 0).ok()?;
-    let len = buffers.iter().try_fold(0u64, |sum, it| sum.checked_add(it.len))?;
-    if len == piece.len() as u64 {
-        return Some(piece);
-    } else if len > at_most
-        || offset.saturating_add(len) > file_size_limit(thread)?
-        || !memory::can_read(thread, &buffers)
-    {
-        return None;
-    }
-    let mut data = vec![0; len as usize];
-    for it in buffers {
-        memory.read_exact_at(&mut data[it.at as usize..][..it.len as usize], it.address).ok()?;
-    }
-    data.starts_with(&piece).then(|| data.into())
-}
-
-/// Linux ends the thread's writes there.
-fn file_size_limit(thread: u32) -> Option<u64> {
-    let limits = processes::read_about(thread, "limits")?;
-    let line = limits.lines().find_map(|line| line.strip_prefix("Max file size"))?;
-    match line.split_whitespace().next()? {
-        "unlimited" => Some(u64::MAX),
-        limit => limit.parse().ok(),
-    }
 }

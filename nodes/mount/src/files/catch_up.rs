@@ -15,11 +15,12 @@ use baton_protocol::{Id, Inode, Kind, Tick};
 use futures::future::select;
 use tokio::time::{sleep, timeout};
 
-use super::truncate::CORRECTION_PATIENCE;
 use super::{Files, OpenFile};
 use crate::convert::Result;
 use crate::kernel::LOCK_PATIENCE;
 
+/// How long a call waits for the kernel to give up an old size.
+pub(super) const CORRECTION_PATIENCE: Duration = Duration::from_millis(250);
 /// How often a catch-up looks whether a fetch is holding it up.
 const FETCH_LOOK_EVERY: Duration = Duration::from_millis(10);
 

@@ -1,86 +1,133 @@
 //! Keeps other mounts from appending between the pieces of one call.
 //!
 //! No piece is marked as the last. But the call has the inode's lock throughout, so the right to buffer
-//! is kept until somebody else has had that lock.
+//! is kept until somebody else has had that lock. Until then the piece that would follow counts as the
+//! call's next. If it begins another call, nobody else has changed the file in between.
 
-use std::pin::pin;
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use baton_client::File;
-use baton_fuse::NodeId;
+use baton_fuse::{NodeId, Piece};
 use baton_kernel_cache::duties::Driver;
 use parking_lot::Mutex;
-use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use rustc_hash::FxHashMap;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::sleep;
 
+use super::{Files, OpenFile};
+use crate::convert::Result;
 use crate::kernel::Caches;
 
-/// Each takes a thread. One is not enough, since it may have had the lock before the call began.
-const WAITS_MAX: usize = 8;
-/// How long a piece waits for another mount to be given its turn, in case it begins a call.
+/// Of a call's waits for the lock, each of which takes a thread.
+const WAITS_MAX: usize = 4;
+/// One call after another could keep other mounts out for ever. So this often, a piece waits for them to
+/// have their turn, in case it begins a call.
+const TURN_EVERY: Duration = Duration::from_millis(100);
 const TURN_PATIENCE: Duration = Duration::from_millis(20);
 
-#[derive(Default)]
 pub(super) struct LongAppends {
-    /// Has the waits for the lock give the right up at once.
-    let_go: watch::Sender<()>,
-    /// Until then the right is not kept, since another mount could not catch up without it.
-    gives_way_until: Mutex<Option<Instant>>,
+    caches: Arc<Caches>,
+    calls: Mutex<FxHashMap<NodeId, Call>>,
+}
+
+struct Call {
+    newest: Arc<Cut>,
+    waits: Arc<Semaphore>,
+    turn_is_due: Instant,
+    /// Other mounts are kept out while this lasts.
+    _alone: oneshot::Sender<()>,
+}
+
+/// The end of one piece, after which its call may go on.
+pub(super) struct Cut {
+    node: NodeId,
+    thread: u32,
+    offset: u64,
+}
+
+impl Cut {
+    fn after(node: NodeId, piece: &Piece) -> Arc<Cut> {
+        Arc::new(Cut { node, thread: piece.caller.thread, offset: piece.bytes().end })
+    }
 }
 
 impl LongAppends {
-    /// The wait for the end of the call in hand, during which other mounts are to be kept out. `None`
-    /// if there are enough of those, or if the others are to have their turn.
-    pub async fn wait_for_end(
-        &self,
-        file: &File,
-        node: NodeId,
-        caches: Arc<Caches>,
-    ) -> Option<impl Future<Output = ()> + use<>> {
-        let (LongAppends { let_go, gives_way_until }, began) = (self, Instant::now());
-        gives_way_until.lock().take_if(|until| *until <= began);
-        if self.gave_way() {
+    pub fn new(caches: Arc<Caches>) -> Arc<LongAppends> {
+        Arc::new(LongAppends { caches, calls: Mutex::default() })
+    }
+
+    /// `None` unless the piece goes on with a call that keeps others out.
+    pub async fn resume(self: &Arc<Self>, open: &OpenFile, piece: &Piece) -> Option<Arc<Cut>> {
+        let (node, is_due) = (open.node, self.calls.lock().get(&open.node)?.turn_is_due);
+        let gives_a_turn = is_due <= Instant::now();
+        if gives_a_turn {
+            give_a_turn(&open.file).await;
+        }
+        let mut calls = self.calls.lock();
+        let mut call = calls.remove(&node)?;
+        if (call.newest.thread, call.newest.offset) != (piece.caller.thread, piece.offset) {
             return None;
+        } else if gives_a_turn {
+            call.turn_is_due = Instant::now() + TURN_EVERY;
         }
-        // Otherwise one call after another could keep them out for ever.
-        while file.is_taking_pages_back() && began.elapsed() < TURN_PATIENCE {
-            sleep(Duration::from_millis(1)).await;
-        }
-        let mut told = (let_go.receiver_count() < WAITS_MAX).then(|| let_go.subscribe())?;
-        Some(async move {
-            tokio::select! {
-                () = Driver::pass_lock(&*caches, node) => {}
-                _ = told.changed() => {}
+        call.newest = Cut::after(node, piece);
+        Some(self.wait_for_end(calls.entry(node).or_insert(call)))
+    }
+
+    /// Only a wait that began under the newest piece proves anything. An older one may have had the lock before the call.
+    fn wait_for_end(self: &Arc<Self>, call: &Call) -> Arc<Cut> {
+        let (this, cut, waits) = (self.clone(), call.newest.clone(), call.waits.clone());
+        tokio::spawn(async move {
+            let _wait = waits.acquire().await;
+            if this.calls.lock().get(&cut.node).is_some_and(|it| Arc::ptr_eq(&it.newest, &cut)) {
+                Driver::pass_lock(&*this.caches, cut.node).await;
+                this.end_at(&cut);
             }
-        })
+        });
+        call.newest.clone()
     }
 
-    /// Whether other mounts may have been let in since the last piece.
-    pub fn gave_way(&self) -> bool {
-        self.gives_way_until.lock().is_some()
-    }
-
-    /// The piece in hand is the last of its call.
-    pub fn end(&self) {
-        self.let_go.send_replace(());
-    }
-
-    /// Runs a wait for other mounts to catch up. One may be unable to, because a page is locked
-    /// there whose fetch waits for the right. So that is given up before the shard stops waiting.
-    pub async fn giving_way<T>(&self, file: &File, wait: impl Future<Output = T>) -> T {
-        let (mut wait, read_lease) = (pin!(wait), file.read_lease());
-        while self.let_go.receiver_count() > 0 {
-            match timeout(read_lease * 3 / 4, &mut wait).await {
-                Ok(outcome) => return outcome,
-                Err(_) if file.is_taking_pages_back() => {
-                    *self.gives_way_until.lock() = Some(Instant::now() + 4 * read_lease);
-                    self.end();
-                    break;
-                }
-                Err(_) => {}
-            }
+    /// The call has no piece after this cut.
+    pub fn end_at(&self, cut: &Arc<Cut>) {
+        if let Entry::Occupied(call) = self.calls.lock().entry(cut.node)
+            && Arc::ptr_eq(&call.get().newest, cut)
+        {
+            call.remove();
         }
-        wait.await
+    }
+
+    /// Another kind of request has arrived for which the kernel holds the inode's lock.
+    pub fn heard_with_the_lock(&self, node: NodeId) {
+        self.calls.lock().remove(&node);
+    }
+}
+
+impl Files {
+    /// Keeps others out until the piece's call has ended.
+    pub(super) async fn begin_long_append(
+        self: &Arc<Self>,
+        open: &OpenFile,
+        piece: &Piece,
+    ) -> Result<Arc<Cut>> {
+        give_a_turn(&open.file).await;
+        let (alone, ended) = oneshot::channel();
+        self.keep_others_out(open, async { _ = ended.await }).await?;
+        let call = Call {
+            newest: Cut::after(open.node, piece),
+            waits: Arc::new(Semaphore::new(WAITS_MAX)),
+            turn_is_due: Instant::now() + TURN_EVERY,
+            _alone: alone,
+        };
+        let mut calls = self.long_appends.calls.lock();
+        Ok(self.long_appends.wait_for_end(calls.entry(open.node).insert_entry(call).get()))
+    }
+}
+
+async fn give_a_turn(file: &File) {
+    let began = Instant::now();
+    while file.is_taking_pages_back() && began.elapsed() < TURN_PATIENCE {
+        sleep(Duration::from_millis(1)).await;
     }
 }

@@ -56,6 +56,7 @@ use self::cached_writes::CachedWrites;
 pub use self::cached_writes::InHand;
 use self::deadlines::Deadlines;
 use self::erasures::Erasures;
+use self::long_appends::LongAppends;
 use self::mappings::Mappings;
 pub use self::open_file::{OpenFile, access};
 use self::revocations::Revocations;
@@ -74,6 +75,7 @@ pub struct Files {
     mappings: Arc<Mappings>,
     revocations: Arc<Revocations>,
     erasures: Arc<Erasures>,
+    long_appends: Arc<LongAppends>,
     cached_writes: CachedWrites,
     ring_readers: RingReaders,
     deadlines: Deadlines,
@@ -96,6 +98,7 @@ impl Files {
             mappings: Mappings::new(caches.clone(), options.mapped_bytes),
             revocations: Revocations::new(caches.clone()),
             erasures: Erasures::new(caches.clone()),
+            long_appends: LongAppends::new(caches.clone()),
             attrs: Attrs::new(client.clone(), caches.clone()),
             client,
             caches,
@@ -285,6 +288,9 @@ impl Files {
         let piece = if let Write(piece) = operation { Some(piece) } else { None };
         self.caches.hear_of_size(node, |size| size.heard_with_the_lock(piece.map(|it| it.offset)));
         self.erasures.heard_with_the_lock(node);
+        if piece.is_none() {
+            self.long_appends.heard_with_the_lock(node);
+        }
         if !piece.is_some_and(|it| it.is_cached) {
             self.end_other_writes(node);
         }

@@ -27,7 +27,6 @@ impl TrueOffset {
         self: &Arc<Self>,
         (probe, node): (&InodeProbe, NodeId),
         (piece, end): (&Piece, u64),
-        has_more_to_come: bool,
     ) {
         // Otherwise an earlier call's offset could be set over this one's.
         if end == piece.bytes().end && Arc::strong_count(self) == 1 {
@@ -35,16 +34,17 @@ impl TrueOffset {
         }
         let thread = piece.caller.thread;
         let descriptor = Writer::of(thread, piece.flags).await.moves_offset_of();
-        let Some(descriptor) = processes::process_of(thread).zip(descriptor) else { return };
-        self.end.store(end, SeqCst);
-        if has_more_to_come {
+        let Some((process, descriptor)) = processes::process_of(thread).zip(descriptor) else {
             return;
-        }
+        };
+        self.end.store(end, SeqCst);
         let (this, probe, (says, is_traced)) = (self.clone(), probe.clone(), oneshot::channel());
         drop(Pool::Own.run(move || {
             let set = move || {
                 let _setting = this.setting.lock();
-                _ = apart(|| probe.set_offset(descriptor, node, this.end.load(SeqCst)));
+                _ = apart(|| {
+                    probe.set_offset((process, thread), descriptor, node, this.end.load(SeqCst))
+                });
             };
             on_the_way_out(thread, || _ = says.send(()), set)
         }));

@@ -2,13 +2,11 @@
 
 use std::sync::Arc;
 
-use baton_client::{Access, File};
+use baton_client::{Access, File, Tenure};
 use baton_fuse::{Errno, NodeId};
 use baton_protocol::Tick;
-use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 
-use super::long_appends::LongAppends;
 use super::mappings::Mappable;
 use super::offsets::TrueOffset;
 use crate::convert::Result;
@@ -23,10 +21,8 @@ pub struct OpenFile {
     pub(super) creation: Mutex<Option<Creation>>,
     /// Those with which it was opened.
     pub(super) flags: i32,
-    appended: Mutex<Option<Appended>>,
-    /// The thread and the end of the last piece, unless it is known to have ended an append.
-    last_piece: Mutex<Option<((u32, u64), Made)>>,
-    pub(super) long_appends: LongAppends,
+    /// The last size that the kernel and the file were seen to agree on, and in which tenure.
+    pub(super) size_seen: Mutex<Option<(u64, Tenure)>>,
     pub(super) true_offset: Arc<TrueOffset>,
     /// The start of a stretch of cover with which the kernel had caught up before the next write began.
     pub(super) cover_start: Mutex<Tick>,
@@ -38,31 +34,6 @@ pub struct OpenFile {
 pub(super) struct Creation {
     pub dir: NodeId,
     pub thread: u32,
-}
-
-/// How a piece of a write was made.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Made {
-    AtItsOffset,
-    /// Which it left here.
-    AtTheEnd(u64),
-    /// At its offset, though it may be of an append that has more to come.
-    InDoubt,
-}
-
-/// The rest of an append that we have made whole, and whose further pieces the kernel has yet to send.
-struct Appended {
-    thread: u32,
-    /// Where the kernel will put the next piece, and where it is.
-    offset: u64,
-    landed: u64,
-    rest: Bytes,
-}
-
-impl Appended {
-    fn goes_on_with(&self, thread: u32, offset: u64, piece: &[u8]) -> bool {
-        (self.thread, self.offset) == (thread, offset) && self.rest.starts_with(piece)
-    }
 }
 
 pub fn access(flags: i32) -> Access {
@@ -79,9 +50,7 @@ impl OpenFile {
             mappable: None,
             creation: Mutex::default(),
             flags,
-            appended: Mutex::default(),
-            last_piece: Mutex::default(),
-            long_appends: LongAppends::default(),
+            size_seen: Mutex::default(),
             true_offset: Arc::default(),
             cover_start: Mutex::new(Tick(0)),
         }
@@ -115,43 +84,6 @@ impl OpenFile {
 
     pub(super) fn is_synchronous(&self) -> bool {
         self.flags & libc::O_DSYNC != 0
-    }
-
-    pub(super) fn note_appended(&self, thread: u32, (offset, landed): (u64, u64), rest: Bytes) {
-        *self.appended.lock() =
-            (!rest.is_empty()).then_some(Appended { thread, offset, landed, rest });
-    }
-
-    /// The thread's call may go on from `end`.
-    pub(super) fn note_piece(&self, thread: u32, end: u64, made: Made) {
-        *self.last_piece.lock() = Some(((thread, end), made));
-    }
-
-    /// How the last piece was made, if this one may be of the same call.
-    pub(super) fn take_piece_before(&self, thread: u32, offset: u64) -> Option<Made> {
-        let (end, made) = self.last_piece.lock().take()?;
-        (end == (thread, offset)).then_some(made)
-    }
-
-    pub(super) fn has_appended(&self, thread: u32, offset: u64, piece: &[u8]) -> bool {
-        self.appended.lock().as_ref().is_some_and(|it| it.goes_on_with(thread, offset, piece))
-    }
-
-    pub(super) fn expects_more_pieces(&self) -> bool {
-        self.appended.lock().is_some()
-    }
-
-    /// Where this piece is, if it has been appended already.
-    pub(super) fn take_appended(&self, thread: u32, offset: u64, piece: &[u8]) -> Option<u64> {
-        let is_next = |it: &Appended| it.goes_on_with(thread, offset, piece);
-        let Appended { landed, mut rest, .. } = self.appended.lock().take().filter(is_next)?;
-        rest.advance(piece.len());
-        self.note_appended(
-            thread,
-            (offset + piece.len() as u64, landed + piece.len() as u64),
-            rest,
-        );
-        Some(landed)
     }
 
     pub async fn seek(&self, offset: u64, whence: i32) -> Result<u64> {

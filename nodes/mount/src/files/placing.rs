@@ -2,6 +2,9 @@
 //!
 //! The kernel passes on `O_APPEND`, but not the flags of a call that override it. It only puts an append
 //! at the size that it remembers, cuts a long call into pieces, and marks none as the first or the last.
+//!
+//! Each piece is made by itself, whole or not at all, so the file gains just what the call returns.
+//! Other mounts are [kept out](super::long_appends) from between those of an append.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,21 +12,13 @@ use std::sync::Arc;
 use baton_client::{Error, Tenure};
 use baton_fuse::Errno;
 use baton_kernel_cache::duties::Driver;
-use baton_protocol::FLUSH_INLINE_MAX;
-use bytes::Bytes;
-use futures::future::OptionFuture;
 use tokio::time::timeout;
 
-use super::open_file::Made;
-use super::truncate::CORRECTION_PATIENCE;
+use super::catch_up::CORRECTION_PATIENCE;
+use super::long_appends::Cut;
 use super::{Files, OpenFile, Piece};
-use crate::caller::{Appending, Writer};
+use crate::caller::{Appending, Writer, may_be_cut};
 use crate::convert::Result;
-
-/// An append of up to this much is made at its first piece.
-const WHOLE_APPEND_MAX: u64 = 64 << 20;
-/// A request has room for so many of a vector's buffers, each of at least a byte.
-const BUFFERS_IN_A_REQUEST: usize = 256;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Place {
@@ -35,15 +30,13 @@ enum Place {
     Either,
 }
 
-/// What is to be written for a piece, and where.
+/// Where a piece is to be written.
 pub(super) struct Plan {
     place: Place,
-    /// The piece, and the rest of its append if that could be found.
-    data: Bytes,
     /// It may be of an append that has more to come.
     pub may_go_on: bool,
-    /// How the last piece was made, if this one may be of the same call.
-    before: Option<Made>,
+    /// Set if its call keeps other mounts out.
+    pub cut: Option<Arc<Cut>>,
 }
 
 impl Plan {
@@ -52,29 +45,17 @@ impl Plan {
     }
 }
 
-/// Whether Linux may have cut its call here. The page cache can cut one anywhere.
-fn may_be_cut(piece: &Piece) -> bool {
-    piece.is_cached || piece.data.len() >= BUFFERS_IN_A_REQUEST
-}
-
 fn is_by_an_appender(piece: &Piece) -> bool {
     piece.flags & libc::O_APPEND != 0
 }
 
 impl Files {
-    /// The caller is asked only if its flags could make a difference.
+    /// The caller is asked unless its flags could make no difference.
     pub(super) async fn plan_piece(&self, open: &OpenFile, piece: &Piece) -> Result<Plan> {
-        let before = open.take_piece_before(piece.caller.thread, piece.offset);
-        let alone = |place| Plan { place, data: piece.data.clone(), may_go_on: false, before };
-        let plan = if open.has_appended(piece.caller.thread, piece.offset, &piece.data) {
-            alone(Place::End)
-        } else if !is_by_an_appender(piece) && !self.may_be_an_append(open, piece, before) {
-            alone(Place::Offset)
-        } else if let Some(tenure) = open.file.ends_at(piece.offset).filter(|_| !may_be_cut(piece))
-        {
-            alone(Place::Both(tenure))
-        } else {
-            self.ask_for_plan(open, piece, before).await?
+        let cut = self.long_appends.resume(open, piece).await;
+        let plan = match open.file.ends_at(piece.offset).filter(|_| !may_be_cut(piece)) {
+            Some(tenure) => Plan { place: Place::Both(tenure), may_go_on: false, cut },
+            None => self.ask_for_plan(open, piece, cut).await?,
         };
         let needs_position = match plan.place {
             Place::End => false,
@@ -87,40 +68,39 @@ impl Files {
         Ok(plan)
     }
 
-    /// Whether an append could have this offset. Those of its later pieces count from the first,
-    /// wherever that has landed.
-    fn may_be_an_append(&self, open: &OpenFile, piece: &Piece, before: Option<Made>) -> bool {
-        matches!(before, Some(Made::AtTheEnd(_)))
-            || self.caches.size(open.node, |size| {
-                size.may_be_believed(piece.offset)
-                    || before == Some(Made::InDoubt) && size.may_go_on_at(piece.offset)
-            })
-    }
-
-    /// Other mounts could append between the pieces of an append that has been cut, so the first piece
-    /// brings the rest along. The rest of a later one would land beyond the call's end.
     async fn ask_for_plan(
         &self,
         open: &OpenFile,
         piece: &Piece,
-        before: Option<Made>,
+        cut: Option<Arc<Cut>>,
     ) -> Result<Plan> {
         let writer = Writer::of(piece.caller.thread, piece.flags).await;
+        // The offsets of its later pieces count from the first, wherever that has landed.
+        let may_be_an_append =
+            cut.is_some() || self.caches.size(open.node, |it| it.may_be_believed(piece.offset));
         let place = match (writer.appends().await, is_by_an_appender(piece)) {
             (Appending::Overridden(true), _) | (Appending::AsOpened, true) => Place::End,
             (Appending::Overridden(false), _) | (Appending::AsOpened, false) => Place::Offset,
-            (Appending::Unknown, true) if self.may_be_an_append(open, piece, before) => Place::End,
-            (Appending::Unknown, true) => Place::Offset,
-            (Appending::Unknown, false) => Place::Either,
+            (Appending::Unknown, true) if may_be_an_append => Place::End,
+            (Appending::Unknown, false) if may_be_an_append => Place::Either,
+            (Appending::Unknown, _) if self.is_borne_out(open, piece.offset).await? => {
+                Place::Offset
+            }
+            (Appending::Unknown, _) => Place::Either,
         };
-        let may_go_on = place != Place::Offset && may_be_cut(piece);
-        let plan = Plan { place, data: piece.data.clone(), may_go_on, before };
-        if !may_go_on || place != Place::End {
-            return Ok(plan);
-        }
-        let at_most = if before.is_none() { WHOLE_APPEND_MAX } else { 0 };
-        let whole = writer.whole((piece.offset, piece.data.clone()), at_most).await?;
-        Ok(Plan { may_go_on: whole.is_none(), data: whole.unwrap_or(plan.data), ..plan })
+        Ok(Plan { place, may_go_on: place != Place::Offset && writer.may_go_on_after(piece), cut })
+    }
+
+    /// By our account the kernel has had another size than this offset. No bytes are replaced on that alone, so
+    /// this looks at its size. Once that was the file's own, it serves until the file is resized or shared.
+    async fn is_borne_out(&self, open: &OpenFile, offset: u64) -> Result<bool> {
+        let seen = *open.size_seen.lock();
+        let size = match seen.filter(|(size, tenure)| open.file.ends_at(*size) == Some(*tenure)) {
+            Some((size, _)) => size,
+            None => self.caches.believed_size(open.node).await.ok_or(Errno::IO)?,
+        };
+        *open.size_seen.lock() = Some(size).zip(open.file.ends_at(size));
+        Ok(size != offset && self.caches.size(open.node, |it| it.may_be_believed(size)))
     }
 
     /// Returns where the piece has landed.
@@ -128,61 +108,32 @@ impl Files {
         self: &Arc<Self>,
         open: &OpenFile,
         piece: &Piece,
-        mut plan: Plan,
+        plan: &mut Plan,
     ) -> Result<Range<u64>> {
-        let Piece { caller, offset, .. } = *piece;
+        let Piece { caller, offset, ref data, .. } = *piece;
         if piece.drop_setid {
             open.file.check_generation()?;
             self.attrs.drop_setid(open.file.id(), caller, true).await?;
         }
-        let at = |start: u64| start..start + piece.data.len() as u64;
-        if let Some(landed) = open.take_appended(caller.thread, offset, &piece.data) {
-            return Ok(at(landed));
-        }
         if let Place::Both(tenure) = plan.place {
-            if open.file.write_in(tenure, offset, plan.data).await? {
-                return Ok(at(offset));
+            if open.file.write_in(tenure, offset, data.clone()).await? {
+                return Ok(piece.bytes());
             }
-            plan = self.ask_for_plan(open, piece, plan.before).await?;
+            *plan = self.ask_for_plan(open, piece, plan.cut.clone()).await?;
         }
-        let Plan { place, data, may_go_on, before } = plan;
-        let must_follow = before.filter(|_| place == Place::End && open.long_appends.gave_way());
-        if may_go_on
-            && let Some(ended) =
-                open.long_appends.wait_for_end(&open.file, open.node, self.caches.clone()).await
-        {
-            self.keep_others_out(open, ended).await?;
+        if plan.may_go_on && plan.cut.is_none() {
+            plan.cut = Some(self.begin_long_append(open, piece).await?);
         }
-        // Meanwhile no other mount changes the file.
-        let must_be_alone = place == Place::Either
-            || must_follow.is_some()
-            || place == Place::End && data.len() > FLUSH_INLINE_MAX as usize;
-        let _alone =
-            OptionFuture::from(must_be_alone.then(|| open.file.cover_pages())).await.transpose()?;
-        // Another mount has appended since the last piece, so the call ends with a short count.
-        if let Some(Made::AtTheEnd(end)) = must_follow
-            && open.file.attr().await?.value.size != end
-        {
-            return Err(Errno::INTR.into());
-        }
-        if place == Place::Either {
+        let _alone;
+        if plan.place == Place::End {
+            let start = open.file.append(data.clone()).await?;
+            return Ok(start..start + data.len() as u64);
+        } else if plan.place == Place::Either {
+            _alone = open.file.cover_pages().await?;
             self.check_right_for_both(open, piece).await?;
         }
-        let note = |made| open.note_piece(caller.thread, piece.bytes().end, made);
-        if place != Place::End {
-            open.file.write(offset, data).await?;
-            if may_be_cut(piece) {
-                note(if may_go_on { Made::InDoubt } else { Made::AtItsOffset });
-            }
-            return Ok(at(offset));
-        }
-        let landed = at(open.file.append(data.clone()).await?);
-        if may_go_on {
-            note(Made::AtTheEnd(landed.end));
-        }
-        let rest = data.slice(piece.data.len()..);
-        open.note_appended(caller.thread, (piece.bytes().end, landed.end), rest);
-        Ok(landed)
+        open.file.write(offset, data.clone()).await?;
+        Ok(piece.bytes())
     }
 
     /// For a write that may be an append, while no other mount changes the file. It fails unless its
@@ -206,7 +157,7 @@ impl Files {
         if !must_end_first {
             _ = timeout(CORRECTION_PATIENCE, correcting).await;
         }
-        let may_succeed = self.caches.size(node, |believed| believed.refuse_truncate(piece.offset));
+        let may_succeed = self.caches.size(node, |believed| believed.refuse_write(piece.offset));
         // Only a smaller size can be kept from the kernel for good.
         Err(if may_succeed || has_grown { Errno::INTR } else { Errno::AGAIN }.into())
     }

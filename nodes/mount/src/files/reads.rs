@@ -198,10 +198,6 @@ impl Files {
     /// Finds data or a hole. What a mapping has stored into a hole is data.
     pub async fn seek(&self, open: &OpenFile, offset: u64, whence: i32) -> Result<u64> {
         self.follow_stores(open.node).await;
-        // The last hole shows the size, as a `stat` does. If this fails, the seek commits instead.
-        if whence == libc::SEEK_HOLE && self.client.is_dirty(open.file.id()) {
-            self.client.prepare_to_show(open.file.id()).await.ok();
-        }
         open.seek(offset, whence).await
     }
 }

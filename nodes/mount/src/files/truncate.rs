@@ -1,7 +1,6 @@
 //! Changes of attributes, which concern open files when they set the size.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use baton_client::{Attr, Leased};
 use baton_fuse::{Caller, Errno, HandleId, NodeId, SetAttr};
@@ -11,12 +10,9 @@ use tokio::time::timeout;
 
 use super::Files;
 use super::erasures::Eraser;
-use crate::caller;
+use crate::caller::stacks;
 use crate::convert::Result;
 use crate::kernel::LOCK_PATIENCE;
-
-pub(super) const CORRECTION_PATIENCE: Duration = Duration::from_millis(250);
-const RAISING_ATTEMPTS: usize = 64;
 
 impl Files {
     pub async fn setattr(
@@ -40,15 +36,13 @@ impl Files {
         };
         if asked.handle.is_none() {
             self.refuse_if_running(node).await?;
+        } else if !stacks::changes_attributes(caller.thread).await {
+            // After a failed asynchronous write the kernel truncates the file to the size that it believes,
+            // which may be older than another mount's data. It ignores our answer.
+            return Err(Errno::IO.into());
         }
         let _transfer = self.caches.busy(node, Busy::Truncate);
         let truncate = async {
-            if asked.handle.is_some()
-                && self.caches.size(node, |believed| believed.may_be_believed(size))
-                && !caller::truncates_to(caller.thread, size).await
-            {
-                return self.possible_rollback((node, id), size).await;
-            }
             let attr = change().await?;
             self.drop_page_to_be_cut(node, size).await;
             self.client.let_others_catch_up(id).await?;
@@ -105,43 +99,5 @@ impl Files {
             if attr.value.size == 0 { Ok(attr) } else { Err(Errno::IO.into()) }
         };
         self.mappings.truncating(node, look).await
-    }
-
-    /// After a failed asynchronous write the kernel truncates the file to the size that it believes,
-    /// which may be older than another mount's data. The request is that of `ftruncate`. So unless
-    /// the file has that size anyway, we fail. A rollback ignores that, and a program can try again.
-    async fn possible_rollback(&self, (node, id): (NodeId, Id), size: u64) -> Result<Leased<Attr>> {
-        // A write that a refusing store has failed may yet be made, and must not come after a success.
-        self.client.wait_for_owners_log(id).await?;
-        let attr = self.client.getattr_for_reading(id).await?;
-        if attr.value.size == size {
-            return Ok(attr);
-        }
-        // Once the kernel believes another size, the next try cannot be a rollback. It hears of a
-        // smaller one only after we have answered. A greater one serves
-        // as well, but could show zeros to a reader, so it is for files that nobody is reading.
-        let (caches, inode, has_grown) =
-            (self.caches.clone(), attr.value.clone(), attr.value.size > size);
-        let shortens = !has_grown && caches.pages(node, |it| it.is_open());
-        let correcting = tokio::spawn(async move {
-            if has_grown {
-                // Any other answer about the file keeps a notice from counting.
-                for _ in 0..RAISING_ATTEMPTS {
-                    caches.show_new_bytes(node, &inode).await;
-                }
-            } else if shortens {
-                caches.prepare_to_read(node, &inode).await;
-                caches.rule_out_old_sizes(node, Duration::ZERO).await;
-            } else {
-                caches.overshoot(node, size).await;
-            }
-        });
-        // A dirty page in the way stays until we have answered.
-        if !shortens {
-            let _ = timeout(CORRECTION_PATIENCE, correcting).await;
-        }
-        // Most languages make a call again by themselves after `EINTR`.
-        let may_succeed = self.caches.size(node, |believed| believed.refuse_truncate(size));
-        Err(if may_succeed { Errno::INTR } else { Errno::AGAIN }.into())
     }
 }

@@ -31,8 +31,7 @@ impl Files {
         let (filled, mut lent) = (piece.offset.next_multiple_of(page)..end / page * page, None);
         let transfer = || self.caches.transfer((node, Transit::Write), filled.clone(), last_page);
         let _transfer = piece.is_cached.then(transfer);
-        let plan = self.plan_piece(open, piece).await;
-        let is_last = !plan.as_ref().is_ok_and(|it| it.may_go_on);
+        let mut plan = self.plan_piece(open, piece).await;
         let has_its_place = plan.as_ref().is_ok_and(Plan::is_at_its_offset);
         let changing = self.caches.writing(node).await;
         // The pages that it has filled can be stored into, and so need the right to buffer.
@@ -42,7 +41,7 @@ impl Files {
                     lent = Some(open.file.cover_pages().await?);
                     self.set_deadline(open);
                 }
-                self.write_piece(open, piece, plan?).await
+                self.write_piece(open, piece, plan.as_mut().map_err(|why| *why)?).await
             });
             match cached {
                 Some(cached) => {
@@ -64,8 +63,10 @@ impl Files {
             self.caches.drop_around_fetches(node, filled).await;
         }
         drop(lent);
-        if is_last || landed.is_err() {
-            open.long_appends.end();
+        if let Ok(Plan { cut: Some(cut), may_go_on, .. }) = &plan
+            && (!may_go_on || landed.is_err())
+        {
+            self.long_appends.end_at(cut);
         }
         if landed.is_err() {
             self.caches.size(node, Size::write_failed);
@@ -76,15 +77,12 @@ impl Files {
         }
         drop(changing);
         self.note_cover(open);
-        let finish = async {
-            // The kernel follows up with an `fsync` only if the handle uses its pages.
-            match piece.flags & libc::O_DSYNC != 0 {
-                true if open.is_direct => self.sync_with_stores(open).await,
-                true => Ok(()),
-                false => Ok(open.file.show_to_watchers().await?),
-            }
+        // The kernel follows up with an `fsync` only if the handle uses its pages.
+        let mut finished = match piece.flags & libc::O_DSYNC != 0 {
+            true if open.is_direct => self.sync_with_stores(open).await,
+            true => Ok(()),
+            false => open.file.show_to_watchers().await.map_err(Into::into),
         };
-        let mut finished = open.long_appends.giving_way(&open.file, finish).await;
         let may_go_on = has_its_place && end % page == 0;
         if let Some(cached) = cached.filter(|_| may_go_on && finished.is_ok()) {
             finished = self.prepare_for_copy(open, cached).await;
@@ -93,8 +91,7 @@ impl Files {
             self.caches.drop_under_a_write(node, piece.bytes()).await;
         }
         finished?;
-        let (file, has_more) = ((&self.caches.inode_probe, node), open.expects_more_pieces());
-        open.true_offset.follow(file, (piece, landed.end), has_more).await;
+        open.true_offset.follow((&self.caches.inode_probe, node), (piece, landed.end)).await;
         Ok(())
     }
 

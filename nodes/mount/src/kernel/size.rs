@@ -65,8 +65,8 @@ impl Caches {
         }
     }
 
-    /// Passes the inode's lock, so that a truncate to a size which the kernel no longer believes cannot be a
-    /// rollback. Its holder may be waiting for our caller, so this waits only while none has a request in hand.
+    /// Passes the inode's lock, so that a write at a size which the kernel no longer believes cannot be an
+    /// append. Its holder may be waiting for our caller, so this waits only while none has a request in hand.
     pub async fn rule_out_old_sizes(self: &Arc<Self>, node: NodeId, patience: Duration) {
         let passed = async {
             // A pass that is under way may have begun before the size was set.
@@ -237,14 +237,6 @@ impl Caches {
         }
     }
 
-    /// Makes the kernel believe a greater size than this, whatever the file's is, until it next asks.
-    pub async fn overshoot(self: &Arc<Self>, node: NodeId, size: u64) {
-        self.notify_from(Pool::Pages, node, move |it| it.lengthen(node, (u64::MAX, size + 1)))
-            .await;
-        // The last page is padded with zeros. If it is dirty, it stays until the caller has answered.
-        self.try_to_drop_pages(node, Duration::ZERO).await;
-    }
-
     /// Makes the kernel believe that the file is at least this long, for the sake of its mappings. No
     /// page below `end` may be padded with zeros, but the last may be locked until the caller answers.
     ///
@@ -276,7 +268,7 @@ impl Caches {
     }
 
     /// Where the kernel ends a read. This waits for no page, so the caller may have some locked.
-    pub(super) async fn believed_size(self: &Arc<Self>, node: NodeId) -> Option<u64> {
+    pub async fn believed_size(self: &Arc<Self>, node: NodeId) -> Option<u64> {
         let caches = self.clone();
         let look = move || Some(caches.visit(node, |it| it.believed()).ok()?.stx_size);
         Pool::Looks.run(look).await
