@@ -126,13 +126,7 @@ impl Drop for Cursor {
 
 impl Pool {
     /// Reads up to `len` bytes, and the size of the same state of the object.
-    pub async fn read(
-        &self,
-        key: &str,
-        offset: u64,
-        len: usize,
-        flags: c_int,
-    ) -> io::Result<Outcome> {
+    pub async fn read(&self, key: &str, offset: u64, len: usize) -> io::Result<Outcome> {
         let (api, name) = (self.api, CString::new(key)?);
         // SAFETY: everything that librados writes to is inside `pending`.
         self.submit(key, Vec::with_capacity(len), |io, completion, pending| unsafe {
@@ -144,7 +138,7 @@ impl Pool {
                 let filled = &raw mut (*pending).bytes_read;
                 (api.read_op_read)(op, offset, len, buffer, filled, null_mut());
             }
-            let code = (api.aio_read_op_operate)(op, io, completion, name.as_ptr(), flags);
+            let code = (api.aio_read_op_operate)(op, io, completion, name.as_ptr(), 0);
             (api.release_read_op)(op);
             code
         })

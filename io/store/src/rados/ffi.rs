@@ -14,8 +14,6 @@ type Text = *const c_char;
 pub const CREATE_IF_ABSENT: c_int = 0;
 pub const CREATE_EXCLUSIVE: c_int = 1;
 pub const EQUALS: u8 = 1;
-/// Read from any replica, and not only from the primary.
-pub const BALANCE_READS: c_int = 1;
 /// On a full pool, fail instead of waiting for room.
 pub const FULL_TRY: c_int = 64;
 /// On a full pool, write into the margin that Ceph keeps for metadata servers.

@@ -20,7 +20,6 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use baton_protocol::WINDOW;
 use futures::{StreamExt, TryStreamExt, future::ready, stream};
 use serde_json::Value;
 use tokio::time::{Instant, sleep, timeout};
@@ -34,7 +33,7 @@ use crate::backend::{SILENCE, failure, if_present, on_a_thread, unavailable};
 use crate::lanes::Lanes;
 use crate::url::PoolUrl;
 use crate::{
-    Condition, Hedger, Listed, Listing, OpenError, Share, Store, StoreError, StoreOp, StoreReply,
+    Condition, Listed, Listing, OpenError, Share, Store, StoreError, StoreOp, StoreReply,
     StoreResult, Tour, Usage, Version, key,
 };
 
@@ -43,9 +42,6 @@ const LANE_WIDTH: usize = 128;
 const FIGURES: Duration = Duration::from_millis(250);
 /// Its length is the tally of [`pace`]. It lies with the blocks, and is no key of the store.
 const TALLY: &str = "data/tally";
-/// No read of a block is late sooner, and it gets as much again for each MiB.
-const LATE_READ: Duration = Duration::from_millis(30);
-const READS_MAX: u32 = 8;
 const LIST_BATCH: usize = 1024;
 const SIZES_IN_FLIGHT: usize = 64;
 
@@ -58,7 +54,6 @@ pub struct Rados {
     pace: Mutex<Pace>,
     has_had_figures: AtomicBool,
     segments: Segments,
-    reads: Hedger,
 }
 
 impl Rados {
@@ -71,17 +66,8 @@ impl Rados {
         let segments = Segments::new(pool);
         let canary = format!("probe/{:x}", fastrand::u64(..));
         let pace = Mutex::new(Pace::new(Instant::now()));
-        let (has_had_figures, reads) = (false.into(), Hedger::new(LATE_READ, LANE_WIDTH as u32));
-        Ok(Self {
-            pool,
-            name: url.pool.clone(),
-            canary,
-            pace,
-            has_had_figures,
-            lanes,
-            segments,
-            reads,
-        })
+        let has_had_figures = false.into();
+        Ok(Self { pool, name: url.pool.clone(), canary, pace, has_had_figures, lanes, segments })
     }
 
     pub fn site(&self) -> String {
@@ -91,17 +77,10 @@ impl Rados {
     /// librados wants the buffer before we know the size, so we guess, and read again if need be.
     async fn read(&self, key: &str, offset: u64, len: u64) -> io::Result<StoreReply> {
         let mut room = len.min(if key::is_block(key) { 5 << 20 } else { 1 << 20 });
-        // A block never changes, so any replica that has it is right, and a texture that a whole
-        // farm wants is served by three daemons. That it is missing, only the primary may say.
-        let mut flags = if !key::may_use_reserve(key) { ffi::BALANCE_READS } else { 0 };
         loop {
-            let read = self.pool.read(key, offset, room as usize, flags).await;
-            let Some(mut read) = if_present(read)? else {
-                if std::mem::take(&mut flags) == 0 {
-                    return Ok(StoreReply::Missing);
-                }
-                continue;
-            };
+            // Only the primary is asked. It mends a copy that has rotted, where a replica of Ceph 16 aborts.
+            let read = self.pool.read(key, offset, room as usize).await;
+            let Some(mut read) = if_present(read)? else { return Ok(StoreReply::Missing) };
             let wanted = len.min(read.size.saturating_sub(offset));
             if wanted <= room {
                 read.body.shrink_to_fit();
@@ -121,7 +100,7 @@ impl Rados {
         let marks = vec![0; self.pace().marks_for(bytes) as usize];
         if !marks.is_empty() {
             self.pool.write(TALLY, Write::Append(&marks), ffi::FULL_TRY).await?;
-            let length = self.pool.read(TALLY, 0, 0, 0).await?.size;
+            let length = self.pool.read(TALLY, 0, 0).await?.size;
             self.pace().tallied(Instant::now(), length);
             if length > TALLY_MAX {
                 self.pool.write(TALLY, Write::Remove, ffi::EVEN_IF_FULL).await?;
@@ -224,10 +203,7 @@ impl Store for Rados {
         if !reads_a_block {
             return unless_silent(self.carry_out(op, record)).await;
         }
-        // Each attempt goes to a replica that librados draws.
-        let len = if let StoreOp::GetRange { len, .. } = op { len.min(WINDOW) } else { WINDOW };
-        let limits = (READS_MAX, LATE_READ.mul_f64(len as f64 / f64::from(1 << 20)));
-        self.reads.run(limits, |_| self.carry_out(op.clone(), None)).await
+        self.carry_out(op, None).await
     }
 
     fn tour(&self, prefix: &str, from: &str, share: Share) -> Tour {
@@ -256,7 +232,7 @@ impl Store for Rados {
                 if segments::is_segment(&name) {
                     return segments::list(pool, &name).await;
                 }
-                let read = if_present(pool.read(&name, 0, 0, 0).await).map_err(failure)?;
+                let read = if_present(pool.read(&name, 0, 0).await).map_err(failure)?;
                 Ok(Vec::from_iter(read.map(|read| Listed { key: name, size: read.size })))
             })
             .try_buffer_unordered(SIZES_IN_FLIGHT)

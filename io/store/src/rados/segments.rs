@@ -200,7 +200,7 @@ impl Segments {
 
 /// Most do not exist, and to look costs RADOS far less than a removal that fails.
 async fn trim_spare(pool: &Pool, segment: String, keys: &[CString]) -> io::Result<()> {
-    if if_present(pool.read(&segment, 0, 0, 0).await)?.is_some() {
+    if if_present(pool.read(&segment, 0, 0).await)?.is_some() {
         if_present(trim(pool, &segment, keys).await)?;
     }
     Ok(())
