@@ -10,7 +10,7 @@ use anyhow::{Context, bail, ensure};
 use baton_net::security::Authority;
 use baton_protocol::{Identity, ShardId, Sites};
 use baton_shard::{Claim, Inventory};
-use baton_store::{Condition, Owner, Store, StoreError, StoreOp, StoreReply};
+use baton_store::{Owner, Store, StoreError, StoreOp, StoreReply};
 use futures::{StreamExt, TryStreamExt};
 
 use crate::{Roster, Superblock, credentials, guard, namesakes, objects, ownership};
@@ -131,7 +131,7 @@ pub async fn adopt(url: &str, is_in_place: bool) -> anyhow::Result<()> {
     let (past, is_unadopted) = (lineage(old.id, &old.earlier), false);
     let new = Superblock { id, generation, earlier: past, sites, is_unadopted, ..old };
     let owner = ownership::owner_for(&new, url, earlier)?;
-    objects::put(store, Owner::KEY, &owner, Condition::Always).await?;
+    objects::replace(store, Owner::KEY, &owner).await?;
     tokio::time::sleep(guard::TRUST).await;
 
     // The log would grow into these, and replay them.
@@ -139,14 +139,14 @@ pub async fn adopt(url: &str, is_in_place: bool) -> anyhow::Result<()> {
     delete(store, self::anchors(store).await?.into_iter().map(|(key, _)| key).collect()).await?;
     delete(store, ends.into_iter().map(|(key, _)| key).chain([namesakes::KEY.into()]).collect())
         .await?;
-    objects::put(store, credentials::KEY, &Authority::new(new.id)?, Condition::Always).await?;
+    objects::replace(store, credentials::KEY, &Authority::new(new.id)?).await?;
     let forget_addresses = |roster: &mut Roster| {
         roster.gateways.clear();
         roster.servers.iter_mut().for_each(|server| server.address.clear());
         Ok(())
     };
     Roster::update(store, forget_addresses).await?;
-    Ok(objects::put(store, crate::superblock::KEY, &new, Condition::Always).await?)
+    Ok(objects::replace(store, crate::superblock::KEY, &new).await?)
 }
 
 /// `Ok` if the metadata is a state, past or present, of the file system whose blocks these are.

@@ -81,6 +81,22 @@ pub async fn get<T: Object>(store: &dyn Store, key: &str) -> anyhow::Result<Opti
     }
 }
 
+/// Replaces whatever is there. Unlike a put without a condition, no late copy of it can undo a later change.
+/// For that, the object must never have had this value.
+pub async fn replace<T: Object>(store: &dyn Store, key: &str, value: &T) -> Result<(), StoreError> {
+    loop {
+        let when = match execute(store, StoreOp::Get { key: key.into() }).await? {
+            StoreReply::Found { body, .. } if body == value.seal(key) => return Ok(()),
+            StoreReply::Found { version, .. } => Condition::Matches(version),
+            _ => Condition::Absent,
+        };
+        match put(store, key, value, when).await {
+            Err(StoreError::Lost) => {}
+            result => return result,
+        }
+    }
+}
+
 pub async fn put<T: Object>(
     store: &dyn Store,
     key: &str,

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use baton_protocol::{ShardId, Timestamp, codec};
-use baton_shard::Task;
+use baton_protocol::{Id, ShardId, Timestamp, codec};
+use baton_shard::{Action, Task};
 use baton_store::{Condition, Store, StoreError, StoreOp, StoreReply};
 use serde::{Deserialize, Serialize};
 
@@ -66,11 +66,22 @@ impl Strikes {
         strikes.retain(|strike| !withdrawn.contains(&strike.number));
         strikes.extend(new);
         strikes.drain(..strikes.len().saturating_sub(STRIKES_MAX));
-        objects::put(store, &key(shard), &Strikes(strikes), when).await
+        objects::put(store, &key(shard), &Strikes::unlike_any_before(strikes), when).await
     }
 
+    /// The object stays, since a late copy of the write that created it would bring its strikes back.
     pub async fn clear(store: &dyn Store, shard: ShardId) -> Result<(), StoreError> {
-        objects::execute(store, StoreOp::Delete { key: key(shard) }).await.map(drop)
+        objects::replace(store, &key(shard), &Strikes::unlike_any_before(Vec::new())).await
+    }
+
+    /// On S3 a version is a hash of the contents, so a list that came back would let in a late swap. Each
+    /// therefore has one strike with a new number, which expired long ago.
+    fn unlike_any_before(mut strikes: Vec<Strike>) -> Strikes {
+        let (at, task) =
+            (Timestamp(0), Task { action: Action::Maintain, target: Id::ROOT, call: None });
+        strikes.retain(|strike| strike.at != at);
+        strikes.push(Strike { number: fastrand::u64(..), task, at, is_proven: false });
+        Strikes(strikes)
     }
 
     /// The tasks that must not be tried now. A strike from a clock that was far ahead has expired too.
@@ -93,10 +104,24 @@ impl Strikes {
 
 #[cfg(test)]
 mod tests {
-    use baton_protocol::Id;
-    use baton_shard::Action;
-
     use super::*;
+
+    #[tokio::test]
+    async fn no_list_of_strikes_comes_back() {
+        let (directory, shard) = (tempfile::tempdir().unwrap(), ShardId(0));
+        let store = &*baton_store::create(directory.path().to_str().unwrap()).await.unwrap();
+        let body = async || match store.execute(StoreOp::Get { key: key(shard) }).await.unwrap() {
+            StoreReply::Found { body, .. } => Some(body),
+            _ => None,
+        };
+        let mut seen = std::collections::BTreeSet::from([body().await]);
+        for _ in 0..3 {
+            Strikes::replace(store, shard, &[], None).await.unwrap();
+            assert!(seen.insert(body().await));
+            Strikes::clear(store, shard).await.unwrap();
+            assert!(seen.insert(body().await));
+        }
+    }
 
     #[test]
     fn a_strike_expires() {

@@ -89,7 +89,7 @@ impl Roster {
             if after == before {
                 return Ok(after);
             }
-            after.revision += 1;
+            after.revision = before.revision + 1;
             match objects::put(store, KEY, &after, Condition::Matches(version)).await {
                 Ok(()) => return Ok(after),
                 Err(StoreError::Lost) => {}
@@ -155,6 +155,9 @@ impl Roster {
     }
 
     pub(crate) fn obey(&mut self, order: &Order) -> anyhow::Result<()> {
+        // It is written even if it changes nothing else. A contrary order that has failed may still be
+        // on its way to the store, and must find the roster changed.
+        self.revision += 1;
         let Roster { servers, orders, level, trial, .. } = self;
         let name = |shard: ShardId| match servers.iter().find(|it| it.shard == shard) {
             Some(server) => Ok(&server.name),

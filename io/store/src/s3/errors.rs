@@ -58,6 +58,8 @@ pub fn failure(error: Error) -> StoreError {
         // The quota that a 429 speaks of is one of requests.
         (Some(status), _) if status == 507 || is_full && status != 429 => StoreError::Full,
         (_, code) if PASSING.contains(&code) => StoreError::Unavailable(why),
+        // So says a web server that stands in for the store, to anything but a read.
+        (Some(405), "") => StoreError::Unavailable(why),
         (Some(status), code) if is_lasting(status) || code == "NoSuchBucket" => {
             StoreError::Refused(if said.is_empty() { why } else { said })
         }
@@ -91,6 +93,10 @@ fn cause<T: std::error::Error + 'static>(error: &Error) -> Option<&T> {
 
 /// Of the XML in the server's answer.
 fn field<'a>(error: &'a Error, name: &str) -> Option<&'a str> {
-    let (_, rest) = cause::<RetryError>(error)?.body()?.split_once(&format!("<{name}>"))?;
+    element(cause::<RetryError>(error)?.body()?, name)
+}
+
+pub fn element<'a>(xml: &'a str, name: &str) -> Option<&'a str> {
+    let (_, rest) = xml.split_once(&format!("<{name}>"))?;
     Some(rest.split_once(&format!("</{name}>"))?.0)
 }

@@ -1,6 +1,8 @@
 //! A store in an S3 bucket. A version is an ETag.
 
+mod answers;
 mod errors;
+mod http;
 mod room;
 mod settings;
 mod tour;
@@ -11,13 +13,14 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::ready};
 use object_store::aws::AmazonS3;
-use object_store::client::{HttpConnector, ReqwestConnector};
+use object_store::client::HttpClient;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
     Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion,
 };
 
+use self::answers::{Given, OwnAnswers};
 use self::errors::{failure, says, status};
 use self::room::{Quota, Room};
 use self::settings::Settings;
@@ -32,6 +35,7 @@ const LANE_WIDTH: usize = 64;
 /// The pauses before a failed request is sent again.
 const RETRIES: [Duration; 3] =
     [Duration::from_millis(5), Duration::from_millis(50), Duration::from_millis(500)];
+const SLOW_BODY: Duration = Duration::from_secs(1);
 
 pub struct S3 {
     bucket: PrefixStore<AmazonS3>,
@@ -64,11 +68,14 @@ impl S3 {
 
     fn connect(url: &BucketUrl, endpoint: Option<&str>) -> Result<Self, String> {
         let Settings { builder, http, endpoint, quotas } = Settings::of(url, endpoint)?;
-        let http = ReqwestConnector::default().connect(&http).map_err(|e| e.to_string())?;
+        let http = OwnAnswers::over(HttpClient::new(http));
         // We retry ourselves, since only we can keep "full" from hiding an earlier unknown outcome.
         let once = RetryConfig { max_retries: 0, ..RetryConfig::default() };
+        let builder = builder.with_retry(once);
+        let keys = builder.clone().build().map_err(|it| it.to_string())?.credentials().clone();
         let bucket = builder
-            .with_retry(once)
+            .with_credentials(keys)
+            .with_http_connector(Given(http.clone()))
             .with_disable_bulk_delete(true)
             .build()
             .map_err(|error| error.to_string())?;
@@ -102,7 +109,21 @@ impl S3 {
     async fn get(&self, path: &Path, options: GetOptions) -> Result<StoreReply, Error> {
         let found = self.bucket.get_opts(path, options).await?;
         let version = version(found.meta.e_tag.as_deref());
-        Ok(StoreReply::Found { body: found.bytes().await?, version })
+        let last = found.range.end.saturating_sub(1);
+        tokio::select! {
+            body = found.bytes() => Ok(StoreReply::Found { body: body?, version }),
+            error = self.loss_of(path, last), if key::is_block(path.as_ref()) => Err(error),
+        }
+    }
+
+    /// radosgw keeps a large object in pieces. If a later one is lost, it begins its answer and falls
+    /// silent. It owns up only when it is asked for a byte of that piece, and this returns only then.
+    async fn loss_of(&self, path: &Path, byte: u64) -> Error {
+        tokio::time::sleep(SLOW_BODY).await;
+        match self.bucket.get_range(path, byte..byte + 1).await {
+            Err(error) if says(&error, "NoSuchKey") => error,
+            _ => std::future::pending().await,
+        }
     }
 
     async fn get_range(&self, path: &Path, offset: u64, len: u64) -> Result<StoreReply, Error> {

@@ -3,6 +3,7 @@
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key};
 use object_store::{Certificate, ClientConfigKey, ClientOptions};
 
+use super::http;
 use crate::backend::SILENCE;
 use crate::url::BucketUrl;
 
@@ -15,8 +16,8 @@ pub type StatedQuotas = [Option<Option<u64>>; 2];
 
 pub struct Settings {
     pub builder: AmazonS3Builder,
-    /// The builder has these too. They are for the requests that it cannot make.
-    pub http: ClientOptions,
+    /// For the bucket. The builder's own client only fetches keys.
+    pub http: reqwest::Client,
     /// Empty for Amazon's own.
     pub endpoint: String,
     pub quotas: StatedQuotas,
@@ -26,7 +27,6 @@ impl Settings {
     /// An `endpoint` replaces the one that is set up.
     pub fn of(url: &BucketUrl, endpoint: Option<&str>) -> Result<Settings, String> {
         let (mut builder, mut bundle, mut quotas) = (AmazonS3Builder::new(), None, [None; 2]);
-        // A limit on a whole read would have all the reads of a thin link begin again without end.
         let mut http = ClientOptions::new().with_timeout_disabled().with_read_timeout(SILENCE);
         for (name, value) in environment().chain(file(url)?) {
             match name.parse() {
@@ -40,8 +40,10 @@ impl Settings {
                 }
             }
         }
+        let mut pem = Vec::new();
         if let Some(path) = bundle {
-            let trusted =
+            let trusted;
+            (pem, trusted) =
                 certificates(&path).map_err(|why| format!("AWS_CA_BUNDLE {path}: {why}"))?;
             http = trusted.into_iter().fold(http, ClientOptions::with_root_certificate);
         }
@@ -52,8 +54,7 @@ impl Settings {
             .iter()
             .find_map(|key| builder.get_config_value(key))
             .unwrap_or_default();
-        let allows_http = http.get_config_value(&ClientConfigKey::AllowHttp);
-        if endpoint.starts_with("http://") && allows_http.as_deref() == Some("false") {
+        if endpoint.starts_with("http://") && !http::is_on(&http, ClientConfigKey::AllowHttp) {
             return Err("the endpoint is plain HTTP; use https, or set AWS_ALLOW_HTTP=true".into());
         }
         let scheme = endpoint.split_once("://").map(|(scheme, _)| scheme.to_lowercase());
@@ -61,6 +62,7 @@ impl Settings {
             return Err(format!("the endpoint {endpoint:?} must begin with https:// or http://"));
         }
         let builder = builder.with_client_options(http.clone()).with_bucket_name(&url.bucket);
+        let http = http::client(&http, &pem).map_err(|error| error.to_string())?;
         Ok(Settings { builder, http, endpoint, quotas })
     }
 }
@@ -95,8 +97,8 @@ fn file(url: &BucketUrl) -> Result<Vec<(String, String)>, String> {
     lines.filter_map(|line| line.split_once('=')).map(setting).collect()
 }
 
-fn certificates(path: &str) -> Result<Vec<Certificate>, String> {
+fn certificates(path: &str) -> Result<(Vec<u8>, Vec<Certificate>), String> {
     let pem = std::fs::read(path).map_err(|error| error.to_string())?;
     let found = Certificate::from_pem_bundle(&pem).map_err(|error| error.to_string())?;
-    if found.is_empty() { Err("it holds no PEM certificate".into()) } else { Ok(found) }
+    if found.is_empty() { Err("it holds no PEM certificate".into()) } else { Ok((pem, found)) }
 }
