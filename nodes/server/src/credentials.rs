@@ -43,7 +43,8 @@ impl objects::Object for Authority {
 /// How a server treats callers, and who it says it is.
 #[derive(Clone, Default)]
 pub struct Security {
-    /// Whether callers need a credential. By default they do, unless it listens on loopback.
+    /// Whether callers need a credential. By default they do, unless it listens on loopback. There,
+    /// users other than root and its own need one in any case.
     pub tls: Option<bool>,
     /// What it calls other servers with. By default that is the one that it signs for itself, with
     /// which it answers in any case.
@@ -68,7 +69,10 @@ impl Security {
         if !tls && !on_loopback {
             tracing::warn!(%listening, "TLS is off: whoever reaches this port can do anything");
         }
-        let gate = Arc::new(Gate::new(&answering, tls));
+        let gate = Arc::new(match on_loopback && !tls {
+            true => Gate::private(&answering),
+            false => Gate::new(&answering, tls),
+        });
         gate.review(&authority, clock::wall());
         tokio::spawn(follow_revocations(store.clone(), gate.clone(), authority));
         tokio::spawn(warn_of_expiries(gate.clone(), problems.clone()));
@@ -155,6 +159,10 @@ pub async fn update<T>(
         let result = change(&mut authority)?;
         match objects::put(store, KEY, &authority, Condition::Matches(version)).await {
             Ok(()) => return Ok(result),
+            // It has lost to a copy of itself, whose answer went astray.
+            Err(StoreError::Lost) if read(store).await?.issued() == authority.issued() => {
+                return Ok(result);
+            }
             Err(StoreError::Lost) => {}
             Err(error) => bail!("cannot write the authority: {error}; try again"),
         }

@@ -14,7 +14,7 @@ use tokio_rustls::server::TlsStream;
 
 use super::register::Register;
 use super::role::Holder;
-use super::{Authority, Credential, Role};
+use super::{Authority, Credential, Role, local};
 use crate::connection::GREETING_MAX;
 use crate::greeting::{About, Arrival, Hello, Peer, Preamble, Purpose, Relay, Welcome};
 use crate::transport::{Socket, Transport};
@@ -22,6 +22,8 @@ use crate::{Connection, Error, clock, wire};
 
 const MISSING: &str = "this cluster wants a credential; get one from `baton credential issue`, \
                        and name its file in --credential or BATON_CREDENTIAL";
+const OTHER_USER: &str = "only root and the servers' own user need no credential; get one from \
+                          `baton credential issue`, and name its file in --credential or BATON_CREDENTIAL";
 
 /// The most that a caller may send before it has been judged.
 const HELLO_MAX: usize = 16 << 10;
@@ -33,6 +35,8 @@ pub struct Gate {
     acceptor: TlsAcceptor,
     /// Otherwise a caller without a credential may do anything.
     credential_required: bool,
+    /// Such a caller must be root, or the user that this process runs as.
+    is_private: bool,
     known: Mutex<Known>,
 }
 
@@ -54,7 +58,28 @@ struct Pass {
 impl Gate {
     pub fn new(own: &Credential, credential_required: bool) -> Gate {
         let acceptor = own.keys().acceptor.clone();
-        Gate { own: own.clone(), acceptor, credential_required, known: Mutex::default() }
+        let (own, known) = (own.clone(), Mutex::default());
+        Gate { own, acceptor, credential_required, is_private: false, known }
+    }
+
+    /// For a listener on loopback: root and this process's user need no credential, and all others do.
+    pub fn private(own: &Credential) -> Gate {
+        Gate { is_private: true, ..Gate::new(own, false) }
+    }
+
+    /// Why this caller needs a credential, if it does. It needs one to be relayed too, since the next
+    /// server would take it for us.
+    fn objection_to(&self, stream: &TcpStream) -> Option<String> {
+        if !self.is_private {
+            return self.credential_required.then(|| MISSING.into());
+        }
+        match local::user_behind(stream) {
+            Ok(Some(user)) if [0, rustix::process::geteuid().as_raw()].contains(&user) => None,
+            Ok(_) => Some(OTHER_USER.into()),
+            Err(error) => {
+                Some(format!("Linux does not say whose call this is ({error}), so {MISSING}"))
+            }
+        }
     }
 
     /// Call it every few seconds. From then on, connections whose credential has been revoked or
@@ -105,18 +130,18 @@ impl Gate {
 
     /// Tells a caller that it refuses why. The caller can make this wait, so give it a deadline.
     pub async fn accept(&self, stream: TcpStream) -> Result<Arrival, Error> {
+        let objection = self.objection_to(&stream);
         let mut socket = Socket::accepted(stream)?;
         let preamble @ Preamble { secure, beyond, .. } = Preamble::read(&mut socket).await?;
-        let admitted = secure || !self.credential_required;
-        if let Some(server) = beyond.filter(|_| admitted) {
+        if let Some(server) = beyond.filter(|_| secure || objection.is_none()) {
             return Ok(Arrival::Relay(Relay::new(server, preamble, socket)));
         }
         let wire = preamble.answer(&mut socket, wire::spoken()).await?;
 
-        let (transport, holder) = match secure {
-            true => self.shake_hands(socket).await?,
-            false if admitted => (Box::new(socket) as _, Ok(None)),
-            false => (Box::new(socket) as _, Err(Error::Refused(MISSING.into()))),
+        let (transport, holder) = match objection {
+            _ if secure => self.shake_hands(socket).await?,
+            None => (Box::new(socket) as _, Ok(None)),
+            Some(why) => (Box::new(socket) as _, Err(Error::Refused(why))),
         };
         let mut connection = Connection::new(transport).limit(HELLO_MAX);
         connection.peer.wire = wire;

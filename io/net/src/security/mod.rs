@@ -7,6 +7,7 @@ mod authority;
 mod credential;
 mod gate;
 mod keys;
+mod local;
 mod register;
 mod role;
 mod session;
