@@ -14,16 +14,19 @@ use std::ops::RangeInclusive;
 use baton_protocol::message::Rights;
 use baton_protocol::{SessionId, ShardId};
 use serde::{Deserialize, Deserializer, Serialize};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, split};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
+pub use crate::relay::Relay;
 use crate::security::{Credential, SessionSecret, explain};
 use crate::transport::Socket;
-use crate::{Build, Cluster, Connection, Error, names, wire};
+use crate::{Build, Cluster, Connection, Error, wire};
 
 const PLAIN: [u8; 4] = *b"BATN";
 const SECURE: [u8; 4] = *b"BATS";
 const DIRECT: u16 = u16::MAX;
+/// Marks the route that one relay asks of another. An earlier release finds no such server, and hangs up.
+const RELAYED: u16 = 1 << 15;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
@@ -128,39 +131,6 @@ pub enum Arrival {
     Relay(Relay),
 }
 
-/// A caller that cannot reach a server by itself.
-pub struct Relay {
-    /// That server, known by its own shard.
-    pub server: ShardId,
-    /// To be passed on.
-    preamble: Preamble,
-    caller: Socket,
-}
-
-impl Relay {
-    pub(crate) fn new(server: ShardId, preamble: Preamble, caller: Socket) -> Relay {
-        Relay { server, preamble: Preamble { beyond: None, ..preamble }, caller }
-    }
-
-    /// Returns when the far server hangs up. We do not know the caller, and must not wait for it.
-    pub async fn run(self, address: &str) -> Result<(), Error> {
-        let mut server = Socket::dialled(names::connect(address).await?)?;
-        self.preamble.send(&mut server).await?;
-        let (mut from_caller, mut to_caller) = split(self.caller);
-        let (mut from_server, mut to_server) = split(server);
-        let forward = async {
-            copy(&mut from_caller, &mut to_server).await?;
-            to_server.shutdown().await?;
-            std::future::pending().await
-        };
-        let ended = tokio::select! {
-            failed = forward => failed,
-            ended = copy(&mut from_server, &mut to_caller) => ended,
-        };
-        Ok(ended.map(drop)?)
-    }
-}
-
 /// Greets the server at the other end of `stream`, or through it the server `beyond`.
 pub(crate) async fn call(
     stream: TcpStream,
@@ -169,7 +139,7 @@ pub(crate) async fn call(
     hello: &Hello,
 ) -> Result<(Connection, Welcome), Error> {
     let mut socket = Socket::dialled(stream)?;
-    Preamble { secure: credential.is_some(), wire: wire::newest(), beyond }
+    Preamble { secure: credential.is_some(), wire: wire::newest(), beyond, is_relayed: false }
         .send(&mut socket)
         .await?;
     let Preamble { wire, .. } = Preamble::read(&mut socket).await?;
@@ -203,12 +173,15 @@ pub(crate) struct Preamble {
     pub secure: bool,
     pub wire: u16,
     pub beyond: Option<ShardId>,
+    /// It has come by a relay already. This means nothing without `beyond`.
+    pub is_relayed: bool,
 }
 
 impl Preamble {
     pub async fn send(&self, socket: &mut Socket) -> Result<(), Error> {
         let magic = if self.secure { SECURE } else { PLAIN };
-        let route = self.beyond.map_or(DIRECT, |server| server.0);
+        let mark = if self.is_relayed { RELAYED } else { 0 };
+        let route = self.beyond.map_or(DIRECT, |server| server.0 | mark);
         let bytes = [&magic[..], &self.wire.to_le_bytes(), &route.to_le_bytes()].concat();
         Ok(socket.write_all(&bytes).await?)
     }
@@ -230,7 +203,9 @@ impl Preamble {
         socket.read_exact(&mut bytes).await?;
         let number = |at: usize| u16::from_le_bytes([bytes[at], bytes[at + 1]]);
         let (secure, beyond) = (bytes[..4] == SECURE, Some(number(6)).filter(|it| *it != DIRECT));
-        let preamble = Preamble { secure, wire: number(4), beyond: beyond.map(ShardId) };
+        let (beyond, is_relayed) =
+            (beyond.map(|it| ShardId(it & !RELAYED)), number(6) & RELAYED != 0);
+        let preamble = Preamble { secure, wire: number(4), beyond, is_relayed };
         if secure || bytes[..4] == PLAIN { Ok(preamble) } else { Err(Error::Junk) }
     }
 }

@@ -27,6 +27,7 @@ pub mod greeting;
 pub mod latency;
 mod names;
 pub mod problems;
+mod relay;
 pub mod security;
 mod transport;
 pub mod waiting;

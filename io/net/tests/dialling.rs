@@ -158,6 +158,16 @@ async fn a_host_that_cannot_be_reached_is_reached_through_another_server() {
 }
 
 #[tokio::test]
+async fn the_one_relay_that_works_is_found_among_many_that_are_silent() {
+    let (farm, silent) = (Farm::start().await, baton_net::listen("127.0.0.1:0").await.unwrap());
+    let address = silent.local_addr().unwrap().to_string();
+    let server = |n| Server { name: format!("s{n}"), shard: ShardId(n), address: address.clone() };
+    farm.told.lock().servers[0].address = "127.0.0.1:1".into();
+    farm.told.lock().servers.extend((2..100).map(server));
+    assert_eq!(term_behind(&mut dial(&farm.dialer().await).await).await, 1);
+}
+
+#[tokio::test]
 async fn a_relayed_link_outlasts_a_quiet_host_but_not_a_silent_relay() {
     let farm = Farm::start().await;
     farm.told.lock().servers[0].address = "127.0.0.1:1".into();

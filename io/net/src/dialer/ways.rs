@@ -10,7 +10,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use baton_protocol::{ShardId, Tick};
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::future::{join_all, ready};
+use futures::stream::FuturesUnordered;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
@@ -23,6 +25,8 @@ use crate::{Cluster, Connection, Error, LARGE, Server, clock, names};
 const LONG_SILENCE: Duration = Duration::from_secs(1);
 /// How often a direct way that is shunned is tried again.
 const SHUNNED_FOR: Duration = Duration::from_secs(5);
+/// A search tries every relay within this time, after as long again for news of a takeover.
+const SEARCH: Duration = Duration::from_millis(300);
 
 /// The maps are by host, and know each server by its own shard.
 #[derive(Default)]
@@ -35,6 +39,8 @@ pub(super) struct Ways {
     narrowed: BTreeMap<ShardId, Tick>,
     /// Until when it is taken to accept connections.
     accepted: BTreeMap<ShardId, Tick>,
+    /// Until when a search for a relay may be under way.
+    searched: BTreeMap<ShardId, Tick>,
 }
 
 impl Dialer {
@@ -50,9 +56,9 @@ impl Dialer {
     }
 
     /// Directly if that works, and otherwise through another server.
-    pub(super) async fn greet_host(
+    pub(super) async fn greet_host<'a>(
         &self,
-        cluster: &Cluster,
+        cluster: &'a Cluster,
         shard: ShardId,
         hello: &Hello,
         patience: &mut Duration,
@@ -80,23 +86,67 @@ impl Dialer {
             }
             return Ok((greeted?, path));
         }
-        let relay = self.relay_to(cluster, host).ok_or(Error::Silent)?;
-        let through = async {
+        self.search_for_a_relay(shard, host);
+        let through = |relay: &'a Server| async move {
             let stream = self.open(&relay.address).await?;
             let greeted = greeting::call(stream, Some(host.shard), self.credential(), hello);
             timeout(2 * CONNECT, greeted).await?
         };
-        let greeted = through.await;
-        self.note_relay(host, relay, greeted.is_ok());
+        let greeted = self.by_a_relay(cluster, host, through).await;
         if greeted.is_err() {
             self.0.ways.lock().shunned.remove(&host.shard);
         }
-        Ok((greeted?, Path { relay: Some(relay.shard), ..path }))
+        greeted.map(|(greeted, relay)| (greeted, Path { relay: Some(relay), ..path }))
+    }
+
+    /// Tries one relay, and if that fails, any other that has been found to work meanwhile.
+    async fn by_a_relay<'a, T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        cluster: &'a Cluster,
+        host: &Server,
+        attempt: impl Fn(&'a Server) -> F,
+    ) -> Result<(T, ShardId), Error> {
+        let mut may_try_another = true;
+        loop {
+            let relay = self.relay_to(cluster, host).ok_or(Error::Silent)?;
+            let result = attempt(relay).await;
+            self.note_relay(host, relay, result.is_ok());
+            let is_one_known = self.0.ways.lock().relays.contains_key(&host.shard);
+            if result.is_ok() || !is_one_known || !std::mem::take(&mut may_try_another) {
+                return Ok((result?, relay.shard));
+            }
+        }
     }
 
     fn relay_to<'a>(&self, cluster: &'a Cluster, host: &Server) -> Option<&'a Server> {
         let known = self.0.ways.lock().relays.get(&host.shard).and_then(|it| cluster.server(*it));
         known.or_else(|| any_but(cluster, &[host]))
+    }
+
+    /// The direct way has failed, and a relay drawn at random may too: of a majority that we reach and
+    /// one that the host does, only one server need be in both. So all are tried until one has worked.
+    fn search_for_a_relay(&self, shard: ShardId, host: &Server) {
+        let Ways { relays, searched, .. } = &mut *self.0.ways.lock();
+        let (now, until) = (clock::tick(), searched.entry(host.shard).or_default());
+        if now < *until || relays.contains_key(&host.shard) {
+            return;
+        }
+        *until = now + 2 * SEARCH + CONNECT;
+        let (dialer, host) = (self.clone(), host.clone());
+        self.0.runtime.spawn(async move {
+            let mut relays = dialer.cluster().servers.clone();
+            relays.retain(|it| it.shard != host.shard);
+            fastrand::shuffle(&mut relays);
+            let (dialer, host, count) = (&dialer, &host, relays.len() as u32);
+            let tries = relays.into_iter().zip(0..).map(|(relay, turn)| async move {
+                sleep(SEARCH + SEARCH * turn / count).await;
+                let is_over = dialer.0.ways.lock().relays.contains_key(&host.shard);
+                is_over
+                    || dialer.cluster().host_of(shard) != Some(host)
+                    || dialer.relays(&relay, host, 0).await
+            });
+            FuturesUnordered::from_iter(tries).any(ready).await
+        });
     }
 
     fn note_relay(&self, host: &Server, relay: &Server, has_worked: bool) {
@@ -114,10 +164,11 @@ impl Dialer {
         let Some(host) = cluster.host_of(path.shard) else { return };
         let is_broken = match path.relay.and_then(|relay| cluster.server(relay)) {
             Some(relay) => !self.relays(relay, host, 0).await,
-            None => match self.relay_to(&cluster, host) {
-                Some(relay) => !self.accepts(host).await && self.relays(relay, host, 0).await,
-                None => false,
-            },
+            None if cluster.servers.len() == 1 || self.accepts(host).await => false,
+            None => {
+                self.search_for_a_relay(path.shard, host);
+                self.by_a_relay(&cluster, host, |it| self.echo_by(it, host, 0)).await.is_ok()
+            }
         };
         if is_broken {
             self.give_up(path);
@@ -218,11 +269,13 @@ impl Dialer {
 
     /// Whether so many bytes get to the host and back through this relay.
     async fn relays(&self, relay: &Server, host: &Server, bytes: usize) -> bool {
-        let echo = self.echo(host, (Some(relay), Packets::Any), bytes);
-        let echo = timeout(CONNECT, echo).await;
-        let has_worked = matches!(echo, Ok(Ok(())));
+        let has_worked = self.echo_by(relay, host, bytes).await.is_ok();
         self.note_relay(host, relay, has_worked);
         has_worked
+    }
+
+    async fn echo_by(&self, relay: &Server, host: &Server, bytes: usize) -> Result<(), Error> {
+        timeout(CONNECT, self.echo(host, (Some(relay), Packets::Any), bytes)).await?
     }
 
     async fn echo(
