@@ -12,3 +12,7 @@ Reading only the shard's claim, notes and log would miss the daemons of its page
 
 ## Test
 `a_shard_goes_home_only_once_all_of_the_store_answers_its_server`, in the failover core's `takeovers.rs`. The looks themselves have no test, and we did not time a partition again.
+
+## Other servers' shards
+A review of the design found that only the server's own shard waited for that trial. With no shard it was the least loaded, and so first for any orphan. Now a server that does not run its own shard [comes last](H301-server-that-keeps-crashing.md).
+The test is `no_orphan_goes_to_a_server_that_is_back_without_all_of_the_store`.

@@ -48,7 +48,8 @@ pub struct Heartbeat {
     pub(crate) hears: BTreeSet<ShardId>,
     /// Those of them that have missed a few heartbeats.
     pub(crate) misses: BTreeSet<ShardId>,
-    /// It has only just started, so that it means little if it has not heard somebody.
+    /// It has only just started or woken. So it means little if it has not heard somebody, and it may
+    /// well be about to fail again.
     pub(crate) is_new: bool,
     /// Those that it hears and that hear it, and itself.
     pub(crate) camp: BTreeSet<ShardId>,

@@ -13,6 +13,10 @@
 //! | Nothing, but it stands in for a server that is back | That server asks it to resign, once all of the store answers it | That server |
 //! | The store stalls for all | Their own writes stall too | Nobody |
 //!
+//! A server that keeps failing would stop a shard for good if it got it each time, since every
+//! successor first waits out a read lease. So one that has just started or woken, or does not run
+//! its own shard, comes last for any shard, and no host resigns for one that is new or flapping.
+//!
 //! ```text
 //! let mut monitor = FailoverMonitor::new(config);
 //! monitor.step(now, Input::Servers(roster), &mut effects);
@@ -25,6 +29,7 @@
 
 mod interface;
 mod peers;
+mod queue;
 mod store_heartbeats;
 mod trial;
 
@@ -34,12 +39,15 @@ use std::time::Duration;
 use baton_protocol::{Contact, ShardId, Sighting, Tick};
 pub use interface::*;
 
-use crate::peers::Peers;
+use crate::peers::{PROBATION, Peers};
+use crate::queue::{Load, queue_for};
 use crate::store_heartbeats::{OUTAGE, StoreHeartbeats};
 use crate::trial::Trial;
 
 const HEARTBEAT: Duration = Duration::from_millis(100);
 const SILENCE: Duration = Duration::from_millis(800);
+/// A server is new for this long after it has started, or woken from a pause that others have noticed.
+const NEW: Duration = Duration::from_millis(1600);
 /// How long each candidate leaves a shard to the one before it.
 const TURN: Duration = Duration::from_millis(300);
 /// How long a server must have been fit before it takes a shard from a host that is fit too.
@@ -61,6 +69,7 @@ pub struct FailoverMonitor {
     /// paused or starved, so that a server does not blame others for its own deafness.
     now: Tick,
     driver_now: Tick,
+    new_until: Tick,
     next_round: Tick,
     /// Something has happened that should not wait for the next round.
     hurried: bool,
@@ -79,9 +88,13 @@ pub struct FailoverMonitor {
 /// What is known of one shard, wherever it runs.
 struct Ward {
     host: Host,
-    /// When `host` was learnt.
+    /// When the server in `host` was learnt.
     since: Tick,
+    /// The same for its term.
+    term_since: Tick,
     has_served: bool,
+    /// When a host was last known to be able to commit.
+    progressed: Tick,
     /// The store has said no to its log since it last served.
     was_refused: bool,
     /// The last heartbeat of a host. It tells a successor when that host's leases end.
@@ -100,6 +113,7 @@ impl FailoverMonitor {
             config,
             now: Tick(0),
             driver_now: Tick(0),
+            new_until: Tick(0) + NEW,
             next_round: Tick(0),
             hurried: false,
             peers: Peers::new(config.me),
@@ -138,6 +152,20 @@ impl FailoverMonitor {
             }
         }
         claimants
+    }
+
+    /// The shards that have been unable to commit for longer than two takeovers would explain, each with
+    /// that time. One whose host only others can hear is theirs to judge.
+    pub fn without_progress(&self) -> impl Iterator<Item = (ShardId, Duration)> {
+        let (now, limit) = (self.now, 2 * (self.config.leases.read + 2 * SETTLE));
+        let can_tell = move |host| {
+            host == self.config.me
+                || self.peers.ally(now, host).is_some()
+                || self.peers.is_lost(now, host) && self.prevails()
+        };
+        let late = self.shards.iter().filter(move |(_, ward)| now - ward.progressed > limit);
+        late.filter(move |(_, ward)| can_tell(ward.host.server))
+            .map(move |(&shard, ward)| (shard, now - ward.progressed))
     }
 
     fn stands_in_for(&self) -> BTreeSet<ShardId> {
@@ -246,8 +274,15 @@ impl FailoverMonitor {
 
     fn advance(&mut self, driver_now: Tick) -> Tick {
         self.now = self.now + (driver_now - self.driver_now).min(2 * HEARTBEAT);
+        if driver_now - self.driver_now >= SILENCE {
+            (self.new_until, self.fit_since) = (self.now + NEW, None);
+        }
         self.driver_now = driver_now;
         self.now
+    }
+
+    fn is_new(&self) -> bool {
+        self.now < self.new_until
     }
 
     fn enrol(&mut self, server: ShardId) {
@@ -255,7 +290,9 @@ impl FailoverMonitor {
         self.shards.entry(server).or_insert(Ward {
             host: Host { term: 0, server },
             since: self.now,
+            term_since: self.now,
             has_served: false,
+            progressed: self.now,
             was_refused: false,
             sighting: None,
             wanting: None,
@@ -283,7 +320,7 @@ impl FailoverMonitor {
             sent: self.driver_now.into(),
             hears: self.peers.heard(self.now),
             misses: self.peers.missed(self.now),
-            is_new: self.now < Tick(0) + 2 * SILENCE,
+            is_new: self.is_new(),
             camp: self.camp(),
             store_outage: self.store_heartbeats.outage(self.now),
             runs: self.runs.clone(),
@@ -297,7 +334,11 @@ impl FailoverMonitor {
     fn learn(&mut self, shard: ShardId, host: Host, out: &mut Vec<Effect>) {
         let Some(ward) = self.shards.get_mut(&shard) else { return };
         if host.term > ward.host.term {
-            (ward.host, ward.since) = (host, self.now);
+            // A server that claims at each of its starts would otherwise never be late.
+            if host.server != ward.host.server || ward.host.term == 0 {
+                ward.since = self.now;
+            }
+            (ward.host, ward.term_since) = (host, self.now);
             (ward.has_served, ward.wanting, ward.stands_in) = (false, None, false);
             if host.server != self.config.me && self.runs.remove(&shard).is_some() {
                 out.push(Effect::Stop(shard));
@@ -320,6 +361,10 @@ impl FailoverMonitor {
             ward.has_served |= run.serving && run.term == ward.host.term;
             if run.term == ward.host.term {
                 ward.was_refused = run.is_refused || ward.was_refused && !run.serving;
+                let is_past_grace = self.now - ward.term_since >= self.config.leases.read;
+                if run.serving && run.stalled_for < self.config.leases.read && is_past_grace {
+                    ward.progressed = self.now;
+                }
             }
         }
     }
@@ -339,7 +384,7 @@ impl FailoverMonitor {
 
         self.resign_what_is_wanted(out);
         self.wants.clear();
-        let mut loads = self.loads();
+        let (mut loads, is_new) = (self.loads(), self.is_new());
         let wanted: Vec<_> = self.shards.keys().map(|&shard| (shard, self.reason(shard))).collect();
         for (shard, reason) in wanted {
             let ward = self.shards.get_mut(&shard).expect("just listed");
@@ -355,8 +400,9 @@ impl FailoverMonitor {
                     if !ward.reading_claim {
                         self.wants.insert(shard);
                     }
-                    self.config.leases.read * RESIGNATION
+                    (self.config.leases.read * RESIGNATION).max(PROBATION + self.config.leases.read)
                 }
+                Reason::Own if is_new && ward.host.term > 0 => TURN * self.peers.elders(now),
                 Reason::Own | Reason::HostCrowded => Duration::ZERO,
                 _ => TURN * queue_for(shard, self.config.me, &mut loads),
             };
@@ -370,8 +416,9 @@ impl FailoverMonitor {
     fn resign_what_is_wanted(&mut self, out: &mut Vec<Effect>) {
         self.resigning.retain(|shard| self.runs.contains_key(shard));
         for &shard in self.runs.keys() {
-            let is_wanted =
-                self.peers.allies(self.now).any(|(_, ally)| ally.wants.contains(&shard));
+            let is_wanted = self.peers.allies(self.now).any(|(id, ally)| {
+                ally.wants.contains(&shard) && !ally.is_new && !self.peers.is_flapping(self.now, id)
+            });
             if (self.is_leaving || is_wanted && shard != self.config.me)
                 && self.resigning.insert(shard)
             {
@@ -494,24 +541,19 @@ impl FailoverMonitor {
             && queue_for(shard, me, &mut self.loads()) == 0
     }
 
-    /// How many shards each server of this camp runs. One that cannot take any counts as full.
-    fn loads(&self) -> BTreeMap<ShardId, usize> {
-        let load = |runs: usize, outage, is_leaving: bool| {
-            if outage < OUTAGE && !is_leaving { runs } else { usize::MAX / 2 }
+    /// Of each server of this camp.
+    fn loads(&self) -> BTreeMap<ShardId, Load> {
+        let load = |id, it: &Heartbeat| Load {
+            is_unfit: it.store_outage >= OUTAGE || it.is_leaving,
+            is_unproven: it.is_new,
+            is_home: it.runs.contains_key(&id),
+            runs: it.runs.len(),
         };
-        let allies = self.peers.allies(self.now);
-        let allies =
-            allies.map(|(id, it)| (id, load(it.runs.len(), it.store_outage, it.is_leaving)));
-        let mine = load(self.runs.len(), self.store_heartbeats.outage(self.now), self.is_leaving);
-        allies.chain([(self.config.me, mine)]).collect()
+        let me = self.config.me;
+        let mut mine = load(me, &self.heartbeat());
+        mine.is_unproven |=
+            !mine.is_home && !self.fit_since.is_some_and(|since| self.trial.is_passed(since));
+        let allies = self.peers.allies(self.now).map(|(id, it)| (id, load(id, it)));
+        allies.chain([(me, mine)]).collect()
     }
-}
-
-/// This server's place in the queue for a shard: its own server first, then the least loaded.
-/// Every server works out the same queue, and counts the shard against whoever heads it.
-fn queue_for(shard: ShardId, me: ShardId, loads: &mut BTreeMap<ShardId, usize>) -> u32 {
-    let mut queue: Vec<_> = loads.keys().copied().collect();
-    queue.sort_by_key(|id| (loads[id] + usize::from(*id != shard), id.0.wrapping_sub(shard.0)));
-    loads.entry(queue[0]).and_modify(|load| *load += 1);
-    queue.iter().take_while(|&&id| id != me).count() as u32
 }

@@ -14,6 +14,9 @@ const FIRST_CONTACT: Duration = Duration::from_secs(3);
 const MISSED: Duration = Duration::from_millis(300);
 /// A majority that has lost touch with this server has taken its shards within this time.
 const CONTESTED: Duration = Duration::from_secs(1);
+/// A server that has twice in a row been lost within this time of its return is flapping, until it has
+/// stayed for as long.
+pub const PROBATION: Duration = Duration::from_secs(6);
 
 pub struct Peers {
     me: ShardId,
@@ -29,6 +32,11 @@ struct Peer {
     heard_until: Tick,
     /// It is heard, and says that it hears us.
     in_touch_until: Tick,
+    /// When it last came in touch.
+    returned: Tick,
+    last_in_touch: Option<Tick>,
+    /// How many of its stays before this one were short, on end.
+    relapses: u32,
     heartbeat: Heartbeat,
 }
 
@@ -60,6 +68,13 @@ impl Peers {
         let Some(peer) = self.peers.get_mut(&from) else { return };
         peer.heard_until = now + SILENCE;
         if heartbeat.hears.contains(&self.me) {
+            let is_restarted = peer.heartbeat.is_new && !peer.heartbeat.hears.contains(&self.me);
+            if now >= peer.in_touch_until || is_restarted {
+                let was_short = peer.last_in_touch.is_some_and(|it| it - peer.returned < PROBATION);
+                peer.relapses = if was_short { peer.relapses.saturating_add(1) } else { 0 };
+                peer.returned = now;
+            }
+            peer.last_in_touch = Some(now);
             (peer.in_touch_until, peer.expected_until) = (now + SILENCE, now);
         } else if !heartbeat.is_new {
             // It has waited out the silence already.
@@ -100,6 +115,18 @@ impl Peers {
 
     pub fn ally(&self, now: Tick, server: ShardId) -> Option<&Heartbeat> {
         self.peers.get(&server).filter(|peer| now < peer.in_touch_until).map(|peer| &peer.heartbeat)
+    }
+
+    pub fn is_flapping(&self, now: Tick, server: ShardId) -> bool {
+        self.peers.get(&server).is_some_and(|it| it.relapses >= 2 && now - it.returned < PROBATION)
+    }
+
+    /// How many may have been running for a while: those that say so, and one for all that say nothing.
+    pub fn elders(&self, now: Tick) -> u32 {
+        let (heard, silent): (Vec<_>, Vec<_>) =
+            self.peers.values().partition(|peer| now < peer.heard_until);
+        heard.iter().filter(|it| !it.heartbeat.is_new).count() as u32
+            + u32::from(!silent.is_empty())
     }
 
     /// Whether it was about to stop when it was last heard.

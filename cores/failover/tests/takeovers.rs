@@ -525,3 +525,31 @@ fn forgotten_servers_count_for_no_majority_and_their_shards_still_find_hosts() {
     farm.run(0.2);
     assert!(farm.hosts().iter().all(|host| *host >= 4), "{:?}", farm.hosts());
 }
+
+#[test]
+fn a_server_that_flaps_gets_its_shard_back_only_once_it_has_stopped() {
+    let mut farm = Farm::of(3);
+    farm.run(10.0);
+    for _ in 0..20 {
+        farm.kill(0);
+        farm.start(0);
+        farm.run(4.0);
+    }
+    assert_eq!((farm.hosts(), farm.resignations), (vec![1, 1, 2], 2));
+    farm.run(3.0);
+    assert_eq!((farm.hosts(), farm.resignations), (vec![0, 1, 2], 3));
+}
+
+#[test]
+fn no_orphan_goes_to_a_server_that_is_back_without_all_of_the_store() {
+    for victim in [0, 1] {
+        let mut farm = Farm::of(5);
+        farm.separate(&[0, 1, 2, 3], &[4]);
+        farm.run(20.0);
+        (farm.cut, farm.lacks_a_daemon) = (BTreeSet::new(), Some(4));
+        farm.run(5.0);
+        farm.kill(victim);
+        farm.run(1.0);
+        assert!(farm.hosts().iter().all(|it| ![victim, 4].contains(it)), "{:?}", farm.hosts());
+    }
+}

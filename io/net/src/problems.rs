@@ -53,6 +53,8 @@ pub enum Kind {
     UncachedNames,
     /// The subject is a volume whose scheduled snapshot cannot be taken.
     SnapshotsFailing,
+    /// The subject is a shard that has been unable to commit for longer than takeovers take.
+    NoProgress,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -65,7 +67,7 @@ pub enum Severity {
 }
 
 impl Kind {
-    pub const ALL: [Kind; 12] = [
+    pub const ALL: [Kind; 13] = [
         Kind::Damaged,
         Kind::StoreFull,
         Kind::StoreRefuses,
@@ -78,7 +80,13 @@ impl Kind {
         Kind::CredentialExpires,
         Kind::UncachedNames,
         Kind::SnapshotsFailing,
+        Kind::NoProgress,
     ];
+
+    /// The first version of the wire that has it.
+    pub fn first_wire(self) -> u16 {
+        if self <= Kind::SnapshotsFailing { 17 } else { 18 }
+    }
 
     /// As in JSON, and in the label of a metric.
     pub fn name(self) -> &'static str {
@@ -95,6 +103,7 @@ impl Kind {
             Kind::CredentialExpires => "credential_expires",
             Kind::UncachedNames => "uncached_names",
             Kind::SnapshotsFailing => "snapshots_failing",
+            Kind::NoProgress => "no_progress",
         }
     }
 
@@ -105,6 +114,8 @@ impl Kind {
             }
             Kind::UncachedNames | Kind::SnapshotsFailing => Severity::Warning,
             Kind::CredentialExpires => Severity::Warning,
+            // The servers that say so are the well ones, which nothing should restart.
+            Kind::NoProgress => Severity::Warning,
             _ => Severity::Error,
         }
     }
@@ -134,6 +145,9 @@ impl Kind {
             }
             Kind::SnapshotsFailing => {
                 "Mend the other problems, and start the servers that are down. It is tried again by itself"
+            }
+            Kind::NoProgress => {
+                "Its calls are waiting. Mend the other problems, and see its server's log"
             }
             Kind::Newer => {
                 "Leave the object as it is, and give every server the release that wrote it"

@@ -46,6 +46,7 @@ const ABANDONED_MAX: usize = 2;
 /// A thread that does run may have a long piece of work, which a successor would have too. This many
 /// rounds without a word from it, half a minute or so, end the process.
 const STUCK_ROUNDS: u32 = 300;
+const FEW_ROUNDS: Duration = Duration::from_millis(500);
 const LATE_STORE_HEARTBEAT: Duration = Duration::from_millis(50);
 const STORE_HEARTBEAT_KEYS: u32 = 10;
 /// Of a hundred daemons, so many keys miss about one.
@@ -186,6 +187,7 @@ impl FailoverDriver {
                 self.gossiper.peers.tell_all(&gossip);
                 self.log_changes_of_camp();
                 self.check_for_stuck_shards();
+                self.report_lack_of_progress();
                 self.review_clock();
             }
             Effect::ReadClaim(shard) => {
@@ -296,6 +298,19 @@ impl FailoverDriver {
                 self.hear(News::Shard { shard, nonce, input });
                 self.abandoned.push(hosted);
             }
+        }
+    }
+
+    fn report_lack_of_progress(&self) {
+        for (shard, time) in self.monitor.without_progress() {
+            let (host, seconds) = (self.node.host_name(shard), time.as_secs());
+            let why = format!("it has made no progress for {seconds} s, and was last on {host}");
+            self.node.problems.raise_for(
+                FEW_ROUNDS,
+                Kind::NoProgress,
+                &format!("shard {shard}"),
+                why,
+            );
         }
     }
 

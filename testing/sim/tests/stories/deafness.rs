@@ -2,6 +2,8 @@
 
 #![cfg(debug_assertions)]
 
+mod minorities;
+
 use std::time::Duration;
 
 use baton_client::Access;

@@ -1,0 +1,48 @@
+"""Lasting faults of a minority of the servers, beside which every shard must serve every mount that reaches the rest."""
+import os, signal, time
+from harness import background, case
+from helpers.lab import ALONE, Lab, append_and_sync, create, outcome, wait_for
+
+
+@case(*ALONE, bug="H301")
+def server_that_keeps_crashing(c):
+    """Its port never refuses the others, so it is back before they have noticed a death."""
+    lab = Lab(c).up()
+    lab.mkdir("/d", "server-1")
+    fd, wrongs = create(c.a + "/d/f"), []
+    lab.drop(f"ip saddr {lab.address('server-1')} tcp flags & (rst | ack) == rst | ack")
+    writer = background(lambda: wrongs.extend(time.sleep(0.5) or outcome(append_and_sync, fd) for _ in range(10)))
+    while writer.is_alive() and not any(wrongs):
+        c.signal("server-1", signal.SIGKILL), lab.server("server-1"), time.sleep(1)
+    if any(wrongs):
+        return f"two of three servers are well, and fsync {next(filter(None, wrongs))}"
+
+
+@case(*ALONE, bug="H301")
+def status_of_a_shard_that_cannot_start(c):
+    lab = Lab(c).up(mounts=0)
+    c.signal("server-1", signal.SIGSTOP)
+    os.rename(lab.store + "/log/1", lab.store + "/log/away"), c.signal("server-1", signal.SIGKILL)
+    stuck = lambda: {it["subject"] for it in (lab.ask("status") or {"problems": []})["problems"] if it["kind"] == "no_progress"}
+    if not wait_for(lambda: stuck() == {"shard 1"}, 60):
+        return f"shard 1 has had no host for a minute, and status says that {stuck() or 'no shard'} makes no progress"
+
+
+@case(*ALONE, bug="H302")
+def one_server_of_nine_joins_two_rooms(c):
+    lab, far = Lab(c).up(servers=9), [f"server-{it}" for it in range(1, 5)]
+    files = [lab.mkdir("/" + it, it) or create(f"{c.a}/{it}/f") for it in far]
+    rooms = ["{ %s }" % ", ".join(map(lab.address, room)) for room in (far, ["mount-0", *(f"server-{it}" for it in range(5, 9))])]
+    lab.drop(*(f"ip saddr {one} ip daddr {other}" for one, other in (rooms, rooms[::-1])))
+    # A mount that waits for this long expires.
+    if wrong := outcome(lambda: [append_and_sync(fd) for fd in files], seconds=20):
+        return f"the mount reaches five of nine servers, and a sync on each of the others {wrong}"
+
+
+@case(*ALONE, bug="H303")
+def mount_two_hops_from_its_server(c):
+    lab = Lab(c).up()
+    fd = create(c.a + "/f")
+    lab.cut("mount-0", "server-0", "server-1"), lab.cut("server-2", "server-0")
+    if wrong := outcome(append_and_sync, fd):
+        return f"the mount reaches one server, which reaches the shard's only by the third, and fsync {wrong}"
