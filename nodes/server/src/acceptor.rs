@@ -61,9 +61,6 @@ pub async fn greet_callers<F: Future<Output = Result<(), Error>> + Send>(
     places: usize,
     admit: impl Fn(Arrival, Place) -> F + Clone + Send + Sync + 'static,
 ) {
-    if !gate.wants_credentials() && listener.local_addr().is_ok_and(|it| it.ip().is_loopback()) {
-        tracing::warn!("TLS is off: every user of this machine can do anything");
-    }
     // Whoever asks for a relay shows no credential, so addresses share those as credentials do seats.
     let (greetings, relays) = (Greetings::new(places), Seats::new(RELAYS_PER_GREETING * places));
     let mut since = clock::tick();
@@ -125,8 +122,9 @@ async fn admit(parts: Arc<Parts>, arrival: Arrival, place: Place) -> Result<(), 
         Arrival::Relay(relay) => {
             let _seat = parts.seats.take(STRANGERS)?;
             drop(place);
-            let server = parts.hosting.node.dialer.cluster().server(relay.server).cloned();
-            relay.run(&server.ok_or(Error::Junk)?.address).await
+            let (me, cluster) = (parts.hosting.node.me.shard, parts.hosting.node.dialer.cluster());
+            let server = cluster.server(relay.server).ok_or(Error::Junk)?;
+            relay.among(&cluster, me).run(&server.address).await
         }
     }
 }
@@ -218,7 +216,10 @@ async fn serve(
         Purpose::Admin => {
             connection.send(&Welcome::Accepted { term: 0 }).await?;
             let request = timeout(GREETING, connection.recv()).await??;
-            let reply = answer(parts, request).await;
+            let mut reply = answer(parts, request).await;
+            if let Reply::Status(status) = &mut reply {
+                status.problems.retain(|it| it.kind.first_wire() <= connection.peer.wire);
+            }
             timeout(GREETING, connection.send(&reply)).await?
         }
     }

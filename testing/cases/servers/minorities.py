@@ -1,19 +1,19 @@
 """Lasting faults of a minority of the servers, beside which every shard must serve every mount that reaches the rest."""
 import os, signal, time
-from harness import background, case
-from helpers.lab import ALONE, Lab, append_and_sync, create, outcome, wait_for
+from harness import background, case, get
+from helpers.lab import ALONE, Lab, append_and_sync, create, outcome, start, wait_for
+from helpers.shards import directory
 
 
-@case(*ALONE, bug="H301")
+@case(bug="H301")
 def server_that_keeps_crashing(c):
-    """Its port never refuses the others, so it is back before they have noticed a death."""
-    lab = Lab(c).up()
-    lab.mkdir("/d", "server-1")
-    fd, wrongs = create(c.a + "/d/f"), []
-    lab.drop(f"ip saddr {lab.address('server-1')} tcp flags & (rst | ack) == rst | ack")
-    writer = background(lambda: wrongs.extend(time.sleep(0.5) or outcome(append_and_sync, fd) for _ in range(10)))
+    """It is always back before both others have noticed its death."""
+    directory(c, "d", 1)
+    fd, wrongs, arguments = create(c.a + "/d/f"), [], get(f"/proc/{c.pid('server-1')}/cmdline").split(b"\0")[1:-1]
+    writer = background(lambda: wrongs.extend(outcome(append_and_sync, fd, seconds=20) or time.sleep(1) for _ in range(5)))
     while writer.is_alive() and not any(wrongs):
-        c.signal("server-1", signal.SIGKILL), lab.server("server-1"), time.sleep(1)
+        c.signal("server-2", signal.SIGSTOP), c.signal("server-1", signal.SIGKILL), start(c, "server-1", *arguments)
+        time.sleep(0.3), c.signal("server-2", signal.SIGCONT), time.sleep(0.7)
     if any(wrongs):
         return f"two of three servers are well, and fsync {next(filter(None, wrongs))}"
 
