@@ -34,3 +34,15 @@ Before Linux 6.6 a descriptor that can write now bypasses the page cache, and Li
 SQLite still works with a journal, or in WAL mode with `locking_mode=EXCLUSIVE` (`only_mappings_that_could_be_stored_into_are_refused`).
 
 The kernels that [lose io_uring's position](../ring-positions.md) write through the page cache, and so had K11. Its case now runs with `-o ring_pages`, and needs no tracer.
+
+## Direct handles, tried
+A write whose buffer maps a page that it has already filled can still find the old bytes there. `write_from_a_mapping_of_its_own_first_page_finds_old_bytes` shows that, and is expected to fail.
+
+Only a handle that bypasses the page cache ends it, and the kernels that have K11 lose a ring's position in such a handle, so its calls must be refused. We built that, and ran two programs with `ring_pages`.
+
+| Program | Direct handles | As it is |
+|---|---|---|
+| `fio --rw=write --ioengine=io_uring` | `Operation not supported` | Writes and verifies |
+| `fs.promises.writeFile` in Node.js 20.20, with `UV_USE_IO_URING=1` | Dies of `ENOTSUP` | Works |
+
+We had believed that libuv falls back on a thread. That release does not. So the fix stops plain programs at their first write, and the bug needs one that reads the very bytes which it is writing. It stays open.

@@ -87,3 +87,14 @@ We looked for a restart, since a second try of an append would take the new size
    `fsync`, `close`, `unlink` and `rename` take that lock too, in a sleep that no signal ends. Behind a cut-off mount they would wait without bound and could not be killed, against D19.
 
 What the mount does is right for the plain append. The other write keeps its bytes, overwrites nothing, and lands after the other mount's record instead of on it.
+
+## Failing them, tried
+We built the refusal, and had two mounts append 300 lines each to one log, with Node.js 20.20 and `UV_USE_IO_URING=1`.
+
+| A racing append gets | Lines left by `FileHandle.write` | By `createWriteStream`, one every 5 ms |
+|---|---:|---|
+| `EINTR` | 435 | 300, and one program died |
+| `EOPNOTSUPP` | 395 | 300, and one program died |
+| The true end, as now | 600 | 600 |
+
+So we were wrong above that libuv repeats such a write. The case stays open, and `noappend_by_io_uring_at_the_old_end_is_appended` is expected to fail.

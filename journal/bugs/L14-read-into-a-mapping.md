@@ -59,3 +59,16 @@ Each such read costs its process the cached pages of its writable mappings. Ten 
   A mount prevents that for its own `read`, `pread`, `readv` and libaio, whose buffers it finds in `/proc`. Reads of one `io_submit` that overlap in the file fail with `EIO` if one fills such a mapping and their process has several threads.
   It cannot for a read with `O_DIRECT` on another file system or one that bypasses the page cache on another mount.
   [Linux makes some of those drops itself, and tells us of no pin](../../journal/stores-in-order.md#a-read-into-a-mapping). Read into private memory, and copy from there.
+
+## Refusing shared writable mappings, tried
+`read_from_another_mount_into_a_mapping_is_lost` now shows the rest every time, and is expected to fail. Its page is dropped by Linux itself, at a second `mmap`. All that reaches us is a write-back like that of any store.
+
+So a fix must treat all mappings that can be stored into alike. We built their refusal, as a mount makes it before Linux 6.6.
+
+| Program | Refused | As it is |
+|---|---|---|
+| `sqlite3` with `journal_mode=wal` | `disk I/O error` at its first table | Works |
+| Python's `mmap.mmap(fd, 0)` | `ENODEV` | Works |
+| The linker `gold` | Works | Works |
+
+That is worse than the bug, which stays open. We did not build a search of `/proc` for threads that are reading into the page: it would see no libaio, io_uring or device, and would take silence for proof.

@@ -11,3 +11,17 @@ The mount now hears of the write before the copy, and refuses it then or not at 
 
 ## Tests
 The cases `failed_write_discards_stores`, and `failed_write_discards_stores_into_a_loose_mapping` under Linux 6.1.
+
+## The killed writer
+We had called one part impossible: if a writer is killed between its copy and our reading of its request, Linux marks its dirty pages as unread, and the next fetch replaces their stores. We had never seen it, either.
+
+It repeats under Linux 6.18 with default options. The writer is held at a fault of its buffer, the mount is paused, and the writer is killed once its request is queued. `sendfile` then fetched the page, and `fsync` succeeded without the store.
+On 7.3 the same steps lose nothing, which made our first two cases pass on the old code.
+
+The proof had overlooked that the fetch is ours to refuse, and that `cachestat` shows whether its page is dirty. Such a fetch now fails, and the page is written back. No store is lost. One read gets `EIO`, or one fault `SIGBUS`,
+and the killed write's bytes are in the file, as they already were when its own `close` wrote the page back.
+
+That costs an `open` and a `cachestat` for each fetch of a single page, in a file that is open for reading and writing and has been written through the page cache.
+Before Linux 6.5 there is no such call, so with `-o loose_mappings` the loss remains there. So it does in a sandbox that forbids the call.
+
+The case is `writer_that_is_killed_before_its_request_is_read_takes_stores_along`.

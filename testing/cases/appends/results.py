@@ -125,3 +125,13 @@ def offset_after_an_append_is_wrong_once_the_main_thread_has_ended(c):
     c.signal("mount-0", signal.SIGCONT), os.waitpid(program, 0)
     if (offset := os.lseek(fd, 0, os.SEEK_CUR)) != 200:
         return f"an append that ended at 200 left the offset at {offset}"
+
+
+@case(bug="L12", fails="always")
+def noappend_by_io_uring_at_the_old_end_is_appended(c):
+    """Its request is that of a plain append which has raced with B's."""
+    put(c.b + "/f", b"o" * 100)
+    fd = os.open(c.a + "/f", os.O_WRONLY | os.O_APPEND)
+    count = behind_a_frozen_mount(c, lambda it: os.pwrite(it, b"B" * 100, 100), lambda: ring_write(fd, [b"A" * 100], 100, RWF_NOAPPEND))
+    if count > 0 and (at := get(c.b + "/f").find(b"A")) != 100:
+        return f"a write at offset 100 landed at {at}"

@@ -157,7 +157,7 @@ impl Ledger {
         (self.nodes.get(&dir)?.last_made == Some(node)).then_some(dir)
     }
 
-    pub(crate) fn is_made(&mut self, node: NodeId) {
+    pub fn is_made(&mut self, node: NodeId) {
         self.each(&[node], |_, known| known.made_in = None);
     }
 

@@ -105,13 +105,8 @@ impl IoCall {
     /// Where in the file the read began, if it is one of that file. A descriptor's offset moves only
     /// when the call ends.
     fn start(self, thread: u32, ino: u64) -> Option<u64> {
-        let info = fs::read_to_string(format!("/proc/{thread}/fdinfo/{}", self.descriptor)).ok()?;
-        let field = |name| info.lines().find_map(|it| it.strip_prefix(name)?.trim().parse().ok());
-        match self.offset {
-            _ if field("ino:") != Some(ino) => None,
-            HERE => field("pos:"),
-            offset => Some(offset),
-        }
+        position(thread, self.descriptor, ino)
+            .map(|it| if self.offset == HERE { it } else { self.offset })
     }
 
     pub fn buffers(self, memory: &File, mut at: u64) -> io::Result<Vec<Buffer>> {
@@ -126,6 +121,13 @@ impl IoCall {
         };
         Ok(words.as_chunks().0.iter().map(buffer).collect())
     }
+}
+
+/// The descriptor's offset, if it leads to a file with this number.
+pub fn position(thread: u32, descriptor: i32, ino: u64) -> Option<u64> {
+    let info = fs::read_to_string(format!("/proc/{thread}/fdinfo/{descriptor}")).ok()?;
+    let field = |name| info.lines().find_map(|it| it.strip_prefix(name)?.trim().parse().ok());
+    field("pos:").filter(|_| field("ino:") == Some(ino))
 }
 
 pub fn words_at(memory: &File, address: u64, count: u64, word: usize) -> io::Result<Vec<u64>> {

@@ -14,6 +14,7 @@ mod signals;
 pub mod stacks;
 mod writers;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use baton_fuse::Caller;
@@ -100,6 +101,18 @@ fn may_be_a_stat(call: SystemCall) -> bool {
 /// Whether the thread is known to be in a call that writes a file from its memory.
 pub async fn writes(thread: u32) -> bool {
     system_call(thread).await.is_some_and(|call| WRITES.contains(&call.number))
+}
+
+/// The bytes of this file that the thread is writing, if its call's arguments show them.
+pub async fn bytes_written_by(thread: u32, ino: u64) -> Option<Range<u64>> {
+    let SystemCall { number, arguments: [descriptor, _, len, offset, ..], .. } =
+        system_call(thread).await?;
+    let start = match number {
+        libc::SYS_write => buffers::position(thread, descriptor as i32, ino)?,
+        libc::SYS_pwrite64 => offset,
+        _ => return None,
+    };
+    Some(start..start.saturating_add(len))
 }
 
 /// Whether the thread is known to be asking for a lock that will be its process's own. It is `None` while

@@ -5,6 +5,9 @@
 //! [loses its position](LostPositions) in such a handle, and nothing says at an `open` whether a ring
 //! will ever use it. `journal/ring-positions.md` weighs the two.
 
+use std::ops::Range;
+
+use baton_client::Error;
 use baton_fuse::{Caller, Errno, LostPositions, NodeId};
 use baton_net::clock::tick as now;
 
@@ -50,6 +53,19 @@ impl Files {
                 "a shared writable mapping gets SIGBUS, since it needs -o loose_mappings"
             );
             return Err(Errno::NODEV.into());
+        }
+        Ok(())
+    }
+
+    /// Such a mapping still gets the pages that others have fetched. Linux loses a store only beside a write-back
+    /// of its page, so no sync vouches for a page that has had one.
+    pub(super) fn refuse_loose_stores(&self, open: &OpenFile, pages: Range<u64>) -> Result<()> {
+        if self.abilities.refuses_stores {
+            tracing::warn!(
+                "stores into a shared mapping count as lost, since they need -o loose_mappings"
+            );
+            open.file.lost(pages, &Error::Lost);
+            return Err(Error::Lost.into());
         }
         Ok(())
     }

@@ -11,14 +11,14 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_client::Client;
-use baton_fuse::{Caller, Errno, NodeId, Queue, page_size};
+use baton_client::{Client, Error};
+use baton_fuse::{Caller, Errno, NodeId, Queue, apart, page_size};
 use baton_kernel_cache::duties::Driver;
 use baton_kernel_cache::{RunningWrites, Step};
 use baton_net::clock::tick as now;
-use baton_protocol::FILE_SIZE_MAX;
+use baton_protocol::{FILE_SIZE_MAX, Id};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
@@ -38,6 +38,8 @@ pub(super) struct CachedWrites {
     changed: Notify,
     /// The thread whose write to each node is being refused, and why.
     refusals: Mutex<FxHashMap<NodeId, (u32, Errno)>>,
+    /// The volumes in which a piece has been kept in spite of the quota.
+    overrun: Mutex<FxHashSet<Id>>,
     queue: Arc<Queue>,
 }
 
@@ -59,8 +61,8 @@ impl Drop for InHand<'_> {
 
 impl CachedWrites {
     pub fn new(queue: Arc<Queue>) -> CachedWrites {
-        let (running, changed, refusals) = Default::default();
-        CachedWrites { running, changed, refusals, queue }
+        let (running, changed, refusals, overrun) = Default::default();
+        CachedWrites { running, changed, refusals, overrun, queue }
     }
 
     pub fn update<T>(&self, act: impl FnOnce(&mut RunningWrites) -> T) -> T {
@@ -108,13 +110,42 @@ impl Files {
     }
 
     /// Fails as the announced write would, while that does no harm.
-    pub async fn admit_write(self: &Arc<Self>, open: &OpenFile, write: &InHand<'_>) -> Result<()> {
+    pub async fn admit_write(
+        self: &Arc<Self>,
+        open: &OpenFile,
+        write: &InHand<'_>,
+        thread: u32,
+    ) -> Result<()> {
         if self.cached_writes.running.lock().may_be_seen(open.node) {
+            if self.any_of(open.node, OpenFile::is_synchronous) {
+                // Its write may fail after all, and must not have replaced any by then.
+                self.collect_stores_under_lock(open.node).await;
+            }
             open.file.retry_kept_writes().await?;
+            self.check_quota(open, thread).await?;
             // Later the write may have a page locked that they need.
             self.let_others_go_first(open).await;
         }
         self.prepare_for_copy(open, write).await
+    }
+
+    /// Once a piece has been kept beyond a quota, and until there is room, a write must be seen to add nothing.
+    async fn check_quota(&self, open: &OpenFile, thread: u32) -> Result<()> {
+        let (overrun, id) = (&self.cached_writes.overrun, open.file.id());
+        let Some(volume) = id.volume().filter(|it| overrun.lock().contains(it)) else {
+            return Ok(());
+        };
+        if self.client.capacity(id).await?.free > 0 {
+            overrun.lock().remove(&volume);
+            return Ok(());
+        }
+        let bytes =
+            caller::bytes_written_by(thread, open.node.ino().0).await.ok_or(Errno::DQUOT)?;
+        match open.file.seek_hole(bytes.start).await {
+            Ok(hole) if hole >= bytes.end => Ok(()),
+            Ok(_) | Err(Error::NoData) => Err(Errno::DQUOT.into()),
+            Err(why) => Err(why.into()),
+        }
     }
 
     /// Takes the right to buffer until the next piece is in the file, so that it can be kept whatever the store says.
@@ -162,13 +193,18 @@ impl Files {
     }
 
     /// For a piece that has failed. It may have been read, or have replaced stores, so it cannot be undone.
+    /// But a call with `O_SYNC` would fail all the same, so its piece is kept only for another handle's sake.
     pub(super) async fn keep(
         &self,
         open: &OpenFile,
         piece: &Piece,
         why: Failure,
     ) -> Result<Range<u64>> {
-        let may_be_seen = self.cached_writes.running.lock().may_be_seen(open.node);
+        let is_another_reader = |it: &OpenFile| it.uses_pages() && !std::ptr::eq(it, open);
+        let may_be_seen = match open.is_synchronous() {
+            true => self.any_of(open.node, is_another_reader),
+            false => self.cached_writes.running.lock().may_be_seen(open.node),
+        };
         let is_within = self.caches.size(open.node, |size| size.may_seem_longer_than(piece.offset));
         if !may_be_seen || !is_within || piece.bytes().end > FILE_SIZE_MAX {
             return Err(why);
@@ -177,7 +213,7 @@ impl Files {
         loop {
             let keep = open.file.write_back_runs(piece.offset, &piece.data, &runs);
             match Client::called_by(None, keep).await {
-                Ok(()) => return Ok(piece.bytes()),
+                Ok(()) => break,
                 // The right to buffer has gone since the last answer, and takes room to get back.
                 Err(why) if why.errno() == libc::ENOSPC => sleep(self.read_lease / 4).await,
                 Err(why) => {
@@ -186,6 +222,10 @@ impl Files {
                 }
             }
         }
+        if why == Failure(Errno::DQUOT) {
+            self.cached_writes.overrun.lock().extend(open.file.id().volume());
+        }
+        Ok(piece.bytes())
     }
 
     /// Returns once the file has all that running writes have shown of these bytes. A fetch `has_locked`
@@ -212,6 +252,32 @@ impl Files {
         let arrived = writes.running.lock().now();
         until(changed, || !running.lock().has_unsettled(node, bytes, arrived)).await;
         Ok(())
+    }
+
+    /// If a writer is killed before we have read its request, Linux takes that back, and marks its pages as unread
+    /// though they are dirty. Our answer to a fetch would replace their stores, so it fails, and they are written back.
+    /// No readahead asks for a page that the kernel has.
+    pub(super) async fn refuse_to_fill_over_stores(
+        &self,
+        node: NodeId,
+        pages: Range<u64>,
+    ) -> Result<()> {
+        let may_be_dirty = pages.end - pages.start <= page_size() as u64
+            && self.may_be_stored_into(node)
+            && self.cached_writes.running.lock().may_be_seen(node);
+        if !may_be_dirty {
+            return Ok(());
+        }
+        let (caches, probe, page) =
+            (self.caches.clone(), self.caches.inode_probe.clone(), pages.start);
+        match Pool::Looks.run(move || apart(|| probe.is_dirty(node, page))).await {
+            // Before Linux 6.5 nothing shows it, and such mappings need an option. A sandbox may hide it too.
+            Ok(false) | Err(Errno::NOSYS | Errno::PERM) => Ok(()),
+            _ => {
+                tokio::spawn(async move { caches.drop_from(Pool::Pages, node, vec![pages]).await });
+                Err(Errno::IO.into())
+            }
+        }
     }
 
     /// Returns if the thread is seen to have copied nothing into the pages that a fetch has locked.

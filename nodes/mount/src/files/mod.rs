@@ -113,7 +113,14 @@ impl Files {
 
     /// For a request through the handle, which shows that its creation is over.
     pub fn get(&self, handle: HandleId) -> Result<Arc<OpenFile>> {
-        self.handles.get(handle).inspect(|open| *open.creation.lock() = None)
+        self.handles.get(handle).inspect(|open| self.end_creation(open))
+    }
+
+    /// A recall would otherwise wait for the directory's lock, whose holder may be waiting for the file's.
+    fn end_creation(&self, open: &OpenFile) {
+        if open.creation.lock().take().is_some() {
+            self.caches.ledger().is_made(open.node);
+        }
     }
 
     /// Returns once no answer to another thread's `CREATE` can set the node's size any more. The
@@ -122,10 +129,9 @@ impl Files {
         let Some(first) = self.handles.oldest_of(node) else { return };
         let creation = *first.creation.lock();
         if let Some(creation) = creation.filter(|it| it.thread != thread) {
-            // This waits for the directory's lock.
-            self.caches.expire_names(creation.dir, Vec::new()).await;
-            *first.creation.lock() = None;
+            Driver::pass_lock(&*self.caches, creation.dir).await;
         }
+        self.end_creation(&first);
     }
 
     /// Fails if an expiry has come between the file's opening and that of the node's other users.

@@ -42,11 +42,15 @@ impl Files {
 
     /// As `fsync`, for a caller that has the file's lock.
     pub(super) async fn sync_with_stores(&self, open: &OpenFile) -> Result<()> {
-        if self.has_stores(open.node) {
-            self.caches.drop_around_fetches(open.node, ALL_PAGES).await;
-        }
+        self.collect_stores_under_lock(open.node).await;
         self.collect_stores_of_twins(open.node).await?;
         Ok(open.file.sync().await?)
+    }
+
+    pub(super) async fn collect_stores_under_lock(&self, node: NodeId) {
+        if self.has_stores(node) {
+            self.caches.drop_around_fetches(node, ALL_PAGES).await;
+        }
     }
 
     pub(super) fn has_stores(&self, node: NodeId) -> bool {

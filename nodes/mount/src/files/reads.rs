@@ -72,6 +72,7 @@ impl Files {
         let (mut fetching, mut has_shown_size) =
             (Fetching::start(&self.caches, node, asked.clone()), false);
         self.follow_cached_writes((node, caller), &asked, true).await?;
+        self.refuse_to_fill_over_stores(node, asked.clone()).await?;
         let keep_originals = self.mappings.begin_fetch((node, caller.thread), asked.clone()).await;
         loop {
             // Whichever handle fetches a page, a mapping of another can store into it.
@@ -187,6 +188,12 @@ impl Files {
             self.follow_stores(open.node).await;
         }
         let pieces = open.file.read_pieces(offset, len).await?;
+        // `sendfile` and its like end at the kernel's size, which lacks a write that has yet to return.
+        let end = offset + pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
+        if end > offset && self.caches.size(open.node, |size| size.may_seem_shorter_than(end)) {
+            let inode = open.file.attr().await?.value;
+            self.caches.before_telling((open.node, caller.thread), &inode).await;
+        }
         if let Some(reader) = reader {
             let place = (open.node.ino().0, offset);
             let stored = reader.store_what_is_read(self.caches.device, place, &pieces, mapped);

@@ -5,11 +5,11 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_fuse::{Caller, Errno, Operation, Piece, page_size};
+use baton_fuse::{Caller, Errno, NodeId, Operation, Piece, page_size};
 use baton_kernel_cache::{Size, Transit};
 use baton_net::clock::tick as now;
-use baton_protocol::FILE_SIZE_MAX;
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use tokio::time::timeout;
 
 use super::erasures::Eraser;
@@ -31,12 +31,16 @@ impl Files {
         let (filled, mut lent) = (piece.offset.next_multiple_of(page)..end / page * page, None);
         let transfer = || self.caches.transfer((node, Transit::Write), filled.clone(), last_page);
         let _transfer = piece.is_cached.then(transfer);
+        let is_synced = piece.flags & libc::O_DSYNC != 0;
+        let synced = OptionFuture::from(is_synced.then(|| open.file.prepare_synced_write())).await;
+        self.drop_last_page_before(node, piece.offset).await;
         let mut plan = self.plan_piece(open, piece).await;
         let has_its_place = plan.as_ref().is_ok_and(Plan::is_at_its_offset);
         let changing = self.caches.writing(node).await;
         // The pages that it has filled can be stored into, and so need the right to buffer.
         let landed = {
             let write = pin!(async {
+                let _unbuffered = synced.transpose()?;
                 if piece.is_cached && !filled.is_empty() {
                     lent = Some(open.file.cover_pages().await?);
                     self.set_deadline(open);
@@ -78,7 +82,7 @@ impl Files {
         drop(changing);
         self.note_cover(open);
         // The kernel follows up with an `fsync` only if the handle uses its pages.
-        let mut finished = match piece.flags & libc::O_DSYNC != 0 {
+        let mut finished = match is_synced {
             true if open.is_direct => self.sync_with_stores(open).await,
             true => Ok(()),
             false => open.file.show_to_watchers().await.map_err(Into::into),
@@ -93,6 +97,14 @@ impl Files {
         finished?;
         open.true_offset.follow((&self.caches.inode_probe, node), (piece, landed.end)).await;
         Ok(())
+    }
+
+    /// What a mapping has stored beyond the file's end must not come to lie in the hole before a write at this offset.
+    async fn drop_last_page_before(&self, node: NodeId, offset: u64) {
+        let (least, most) = self.caches.size(node, |size| (size.least(), size.at_most()));
+        if least < offset && self.has_stores(node) {
+            self.caches.drop_under_a_write(node, least..offset.min(most + 1)).await;
+        }
     }
 
     /// For a request that is refused. A write may have put its bytes into the pages already. They must not
@@ -143,7 +155,7 @@ impl Files {
             // The next store must fault, so that it can be refused.
             self.caches.try_to_drop_pages(open.node, Duration::ZERO).await;
         }
-        outcome
+        outcome.and_then(|()| self.refuse_loose_stores(open, offset..offset + pages.len() as u64))
     }
 
     pub async fn fallocate(
@@ -159,18 +171,13 @@ impl Files {
             return Err(Errno::OPNOTSUPP.into());
         }
         let lengthens = mode & libc::FALLOC_FL_KEEP_SIZE == 0;
-        // The hole is punched first, and could not be taken back.
-        if lengthens && offset.saturating_add(length) > FILE_SIZE_MAX {
-            return Err(Errno::FBIG.into());
-        }
         open.file.check_generation()?;
         self.attrs.drop_setid(open.file.id(), caller, false).await?;
         let _changing = self.caches.changing(open.node).await;
         self.caches.pages(open.node, |pages| pages.wrote(true));
         if mode & ZEROING != 0 {
             self.punch(open, offset..offset + length, lengthens).await?;
-        }
-        if lengthens {
+        } else if lengthens {
             open.file.allocate(offset + length).await?;
         }
         Ok(open.file.show_to_watchers().await?)
@@ -197,7 +204,10 @@ impl Files {
         };
         self.keep_others_out(open, ended).await?;
         let punch = async {
-            open.file.punch_hole(hole.start, hole.end - hole.start).await?;
+            match lengthens {
+                true => open.file.zero_range(hole.clone()).await?,
+                false => open.file.punch_hole(hole.start, hole.end - hole.start).await?,
+            }
             Ok(hole)
         };
         self.mappings.bypass(node, punch).await.map(drop)
@@ -249,6 +259,8 @@ impl Files {
         }
         to.file.check_generation()?;
         self.attrs.drop_setid(to.file.id(), caller, false).await?;
+        let synced = to.is_synchronous().then(|| to.file.prepare_synced_write());
+        let _unbuffered = OptionFuture::from(synced).await.transpose()?;
         let _changing = self.caches.changing(to.node).await;
         let write = async {
             to.file.write(to_offset, data).await?;

@@ -50,7 +50,7 @@ impl FileSystem {
             if has_setid && writes().await != Some(false) {
                 self.files.attrs.drop_setid(id, caller, self.squash.is_some()).await?;
             }
-            files.admit_write(&open, &write).await
+            files.admit_write(&open, &write, caller.thread).await
         };
         match admit.await {
             Err(why) if writes().await != Some(false) => {

@@ -1,0 +1,26 @@
+# U16. A call that had failed was made later
+
+This is fixed for writes with `O_SYNC`, but for what the last section lists.
+
+## How it showed
+An independent reading of our documents found it. On a full store, a write with `O_SYNC` gave `ENOSPC`, and was in the file once there was room. The report named `ring_pages`, but it needed no option.
+
+## Cause
+Such a write was a buffered write and then a sync. The store refused the sync, and the write was kept like any that has returned.
+
+## Fix
+The mount syncs the file first, so that a lost or kept write fails the call before it changes anything. The write is then not buffered, and hears its own fate. So it is for `copy_file_range`.
+
+A piece that Linux has copied into its pages was [always kept](../cached-writes.md), for the stores that it may have replaced and for whoever may have read it. If the file has a handle with `O_SYNC`, the stores are now collected before the copy.
+That handle's piece is then kept only if another handle can read the pages.
+
+## Cost
+One more request for each such write. Through the page cache, a thread that shares the writer's descriptor can see bytes of a write that then fails, and its store into those very bytes during that call can be undone.
+We judged that race less harmful than a failure that is made with no race at all.
+
+## Tests
+The cases of U16 in `callers/refused` failed before. `synchronous_write_that_fails_discards_stores` guards the stores.
+
+## What is left
+- Through the page cache, an overwrite with `O_SYNC` is still kept if another handle on its mount can read the file, and one with `RWF_SYNC` if any can. A reader may have seen it, so to undo it is [K11](K11-writes-through-the-page-cache.md), and only the handles that end K11 end this.
+- A change that its server had accepted when the store began to refuse the log has an unknown outcome: [L69](L69-failed-change-after-its-lock.md). We did not work on that here.

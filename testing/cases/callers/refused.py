@@ -1,0 +1,73 @@
+"""A call that is refused has changed nothing, and a quota refuses what would add."""
+import ctypes, errno, mmap, os
+from harness import case, error_of, get, libc, put
+from helpers.constants import IN_MEMORY
+from helpers.processes import wait_until
+from helpers.rings import RING_PAGES
+
+MIB = 1 << 20
+
+
+def zero_range(fd, offset, length):
+    ZERO_RANGE = 0x10
+    if libc.fallocate(fd, ZERO_RANGE, ctypes.c_long(offset), ctypes.c_long(length)):
+        return errno.errorcode[ctypes.get_errno()]
+
+
+@case("--servers", "1", bug="L307")
+def zero_range_that_fails_erases_synced_bytes(c):
+    """The volume is over its quota, and the range reaches past the file's end."""
+    assert c.baton("volume", "create", "/show") == 0
+    put(c.a + "/show/cache", b"x" * MIB), put(c.a + "/show/other", b"y" * 8 * MIB)
+    assert c.baton("volume", "set", "/show", "--quota", "2MiB") == 0
+    assert wait_until(lambda: error_of(put, c.a + "/show/more", b"z" * MIB) == "EDQUOT")
+    error = zero_range(os.open(c.a + "/show/cache", os.O_WRONLY), 100, 2 * MIB)
+    if (left := get(c.b + "/show/cache")) != (b"x" * MIB if error else b"x" * 100 + bytes(2 * MIB)):
+        return f"fallocate gave {error}, and left {left.count(b'x')} old bytes in a file of {len(left)}"
+
+
+@case(*IN_MEMORY, small="200M", bug="U16")
+def synchronous_write_that_fails_is_made_later(c):
+    """Each file is as good as new, so that its mount has the right to buffer when the store fills up."""
+    old, new = b"o" * MIB, b"n" * MIB
+    for name, flags, write in [
+        ("an overwrite", os.O_WRONLY | os.O_SYNC, lambda: os.pwrite(fd, new, 0)),
+        ("an overwrite with O_RDWR", os.O_RDWR | os.O_DSYNC, lambda: os.pwrite(fd, new, 0)),
+        ("a write at the end", os.O_RDWR, lambda: os.pwritev(fd, [new], MIB, os.RWF_DSYNC)),
+    ]:
+        os.write(fd := os.open(f"{c.a}/{name}", flags | os.O_CREAT), old), os.fsync(fd)
+        c.fill()
+        assert (error := error_of(write)) == "ENOSPC", f"{name} gave {error}"
+        c.free(), os.fsync(fd)
+        if get(f"{c.b}/{name}") != old or get(f"{c.a}/{name}") != old:
+            return f"{name} failed, and was made once the store had room"
+
+
+@case(*IN_MEMORY, *RING_PAGES, small="200M", bug="U16")
+def synchronous_write_through_the_page_cache_that_fails_is_made_later(c):
+    return synchronous_write_that_fails_is_made_later(c)
+
+
+@case("--servers", "1", *RING_PAGES, bug="L204")
+def synchronous_write_that_fails_discards_stores(c):
+    """The quota refuses it only after Linux has copied it over them."""
+    assert c.baton("volume", "create", "/show", "--quota", "64KiB") == 0
+    os.ftruncate(fd := os.open(c.a + "/show/f", os.O_RDWR | os.O_CREAT | os.O_SYNC), MIB)
+    (pages := mmap.mmap(fd, MIB))[:5] = b"store"
+    assert error_of(os.pwrite, fd, b"n" * MIB, 0) == "EDQUOT"
+    os.fsync(fd)
+    if {pages[:6], get(c.b + "/show/f")[:6]} != {b"store\0"}:
+        return f"after a write that failed, the mapping begins with {pages[:6]}, or the file with something else"
+
+
+@case(*IN_MEMORY, *RING_PAGES, small="1G", bug="P301")
+def writes_through_the_page_cache_pass_the_quota_without_bound(c):
+    assert c.baton("volume", "create", "/show", "--quota", "5MiB") == 0
+    os.ftruncate(fd := os.open(c.a + "/show/cache", os.O_RDWR | os.O_CREAT), 100 * MIB)
+    errors = [error_of(os.pwrite, fd, b"x" * MIB, n * MIB) for n in range(100)]
+    os.fsync(fd)
+    if (stored := get(c.b + "/show/cache").count(b"x")) > 8 * MIB or stored != errors.count(None) * MIB:
+        return f"{errors.count(None)} writes of 1 MiB succeeded under a quota of 5 MiB, and {stored} bytes are stored"
+    assert os.pwrite(fd, b"y" * MIB, MIB) == os.write(fd, b"y" * MIB) == MIB, "an overwrite was short"
+    assert c.baton("volume", "set", "/show", "--quota", "1GiB") == 0
+    assert wait_until(lambda: not error_of(os.pwrite, fd, b"x" * MIB, 99 * MIB)), "a write fails though there is room"
