@@ -31,3 +31,6 @@ One run each, with witnesses and buffered names, a store in memory, and an overl
 If a mount dies within about a second of showing a buffered size, others wait up to a write lease for that file, where they waited a read lease. So does an `ls -l` of its directory.
 Both checks under faults now allow that wait, and only after such a look.
 A mark that witnesses have answered can be lost with three servers, as a name can. Its writer does not ask again until it has flushed all.
+
+## Later
+This let a shown size go back at an expiry. [U6](bugs/U6-shown-size-goes-back.md) brought the commit back, and gave the mark another meaning.

@@ -254,7 +254,7 @@ pub enum Op {
     },
     /// `Outcome::Flushed`. Facts: the `Inode`, without a layout unless the flush releases something.
     Flush(Flush),
-    /// The holder is about to show a program the size or the times of buffered writes. Readers then wait for it
+    /// The holder is about to buffer writes, whose size its kernel can show unasked. Readers then wait for it
     /// even while it is silent, until it gives its buffer up or a flush ends that. Below level 14 it is `Invalid`.
     Show {
         id: Id,

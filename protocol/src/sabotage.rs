@@ -34,6 +34,7 @@ defences! {
     ReclaimedListingsAreCompared,
     CompletionRecords,
     SizeCheck,
+    WhatIsShownIsCommitted,
     OnlyWhatIsTakenStaysCached,
     AppendsFindTheEnd,
     NamedBlocksAreSpared,

@@ -31,8 +31,6 @@ pub(crate) struct Session {
     pub has_expired: bool,
     /// There are so many files that their holds are renewed in batches.
     pub has_many_files: bool,
-    /// Programs have lately looked at the sizes of the files that they were creating, as `git` does.
-    pub shows_new_files: bool,
     /// The store has lately refused a block. Until then, a rename that needs one hears its fate.
     pub uploads_refused_until: Tick,
     /// A shard has lately set no serials aside. Until then, no `mkdir` asks for any.
@@ -55,7 +53,6 @@ impl Session {
             losses: Losses::default(),
             has_expired: false,
             has_many_files: false,
-            shows_new_files: false,
             uploads_refused_until: Tick(0),
             subdirectories_refused_until: Tick(0),
             gathers_until: Tick(0),

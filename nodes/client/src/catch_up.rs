@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use baton_client_core::{Generation, LinkId};
+use baton_client_core::LinkId;
 use baton_protocol::{Error as Refusal, Id, Name, Op, Tick};
 use futures::future::{OptionFuture, join, select, try_join_all};
 use parking_lot::Mutex;
@@ -69,10 +69,13 @@ impl Driver {
     async fn announce_in_the_background(self: Arc<Self>, id: Id, mut pause: Duration) {
         loop {
             self.host.sleep(std::mem::replace(&mut pause, self.announcement_pause())).await;
-            // A sync still owes the announcement after the store has stopped refusing.
-            let has_failed = self.announce(id).await.is_err_and(|it| !it.is_refusal_by_the_store());
+            // After any other error, a sync still owes the announcement.
+            let is_moot = matches!(
+                self.announce(id).await,
+                Err(Error::ShutDown | Error::Refused(Refusal::Stale | Refusal::NotFound))
+            );
             let mut watched = self.watched.files.lock();
-            if has_failed || watched.get(&id).is_none_or(|it| it.announced >= it.committed) {
+            if is_moot || watched.get(&id).is_none_or(|it| it.announced >= it.committed) {
                 watched.remove(&id);
                 return;
             }
@@ -118,67 +121,6 @@ impl Client {
         self.driver().options.upper_cache.is_some()
     }
 
-    /// Whether some write to the file has returned and is not committed.
-    pub fn is_dirty(&self, id: Id) -> bool {
-        self.driver().with(|core| core.is_dirty(id))
-    }
-
-    /// See [`Core::may_show`](baton_client_core::Core::may_show).
-    pub fn may_show(&self, id: Id) -> bool {
-        self.driver().with(|core| core.may_show(id))
-    }
-
-    /// Returns once no other client can miss a write to the file that has returned, unless this client
-    /// expires. Fails if any is lost already.
-    pub async fn prepare_to_show(&self, id: Id) -> Result<()> {
-        let generation = || self.driver().with(|core| core.generation());
-        let began = generation();
-        match id.is_directory() {
-            true => self.driver().flush_for_reading(id).await?,
-            false => self.driver().begin(|core, ticket| core.prepare_to_show(ticket, id)).1.await?,
-        };
-        if generation() == began { Ok(()) } else { Err(Error::Lost) }
-    }
-
-    /// For a read that an upper cache may answer by itself. See [`Client::commit_for_a_read`].
-    pub async fn commit_growth(&self, id: Id) -> Result<()> {
-        match self.driver().with(|core| core.has_buffered_growth(id).then(|| core.generation())) {
-            Some(began) => self.commit_for_a_read(began, id).await,
-            None => Ok(()),
-        }
-    }
-
-    /// Whoever finds bytes has learned a size, which must not go back. Only a `stat` may make others
-    /// wait for us, so unless one has, the writes are committed. Fails if any is lost since `began`.
-    pub async fn commit_for_a_read(&self, began: Generation, id: Id) -> Result<()> {
-        if !self.may_show(id) {
-            self.driver().flush_for_reading(id).await?;
-        }
-        if self.driver().with(|core| core.generation()) == began {
-            Ok(())
-        } else {
-            Err(Error::Lost)
-        }
-    }
-
-    /// The attributes that `fetch` gives, once they [may be shown](Client::prepare_to_show).
-    /// An upper cache sees to that by itself.
-    pub(crate) async fn committed<T, F: Future<Output = Result<T>>>(
-        &self,
-        id: Id,
-        fetch: impl Fn() -> F,
-    ) -> Result<T> {
-        loop {
-            let attr = fetch().await?;
-            if self.driver().options.upper_cache.is_some()
-                || !self.is_dirty(id)
-                || self.prepare_to_show(id).await != Err(Error::Lost)
-            {
-                return Ok(attr);
-            }
-        }
-    }
-
     /// See [`Core::cover`](baton_client_core::Core::cover).
     pub fn cover(&self, id: Id) -> Option<Range<Tick>> {
         self.driver().with(|core| core.cover(id))
@@ -191,16 +133,14 @@ impl Client {
     }
 
     /// The same after a directory's rename, since their kernels answer `getcwd` without asking. It is made
-    /// whether they hear or not, so this waits only so long, and cannot fail.
+    /// whether they hear or not, so this cannot fail.
     pub async fn show_new_place(&self, dir: Id) {
-        let host = &self.driver().host;
-        select(pin!(self.let_others_catch_up(dir)), host.sleep(host.leases().read / 2)).await;
+        _ = self.let_others_catch_up(dir).await;
     }
 
     /// The same after a change of owner, which their kernels would not ask about either, and for the
     /// name by which they may reach the inode without asking. The change is in force whether they hear
-    /// or not, and one of them may be waiting for a lock that our caller has. So this waits only so
-    /// long, and cannot fail.
+    /// or not, so this cannot fail.
     pub async fn show_new_owner(&self, id: Id, place: Option<(Id, Name)>) {
         let driver = self.driver();
         // Another mount that looks for the name ends its directory's delegation, though not the file's.
@@ -209,8 +149,7 @@ impl Client {
             && !driver.with(|core| core.is_watched(id));
         if id.is_directory() || !is_unseen {
             let recall = place.map(|(dir, name)| driver.ask(Op::RecallName { dir, name }));
-            let shown = join(self.let_others_catch_up(id), OptionFuture::from(recall));
-            select(pin!(shown), driver.host.sleep(driver.host.leases().read / 2)).await;
+            _ = join(self.let_others_catch_up(id), OptionFuture::from(recall)).await;
         }
     }
 }
@@ -218,19 +157,14 @@ impl Client {
 impl File {
     /// Each write ends with this, since other mounts' kernels ask nothing before some reads. If
     /// the file is open in any, they catch up with a write that has gone through, and are warned of one
-    /// that is buffered.
+    /// that is buffered. If they cannot be told, the write must not pass for one that all can see.
     pub async fn show_to_watchers(&self) -> Result<()> {
         let driver = self.client.driver();
-        if driver.options.write_through {
-            // No sync need follow to make up for a failure.
-            return driver.announce(self.id).await.map_err(Error::after_a_change);
-        }
-        let is_owed = |it: &Flushes| it.announced < it.through;
+        let is_owed = |it: &Flushes| it.announced < it.through || driver.options.write_through;
         if driver.watched.files.lock().get(&self.id).is_some_and(is_owed) {
-            _ = driver.announce(self.id).await;
-        } else if let Some(asked) = driver.with(|core| core.must_warn(self.id))
-            && driver.warn(self.id).await.is_ok()
-        {
+            driver.announce(self.id).await.map_err(Error::after_a_change)?;
+        } else if let Some(asked) = driver.with(|core| core.must_warn(self.id)) {
+            driver.warn(self.id).await.map_err(Error::after_a_change)?;
             driver.with(|core| core.has_warned(self.id, asked));
         }
         Ok(())
@@ -241,7 +175,8 @@ impl File {
     pub async fn watch(&self) {
         let driver = self.client.driver();
         let ((), held) = driver.begin(|core, ticket| core.watch(ticket, self.id));
-        // A hold must be logged, and reading must go on even while the store takes no writes.
+        // A hold must be logged, and reading must go on even while the store takes no writes. Until it has
+        // come, the core keeps saying that it is watching, which binds writers in the same way.
         select(pin!(held), driver.host.sleep(driver.host.leases().read / 2)).await;
     }
 }

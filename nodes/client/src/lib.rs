@@ -52,6 +52,7 @@ mod real_routes;
 mod reporter;
 pub mod routing;
 mod search;
+mod showing;
 mod snapshot_tree;
 mod snapshots;
 mod sqlite;

@@ -20,8 +20,9 @@ const REORDERING: u64 = 8 << 20;
 /// The neighbours of a larger file would slow its own fetch down, so they are guessed only after that.
 const TINY_FILE: u64 = 2 * block::STRIPE;
 const AHEAD_MAX: u64 = 16 * WINDOW;
-/// A read that takes several layouts starts again this often if the file changes between them.
-const RESTARTS_MAX: u32 = 8;
+/// For a read that takes several layouts, while the file keeps changing between them.
+const ATTEMPTS_AT_ONE_VERSION: u32 = 8;
+const ATTEMPTS_MAX: u32 = 64;
 
 /// How a handle has been read so far.
 #[derive(Default)]
@@ -148,30 +149,42 @@ impl File {
         }
     }
 
+    /// A view of one version, which may take several layouts. If the file changes between them again and
+    /// again, as a log does, it is enough that nothing has changed in what they cover.
     async fn whole_view(&self, range: Range<u64>, afresh: bool) -> Result<View> {
-        let mut view = self.view(range.clone(), afresh).await?;
-        let mut restarts = 0;
-        while view.range.end < range.end.min(view.size) {
-            let more = self.view(view.range.end..range.end, afresh).await?;
-            if more.data_version != view.data_version && restarts < RESTARTS_MAX {
-                restarts += 1;
-                view = self.view(range.clone(), afresh).await?;
-            } else {
-                view.extents.extend(more.extents);
-                (view.range.end, view.size) = (more.range.end, more.size);
+        for attempt in 0..ATTEMPTS_MAX {
+            let (view, is_of_one_version) = self.joined_views(range.clone(), afresh).await?;
+            if is_of_one_version {
+                return Ok(view);
+            }
+            if attempt >= ATTEMPTS_AT_ONE_VERSION {
+                let (again, _) = self.joined_views(view.range.clone(), afresh).await?;
+                if again.range == view.range && again.extents == view.extents {
+                    return Ok(view);
+                }
             }
         }
-        Ok(view)
+        Err(Refusal::Raced.into())
+    }
+
+    /// Also says whether they were all of one version.
+    async fn joined_views(&self, range: Range<u64>, afresh: bool) -> Result<(View, bool)> {
+        let (mut view, mut is_of_one_version) = (self.view(range.clone(), afresh).await?, true);
+        while view.range.end < range.end.min(view.size) {
+            let more = self.view(view.range.end..range.end, afresh).await?;
+            is_of_one_version &= more.data_version == view.data_version;
+            view.extents.extend(more.extents);
+            (view.range.end, view.size) = (more.range.end, more.size);
+        }
+        Ok((view, is_of_one_version))
     }
 
     /// May end before `range` does. With `afresh`, the cached layout is not to be believed.
     async fn view(&self, range: Range<u64>, afresh: bool) -> Result<View> {
         loop {
-            let began = self.client.driver().with(|core| core.generation());
+            let look = self.client.begin_to_look();
             let view = self.own_view(range.clone(), afresh).await?;
-            if !view.shows_growth()
-                || self.client.commit_for_a_read(began, self.id).await != Err(Error::Lost)
-            {
+            if !view.shows_growth() || self.client.may_show(self.id, look).await? {
                 return Ok(view);
             }
         }

@@ -1,4 +1,4 @@
-"""Writes that stay in their buffer although another mount follows the file, or their writer looks at its size."""
+"""Writes that stay in their buffer although another mount follows the file."""
 import ctypes, glob, mmap, os, random, signal, time
 from harness import background, case, libc, put
 from helpers.constants import PAGE
@@ -14,18 +14,6 @@ def mapped_bytes(fd, length):
     libc.mmap.restype = ctypes.c_void_p
     start, copy = libc.mmap(None, ctypes.c_size_t(length), mmap.PROT_READ, mmap.MAP_SHARED, fd, ctypes.c_long(0)), os.memfd_create("copy")
     return lambda _, at, count: os.pread(copy, max(0, libc.pwrite(copy, ctypes.c_void_p(start + at), count, ctypes.c_long(0))), 0)
-
-
-@case("--servers", "1", bug="H201")
-def look_at_the_size_after_each_write_costs_a_commit(c):
-    looks = {"fstat": lambda fd: os.fstat(fd).st_size, "SEEK_END": lambda fd: os.lseek(fd, 0, os.SEEK_END), "SEEK_HOLE": lambda fd: os.lseek(fd, 0, os.SEEK_HOLE)}
-    for name, look in looks.items():
-        fd, before = os.open(f"{c.a}/{name}", os.O_RDWR | os.O_CREAT), log_records(c)
-        for count in range(200):
-            os.pwrite(fd, b"x" * 100, count * 100)
-            assert look(fd) == (count + 1) * 100
-        if (records := log_records(c) - before) > 100:
-            return f"200 writes with {name} after each took {records} log records"
 
 
 @case("--servers", "1", bug="H201")

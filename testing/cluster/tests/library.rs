@@ -426,7 +426,7 @@ fn a_stat_shows_only_writes_that_no_other_client_can_miss() {
                 _ => file.attr().await.unwrap().value,
             };
             assert_eq!(shown.size, size);
-            assert!(writer.may_show(id), "it has shown a size that others could miss");
+            assert!(!writer.is_dirty(id), "it has shown a size that others could miss");
         }
     });
 }

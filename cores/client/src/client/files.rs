@@ -109,16 +109,6 @@ impl Core {
         self.files.has_warned(id, asked);
     }
 
-    /// Whether no other client can be shown a smaller size of the file than ours, or older times.
-    pub fn may_show(&mut self, id: Id) -> bool {
-        self.files.may_show(id)
-    }
-
-    /// Done once [`Core::may_show`] holds for the writes so far, or they are lost or kept.
-    pub fn prepare_to_show(&mut self, ticket: Ticket, id: Id) {
-        self.files.prepare_to_show(&mut self.session, ticket, id);
-    }
-
     /// Whether buffered writes may have made the file longer than its shard knows.
     pub fn has_buffered_growth(&mut self, id: Id) -> bool {
         let Session { turn, links, cache, .. } = &mut self.session;

@@ -15,7 +15,6 @@ use super::async_mkdirs::Birth;
 use super::buffer::Waiter;
 use super::file::{Change, File};
 use super::hold::{Hold, flush_time};
-use super::shown::Shown;
 use super::{Answered, Files};
 use crate::losses::Missing;
 use crate::requests::Purpose;
@@ -74,7 +73,7 @@ impl Files {
             self.seek_delegation(session, dir, is_mkdir);
             return None;
         };
-        let (ino, is_shown) = (delegation.ino(born), open && session.shows_new_files);
+        let (ino, is_shown) = (delegation.ino(born), false);
         let create = AsyncCreate {
             dir,
             token,
@@ -132,9 +131,6 @@ impl Files {
         let grant = Grant { size: WINDOW, buffer: true, delegation: Some(delegation) };
         file.held(session, Token(seq.0), session.turn.now, Some(grant));
         file.exposure = Exposure::Private;
-        if is_shown {
-            file.shown = Shown::with_creation(Token(seq.0));
-        }
         let handle = self.reserve_handle(session.turn.write_lease.generation(), Access::Write);
         self.bind(session, handle, entry.id);
         Some((entry, Some(handle)))

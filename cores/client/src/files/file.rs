@@ -230,7 +230,6 @@ impl File {
         while matches!(progress, Progress::Done) && !self.jobs.is_empty() {
             progress = self.try_next_job(session, room);
         }
-        self.advance_shown(session);
         let release = self.wanted_release().filter(|_| !self.is_resting(session));
         let release = release.filter(|_| {
             !self.has_old_locks || !session.requests.may_void_changes_be_made(&mut session.turn)

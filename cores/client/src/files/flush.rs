@@ -103,12 +103,14 @@ impl File {
             Write::Punch(_) | Write::Zero(_) | Write::ExtendTo(_) => (write.end(), None),
         };
         let granted = self.grant().is_some_and(|grant| end <= grant.size);
+        let could_be_missed = self.could_be_missed(session, write);
         let must_go_through = match write.is_of_a_mapping() {
             // Another client is waiting for all of the pages, and their commit follows the last.
             true => session.config.write_through && !self.loan.is_returning(),
             false => {
                 session.config.write_through
                     || self.unbuffered > 0
+                    || could_be_missed && session.turn.now < self.shown.refused_until
                     || self.must_show_watchers(size, end)
                     || session.quotas.nearing(self.id).bytes
             }
@@ -119,7 +121,10 @@ impl File {
         if let (true, Some(data), Some((_, old_mtime))) = (may_buffer, data, known) {
             // The room may all be taken by writes that wait for a client which is waiting for these pages.
             let room = if self.loan.is_returning() { room.max(WINDOW as usize) } else { room };
-            if self.cost() >= room {
+            if could_be_missed {
+                self.have_others_wait(session);
+                return Progress::Waiting;
+            } else if self.cost() >= room {
                 return Progress::OutOfRoom;
             } else if self.buffer.is_full(0..0) {
                 // It cannot be sealed before the file is born.
@@ -400,7 +405,7 @@ impl File {
         let can_wait =
             (then == Some(Release::Hold) || is_a_trickle) && !self.keeps_somebody_waiting();
         let op = Op::Flush(Flush {
-            stays_shown: self.shown.ends_unless(session, leaves_writes),
+            stays_shown: self.shown.ends_unless(leaves_writes),
             id,
             token,
             extents,

@@ -16,7 +16,6 @@ impl File {
         waiters.any(|it| !matches!(it, Waiter::Rename(_)))
             || self.is_awaited
             || !self.jobs.is_empty()
-            || self.shown.has_callers()
             || self.wants_a_hold()
             || !self.loan.is_idle()
     }

@@ -205,7 +205,7 @@ impl File {
     pub fn released(&mut self, session: &mut Session, release: Release) {
         let Some(hold) = &mut self.hold else { return };
         hold.recalled = false;
-        self.shown.ends_unless(session, false);
+        self.shown.ends_unless(false);
         match release {
             Release::Buffer => {
                 hold.grant = hold.grant.map(|old| Grant { buffer: false, delegation: None, ..old });

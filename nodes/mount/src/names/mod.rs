@@ -73,24 +73,20 @@ impl Names {
         let is_rooted = !id.is_directory() || self.check_ancestors(context, caller).await?;
         let is_dead = id.is_directory() && caches.ledger().is_dead(context.node);
         let attr = loop {
-            let attr = match is_reading {
+            let look = self.client.begin_to_look();
+            let mut attr = match is_reading {
                 true => self.client.getattr_for_reading(id).await?,
                 false => self.stat_or_check(id, caller).await?,
             };
-            // Other mounts would show less than this if we fell silent, and so would we after a loss.
-            if id.is_directory() || self.client.may_show(id) {
-                break attr;
-            } else if !caller::may_see_size(caller).await {
+            let mut is_shown = !id.is_directory();
+            if is_shown && self.client.is_dirty(id) && !caller::may_see_size(caller).await {
+                attr = Leased::uncached(attr.value);
                 // A read may find the new bytes in pages that their write has filled.
-                let reads = is_reading && !caller.is_the_mount();
-                if reads && self.client.commit_growth(id).await == Err(Error::Lost) {
-                    continue;
-                }
-                break Leased::uncached(attr.value);
+                is_shown =
+                    is_reading && !caller.is_the_mount() && self.client.has_buffered_growth(id);
             }
-            match self.client.prepare_to_show(id).await {
-                Err(Error::Lost) => {}
-                _ => break attr,
+            if !is_shown || self.client.may_show(id, look).await? {
+                break attr;
             }
         };
         if is_dead && attr.value.nlink > 0 {
@@ -237,9 +233,9 @@ impl Names {
             && (is_anothers_in_a_sticky_one || caller::acts_as_owner(caller.thread).await)
     }
 
-    /// A `stat` must ask before it shows writes that other mounts could miss.
+    /// A `stat` must ask before it shows writes that could be lost.
     fn unless_buffered(&self, id: Id, attr: Leased<Attr>) -> Leased<Attr> {
-        let may_show = id.is_directory() || self.client.may_show(id);
+        let may_show = id.is_directory() || !self.client.is_dirty(id);
         if may_show { attr } else { Leased::uncached(attr.value) }
     }
 

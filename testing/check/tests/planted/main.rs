@@ -477,7 +477,7 @@ fn a_takeover_does_not_begin_a_dead_clients_lease_again() {
 }
 
 #[test]
-fn a_reader_waits_for_a_silent_writer_only_if_that_has_just_looked_at_its_size() {
+fn a_reader_waits_for_a_silent_writer_only_if_that_may_have_writes_in_its_buffer() {
     let after = |written, looks| {
         let mut story = Story::new().and(BOB, 0, Open(CELLS), Done);
         story = story.and(BOB, written, Write(CELLS, 0..1), Done);
@@ -488,9 +488,9 @@ fn a_reader_waits_for_a_silent_writer_only_if_that_has_just_looked_at_its_size()
         story.under(Effect::Killed(BOB), 5100, 5100)
     };
     const SEEN: Reply = Reply::Attributes { size: SLOTS as u64 * 4096, mtime: 5 };
-    after(5000, true).is_lawful();
-    after(5000, false).breaks(Promise::NoHang);
-    after(100, true).breaks(Promise::NoHang);
+    after(5000, false).is_lawful();
+    after(5000, true).breaks(Promise::NoHang);
+    after(100, false).breaks(Promise::NoHang);
 }
 
 #[test]

@@ -414,8 +414,9 @@ fn an_unmount_names_a_file_whose_directory_cannot_be_listed() {
     let logs = [0, 1, 2].map(|shard| disk.path().join(format!("log/{shard}")));
     let chattr =
         |flag| assert!(Command::new("chattr").arg(flag).args(&logs).status().unwrap().success());
+    fill(&disk, &cluster.mount(0));
+    file.write_all_at(&vec![b'A'; 512 << 10], 0).unwrap();
     chattr("+i");
-    file.write_all_at(b"kept", 0).unwrap();
     drop(file);
     // No other server can take its shard over.
     cluster.kill("server-1");

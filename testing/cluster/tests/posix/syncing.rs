@@ -17,6 +17,8 @@ fn unsynced_write() -> (Farm, File) {
     let file = read_write(&farm.here.join("f"));
     file.write_all_at(b"first", 0).unwrap();
     syncfs(&file).unwrap();
+    // The first write after a sync needs the server.
+    file.write_all_at(b"first", 0).unwrap();
     farm.cluster.pause("server-0");
     file.write_all_at(b"later", 0).unwrap();
     (farm, file)

@@ -96,11 +96,10 @@ fn mtime_follows_utimens(file: &File, sight: &Sight) -> Verdict {
     }
 }
 
-/// The size that a `stat` or a read has shown of buffered writes binds others while their writer is silent too,
+/// What a `stat` or a read has shown of buffered writes binds everybody, whatever becomes of their writer,
 /// unless the store may have refused them.
-fn sight_binds(file: &File, earlier: &Call, later: &Call) -> bool {
+fn sight_binds(file: &File, earlier: &Call) -> bool {
     matches!(earlier.ask, Ask::Stat { .. } | Ask::Read { .. })
-        && !file.history.may_have_expired(earlier.client, later.end)
         && !file.history.was_refusing(Default::default()..earlier.end)
 }
 
@@ -113,7 +112,7 @@ fn nothing_goes_backward(file: &File, before: &[Sight], later: &Sight) -> Verdic
         let binds = || {
             !earlier.is_buffered
                 || file.buffer_binds(earlier.call, later.call)
-                || sight_binds(file, earlier.call, later.call)
+                || sight_binds(file, earlier.call)
         };
         let between =
             |it: &Change| it.over() > earlier.call.start && it.call.start < later.call.end;

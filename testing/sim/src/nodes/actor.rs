@@ -178,13 +178,13 @@ impl Actor {
                 return Ok(attr);
             }
             let Leased { value, valid_for } = loop {
-                let attr = self.client.stat(file).await?;
+                let (look, attr) = (self.client.begin_to_look(), self.client.stat(file).await?);
                 // As a mount does. Without a kernel, the client has.
                 let Some(kernel) = self.kernel.as_ref().filter(|_| !file.is_directory()) else {
                     break attr;
                 };
                 let (invalidations, asked) = (kernel.invalidations(file), self.pid.now().tick);
-                if self.client.prepare_to_show(file).await != Err(baton_client::Error::Lost) {
+                if self.client.may_show(file, look).await? {
                     let left = attr.valid_for.saturating_sub(self.pid.now().tick - asked);
                     let valid_for = left * u32::from(kernel.invalidations(file) == invalidations);
                     break Leased { valid_for, ..attr };

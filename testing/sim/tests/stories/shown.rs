@@ -1,36 +1,74 @@
-//! A writer that has shown the size of its buffered writes.
+//! Sizes and times that have been shown, or that a kernel may have shown.
 
 #![cfg(debug_assertions)]
 
-use baton_client::Access;
 use baton_protocol::sabotage::Defence;
-use baton_sim::nodes::{Settings, name};
-use baton_sim::world::{ms, sleep};
+use baton_sim::nodes::Settings;
+use baton_sim::world::{Gate, Rule, sleep};
+use futures::future::join;
 
-use crate::defences::{needs, needs_with};
+use crate::defences::needs_with;
 use crate::stage::*;
 
-const BACKWARD: &str = "the size went backward";
+fn mounts() -> Settings {
+    Settings { mounts: 1.0, ..Settings::default() }
+}
 
 #[test]
-fn readers_wait_for_a_silent_writer_that_has_shown_its_size_wherever_the_file_goes() {
+fn what_a_stat_has_shown_outlives_its_writer() {
+    for settings in [Settings::default(), mounts()] {
+        for (cells, symptom) in [(4..8, "the size went backward"), (0..2, "mtime went backward")] {
+            needs_with(settings.clone(), Defence::WhatIsShownIsCommitted, symptom, async |stage| {
+                let (writer, file) = stage.writer();
+                file.write(cells).await.unwrap();
+                file.stat().await.unwrap();
+                stage.cluster.kill_client(&writer);
+                stage.cluster.client().stat(stage.file).await.unwrap();
+            });
+        }
+    }
+}
+
+#[test]
+fn a_stat_shows_no_write_that_is_lost_while_it_waits() {
+    tell_with(mounts(), async |stage| {
+        let ((writer, file), flush) = (stage.writer(), Gate::default());
+        file.write(4..8).await.unwrap();
+        let _slow = Rule::hold(&flush, sent_by(&writer, None, is_flush));
+        let evict = async {
+            flush.reached().await;
+            stage.cluster.evict(&writer);
+            sleep(READ_LEASE / 4).await;
+            flush.open();
+        };
+        assert_eq!(join(file.stat(), evict).await.0.unwrap().size, 4);
+    });
+}
+
+#[test]
+fn readers_wait_for_a_silent_mount_with_buffered_writes_wherever_the_file_goes() {
     for (moves, crashes) in [(false, false), (true, false), (false, true), (true, true)] {
-        needs(Defence::ReadersWaitForWhatWasShown, BACKWARD, async move |stage| {
-            let (writer, file) = stage.writer();
-            file.write(4..8).await.unwrap();
-            let flushes = Tally::of(sent_by(&writer, None, is_flush));
-            file.stat().await.unwrap();
-            assert_eq!(flushes.get(), 0);
-            stage.cluster.pause_client(&writer).heal_after(7 * READ_LEASE / 2);
-            if moves {
-                stage.move_to(B).await;
-            }
-            if crashes {
-                stage.cluster.kill_server(stage.server_of(if moves { B } else { A })).heal();
-            }
-            stage.cluster.client().stat(stage.file).await.unwrap();
-            file.sync().await.unwrap();
-        });
+        needs_with(
+            mounts(),
+            Defence::ReadersWaitForWhatWasShown,
+            "was passed",
+            async move |stage| {
+                let (writer, file) = stage.writer();
+                let flushes = Tally::of(sent_by(&writer, None, is_flush));
+                file.write(4..8).await.unwrap();
+                assert_eq!(flushes.get(), 0);
+                stage.cluster.pause_client(&writer).heal_after(7 * READ_LEASE / 2);
+                if moves {
+                    stage.move_to(B).await;
+                }
+                if crashes {
+                    stage.cluster.kill_server(stage.server_of(if moves { B } else { A })).heal();
+                }
+                let size = stage.cluster.client().stat(stage.file).await.unwrap().size;
+                assert!(size == 8, "the writer was passed");
+                file.sync().await.unwrap();
+            },
+        );
     }
 }
 
@@ -60,35 +98,22 @@ fn a_read_that_ends_before_it_commits_nothing() {
 }
 
 #[test]
-fn they_wait_no_more_once_it_has_flushed() {
-    tell(async |stage| {
+fn they_do_not_wait_for_one_that_has_flushed() {
+    tell_with(mounts(), async |stage| {
         let (writer, file) = stage.writer();
         file.write(4..8).await.unwrap();
         file.stat().await.unwrap();
-        file.sync().await.unwrap();
-        file.write(8..9).await.unwrap();
         stage.cluster.kill_client(&writer);
         assert!(timed(stage.cluster.client().stat(stage.file)).await < 2 * READ_LEASE);
     });
 }
 
 #[test]
-fn a_program_that_looks_at_each_file_that_it_creates_soon_waits_for_nothing() {
-    let settings = Settings { buffer_names: true, ..Settings::default() };
-    needs_with(settings, Defence::ReadersWaitForWhatWasShown, BACKWARD, async |stage| {
-        let (writer, mut last) = (stage.cluster.client(), None);
-        writer.list(stage.shot).await.unwrap();
-        for number in 0..8 {
-            sleep(ms(100)).await;
-            let file = writer.create_open(stage.shot, &name(&format!("{number}.c"))).await.unwrap();
-            file.write(0..2).await.unwrap();
-            assert!(timed(file.stat()).await < ms(1) / 10 || number < 5);
-            last = Some(file);
-        }
-        sleep(ms(50)).await;
-        stage.cluster.pause_client(&writer).heal_after(2 * READ_LEASE);
-        let last = last.unwrap();
-        stage.cluster.client().open(last.id, Access::Read).stat().await.unwrap();
-        last.sync().await.unwrap();
+fn below_level_14_a_mount_writes_through() {
+    tell_with(Settings { upgraded_at: std::time::Duration::MAX, ..mounts() }, async |stage| {
+        let (writer, file) = stage.writer();
+        file.write(4..8).await.unwrap();
+        stage.cluster.kill_client(&writer);
+        assert_eq!(stage.cluster.client().stat(stage.file).await.unwrap().size, 8);
     });
 }

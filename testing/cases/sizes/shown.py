@@ -1,0 +1,93 @@
+"""A size or an mtime that one mount has shown, and what another shows once that mount is dead or paused."""
+import fcntl, os, signal, struct, termios, threading, time
+from harness import case, error_of, put, timed
+from helpers.constants import SHORT_LEASE
+from helpers.files import size_without_sync
+
+LONG_LEASE = ("--write-lease", "60s")
+# Linux asks the mount for these.
+ASKED = {"fstat": lambda fd: os.fstat(fd).st_size, "SEEK_END": lambda fd: os.lseek(fd, 0, os.SEEK_END),
+         "SEEK_HOLE": lambda fd: os.lseek(fd, 0, os.SEEK_HOLE), "read": lambda fd: len(os.pread(fd, 4096, 0))}
+UNASKED = {"statx": size_without_sync, "SEEK_CUR": lambda fd: os.lseek(fd, 0, os.SEEK_CUR),
+           "FIONREAD": lambda fd: os.lseek(fd, 0, os.SEEK_SET) + struct.unpack("i", fcntl.ioctl(fd, termios.FIONREAD, bytes(4)))[0]}
+
+
+def goes_back(c, looks, fault):
+    for name in looks:
+        put(f"{c.a}/{name}", b"o" * 100)
+    files, shown = {name: os.open(f"{c.a}/{name}", os.O_RDWR | os.O_APPEND) for name in looks}, {}
+    for name, fd in files.items():
+        os.write(fd, b"n" * 100)
+        shown[name] = looks[name](fd)
+    fault()
+    assert set(shown.values()) == {200}, shown
+    if wrong := [name for name in looks if os.stat(f"{c.b}/{name}").st_size < 200]:
+        return f"the size went back after {', '.join(wrong)} had shown it"
+
+
+@case(*SHORT_LEASE, bug="U6")
+def size_goes_back_when_its_writer_dies(c):
+    return goes_back(c, ASKED, lambda: c.signal("mount-0", signal.SIGKILL))
+
+
+@case(*SHORT_LEASE, bug="U6")
+def mtime_of_an_overwrite_goes_back_when_its_writer_dies(c):
+    put(c.a + "/frame", b"old")
+    os.write(os.open(c.a + "/frame", os.O_WRONLY), b"new")
+    shown = os.stat(c.a + "/frame").st_mtime_ns
+    c.signal("mount-0", signal.SIGKILL)
+    if os.stat(c.b + "/frame").st_mtime_ns < shown:
+        return "the mtime went back"
+
+
+@case(*LONG_LEASE, bug="W221")
+def size_that_linux_has_shown_unasked_goes_back_in_a_pause(c):
+    def pause():
+        c.signal("mount-0", signal.SIGSTOP)
+        threading.Timer(6, c.signal, ("mount-0", signal.SIGCONT)).start()
+
+    return goes_back(c, UNASKED, pause)
+
+
+@case(*SHORT_LEASE, bug="U6", fails="sometimes")
+def size_that_linux_has_shown_unasked_goes_back_when_its_writer_dies(c):
+    return goes_back(c, UNASKED, lambda: c.signal("mount-0", signal.SIGKILL))
+
+
+@case(*SHORT_LEASE, "--store", "{dir}/metadata,data={small}/data", small="64M", bug="U6", fails="always")
+def size_of_a_mounts_own_kept_writes_goes_back_when_it_dies(c):
+    fd = os.open(c.a + "/frame", os.O_WRONLY | os.O_CREAT)
+    c.fill()
+    os.write(fd, b"n" * 100_000)
+    assert error_of(os.fsync, fd)
+    shown = os.fstat(fd).st_size
+    c.signal("mount-0", signal.SIGKILL)
+    time.sleep(9)
+    if (size := os.stat(c.b + "/frame").st_size) < shown:
+        return f"the size went back from {shown} to {size}"
+
+
+@case(*LONG_LEASE, bug="H308")
+def fsync_of_a_directory_waits_out_a_dead_writer(c):
+    os.mkdir(c.a + "/shot")
+    frames = [os.open(f"{c.a}/shot/{n}", os.O_WRONLY | os.O_CREAT) for n in range(2)]
+    put(c.b + "/shot/mine", b"x")
+    folder = os.open(c.b + "/shot", os.O_RDONLY)
+    for frame in frames:
+        os.write(frame, b"pixels")
+    os.fstat(frames[0])
+    c.signal("mount-0", signal.SIGKILL)
+    if timed(os.fsync, folder) > 40:
+        return "the sync waited for the write lease of a file that it does not concern"
+
+
+@case(*LONG_LEASE, bug="H309")
+def stat_waits_out_a_dead_writer_that_had_nothing_buffered(c):
+    os.mkdir(c.a + "/shot")
+    os.write(seen := os.open(c.a + "/shot/seen", os.O_WRONLY | os.O_CREAT), b"pixels")
+    os.fstat(seen)
+    os.open(c.a + "/shot/empty", os.O_WRONLY | os.O_CREAT)
+    c.signal("mount-0", signal.SIGKILL)
+    for name in "empty", "seen":
+        if timed(os.stat, f"{c.b}/shot/{name}") > 40:
+            return f"the stat of the {name} file waited for its write lease"
