@@ -37,7 +37,7 @@ impl Op {
             || matches!(self, OpenForWriting { .. } | CatchUp { .. } | AwaitBuffered { .. })
             || matches!(self, Op::Warn { .. } | Op::Losses { .. } | Op::Volumes { .. })
             || matches!(self, Op::Snapshots { .. } | Op::At { .. })
-            || matches!(self, Op::Audit { .. })
+            || matches!(self, Op::Audit { .. } | Op::Locate { .. } | Op::Scan { .. })
     }
 
     /// Whether its reply may leave once the [witnesses](crate::witness) hold what it depends on.

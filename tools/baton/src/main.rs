@@ -53,6 +53,8 @@ mod witnesses;
 
 use clap::Parser;
 
+use crate::fsck::CouldNotCheck;
+
 /// A busy shard spent a quarter of its time in glibc's.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -181,7 +183,7 @@ fn main() -> ! {
         }
         Err(error) => {
             logging::last_words(&format!("baton: {error:#}\n"));
-            baton_store::exit(1)
+            baton_store::exit(if error.is::<CouldNotCheck>() { CouldNotCheck::STATUS } else { 1 })
         }
     }
 }

@@ -59,6 +59,11 @@ impl Bookmark {
         Ok(())
     }
 
+    /// The next check goes on from here, however far this one gets.
+    pub fn save_for_good(&mut self, progress: &impl Serialize) -> Result<()> {
+        self.save(progress).map(|()| self.file = None)
+    }
+
     pub fn remove(self) -> Result<()> {
         Ok(self.file.map_or(Ok(()), fs::remove_file)?)
     }

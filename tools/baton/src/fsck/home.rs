@@ -76,16 +76,16 @@ impl Job {
     pub async fn step(mut self, client: &mut AdminClient, scope: &Scope) -> Result<Findings> {
         let (home, mut found) = (self.home, Findings::default());
         let shown = match excerpt(client, home, self.from.clone(), KEYS_MAX).await? {
-            Ok(shown) => shown,
-            Err(why) => {
-                found.report(Fault::Unreadable, (home, Timestamp(0)), why.to_string());
+            Err(why @ Error::Corrupt) => {
+                found.problems.push(Problem::refused(home, why));
                 return Ok(found);
             }
+            shown => shown?,
         };
         let Contents { directory, children, names, files, versions, next, is_damaged } =
             Contents::of(&shown)?;
         if is_damaged {
-            found.report(Fault::Unreadable, (home, Timestamp(0)), Error::Corrupt.to_string());
+            found.problems.push(Problem::refused(home, Error::Corrupt));
         }
         if self.from.is_empty() && scope.has_metadata && scope.reads(home) {
             found.check_pages(client, scope, &shown).await?;
@@ -106,12 +106,14 @@ impl Job {
         }
         found.counts.blocks = blocks.len() as u64;
         blocks.retain(|(file, ..)| scope.reads(*file));
+        let mut sound = BTreeSet::from_iter(blocks.iter().map(|it| (it.0, it.1)));
         let checks = futures::stream::iter(blocks).map(|block| check_block(scope, block));
         let faults: Vec<_> =
             checks.buffer_unordered(if scope.deep { 1 } else { READS }).try_collect().await?;
         found.problems.extend(faults.into_iter().flatten());
+        sound.retain(|(file, _)| found.problems.iter().all(|it| it.id() != Some(*file)));
         found.counts.versions = versions.len() as u64;
-        found.problems.extend(snapshots::check(client, scope, home, versions).await?);
+        found.problems.extend(snapshots::check(client, scope, home, versions, sound).await?);
 
         self.subdirectories += names.iter().filter(|(_, it)| it.id.is_directory()).count() as u32;
         let links = self.subdirectories + 2;
@@ -179,7 +181,7 @@ impl Findings {
                 }
                 Err(AdminError::Refused(Error::Stale)) => Vec::new(),
                 Err(AdminError::Refused(why)) => {
-                    self.report(Fault::Unreadable, (id, Timestamp(0)), why.to_string());
+                    self.problems.push(Problem::refused(id, why));
                     Vec::new()
                 }
                 Err(error) => return Err(error.into()),

@@ -186,7 +186,13 @@ impl Account {
             Err(AdminError::Refused(Error::Stale | Error::NotFound)) => {
                 (Fault::DanglingName, "the name leads to no inode".into(), Timestamp(0))
             }
-            Err(AdminError::Refused(why)) => (Fault::Unreadable, why.to_string(), Timestamp(0)),
+            Err(AdminError::Refused(why @ Error::Corrupt)) => {
+                (Fault::Unreadable, why.to_string(), Timestamp(0))
+            }
+            Err(AdminError::Refused(why)) => {
+                verdict.problems.push(Problem::refused(id, why));
+                return Ok(());
+            }
             Err(error) => return Err(error.into()),
         };
         for (place, claim) in &self.names {

@@ -11,27 +11,29 @@ mod problem;
 mod scope;
 mod snapshots;
 mod sums;
+mod verdict;
 mod volumes;
 
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use baton_net::admin::ClusterProblem;
-use baton_net::problems::Kind;
+use baton_net::problems::{Kind, Severity};
 use baton_net::{AdminClient, Build, Dialer};
 use baton_protocol::Identity;
 use baton_protocol::codec::unseal;
 use baton_store::{Owner, Store};
-use serde::Serialize;
 
 use self::bookmark::Bookmark;
 use self::pages::{Listed, get};
 use self::passes::{Check, confirm};
-use self::problem::{Fault, Located, Problem, locate};
-use self::scope::{Counts, Scope};
+use self::problem::{Fault, Problem, locate};
+use self::scope::Scope;
 use self::sums::Sums;
-use crate::output::{Output, bytes, count};
+pub use self::verdict::CouldNotCheck;
+use self::verdict::Report;
+use crate::output::Output;
 use crate::target::Target;
 
 /// Check names, link counts, ownership, blocks and the usage of volumes, while the file system is in use
@@ -56,51 +58,53 @@ pub struct Args {
     output: Output,
 }
 
-#[derive(Default, Serialize)]
-struct Report {
-    sound: bool,
-    subtrees: u64,
-    #[serde(flatten)]
-    counts: Counts,
-    /// Pages, log records and checkpoints.
-    objects: u64,
-    /// The files that an earlier run had checked, of the pass that this one took up.
-    files_resumed: u64,
-    /// There may be more problems than those.
-    incomplete: bool,
-    problems: Vec<Located>,
+pub async fn run(args: Args) -> Result<()> {
+    let dialer = &args.target.connect().await.context(CouldNotCheck)?;
+    let mut report = Report::default();
+    let problems = check(dialer, &args, &mut report).await;
+    let problems = problems.unwrap_or_else(|why| vec![Problem::unchecked("the file system", why)]);
+    let located = locate(&mut AdminClient::new(dialer), problems).await;
+    report.sound = located.is_empty();
+    (report.problems, report.unchecked) = located.into_iter().partition(|it| it.is_damage);
+    report.incomplete = !report.unchecked.is_empty();
+    args.output.print(&report, || report.in_words());
+    report.verdict()
 }
 
-pub async fn run(Args { deep, store, resume, target, output }: Args) -> Result<()> {
-    let dialer = &target.connect().await?;
+async fn check(dialer: &Dialer, args: &Args, report: &mut Report) -> Result<Vec<Problem>> {
+    let (deep, store, resume) = (args.deep, args.store.clone(), args.resume.clone());
     let (store, has_metadata) = open(dialer, store).await?;
     let title = format!("{} {} {has_metadata} {deep}", dialer.cluster().identity, Build::ours());
     let scope = Scope { store, has_metadata, deep, doubted: None };
     let stopped = stopped_shards(dialer).await?;
     let (subtrees, mut problems) =
         if stopped.is_empty() { ownership::check(dialer).await? } else { (0, Vec::new()) };
-    let mut report = Report { subtrees, ..Report::default() };
+    report.subtrees = subtrees;
     // No walk gets through a subtree that has no owner, or means much where it has two.
     if !stopped.is_empty() && has_metadata {
         Listed { objects: report.objects, problems, .. } = check_store(&*scope.store).await?;
     } else if stopped.is_empty() && problems.is_empty() {
-        problems = check_contents(dialer, scope, Bookmark::new(resume, title), &mut report).await?;
+        problems = check_contents(dialer, scope, Bookmark::new(resume, title), report).await?;
     }
     problems.retain(|found| stopped.iter().all(|it| it.subject != found.subject));
     problems.extend(stopped);
     // The walk has made the shards look for the heads that they had not cached.
-    for ClusterProblem { problem, .. } in dialer.status().await?.problems {
+    let (status, has_damage) = (dialer.status().await, problems.iter().any(|it| it.is_damage));
+    let status = status.map_err(|why| problems.push(Problem::unchecked("the servers", why)));
+    for ClusterProblem { problem, .. } in status.unwrap_or_default().problems {
         let is_known = problems.iter().any(|known| known.subject == problem.subject);
-        if problem.kind == Kind::Damaged && problem.subject.starts_with("dir/") && !is_known {
-            problems.push(Problem::about(Fault::DamagedObject, problem.subject, problem.detail));
+        if is_damage_at_a_server(&problem) && problem.subject.starts_with("dir/") && !is_known {
+            // By itself it may be about an object that has been mended since.
+            let told = Problem::about(Fault::DamagedObject, problem.subject, problem.detail);
+            problems.push(Problem { is_damage: has_damage, ..told });
         }
     }
-    report.sound = problems.is_empty() && !report.incomplete;
-    report.problems = locate(&mut AdminClient::new(dialer), problems).await?;
-    output.print(&report, || in_words(&report));
-    let found = report.problems.len();
-    ensure!(report.sound, "problems found: {found}; operations.md says what to do about each");
-    Ok(())
+    Ok(problems)
+}
+
+/// What a client has said is only a warning.
+fn is_damage_at_a_server(problem: &baton_net::problems::Problem) -> bool {
+    (problem.kind, problem.severity) == (Kind::Damaged, Severity::Error)
 }
 
 /// What keeps shards from starting. Such a shard answers nothing.
@@ -119,7 +123,7 @@ async fn stopped_shards(dialer: &Dialer) -> Result<Vec<Problem>> {
         let mut reported = status.problems.iter().map(|it| &it.problem);
         if !running.any(|it| it.id == shard && it.serving)
             && let Some(it) =
-                reported.find(|it| it.kind == Kind::Damaged && is_its_own(&it.subject))
+                reported.find(|it| is_damage_at_a_server(it) && is_its_own(&it.subject))
         {
             let detail =
                 format!("{}. So shard {shard} cannot start, and no names were checked", it.detail);
@@ -174,29 +178,5 @@ async fn check_contents(
     let problems = check.finish(dialer, scope, &mut bookmark).await;
     if problems.is_ok() { bookmark.remove() } else { bookmark.save(&check) }?;
     (report.counts, report.objects) = (check.counts(), check.objects);
-    report.incomplete = check.is_incomplete;
     problems
-}
-
-fn in_words(report @ Report { counts, problems, .. }: &Report) -> String {
-    let lines = problems.iter().map(|Located { subject, path, detail, .. }| {
-        format!("{}: {detail}\n", path.as_ref().unwrap_or(subject).escape_debug())
-    });
-    let subtrees = count(report.subtrees, "subtree", "subtrees");
-    let directories = count(counts.directories, "directory", "directories");
-    let files = count(counts.files, "file", "files");
-    let blocks = count(counts.blocks, "block", "blocks");
-    let objects = count(report.objects, "object", "objects");
-    format!(
-        "{}Checked {subtrees}, {directories}, {files} ({}), {blocks} and {objects} of metadata.{}",
-        lines.collect::<String>(),
-        bytes(counts.bytes),
-        match (report.sound, report.objects) {
-            (true, 0) =>
-                " What was checked is sound; to check the metadata's store too, add --store.",
-            (true, _) => " All is sound.",
-            _ if report.incomplete => " Too much looked wrong to follow it all up; run it again.",
-            (false, _) => "",
-        }
-    )
 }

@@ -28,7 +28,7 @@ type Stillness = BTreeMap<ShardId, [u64; 3]>;
 
 struct Round {
     subtrees: u64,
-    /// The subtrees that did not have exactly one owner, each with the servers that claimed it.
+    /// The subtrees that were not shown to have exactly one owner, each with the servers that claimed it.
     odd: BTreeMap<Id, Vec<String>>,
     /// `None` if a shard was away or silent, or a move was under way.
     stillness: Option<Stillness>,
@@ -45,7 +45,7 @@ async fn judge(mut ask: impl AsyncFnMut() -> Result<Round>) -> Result<(u64, Vec<
     while let Some(subtree) = odd.keys().next().filter(|_| still_rounds < STILL_ROUNDS) {
         ensure!(
             began.elapsed() < STILLNESS_PATIENCE,
-            "cannot tell who owns {subtree} while moves or takeovers are under way; see `baton status`"
+            "cannot tell who owns {subtree} while a shard is silent, or moves or takeovers are under way; see `baton status`"
         );
         tokio::time::sleep(GAP).await;
         let mut again = ask().await?;
@@ -94,17 +94,23 @@ async fn ask_all(dialer: &Dialer) -> Result<Round> {
         links.insert(server.name.clone(), link);
     }
 
-    let (mut odd, mut stillness) = (BTreeMap::new(), stillness(dialer, &status));
+    let has_asked_all = dialer.cluster().servers.iter().all(|it| links.contains_key(&it.name));
+    let mut stillness = stillness(dialer, &status).filter(|_| has_asked_all);
+    let (mut odd, mut silent) = (BTreeMap::new(), BTreeSet::new());
     for (number, &subtree) in (1..).zip(&subtrees) {
         let mut owners = Vec::new();
         for (name, link) in &mut links {
             // A shard holds back its answer about a subtree that it is waiting to import.
-            match timeout(PATIENCE, owns(link, Seq(number), subtree)).await {
-                Ok(Ok(owns)) => owners.extend(owns.then(|| name.clone())),
-                _ => stillness = None,
+            if !silent.contains(name)
+                && let Ok(Ok(owns)) = timeout(PATIENCE, owns(link, Seq(number), subtree)).await
+            {
+                owners.extend(owns.then(|| name.clone()));
+            } else {
+                silent.insert(name.clone());
+                stillness = None;
             }
         }
-        odd.extend((owners.len() != 1).then_some((subtree, owners)));
+        odd.extend((owners.len() != 1 || !silent.is_empty()).then_some((subtree, owners)));
     }
     links.values().for_each(|(sender, _)| sender.send(&ToShard::Goodbye));
     Ok(Round { subtrees: subtrees.len() as u64, odd, stillness })

@@ -2,9 +2,12 @@
 //!
 //! The file system may change meanwhile, which looks like damage. So a problem is reported only if three
 //! passes in a row have found it, in something whose ctime has stayed the same: all through the second, then.
+//!
+//! A pass goes on without the directories that cannot be read. It then proves nothing about links or usage.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use baton_net::{AdminClient, Dialer};
@@ -29,6 +32,9 @@ const WORKERS: usize = 32;
 /// goes first, so that they grow only with the tree's depth.
 const JOBS_MIXED: usize = 1 << 18;
 const PROBLEMS_MAX: usize = 300_000;
+/// A pass ends early once its failed jobs have taken this long together.
+const FAILURES_PATIENCE: Duration = Duration::from_secs(30 * WORKERS as u64);
+const FAILURES_MAX: usize = 10_000;
 
 /// All that a check has found so far, and where it goes on.
 #[derive(Serialize, Deserialize)]
@@ -43,13 +49,17 @@ pub struct Check {
     /// Pages, log records and checkpoints.
     pub objects: u64,
     /// There were more problems than there was room for.
-    pub is_incomplete: bool,
+    is_incomplete: bool,
+    /// What any pass of this run has had to do without.
+    #[serde(skip)]
+    skipped: Vec<Problem>,
     pass: Pass,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Pass {
     jobs: Vec<Job>,
+    /// By their workers, and after those the jobs that have failed. A resumed check does them again.
     running: BTreeMap<usize, Job>,
     counts: Counts,
     problems: Vec<Problem>,
@@ -85,7 +95,16 @@ impl Check {
     fn from_roots(roots: BTreeSet<Id>) -> Check {
         let (passes_done, standing, standing_links, objects, is_incomplete) = Default::default();
         let pass = Pass::new(&roots, Links::Summed(Sums::default()));
-        Check { roots, passes_done, standing, standing_links, objects, is_incomplete, pass }
+        Check {
+            roots,
+            passes_done,
+            standing,
+            standing_links,
+            objects,
+            is_incomplete,
+            skipped: Vec::new(),
+            pass,
+        }
     }
 
     /// Of the latest pass.
@@ -105,8 +124,17 @@ impl Check {
             let doubted = self.standing.iter().chain(&self.standing_links).filter_map(Problem::id);
             scope.doubted = (self.passes_done > 0).then(|| Arc::new(doubted.collect()));
             self.walk(dialer, &scope, bookmark).await?;
-            let listed = self.list(&scope).await?;
-            let verdict = self.pass.links.judge(client, &self.pass.in_doubt).await?;
+            let mut listed = Listed::default();
+            if let Err(why) = self.list(&scope, &mut listed).await {
+                self.skipped.push(Problem::unchecked("the stored metadata", why));
+            }
+            let verdict = if self.skipped.is_empty() {
+                self.pass.links.judge(client, &self.pass.in_doubt).await?
+            } else {
+                bookmark.save_for_good(self)?;
+                listed.homes.clear();
+                Verdict::default()
+            };
 
             let (mut roots, mut homes) = (self.roots.clone(), listed.homes);
             homes.extend(&verdict.missed_homes);
@@ -119,14 +147,19 @@ impl Check {
             }
 
             let mut problems = [&self.pass.problems[..], &listed.problems].concat();
-            if problems.iter().all(|it| it.fault != Fault::Unreadable) {
+            if self.skipped.is_empty()
+                && !problems.iter().any(|it| it.is_damage && it.fault == Fault::Unreadable)
+            {
                 problems.extend(self.pass.usages.check(client).await?);
             }
             if self.passes_done == 0 {
                 self.objects = listed.objects;
             }
             if !self.begin_another_pass(problems, verdict) {
-                let mut problems = [&self.standing[..], &self.standing_links].concat();
+                let mut problems =
+                    [&self.standing[..], &self.standing_links, &self.skipped].concat();
+                let why = "too much looked wrong to follow it all up";
+                problems.extend(self.is_incomplete.then(|| Problem::unchecked("everything", why)));
                 for problem in problems.iter_mut().filter(|it| it.place.is_none()) {
                     let id = problem.subject.parse().ok();
                     problem.place = id.and_then(|id| self.pass.places.get(&id).cloned());
@@ -140,7 +173,14 @@ impl Check {
     fn begin_another_pass(&mut self, mut problems: Vec<Problem>, verdict: Verdict) -> bool {
         let Verdict { problems: mut of_links, suspects, has_overflowed, .. } = verdict;
         if self.passes_done >= 1 {
+            // What has only now been read is neither sound nor proven to be damaged.
+            let unread = self.standing.iter().filter(|it| !it.is_damage);
+            let unread = BTreeSet::from_iter(unread.map(|it| &it.subject));
+            let doubts =
+                problems.extract_if(.., |it| !it.is_damage || unread.contains(&it.subject));
+            let doubts = Vec::from_iter(doubts.map(|it| Problem { is_damage: false, ..it }));
             confirm(&mut problems, &self.standing);
+            problems.extend(doubts);
         }
         if self.passes_done >= 2 {
             confirm(&mut of_links, &self.standing_links);
@@ -170,8 +210,11 @@ impl Check {
         let (progress, mut tasks) = (output::counter(what), JoinSet::new());
         let mut idle = Vec::from_iter((0..WORKERS).map(|it| (it, AdminClient::new(dialer))));
         self.pass.jobs.extend(std::mem::take(&mut self.pass.running).into_values());
+        let (mut failures, mut wasted) = (0, Duration::ZERO);
         loop {
             while !self.pass.jobs.is_empty()
+                && failures < FAILURES_MAX
+                && wasted < FAILURES_PATIENCE
                 && let Some((worker, mut client)) = idle.pop()
             {
                 let waiting = self.pass.jobs.len();
@@ -179,12 +222,22 @@ impl Check {
                     if waiting > JOBS_MIXED { waiting - 1 } else { fastrand::usize(..waiting) };
                 let (job, scope) = (self.pass.jobs.swap_remove(at), scope.clone());
                 self.pass.running.insert(worker, job.clone());
-                tasks.spawn(async move { (job.step(&mut client, &scope).await, worker, client) });
+                let began = Instant::now();
+                tasks.spawn(
+                    async move { (job.step(&mut client, &scope).await, worker, client, began) },
+                );
             }
             let Some(done) = tasks.join_next().await else { break };
-            let (found, worker, client) = done?;
-            self.add(self.pass.running[&worker].home, found?, scope);
-            self.pass.running.remove(&worker);
+            let (found, worker, client, began) = done?;
+            let job = self.pass.running.remove(&worker).expect("it was running");
+            match found {
+                Ok(found) => self.add(job.home, found, scope),
+                Err(why) => {
+                    self.skipped.push(Problem::unchecked(job.home, why));
+                    self.pass.running.insert(WORKERS + failures, job);
+                    (failures, wasted) = (failures + 1, wasted + began.elapsed());
+                }
+            }
             idle.push((worker, client));
             progress.set_position(self.pass.counts.files + self.pass.counts.directories);
             if bookmark.is_due() {
@@ -215,8 +268,8 @@ impl Check {
         pass.jobs.extend(found.rest.into_iter().chain(children.map(Job::new)));
     }
 
-    async fn list(&self, scope: &Scope) -> Result<Listed> {
-        let (mut listed, store) = (Listed::default(), &*scope.store);
+    async fn list(&self, scope: &Scope, listed: &mut Listed) -> Result<()> {
+        let store = &*scope.store;
         if scope.has_metadata && self.passes_done == 0 {
             listed.check_other_pages(store, self.pass.pages.clone()).await?;
             listed.check_logs(store).await?;
@@ -224,6 +277,6 @@ impl Check {
             listed.recheck(store, &self.standing).await?;
             listed.check_logs(store).await?;
         }
-        Ok(listed)
+        Ok(())
     }
 }

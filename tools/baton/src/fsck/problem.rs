@@ -1,10 +1,10 @@
 //! What can be wrong.
 
 use std::collections::BTreeMap;
+use std::fmt;
 
-use anyhow::Result;
 use baton_net::{AdminClient, AdminError};
-use baton_protocol::{Id, Name, Timestamp};
+use baton_protocol::{Error, Id, Name, Timestamp};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -37,6 +37,8 @@ pub struct Problem {
     pub changed: Timestamp,
     /// The name that it concerns, if not any of the subject's.
     pub place: Option<Place>,
+    /// Otherwise the subject could not be checked, and may be sound.
+    pub is_damage: bool,
 }
 
 /// A problem as it is reported.
@@ -46,11 +48,38 @@ pub struct Located {
     pub path: Option<String>,
     pub subject: String,
     pub detail: String,
+    #[serde(skip)]
+    pub is_damage: bool,
+}
+
+impl fmt::Display for Located {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}: {}", self.path.as_ref().unwrap_or(&self.subject).escape_debug(), self.detail)
+    }
 }
 
 impl Problem {
     pub fn about(fault: Fault, subject: impl ToString, detail: String) -> Problem {
-        Problem { fault, subject: subject.to_string(), place: None, detail, changed: Timestamp(0) }
+        Problem {
+            fault,
+            subject: subject.to_string(),
+            place: None,
+            detail,
+            changed: Timestamp(0),
+            is_damage: true,
+        }
+    }
+
+    pub fn unchecked(subject: impl ToString, why: impl fmt::Display) -> Problem {
+        Problem {
+            is_damage: false,
+            ..Problem::about(Fault::Unreadable, subject, format!("{why:#}"))
+        }
+    }
+
+    /// A shard also refuses what is sound, as in a quarantine or on a full store.
+    pub fn refused(id: Id, why: Error) -> Problem {
+        Problem { is_damage: why == Error::Corrupt, ..Problem::unchecked(id, why) }
     }
 
     /// The inode that it is about, or the directory whose page it is about.
@@ -61,29 +90,39 @@ impl Problem {
     /// What must be the same in every pass. The names of an inode are met in any order.
     pub fn essence(&self) -> (Fault, &str, &str, Timestamp) {
         let is_of_any_count = self.fault == Fault::LinkCount && self.changed != Timestamp(0);
-        (self.fault, &self.subject, if is_of_any_count { "" } else { &self.detail }, self.changed)
+        let detail = match self.fault {
+            _ if is_of_any_count => "",
+            // A block may pass from a live file to its snapshots between two passes.
+            Fault::MissingBlock | Fault::DamagedBlock => {
+                &self.detail[self.detail.find('/').unwrap_or(0)..]
+            }
+            _ => &self.detail,
+        };
+        (self.fault, &self.subject, detail, self.changed)
     }
 }
 
 /// Finds their paths, and sorts them.
-pub async fn locate(client: &mut AdminClient, problems: Vec<Problem>) -> Result<Vec<Located>> {
+pub async fn locate(client: &mut AdminClient, problems: Vec<Problem>) -> Vec<Located> {
+    let mut has_answers = true;
     let (mut located, mut paths) = (Vec::new(), BTreeMap::from([(Id::ROOT, String::new())]));
-    for Problem { fault, subject, detail, place, .. } in problems {
+    for Problem { fault, subject, detail, place, is_damage, .. } in problems {
         let mut path = (subject == Id::ROOT.to_string()).then(|| "/".into());
         if let Some((dir, name)) = place {
             let above = match paths.remove(&dir) {
                 Some(known) => known,
-                None => match client.path_of(dir).await {
-                    Err(AdminError::Refused(_)) => dir.to_string(),
-                    found => found?,
-                },
+                None if !has_answers => dir.to_string(),
+                None => client.path_of(dir).await.unwrap_or_else(|error| {
+                    has_answers = matches!(error, AdminError::Refused(_));
+                    dir.to_string()
+                }),
             };
             path = Some(format!("{above}/{name}"));
             paths.insert(dir, above);
         }
-        located.push(Located { fault, path, subject, detail });
+        located.push(Located { fault, path, subject, detail, is_damage });
     }
     located.sort();
     located.dedup();
-    Ok(located)
+    located
 }

@@ -6,61 +6,74 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use baton_net::{AdminClient, AdminError};
 use baton_protocol::snapshot::{Era, Past, PastRead, Snapshot};
-use baton_protocol::{Entry, Error, Extent, Id, Inode, Kind, Name, Op, Outcome, Source};
+use baton_protocol::{BlockId, Entry, Error, Extent, Id, Kind, Name, Op, Outcome, Source};
 use baton_shard::{PastValue, Version};
 
 use super::extents::{check_block, flaw_in_layout};
 use super::problem::{Fault, Problem};
 use super::scope::Scope;
 
-/// For versions that are in this home.
+/// For versions that are in this home. The blocks that are known to be `sound` are not read again.
 pub async fn check(
     client: &mut AdminClient,
     scope: &Scope,
     home: Id,
     mut versions: Vec<Version>,
+    mut sound: BTreeSet<(Id, BlockId)>,
 ) -> Result<Vec<Problem>> {
     versions.retain(|version| scope.reads(version.id));
     let Some(volume) = home.volume().filter(|_| !versions.is_empty()) else {
         return Ok(Vec::new());
     };
-    let (snapshots, mut found, mut sound) =
-        (list(client, volume).await?, Vec::new(), BTreeSet::new());
+    let (snapshots, mut found) = (list(client, volume).await?, Vec::new());
     for Version { id, span, value } in versions {
         let spanned = Vec::from_iter(snapshots.iter().filter(|it| span.contains(&it.era)));
         let Some(&newest) = spanned.last() else { continue };
         let mut view = View { client, id, era: newest.era };
-        let checked = match value {
-            PastValue::Name(name, entry) => view.check_name(home, &name, entry).await,
-            PastValue::Inode(inode) => view.check_layout(&inode).await,
-            PastValue::Extent(Extent {
-                source: Source::Block { block, block_len, hash, .. },
-                offset,
-                len,
-            }) if !sound.contains(&(id, block)) => {
-                let Some(problem) = check_block(scope, (id, block, block_len, hash)).await? else {
-                    sound.insert((id, block));
-                    continue;
-                };
-                for snapshot in spanned {
-                    view.era = snapshot.era;
-                    let is_shown = match view.extents(offset, len).await {
-                        Err(AdminError::Refused(why)) => why != Error::Stale,
-                        shown => shown?.iter().any(|it| it.block() == Some(block)),
-                    };
-                    found.extend(is_shown.then(|| (snapshot, problem.clone())));
+        let (checked, extents) = match value {
+            PastValue::Name(name, entry) => (view.check_name(home, &name, entry).await, Vec::new()),
+            // Until a removed or truncated file has been freed, its old extents are no versions, and not live either.
+            PastValue::Inode(inode) if inode.kind == Kind::File && inode.nlink > 0 => {
+                match view.extents(0, inode.size).await {
+                    Ok(extents) => {
+                        let flaw = flaw_in_layout(&inode, &extents);
+                        (Ok(flaw.map(|it| Problem::about(Fault::BadLayout, id, it))), extents)
+                    }
+                    Err(error) => (Err(error), Vec::new()),
                 }
-                continue;
             }
-            PastValue::Extent(_) => continue,
+            PastValue::Inode(_) => continue,
+            PastValue::Extent(extent) => (Ok(None), vec![extent]),
         };
         let problem = match checked {
-            Err(AdminError::Refused(why)) => {
+            Err(AdminError::Refused(why @ Error::Stale)) => {
                 Some(Problem::about(Fault::Unreadable, id, why.to_string()))
             }
+            Err(AdminError::Refused(why)) => Some(Problem::refused(id, why)),
             checked => checked?,
         };
         found.extend(problem.map(|problem| (newest, problem)));
+        for Extent { offset, len, source } in extents {
+            let Source::Block { block, block_len, hash, .. } = source else { continue };
+            if !sound.insert((id, block)) {
+                continue;
+            }
+            let Some(problem) = check_block(scope, (id, block, block_len, hash)).await? else {
+                continue;
+            };
+            sound.remove(&(id, block));
+            for &snapshot in &spanned {
+                view.era = snapshot.era;
+                let problem = match view.extents(offset, len).await {
+                    Err(AdminError::Refused(Error::Stale)) => None,
+                    Err(AdminError::Refused(why)) => Some(Problem::refused(id, why)),
+                    shown => {
+                        shown?.iter().any(|it| it.block() == Some(block)).then(|| problem.clone())
+                    }
+                };
+                found.extend(problem.map(|problem| (snapshot, problem)));
+            }
+        }
     }
     // One that has been deleted meanwhile looks damaged.
     let left = if found.is_empty() { Vec::new() } else { list(client, volume).await? };
@@ -115,14 +128,6 @@ impl View<'_> {
             Some(_) => return Ok(None),
         };
         Ok(Some(Problem::about(fault, self.id, format!("the name {name} leads to {flaw}"))))
-    }
-
-    async fn check_layout(&mut self, inode: &Inode) -> Result<Option<Problem>, AdminError> {
-        if inode.kind != Kind::File || inode.nlink == 0 {
-            return Ok(None);
-        }
-        let flaw = flaw_in_layout(inode, &self.extents(0, inode.size).await?);
-        Ok(flaw.map(|flaw| Problem::about(Fault::BadLayout, self.id, flaw)))
     }
 
     async fn extents(&mut self, mut offset: u64, len: u64) -> Result<Vec<Extent>, AdminError> {

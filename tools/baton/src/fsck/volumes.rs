@@ -33,8 +33,8 @@ impl Usages {
     pub async fn check(&self, client: &mut AdminClient) -> Result<Vec<Problem>> {
         let (volumes, is_exact) = client.volumes().await?;
         if !is_exact && !volumes.is_empty() {
-            complain!("Some server has not answered, so the usage of volumes is unchecked.");
-            return Ok(Vec::new());
+            let why = "some server has not told its part of the volume's usage";
+            return Ok(volumes.iter().map(|it| Problem::unchecked(it.id, why)).collect());
         }
         let (mut problems, mut unmet) = (Vec::new(), self.0.clone());
         for volume in volumes {
