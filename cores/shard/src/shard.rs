@@ -115,6 +115,12 @@ impl Shard {
         self.cx.set_room(room, self.routing.peers().len());
     }
 
+    /// The bytes that the store can take before half of its reserve is gone. Removals may grow the metadata
+    /// by that much. The other half is kept for what makes room.
+    pub fn set_spare_room(&mut self, spare: u64) {
+        self.cx.spare_room = spare / (self.routing.peers().len() as u64 + 1);
+    }
+
     /// The shard may store what this level has added. Until it is told, it keeps to the first level, or
     /// to that of what it has read.
     pub fn raise_level(&mut self, level: baton_protocol::Level) {

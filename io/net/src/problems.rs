@@ -124,7 +124,7 @@ impl Kind {
         match self {
             Kind::Damaged => "Have the store repair the object, and run `baton fsck`",
             Kind::StoreFull | Kind::StoreNearlyFull => {
-                "Remove files, run `baton gc`, or give the store more room or a larger quota"
+                "Delete snapshots, remove files, run `baton gc`, or give the store more room or a larger quota"
             }
             Kind::StoreRefuses => {
                 "Check the keys and their rights, and that the pool, bucket or directory exists \

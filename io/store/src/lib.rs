@@ -131,6 +131,8 @@ pub enum Stop {
 pub struct Usage {
     pub total: u64,
     pub available: u64,
+    /// What it can take before half of its reserve is gone.
+    pub spare: u64,
     /// Whether the figures were true when they were asked for. Those of Ceph are seconds old.
     pub is_exact: bool,
 }
@@ -145,7 +147,7 @@ impl Usage {
 
     fn unbounded(used: u64) -> Usage {
         let total = used.saturating_add(Self::UNBOUNDED);
-        Usage { total, available: Self::UNBOUNDED, is_exact: false }
+        Usage { total, available: Self::UNBOUNDED, spare: Self::UNBOUNDED, is_exact: false }
     }
 
     /// Blocks are refused a little before a store is full. Deleting a file takes a log append, so
@@ -155,6 +157,7 @@ impl Usage {
         Usage {
             total: total - reserve,
             available: available.saturating_sub(reserve),
+            spare: available.saturating_sub(reserve / 2),
             is_exact: false,
         }
     }

@@ -45,7 +45,7 @@ impl Store for BusyStore {
     }
 
     async fn usage(&self) -> Result<Usage, StoreError> {
-        Ok(Usage { total: 1 << 40, available: 1 << 40, is_exact: false })
+        Ok(Usage { total: 1 << 40, available: 1 << 40, spare: 1 << 40, is_exact: false })
     }
 }
 

@@ -35,6 +35,8 @@ const STILL_FULL: Duration = Duration::from_secs(5);
 pub struct Room {
     /// What the store can still take for metadata, short of its reserve.
     pub bytes: u64,
+    /// See [`Usage::spare`].
+    pub spare: u64,
     /// When the measurement began, if the store's figures are exact.
     pub measured: Option<Tick>,
 }
@@ -48,7 +50,7 @@ pub struct Gauge {
 
 impl Gauge {
     pub fn start(node: &Arc<Node>) -> Arc<Gauge> {
-        let room = Mutex::new(Room { bytes: u64::MAX, measured: None });
+        let room = Mutex::new(Room { bytes: u64::MAX, spare: u64::MAX, measured: None });
         let gauge = Arc::new(Gauge { room, is_awaited: Notify::new(), space: Mutex::default() });
         tokio::spawn(gauge.clone().watch_metadata(node.clone()));
         tokio::spawn(gauge.clone().watch_data(node.clone()));
@@ -69,8 +71,10 @@ impl Gauge {
             }
             let began = clock::tick();
             if let Ok(Ok(usage)) = timeout(PATIENCE, node.store.metadata_usage()).await {
-                let room = if lives_on_reserve { 0 } else { usage.available };
-                *self.room.lock() = Room { bytes: room, measured: usage.is_exact.then_some(began) };
+                let (room, spare) =
+                    if lives_on_reserve { (0, 0) } else { (usage.available, usage.spare) };
+                *self.room.lock() =
+                    Room { bytes: room, spare, measured: usage.is_exact.then_some(began) };
                 let now = clock::tick();
                 if room == 0 {
                     shown_full_until = now + STILL_FULL;

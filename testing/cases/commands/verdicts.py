@@ -49,7 +49,7 @@ def du_while_the_logs_are_refused(c):
 def store_will_not_show_one_page(c):
     """The only name of a file is in that page. Another file has lost its block."""
     os.mkdir(c.a + "/shot"), put(c.a + "/notes", b"x"), os.rename(c.a + "/notes", c.a + "/shot/notes"), put(c.a + "/frame", frame("f"))
-    head = f"{c.dir}/store/dir/{json.loads(must(c, 'where', '/shot', '--json'))['id']}/head+"
+    head = f"{c.dir}/store/dir/{json.loads(must(c, 'where', '/shot', '--json'))['id']}+"
     assert wait_until(lambda: settle_on_pages(c) or os.path.exists(head), 100)
     settle_on_pages(c)
     must(c, "down", c.dir)

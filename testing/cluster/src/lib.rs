@@ -339,7 +339,9 @@ pub fn command(arguments: &[&str]) -> Command {
 pub fn refusal(mut command: Command) -> String {
     let Output { status, stderr, .. } = command.output().unwrap();
     let complaint = String::from_utf8(stderr).unwrap();
-    assert!(status.code() == Some(1) && complaint.lines().count() == 1, "{status}: {complaint}");
+    // With `fsck`, 1 is the verdict of damage.
+    let code = if command.get_args().any(|it| it == "fsck") { 3 } else { 1 };
+    assert!(status.code() == Some(code) && complaint.lines().count() == 1, "{status}: {complaint}");
     complaint
 }
 

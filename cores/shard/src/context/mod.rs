@@ -60,6 +60,8 @@ pub struct Context {
     pub budget: Budget,
     pub hearing: Hearing,
     pub freezes: Freezes,
+    /// This shard's share of the room by which removals may grow the metadata, in bytes.
+    pub spare_room: u64,
     configured: Limits,
     store_is_full: bool,
     /// When the measurement of the room began, if a newer one is worth waiting for.
@@ -96,6 +98,7 @@ impl Context {
             quarantine: Quarantine::default(),
             hearing: Hearing::default(),
             freezes: Freezes::default(),
+            spare_room: u64::MAX,
             store_is_full: false,
             room_measured: None,
             has_no_log: false,

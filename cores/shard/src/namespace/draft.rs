@@ -17,6 +17,11 @@ use crate::state::{Edit, Intent, Lsn, SubtreeState};
 use crate::storage::Cache;
 use crate::waiting::{Halt, Wait};
 
+/// The longest id, in an old checkpoint and in a new one.
+const ORPHAN_ROOM: u64 = 2 * size_of::<Id>() as u64;
+/// What a shard may have however full the store is.
+const ORPHANS_MIN: u64 = 2048;
+
 /// A scan that crosses this many tombstones in a row records them as a gap.
 const GAP_MIN: usize = 8;
 /// Finding, or changing, one key costs about as much as stepping over this many.
@@ -38,8 +43,13 @@ pub struct Change {
 
 impl Change {
     /// A client can remove files faster than they are freed, or keep them from being freed.
+    ///
+    /// Every checkpoint lists them, so they must also fit into the store. But those that holds keep alive
+    /// must not stop all removals.
     pub fn has_room_for_its_orphans(&self, cx: &Context) -> bool {
-        cx.state.own.orphans.len() < cx.config.limits.orphans()
+        let fit =
+            (cx.spare_room / ORPHAN_ROOM).max(ORPHANS_MIN) as usize + cx.state.own.holds.len();
+        cx.state.own.orphans.len() < cx.config.limits.orphans().min(fit)
             || !self.edits.iter().any(|edit| matches!(edit, Edit::Orphan { is_orphan: true, .. }))
     }
 }

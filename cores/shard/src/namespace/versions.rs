@@ -17,6 +17,8 @@ use crate::waiting::{Halt, Wait};
 
 /// Copying this many bytes to a past key costs about as much as stepping over one key.
 const BYTES_PER_KEY: usize = 256;
+/// A dirty value can be in the log, a checkpoint and a page at once.
+const COPIES: u64 = 3;
 /// One step of pruning looks at no more keys than this, however large the budget.
 const PRUNED_PER_STEP: usize = 1024;
 
@@ -51,6 +53,29 @@ impl Draft<'_> {
         Ok(Change { is_sealed: true, ..self.change })
     }
 
+    /// Under a snapshot even a removal takes room, and gives none back. On a full store it must leave
+    /// enough to delete that snapshot.
+    pub fn has_room_for_its_past(&self, cx: &Context) -> Result<bool, Halt> {
+        if !cx.store_is_full() {
+            return Ok(true);
+        }
+        let mut bytes = 0;
+        for &(home, key) in self.change.puts.keys().filter(|it| is_versioned(it)) {
+            if let Some(eras) = self.own.snapshots.of(home)
+                && let Some(old) = self.replaced(home, key)?
+                && eras.keeper(examine(key, old)?.0.era..eras.current).is_some()
+            {
+                bytes += size_of::<Key>() + old.len();
+            }
+        }
+        Ok(bytes == 0 || COPIES * (bytes + self.own.dirty.bytes()) as u64 <= cx.spare_room)
+    }
+
+    fn replaced(&self, home: Id, key: Key) -> Result<Option<&[u8]>, Halt> {
+        let is_new_home = self.change.puts.contains_key(&(home, Key::AllDirty));
+        if is_new_home { Ok(None) } else { self.committed(home, key) }
+    }
+
     /// Copies the values that are being replaced, where a snapshot needs them. Returns the eras of their blocks.
     fn keep_versions(
         &mut self,
@@ -59,9 +84,7 @@ impl Draft<'_> {
     ) -> Result<BTreeMap<(u64, BlockId), Era>, Halt> {
         let (mut versions, mut block_eras) = (Vec::new(), BTreeMap::new());
         for &(home, key) in self.change.puts.keys().filter(|it| is_versioned(it)) {
-            let is_new_home = self.change.puts.contains_key(&(home, Key::AllDirty));
-            let old = if is_new_home { None } else { self.committed(home, key)? };
-            let Some(old) = old else { continue };
+            let Some(old) = self.replaced(home, key)? else { continue };
             let (stamp, relic) = examine(key, old)?;
             if let (Key::File { serial, .. }, Relic::Version(Some(block))) = (key, relic) {
                 let era = block_eras.entry((serial, block)).or_insert(stamp.block_era);

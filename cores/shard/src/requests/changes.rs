@@ -393,6 +393,10 @@ impl Handler<'_> {
         let name = losses::naming(self.cx, &self.clients.sessions, session, &draft.change.edits);
         draft.change.edits.extend(name);
         draft.check_writable()?;
+        if !draft.has_room_for_its_past(self.cx)? {
+            self.cx.await_measurement_after(admitted.since)?;
+            return Err(Error::NoSpace.into());
+        }
         if !draft.change.has_room_for_its_orphans(self.cx) {
             return Err(Wait::Share.into());
         }

@@ -265,6 +265,9 @@ fn prepare(
         (tried, _) => tried?,
     }
     draft.check_writable()?;
+    if !draft.has_room_for_its_past(cx)? {
+        return Err(Error::NoSpace.into());
+    }
     if !draft.change.has_room_for_its_orphans(cx) {
         return Err(Error::Raced.into());
     }

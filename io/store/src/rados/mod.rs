@@ -281,8 +281,14 @@ mod tests {
             let stats = serde_json::json!({"stored": 30, "max_avail": 900, "quota_bytes": quota});
             usage_of("film", &serde_json::json!({"pools": [{"name": "film", "stats": stats}]}))
         };
-        assert_eq!(usage(0), Some(Usage { total: 814, available: 784, is_exact: false }));
-        assert_eq!(usage(100), Some(Usage { total: 88, available: 58, is_exact: false }));
-        assert_eq!(usage(20), Some(Usage { total: 27, available: 0, is_exact: false }));
+        assert_eq!(
+            usage(0),
+            Some(Usage { total: 814, available: 784, spare: 842, is_exact: false })
+        );
+        assert_eq!(
+            usage(100),
+            Some(Usage { total: 88, available: 58, spare: 64, is_exact: false })
+        );
+        assert_eq!(usage(20), Some(Usage { total: 27, available: 0, spare: 0, is_exact: false }));
     }
 }

@@ -180,6 +180,7 @@ impl Driver {
         self.shard.set_contact(self.hosting.contact(began));
         let room = *self.hosting.gauge.room.lock();
         self.shard.set_room(room.bytes);
+        self.shard.set_spare_room(room.spare);
         self.shard.set_room_measured(room.measured);
         self.take_store_results(cx);
         let more = self.take_commands(cx, commands);
