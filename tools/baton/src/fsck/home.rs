@@ -23,7 +23,7 @@ use super::{pages, snapshots};
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Job {
     pub home: Id,
-    from: Bytes,
+    pub from: Bytes,
     /// The link count and the ctime of its directory.
     directory: Option<(u32, Timestamp)>,
     subdirectories: u32,

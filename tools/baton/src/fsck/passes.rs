@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use baton_net::{AdminClient, Dialer};
 use baton_protocol::Id;
+use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
@@ -53,6 +54,9 @@ pub struct Check {
     /// What any pass of this run has had to do without.
     #[serde(skip)]
     skipped: Vec<Problem>,
+    /// Where those jobs began. Later passes do not wait for them again.
+    #[serde(skip)]
+    failed: BTreeSet<(Id, Bytes)>,
     pass: Pass,
 }
 
@@ -103,6 +107,7 @@ impl Check {
             objects,
             is_incomplete,
             skipped: Vec::new(),
+            failed: BTreeSet::new(),
             pass,
         }
     }
@@ -234,6 +239,7 @@ impl Check {
                 Ok(found) => self.add(job.home, found, scope),
                 Err(why) => {
                     self.skipped.push(Problem::unchecked(job.home, why));
+                    self.failed.insert((job.home, job.from.clone()));
                     self.pass.running.insert(WORKERS + failures, job);
                     (failures, wasted) = (failures + 1, wasted + began.elapsed());
                 }
@@ -265,7 +271,8 @@ impl Check {
         pass.usages.merge(found.usages);
         found.pages.iter().for_each(|key| pass.pages.add(key.as_bytes(), (), 1));
         let children = found.children.into_iter().filter(|home| !self.roots.contains(home));
-        pass.jobs.extend(found.rest.into_iter().chain(children.map(Job::new)));
+        let jobs = found.rest.into_iter().chain(children.map(Job::new));
+        pass.jobs.extend(jobs.filter(|it| !self.failed.contains(&(it.home, it.from.clone()))));
     }
 
     async fn list(&self, scope: &Scope, listed: &mut Listed) -> Result<()> {
