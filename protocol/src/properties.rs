@@ -40,45 +40,6 @@ impl Op {
             || matches!(self, Op::Audit { .. } | Op::Locate { .. } | Op::Scan { .. })
     }
 
-    /// Whether its reply may leave once the [witnesses](crate::witness) hold what it depends on.
-    ///
-    /// A client can report a lost name or attribute, and finds a lost hold expired. But it forgets
-    /// its data once a flush is answered, deletes blocks on a shard's word, and lets programs rely on
-    /// a lock, lends pages, and forgets a hold that it has
-    /// released. Those replies, and any that is not listed here, wait for the store.
-    pub fn may_be_answered_early(&self) -> bool {
-        match self {
-            Op::Lookup { .. }
-            | Op::GetAttr { .. }
-            | Op::Layout { .. }
-            | Op::ReadDir { .. }
-            | Op::Trees { .. }
-            | Op::Reclaim { .. }
-            | Op::RenewHold { .. }
-            | Op::RenewHolds { .. }
-            | Op::OpenForWriting { .. }
-            | Op::CatchUp { .. }
-            | Op::Warn { .. }
-            | Op::Show { .. }
-            | Op::LeaveLockQueue { .. }
-            | Op::AwaitRecall { .. }
-            | Op::AwaitBuffered { .. }
-            | Op::RecallName { .. }
-            | Op::AwaitTurn { .. }
-            | Op::Forgo { .. }
-            | Op::Create { .. }
-            | Op::Register(_)
-            | Op::Link { .. }
-            | Op::Unlink { .. }
-            | Op::Rename(_) => true,
-            Op::Acquire { id, to_keep, .. } => id.is_directory() || !to_keep,
-            // It has only the directory's times.
-            Op::Flush(flush) if flush.id.is_directory() => flush.then.is_none(),
-            Op::SetAttr { change, .. } => change.size.is_none(),
-            _ => false,
-        }
-    }
-
     #[inline]
     pub fn properties(&self) -> Properties {
         let read = |needs, token| Properties {

@@ -1,32 +1,13 @@
-//! The contract between a shard and its witnesses.
+//! What the witnesses of release 0.2.0 have left in stores and on the wire.
 //!
-//! A **witness** is another server that keeps a shard's newest edits in memory until the store has
-//! them. Once both of its witnesses hold an edit, the shard may answer **early**, ahead of the store.
-//! A successor **seals** one of them, and puts what that witness holds into its fence.
-//!
-//! A successor may be unable to reach witnesses that are well. So a witness that is left holding edits
-//! also writes them to the store, as a [`Deposit`], where any successor finds them.
-//!
-//! Any of these messages may be lost, repeated or overtaken. Edits are never sent twice: whatever a
-//! witness has missed soon reaches the store, and the witness then carries on from there.
-
-use std::time::Duration;
+//! A shard of that release could answer **early**, ahead of the store, once two other servers, its
+//! **witnesses**, held the edits in memory. A witness that was left holding edits wrote them to the store,
+//! as a [`Deposit`]. No later shard answers early, but it may succeed one that did.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Leases, ShardId};
-
-/// The most bytes of edits that a shard has with its witnesses and not in the store.
-pub const TAIL_BYTES_MAX: usize = 1 << 20;
-
-/// A witness deposits a tail once this many of its ticks have each found the same oldest batch.
-pub const TICKS_TO_DEPOSIT: u32 = 4;
-
-/// How often a witness looks for tails that have been left with it.
-pub fn witness_tick(leases: Leases) -> Duration {
-    leases.read / 16
-}
+use crate::ShardId;
 
 /// One start of one server. A server that has restarted has forgotten what it held, and so is
 /// another witness.
@@ -98,45 +79,5 @@ pub struct Deposit {
 impl Deposit {
     pub fn key(shard: ShardId) -> String {
         format!("tail/{shard}")
-    }
-}
-
-/// The other servers, in the order in which `host` prefers them as witnesses. Each comes with its rack.
-///
-/// The racks take turns, from the one after the host's. Each begins with its server that has the
-/// host's own place, which spreads the work evenly.
-pub fn candidates<Rack: Ord>(mut servers: Vec<(Rack, ShardId)>, host: ShardId) -> Vec<ShardId> {
-    servers.sort();
-    let mut racks = Vec::from_iter(servers.chunk_by(|a, b| a.0 == b.0));
-    let place = |rack: &[(Rack, ShardId)]| rack.iter().position(|it| it.1 == host);
-    let own = racks.iter().enumerate().find_map(|(at, rack)| Some((at + 1, place(rack)?)));
-    let (next_rack, place) = own.unwrap_or_default();
-    racks.rotate_left(next_rack);
-    let round = |round: usize| {
-        let with_more = racks.iter().filter(move |rack| round < rack.len());
-        with_more.map(move |rack| rack[(place + round) % rack.len()].1)
-    };
-    (0..servers.len()).flat_map(round).filter(|it| *it != host).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn witnesses_are_in_other_racks_and_every_server_is_one_equally_often() {
-        for racks in [1, 2, 3, 4, 24] {
-            let rack = |server: ShardId| server.0 / (24 / racks);
-            let servers = Vec::from_iter((0..24).map(ShardId).map(|it| (rack(it), it)));
-            let mut duties = [0; 24];
-            for (own, host) in servers.clone() {
-                let all = candidates(servers.clone(), host);
-                assert_eq!(std::collections::BTreeSet::from_iter(&all).len(), 23);
-                all[..2].iter().for_each(|it| duties[usize::from(it.0)] += 1);
-                let spread = std::collections::BTreeSet::from([own, rack(all[0]), rack(all[1])]);
-                assert_eq!(spread.len(), racks.min(3).into());
-            }
-            assert_eq!(duties, [2; 24]);
-        }
     }
 }

@@ -16,7 +16,7 @@ use baton_protocol::message::{Rights, ToClient, ToShard};
 use baton_protocol::permission::PermitKey;
 use baton_protocol::store::{Delayed, StoreOp, StoreResult};
 use baton_protocol::volume::VolumeReport;
-use baton_protocol::witness::{FromWitness, LogMark, ToWitness};
+use baton_protocol::witness::LogMark;
 use baton_protocol::{Eviction, Id, Leases, SessionId, ShardId, Sighting, Token};
 use serde::{Deserialize, Serialize};
 
@@ -209,7 +209,6 @@ pub enum Input {
         from: ShardId,
         message: PeerMessage,
     },
-    Witness(FromWitness),
     /// The result of a store operation. It comes exactly once for each [`Effect::Store`], if only
     /// to say that it timed out.
     Stored {
@@ -234,8 +233,7 @@ pub enum Input {
     Warn,
     /// Serves on while its leases run out, and then stops with [`Stop::Resigned`].
     Resign,
-    /// Another server has claimed the shard. It closes its links, stores what it has answered early,
-    /// and stops with [`Stop::Deposed`].
+    /// Another server has claimed the shard. It stops with [`Stop::Deposed`].
     Deposed,
 }
 
@@ -264,12 +262,6 @@ pub enum Effect {
     Peer {
         to: ShardId,
         message: PeerMessage,
-    },
-    /// A message to the witness on the server whose own shard is `to`, which may be this server. Its
-    /// answer comes as [`Input::Witness`]. Either may be lost, repeated or overtaken.
-    Witness {
-        to: ShardId,
-        message: ToWitness,
     },
     Store {
         ticket: Ticket,
@@ -309,11 +301,11 @@ pub enum Event {
         replayed: u64,
         took: Duration,
     },
-    /// The fence has taken over this many edits that only a witness had.
+    /// The fence has taken over this many edits that only a deposit had.
     TailRecovered {
         edits: u64,
     },
-    /// No witness could be reached. Whatever was answered early after `kept` is lost.
+    /// The predecessor was of release 0.2.0. Whatever it answered early after `kept` is lost.
     FencedBlind {
         kept: LogMark,
     },
@@ -414,8 +406,6 @@ pub struct Status {
     /// The store says no to that append or step, so the shard fails the calls that need it.
     pub is_refused: bool,
     pub log_position: u64,
-    /// It has answered changes early that the store has yet to take.
-    pub is_ahead_of_the_store: bool,
     /// How long the store has kept a checkpoint, or the deletions that follow one, waiting.
     pub untrimmed_for: Duration,
     pub subtrees: Vec<Id>,
@@ -433,9 +423,7 @@ pub struct Status {
     pub damaged_objects: u64,
     /// The keys of the first few of them, each with what is wrong.
     pub damage: Vec<(String, String)>,
-    /// The two servers that hold its newest edits, if it can answer early.
-    pub witnesses: Vec<ShardId>,
-    /// How many takeovers of this shard reached no witness, as far as its log remembers.
+    /// How many takeovers of this shard have fenced blind, as far as its log remembers.
     pub blind_fences: u64,
     /// Those whose top directory it owns. What other shards have added may be half a read lease old.
     pub volumes: Vec<VolumeReport>,
@@ -455,8 +443,6 @@ pub struct Counters {
     /// Messages to and from clients and other shards.
     pub messages: u64,
     pub appends: u64,
-    /// Replies that left ahead of the store.
-    pub early_answers: u64,
     pub pages_loaded: u64,
     pub pages_written: u64,
     pub exports: u64,

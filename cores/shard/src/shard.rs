@@ -5,8 +5,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_protocol::message::{Greeting, ToClient, ToShard};
-use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::witness::FromWitness;
 use baton_protocol::{Contact, Id, Now, Region, ShardId, Tick};
 
 use crate::commit::Clients;
@@ -57,7 +55,6 @@ pub struct Shard {
     intake: Intake,
     resignation: Resignation,
     stage: Stage,
-    witness_candidates: Vec<ShardId>,
     next_tick: Tick,
     ticks: u64,
 }
@@ -66,8 +63,6 @@ enum Stage {
     New,
     Recovering(Box<Recovery>),
     Running,
-    /// Another server has had the claim since then, and some early answers are not stored yet.
-    Deposed(Tick),
     /// See [`Shard::standing_in`].
     StandingIn,
 }
@@ -91,7 +86,6 @@ impl Shard {
             intake: Intake::default(),
             resignation: Resignation::None,
             stage: Stage::New,
-            witness_candidates: Vec::new(),
             next_tick: Tick(0),
             ticks: 0,
             cx: Context::new(config),
@@ -199,12 +193,6 @@ impl Shard {
         self.cx.waiting.wake(Wait::Suspicion);
     }
 
-    /// The [other servers](baton_protocol::witness::candidates), each known by its own shard. Without
-    /// this call, or with fewer than two, the shard answers nothing early.
-    pub fn use_witnesses(&mut self, servers: Vec<ShardId>) {
-        self.witness_candidates = servers;
-    }
-
     pub fn step(&mut self, now: Now, input: Input, out: &mut Vec<Effect>) {
         if self.cx.io.stopped {
             return;
@@ -244,11 +232,10 @@ impl Shard {
             Input::Canary(canary) => clients.callbacks.debts().count_time(cx, &canary),
             Input::Warn => self.cx.warn_of_takeover(),
             Input::Resign => self.resignation.ask(),
-            Input::Witness(message) => self.witness_said(message),
-            Input::Deposed => self.cx.depose(),
+            Input::Deposed => self.cx.io.stop(Stop::Deposed),
         }
         if self.cx.log.is_deposed() {
-            self.wind_up();
+            self.cx.io.stop(Stop::Deposed);
         }
         self.run();
         out.append(&mut self.cx.io.effects);
@@ -278,7 +265,6 @@ impl Shard {
             self.routing.announce_refusal(&mut self.cx);
             match &mut self.stage {
                 Stage::Running => self.tick(),
-                Stage::Deposed(_) => self.wind_up(),
                 Stage::Recovering(recovery) => {
                     recovery.poll(now.tick, &self.cx.config, &mut self.cx.io);
                     self.forget_old_links();
@@ -286,9 +272,6 @@ impl Shard {
                 Stage::StandingIn => self.forget_old_links(),
                 Stage::New => unreachable!("recovery has begun"),
             }
-        }
-        if matches!(self.stage, Stage::Deposed(_)) && !self.cx.io.stopped {
-            self.cx.poll_log();
         }
         if matches!(self.stage, Stage::Running) && !self.cx.io.stopped {
             self.exporter.send_bundles(&mut self.cx, &mut self.clients);
@@ -369,34 +352,8 @@ impl Shard {
             ToShard::Visiting => client.mark_visiting(),
             ToShard::Settle(mark) => clients.sessions.inquire(cx, id, mark),
             ToShard::Seen(seen) => clients.sessions.compare_pasts(cx, id, seen),
-            ToShard::WaitForStore => client.refuse_early_replies(),
-        }
-    }
-
-    fn witness_said(&mut self, message: FromWitness) {
-        if let Stage::Recovering(recovery) = &mut self.stage {
-            recovery.witness_said(self.cx.now(), message, &self.cx.config, &mut self.cx.io);
-        } else {
-            self.cx.witness_said(message);
-            self.clients.sessions.release_replies(&mut self.cx);
-        }
-    }
-
-    /// A deposed shard serves nobody. But its successor may be unable to reach the witnesses, so it
-    /// stops only once it has stored its early answers, has met the fence, or has tried for very long.
-    fn wind_up(&mut self) {
-        let Shard { cx, clients, stage, .. } = self;
-        if !matches!(stage, Stage::Deposed(_)) {
-            *stage = Stage::Deposed(cx.now());
-            cx.depose();
-        }
-        let is_stored = cx.log.witnesses.witnessed() <= cx.log.durable;
-        let is_hopeless =
-            matches!(stage, Stage::Deposed(since) if cx.now() - *since > cx.timing().write_lease());
-        if is_stored || is_hopeless || is_off(Defence::DeposedOwnersStoreTheirTail) {
-            cx.io.stop(Stop::Deposed);
-        } else {
-            clients.sessions.close_all(cx);
+            // Every reply does.
+            ToShard::WaitForStore => {}
         }
     }
 
@@ -565,7 +522,6 @@ impl Shard {
         let is_eighth = self.ticks.is_multiple_of(8);
         self.clients.caps.expire(&mut self.cx, &mut self.clients.sessions);
         if self.cx.is_serving() {
-            self.cx.choose_witnesses(&self.witness_candidates);
             self.advance_offers();
             self.importer.lapse(&mut self.cx, &mut self.routing);
             self.transactions.repeat_commands(&mut self.cx, &self.routing);
@@ -765,7 +721,6 @@ impl Shard {
             intake: _,
             resignation: _,
             stage: _,
-            witness_candidates: _,
             next_tick: _,
             ticks: _,
         } = self;
@@ -783,9 +738,7 @@ impl Shard {
         let (term, stalled_for) = match &self.stage {
             Stage::New | Stage::StandingIn => (0, Duration::ZERO),
             Stage::Recovering(recovery) => (recovery.term(), recovery.stalled_for(now.tick)),
-            Stage::Running | Stage::Deposed(_) => {
-                (self.cx.log.term, self.cx.log.stalled_for(now.tick))
-            }
+            Stage::Running => (self.cx.log.term, self.cx.log.stalled_for(now.tick)),
         };
         let mut volumes = self.accounts.reports(&self.cx, |id| self.cx.owns(id));
         for volume in &mut volumes {
@@ -800,7 +753,6 @@ impl Shard {
             awaits_anchor: matches!(&self.stage, Stage::Recovering(it) if it.awaits_anchor()),
             is_refused: self.cx.log_refusal().is_some(),
             log_position: self.cx.log.position,
-            is_ahead_of_the_store: self.cx.log.witnesses.witnessed() > self.cx.log.durable,
             untrimmed_for: self.cx.log.untrimmed_for(now.tick),
             subtrees: self.cx.state.ownership.roots(),
             moves_in_flight: self.exporter.in_flight(&self.cx) as u64,
@@ -818,7 +770,6 @@ impl Shard {
                 .chain(self.cache.damaged().list())
                 .take(DAMAGE_LISTED)
                 .collect(),
-            witnesses: self.cx.log.witnesses.pair().iter().flatten().map(|it| it.server).collect(),
             blind_fences: self.cx.state.terms.blind_fences_remembered() as u64,
             volumes,
             counters: Counters { keys_visited: self.cx.budget.total(), ..self.cx.io.counters },
@@ -849,7 +800,6 @@ impl Shard {
             intake,
             resignation: _,
             stage: _,
-            witness_candidates: _,
             next_tick: _,
             ticks: _,
         } = self;

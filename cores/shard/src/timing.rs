@@ -2,11 +2,7 @@
 
 use std::time::Duration;
 
-use baton_protocol::witness::{TICKS_TO_DEPOSIT, witness_tick};
 use baton_protocol::{Leases, stretch_for_drift};
-
-/// What dividing a lease can be off by, summed over a few intervals.
-const ROUNDING: Duration = Duration::from_nanos(4);
 
 /// The shard's intervals. They scale with the leases, so that tests can shrink them all at once.
 #[derive(Clone, Copy, Debug)]
@@ -26,11 +22,6 @@ impl Timing {
         assert!(tick <= self.longest_step(), "an idle shard's time counts as served");
         assert!(4 * self.heartbeat() <= lease, "one slow append does not end the shard's lease");
         assert!(2 * self.claim_poll() <= self.claim_lease(), "reads of the claim overlap");
-        assert!(3 * self.roll_call() <= self.witness_silence(), "a witness is asked again first");
-        assert!(
-            self.roll_call() + tick <= witness_tick(self.0) * (TICKS_TO_DEPOSIT - 1) + ROUNDING,
-            "a witness hears that its tail is stored before it deposits it"
-        );
         assert!(4 * tick <= self.contention(), "waiting changes renew their marks in time");
         assert!(2 * self.callback_resend() <= self.writer_silence(), "a writer is asked twice");
         assert!(self.crowded_renewal() <= self.write_lease() / 2, "holds are renewed in time");
@@ -140,33 +131,13 @@ impl Timing {
     }
 }
 
-/// Witnesses.
+/// Predecessors of release 0.2.0.
 impl Timing {
-    /// How often a shard asks whether its witnesses are there.
-    pub fn roll_call(self) -> Duration {
-        self.0.read / 8
-    }
-
-    /// A witness that has been unheard for this long is replaced.
-    pub fn witness_silence(self) -> Duration {
-        self.0.read / 2
-    }
-
-    /// Early answers stop while an edit has been waiting for the store for this long.
-    pub fn unstored_age(self) -> Duration {
-        self.0.read / 4
-    }
-
-    /// How long a successor that reaches no witness waits before it fences blind. Its predecessor
-    /// answers early only under a lease from the claim.
+    /// How long a successor waits before it fences blind. Its predecessor answers early only under a
+    /// lease from the claim. A witness then takes a quarter of a read lease to notice that it has been left
+    /// with edits, and is given another to deposit them.
     pub fn blind_wait(self) -> Duration {
-        stretch_for_drift(self.claim_lease()) + self.tail_wait()
-    }
-
-    /// How long after the last early answer all of them are in the store. The witnesses notice that
-    /// they have been left with a tail, and are given time to deposit it.
-    pub fn tail_wait(self) -> Duration {
-        stretch_for_drift(witness_tick(self.0) * TICKS_TO_DEPOSIT) + self.0.read / 4
+        stretch_for_drift(self.claim_lease() + self.0.read / 4) + self.0.read / 4
     }
 }
 

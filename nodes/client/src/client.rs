@@ -33,12 +33,6 @@ pub struct Options {
     pub blocks: Option<BlockCache>,
     /// No write returns before it is durable.
     pub write_through: bool,
-    /// No change of names or attributes returns before it is durable. `write_through` implies it.
-    pub dirsync: bool,
-    /// In a directory that nobody else is using, creates of files, and changes to the attributes of
-    /// those and of the directory, are buffered as writes are. Others still see them at once, but
-    /// they are durable only after a sync, or about a second.
-    pub buffer_names: bool,
     pub upper_cache: Option<Arc<dyn UpperCache>>,
     /// The volume that the upper cache takes for its root, if not the real one.
     pub top: Option<Top>,
@@ -55,8 +49,6 @@ impl Default for Options {
             inline_bytes: 16 << 10,
             blocks: None,
             write_through: false,
-            dirsync: true,
-            buffer_names: false,
             upper_cache: None,
             top: None,
         }
@@ -118,7 +110,7 @@ impl Client {
 
     /// Whether creates there are buffered, so that they wait for no other client.
     pub fn has_delegation(&self, dir: Id) -> bool {
-        self.driver().options.buffer_names && self.driver().with(|core| core.has_delegation(dir))
+        self.driver().with(|core| core.has_delegation(dir))
     }
 
     pub async fn lookup(&self, dir: Id, name: &Name) -> Result<Leased<Option<Entry>>> {

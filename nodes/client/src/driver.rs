@@ -88,9 +88,7 @@ impl State {
 }
 
 impl Driver {
-    pub fn start(host: Arc<dyn Host>, mut options: Options) -> Arc<Driver> {
-        options.dirsync |= options.write_through;
-        options.buffer_names &= !options.dirsync;
+    pub fn start(host: Arc<dyn Host>, options: Options) -> Arc<Driver> {
         let session = host.new_session();
         let core = Core::new(Config {
             session,
@@ -99,8 +97,8 @@ impl Driver {
             dirty_bytes: options.dirty_bytes,
             inline_bytes: options.inline_bytes,
             write_through: options.write_through,
-            waits_for_store: options.dirsync && host.has_witnesses(),
-            buffer_names: options.buffer_names,
+            waits_for_store: host.has_witnesses(),
+            buffer_names: false,
             has_upper_cache: options.upper_cache.is_some(),
         });
         let state = State {
@@ -473,7 +471,7 @@ impl Driver {
                     end.send = Some(link.send);
                 }
                 // The dial may have brought the news that the cluster now has witnesses.
-                let waits = self.options.dirsync && self.host.has_witnesses();
+                let waits = self.host.has_witnesses();
                 self.with(|core| core.wait_for_store(waits));
                 self.with(|core| core.connected(id));
                 let mut arrivals = link.receive.ready_chunks(ANSWERED_TOGETHER);

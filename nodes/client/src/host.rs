@@ -28,8 +28,10 @@ pub trait Host: Send + Sync + 'static {
 
     fn leases(&self) -> Leases;
 
-    /// Whether shards are known to answer early, ahead of the store.
-    fn has_witnesses(&self) -> bool;
+    /// Whether some shards are of release 0.2.0, and answer ahead of the store unless they are told not to.
+    fn has_witnesses(&self) -> bool {
+        false
+    }
 
     /// The same, but also true unless a lease rules out that they have been switched on unheard of.
     fn may_have_witnesses(&self) -> bool {

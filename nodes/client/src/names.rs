@@ -104,8 +104,7 @@ impl Client {
     }
 
     async fn make(&self, dir: Id, name: &Name, new: NewInode) -> Result<Created> {
-        let write = new.kind == Kind::Directory && self.driver().options.buffer_names;
-        let op = Op::Create { dir, name: name.clone(), new, write };
+        let op = Op::Create { dir, name: name.clone(), new, write: false };
         if let Some((entry, _)) = self.try_to_buffer(&op, false).await?
             && let Some(created) = self.born(dir, name, entry).await
         {

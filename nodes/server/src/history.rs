@@ -88,13 +88,13 @@ impl History {
                 }
             }
             Event::TailRecovered { edits } => {
-                info!(%shard, edits, "took edits over from a witness")
+                info!(%shard, edits, "took edits over from a deposit")
             }
             Event::FencedBlind { kept } => warn!(
                 %shard,
                 kept.term,
                 kept.lsn,
-                "reached neither witness; clients will report it if any answered change is lost"
+                "succeeded a server that answered ahead of the store; clients will report it if any answered change is lost"
             ),
             Event::MoveDropped { dir, to } => {
                 info!(%shard, %dir, to = node.host_name(to), reason, "dropped a move");

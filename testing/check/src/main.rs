@@ -34,7 +34,7 @@ enum Command {
         label: String,
         #[arg(long)]
         history: PathBuf,
-        /// takeover, detour, outage, witnesses-lost, store-full, reserve-only, store-refuses, harmless, or
+        /// takeover, detour, outage, store-full, reserve-only, store-refuses, harmless, or
         /// with :SEAT hindered, silent, stopped, cut-off, evicted, revoked or killed
         #[arg(long, required_unless_present = "mended")]
         effect: Option<Effect>,
@@ -132,9 +132,8 @@ fn judge(
     clock_error: Duration,
     leases: Leases,
 ) -> Result<(Figures, String)> {
-    let mut history = History::load(folders, history::nanos(clock_error))?;
+    let history = History::load(folders, history::nanos(clock_error))?;
     ensure!(!history.ops.is_empty() || !history.damage.is_empty(), "the history is empty");
-    judge::undo_lost_answers(&mut history, leases);
     let verdict = judge::judge(&history, leases);
     let figures = verdict.figures(&history);
     let mut report = figures.to_string();

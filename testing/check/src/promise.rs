@@ -129,14 +129,12 @@ impl Promise {
                 "Creates, links, renames and unlinks are atomic to every observer and durable when \
                  they return, across shards. A listing misses and doubles nothing. A race for a name \
                  has one winner. Renames never make a cycle, rmdir takes only what is empty, and \
-                 inode numbers are stable and never used twice. With witnesses, only the loss of \
-                 three servers undoes an answer, only one of the last moment that no sync has \
-                 covered, and every client that was given it reports that.",
+                 inode numbers are stable and never used twice.",
             ),
             Promise::Buffered => (
-                "buffer_names",
-                "Buffered creates are seen at once and have one winner while their client answers, \
-                 and are durable after a sync of the directory or of everything.",
+                "unpacked",
+                "The names of a tree that is being unpacked are seen at once, have one winner and stay. \
+                 Its files are whole after a sync of everything.",
             ),
             Promise::Unlinked => (
                 "unlinked",

@@ -73,11 +73,6 @@ impl Builder {
         self
     }
 
-    /// Each change of names is in the store when it returns, so no fault that a test causes takes it back.
-    pub fn durable_names(self) -> Builder {
-        self.option("--witnesses", "off").option("--mount-options", "dirsync")
-    }
-
     /// Any other option of `baton up`, such as `--store`.
     pub fn option(mut self, name: &str, value: &str) -> Builder {
         self.options.push(format!("{name}={value}"));

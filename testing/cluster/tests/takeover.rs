@@ -67,7 +67,7 @@ fn the_last_server_alive_serves_everything() {
 #[test]
 fn clients_wait_out_the_death_of_every_server_and_lose_nothing() {
     let leases = (Duration::from_secs(1), Duration::from_secs(4));
-    let cluster = Cluster::builder().durable_names().mounts(0).leases(leases.0, leases.1).start();
+    let cluster = Cluster::builder().mounts(0).leases(leases.0, leases.1).start();
     let clients = Clients::of(&cluster);
     let writers = busy(&cluster, &clients);
 

@@ -202,8 +202,6 @@ impl Rig {
 
     fn carry_out(&mut self, id: usize, effect: Effect) {
         match effect {
-            // A forged record can name witnesses. None answers.
-            Effect::Witness { .. } => {}
             Effect::Send { link, message } => {
                 self.sent.push(encode(&message));
                 self.answers.push((link, message));

@@ -4,7 +4,6 @@
 pub mod handoff;
 pub mod log_end;
 pub mod snapshots;
-pub mod witnesses;
 
 use std::hash::Hash;
 

@@ -4,7 +4,7 @@ use std::fmt::Debug;
 use std::process::ExitCode;
 use std::time::Instant;
 
-use baton_model::{Verdict, check, handoff, log_end, snapshots, witnesses};
+use baton_model::{Verdict, check, handoff, log_end, snapshots};
 use clap::Parser;
 
 /// Visits every state of a model that the scope allows
@@ -25,8 +25,6 @@ enum Model {
     LogEnd(log_end::Scope),
     /// Taking a snapshot during transactions, moves and takeovers
     Snapshots(snapshots::Scope),
-    /// Changes that are answered before the store has them
-    Witnesses(witnesses::Scope),
 }
 
 fn main() -> ExitCode {
@@ -36,7 +34,6 @@ fn main() -> ExitCode {
         Model::Handoff(scope) => report(check(scope, threads), began),
         Model::LogEnd(scope) => report(check(scope, threads), began),
         Model::Snapshots(scope) => report(check(scope, threads), began),
-        Model::Witnesses(scope) => report(check(scope, threads), began),
     }
 }
 

@@ -74,10 +74,6 @@ pub fn hung(cluster: &Cluster) -> ! {
 /// With `cold`, every server is killed first, so that all that is read comes from the store.
 pub async fn conclude(cluster: &Cluster, cold: bool) {
     if cold {
-        if cluster.settings.witnesses {
-            // Killing every server would otherwise lose the last answers, and spoil the audit.
-            sleep(cluster.settings.leases.read).await;
-        }
         let killed: Vec<_> =
             (0..cluster.settings.servers).map(|server| cluster.kill_server(server)).collect();
         killed.into_iter().for_each(|fault| fault.heal());
@@ -85,8 +81,8 @@ pub async fn conclude(cluster: &Cluster, cold: bool) {
     let auditor = cluster.client();
     let audit = async {
         moves_come_to_rest(cluster).await;
-        // A transaction may still be under way for a client that is dead, and be waiting for the
-        // delegation of another. The walk is not atomic, so it must see no change.
+        // A transaction may still be under way for a client that is dead.
+        // The walk is not atomic, so it must see no change.
         sleep(3 * cluster.settings.leases.read).await;
         while cluster.running().iter().any(|it| it.status().transactions_in_flight > 0) {
             sleep(ms(100)).await;
@@ -106,9 +102,6 @@ pub async fn conclude(cluster: &Cluster, cold: bool) {
     }
     let trace = &world().trace;
     trace.add("calls checked", history.calls.len() as u64);
-    if history.lost_answers().next().is_some() {
-        trace.count("witnesses: runs that lost an answer");
-    }
     for call in &history.calls {
         match (&call.ask, &call.told) {
             (Ask::Rename { .. } | Ask::Link { .. }, Told::Failed(baton_client::Error::Lost)) => {
@@ -118,12 +111,6 @@ pub async fn conclude(cluster: &Cluster, cold: bool) {
             (_, Told::Nothing) => trace.count("calls: abandoned"),
             (Ask::Sync { .. } | Ask::SyncAll, Told::Done) => trace.count("calls: syncs"),
             (Ask::Read { .. }, Told::Cells(_)) => trace.count("calls: reads"),
-            (Ask::Create { directory: true, .. }, _) if call.is_buffered => {
-                trace.count("calls: buffered mkdirs")
-            }
-            (Ask::Create { .. }, _) if call.is_buffered => trace.count("calls: buffered creates"),
-            (Ask::Remove { .. }, _) if call.is_buffered => trace.count("calls: buffered removals"),
-            (Ask::Rename { .. }, _) if call.is_buffered => trace.count("calls: buffered renames"),
             (_, Told::Failed(baton_client::Error::Refused(Error::NoSpace))) => {
                 trace.count("calls: refused for want of room")
             }
@@ -278,18 +265,26 @@ async fn walk(cluster: &Cluster, auditor: &Actor) -> Result<(), String> {
 
 /// Each volume is charged exactly for what has a name in it.
 async fn check_usage(auditor: &Actor, named: impl Iterator<Item = Id>) -> Result<(), String> {
-    let (mut truth, failed) = (BTreeMap::<Id, (u64, u64)>::new(), |error| format!("{error:?}"));
-    for (id, volume) in named.filter_map(|id| Some((id, id.volume()?))) {
-        let stored = auditor.client.getattr(id).await.map_err(failed)?.value.stored;
-        let (bytes, files) = truth.entry(volume).or_default();
-        (*bytes, *files) = (*bytes + stored, *files + u64::from(id != volume));
-    }
+    let (named, failed) = (Vec::from_iter(named), |error| format!("{error:?}"));
+    let count = async || {
+        let mut held = BTreeMap::<Id, (u64, u64)>::new();
+        for (id, volume) in named.iter().filter_map(|id| Some((*id, id.volume()?))) {
+            let stored = auditor.client.getattr(id).await.map_err(failed)?.value.stored;
+            let (bytes, files) = held.entry(volume).or_default();
+            (*bytes, *files) = (*bytes + stored, *files + u64::from(id != volume));
+        }
+        Ok::<_, String>(held)
+    };
+    let mut truth = count().await?;
     while !truth.is_empty() {
         let all = auditor.client.volumes(Id::ROOT).await.map_err(failed)?;
         let charged =
             BTreeMap::from_iter(all.volumes.iter().map(|it| (it.id, (it.bytes, it.files))));
         if all.is_exact && charged != truth {
-            return Err(format!("the volumes hold {truth:?}, and are charged {charged:?}"));
+            // The count is not atomic, and the freeing of a hole may have ended meanwhile.
+            if std::mem::replace(&mut truth, count().await?) == truth {
+                return Err(format!("the volumes hold {truth:?}, and are charged {charged:?}"));
+            }
         } else if all.is_exact {
             world().trace.count("volumes: usage checked");
             break;

@@ -21,10 +21,10 @@ impl Campaign {
     pub fn run(
         seeds: Range<u64>,
         threads: usize,
-        buffer_names: bool,
+        unpacks: bool,
         progress: impl Fn(u64, &Campaign) + Sync,
     ) -> Campaign {
-        Campaign::of(seeds, threads, || workload::run(buffer_names), progress)
+        Campaign::of(seeds, threads, || workload::run(unpacks), progress)
     }
 
     /// As [`Campaign::run`], for any workload.

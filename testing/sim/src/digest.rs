@@ -15,8 +15,8 @@ use crate::world::simulate;
 const NUMBERS_PER_LINE: usize = 10;
 
 /// The result does not depend on the number of threads.
-pub fn of_seeds(seeds: Range<u64>, threads: usize, buffer_names: bool) -> u64 {
-    let of_seed = |seed| of_trace(&simulate(seed, true, workload::run(buffer_names)).trace);
+pub fn of_seeds(seeds: Range<u64>, threads: usize, unpacks: bool) -> u64 {
+    let of_seed = |seed| of_trace(&simulate(seed, true, workload::run(unpacks)).trace);
     std::thread::scope(|scope| {
         let share = |first| {
             let seeds = seeds.clone().skip(first).step_by(threads);

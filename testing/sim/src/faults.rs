@@ -68,17 +68,7 @@ impl Cluster {
     }
 
     /// Service is owed again at once, as long as most servers work.
-    fn lose_server(
-        &self,
-        what: &'static str,
-        number: usize,
-        mend: impl FnOnce() + 'static,
-    ) -> Fault {
-        let over = self.outage(number);
-        let mend = move || {
-            mend();
-            over();
-        };
+    fn lose_server(&self, what: &'static str, mend: impl FnOnce() + 'static) -> Fault {
         let works = |number: &usize| self.server(*number).is_some_and(|it| !it.pid.is_paused());
         if 2 * (0..self.settings.servers).filter(works).count() <= self.settings.servers {
             return self.fault(what, Victim::Service, mend);
@@ -91,7 +81,7 @@ impl Cluster {
     pub fn kill_server(&self, number: usize) -> Fault {
         self.server(number).inspect(|server| server.pid.kill());
         let cluster = self.clone();
-        self.lose_server("fault: server killed", number, move || cluster.revive(number))
+        self.lose_server("fault: server killed", move || cluster.revive(number))
     }
 
     /// Asks it to leave, and kills it when its time is up, whether or not it has.
@@ -103,9 +93,7 @@ impl Cluster {
 
     pub fn pause_server(&self, number: usize) -> Fault {
         let pid = self.server(number).map(|server| server.pid).inspect(|pid| pid.pause());
-        self.lose_server("fault: server paused", number, move || {
-            pid.into_iter().for_each(Pid::resume)
-        })
+        self.lose_server("fault: server paused", move || pid.into_iter().for_each(Pid::resume))
     }
 
     pub fn kill_client(&self, actor: &Actor) {
@@ -210,20 +198,6 @@ impl Cluster {
             // Links that were given up on may still be breaking.
             Fault(Box::new(over)).heal_after(ms(1200));
         })
-    }
-
-    /// A [`cut`](Self::cut) around one server. That server counts as lost only if it is parted from
-    /// the store.
-    pub fn cut_off_server(
-        &self,
-        what: &'static str,
-        victim: Victim,
-        number: usize,
-        pairs: Vec<(Machine, Machine)>,
-    ) -> Fault {
-        let is_lost = pairs.iter().any(|&(from, to)| [from, to].contains(&Machine::Store));
-        let outage = is_lost.then(|| Fault(Box::new(self.outage(number))));
-        Fault::all(outage.into_iter().chain([self.cut(what, victim, pairs)]))
     }
 
     /// Holds back the traffic that `which` picks, and all that is behind it on its link.

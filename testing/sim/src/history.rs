@@ -8,8 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use baton_client::{Error, RenameMode};
-use baton_protocol::witness::LogMark;
-use baton_protocol::{Entry, Id, Leases, Lock, Name, Op, ShardId, Timestamp};
+use baton_protocol::{Entry, Id, Leases, Lock, Name, Timestamp};
 
 /// The end of a call that never returned, or of a fault that never healed.
 pub const NEVER: Duration = Duration::MAX;
@@ -82,8 +81,6 @@ pub struct Call {
     /// How often the client knew itself to have expired when the call began, or when its handle
     /// was opened.
     pub generation: u64,
-    /// It is a change of a name or of attributes that its client has buffered.
-    pub is_buffered: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -106,20 +103,6 @@ pub struct Trouble {
     pub during: Range<Duration>,
 }
 
-/// A reply that came to a client ahead of the store.
-#[derive(Clone, Debug)]
-pub struct EarlyAnswer {
-    pub client: usize,
-    pub shard: ShardId,
-    pub server: usize,
-    pub mark: LogMark,
-    /// What it says has been done, if it answers a change that succeeded.
-    pub change: Option<Op>,
-    /// When its shard first sent a reply with that mark or a later one, and when this one arrived.
-    pub sent: Duration,
-    pub at: Duration,
-}
-
 #[derive(Clone, Debug, Default)]
 pub struct History {
     pub leases: Leases,
@@ -130,16 +113,6 @@ pub struct History {
     /// never came. That breaks no promise, but it is what a user would feel.
     pub prompt: Option<Duration>,
     pub evicted: BTreeSet<usize>,
-    /// Clients buffer creates and attributes, and meet faults that may delay or lose those.
-    pub names_at_risk: bool,
-    pub buffers_names: bool,
-    /// The clients that want no early answers, in a cluster that gives them.
-    pub wait_for_store: BTreeSet<usize>,
-    pub early_answers: Vec<EarlyAnswer>,
-    /// Each blind fence: when it was reported, and the last edit that it kept.
-    pub blind_fences: Vec<(Duration, ShardId, LogMark)>,
-    /// When each server was dead, paused, or cut off from the store.
-    pub outages: Vec<(usize, Range<Duration>)>,
     /// When the store denied requests, as opposed to being slow, silent or full.
     pub store_refused: Vec<Range<Duration>>,
     /// Whether it has ever denied reads too.
@@ -196,16 +169,6 @@ impl Call {
 }
 
 impl History {
-    /// The early answers that blind fences have cut off, each with the time of its fence.
-    pub fn lost_answers(&self) -> impl Iterator<Item = (&EarlyAnswer, Duration)> {
-        self.blind_fences.iter().flat_map(|&(fenced, shard, kept)| {
-            let of_term = self.early_answers.iter().filter(move |it| it.mark.term == kept.term);
-            of_term
-                .filter(move |it| it.shard == shard && it.mark > kept)
-                .map(move |it| (it, fenced))
-        })
-    }
-
     /// When a call has taken effect, or never will. One that failed with an unknown outcome has until
     /// the store recovers: until the servers, the store and its own client have been well for as long
     /// as a fault may delay a call.
@@ -257,17 +220,6 @@ impl History {
             call.ask,
             Create { .. } | Write { .. } | Append { .. } | Allocate { .. } | Truncate { .. }
         ) && self.quotas.iter().any(|it| it.start < call.end && (call.start < it.end || !is_calm))
-    }
-
-    /// Whether a change of a file's name or attributes may have returned before it was durable.
-    pub fn may_be_buffered(&self, call: &Call) -> bool {
-        let is_allowed = match &call.ask {
-            Ask::Create { .. } | Ask::Utimens { .. } | Ask::Chgrp { .. } => true,
-            Ask::Remove { directory, .. } => !directory,
-            Ask::Rename { from, to, mode } => from.0 == to.0 && *mode != RenameMode::Exchange,
-            _ => false,
-        };
-        self.names_at_risk && is_allowed && call.is_buffered && call.succeeded()
     }
 
     /// Whether the client could answer whenever it was asked to flush. If the store says no, the

@@ -25,41 +25,40 @@ struct Arguments {
     /// Print one hash of the seeds' traces instead. A mere restructuring leaves it unchanged.
     #[arg(long)]
     digest: bool,
-    /// Let clients buffer creates and attributes.
+    /// Let programs also unpack small trees.
     #[arg(long)]
-    buffer_names: bool,
+    unpacks: bool,
     /// Let the store lose and corrupt objects, under a workload and a checker made for that.
-    #[arg(long, conflicts_with_all = ["buffer_names", "digest"])]
+    #[arg(long, conflicts_with_all = ["unpacks", "digest"])]
     damage: bool,
     /// Let clients reach the store only through gateways, which have faults and small limits.
-    #[arg(long, conflicts_with_all = ["buffer_names", "digest", "damage"])]
+    #[arg(long, conflicts_with_all = ["unpacks", "digest", "damage"])]
     gateways: bool,
     /// Give clients root-squashed credentials.
-    #[arg(long, conflicts_with_all = ["buffer_names", "digest", "damage", "gateways"])]
+    #[arg(long, conflicts_with_all = ["unpacks", "digest", "damage", "gateways"])]
     squashed: bool,
     /// Begin each run with a store that takes about a read lease for everything.
-    #[arg(long, conflicts_with_all = ["buffer_names", "digest", "damage", "gateways", "squashed"])]
+    #[arg(long, conflicts_with_all = ["unpacks", "digest", "damage", "gateways", "squashed"])]
     slow_store: bool,
     /// Add thin links, stalls of single logs and pages, and credentials with tiny shares.
-    #[arg(long, conflicts_with_all = ["buffer_names", "digest", "damage", "gateways", "squashed", "slow_store"])]
+    #[arg(long, conflicts_with_all = ["unpacks", "digest", "damage", "gateways", "squashed", "slow_store"])]
     strained: bool,
     /// Work in a volume whose quota comes and goes.
-    #[arg(long, conflicts_with_all = ["buffer_names", "digest", "damage", "gateways", "squashed", "slow_store", "strained"])]
+    #[arg(long, conflicts_with_all = ["unpacks", "digest", "damage", "gateways", "squashed", "slow_store", "strained"])]
     volumes: bool,
-    /// As --buffer-names, and programs also copy and empty directories
-    #[arg(long, conflicts_with_all = ["buffer_names", "digest", "volumes"])]
+    /// As --unpacks, and programs also copy and empty directories
+    #[arg(long, conflicts_with_all = ["unpacks", "digest", "volumes"])]
     trees: bool,
     /// Work in a volume whose snapshots come and go. It can be combined with --gateways.
-    #[arg(long, conflicts_with_all = ["buffer_names", "digest", "damage", "squashed", "slow_store", "strained", "volumes", "trees"])]
+    #[arg(long, conflicts_with_all = ["unpacks", "digest", "damage", "squashed", "slow_store", "strained", "volumes", "trees"])]
     snapshots: bool,
     /// Raise the level step by step in mid-run, and check that no object holds more than its seal says.
-    #[arg(long, conflicts_with_all = ["buffer_names", "digest", "damage", "gateways", "squashed", "slow_store", "strained", "volumes", "trees", "snapshots"])]
+    #[arg(long, conflicts_with_all = ["unpacks", "digest", "damage", "gateways", "squashed", "slow_store", "strained", "volumes", "trees", "snapshots"])]
     levels: bool,
 }
 
 async fn workload(arguments: Arguments) {
-    let Arguments { buffer_names, damage, gateways, squashed, slow_store, strained, .. } =
-        arguments;
+    let Arguments { unpacks, damage, gateways, squashed, slow_store, strained, .. } = arguments;
     match (damage, gateways) {
         (true, _) => workload::damage::run().await,
         (_, true) if arguments.snapshots => workload::run_with_snapshots_through_gateways().await,
@@ -71,7 +70,7 @@ async fn workload(arguments: Arguments) {
         _ if strained => workload::run_strained().await,
         _ if squashed => workload::run_squashed().await,
         _ if slow_store => workload::run_on_a_slow_store().await,
-        _ => workload::run(buffer_names).await,
+        _ => workload::run(unpacks).await,
     }
 }
 
@@ -97,14 +96,14 @@ fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-fn digest(&Arguments { seeds, from, threads, buffer_names, .. }: &Arguments) -> bool {
+fn digest(&Arguments { seeds, from, threads, unpacks, .. }: &Arguments) -> bool {
     let threads = threads.unwrap_or_else(cores);
-    println!("{:016x}", baton_sim::digest::of_seeds(from..from + seeds, threads, buffer_names));
+    println!("{:016x}", baton_sim::digest::of_seeds(from..from + seeds, threads, unpacks));
     true
 }
 
 fn campaign(arguments: &Arguments) -> bool {
-    let Arguments { seeds, from, threads, buffer_names, damage, gateways, .. } = *arguments;
+    let Arguments { seeds, from, threads, unpacks, damage, gateways, .. } = *arguments;
     // Each failure is printed below, with its seed.
     std::panic::set_hook(Box::new(|_| {}));
     let began = Instant::now();
@@ -128,8 +127,8 @@ fn campaign(arguments: &Arguments) -> bool {
         began.elapsed()
     );
     if let Some(seed) = campaign.failures.keys().next() {
-        let flag = if buffer_names {
-            " --buffer-names"
+        let flag = if unpacks {
+            " --unpacks"
         } else if damage {
             " --damage"
         } else if gateways && arguments.snapshots {

@@ -154,8 +154,7 @@ impl Picture {
             }
         }
         let (start, end) = (during.start, during.end);
-        let call =
-            |(ask, told)| Call { client, ask, told, start, end, generation: 0, is_buffered: false };
+        let call = |(ask, told)| Call { client, ask, told, start, end, generation: 0 };
         sights.into_iter().map(call).collect()
     }
 }

@@ -41,7 +41,7 @@ pub struct Args {
     /// How many mounts [default: 2, or as many as before]
     #[arg(long)]
     mounts: Option<usize>,
-    /// For mounts that start from now on, such as dirsync [default: as before]
+    /// For mounts that start from now on, such as sync_close [default: as before]
     #[arg(long, value_name = "OPTION[,...]")]
     mount_options: Option<String>,
     /// /a/directory, rados://POOL or s3://BUCKET/PREFIX [default: DIR/store]

@@ -19,8 +19,6 @@ const NAME_HOLES_MAX: usize = 4;
 const HOLES_MAX: usize = 256;
 /// This many changes of name in quick succession, not all by one session, make a directory busy.
 const BUSY_CHANGES: u32 = 8;
-/// A directory is taken from no more clients than this, so that one of them may empty it.
-const FEW_READERS: usize = 4;
 const FEW_NAMES: usize = 6;
 const TABLES_SWEPT: usize = 256;
 
@@ -239,24 +237,6 @@ impl Caps {
             .name_changed(table.changed.filter(|_| table.changes > 1).map(|it| now - it));
         (table.changed, table.times_lag) = (Some(now), true);
         table.sought.clear();
-    }
-
-    /// Whether nobody but `reader` can be caching a name in the directory.
-    pub fn is_alone_in(&self, sessions: &Sessions, dir: Id, client: ClientId) -> bool {
-        let slots = self.tables.get(&dir).into_iter().flat_map(|table| &table.slots);
-        let names = slots.filter(|(slot, _)| slot.is_name() || **slot == Slot::LISTING);
-        let mut holders = names.flat_map(|(_, holders)| holders);
-        holders.all(|holder| *holder == client || !sessions.contains(*holder))
-            && !self.revocations.keys().any(|cap| cap.home() == dir)
-    }
-
-    /// Whether it would cost little to revoke all that is cached of the directory.
-    pub fn has_few_readers(&self, dir: Id, now: Tick) -> bool {
-        let mut readers = BTreeSet::new();
-        let mut holders =
-            self.tables.get(&dir).into_iter().flat_map(|it| it.slots.values()).flatten();
-        !self.is_busy(dir, now)
-            && holders.all(|it| !readers.insert(*it) || readers.len() <= FEW_READERS)
     }
 
     /// Whether the directory's names have been still for long enough to be worth a listing.

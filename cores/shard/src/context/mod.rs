@@ -13,8 +13,7 @@ use std::ops::Deref;
 use std::time::Duration;
 
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::witness::FromWitness;
-use baton_protocol::{Id, Now, Op, ShardId, Tick, Timestamp};
+use baton_protocol::{Id, Now, Op, Tick, Timestamp};
 
 use self::freezes::Freezes;
 pub use self::freezes::{Frozen, Watch};
@@ -283,11 +282,6 @@ impl Context {
         self.log.0.confirm_claim_after(then)
     }
 
-    /// A reply waits for the witnesses, or else the store, to have the edits up to `lsn`.
-    pub fn need_witnesses(&mut self, lsn: Lsn) {
-        self.log.0.witnesses.want(lsn);
-    }
-
     /// The last edit that a message of a transaction may depend on.
     pub fn txn_barrier(&self) -> Lsn {
         self.txn_barrier
@@ -387,28 +381,11 @@ impl Context {
             leases_end.filter(|_| !is_off(Defence::SuccessorWaits)).unwrap_or_default();
     }
 
-    /// Names other witnesses in the log, if the two that it prefers among those present have changed.
-    pub fn choose_witnesses(&mut self, candidates: &[ShardId]) {
-        self.log.0.witnesses.set_candidates(candidates);
-        if let Some(pair) = self.log.witnesses.replacement(self.now.tick, self.timing()) {
-            self.log(Edit::Witnesses(pair));
-        }
-    }
-
     pub fn hurry_log(&mut self, lsn: Lsn) {
         self.log.0.hurry(lsn);
     }
 
-    pub fn witness_said(&mut self, message: FromWitness) {
-        self.log.0.witness_said(self.now.tick, message, self.config.timing());
-    }
-
-    /// Another server has the claim, so the shard serves no more.
-    pub fn depose(&mut self) {
-        self.log.0.depose(self.now.tick);
-    }
-
-    /// Starts an append, if one is due, and sends the witnesses what replies wait for.
+    /// Starts an append, if one is due.
     pub fn poll_log(&mut self) {
         if self.waiting.has(Wait::Log) {
             self.need_store(self.log.latest);

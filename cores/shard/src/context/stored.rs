@@ -57,11 +57,6 @@ impl Unstored {
 }
 
 impl Context {
-    /// The last edit that a reply may show, if only early.
-    pub fn last_shown(&self) -> Lsn {
-        self.log.durable.max(self.log.witnesses.witnessed())
-    }
-
     /// The exports that are not known to be stored, so that their bundles have not left.
     pub fn unstored_exports(&self) -> impl Iterator<Item = &ExportedState> {
         let undos = self.unstored.undos.iter().take_while(|_| !self.state.outbox.is_empty());
@@ -76,12 +71,12 @@ impl Context {
 
     /// Whether the stored state lacks such a change of what one of `caps` covers.
     pub fn lacks_change_under_lock(&self, caps: RangeInclusive<Cap>) -> bool {
-        self.unstored.under_locks.range(caps).any(|(_, lsn)| *lsn > self.last_shown())
+        self.unstored.under_locks.range(caps).any(|(_, lsn)| *lsn > self.log.durable)
     }
 
     /// Makes or drops the stored state. Returns the regions whose pages it no longer needs.
     pub fn review_stored_state(&mut self) -> Vec<Region> {
-        let through = self.last_shown();
+        let through = self.log.durable;
         let before = self.unstored.undos.len();
         while self.unstored.undos.pop_front_if(|(lsn, _)| *lsn <= through).is_some() {}
         if self.unstored.undos.len() < before {

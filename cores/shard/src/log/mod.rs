@@ -18,18 +18,14 @@
 //! too, records extend the lease, and a successor waits for that much longer.
 //! An append that ends outside both leases counts only once the claim has been read again. So an owner
 //! that was frozen answers nothing when it wakes, even if the store has lost its successor's fence.
-//!
-//! A shard with witnesses appends lazily: when something needs the store, when a witness is late, or
-//! shortly after the oldest edit.
 
 mod anchor;
 mod checkpoint;
+mod deposit;
 mod end;
 mod extension;
 mod landmarks;
 mod recovery;
-mod sealing;
-mod witnesses;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -37,7 +33,6 @@ use std::time::Duration;
 use baton_protocol::codec::encode;
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::store::Condition;
-use baton_protocol::witness::{FromWitness, TAIL_BYTES_MAX, Testimony};
 use baton_protocol::{ForeignTick, Id, Level, ShardId, Tick};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -54,7 +49,6 @@ pub use self::end::EndNote;
 pub use self::end::position_in_end;
 use self::extension::{Delays, EXTENSION_MAX};
 pub use self::recovery::{Recovered, Recovery};
-use self::witnesses::Witnesses;
 use crate::format::{Stored, are_counts};
 use crate::interface::{Config, Stop};
 use crate::io::{Answer, Io, LogIo, Purpose};
@@ -70,8 +64,6 @@ const SPACING_MIN: Duration = Duration::from_millis(1);
 /// Appends do not overlap once this many edits are waiting or in flight. Under such load more
 /// appends only make the store slower, and a group that goes together comes back together.
 const OVERLAP_EDITS: u64 = 128;
-/// How long an edit waits for its append if nothing needs the store to have it.
-const LAZINESS: Duration = Duration::from_millis(20);
 /// The most that a record needs beside the bytes of its part.
 const RECORD_OVERHEAD: usize = 64;
 
@@ -183,17 +175,12 @@ pub struct Log {
     delays: Delays,
     /// No lease may reach beyond this. It is set when the shard resigns.
     last_promise: Option<Tick>,
-    /// The shard has been deposed, and has no clients any more.
-    is_winding_up: bool,
     open: Vec<Edit>,
     open_bytes: usize,
-    /// When the first of the open edits was seen.
-    open_since: Option<Tick>,
     /// Something waits for the store to have the edits up to this one.
     needed: Lsn,
     /// One of the open edits comes from a credential that has no part in the load.
     is_hurried: bool,
-    pub witnesses: Witnesses,
     /// A long group, of which some parts have been appended.
     unfinished: Option<Group>,
     in_flight: VecDeque<Append>,
@@ -218,12 +205,6 @@ impl Log {
             _ => 64,
         };
         self.latest.0 += 1;
-        if let Edit::Witnesses(pair) = edit {
-            self.witnesses.name(pair, self.latest);
-        }
-        if edit.is_barrier() {
-            self.needed = self.latest;
-        }
         self.open.push(edit);
         self.latest
     }
@@ -247,67 +228,6 @@ impl Log {
         self.checkpoints.is_deposed
     }
 
-    /// From now on the log promises nothing, and only stores what has been answered.
-    pub fn depose(&mut self, now: Tick) {
-        (self.checkpoints.is_deposed, self.is_winding_up) = (true, true);
-        self.promise_no_more_than(self.last_promise.map_or(now, |last| last.min(now)));
-        self.need(self.witnesses.witnessed());
-    }
-
-    /// A successor that reaches no witness counts on early answers ending with the claim's lease.
-    fn may_answer_early(&self, now: Tick) -> bool {
-        is_off(Defence::EarlyAnswersNeedTheClaim)
-            || (self.warned_until..self.unclaimed_until).contains(&now) && !self.is_deposed()
-    }
-
-    pub fn witness_said(&mut self, now: Tick, message: FromWitness, timing: Timing) {
-        if let Testimony::Holding { through } = message.testimony
-            && message.term == self.term
-        {
-            self.witnesses.heard(now, message.witness, Lsn(through));
-            if self.may_answer_early(now) {
-                self.witnesses.advance(now, timing);
-            }
-        }
-    }
-
-    /// Sends the witnesses what a reply waits for. If that cannot be done, the store is needed.
-    fn poll_witnesses(&mut self, now: Tick, config: &Config, state: &State, io: &mut Io) {
-        if let Some(awaited) = self.witnesses.awaited().filter(|_| self.witnesses.has_room()) {
-            self.close_batch(now, state);
-            if !(self.may_answer_early(now) && self.witnesses.send(now, self.term, config, io)) {
-                self.need(awaited);
-            }
-        }
-        if !self.is_deposed() {
-            self.witnesses.call_roll(now, self.term, config, io);
-        }
-    }
-
-    /// It is called only between steps, where every change is whole.
-    fn close_batch(&mut self, now: Tick, state: &State) {
-        let count = (self.latest.0 - self.witnesses.batched().0) as usize;
-        if count > 0 {
-            let edits = &self.open[self.open.len() - count..];
-            self.witnesses.add(now, (edits, self.open_bytes), state.inos_drawn);
-        }
-    }
-
-    /// Before this, nobody is any the worse for the open edits not being appended.
-    fn lazy_until(&self) -> Tick {
-        let appended = Lsn(self.latest.0 - self.open.len() as u64);
-        let is_lazy = self.witnesses.pair().is_some()
-            && self.needed <= appended
-            && self.unfinished.is_none()
-            && self.open_bytes < TAIL_BYTES_MAX / 4;
-        let Some(since) = self.open_since.filter(|_| is_lazy) else { return Tick(0) };
-        let due = self.heartbeat_due.min(since + LAZINESS);
-        match self.witnesses.awaited() {
-            Some(awaited) if awaited > appended => due.min(self.witnesses.late_at()),
-            _ => due,
-        }
-    }
-
     pub fn promise_no_more_than(&mut self, until: Tick) {
         (self.last_promise, self.promised_until) = (Some(until), self.promised_until.min(until));
     }
@@ -318,7 +238,7 @@ impl Log {
     }
 
     pub fn promise_again(&mut self) {
-        self.last_promise.take_if(|_| !self.is_winding_up);
+        self.last_promise = None;
     }
 
     /// How far a client's lease may reach.
@@ -396,7 +316,7 @@ impl Log {
             Some(_) if self.in_flight.len() == 1 && self.latency > SPACING_MIN => Some(Tick(0)),
             Some(last) => Some(last.started + spacing),
         };
-        earliest.map(|earliest| earliest.max(self.lazy_until()).max(self.crowded_until()))
+        earliest.map(|earliest| earliest.max(self.crowded_until()))
     }
 
     /// Removals can be logged faster than the log is trimmed, and would use up the reserve that they
@@ -409,22 +329,19 @@ impl Log {
 
     pub fn check_invariants(&self) {
         assert!(self.in_flight.len() as u64 <= PIPELINE);
-        assert!(self.is_winding_up || !self.first_append_counts());
+        assert!(!self.first_append_counts());
         let appended = self.in_flight.iter().filter_map(|append| Some(append.completes?.0));
         assert!([self.durable].into_iter().chain(appended).chain([self.latest]).is_sorted());
-        self.witnesses.check_invariants(self.latest);
         assert!(self.last_promise.is_none_or(|last| self.lease_until() <= last));
     }
 
     pub fn poll(&mut self, now: Tick, config: &Config, of: (&State, &Quarantine), io: &mut Io) {
         self.append(now, config, of, io);
-        if !self.is_deposed() {
-            let appended = self.in_flight.iter().filter_map(|it| Some(it.completes?.0)).max();
-            let in_flight =
-                (self.in_flight.iter().map(|it| &it.body), appended.unwrap_or(self.durable));
-            let stored = (self.term, self.position, self.durable, self.needed);
-            self.end.poll((now, self.latency), stored, in_flight, config, io);
-        }
+        let appended = self.in_flight.iter().filter_map(|it| Some(it.completes?.0)).max();
+        let in_flight =
+            (self.in_flight.iter().map(|it| &it.body), appended.unwrap_or(self.durable));
+        let stored = (self.term, self.position, self.durable, self.needed);
+        self.end.poll((now, self.latency), stored, in_flight, config, io);
     }
 
     /// Appends all that was pushed since the last append, or a heartbeat.
@@ -435,20 +352,12 @@ impl Log {
         (state, quarantine): (&State, &Quarantine),
         io: &mut Io,
     ) {
-        if self.is_deposed() {
-            self.count_appends(now, config);
-        } else {
-            let awaits_claim = std::mem::take(&mut self.wants_claim)
-                || self.in_flight.front().is_some_and(|first| first.won.is_some());
-            self.checkpoints.poll(now, (self.stalled_for(now), awaits_claim), config, io);
-            self.anchor.poll(now, (self.term, self.position, self.durable), config, io);
-        }
+        let awaits_claim = std::mem::take(&mut self.wants_claim)
+            || self.in_flight.front().is_some_and(|first| first.won.is_some());
+        self.checkpoints.poll(now, (self.stalled_for(now), awaits_claim), config, io);
+        self.anchor.poll(now, (self.term, self.position, self.durable), config, io);
         let patience = config.timing().end_patience(self.latency);
         self.is_end_stuck = self.end.stalled_for(now) > patience && !self.is_deposed();
-        if !self.open.is_empty() {
-            self.open_since.get_or_insert(now);
-        }
-        self.poll_witnesses(now, config, state, io);
         if self.append_due().is_none_or(|due| now < due) {
             return;
         }
@@ -457,7 +366,7 @@ impl Log {
         let is_new = self.unfinished.is_none();
         let (mut group, edits) = match self.unfinished.take() {
             Some(group) => (group, Vec::new()),
-            None => self.close_group(now, state),
+            None => self.close_group(state),
         };
         let (edits, saved) = PackedPuts::among(edits, io.level(), config.limits.page_bytes);
         let dated = self.date(now, group.has_imports, config.timing());
@@ -494,7 +403,7 @@ impl Log {
         self.in_flight.push_back(append);
         self.unfinished = completes.is_none().then_some(group);
         // A successor learns of a resignation only by replaying it, so no checkpoint may cover it.
-        if is_new && !self.is_deposed() && self.last_promise.is_none() {
+        if is_new && self.last_promise.is_none() {
             // Only now does the state match a whole number of groups. A replay grows with the unpacked bytes.
             self.checkpoints.appended(now, (end, bytes + saved), config, (state, quarantine), io);
         }
@@ -513,9 +422,8 @@ impl Log {
         }
     }
 
-    fn close_group(&mut self, now: Tick, state: &State) -> (Group, Vec<Edit>) {
-        self.close_batch(now, state);
-        (self.open_bytes, self.open_since, self.is_hurried) = (0, None, false);
+    fn close_group(&mut self, state: &State) -> (Group, Vec<Edit>) {
+        (self.open_bytes, self.is_hurried) = (0, false);
         let edits = std::mem::take(&mut self.open);
         let has_imports = edits.iter().any(|edit| matches!(edit, Edit::Import { .. }));
         let (through, epoch) = (self.latest, state.epoch);
@@ -588,7 +496,6 @@ impl Log {
     fn first_append_counts(&self) -> bool {
         self.in_flight.front().and_then(|first| first.won).is_some_and(|won| {
             won < self.promised_until.max(self.unclaimed_until)
-                || self.is_winding_up
                 || self.claim_damage().is_some()
                 // A story that shows the fence to be needed must not be saved by this.
                 || is_off(Defence::Fence)
@@ -607,7 +514,6 @@ impl Log {
             self.trusted_until = now + config.timing().service_after_append(usual);
             if let Some((through, epoch)) = append.completes {
                 (self.durable, self.durable_epoch) = (through, epoch);
-                self.witnesses.stored(through);
             }
             self.delays.appended(append.started, now);
             self.ends_extended = append.is_extended;

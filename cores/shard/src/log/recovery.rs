@@ -1,4 +1,4 @@
-//! Takeover, and every other start of a shard: claim, replay, seal, fence, confirm.
+//! Takeover, and every other start of a shard: claim, replay, fence, confirm.
 //!
 //! The claim picks one of several candidates and stops the old owner from trimming. The fence stops
 //! it from committing. The claim is read again after the fence, because a candidate that slept may
@@ -15,17 +15,16 @@ use baton_protocol::codec::{Damaged, decode_stored, unseal_bytes};
 use baton_protocol::message::Reach;
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::store::{Condition, Version};
-use baton_protocol::witness::{FromWitness, LogMark};
+use baton_protocol::witness::LogMark;
 use baton_protocol::{Id, Level, SessionId, Sighting, Tick, stretch_for_drift};
 use bytes::Bytes;
 
 use super::anchor::{BEHIND, Note, anchor_key};
 use super::checkpoint::{Checkpoints, PARTS_IN_FLIGHT};
+use super::deposit::{DepositWait, Preamble};
 use super::end::End;
 use super::extension::EXTENSION_MAX;
 use super::landmarks::{self, READ_AHEAD};
-use super::sealing::{Preamble, Sealing};
-use super::witnesses::Witnesses;
 use super::{Log, PIPELINE, Record, record_key};
 use crate::format::{Checkpoint, Claim, Stored, open};
 use crate::interface::{Config, Event, Stop};
@@ -57,8 +56,8 @@ enum Phase {
     },
     /// The log lacks a record that the note of its end carries.
     Completing,
-    /// The log has been read to its end, and names witnesses that have yet to answer.
-    Sealing,
+    /// The log has been read to its end, and names witnesses.
+    AwaitingDeposit,
     Fencing {
         started: Tick,
         fence: Option<Record>,
@@ -142,7 +141,7 @@ pub struct Recovery {
     silences: Vec<((Id, SessionId), Silence)>,
     /// The parts so far of a group that is spread over several records.
     parts: Vec<u8>,
-    sealing: Sealing,
+    deposit: DepositWait,
     /// What the fences at the end of the log have done. It is reported once ours is confirmed, because
     /// a fence may be stored after its writer has died, or in a position that no longer counts.
     news: Vec<Event>,
@@ -185,7 +184,7 @@ impl Recovery {
             resigned: false,
             silences: Vec::new(),
             parts: Vec::new(),
-            sealing: Sealing::default(),
+            deposit: DepositWait::default(),
             news: Vec::new(),
         }
     }
@@ -215,20 +214,9 @@ impl Recovery {
                     io.get(Purpose::Log(LogIo::Read(position)), record_key(config.id, position));
                 }
             }
-            Phase::Sealing => self.seal_or_fence(now, config, io),
+            Phase::AwaitingDeposit => self.deposit.poll(now, config, io),
             Phase::Outwaiting { fence_started } => self.confirm(now, fence_started, config, io),
             _ => {}
-        }
-    }
-
-    pub fn witness_said(&mut self, now: Tick, message: FromWitness, config: &Config, io: &mut Io) {
-        if let Err(stop) = self.sealing.heard(message, &self.state, config) {
-            return io.stop(stop);
-        }
-        if matches!(self.phase, Phase::Sealing)
-            && let Some(preamble) = self.sealing.preamble(&self.state)
-        {
-            self.fence(now, preamble, config, io);
         }
     }
 
@@ -242,7 +230,7 @@ impl Recovery {
         self.last_answer = now;
         let (what, answer) = match (what, self.least_end.and(self.noted_end)) {
             (LogIo::Probe, _) => {
-                self.sealing.probed(now, config);
+                self.deposit.probed(now, config);
                 return Ok(None);
             }
             (LogIo::Read(position), _) if matches!(self.phase, Phase::Claiming { .. }) => {
@@ -260,8 +248,8 @@ impl Recovery {
                 (what, answer)
             }
             (LogIo::ReadDeposit, _) => {
-                self.sealing.deposit_read(answer, &self.state, config)?;
-                self.seal_or_fence(now, config, io);
+                let preamble = self.deposit.read(answer, &self.state, config)?;
+                self.fence(now, preamble, config, io);
                 return Ok(None);
             }
             (LogIo::ReadAnchor, _) => {
@@ -476,7 +464,10 @@ impl Recovery {
             self.phase = Phase::Completing;
             io.put(Purpose::Log(LogIo::Append(self.position)), key, record, Condition::Fence);
         } else if !should_be_there && !is_behind {
-            self.seal_or_fence(now, config, io);
+            match self.state.terms.witnesses {
+                Some(_) => self.phase = Phase::AwaitingDeposit,
+                None => self.fence(now, Preamble::empty(&self.state), config, io),
+            }
         } else if self.gap.replace(self.position) != Some(self.position) {
             // The reads may have raced with an owner that is still appending.
             self.read_ahead(config, io);
@@ -491,23 +482,12 @@ impl Recovery {
         Ok(())
     }
 
-    fn seal_or_fence(&mut self, now: Tick, config: &Config, io: &mut Io) {
-        match self.sealing.preamble(&self.state) {
-            Some(preamble) => self.fence(now, preamble, config, io),
-            None => {
-                self.phase = Phase::Sealing;
-                self.sealing.poll(now, &self.state, config, io);
-            }
-        }
-    }
-
-    /// The edits from a witness go into the fence's own record, so that no log has one without the
+    /// The edits from a deposit go into the fence's own record, so that no log has one without the
     /// other. If the predecessor has stored more meanwhile, the fence loses and is made anew.
     fn fence(&mut self, now: Tick, preamble: Preamble, config: &Config, io: &mut Io) {
         let Preamble { mut edits, inos_drawn } = preamble;
         let inos_drawn = inos_drawn.max(config.least_inos_drawn());
         edits.push(Edit::Fence);
-        self.sealing.pause(io);
         let fence = Record {
             term: self.claim.term,
             dated: now.into(),
@@ -593,7 +573,6 @@ impl Recovery {
             dated: started.max(self.extended_until),
             promised_until: started + config.leases.read,
             checkpoints: Checkpoints::new(self.claim.clone(), self.claim_version.clone(), fences),
-            witnesses: Witnesses::new(state.inos_drawn),
             end: std::mem::take(&mut self.end),
             ..Log::default()
         };

@@ -13,7 +13,6 @@ mod volumes;
 mod window;
 
 use baton_protocol::message::Cap;
-use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::volume::Usage;
 use baton_protocol::{
     AttrChange, Delegation, Entry, Error, FILE_SIZE_MAX, Id, Ino, Inode, Kind, Name, NewInode,
@@ -109,19 +108,17 @@ impl Draft<'_> {
         Ok(!self.own.dirty.is_all_dirty(dir) && self.cache.head(dir)?.0.may_have_gone_back)
     }
 
-    /// Sets serials aside for the subdirectories that a client will make by itself, and returns the first.
-    /// Those that it does not use are never given out, since it may have used them and been cut off.
-    pub fn reserve_subdirectories(&mut self, dir: Id, is_new: bool) -> Result<Option<u64>, Halt> {
+    /// Sets serials of a new directory aside for the subdirectories that a client makes by itself, and returns
+    /// the first. Those that it does not use are never given out, since it may have used them and been cut off.
+    pub fn reserve_subdirectories(&mut self, dir: Id) -> u64 {
         let (blind_fences, generation) = (self.blind_fences, self.generation);
-        let mut allocator = match is_new {
-            true => DirAllocator { subdirectories: 0, blind_fences, generation },
-            false if self.may_have_gone_back(dir)? => return Ok(None),
-            false => self.dir_allocator(dir)?,
-        };
-        let first = allocator.subdirectories + 1;
-        allocator.subdirectories += Delegation::SUBDIRECTORIES;
-        self.put(dir, Key::DirAllocator, Some(&allocator));
-        Ok(Some(first))
+        let subdirectories = Delegation::SUBDIRECTORIES;
+        self.put(
+            dir,
+            Key::DirAllocator,
+            Some(&DirAllocator { subdirectories, blind_fences, generation }),
+        );
+        1
     }
 
     /// Each blind fence may have lost subdirectories whose ids clients still know, so the allocator
@@ -129,8 +126,7 @@ impl Draft<'_> {
     fn dir_allocator(&self, dir: Id) -> Result<DirAllocator, Halt> {
         let stored: DirAllocator = self.get(dir, Key::DirAllocator)?.unwrap_or_default();
         let blind_fences = self.blind_fences.max(stored.blind_fences);
-        let skip = if is_off(Defence::BlindFencesSkipDirectoryIds) { 0 } else { NUMBERS_AT_RISK };
-        let skipped = (blind_fences - stored.blind_fences).saturating_mul(skip);
+        let skipped = (blind_fences - stored.blind_fences).saturating_mul(NUMBERS_AT_RISK);
         let generation = self.generation.max(stored.generation);
         let given_up = (generation - stored.generation).saturating_mul(SERIALS_OF_A_GENERATION);
         let subdirectories = stored.subdirectories.saturating_add(skipped).saturating_add(given_up);

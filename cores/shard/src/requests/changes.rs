@@ -5,20 +5,19 @@ use std::sync::Arc;
 
 use baton_protocol::message::{Cap, Fact, Request, ToClient};
 use baton_protocol::{
-    AttrChange, Delegation, Entry, Error, Flush, Grant, Id, Ino, Inode, Kind, Level, LockMode, Op,
-    Outcome, SessionId, Source, Token,
+    AttrChange, Entry, Error, Flush, Id, Ino, Inode, Kind, Level, LockMode, Op, Outcome, SessionId,
+    Source, Token,
 };
 
 use super::{Handler, Response};
 use crate::commit::Clients;
-use crate::context::Context;
 use crate::ids::ClientId;
 use crate::namespace::{Change, Written, plan};
 use crate::quarantine::{Action, Task};
 use crate::state::{Completion, Edit, Hold, Progress, ServiceTime, Step};
 use crate::storage::BULK_EXTENTS;
 use crate::waiting::{Admitted, Halt, Wait};
-use crate::writers::{conflicts, losses, next_delegation};
+use crate::writers::{conflicts, losses};
 
 impl Handler<'_> {
     pub(super) fn change(&mut self, admitted: &Admitted) -> Result<Response, Halt> {
@@ -62,8 +61,6 @@ impl Handler<'_> {
             return Err(Error::Overdue.into());
         }
         let answered_below = answered_below.min(call.seq);
-        let buffers = |cx: &Context| cx.state.own.holds.get(&(id, call.session)).map(Hold::buffers);
-        let may_upgrade = matches!(op, Op::Acquire { .. }) && buffers(self.cx) == Some(false);
         let (outcome, written) =
             match vouched.map_err(Halt::from).and_then(|()| self.draft_change(admitted)) {
                 Ok((change, outcome, written)) => {
@@ -95,16 +92,12 @@ impl Handler<'_> {
         let record = Completion { id, outcome: outcome.clone() };
         let credential = admitted.rights.credential;
         self.cx.log(Edit::Completed { call, credential, part: None, answered_below, record });
-        if may_upgrade && buffers(self.cx) == Some(true) {
-            self.clients.sessions.hold_upgraded(self.cx, id);
-        }
         if matches!(op, Op::Flush(_) | Op::SetAttr { change: AttrChange { size: Some(_), .. }, .. })
             && !id.is_directory()
+            && outcome.is_ok()
+            && self.clients.callbacks.is_watched(self.cx, id, call.session)
         {
-            self.clients.sessions.contents_changed(self.cx, id);
-            if outcome.is_ok() && self.clients.callbacks.is_watched(self.cx, id, call.session) {
-                self.clients.callbacks.expect_announcement(self.cx, id);
-            }
+            self.clients.callbacks.expect_announcement(self.cx, id);
         }
         if matches!(outcome, Ok(Outcome::Held { grant: Some(_), .. }))
             && self.clients.callbacks.is_watched(self.cx, id, call.session)
@@ -182,11 +175,11 @@ impl Handler<'_> {
                 let edits = vec![self.change_catalog(admitted)?];
                 return Ok((Change { edits, ..Change::default() }, Outcome::Done, Written::new()));
             }
-            Op::Register(ref create) if self.cx.store_is_full() => {
-                // This create has returned already, but the next can hear that there is no room.
+            Op::Register(_) | Op::Unlink { .. } | Op::Rename(_) if op.token().is_some() => {
+                // This change has returned already, under an inherited delegation. The next must not.
                 if let Some(client) = self.clients.sessions.get_mut(admitted.client) {
                     let nonce = self.clients.callbacks.arrivals();
-                    client.send(ToClient::Recall { id: create.dir, nonce }, &mut self.cx.io);
+                    client.send(ToClient::Recall { id: op.target(), nonce }, &mut self.cx.io);
                 }
             }
             // Its maker has its listing. One revocation ends that, before the work of a draft is spent.
@@ -205,8 +198,9 @@ impl Handler<'_> {
                     self.clients.recall_buffer(self.cx, id, admitted)?;
                 }
             }
-            Op::Acquire { id, write_to: Some(_), to_keep, .. } if id.is_directory() => {
-                self.prepare_to_delegate(id, to_keep, admitted)?;
+            // A client of release 0.2.0 asks for a delegation, and does without.
+            Op::Acquire { id, write_to: Some(_), .. } if id.is_directory() => {
+                return Err(Error::Raced.into());
             }
             Op::Acquire { id, write_to: Some(_), token, .. } => {
                 token.map(|token| self.draft().hold(id, session, token)).transpose()?;
@@ -218,7 +212,6 @@ impl Handler<'_> {
             self.clients.callbacks.stop_giving_way(id, session);
         }
         let ino = Ino::drawn(self.cx.config.id, self.cx.state.inos_drawn + 1);
-        let delegation = next_delegation(self.cx);
         let mut draft = self.draft();
         let (mut outcome, mut written) = (Outcome::Done, Written::new());
         match *op {
@@ -231,10 +224,6 @@ impl Handler<'_> {
                 let mut hold = Hold::new(new_token);
                 if write && new.kind == Kind::File {
                     hold.allow(0, true);
-                } else if write && entry.id.is_subtree() {
-                    hold.allow_async_creates(delegation);
-                }
-                if hold.grant.is_some() {
                     draft.set_hold(entry.id, session, Some(hold.clone()));
                 }
                 outcome = Outcome::Created { entry, grant: hold.grant };
@@ -298,15 +287,7 @@ impl Handler<'_> {
                 let hold =
                     token.map_or(Ok(Hold::new(new_token)), |it| draft.hold(id, session, it))?;
                 let token = hold.token;
-                let grant = match write_to {
-                    Some(_) if id.is_directory() => {
-                        let has_subdirectories = write_to == Some(Grant::SIZE_WITH_SUBDIRECTORIES)
-                            && self.cx.io.level() >= Level::L15;
-                        let rights = (to_keep, has_subdirectories);
-                        draft.delegate((id, session), hold, delegation, rights)?
-                    }
-                    _ => draft.acquire((id, session), hold, write_to, to_keep)?,
-                };
+                let grant = draft.acquire((id, session), hold, write_to, to_keep)?;
                 outcome = Outcome::Held { token, grant };
             }
             Op::Show { id, token } => {
@@ -406,33 +387,6 @@ impl Handler<'_> {
         let (demand, change) = (self.demand_of(op, &draft)?, draft.seal(self.cx)?);
         demand.map(|demand| self.check_quota(admitted, demand)).transpose()?;
         Ok((change, outcome, written))
-    }
-
-    fn prepare_to_delegate(
-        &mut self,
-        dir: Id,
-        removes: bool,
-        request: &Admitted,
-    ) -> Result<(), Error> {
-        let Clients { caps, sessions, .. } = &*self.clients;
-        let is_taken =
-            self.cx.state.own.buffering(dir).is_some_and(|(of, _)| of != request.session);
-        // Readers who keep coming back would otherwise be revoked for ever.
-        let is_fresh = self.cx.now() - request.since < self.cx.timing().contention();
-        let is_free = match removes {
-            true => {
-                is_fresh
-                    && self.cx.io.level() >= Level::L14
-                    && caps.has_few_readers(dir, self.cx.now())
-            }
-            false => caps.is_alone_in(sessions, dir, request.client),
-        };
-        if is_taken || !is_free || !dir.is_subtree() {
-            return Err(Error::Raced);
-        }
-        // They must hear if the directory is renamed or removed.
-        self.clients.keep_watchers(self.cx, dir, request.owner());
-        Ok(())
     }
 
     /// A transaction hides each inode that it names from all readers. So before it begins, the names in
@@ -546,21 +500,13 @@ impl Handler<'_> {
                 }
             }
         }
-        let (id, grant) = match *outcome {
-            Outcome::Created { entry, grant } => (entry.id, grant),
-            Outcome::Held { grant, .. } => (op.target(), grant),
-            _ => return,
-        };
-
-        if id.is_directory() && grant.is_some() && !matches!(op, Op::Register(_)) {
-            self.cx.draw_inos(1 + Delegation::INOS);
-        } else if let Op::Create { .. } | Op::CreateVolume { .. } = op {
+        let Outcome::Created { entry: Entry { id, .. }, .. } = *outcome else { return };
+        if let Op::Create { .. } | Op::CreateVolume { .. } = op {
             self.cx.draw_inos(1);
         }
-        match outcome {
-            Outcome::Created { .. } if id.is_directory() => self.cache.born(id),
-            Outcome::Created { .. } => self.clients.caps.file_created(id, creator),
-            _ => {}
+        match id.is_directory() {
+            true => self.cache.born(id),
+            false => self.clients.caps.file_created(id, creator),
         }
     }
 

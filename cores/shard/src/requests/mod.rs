@@ -23,6 +23,7 @@ use crate::maintenance::Compaction;
 use crate::migration::Exporter;
 use crate::namespace::Draft;
 use crate::routing::Routing;
+use crate::sessions::Keeper;
 use crate::snapshots::Leader;
 use crate::state::{Lsn, Ownership};
 use crate::storage::{Cache, WriteBack};
@@ -156,14 +157,7 @@ impl Handler<'_> {
             early: None,
             reach: Default::default(),
         };
-        let keeper = self.clients.sessions.keeper_of(self.cx, op);
-        if keeper.may_be_early()
-            && self.cx.log.witnesses.is_named()
-            && let Some(client) = self.clients.sessions.get_mut(admitted.client)
-        {
-            // This reply may overtake one that waits for the store, and that grants what it ends.
-            admitted.request.handled.iter().for_each(|cap| client.withdraw(*cap));
-        }
+        let keeper = Keeper::of(op);
         self.clients.sessions.reply(self.cx, admitted.client, reply, (keeper, after));
         Ok(())
     }

@@ -19,7 +19,6 @@ use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Error, Id, NameHash, Op};
 
 use super::{Handler, Response};
-use crate::format::Key;
 use crate::io::{LogIo, Purpose, StoreRefusal};
 use crate::state::{Completion, Edit, Progress};
 use crate::txn::{refusal_of_parts, refusal_of_verdicts};
@@ -70,23 +69,12 @@ impl Handler<'_> {
         {
             return Err(Wait::Claim.into());
         }
-        // It has been checked key by key that such a client is shown nothing early.
-        let shown =
-            if self.refuses_early(admitted) { self.cx.log.durable } else { self.cx.last_shown() };
-        Ok(Response { after: response.after.min(shown), ..response })
+        Ok(Response { after: response.after.min(self.cx.log.durable), ..response })
     }
 
-    fn refuses_early(&self, admitted: &Admitted) -> bool {
-        self.clients.sessions.get(admitted.client).expect("it is linked").refuses_early_replies()
-    }
-
-    /// The stored state has the changes that were answered early. A client that wants no early replies
-    /// may have no way to sync them, and must not be shown an older state than others have seen.
     fn read_stored(&mut self, admitted: &Admitted) -> Result<Response, Halt> {
         let op = &admitted.request.op;
-        if self.refuses_early(admitted) && self.needs_early_change(op)
-            || admitted.request.has_locks && self.needs_change_under_lock(op)
-        {
+        if admitted.request.has_locks && self.needs_change_under_lock(op) {
             return Err(Wait::Log.into());
         }
         self.read(admitted)
@@ -104,17 +92,6 @@ impl Handler<'_> {
             Op::GetAttr { id, .. } | Op::Layout { id, .. } => Cap::Inode(id)..=Cap::Inode(id),
             _ => return false,
         })
-    }
-
-    /// A new name has changed its directory's times, and so closes every path through that.
-    fn needs_early_change(&self, op: &Op) -> bool {
-        let (cx, id) = (&*self.cx, op.target());
-        let keys = match op {
-            Op::Lookup { name, .. } => Key::Name(name.hashed())..Key::Name(name.hashed()).next(),
-            Op::ReadDir { after, .. } => Key::Name(*after).next()..Key::FIRST_FILE,
-            _ => Key::inode(id)..Key::inode(id).next(),
-        };
-        cx.state.own.dirty.has_changed_since(id.home(), keys, cx.log.durable)
     }
 
     /// Returns whether the request has been dropped, because the store is why it must `wait`.

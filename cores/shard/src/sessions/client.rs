@@ -6,9 +6,10 @@ use std::time::Duration;
 use baton_protocol::flow::HEAVY_BYTES;
 use baton_protocol::message::{Cap, Deadline, Fact, Fate, Reach, Reply, Request, Rights, ToClient};
 use baton_protocol::sabotage::{Defence, is_off};
+use baton_protocol::witness::LogMark;
 use baton_protocol::{Error, Id, Op, Outcome, Region, Seq, SessionId, ShardId, Tick, Token};
 
-use super::replies::{EarlyReplies, Keeper};
+use super::replies::Keeper;
 use super::window::{Admission, FlowWindow};
 use crate::context::Context;
 use crate::interface::{ClientStatus, LinkId};
@@ -59,7 +60,8 @@ pub struct ClientSession {
     pub(super) unanswered: Option<ServiceTime>,
     /// Replies that wait for the log, each with the last edit that it depends on.
     pub(super) parked: Vec<((Keeper, Lsn), Reply)>,
-    pub(super) early: EarlyReplies,
+    /// See [`Sessions::inquire`](super::Sessions::inquire).
+    pub(super) inquiry: Option<LogMark>,
     /// The directory that it has last listed, and how many names it has looked up there since.
     listed: (Id, u32),
     requests: u64,
@@ -87,7 +89,7 @@ impl ClientSession {
             lagged: None,
             unanswered: None,
             parked: Vec::new(),
-            early: EarlyReplies::default(),
+            inquiry: None,
             listed: (Id::ROOT, 0),
             requests: 0,
             slow_revocations: 0,
@@ -283,19 +285,10 @@ impl ClientSession {
         self.window.complete(seq);
     }
 
-    /// On its present link, the client wants every reply to wait for the store.
-    pub fn refuse_early_replies(&mut self) {
-        self.early.is_refused = true;
-    }
-
     /// The request cannot be answered, because the store says no.
     pub fn drop_request(&mut self, seq: Seq, cause: StoreRefusal, fate: Fate, io: &mut Io) {
         self.window.complete(seq);
         self.send(ToClient::StoreRefuses { seq, is_full: cause == StoreRefusal::Full, fate }, io);
-    }
-
-    pub fn refuses_early_replies(&self) -> bool {
-        self.early.is_refused
     }
 
     pub fn heard_at(&self) -> Tick {
@@ -325,7 +318,7 @@ impl ClientSession {
         until - cx.now()
     }
 
-    /// A revocation or an early reply overtakes the replies that wait for the log, so those must not
+    /// A revocation overtakes the replies that wait for the log, so those must not
     /// grant `cap` again.
     pub fn withdraw(&mut self, cap: Cap) {
         let home = cap.home();

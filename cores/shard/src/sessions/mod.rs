@@ -15,13 +15,13 @@ use std::time::Duration;
 
 use baton_protocol::message::{Reach, Rights, ToClient};
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{Id, MoveId, Region, SessionId, ShardId, Tick};
+use baton_protocol::{MoveId, Region, SessionId, ShardId, Tick};
 use rustc_hash::FxHashMap;
 
 pub use self::client::ClientSession;
 use self::client::Link;
 pub use self::records::RecordShares;
-use self::replies::{EarlyReplies, Keeper, tell_what_is_stored};
+pub use self::replies::Keeper;
 use self::room::ReplyRoom;
 use self::window::FlowWindow;
 use crate::context::Context;
@@ -40,12 +40,8 @@ pub struct Sessions {
     by_session: FxHashMap<SessionId, ClientId>,
     /// Who has a parked reply, in the order in which they may leave.
     parked: BTreeSet<((Keeper, Lsn), ClientId)>,
-    /// Who waits to hear what has become of an early reply.
+    /// Who waits to hear what has become of a predecessor's early reply.
     inquiring: BTreeSet<ClientId>,
-    /// The files whose contents have been changed by edits that the store does not have yet.
-    unstored_contents: BTreeMap<Id, Lsn>,
-    /// The same for those on which a hold that existed already has been given the right to buffer.
-    unstored_upgrades: BTreeMap<Id, Lsn>,
     room: ReplyRoom,
     /// The store was known to refuse the log at the last tick.
     was_refused: bool,
@@ -208,13 +204,6 @@ impl Sessions {
         }
     }
 
-    pub fn close_all(&mut self, cx: &mut Context) {
-        for link in self.by_link.keys().copied().collect::<Vec<_>>() {
-            cx.io.effects.push(Effect::Close(link));
-            self.unlink(link);
-        }
-    }
-
     /// The link is gone, and its requests with it. The client will send them again.
     pub fn unlink(&mut self, link: LinkId) {
         if let Some(client) = self.by_link.remove(&link).and_then(|id| self.all.get_mut(&id)) {
@@ -224,7 +213,7 @@ impl Sessions {
                 self.room.dropped(client.rights.credential, &reply);
             }
             self.room.reweigh(client.rights.credential, client.window.unsent(), 0);
-            (client.window, client.early) = (FlowWindow::default(), EarlyReplies::default());
+            (client.window, client.inquiry) = (FlowWindow::default(), None);
         }
     }
 
@@ -243,7 +232,6 @@ impl Sessions {
         let Some(client) = self.all.get_mut(&id) else { return };
         client.owed_renewal = (cx.log.lease_until() <= cx.now()).then_some(nonce);
         if client.owed_renewal.is_none() {
-            tell_what_is_stored(cx, client);
             let lease = client.extend_lease(cx);
             client.send(ToClient::Renewed { nonce, lease }, &mut cx.io);
         }
@@ -342,7 +330,6 @@ impl Sessions {
 
 #[cfg(test)]
 mod tests {
-    use baton_protocol::witness::WitnessId;
 
     use super::*;
     use crate::state::Edit;
@@ -374,26 +361,6 @@ mod tests {
         sessions.release_replies(&mut cx);
         assert_eq!(sent(&mut cx).len(), 1);
         assert_eq!(sessions.last_lease(), cx.now() + LEASE);
-    }
-
-    #[test]
-    fn edits_share_an_order_to_the_witnesses_while_two_are_unanswered() {
-        let (mut cx, servers) = (context(), [ShardId(1), ShardId(2)]);
-        let pair = servers.map(|server| WitnessId { server, incarnation: 1 });
-        let (now, timing, stored) = (cx.now(), cx.timing(), Lsn(0));
-        let mut witnesses = crate::log::Log::default().witnesses;
-        witnesses.set_candidates(&servers);
-        witnesses.name(Some(pair), stored);
-        for _ in 0..2 {
-            assert!(witnesses.has_room());
-            let edit = Edit::Put { home: Id::ROOT, key: Default::default(), value: None };
-            witnesses.add(now, (&[edit], 64), 0);
-            witnesses.send(now, 1, &cx.config, &mut cx.io);
-        }
-        assert!(!witnesses.has_room());
-        pair.into_iter().for_each(|witness| witnesses.heard(now, witness, Lsn(stored.0 + 1)));
-        witnesses.advance(now, timing);
-        assert!(witnesses.has_room());
     }
 
     #[test]

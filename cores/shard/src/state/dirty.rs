@@ -125,12 +125,6 @@ impl Dirty {
         entries.into_iter().flatten().map(|(key, entry)| (*key, entry.value.as_deref()))
     }
 
-    /// Whether an edit after `lsn` has changed any of these keys.
-    pub fn has_changed_since(&self, home: Id, keys: Range<Key>, lsn: Lsn) -> bool {
-        let dirty = self.homes.get(&home).filter(|it| it.latest > lsn && !keys.is_empty());
-        dirty.is_some_and(|it| it.entries.range(keys).any(|(_, entry)| entry.lsn > lsn))
-    }
-
     pub fn put(&mut self, home: Id, key: Key, value: Option<Bytes>, lsn: Lsn, now: ServiceTime) {
         let fresh = || DirtyHome { since: now, ..DirtyHome::default() };
         let dirty = self.homes.entry(home).or_insert_with(fresh);

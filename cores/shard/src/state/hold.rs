@@ -136,11 +136,6 @@ impl Hold {
         self.grant?.delegation
     }
 
-    pub fn allow_async_creates(&mut self, delegation: Delegation) {
-        self.grant = Some(Grant { size: 0, buffer: true, delegation: Some(delegation) });
-        self.used_inos.clear();
-    }
-
     /// Whether the inode number with this place in the delegation has been used.
     pub fn has_used(&self, index: u16) -> bool {
         self.used_inos.get(usize::from(index / 8)).is_some_and(|it| it >> (index % 8) & 1 == 1)

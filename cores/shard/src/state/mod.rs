@@ -27,7 +27,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_protocol::codec::encoded_len;
-use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::volume::{Usage, Volume};
 use baton_protocol::{
     BlockId, Id, Lock, MoveId, Region, Seq, SessionId, ShardId, Tick, Timestamp, Watermark,
@@ -59,7 +58,7 @@ pub use self::volumes::{Sums, VolumeTable};
 use crate::format::{Key, Stored, are_counts};
 
 /// Counts the edits made since this start of the shard. No reply that depends on an edit leaves
-/// before the store, or both witnesses, have the log up to its LSN.
+/// before the store has the log up to its LSN.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Lsn(pub u64);
 
@@ -125,9 +124,9 @@ pub enum Edit {
         from: ShardId,
         chunk: Option<(PrecopyCursor, Arc<Dirty>)>,
     },
-    /// Names the witnesses that a successor must ask for the edits which follow.
+    /// Only release 0.2.0 logs it. The edits which follow may have been answered ahead of the store.
     Witnesses(Option<WitnessPair>),
-    /// Precedes a fence whose writer could reach neither witness, so that answered edits may be lost.
+    /// Precedes a fence that ends such a term, so that answered edits may be lost.
     BlindFence,
     Fence,
     /// The shard that logged this serves no more, and every lease that it knew of has run out.
@@ -197,28 +196,26 @@ impl Catalog {
 }
 
 impl Edit {
-    /// Whether no reply may depend on this edit, or on any after it, until the store has it. That is
-    /// so for all that concerns other shards, operators, or the log itself.
-    pub fn is_barrier(&self) -> bool {
-        match self {
+    /// Whether release 0.2.0 sent it to witnesses. Nothing that concerns other shards or the log itself was.
+    pub fn may_be_deposited(&self) -> bool {
+        matches!(
+            self,
             Edit::Put { .. }
-            | Edit::Hold { .. }
-            | Edit::NextBlock { .. }
-            | Edit::Shown { .. }
-            | Edit::Unheard(_)
-            | Edit::Lock { .. }
-            | Edit::InoUsed { .. }
-            | Edit::Completed { .. }
-            | Edit::Orphan { .. }
-            | Edit::Backlog { .. }
-            | Edit::Name(..)
-            | Edit::Loss { .. }
-            | Edit::Usage { .. }
-            | Edit::Snapshot(SnapshotEdit::Eras { .. } | SnapshotEdit::Home { .. })
-            | Edit::Garbage { .. } => false,
-            Edit::Witnesses(_) => !is_off(Defence::NewWitnessesWaitForTheLog),
-            _ => true,
-        }
+                | Edit::Hold { .. }
+                | Edit::NextBlock { .. }
+                | Edit::Shown { .. }
+                | Edit::Unheard(_)
+                | Edit::Lock { .. }
+                | Edit::InoUsed { .. }
+                | Edit::Completed { .. }
+                | Edit::Orphan { .. }
+                | Edit::Backlog { .. }
+                | Edit::Name(..)
+                | Edit::Loss { .. }
+                | Edit::Usage { .. }
+                | Edit::Snapshot(SnapshotEdit::Eras { .. } | SnapshotEdit::Home { .. })
+                | Edit::Garbage { .. }
+        )
     }
 }
 

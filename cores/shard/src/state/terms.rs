@@ -1,5 +1,5 @@
-//! What the log says of its own writers: whose witnesses a successor must ask, and where a fence has
-//! cut off edits that may have been answered.
+//! What the log says of its own writers: their fences and, for those of release 0.2.0, where a fence has
+//! cut off edits that may have been [answered early](baton_protocol::witness).
 
 use std::collections::VecDeque;
 
@@ -7,7 +7,7 @@ use baton_protocol::message::Reach;
 use baton_protocol::witness::WitnessId;
 use serde::{Deserialize, Serialize};
 
-/// The most inode numbers that a shard draws ahead of the store while it answers early. A directory
+/// The most inode numbers that release 0.2.0 drew ahead of the store while it answered early. A directory
 /// takes an inode number too, so this also bounds the serial numbers of subdirectories. A blind
 /// fence skips this many of both.
 pub const NUMBERS_AT_RISK: u64 = 1 << 18;

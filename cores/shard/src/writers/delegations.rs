@@ -1,12 +1,13 @@
-//! Holds that may buffer attributes and, in a directory, creates. See [`Delegation`].
+//! Honouring the [`Delegation`]s that a shard of release 0.2.0 has granted. No later one grants any.
+//!
+//! They come with a takeover or a move during an upgrade. Their holders have already told programs of
+//! the changes that they now send, so to refuse those would take answers back.
 
-use baton_protocol::message::Cap;
 use baton_protocol::{
-    AsyncCreate, Delegation, Entry, Error, Grant, Id, Ino, Inode, Kind, Op, SessionId,
-    Subdirectory, Timestamp, Token,
+    AsyncCreate, Delegation, Entry, Error, Grant, Inode, Kind, Op, SessionId, Subdirectory,
+    Timestamp, Token,
 };
 
-use crate::context::Context;
 use crate::format::Key;
 use crate::namespace::{Draft, plan};
 use crate::state::{Edit, Hold};
@@ -17,31 +18,6 @@ use crate::waiting::Halt;
 const LATEST: Timestamp = Timestamp(i64::MAX - 20 * 365 * 24 * 3600 * 1_000_000_000);
 
 impl Draft<'_> {
-    /// Delegates a directory. The caller has checked that no other session has its delegation and, unless
-    /// this one `removes`, that nobody else caches a name in it.
-    pub fn delegate(
-        &mut self,
-        (dir, session): (Id, SessionId),
-        mut hold: Hold,
-        delegation: Delegation,
-        (removes, has_subdirectories): (bool, bool),
-    ) -> Result<Option<Grant>, Halt> {
-        // A transaction that has won its intent here would not stop to recall the delegation.
-        if self.inode(dir)?.nlink == 0 || self.own.intents_on(dir).next().is_some() {
-            return Err(Error::Raced.into());
-        }
-        self.end(Cap::Inode(dir));
-        hold.allow_async_creates(delegation);
-        if let Some(grant) = hold.grant.as_mut().filter(|_| removes) {
-            grant.size = Grant::SIZE_THAT_REMOVES;
-            self.end(Cap::Home(dir));
-        } else if has_subdirectories && let Some(first) = self.reserve_subdirectories(dir, false)? {
-            hold.grant = Some(Grant::with_subdirectories(delegation, first));
-        }
-        self.set_hold(dir, session, Some(hold.clone()));
-        Ok(hold.grant)
-    }
-
     /// Makes an unlink or a rename that a client has already made under its delegation.
     pub fn change_delegated(&mut self, op: &Op, session: SessionId) -> Result<(), Halt> {
         let dir = op.target();
@@ -122,18 +98,11 @@ impl Draft<'_> {
         let hold = parent.pass_inos_on(index, inos, token).filter(|_| entry.id.is_subtree());
         let mut hold = hold.ok_or(Error::Invalid)?;
         self.bear(create.dir, &create.name, &create.new, entry)?;
-        let first = self.reserve_subdirectories(entry.id, true)?;
-        hold.grant =
-            parent.delegation().zip(first).map(|(it, first)| Grant::with_subdirectories(it, first));
+        let first = self.reserve_subdirectories(entry.id);
+        hold.grant = parent.delegation().map(|it| Grant::with_subdirectories(it, first));
         let grant = hold.grant;
         self.set_hold(create.dir, session, Some(parent));
         self.set_hold(entry.id, session, Some(hold));
         Ok((entry, grant))
     }
-}
-
-/// The delegation that a request would be given now. Its inode numbers follow the one that a create
-/// in the same request would draw.
-pub fn next_delegation(cx: &Context) -> Delegation {
-    Delegation { first_ino: Ino::drawn(cx.config.id, cx.state.inos_drawn + 2) }
 }

@@ -12,7 +12,6 @@ pub mod losses;
 mod warnings;
 
 pub use self::callbacks::Callbacks;
-pub use self::delegations::next_delegation;
 pub use self::eviction::Evictions;
 pub use self::liveness::Liveness;
 pub use self::lock_queue::{LockQueues, conflicts};

@@ -5,6 +5,7 @@ mod bulk;
 mod checkpoints;
 mod crowds;
 mod damage;
+mod delegations;
 mod flow;
 mod forgeries;
 mod handoff;

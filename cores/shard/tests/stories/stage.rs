@@ -152,7 +152,6 @@ impl Stage {
 
     fn carry_out(&mut self, at: usize, effect: Effect) {
         match effect {
-            Effect::Witness { .. } => panic!("these shards have no witnesses"),
             Effect::Send { link, message: ToClient::AckRequest { bytes } }
                 if !self.behind.contains(&self.links[link.0 as usize].0) =>
             {

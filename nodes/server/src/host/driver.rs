@@ -318,7 +318,6 @@ impl Driver {
                     let speak = || peer::Outbox::new(&self.node, self.id, to);
                     self.peers.entry(to).or_insert_with(speak).send(message);
                 }
-                Effect::Witness { .. } => {}
                 Effect::Store { ticket, op } => {
                     let (hosting, patience) = (self.hosting.clone(), self.patience.clone());
                     let is_append =

@@ -31,16 +31,7 @@ impl Cluster<'_> {
         match seat % 4 {
             _ if self.options.plain_mounts => "plain",
             2 if self.is_mount(seat) => "sync-close",
-            3 if self.is_mount(seat) => "dirsync",
             _ => "plain",
-        }
-    }
-
-    /// The seed says which library buffers names.
-    fn has_fast_names(&self, seat: Seat) -> bool {
-        match seat.checked_sub(self.options.mounts) {
-            None => self.flavour(seat) != "dirsync",
-            Some(library) => seat > 0 && u64::from(library) == self.seed % 3,
         }
     }
 
@@ -121,8 +112,6 @@ impl Cluster<'_> {
             command.arg(this).args(["record", part, "--servers", &self.addresses()]);
             command.args((usize::from(seat) + 1 == self.seats.len()).then_some("--cheat"));
         }
-        command.args(self.has_fast_names(seat).then_some("--buffer-names"));
-        command.args((!self.options.no_witnesses).then_some("--witnesses"));
         command.args(self.options.snapshots.then(|| format!("--volume={VOLUME}")));
         command.arg("--history").arg(self.history()).args([
             format!("--client={number}"),

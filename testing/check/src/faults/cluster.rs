@@ -84,8 +84,7 @@ impl<'a> Cluster<'a> {
         let lease = |lease| humantime::format_duration(lease).to_string();
         let (read, write) = (lease(options.leases.read_lease), lease(options.leases.write_lease));
         let url = cluster.store.url();
-        let witnesses = if options.no_witnesses { "--witnesses=off" } else { "--witnesses=on" };
-        let format = ["format", &url, "--read-lease", &read, "--write-lease", &write, witnesses];
+        let format = ["format", &url, "--read-lease", &read, "--write-lease", &write];
         cluster.baton(PATIENCE, &format)?;
         cluster.issue(&cluster.operator, "admin")?;
         cluster.seats.iter().try_for_each(|seat| cluster.issue(seat, "read-write"))?;

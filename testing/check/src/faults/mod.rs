@@ -71,8 +71,7 @@ pub struct Options {
     servers: usize,
     #[arg(long, default_value_t = 2)]
     gateways: usize,
-    /// They take turns at being ordinary, in a pid namespace, `sync_close` with `direct`, and `dirsync`.
-    /// All but the last buffer names
+    /// They take turns at being ordinary, in a pid namespace, `sync_close` with `direct`, and ordinary again
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(0..50))]
     mounts: Seat,
     /// Clients through the library. The last of them cheats
@@ -80,9 +79,6 @@ pub struct Options {
     libraries: Seat,
     #[command(flatten)]
     pub leases: Leases,
-    /// Format without witnesses, so that losing every server may lose no answer
-    #[arg(long)]
-    no_witnesses: bool,
     /// Mount with no option, and in no pid namespace. With --gateways 0, that is the
     /// default configuration
     #[arg(long)]

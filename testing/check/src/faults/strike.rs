@@ -129,20 +129,9 @@ impl<'a> Strike<'a> {
         self.noted(effect, &Host::names(victims).join(" "), story)
     }
 
-    /// Runs the killing of so many servers. Three can be a server and both of its witnesses.
-    fn killing(&self, count: usize, kill: impl FnOnce() -> Result<()>) -> Result<()> {
-        if count < 3 || self.cluster.options.no_witnesses {
-            return kill();
-        }
-        self.noted_as(format!("{WITH_THE_REST}, {count} servers"), Effect::WitnessesLost, kill)
-    }
-
     fn kill_then(&self, victims: &[&Host], meanwhile: impl FnOnce() -> Result<()>) -> Result<()> {
         self.lose_servers(victims, || {
-            self.killing(victims.len(), || {
-                victims.iter().for_each(|victim| self.cluster.signal(&victim.name, Signal::KILL));
-                Ok(())
-            })?;
+            victims.iter().for_each(|victim| self.cluster.signal(&victim.name, Signal::KILL));
             victims.iter().for_each(|victim| self.cluster.kill(&victim.name));
             meanwhile()?;
             victims.iter().try_for_each(|victim| self.cluster.start_server(victim))
@@ -468,11 +457,8 @@ impl<'a> Strike<'a> {
         self.noted(Effect::Outage, "everything", || {
             cluster.note_all_killed(self.kind);
             cluster.store_switched.fetch_add(1, Ordering::Relaxed);
-            self.killing(self.everyone(), || {
-                cluster.store.cut_power()?;
-                cluster.kill_all();
-                Ok(())
-            })?;
+            cluster.store.cut_power()?;
+            cluster.kill_all();
             cluster.store.restore_power()?;
             cluster.store_switched.fetch_add(1, Ordering::Relaxed);
             cluster.servers.iter().try_for_each(|server| cluster.start_server(server))?;

@@ -438,6 +438,4 @@ pub enum Reply {
     Wrong(String),
     /// A program failed with these words. Like `Failed`, it needs a cause.
     Complaint(String),
-    /// Never recorded. The judge puts it around an early answer that was lost with three servers.
-    Undone(Box<Reply>),
 }

@@ -21,8 +21,6 @@ pub enum Effect {
     Stall,
     /// Packets are lost, so that any client may be silent for a while, though it is running.
     Lossy,
-    /// The moment at which three or more servers with witnesses die. It comes with an `Outage`.
-    WitnessesLost,
     /// The store has no room at all. Calls that need it fail, within the bound, and nothing is lost.
     StoreFull,
     /// The same, except that the room which batonfs keeps for removals and locks is left.
@@ -58,7 +56,6 @@ impl FromStr for Effect {
             "takeover" => Effect::Takeover,
             "detour" => Effect::Detour,
             "outage" => Effect::Outage,
-            "witnesses-lost" => Effect::WitnessesLost,
             "store-refuses" => Effect::StoreRefuses,
             "store-full" => Effect::StoreFull,
             "reserve-only" => Effect::ReserveOnly,

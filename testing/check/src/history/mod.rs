@@ -109,14 +109,6 @@ pub struct Client {
     pub seat: Seat,
     pub through: Through,
     pub started: Time,
-    #[serde(default)]
-    pub buffers_names: bool,
-    /// It is a mount that takes no early answers.
-    #[serde(default)]
-    pub dirsync: bool,
-    /// Its file system can give early answers.
-    #[serde(default)]
-    pub has_witnesses: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -152,7 +144,7 @@ impl Op {
 
     /// Whether the caller cannot know if the call took effect.
     pub fn in_doubt(&self) -> bool {
-        matches!(self.reply, None | Some(Reply::Failed(_) | Reply::Complaint(_) | Reply::Undone(_)))
+        matches!(self.reply, None | Some(Reply::Failed(_) | Reply::Complaint(_)))
     }
 
     /// When the call has taken effect, if it ever does.

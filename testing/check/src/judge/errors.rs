@@ -4,8 +4,6 @@ use std::collections::HashMap;
 
 use libc::{EIO, ENOENT, ENOMEM, ENOSPC, ESTALE};
 
-use super::creates::may_be_buffered;
-use super::early::may_have_lost_its_link;
 use super::footprint::Footprint;
 use super::unstored::Unstored;
 use super::{Case, OpenBug, Verdict};
@@ -53,8 +51,6 @@ struct Concerns {
     gripped: HashMap<FrameName, Time>,
     planted: HashMap<Batch, Time>,
     descended: Time,
-    /// A rename of the two directories that was undone leaves one of them incomplete.
-    tangled: Option<Time>,
 }
 
 impl Concerns {
@@ -87,8 +83,6 @@ impl Concerns {
             Call::Put(Key::Saved(_)) => return self.unsynced(Some(File::Draft(op.stamp)), op),
             // A frame that has been renamed once has nothing left to lose.
             Call::Advance(frame, 1) => return self.unsynced(Some(File::Frame(frame)), op),
-            Call::Tangle if matches!(op.reply, Some(Reply::Undone(_))) => self.tangled = Some(now),
-            Call::Tangle => return self.tangled.unwrap_or(now),
             Call::Try(Trial::Descend) => self.descended = now,
             Call::Try(Trial::Hoist) => return self.descended,
             Call::Read(file @ File::Orphan(_), _) => {
@@ -118,18 +112,12 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
     check_starts(case, verdict);
     let tenures = tenures(history);
     let mut concerns = HashMap::<u32, Concerns>::new();
-    // For each name that a later call will use, the calls that made it.
-    let mut makers = HashMap::<Stamp, Vec<&Op>>::new();
     for op in history.ops.iter().filter(|op| !op.implied && !op.call.is_program()) {
         verdict.count(Promise::NoFailure);
         let client = op.client();
         let (concerns, durable) =
             (concerns.entry(client).or_default(), history.durable.contains_key(&op.stamp));
         let since = concerns.since(op, durable);
-        let makers = own_name(op).map(|name| makers.entry(name).or_default()).map(|makers| {
-            makers.push(op);
-            &makers[..makers.len() - 1]
-        });
         let revocation = revocations.iter().find(|fault| trouble.revokes(fault, client));
         if let Some(revocation) = revocation.filter(|revocation| revocation.begin <= op.end) {
             check_revoked(case, revocation, op, verdict);
@@ -178,18 +166,6 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
                     mount && has_path(case, op) && expired_since(op.begin)
                 }
                 ESTALE => holds_removable_file(op) && expired_since(since),
-                ENOENT => match makers {
-                    Some(makers) if !makers.is_empty() => {
-                        makers.iter().any(|maker| case.made(maker).may_be_lost)
-                            || may_have_lost_its_link(op, history)
-                    }
-                    // The name was made earlier in the same call.
-                    _ if may_be_buffered(op, history) => expired_since(op.begin),
-                    _ => {
-                        (op.call.changes_names() || matches!(op.call, Call::Try(_)))
-                            && trouble.may_have_lost_answers(client, op.begin, op.end)
-                    }
-                },
                 _ => false,
             };
         if !excused {
@@ -253,16 +229,6 @@ fn locked_since(op: &Op, tenures: &HashMap<u32, Vec<(Time, Time)>>) -> Option<Ti
     held.filter(|(from, until)| *from < op.end && op.begin < *until).map(|(from, _)| *from).min()
 }
 
-/// The name that the call makes or uses, if no other client changes that name.
-fn own_name(op: &Op) -> Option<Stamp> {
-    match op.call {
-        Call::Open(File::Frame(name) | File::Draft(name)) | Call::Advance(name, _) => Some(name),
-        Call::Stock(name) | Call::Discard(name) | Call::Jostle(name, _) => Some(name),
-        Call::Put(Key::Saved(_)) => Some(op.stamp),
-        _ => None,
-    }
-}
-
 /// A copy opens its other file by path.
 fn has_path(case: &Case, op: &Op) -> bool {
     Footprint::of(op, case.history).has_path()
@@ -288,24 +254,11 @@ fn may_be_refused(case: &Case, op: &Op, refusal: &Fault, unstored: &Unstored) ->
     let log_is_refused = refusal.effect != Effect::ReserveOnly;
     let is_kept = |file| case.fates.is_kept(file, op, &case.trouble);
     let is_stuck = || log_is_refused && unstored.is_needed_by(op, case.history);
-    let names_are_kept = || {
-        let (footprint, since) =
-            (Footprint::of(op, case.history), refusal.begin - case.trouble.allowance);
-        let mut clients = case.history.clients.keys();
-        is_stuck() || clients.any(|&c| case.buffering.touches(c, &footprint, since, op.end))
-    };
     let is_hidden_from_locks = |path: String| {
         log_is_refused
             && case.condemns != Some(OpenBug::L69)
             && unstored.is_hidden_from_locks(&path, op)
     };
-    // It is shown no early answer, and one may have given new times to a directory on its way.
-    if log_is_refused
-        && case.history.clients[&op.client()].dirsync
-        && unstored.has_touched_a_directory_of(op, case.history)
-    {
-        return true;
-    }
     // No shard can start without its log.
     let mut meanwhile = case.trouble.during(refusal.begin, refusal.end.min(op.end));
     let is_condemned = case.condemns == Some(OpenBug::H67) && op.call.only_reads();
@@ -337,8 +290,8 @@ fn may_be_refused(case: &Case, op: &Op, refusal: &Fault, unstored: &Unstored) ->
         Reread(name) => is_kept(File::Frame(name.0)) || is_hidden_from_locks(name.path()),
         // The call that made the file also wrote it.
         Look(spot) if !spot.is_symlink() && unstored.has(&spot.path(), op) => true,
-        Probe(name) | Fetch(name) | Grip(name) => is_kept(File::Frame(name.0)) || names_are_kept(),
-        List(_) | Look(_) | Survey(_) | Roll => names_are_kept(),
+        Probe(name) | Fetch(name) | Grip(name) => is_kept(File::Frame(name.0)) || is_stuck(),
+        List(_) | Look(_) | Survey(_) | Roll => is_stuck(),
         _ => op.call.only_removes() && log_is_refused,
     }
 }

@@ -7,13 +7,13 @@ use crate::promise::Promise;
 pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
     let races = case.group(|call| if let Call::Claim(name) = *call { Some(name) } else { None });
     for claims in races.into_values() {
-        let won = |claim: &'h Op| claim.done() && !case.made(claim).may_be_lost;
-        let winner = claims.iter().copied().find(|claim| won(claim));
+        let winner = claims.iter().copied().find(|claim| claim.done());
         for &claim in claims.iter().filter(|claim| !claim.in_doubt()) {
             verdict.count(Promise::Names);
             let may_have_won =
                 |other: &&Op| other.reply != Some(Reply::Taken) && other.begin <= claim.end;
-            if let Some(winner) = winner.filter(|winner| won(claim) && winner.stamp != claim.stamp)
+            if let Some(winner) =
+                winner.filter(|winner| claim.done() && winner.stamp != claim.stamp)
             {
                 verdict.broken(Promise::Names, "two clients made the same name", &[winner, claim]);
             } else if !claims.iter().any(may_have_won) {
@@ -26,7 +26,7 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
         _ => None,
     });
     for ops in nests.into_values() {
-        check_nest(case, &ops, verdict);
+        check_nest(&ops, verdict);
     }
     let inodes = case.group(|call| if let Call::Inode(shot) = *call { Some(shot) } else { None });
     for ops in inodes.into_values() {
@@ -41,10 +41,9 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
 }
 
 /// A directory that is made once, and from which nothing is ever unlinked.
-fn check_nest<'h>(case: &Case<'h>, ops: &[&'h Op], verdict: &mut Verdict<'h>) {
+fn check_nest<'h>(ops: &[&'h Op], verdict: &mut Verdict<'h>) {
     let is_raze = |op: &Op| matches!(op.call, Call::Raze(_));
     let is_dig = |op: &Op| matches!(op.call, Call::Dig(_));
-    let stands = |op: &'h Op| op.done() && !case.made(op).may_be_lost;
     for &op in ops.iter().filter(|op| !op.in_doubt() && !is_dig(op)) {
         verdict.count(Promise::Names);
         let others = || ops.iter().copied().filter(|other| other.stamp != op.stamp);
@@ -58,7 +57,7 @@ fn check_nest<'h>(case: &Case<'h>, ops: &[&'h Op], verdict: &mut Verdict<'h>) {
             Some(Reply::Taken) => (!others()
                 .any(|other| !is_dig(other) && !is_raze(other) && may_have(other)))
             .then_some("an empty directory was not empty"),
-            _ => (is_raze(op) && others().any(|other| !is_dig(other) && stands(other)))
+            _ => (is_raze(op) && others().any(|other| !is_dig(other) && other.done()))
                 .then_some("a directory was removed twice, or with a file in it"),
         };
         if let Some(why) = why {

@@ -162,8 +162,7 @@ impl<'h> Fates<'h> {
             expiry: None,
         };
         let unbuffered = matches!(write.call, Put(_) | Truncate(_) | TruncatePath(_))
-            || matches!(write.call, Chown(_) | Chmod(_))
-            || matches!(write.call, Backdate(_)) && !self.history.clients[&client].buffers_names;
+            || matches!(write.call, Chown(_) | Chmod(_) | Backdate(_));
         let Some(file) = write.call.writes() else { return fate };
         let (returned, succeeded) = self.syncs_after(write);
         let returned = implied.filter(|sync| sync.done()).or(returned);

@@ -84,11 +84,6 @@ impl Footprint {
         self.renames_across || !self.walks.is_empty() || !self.changes.is_empty()
     }
 
-    /// The directories whose names it looks at or changes, leaving out those that it only passes.
-    pub fn directories(&self) -> impl Iterator<Item = &str> {
-        self.walks.iter().chain(&self.changes).map(|path| directory(path))
-    }
-
     /// The paths that it looks up. A directory that it lists ends in a slash.
     pub fn walks(&self) -> impl Iterator<Item = &str> {
         self.walks.iter().map(String::as_str)

@@ -51,14 +51,12 @@ fn span(name: FrameName) -> Option<(usize, usize)> {
 
 pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
     let mut lives = BTreeMap::<Stamp, Life>::new();
-    let (mut sightings, mut private) = (Vec::new(), HashSet::new());
+    let mut sightings = Vec::new();
     let mut listings = HashMap::<Shot, Vec<(&Op, HashSet<FrameName>)>>::new();
     for op in &case.history.ops {
         let mut ask = |frame, step: u8| {
-            let made = case.made(op);
-            private.extend(made.private.then_some((op.client(), FrameName(frame, 0))));
             lives.entry(frame).or_default()[usize::from(step)] =
-                Instant { asked: Some(op), after: Some(op), before: made.proof };
+                Instant { asked: Some(op), after: Some(op), before: op.done().then_some(op) };
         };
         match (&op.call, &op.reply) {
             (&Call::Open(File::Frame(frame)), _) => ask(frame, 0),
@@ -84,8 +82,6 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
         }
     }
 
-    // A client in trouble may be alone in seeing a frame whose create it has buffered.
-    sightings.retain(|&(op, name, _)| !private.contains(&(op.client(), name)));
     for &(op, name, _) in sightings.iter().filter(|&&(.., present)| present) {
         let (Some(life), Some((born, died))) = (lives.get_mut(&name.0), span(name)) else {
             verdict.broken(Promise::Names, format!("nobody made {name:?}"), &[op]);
@@ -140,12 +136,8 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
 fn check_numbers<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
     let (mut by_frame, mut by_number) = (HashMap::new(), HashMap::new());
     for op in &case.history.ops {
-        let reply = if let Some(Reply::Undone(reply)) = &op.reply {
-            Some(&**reply)
-        } else {
-            op.reply.as_ref()
-        };
-        let (&Call::Probe(name), Some(&Reply::Value(number))) = (&op.call, reply) else {
+        let (&Call::Probe(name), Some(&Reply::Value(number))) = (&op.call, op.reply.as_ref())
+        else {
             continue;
         };
         let (first_number, first) = *by_frame.entry(name.0).or_insert((number, op));

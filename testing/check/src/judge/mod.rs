@@ -4,9 +4,7 @@
 //! whose times no order could explain. Those calls are the witness.
 
 mod attributes;
-mod creates;
 mod descriptors;
-mod early;
 mod errors;
 mod exclusion;
 mod expiries;
@@ -34,9 +32,7 @@ use std::time::Duration;
 use crate::history::{Call, Effect, Fault, File, History, Op, Reply, SECOND, Time};
 use crate::load::CROWD;
 use crate::promise::Promise;
-use creates::Buffering;
 use descriptors::Descriptors;
-pub use early::undo_lost_answers;
 use fates::Fates;
 pub use known::OpenBug;
 use pages::Pages;
@@ -102,7 +98,6 @@ struct Case<'h> {
     history: &'h History,
     trouble: Trouble<'h>,
     fates: Fates<'h>,
-    buffering: Buffering,
     /// For each file, the clients that opened it to write it.
     writers: HashMap<File, BTreeSet<u32>>,
     descriptors: Descriptors,
@@ -195,10 +190,9 @@ pub fn may_lack_writes(history: &History, leases: Leases, client: u32, now: Time
     trouble.may_have_expired(client, since, now) || trouble.refusals(now, now).next().is_some()
 }
 
-/// A history in which three servers were lost goes through [`undo_lost_answers`] first.
 pub fn judge(history: &History, leases: Leases) -> Verdict<'_> {
     let trouble = Trouble::new(history, leases);
-    let (fates, buffering) = (Fates::new(history, &trouble), Buffering::new(history));
+    let fates = Fates::new(history, &trouble);
     let mut writers = HashMap::<File, BTreeSet<u32>>::new();
     for op in &history.ops {
         if let Call::Open(file) = op.call {
@@ -209,7 +203,6 @@ pub fn judge(history: &History, leases: Leases) -> Verdict<'_> {
     let mut case = Case {
         history,
         fates,
-        buffering,
         trouble,
         writers,
         descriptors,

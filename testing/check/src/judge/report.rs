@@ -21,8 +21,6 @@ pub struct Figures {
     clients: usize,
     time: Time,
     moves: usize,
-    /// Early answers that may have been lost with three servers.
-    undone: usize,
     chores: BTreeMap<String, u64>,
     checked: BTreeMap<Promise, u64>,
     broken: BTreeMap<Promise, u64>,
@@ -40,7 +38,6 @@ impl Figures {
         self.clients += more.clients;
         self.time += more.time;
         self.moves += more.moves;
-        self.undone += more.undone;
         add_counts(&mut self.chores, more.chores);
         add_counts(&mut self.checked, more.checked);
         add_counts(&mut self.broken, more.broken);
@@ -91,7 +88,6 @@ impl Display for Figures {
         let chores: Vec<_> =
             self.chores.iter().map(|(what, times)| format!("{times} {what}")).collect();
         writeln!(out, "Other commands that completed meanwhile: {}", chores.join(", "))?;
-        writeln!(out, "Early answers that may have gone with three servers: {}\n", self.undone)?;
         writeln!(out, "{:<14}{:>12}{:>8}", "promise", "checked", "broken")?;
         for promise in Promise::ALL {
             let [checked, broken] =
@@ -148,11 +144,6 @@ impl Verdict<'_> {
             calm_calls.map(|&(took, op)| (took, format!("{:.2} s: {}", seconds(took), placed(op))));
         Figures {
             calm_calls: calm_calls.collect(),
-            undone: history
-                .ops
-                .iter()
-                .filter(|op| matches!(op.reply, Some(Reply::Undone(_))))
-                .count(),
             close_calls: close_calls.collect(),
             calls: history.ops.len() - history.durable.len(),
             clients: history.clients.len(),

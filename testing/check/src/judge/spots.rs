@@ -1,4 +1,4 @@
-//! Names that are made once, by clients that may buffer them.
+//! Names that are made once.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -14,10 +14,6 @@ struct Planted<'h> {
     /// From when the name must be seen, and from when all of the file.
     name_due: Time,
     all_due: Time,
-    /// Whether only its own client may know of it for a while.
-    private: bool,
-    /// Whether the name may rightly have been dropped, so that another could win it.
-    may_be_lost: bool,
 }
 
 pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
@@ -51,7 +47,7 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
         let syncs =
             |plant: &Op| dir_syncs.get(&(plant.client(), spot.0)).map_or(&[][..], Vec::as_slice);
         let winners: Vec<_> =
-            winners.iter().map(|plant| settle(case, spot, plant, &winners, syncs(plant))).collect();
+            winners.iter().map(|plant| settle(case, plant, &winners, syncs(plant))).collect();
         sightings.extend(losers.iter().map(|&loser| (loser, Reply::Done)));
         sightings.sort_by_key(|(op, _)| op.begin);
         check_spot(spot, &winners, &sightings, verdict);
@@ -60,7 +56,6 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
 
 fn settle<'h>(
     case: &Case<'h>,
-    spot: Spot,
     plant: &'h Op,
     winners: &[&'h Op],
     dir_syncs: &[&'h Op],
@@ -69,7 +64,6 @@ fn settle<'h>(
     let (returned, sync_all) = case.fates.syncs_after(plant);
     let until = returned.map_or(NEVER - 1, |sync| sync.end);
     let at_risk = !plant.done() || trouble.hindered(client, plant.begin, until);
-    let buffered = case.history.clients[&client].buffers_names && !spot.is_renamed();
 
     // A client that makes a lost name again has mended that loss, and its syncs may succeed.
     let again = winners.iter().find(|next| next.client() == client && next.begin > plant.end);
@@ -79,14 +73,11 @@ fn settle<'h>(
     let sync_dir = sync_dir.filter(vouches);
     let sync = [sync_all, sync_dir].into_iter().flatten().min_by_key(|sync| sync.end);
     let due_by = |sync: Option<&Op>| sync.map_or(NEVER, |sync| sync.end);
-    let lossy = trouble.may_have_expired(client, plant.begin, until);
     Planted {
         plant,
         sync,
-        name_due: if at_risk && buffered { due_by(sync) } else { plant.done_by() },
+        name_due: plant.done_by(),
         all_due: if at_risk { due_by(sync_all) } else { plant.end },
-        private: at_risk,
-        may_be_lost: !plant.done() || buffered && lossy && sync.is_none(),
     }
 }
 
@@ -97,14 +88,13 @@ fn check_spot<'h>(
     verdict: &mut Verdict<'h>,
 ) {
     let certain: Vec<_> =
-        winners.iter().filter(|winner| !winner.may_be_lost).map(|w| w.plant).collect();
+        winners.iter().filter(|winner| winner.plant.done()).map(|w| w.plant).collect();
     if certain.len() > 1 {
         verdict.broken(Promise::Buffered, "two clients made the same name", &certain);
     }
     let mut first_seen: Option<&Op> = None;
     for (look, seen) in sightings {
         let mut begun = winners.iter().filter(|winner| winner.plant.begin <= look.end);
-        let private = begun.clone().any(|w| w.private && w.plant.client() == look.client());
         let broken_by = |winner: &&Planted| match seen {
             Reply::Absent => winner.name_due < look.begin,
             Reply::Value(stamp) => winner.all_due < look.begin && *stamp != winner.plant.stamp,
@@ -133,8 +123,7 @@ fn check_spot<'h>(
             let witness: Vec<_> = winners.iter().map(|w| w.plant).chain([earlier, look]).collect();
             verdict.broken(Promise::Buffered, format!("{spot:?} was seen, and then not"), &witness);
         }
-        if *seen != Reply::Absent && !private && first_seen.is_none_or(|first| look.end < first.end)
-        {
+        if *seen != Reply::Absent && first_seen.is_none_or(|first| look.end < first.end) {
             first_seen = Some(look);
         }
     }

@@ -5,7 +5,6 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::footprint::Footprint;
 use super::queues::{Queues, Span, steps_of};
 use super::{Case, OpenBug, Verdict, pages};
 use crate::history::{Call, Client, Effect, Fault, File, NEVER, Op, SECOND, Through, Time};
@@ -51,7 +50,7 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
             rivals.any(|rival| {
                 let mut silences = hold_outs(case, rival.number, begin, end);
                 silences.any(|silence| waits_for(case, op, rival, silence))
-            }) || meets_silent_buffer(case, op, begin, end)
+            })
         };
         let steps = steps_of(op, (begin, end), case.history);
         // A wait for a silent writer is that writer's cost, which is known: its write lease.
@@ -149,13 +148,8 @@ fn waits_for(case: &Case, op: &Op, rival: &Client, silence: &Fault) -> bool {
         case.writers.get(&file).is_some_and(|it| it.contains(&rival.number)) || has_borrowed(file)
     };
     match op.call {
-        Call::Plant(_) | Call::Settle(_) | Call::Raze(_) => rival.buffers_names,
         Call::Misfire(file) => has_written(file),
-        Call::Read(file, _) | Call::Peek(file, _) | Call::Tail(file, _) | Call::Stat(file)
-            if has_shown(case, file, rival, silence) =>
-        {
-            true
-        }
+        _ if looks_at_buffered_writes(case, op, rival, silence) => true,
         // It collects the stores of its mount, and so meets the pages that such a fetch has locked.
         Call::SyncAll if case.condemns != Some(OpenBug::H25) => {
             let begun = case.history.ops.iter().take_while(|other| other.begin < op.end);
@@ -174,32 +168,29 @@ fn waits_for(case: &Case, op: &Op, rival: &Client, silence: &Fault) -> bool {
     }
 }
 
-/// Whether the rival had written the file, and then looked at its size, just before it fell silent. One that is
-/// cut off can go on doing so for a read lease.
-fn has_shown(case: &Case, file: File, rival: &Client, silence: &Fault) -> bool {
+/// Whether the call looks at a file that the rival, a mount, had written just before it fell silent, and had
+/// not committed by a sync or a `stat`. One that is cut off can go on writing for a read lease.
+fn looks_at_buffered_writes(case: &Case, op: &Op, rival: &Client, silence: &Fault) -> bool {
+    use Call::*;
+    let file = match op.call {
+        Read(file, _) | Peek(file, _) | Tail(file, _) | Stat(file) => Some(file),
+        Probe(name) | Fetch(name) | Grip(name) | Reread(name) => Some(File::Frame(name.0)),
+        _ => None,
+    };
+    let writes = |it: &&Op| match it.call {
+        Write(..) | Append(_) | Fill(_) => it.call.writes() == file,
+        Plant(spot) => op.call == Look(spot),
+        _ => false,
+    };
     let lease = case.trouble.read_lease;
     let begun = case.history.ops.iter().take_while(|it| it.begin <= silence.begin + lease);
     let mut last = begun
         .filter(|it| it.client() == rival.number && silence.begin <= it.end.saturating_add(lease));
-    let writes = |it: &&Op| matches!(it.call, Call::Write(of, _) | Call::Append(of) | Call::Store(of) if of == file);
-    last.clone()
-        .find(writes)
-        .is_some_and(|write| last.any(|it| it.call == Call::Stat(file) && write.begin < it.end))
-}
-
-/// Whether the call changes a directory in which a client that is now silent may be buffering names.
-/// A client stops doing so two read leases after its last create there.
-fn meets_silent_buffer(case: &Case, op: &Op, from: Time, to: Time) -> bool {
-    if !op.call.changes_names() && !matches!(op.call, Call::Try(_)) {
-        return false;
-    }
-    let (footprint, lingers) = (Footprint::of(op, case.history), 2 * case.trouble.read_lease);
-    case.history.clients.keys().filter(|&&rival| rival != op.client()).any(|&rival| {
-        hold_outs(case, rival, from, to).any(|silence| {
-            let since = silence.begin - lingers - case.trouble.allowance;
-            case.buffering.touches(rival, &footprint, since, silence.end)
-        })
-    })
+    let Some(written) = last.clone().filter(writes).map(|it| it.end).max() else { return false };
+    let commits = |it: &Op| matches!(it.call, Sync(of) | Stat(of) if Some(of) == file);
+    rival.through == Through::Mount
+        && !last
+            .any(|it| commits(it) && !it.in_doubt() && written < it.begin && it.end < silence.begin)
 }
 
 /// The faults by which the client may be silent and still have its write lease in this span.

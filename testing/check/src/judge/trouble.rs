@@ -1,12 +1,10 @@
 //! What the faults of a history excuse, for whom and for how long.
 
 use super::Leases;
-use super::early::{Loser, losers};
 use crate::history::{Effect, Fault, History, NEVER, Op, SECOND, Time, nanos};
 
 pub struct Trouble<'h> {
     history: &'h History,
-    losers: Vec<Loser<'h>>,
     pub read_lease: Time,
     pub write_lease: Time,
     /// What one fault may cost: a read lease and two seconds.
@@ -16,15 +14,15 @@ pub struct Trouble<'h> {
 impl<'h> Trouble<'h> {
     pub fn new(history: &'h History, leases: Leases) -> Self {
         let [read_lease, write_lease] = [leases.read_lease, leases.write_lease].map(nanos);
-        let (losers, allowance) = (losers(history), read_lease + 2 * SECOND);
-        Trouble { history, losers, read_lease, write_lease, allowance }
+        let allowance = read_lease + 2 * SECOND;
+        Trouble { history, read_lease, write_lease, allowance }
     }
 
     /// The faults that were in force between two moments, or whose allowance reaches that far.
     pub fn during(&self, from: Time, to: Time) -> impl Iterator<Item = &'h Fault> {
         let begun = self.history.faults.iter().take_while(move |fault| fault.begin <= to);
         begun.filter(move |fault| {
-            !matches!(fault.effect, Effect::Harmless | Effect::RelicLost | Effect::WitnessesLost)
+            !matches!(fault.effect, Effect::Harmless | Effect::RelicLost)
                 && from <= fault.end.saturating_add(self.allowance)
         })
     }
@@ -107,31 +105,12 @@ impl<'h> Trouble<'h> {
         self.during(from, to).filter(|fault| fault.refusal().is_some())
     }
 
-    /// The losses of early answers on which the client may not yet have acted. It finds out once the
-    /// faults that came with the loss are over.
-    fn lost_answers(&self, client: u32, from: Time, to: Time) -> impl Iterator<Item = &Loser<'h>> {
-        let theirs = self.losers.iter().filter(move |loser| loser.client == client);
-        theirs.filter(move |loser| self.may_be_learnt(loser.loss, from, to))
-    }
-
-    fn may_be_learnt(&self, loss: &Fault, from: Time, to: Time) -> bool {
-        let extend =
-            |end: Time, fault: &Fault| if fault.begin <= end { end.max(fault.end) } else { end };
-        let over = || self.during(loss.begin, NEVER).fold(loss.end, extend);
-        loss.begin <= to && from <= over().saturating_add(self.allowance)
-    }
-
-    pub fn may_have_lost_answers(&self, client: u32, from: Time, to: Time) -> bool {
-        self.lost_answers(client, from, to).next().is_some()
-    }
-
     /// Whether the client may have been unable to hand its buffered writes to a reader.
     pub fn hindered(&self, client: u32, from: Time, to: Time) -> bool {
         let seat = self.history.clients[&client].seat;
         let hindrances = [Effect::Hindered(seat), Effect::Evicted(seat)];
         self.during(from, to)
             .any(|fault| self.silences(fault, client) || hindrances.contains(&fault.effect))
-            || self.lost_answers(client, from, to).any(|loser| loser.had_changed)
     }
 
     /// Whether the client may rightly have lost its write lease. A lease runs from the last
@@ -139,8 +118,6 @@ impl<'h> Trouble<'h> {
     pub fn may_have_expired(&self, client: u32, from: Time, to: Time) -> bool {
         let evicted = Effect::Evicted(self.history.clients[&client].seat);
         self.killed_at(client) <= to
-            // That expires a client which was writing a file whose creation or opening it has lost.
-            || self.may_have_lost_answers(client, from, to)
             || self
                 .during(from, to)
                 .any(|fault| fault.effect == evicted || self.revokes(fault, client))

@@ -2,10 +2,13 @@
 
 use std::collections::HashMap;
 
-use super::early::UNSTORED;
 use super::footprint::{Footprint, changed_paths, directory};
 use super::trouble::Trouble;
 use crate::history::{Call, Fault, FrameName, History, NAMES_PER_FRAME, NEVER, Op, Program, Time};
+
+/// The half second for which a write may stay in its buffer, and the half second for which a machine can
+/// stand still without the history knowing.
+const UNSTORED: Time = crate::history::SECOND;
 
 /// When the first change of each path began. A directory's listing is its path with a slash at the end.
 type Changes = HashMap<String, Time>;
@@ -15,8 +18,6 @@ pub struct Unstored {
     all: Changes,
     /// Those that were made under a lock, or that may span shards.
     hidden_from_locks: Changes,
-    /// Those of names, by clients that take early answers.
-    early: Changes,
     locks: LockSpans,
 }
 
@@ -62,8 +63,7 @@ impl Unstored {
         let ops = history.ops.iter().take_while(|op| op.begin <= to);
         let is_unstored = |op: &&Op| from <= op.end && from <= trouble.void_by(op);
         let locks = LockSpans::of(history, trouble.allowance);
-        let (mut all, mut hidden_from_locks, mut early): (Changes, Changes, Changes) =
-            Default::default();
+        let (mut all, mut hidden_from_locks): (Changes, Changes) = Default::default();
         for op in ops.filter(|op| !op.call.only_reads()).filter(is_unstored) {
             let mut changed = changed_paths(op, history);
             if op.call.changes_names() {
@@ -77,15 +77,12 @@ impl Unstored {
             let sent_by = op.end.saturating_add(trouble.allowance);
             let is_hidden =
                 op.call.changes_names() || locks.overlap(op.client(), op.begin, sent_by);
-            let client = &history.clients[&op.client()];
-            let is_early = op.call.changes_names() && client.has_witnesses && !client.dirsync;
-            let kinds =
-                [(&mut all, true), (&mut hidden_from_locks, is_hidden), (&mut early, is_early)];
+            let kinds = [(&mut all, true), (&mut hidden_from_locks, is_hidden)];
             for (changes, _) in kinds.into_iter().filter(|(_, is_so)| *is_so) {
                 changed.iter().for_each(|path| _ = changes.entry(path.clone()).or_insert(op.begin));
             }
         }
-        Unstored { all, hidden_from_locks, early, locks }
+        Unstored { all, hidden_from_locks, locks }
     }
 
     /// Whether such a change of this path had begun by the end of the read.
@@ -97,14 +94,6 @@ impl Unstored {
     pub fn is_hidden_from_locks(&self, path: &str, read: &Op) -> bool {
         precedes(&self.hidden_from_locks, path, read)
             && self.locks.overlap(read.client(), read.begin, read.end)
-    }
-
-    /// Whether a name may have been changed early in a directory that the call goes through.
-    pub fn has_touched_a_directory_of(&self, op: &Op, history: &History) -> bool {
-        Footprint::of(op, history).directories().any(|dir| {
-            let mut ends = [0].into_iter().chain(dir.match_indices('/').map(|(at, _)| at + 1));
-            ends.any(|end| precedes(&self.early, &dir[..end], op))
-        })
     }
 
     /// Whether the read is of such a path, or goes through one.

@@ -110,10 +110,6 @@ impl<'a> Actor<'a> {
         self.recorder.options.cheat
     }
 
-    pub fn buffers_names(&self) -> bool {
-        self.recorder.options.buffer_names
-    }
-
     /// The names in a directory, unrecorded.
     pub fn find(&self, path: &str) -> Vec<String> {
         self.recorder.fs.list(path).expect("a quiet file system can be listed")

@@ -46,9 +46,8 @@ impl Library {
         };
         let world =
             if options.cheat { Arc::new(Replaying::new(host.clone())) } else { host.clone() };
-        let buffer_names = options.buffer_names;
         let top = options.volume.clone().unwrap_or_default().into();
-        let options = Options { name, buffer_names, ..Options::default() };
+        let options = Options { name, ..Options::default() };
         let client = runtime.block_on(async { Client::new(world, options) });
         Ok(Library { runtime, host, top, paths: client.paths(), client })
     }

@@ -69,7 +69,6 @@ pub enum LockKind {
 pub enum Flavour {
     Plain,
     SyncClose,
-    Dirsync,
 }
 
 pub struct Attributes {
@@ -191,12 +190,6 @@ pub struct Options {
     /// The option that the mount was given, or that the library is to take
     #[arg(long, value_enum, default_value = "plain")]
     flavour: Flavour,
-    /// The mount was given this option, or the library is to take it
-    #[arg(long)]
-    buffer_names: bool,
-    /// The file system has witnesses
-    #[arg(long)]
-    witnesses: bool,
     /// Also replay old messages and write past grants
     #[arg(long, requires = "servers")]
     cheat: bool,
@@ -246,15 +239,7 @@ pub fn record(options: &Options) -> Result<()> {
     }
     let writer = Writer::open(&options.history, &name, options.durable)?;
     let (number, seat) = (options.client, options.seat);
-    writer.write_through(&Line::Client(Client {
-        number,
-        seat,
-        through,
-        started: now(),
-        buffers_names: options.buffer_names,
-        dirsync: through == Through::Mount && options.flavour == Flavour::Dirsync,
-        has_witnesses: options.witnesses,
-    }));
+    writer.write_through(&Line::Client(Client { number, seat, through, started: now() }));
     false_starts.into_iter().for_each(|start| writer.write_through(&Line::FalseStart(start)));
     let recorder = &Recorder {
         fs: &*fs,

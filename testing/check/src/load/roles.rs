@@ -206,10 +206,10 @@ fn wait_for_locks(actor: &mut Actor) {
     }
 }
 
-/// Clients that buffer names fill a directory each second, alone or together.
+/// Clients fill a directory each second, alone or together.
 fn unpack(actor: &mut Actor) {
     while let Some(batch) = await_period(actor, SECOND) {
-        if !actor.buffers_names() || actor.one_in(2) {
+        if actor.one_in(2) {
             continue;
         }
         for number in 0..SPOTS_PER_BATCH {
@@ -222,7 +222,7 @@ fn unpack(actor: &mut Actor) {
     }
 }
 
-/// Seldom the newest directory, for the first visit ends the buffering there.
+/// Seldom the newest directory, so that its makers have it to themselves.
 fn visit_batches(actor: &mut Actor) {
     while actor.pause(200) {
         let age = if actor.one_in(20) { 0 } else { actor.rng.u64(1..40) };

@@ -535,7 +535,7 @@ fn nobody_waits_long_for_a_free_lock() {
 }
 
 #[test]
-fn a_buffered_name_is_seen_while_its_client_answers_and_durable_once_synced() {
+fn an_unpacked_name_stays_and_its_file_is_whole_once_synced() {
     const SPOT: Spot = Spot(7, 1);
     let planted_by = |who| {
         let mut story = Story::new();
@@ -551,15 +551,13 @@ fn a_buffered_name_is_seen_while_its_client_answers_and_durable_once_synced() {
     story.and(CAT, 500, Survey(7), Records(vec![])).breaks(Promise::Buffered);
 
     let killed = story.under(Effect::Killed(BOB), 100, 100);
-    seen(&killed, Absent).is_lawful();
+    seen(&killed, Absent).breaks(Promise::Buffered);
     seen(&killed.and(ANN, 200, Look(SPOT), Done), Absent).breaks(Promise::Buffered);
     seen(&killed.and(BOB, 50, SyncDir(7), Done), Done).is_lawful();
     seen(&killed.and(BOB, 50, SyncDir(7), Done), Absent).breaks(Promise::Buffered);
     seen(&killed.and(BOB, 50, SyncAll, Done), Done).breaks(Promise::Buffered);
-    let unbuffered = planted_by(ANN).0.under(Effect::Killed(ANN), 100, 100);
-    seen(&unbuffered, Absent).breaks(Promise::Buffered);
 
-    killed.and(CAT, 30_000, Plant(SPOT), Done).is_lawful();
+    killed.and(CAT, 30_000, Plant(SPOT), Done).breaks(Promise::Buffered);
     story.and(CAT, 500, Plant(SPOT), Done).breaks(Promise::Buffered);
     story
         .under(Effect::Silent(BOB), 100, 3000)

@@ -144,7 +144,7 @@ fn a_lock_that_was_given_up_long_ago_excuses_no_read() {
 }
 
 #[test]
-fn only_a_mount_without_early_answers_fails_beside_another_name_that_is_stuck() {
+fn no_mount_fails_beside_another_name_that_is_stuck() {
     let story = |effect, reader, frame: Stamp| {
         let story = Story::new().under(effect, 5000, 9000);
         let story = story.and(CAT, 5100, Open(File::Frame(frame)), Done);
@@ -153,8 +153,7 @@ fn only_a_mount_without_early_answers_fails_beside_another_name_that_is_stuck() 
     let shots = (FRAME.0 + 1..).map(Stamp);
     let is_beside = |it: &Stamp| FrameName(*it, 0).shot() == FrameName(FRAME, 0).shot();
     let (beside, apart) = (shots.clone().find(is_beside), shots.clone().find(|it| !is_beside(it)));
-    story(Effect::StoreFull, BOB, beside.unwrap()).is_lawful();
-    story(Effect::StoreFull, BOB, beside.unwrap()).without_witnesses().breaks(Promise::FullStore);
+    story(Effect::StoreFull, BOB, beside.unwrap()).breaks(Promise::FullStore);
     story(Effect::StoreFull, ANN, beside.unwrap()).breaks(Promise::FullStore);
     story(Effect::StoreFull, BOB, apart.unwrap()).breaks(Promise::FullStore);
     story(Effect::ReserveOnly, BOB, beside.unwrap()).breaks(Promise::FullStore);
@@ -216,10 +215,10 @@ fn a_read_of_names_fails_only_if_a_change_of_them_is_stuck() {
 }
 
 #[test]
-fn a_buffered_name_is_kept_too() {
+fn a_name_that_was_made_keeps_nobody_from_listing_it() {
     let story =
         Story::new().and(BOB, 100, Plant(Spot(7, 1)), Done).under(Effect::ReserveOnly, 0, 9000);
-    story.and(CAT, 500, Survey(7), Failed(ENOSPC)).is_lawful();
+    story.and(CAT, 500, Survey(7), Failed(ENOSPC)).breaks(Promise::FullStore);
     story.and(CAT, 500, Survey(8), Failed(ENOSPC)).breaks(Promise::FullStore);
     story.and(CAT, 20_000, Survey(7), Records(vec![])).breaks(Promise::Buffered);
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use baton_check::history::Call::*;
 use baton_check::history::Reply::{Done, Value};
 use baton_check::history::*;
-use baton_check::judge::{Leases, OpenBug, judge, may_lack_writes, undo_lost_answers};
+use baton_check::judge::{Leases, OpenBug, judge, may_lack_writes};
 use baton_check::promise::Promise;
 
 pub const CELLS: File = File::Cells(0, None);
@@ -38,21 +38,9 @@ impl Story {
                 seat,
                 through: if seat == CAT { Through::Library } else { Through::Mount },
                 started: 0,
-                buffers_names: seat == BOB,
-                dirsync: seat == BOB,
-                has_witnesses: true,
             })
         };
         Story { lines: [ANN, BOB, CAT].map(client).into(), clock_error: 0 }
-    }
-
-    pub fn without_witnesses(mut self) -> Story {
-        for line in &mut self.lines {
-            if let Line::Client(client) = line {
-                client.has_witnesses = false;
-            }
-        }
-        self
     }
 
     pub fn begin(&mut self, who: u8, begin: u64, call: Call) -> Stamp {
@@ -99,9 +87,7 @@ impl Story {
     }
 
     fn history(&self) -> History {
-        let mut history = History::from_lines(self.lines.clone(), self.clock_error).unwrap();
-        undo_lost_answers(&mut history, LEASES);
-        history
+        History::from_lines(self.lines.clone(), self.clock_error).unwrap()
     }
 
     pub fn verdict(&self) -> (BTreeSet<Promise>, String) {

@@ -1,7 +1,7 @@
 //! What a thief can do by using a number twice, by leaving long watermarks, and with renames that fail.
 
 use std::fs::{self, File, Permissions};
-use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -11,8 +11,8 @@ use baton_net::greeting::Purpose;
 use baton_net::{Receiver, Sender};
 use baton_protocol::message::{Deadline, Fact, Reply, Request, ToClient, ToShard};
 use baton_protocol::{
-    AsyncCreate, AttrChange, Entry, Extent, Flush, Id, Ino, Kind, Name, NameHash, NewInode, Op,
-    Outcome, Release, Rename, Seq, SessionId, ShardId, Timestamp, Token, Watermark,
+    AttrChange, Entry, Id, Ino, Kind, Name, NameHash, NewInode, Op, Outcome, Rename, Seq,
+    SessionId, ShardId, Watermark,
 };
 use baton_testing::{Clients, Cluster};
 
@@ -181,72 +181,6 @@ fn a_thief_that_gives_two_renames_one_number_cannot_free_roots_file() {
     sleep(ORPHAN_LIFE);
     let left = fs::read(cluster.mount(1).join("film/final.exr"));
     assert!(left.expect("root's file is gone") == pixels);
-    assert_sound(&cluster);
-}
-
-#[test]
-fn a_thief_that_uses_an_inode_number_twice_cannot_have_a_file_freed_under_its_name() {
-    let cluster = guarded(1);
-    make_directory(&cluster, "film", 0o755);
-    make_directory(&cluster, "scratch", 0o1777);
-    let thief = Thief::with(&cluster, "root-squashed");
-    let mut link = Link::new(&thief, 0);
-    let scratch = link.look_up(Id::ROOT, "scratch").id;
-    let create =
-        Op::Create { dir: scratch, name: name("job"), new: new(Kind::Directory), write: true };
-    let Outcome::Created { entry: job, grant } = link.ask(create) else { panic!() };
-    let (dir, token, at) = (job.id, Token(link.seq.0), Timestamp(1));
-    let ino = grant.unwrap().delegation.unwrap().ino(0);
-    let register = |text, write| {
-        let (name, new) = (name(text), new(Kind::File));
-        Op::Register(Box::new(AsyncCreate {
-            subdirectory: None,
-            is_shown: false,
-            dir,
-            token,
-            name,
-            new,
-            ino,
-            at,
-            write,
-        }))
-    };
-
-    // With so many extents, the first step of freeing takes the inode and leaves the orphan listed.
-    let Outcome::Created { entry, .. } = link.ask(register("first", true)) else { panic!() };
-    let (id, hold) = (entry.id, Token(link.seq.0));
-    let extents = (0..100).map(|n| Extent::inline(2 * n, "x".into())).collect();
-    let (append, size_at_least, attrs, then) = (false, 0, None, None);
-    link.ask(Op::Flush(Flush {
-        id,
-        token: hold,
-        extents,
-        append,
-        size_at_least,
-        is_awaited: false,
-        can_wait: false,
-        stays_shown: false,
-        assumed_size: None,
-        mtime: at,
-        attrs,
-        then,
-    }));
-    link.ask(Op::Unlink { dir, name: name("first"), entry, grounds: None });
-    link.ask(Op::Reconcile { id, token: hold, is_closed: true });
-    let is_made = link.try_to(register("frame", false)).is_some_and(|it| it.outcome.is_ok());
-    link.try_to(Op::Release { id, token: hold, release: Release::Hold });
-    link.try_to(Op::Release { id: dir, token, release: Release::Hold });
-
-    if is_made {
-        let frame = cluster.mount(0).join("film/frame");
-        fs::rename(cluster.mount(0).join("scratch/job/frame"), &frame).unwrap();
-        std::os::unix::fs::chown(&frame, Some(0), Some(0)).unwrap();
-        publish(&frame, b"root's own pixels");
-        assert_eq!(fs::metadata(&frame).unwrap().nlink(), 1);
-        sleep(ORPHAN_LIFE);
-        let left = fs::read(cluster.mount(1).join("film/frame"));
-        assert_eq!(left.expect("root's file is gone"), b"root's own pixels");
-    }
     assert_sound(&cluster);
 }
 

@@ -123,12 +123,9 @@ fn nothing_goes_backward(file: &File, before: &[Sight], later: &Sight) -> Verdic
         let Some((then, now)) = earlier.mtime.zip(later.mtime) else { continue };
         let written = last_write.filter(|write| write.start > earlier.call.end);
         let set = || {
-            // A silent client's may land long after it returned.
-            let is_late =
-                |it: &Change| it.call.start < later.call.end && !file.binds(it, earlier.call);
             let mut sets =
                 file.changes.iter().filter(|it| matches!(it.call.ask, Ask::Utimens { .. }));
-            sets.any(|it| between(it) || file.history.may_be_buffered(it.call) && is_late(it))
+            sets.any(between)
         };
         if now < then && binds() && !set() {
             return violation("mtime went backward", [earlier.call, later.call]);

@@ -77,8 +77,7 @@ impl<'a> Change<'a> {
             (Ask::Chgrp { gid, .. }, _) => (GROUP..GROUP + 1, *gid, 0),
             _ => return None,
         };
-        let unbuffered =
-            call.ask.handle().is_none() && call.succeeded() && !history.may_be_buffered(call);
+        let unbuffered = call.ask.handle().is_none() && call.succeeded();
         Some(Change {
             call,
             cells,

@@ -87,10 +87,7 @@ fn needs_nothing_unstored(history: &History, read: &Call) -> bool {
             let is_read = read.ask.file().map_or_else(|| hides((dir, name)), made);
             let is_under_locks =
                 || may_hold_a_lock(history, change) && may_hold_a_lock(history, read);
-            let wants_no_early_answer = history.wait_for_store.contains(&read.client);
-            is_read && (wants_no_early_answer || is_under_locks())
-                || wants_no_early_answer && read.ask.file() == Some(*dir)
-                || history.buffers_names && (is_in(dir) || read.ask.file() == Some(*dir))
+            is_read && is_under_locks()
         }
         Ask::Link { dir, name, .. } | Ask::Remove { dir, name, .. } => hides((dir, name)),
         Ask::Rename { from, to, .. } => hides((&from.0, &from.1)) || hides((&to.0, &to.1)),

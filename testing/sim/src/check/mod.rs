@@ -9,16 +9,16 @@
 //! | A lost write is hidden from no sync, rename or link | [`contents`], which `vouchers` tells what must be there |
 //! | 5, every sync finishes in a bounded time | [`progress`] |
 //! | Exactly once and in order | [`names`], and [`contents`] for appends |
-//! | An early answer is lost only with three servers, and is then reported. All else stays | [`early`] |
+//! | No inode number or id is used twice | `numbers` |
 
 pub mod attributes;
 pub mod contents;
-pub mod early;
 pub mod expiry;
 mod file;
 pub mod locks;
 pub mod losses;
 pub mod names;
+mod numbers;
 pub mod progress;
 mod vouchers;
 
@@ -40,24 +40,13 @@ fn violation<'a>(what: &'static str, witness: impl IntoIterator<Item = &'a Call>
 }
 
 pub fn all(history: &History) -> Verdict {
-    early::check(history)?;
+    numbers::check(history)?;
     progress::check(history)?;
     all_but_progress(history)
 }
 
 /// For a history that [`all`] has passed, and that has since been given answers which took no call.
 pub fn all_but_progress(history: &History) -> Verdict {
-    match history.lost_answers().map(|(_, fenced)| fenced).min() {
-        None => promises(history),
-        Some(fenced) => {
-            promises(&early::before(history, fenced))?;
-            promises(&early::survivors(history))
-        }
-    }
-}
-
-/// For a history in which no answer is taken back.
-fn promises(history: &History) -> Verdict {
     answers(history)?;
     losses::check(history)?;
     let tightened = expiry::tightened(history)?;

@@ -34,11 +34,6 @@ impl<'a> Vouchers<'a> {
                     continue;
                 }
                 Ask::Sync { file, .. } | Ask::Link { file, .. } => [Some(*file), None],
-                Ask::Rename { from, .. }
-                    if history.may_be_buffered(call) && is_left(history, from, call) =>
-                {
-                    continue;
-                }
                 Ask::Rename { from, to, mode } => {
                     [moved_from(from), moved_from(to).filter(|_| *mode == RenameMode::Exchange)]
                 }
@@ -57,16 +52,6 @@ impl<'a> Vouchers<'a> {
         let of_home = self.by_id.get(&file.home()).into_iter().flatten();
         own.chain(of_home.filter(|it| !it.ask.is_sync())).chain(&self.of_all).copied()
     }
-}
-
-/// Whether the last listing after a rename still has its old name. One that was lost has published nothing.
-fn is_left(history: &History, (dir, name): &(Id, Name), rename: &Call) -> bool {
-    let mut later = history.calls.iter().rev().filter(|it| it.start > rename.end);
-    let names = later.find_map(|call| match (&call.ask, &call.told) {
-        (Ask::List { dir: listed }, Told::Names(names)) if listed == dir => Some(names),
-        _ => None,
-    });
-    names.is_some_and(|names| names.iter().any(|it| it.0 == *name))
 }
 
 /// The calls that may have put something under each name.

@@ -1,8 +1,7 @@
 //! The real client library on a simulated machine, with every call written into the history.
 
-use std::future::{Future, poll_fn};
+use std::future::Future;
 use std::ops::Range;
-use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -107,20 +106,10 @@ impl Actor {
                 start: moment(),
                 end: NEVER,
                 generation,
-                is_buffered: false,
             });
             calls.len() - 1
         };
-        let mut call = pin!(call);
-        // Nothing else runs while the call is being polled, so what is buffered meanwhile is its own.
-        let watched = poll_fn(|context| {
-            let before = self.client.stats().buffered_changes;
-            let polled = call.as_mut().poll(context);
-            self.cluster.history.borrow_mut().calls[index].is_buffered |=
-                self.client.stats().buffered_changes > before;
-            polled
-        });
-        let result = watched.await;
+        let result = call.await;
         let history = &mut *self.cluster.history.borrow_mut();
         if let Err(Error::OutcomeUnknown { is_full }) = result {
             let told = Told::Failed(Error::OutcomeUnknown { is_full });

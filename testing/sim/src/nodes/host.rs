@@ -23,7 +23,6 @@ pub struct SimulatedHost {
     number: usize,
     pid: Pid,
     leases: Leases,
-    has_witnesses: bool,
     hedges: bool,
     rights: Rights,
     /// `None` if it has keys to the store.
@@ -41,7 +40,7 @@ pub fn session_of(client: usize) -> SessionId {
 impl SimulatedHost {
     pub fn start(cluster: &Cluster, number: usize, pid: Pid) -> Arc<SimulatedHost> {
         let (dials, mut wanted) = mpsc::unbounded::<(ShardId, oneshot::Sender<Link>)>();
-        let Settings { leases, witnesses: has_witnesses, hedges, .. } = cluster.settings;
+        let Settings { leases, hedges, .. } = cluster.settings;
         let (rights, packs) = (cluster.rights_of(number), PackReader::start(cluster, pid));
         let (routes, cluster) = (KeylessRoutes::start(cluster, number, pid), cluster.clone());
         pid.detach(async move {
@@ -54,17 +53,7 @@ impl SimulatedHost {
                 });
             }
         });
-        Arc::new(SimulatedHost {
-            number,
-            pid,
-            leases,
-            has_witnesses,
-            hedges,
-            packs,
-            rights,
-            routes,
-            dials,
-        })
+        Arc::new(SimulatedHost { number, pid, leases, hedges, packs, rights, routes, dials })
     }
 }
 
@@ -87,10 +76,6 @@ impl Host for SimulatedHost {
 
     fn leases(&self) -> Leases {
         self.leases
-    }
-
-    fn has_witnesses(&self) -> bool {
-        self.has_witnesses
     }
 
     fn hedges_uploads(&self) -> bool {

@@ -1,15 +1,12 @@
 //! Links between clients and shards. This stands in for `baton-net`, and is less helpful: it may
 //! find a deposed host, and is slow to notice a takeover.
 
-use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use baton_client::Link;
-use baton_protocol::message::{Reply, ToClient, ToShard};
-use baton_protocol::witness::LogMark;
-use baton_protocol::{Op, ShardId};
+use baton_protocol::ShardId;
+use baton_protocol::message::{ToClient, ToShard};
 use baton_shard::{Input, LinkId};
 use futures::StreamExt;
 use futures::channel::mpsc;
@@ -18,9 +15,8 @@ use futures::future::AbortHandle;
 use super::Cluster;
 use super::host::session_of;
 use super::shard::Running;
-use crate::history::EarlyAnswer;
 use crate::trace;
-use crate::world::{Inlet, Machine, Net, Pid, Traffic, moment, ms, secs, sleep, within, world};
+use crate::world::{Inlet, Machine, Net, Pid, Traffic, ms, secs, sleep, within, world};
 
 const DIAL: Duration = secs(5);
 const REDIAL: Duration = ms(50);
@@ -85,25 +81,6 @@ pub async fn dial(cluster: &Cluster, client: usize, pid: Pid, shard: ShardId) ->
     Some(connect(cluster, client, pid, &host))
 }
 
-/// The cluster is not `Send`, so a link reaches the history through a channel.
-fn record_early_answers(
-    cluster: &Cluster,
-    client: usize,
-    host: &Running,
-) -> mpsc::UnboundedSender<(LogMark, Option<Op>, Duration)> {
-    let (sender, mut arrivals) = mpsc::unbounded();
-    let (cluster, first_shown) = (cluster.clone(), host.first_shown.clone());
-    let (shard, server) = (host.id, host.server);
-    Pid::DIRECTOR.detach(async move {
-        while let Some((mark, change, at)) = arrivals.next().await {
-            let sent = *first_shown.borrow().range(mark..).next().expect("it was sent").1;
-            let answer = EarlyAnswer { client, shard, server, mark, change, sent, at };
-            cluster.history.borrow_mut().early_answers.push(answer);
-        }
-    });
-    sender
-}
-
 fn connect(cluster: &Cluster, client: usize, pid: Pid, host: &Running) -> Link {
     let (shard, link) = (host.id, LinkId(cluster.serial().into()));
     trace!(pid.machine(), "linked to s{shard} on {:?} as {link:?}", host.pid.machine());
@@ -119,29 +96,14 @@ fn connect(cluster: &Cluster, client: usize, pid: Pid, host: &Running) -> Link {
     let end = LinkEnd { client, down, breakers: Breakers([up_breaker, down_breaker]) };
     host.links.borrow_mut().insert(link, end);
 
-    let unanswered = Arc::new(Mutex::new(BTreeMap::new()));
-    let changes = unanswered.clone();
     let send = move |message: ToShard| {
-        if let ToShard::Request(request) = &message
-            && request.op.is_change()
-        {
-            changes.lock().expect("there is one thread").insert(request.seq, request.op.clone());
-        }
         pid.is_alive() && {
             trace!(pid.machine(), "-> s{shard} {message:?}");
             let verdict = world().rules.judge(Traffic::Up { client, shard, message: &message });
             up.send(message, verdict)
         }
     };
-    let early_answers = record_early_answers(cluster, client, host);
     let receive = receive.inspect(move |message| {
-        if let ToClient::Reply(Reply { seq, outcome, early, .. }) = message {
-            let change = unanswered.lock().expect("there is one thread").remove(seq);
-            if let Some(mark) = *early {
-                let change = change.filter(|_| outcome.is_ok());
-                drop(early_answers.unbounded_send((mark, change, moment())));
-            }
-        }
         trace!(pid.machine(), "<- s{shard} {message:?}");
     });
     Link { send: Box::new(send), receive: receive.boxed() }

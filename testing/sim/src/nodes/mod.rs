@@ -42,11 +42,10 @@ pub struct Settings {
     pub mounts: f64,
     /// The bytes in a cell of a file: a multiple of eight.
     pub cell: u64,
-    pub buffer_names: bool,
-    /// Programs also copy and empty directories, so that renames and unlinks are buffered.
+    /// Programs also unpack small trees.
+    pub unpacks: bool,
+    /// Programs also copy and empty directories.
     pub copies_trees: bool,
-    /// Shards answer early, once two other servers hold their edits.
-    pub witnesses: bool,
     /// Clients share three root-squashed credentials, after a first that has given them the root.
     pub squashed: bool,
     /// Random runs also have thin links, and stalls of single logs and pages.
@@ -75,9 +74,8 @@ impl Default for Settings {
             rumour: ms(400),
             mounts: 0.0,
             cell: 8,
-            buffer_names: false,
+            unpacks: false,
             copies_trees: false,
-            witnesses: false,
             squashed: false,
             is_strained: false,
             hedges: false,
@@ -153,11 +151,7 @@ impl Cluster {
             world().store.apply(Machine::Director, &write).expect("an empty store");
         }
         let cluster = Cluster(Rc::new(Shared {
-            history: RefCell::new(History {
-                leases: settings.leases,
-                buffers_names: settings.buffer_names,
-                ..History::default()
-            }),
+            history: RefCell::new(History { leases: settings.leases, ..History::default() }),
             events: RefCell::default(),
             servers: RefCell::new(vec![None; settings.servers]),
             running: RefCell::default(),
@@ -193,11 +187,7 @@ impl Cluster {
         let (name, blocks) = (format!("c{number}"), Some(BlockCache::new(block_cache_bytes as _)));
         let mut options =
             Options { name, cached_facts, dirty_bytes, inline_bytes, blocks, ..Options::default() };
-        options.buffer_names = self.settings.buffer_names;
         adjust(&mut options);
-        if self.settings.witnesses && (options.dirsync || options.write_through) {
-            self.history.borrow_mut().wait_for_store.insert(number);
-        }
         Actor::start(self, number, drift, options)
     }
 
@@ -318,14 +308,6 @@ impl Cluster {
         let (cluster, index) = (self.clone(), troubles.len());
         troubles.push(Trouble { victim, during: now()..NEVER });
         move || cluster.history.borrow_mut().troubles[index].during.end = now()
-    }
-
-    /// Tells the checkers that this server is lost, until the function returned is called.
-    pub fn outage(&self, server: usize) -> impl FnOnce() + use<> {
-        let outages = &mut self.history.borrow_mut().outages;
-        let (cluster, index) = (self.clone(), outages.len());
-        outages.push((server, now()..NEVER));
-        move || cluster.history.borrow_mut().outages[index].1.end = now()
     }
 
     pub fn count_events(&self, which: impl Fn(&Event) -> bool) -> usize {

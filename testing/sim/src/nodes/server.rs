@@ -1,16 +1,12 @@
 //! A server: the real failover monitor, and the shards that it decides to run.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::time::Duration;
 
 use baton_failover::{Config, Effect, FailoverMonitor, Host, Input, NoAnswer, Run, StoreHeartbeat};
 use baton_protocol::store::{Condition, StoreOp, StoreReply, StoreResult};
-use baton_protocol::witness::{ToWitness, WitnessId, witness_tick};
 use baton_protocol::{ShardId, Sighting, codec};
 use baton_shard::Claim;
-use baton_witness::Witness;
 use futures::StreamExt;
 use futures::channel::mpsc;
 use futures::future::AbortHandle;
@@ -19,13 +15,12 @@ use serde::de::DeserializeOwned;
 use super::Cluster;
 use super::shard::Running;
 use crate::trace;
-use crate::world::{Machine, Net, Pid, Store, Verdict, now, sleep, within, world};
+use crate::world::{Machine, Net, Pid, Store, Verdict, now, within, world};
 
 #[derive(Clone)]
 pub struct Server {
     pub pid: Pid,
     inbox: mpsc::UnboundedSender<Input>,
-    witness: Rc<RefCell<Witness>>,
 }
 
 struct Driver {
@@ -38,56 +33,18 @@ struct Driver {
 impl Server {
     pub(super) fn start(cluster: &Cluster, number: usize, drift: u64) -> Server {
         let (inbox, inputs) = mpsc::unbounded();
-        let incarnation = cluster.history.borrow().outages.len() as u64;
-        let witness = Witness::new(WitnessId { server: ShardId(number as u16), incarnation });
-        let (pid, witness) = (Pid::start(Machine::Server(number), drift), Rc::new(witness.into()));
-        let me = Server { pid, inbox, witness };
+        let me = Server { pid: Pid::start(Machine::Server(number), drift), inbox };
         trace!(me.pid.machine(), "STARTED");
         me.tell(Input::Servers(cluster.shards().collect()));
         let driver =
             Driver { cluster: cluster.clone(), number, me: me.clone(), shards: BTreeMap::new() };
         me.pid.detach(driver.run(inputs));
-        if cluster.settings.witnesses {
-            me.pid.detach(me.clone().deposit(witness_tick(cluster.settings.leases)));
-        }
         me
-    }
-
-    async fn deposit(self, interval: Duration) {
-        loop {
-            sleep(self.pid.when(self.pid.now().tick + interval).saturating_sub(now())).await;
-            for (shard, first) in self.witness.borrow_mut().tick() {
-                let (Server { pid, witness, .. }, mut next) = (self.clone(), Some(first));
-                pid.detach(async move {
-                    while let Some(op) = next {
-                        if matches!(op, StoreOp::Put { .. }) {
-                            world().trace.count("witnesses: deposits sent");
-                        }
-                        let result = Store::execute(pid, op).await;
-                        next = witness.borrow_mut().stored(shard, result);
-                    }
-                });
-            }
-        }
     }
 
     /// Resigns its shards, as it does when it is told to stop.
     pub fn leave(&self) {
         self.tell(Input::Leave);
-    }
-
-    /// Hands a message to its witness, as soon as the process runs, and sends the answer back.
-    pub(super) fn testify(
-        &self,
-        message: ToWitness,
-        (there, shard): (Machine, mpsc::UnboundedSender<baton_shard::Input>),
-    ) {
-        let (here, witness) = (self.pid.machine(), self.witness.clone());
-        self.pid.detach(async move {
-            let Some(answer) = witness.borrow_mut().step(message) else { return };
-            let deliver = move || drop(shard.unbounded_send(baton_shard::Input::Witness(answer)));
-            Net::datagram(here, there, Verdict::Pass, deliver);
-        });
     }
 
     fn tell(&self, input: Input) {

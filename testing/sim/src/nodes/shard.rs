@@ -5,9 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use baton_protocol::message::{Reply, ToClient};
 use baton_protocol::store::StoreOp;
-use baton_protocol::witness::LogMark;
 use baton_protocol::{Contact, Level, ShardId};
 use baton_shard::{Config, Effect, Event, Input, LinkId, Shard, Status, Stop};
 use futures::StreamExt;
@@ -29,8 +27,6 @@ pub struct Running {
     pub(super) links: RefCell<BTreeMap<LinkId, LinkEnd>>,
     /// Every client has heard of its successor.
     pub(super) is_shunned: Cell<bool>,
-    /// When its early replies first reached each mark.
-    pub(super) first_shown: Rc<RefCell<BTreeMap<LogMark, Duration>>>,
     core: RefCell<Shard>,
     /// How many more steps go by before its invariants are checked again.
     unchecked_steps: Cell<u64>,
@@ -61,13 +57,6 @@ impl Running {
         trace!(pid.machine(), "s{id} STARTS, succeeding {:?}", config.succeeds);
         let mut core = Shard::new(config);
         core.set_peers((0..cluster.settings.servers as u16).map(ShardId).collect());
-        if cluster.settings.witnesses {
-            let servers = cluster.shards().map(|it| ((), it)).collect();
-            core.use_witnesses(baton_protocol::witness::candidates(
-                servers,
-                ShardId(server as u16),
-            ));
-        }
         let running = Rc::new(Running {
             id,
             server,
@@ -75,7 +64,6 @@ impl Running {
             inbox,
             links: RefCell::default(),
             is_shunned: Cell::new(false),
-            first_shown: Rc::default(),
             core: core.into(),
             unchecked_steps: Cell::new(0),
         });
@@ -170,13 +158,6 @@ impl Running {
                 let links = self.links.borrow();
                 let LinkEnd { client, down, .. } = links.get(&link)?;
                 trace!(machine, "s{shard} -> c{client} {message:?}");
-                if let ToClient::Reply(Reply { early: Some(mark), .. }) = message {
-                    world().trace.count("witnesses: early answers");
-                    let mut first_shown = self.first_shown.borrow_mut();
-                    if first_shown.last_key_value().is_none_or(|(last, _)| *last < mark) {
-                        first_shown.insert(mark, now());
-                    }
-                }
                 let verdict = world().rules.judge(Traffic::Down {
                     client: *client,
                     shard,
@@ -195,15 +176,6 @@ impl Running {
                     let deliver = move || host.tell(Input::Peer { from: shard, message });
                     Net::datagram(machine, there, verdict.clone(), deliver);
                 }
-            }
-            Effect::Witness { to, message } => {
-                let there = Machine::Server(to.0.into());
-                trace!(machine, "s{shard} -> witness {to} {message:?}");
-                let traffic = Traffic::ToWitness { by: machine, to: there, message: &message };
-                let (cluster, inbox) = (cluster.clone(), self.inbox.clone());
-                Net::datagram(machine, there, world().rules.judge(traffic), move || {
-                    cluster.server(to.0.into()).inspect(|it| it.testify(message, (machine, inbox)));
-                });
             }
             Effect::Store { ticket, op } => {
                 if let StoreOp::Put { key, body, .. } = &op {
@@ -271,10 +243,8 @@ impl Running {
                 cluster.break_links_to_predecessors(self, *term);
                 if *term > 1 { "shard: takeovers and restarts" } else { "shard: first starts" }
             }
-            Event::TailRecovered { .. } => "witnesses: tails recovered",
-            Event::FencedBlind { kept } => {
-                cluster.history.borrow_mut().blind_fences.push((now(), self.id, *kept));
-                "witnesses: blind fences"
+            Event::TailRecovered { .. } | Event::FencedBlind { .. } => {
+                unreachable!("no log names witnesses")
             }
             Event::MoveDropped { .. } => "move: dropped before the export",
             Event::Exported { .. } => "move: exported",

@@ -142,7 +142,6 @@ impl Chase {
         let rule = Rule::new(move |traffic| {
             let world = world();
             let share = match traffic {
-                Traffic::ToWitness { .. } => return Verdict::Pass,
                 Traffic::Down { .. } => down,
                 Traffic::Up { .. } => up,
                 Traffic::Peer { .. } => peer,

@@ -40,7 +40,7 @@ fn tiny_limits(cell: u64) -> Limits {
     }
 }
 
-fn settings(buffer_names: bool) -> Settings {
+fn settings(unpacks: bool) -> Settings {
     let dice = &world().dice;
     // The larger cells cross stripes, and outgrow a layout's or a listing's budget.
     let cell = dice.weighted(&[(8, 40), (3000, 4), (25_000, 1)]);
@@ -56,9 +56,8 @@ fn settings(buffer_names: bool) -> Settings {
         rumour: dice.pick(&[ms(10), ms(400), ms(400), secs(4)]),
         mounts: dice.pick(&[0.0, 0.5]),
         cell,
-        buffer_names,
+        unpacks,
         copies_trees: false,
-        witnesses: world().seed % 2 == 1,
         squashed: false,
         is_strained: false,
         hedges: !world().seed.is_multiple_of(3),
@@ -79,38 +78,38 @@ fn fair_weather() -> Weather {
     Weather { delay, spiky: dice.pick(&[0.0, 0.0, 0.02, 0.2]), spike: ms(40), lossy: 0.0 }
 }
 
-/// With `buffer_names`, clients buffer creates and attributes, and unpack small trees.
-pub async fn run(buffer_names: bool) {
-    run_with(buffer_names, Mode::Plain).await;
+/// With `unpacks`, programs also unpack small trees.
+pub async fn run(unpacks: bool) {
+    run_with(unpacks, Mode::Plain).await;
 }
 
-/// Clients may not act as root, so shards judge every change. Every other pair of seeds buffers names.
+/// Clients may not act as root, so shards judge every change. Every other pair of seeds unpacks trees.
 pub async fn run_squashed() {
     run_with(world().seed % 4 >= 2, Mode::Squashed).await;
 }
 
 /// Links grow thin, and single logs and pages stall. In half of the seeds clients are squashed, and in
-/// half of those their three credentials have tiny shares. Every other pair of seeds buffers names.
+/// half of those their three credentials have tiny shares. Every other pair of seeds unpacks trees.
 pub async fn run_strained() {
     run_with(world().seed % 4 >= 2, Mode::Strained).await;
 }
 
-/// Clients have no keys to the store. Every other pair of seeds buffers names.
+/// Clients have no keys to the store. Every other pair of seeds unpacks trees.
 pub async fn run_through_gateways() {
     run_with(world().seed % 4 >= 2, Mode::Gateways).await;
 }
 
-/// The store is at first slower than a lease. Every other pair of seeds buffers names.
+/// The store is at first slower than a lease. Every other pair of seeds unpacks trees.
 pub async fn run_on_a_slow_store() {
     run_with(world().seed % 4 >= 2, Mode::SlowStore).await;
 }
 
-/// The farm works in a volume with quotas. Every other pair of seeds buffers names.
+/// The farm works in a volume with quotas. Every other pair of seeds unpacks trees.
 pub async fn run_in_volumes() {
     run_with(world().seed % 4 >= 2, Mode::Volumes).await;
 }
 
-/// The farm works in a volume with snapshots. Every other pair of seeds buffers names, and a few are
+/// The farm works in a volume with snapshots. Every other pair of seeds unpacks trees, and a few are
 /// strained or have a slow store.
 pub async fn run_with_snapshots() {
     run_with(world().seed % 4 >= 2, Mode::Snapshots).await;
@@ -121,12 +120,12 @@ pub async fn run_with_snapshots_through_gateways() {
     run_with(world().seed % 4 >= 2, Mode::SnapshotsThroughGateways).await;
 }
 
-/// Clients also buffer renames and unlinks.
+/// Programs also copy and empty directories.
 pub async fn run_with_trees() {
     run_with(true, Mode::Trees).await;
 }
 
-/// The cluster goes through every level in mid-run. Every other pair of seeds buffers names, renames and unlinks.
+/// The cluster goes through every level in mid-run. Every other pair of seeds unpacks, copies and empties directories.
 pub async fn run_through_the_levels() {
     run_with(world().seed % 4 >= 2, Mode::Levels).await;
 }
@@ -145,13 +144,13 @@ enum Mode {
     Levels,
 }
 
-async fn run_with(buffer_names: bool, mode: Mode) {
+async fn run_with(unpacks: bool, mode: Mode) {
     let world = world();
     let is_strained = mode == Mode::Strained || mode == Mode::Snapshots && world.seed % 24 < 4;
     world.limit_steps(STEPS_MAX);
     let (dice, squashed) =
         (&world.dice, mode == Mode::Squashed || is_strained && world.seed % 8 >= 4);
-    let mut settings = Settings { squashed, is_strained, ..settings(buffer_names) };
+    let mut settings = Settings { squashed, is_strained, ..settings(unpacks) };
     if is_strained && squashed && dice.chance(0.5) {
         settings.limits = Limits { waiting_bytes: 32 << 10, records: 400, ..settings.limits };
     }
@@ -159,7 +158,7 @@ async fn run_with(buffer_names: bool, mode: Mode) {
     if matches!(mode, Mode::Volumes | Mode::Snapshots | Mode::SnapshotsThroughGateways) {
         settings.upgraded_at = Duration::ZERO;
     } else if mode == Mode::Levels {
-        settings.copies_trees = buffer_names;
+        settings.copies_trees = unpacks;
         settings.upgraded_at = ms(1) + dice.up_to(secs(5));
         settings.level_lasts = dice.spread(ms(300), secs(5));
     }
@@ -167,8 +166,7 @@ async fn run_with(buffer_names: bool, mode: Mode) {
     world.store.weather.set(fair_weather());
     world.store.etags.set(dice.chance(0.3));
 
-    let is_chase =
-        dice.chance(0.3) && !buffer_names && matches!(mode, Mode::Plain | Mode::Squashed);
+    let is_chase = dice.chance(0.3) && !unpacks && matches!(mode, Mode::Plain | Mode::Squashed);
     let cluster = Cluster::start(if is_chase { chase::adapt(settings) } else { settings });
     let (net, store) = (world.net.weather.get(), world.store.weather.get());
     trace!(Machine::Director, "{:?}, network {net:?}, store {store:?}", cluster.settings);

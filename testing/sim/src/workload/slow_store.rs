@@ -45,12 +45,7 @@ async fn strike(cluster: &Cluster) {
         _ => {
             let ways =
                 both_ways(Machine::Server(number), cluster.servers().chain([Machine::Store]));
-            cluster.cut_off_server(
-                "fault: server left with its clients",
-                Victim::Service,
-                number,
-                ways,
-            )
+            cluster.cut("fault: server left with its clients", Victim::Service, ways)
         }
     };
     fault.lasting(dice.spread(secs(1), secs(20))).await;

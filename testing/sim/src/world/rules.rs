@@ -10,7 +10,6 @@ use std::task::{Poll, Waker};
 use baton_protocol::ShardId;
 use baton_protocol::message::{ToClient, ToShard};
 use baton_protocol::store::{StoreOp, StoreResult};
-use baton_protocol::witness::ToWitness;
 
 use super::{Machine, world};
 
@@ -20,7 +19,6 @@ pub enum Traffic<'a> {
     Up { client: usize, shard: ShardId, message: &'a ToShard },
     Down { client: usize, shard: ShardId, message: &'a ToClient },
     Peer { from: ShardId, to: ShardId },
-    ToWitness { by: Machine, to: Machine, message: &'a ToWitness },
     Store { by: Machine, op: &'a StoreOp },
     Stored { by: Machine, op: &'a StoreOp, result: &'a StoreResult },
 }

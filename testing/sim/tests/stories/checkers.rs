@@ -4,16 +4,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use baton_client::{Error, RenameMode};
-use baton_protocol::witness::LogMark;
-use baton_protocol::{
-    Entry, Id, Ino, Kind, Lock, LockKind, LockMode, NewInode, Op, ShardId, Timestamp,
-};
+use baton_protocol::{Entry, Id, Ino, Kind, Lock, LockKind, LockMode, Timestamp};
 use baton_sim::check;
-use baton_sim::history::{
-    Ask, Attr, Call, Cell, EarlyAnswer, History, NEVER, Told, Trouble, Victim,
-};
+use baton_sim::history::{Ask, Attr, Call, Cell, History, NEVER, Told, Trouble, Victim};
 use baton_sim::nodes::name;
-use baton_sim::world::{ms, secs};
+use baton_sim::world::secs;
 
 fn file() -> Id {
     Id::ROOT.file(Ino(2))
@@ -51,7 +46,6 @@ fn history(calls: impl IntoIterator<Item = (usize, Ask, Told)>) -> History {
     let calls = [create(Id::ROOT, "file", file())].into_iter().chain(calls).zip(0u64..);
     let call = |((client, ask, told), at)| Call {
         generation: 0,
-        is_buffered: false,
         client,
         ask,
         told,
@@ -234,102 +228,53 @@ fn a_change_with_an_unknown_outcome_is_made_by_the_time_that_the_store_recovers_
     }
 }
 
-/// Client 0 makes `kept` and `lost`, and both are answered early. Three servers are lost, and the
-/// fence keeps only the first. The `later` calls come once all caches have lapsed.
-fn after_a_blind_fence(
-    earlier: (usize, Ask, Told),
-    later: impl IntoIterator<Item = (usize, Ask, Told)>,
-) -> History {
-    let made = [("kept", 3), ("lost", 4)];
-    let creates = made.map(|(text, ino)| create(Id::ROOT, text, Id::ROOT.file(Ino(ino))));
-    let pause = vec![lookup(2, "file", Some(file())); 2];
-    let mut history = history(creates.into_iter().chain([earlier]).chain(pause).chain(later));
-    let mark = |lsn| LogMark { term: 1, lsn };
-    for (lsn, (text, _)) in (1..).zip(made) {
-        let (new, at) = (NewInode::default(), secs(2 * lsn) + ms(500));
-        let change = Some(Op::Create { dir: Id::ROOT, name: name(text), new, write: false });
-        let (client, shard, server, mark) = (0, ShardId(0), 0, mark(lsn));
-        history.early_answers.push(EarlyAnswer {
-            client,
-            shard,
-            server,
-            mark,
-            change,
-            sent: at,
-            at,
-        });
-    }
-    history.outages.extend((0..3).map(|server| (server, secs(5)..secs(8))));
-    history.blind_fences.push((secs(8), ShardId(0), mark(1)));
-    history
-}
-
 #[test]
-fn a_blind_fence_excuses_exactly_the_answers_after_it() {
-    let [kept, lost] = [3, 4].map(|ino| Some(Id::ROOT.file(Ino(ino))));
-    let seen = || lookup(0, "lost", lost);
-    let rightly = [lookup(0, "kept", kept), lookup(0, "lost", None)];
-    check::all(&after_a_blind_fence(seen(), rightly)).unwrap();
-    for wrongly in [lookup(1, "kept", None), lookup(1, "file", None), seen()] {
-        is_caught(&after_a_blind_fence(seen(), [wrongly]), "no order");
-    }
-    is_caught(&after_a_blind_fence(lookup(0, "lost", None), []), "no order");
-    is_caught(&after_a_blind_fence(seen(), [write(1, 1), read(2, 0)]), "stale read");
-    is_caught(&after_a_blind_fence(sync(0, Told::Done), []), "hid a lost answer");
-    is_caught(&after_a_blind_fence(seen(), [(0, Ask::SyncAll, Told::Done)]), "hid a lost answer");
-}
-
-#[test]
-fn a_buffered_rename_vouches_for_its_file_unless_it_is_lost_too() {
-    let ending_as = |text, is_buffered| {
+fn a_rename_of_a_writer_that_dies_stays_and_vouches_for_its_file() {
+    let ending_as = |text| {
         let (from, to) = ((Id::ROOT, name("file")), (Id::ROOT, name("published")));
         let entry = Entry { id: file(), ino: Ino(2), kind: Kind::File };
-        let mut history = with_dead_writer(history([
+        with_dead_writer(history([
             write(1, 1),
             write(1, 2),
             (1, Ask::Rename { from, to, mode: RenameMode::Replace }, Told::Done),
             read(2, 1),
             stat(1, 5),
             (2, Ask::List { dir: Id::ROOT }, Told::Names(vec![(name(text), entry)])),
-        ]));
-        (history.calls[3].is_buffered, history.names_at_risk) = (is_buffered, true);
-        history
+        ]))
     };
-    check::all(&ending_as("file", true)).unwrap();
-    is_caught(&ending_as("published", true), "durable");
-    check::all(&ending_as("file", false)).unwrap_err();
+    is_caught(&ending_as("published"), "durable");
+    check::all(&ending_as("file")).unwrap_err();
 }
 
-/// Client 1 buffers a create, and is in trouble during `silence`.
-fn after_a_buffered_create(
+/// Client 1 creates a file, and is in trouble during `silence`.
+fn after_a_create(
     silence: Range<Duration>,
     calls: impl IntoIterator<Item = (usize, Ask, Told)>,
 ) -> History {
     let (_, ask, told) = create(Id::ROOT, "new", Id::ROOT.file(Ino(3)));
     let mut history = history([(1, ask, told)].into_iter().chain(calls));
-    (history.calls[1].is_buffered, history.names_at_risk) = (true, true);
     history.troubles.push(Trouble { victim: Victim::Client(1), during: silence });
     history
 }
 
 #[test]
-fn a_buffered_create_may_be_missed_only_in_silence_and_lost_only_with_the_lease() {
+fn neither_silence_nor_expiry_excuses_a_create_that_is_missed() {
     let missed =
         |client| (client, Ask::Lookup { dir: Id::ROOT, name: name("new") }, Told::Entry(None));
     let rival = || create(Id::ROOT, "new", Id::ROOT.file(Ino(4)));
     let (brief, for_good) = (|| secs(3)..secs(6), || secs(3)..NEVER);
     let late_rival = |silence, calls: Vec<_>| {
-        let mut history = after_a_buffered_create(silence, calls.into_iter().chain([rival()]));
+        let mut history = after_a_create(silence, calls.into_iter().chain([rival()]));
         history.calls.last_mut().unwrap().end = secs(25);
         history
     };
 
-    check::all(&after_a_buffered_create(brief(), [missed(2)])).unwrap();
-    is_caught(&after_a_buffered_create(brief(), [missed(1)]), "no order");
-    is_caught(&after_a_buffered_create(secs(10)..NEVER, [missed(2)]), "no order");
+    is_caught(&after_a_create(brief(), [missed(2)]), "no order");
+    is_caught(&after_a_create(brief(), [missed(1)]), "no order");
+    is_caught(&after_a_create(secs(10)..NEVER, [missed(2)]), "no order");
 
-    check::all(&late_rival(for_good(), vec![])).unwrap();
+    is_caught(&late_rival(for_good(), vec![]), "no order");
     is_caught(&late_rival(brief(), vec![]), "no order");
-    is_caught(&after_a_buffered_create(for_good(), [rival()]), "no order");
+    is_caught(&after_a_create(for_good(), [rival()]), "no order");
     is_caught(&late_rival(for_good(), vec![(1, Ask::SyncAll, Told::Done)]), "no order");
 }

@@ -280,7 +280,6 @@ fn a_writer_or_the_collector_dies_at_every_step_of_a_collection() {
                 let (cluster, target, mut steps) = (stage.cluster.clone(), victim.clone(), 0);
                 let blow = Rule::watch(move |traffic| {
                     let by = match traffic {
-                        Traffic::ToWitness { by, .. } => by,
                         Traffic::Up { client, .. } | Traffic::Down { client, .. } => {
                             Machine::Client(client)
                         }

@@ -289,8 +289,7 @@ fn a_renewal_that_a_deposed_owner_has_confirmed_does_not_outlast_the_hold_at_its
         let (server, before) = (stage.server_of(B), renewed.get());
         let others = stage.cluster.servers().chain([Machine::Store]);
         let pairs = both_ways(Machine::Server(server), others);
-        let rack =
-            stage.cluster.cut_off_server("fault: rack cut off", Victim::Service, server, pairs);
+        let rack = stage.cluster.cut("fault: rack cut off", Victim::Service, pairs);
         while renewed.get() == before {
             sleep(ms(1)).await;
         }
@@ -503,7 +502,7 @@ fn a_size_that_the_low_level_stat_has_shown_does_not_go_back() {
         file.write(0..8).await.unwrap();
         let shown = writer.client.stat(stage.file).await.unwrap().value.size;
         assert!(shown > before);
-        stage.cluster.pause_client(&writer).heal_after(WRITE_LEASE * 3 / 4);
+        stage.cluster.kill_client(&writer);
         let later = stage.operator.client.stat(stage.file).await.unwrap().value.size;
         assert!(later >= shown, "one stat showed {shown} bytes, and a later stat showed {later}");
     });

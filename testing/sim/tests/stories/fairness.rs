@@ -123,7 +123,7 @@ fn reads_that_wait_for_a_slow_writer_keep_no_other_read_out() {
 }
 
 #[test]
-fn a_change_across_shards_that_waits_for_a_dead_client_s_directory_hides_nothing_meanwhile() {
+fn a_change_across_shards_in_a_dead_client_s_directory_neither_waits_nor_hides_anything() {
     for change in ["rename", "exchange", "link", "unlink", "rmdir"] {
         tell_once(0, Settings::default(), async move |stage| {
             let (changer, writer) = (stage.cluster.client(), stage.cluster.client());
@@ -131,7 +131,7 @@ fn a_change_across_shards_that_waits_for_a_dead_client_s_directory_hides_nothing
             // The dead client's directory has a higher id than the shot, so it is prepared last.
             let far = changer.create(Id::ROOT, &name("far"), Kind::Directory).await.unwrap().id;
             let home = if change == "rmdir" { stage.shot } else { far };
-            let dead = stage.cluster.client_with(0, |options| options.buffer_names = true);
+            let dead = stage.cluster.client();
             let dir = dead.create(home, &name("theirs"), Kind::Directory).await.unwrap().id;
             assert!(stage.file < dir || change == "rmdir");
             stage.operator.client.move_dir(dir, B).await.unwrap();
@@ -141,7 +141,6 @@ fn a_change_across_shards_that_waits_for_a_dead_client_s_directory_hides_nothing
                 _ => {}
             }
             dead.client.wait_for_owners_log(dir).await.unwrap();
-            assert!(dead.client.has_delegation(dir), "{change}");
             stage.cluster.kill_client(&dead);
             sleep(READ_LEASE).await;
 
@@ -163,7 +162,7 @@ fn a_change_across_shards_that_waits_for_a_dead_client_s_directory_hides_nothing
                 is_never_held_up(&writer, stage.file).await;
             };
             let (waited, ()) = join(changing, others).await;
-            assert!(waited > WRITE_LEASE / 2, "{change} did not wait for the dead client");
+            assert!(waited < ONE_LEASE, "{change} waited for the dead client");
         });
     }
 }

@@ -513,47 +513,25 @@ fn a_kept_write_back_is_not_passed_by_another_writer_of_the_file() {
 }
 
 #[test]
-fn buffered_creates_are_made_though_the_store_is_full_and_later_ones_fail() {
-    tell(async |stage| {
-        let tar = stage.cluster.client_with(0, |options| options.buffer_names = true);
-        let dir = tar.create(stage.shot, &name("unpacked"), Kind::Directory).await.unwrap().id;
-        let full = stage.cluster.fill_store(Room::OnlyToDelete);
-        sleep(ms(200)).await;
-        let mut made = 0;
-        while tar.create(dir, &name(&format!("f{made}")), Kind::File).await.is_ok() {
-            made += 1;
-        }
-        assert!((1..200).contains(&made), "{made}");
-        assert_eq!(
-            (tar.sync_all().await, stage.operator.list(dir).await.unwrap().len()),
-            (Ok(()), made)
-        );
-        full.heal();
-    });
-}
-
-#[test]
 fn every_call_fails_in_time_once_the_store_has_no_room_for_the_log() {
-    for witnesses in [false, true] {
-        tell_with(Settings { witnesses, ..Settings::default() }, async |stage| {
-            let (writer, file) = stage.writer();
-            let (other, theirs) = stage.writer();
-            let stamp = file.write(0..1).await.unwrap();
-            let full = stage.cluster.fill_store(Room::None);
-            drop(in_time(other.create(stage.anchors[1], &name("early"), Kind::File)).await);
-            drop(in_time(other.sync_all()).await);
-            for _ in 0..2 {
-                assert_eq!(in_time(file.sync()).await, Err(Error::StoreFull));
-                assert!(in_time(theirs.read(0..1)).await.is_err());
-                assert!(in_time(theirs.lock(LOCK, false)).await.is_err());
-                assert!(in_time(writer.unlink(stage.shot, &name("file"))).await.is_err());
-                sleep(WRITE_LEASE).await;
-            }
-            full.heal();
-            sleep(READ_LEASE).await;
-            assert_eq!((file.sync().await, theirs.read(0..1).await), (Ok(()), Ok(vec![stamp])));
-        });
-    }
+    tell(async |stage| {
+        let (writer, file) = stage.writer();
+        let (other, theirs) = stage.writer();
+        let stamp = file.write(0..1).await.unwrap();
+        let full = stage.cluster.fill_store(Room::None);
+        drop(in_time(other.create(stage.anchors[1], &name("early"), Kind::File)).await);
+        drop(in_time(other.sync_all()).await);
+        for _ in 0..2 {
+            assert_eq!(in_time(file.sync()).await, Err(Error::StoreFull));
+            assert!(in_time(theirs.read(0..1)).await.is_err());
+            assert!(in_time(theirs.lock(LOCK, false)).await.is_err());
+            assert!(in_time(writer.unlink(stage.shot, &name("file"))).await.is_err());
+            sleep(WRITE_LEASE).await;
+        }
+        full.heal();
+        sleep(READ_LEASE).await;
+        assert_eq!((file.sync().await, theirs.read(0..1).await), (Ok(()), Ok(vec![stamp])));
+    });
 }
 
 #[test]

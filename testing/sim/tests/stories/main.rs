@@ -2,12 +2,12 @@
 //!
 //! Every story ends with the same audit as a random run, so it need only bring the race about.
 
+mod answers;
 mod checkers;
 mod crashes;
 mod crowds;
 mod deafness;
 mod defences;
-mod delegations;
 mod expiry;
 mod fairness;
 mod gateways;
@@ -28,4 +28,3 @@ mod takeovers;
 mod traps;
 mod turns;
 mod volumes;
-mod witnesses;

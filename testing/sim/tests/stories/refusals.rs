@@ -9,7 +9,7 @@ use baton_protocol::sabotage::Defence;
 use baton_protocol::store::StoreOp;
 use baton_protocol::{Id, Kind, Timestamp};
 use baton_shard::Input;
-use baton_sim::faults::{Fault, both_ways};
+use baton_sim::faults::both_ways;
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Actor, Settings, name};
 use baton_sim::world::{
@@ -131,31 +131,26 @@ async fn look_around(stage: &Stage, reader: &Actor) {
 
 #[test]
 fn reads_go_on_past_changes_that_are_not_stored() {
-    for witnesses in [false, true] {
-        tell_with(Settings { witnesses, ..Settings::default() }, async move |stage| {
-            let maker = stage.bystander().await;
-            let reader = stage.cluster.client_with(0, |options| options.dirsync = true);
-            maker.utimens(stage.file, Timestamp(1)).await.unwrap();
-            let full = stage.cluster.fill_store(Room::None);
-            // Nothing after a move is answered early.
-            let mover = stage.cluster.client();
-            let anchor = stage.anchors[1];
-            drop(mover.spawn(async move |it| it.client.move_dir(anchor, B).await));
-            sleep(ms(50)).await;
-            let (shot, file) = (stage.shot, stage.file);
-            drop(maker.spawn(async move |it| it.create(shot, &name("new"), Kind::Directory).await));
-            drop(maker.spawn(async move |it| it.truncate(file, 1).await));
-            sleep(ms(50)).await;
-            reader.stat(shot).await.unwrap();
-            assert_eq!(reader.list(shot).await.unwrap().len(), 1);
-            if !witnesses {
-                look_around(&stage, &reader).await;
-            }
-            full.heal();
-            sleep(READ_LEASE).await;
-            assert_eq!(reader.list(shot).await.unwrap().len(), 2, "the stored state was cached");
-        });
-    }
+    tell(async |stage| {
+        let maker = stage.bystander().await;
+        let reader = stage.cluster.client();
+        maker.utimens(stage.file, Timestamp(1)).await.unwrap();
+        let full = stage.cluster.fill_store(Room::None);
+        let mover = stage.cluster.client();
+        let anchor = stage.anchors[1];
+        drop(mover.spawn(async move |it| it.client.move_dir(anchor, B).await));
+        sleep(ms(50)).await;
+        let (shot, file) = (stage.shot, stage.file);
+        drop(maker.spawn(async move |it| it.create(shot, &name("new"), Kind::Directory).await));
+        drop(maker.spawn(async move |it| it.truncate(file, 1).await));
+        sleep(ms(50)).await;
+        reader.stat(shot).await.unwrap();
+        assert_eq!(reader.list(shot).await.unwrap().len(), 1);
+        look_around(&stage, &reader).await;
+        full.heal();
+        sleep(READ_LEASE).await;
+        assert_eq!(reader.list(shot).await.unwrap().len(), 2, "the stored state was cached");
+    });
 }
 
 fn is_append_of(shard: &'static str) -> impl Fn(Traffic) -> bool {
@@ -272,8 +267,8 @@ fn a_writer_whose_flush_has_met_a_stopped_move_is_not_taken_for_silent() {
 }
 
 #[test]
-fn names_that_exist_are_found_beside_creates_that_are_kept() {
-    tell_with(Settings { buffer_names: true, ..Settings::default() }, async |stage| {
+fn names_that_exist_are_found_beside_a_create_that_the_store_refuses() {
+    tell(async |stage| {
         let maker = stage.cluster.client();
         let dir = maker.create(stage.shot, &name("frames"), Kind::Directory).await.unwrap().id;
         maker
@@ -282,9 +277,9 @@ fn names_that_exist_are_found_beside_creates_that_are_kept() {
             .and(maker.client.wait_for_owners_log(dir).await)
             .unwrap();
         let full = stage.cluster.fill_store(Room::None);
-        maker.create(dir, &name("new"), Kind::File).await.unwrap();
+        maker.create(dir, &name("new"), Kind::File).await.unwrap_err();
         assert!(stage.operator.lookup(dir, &name("old")).await.unwrap().is_some());
-        assert_eq!(failure_of(stage.operator.lookup(dir, &name("new"))).await, Error::StoreFull);
+        assert_eq!(stage.operator.lookup(dir, &name("new")).await, Ok(None));
         full.heal();
     });
 }
@@ -351,58 +346,6 @@ fn a_refusal_that_is_known_is_not_waited_for_again() {
             let took = took.await;
             assert!(took < READ_LEASE / 4, "{took:?}");
             refusing.heal();
-        });
-    }
-}
-
-#[test]
-fn a_client_that_wants_no_early_answers_is_shown_nothing_that_is_not_stored() {
-    tell_with(Settings { witnesses: true, ..Settings::default() }, async |stage| {
-        let (maker, shot) = (stage.bystander().await, stage.shot);
-        let reader = stage.cluster.client_with(0, |options| options.write_through = true);
-        let take = maker.create(shot, &name("take"), Kind::Directory).await.unwrap().id;
-        let note = maker.create(shot, &name("note"), Kind::File).await.unwrap().id;
-        sleep(2 * READ_LEASE).await;
-        let full = stage.cluster.fill_store(Room::None);
-        maker.create(shot, &name("new"), Kind::File).await.unwrap();
-        maker.chgrp(take).await.and(maker.chgrp(note).await).unwrap();
-
-        failure_of(reader.lookup(shot, &name("new"))).await;
-        failure_of(reader.list(shot)).await;
-        failure_of(reader.stat(take)).await;
-        failure_of(reader.stat(note)).await;
-        failure_of(reader.stat(shot)).await;
-        reader.lookup(shot, &name("file")).await.unwrap();
-        reader.open(stage.file, Access::Read).read(0..4).await.unwrap();
-        assert!(stage.operator.lookup(shot, &name("new")).await.unwrap().is_some());
-        full.heal();
-    });
-}
-
-#[test]
-fn such_a_client_is_not_shown_a_directorys_early_times_and_so_has_no_loss_to_report() {
-    for looks in [false, true] {
-        tell_with(Settings { witnesses: true, ..Settings::default() }, async move |stage| {
-            let (maker, shot) = (stage.bystander().await, stage.shot);
-            let reader = stage.cluster.client_with(0, |options| options.write_through = true);
-            let file = reader.open(stage.file, Access::Read);
-            sleep(2 * READ_LEASE).await;
-            let full = stage.cluster.fill_store(Room::None);
-            maker.create(shot, &name("new"), Kind::File).await.unwrap();
-            sleep(READ_LEASE).await;
-            file.read(0..4).await.unwrap();
-            if looks {
-                failure_of(reader.stat(shot)).await;
-                reader.client.let_others_catch_up(stage.file).await.unwrap();
-            }
-            let servers = 0..stage.cluster.servers().count();
-            let deaths = Fault::all(servers.map(|server| stage.cluster.kill_server(server)));
-            // An append that is on its way must not find room.
-            sleep(ms(100)).await;
-            Fault::all([full, deaths]).heal();
-            sleep(4 * READ_LEASE).await;
-            assert_eq!(reader.lookup(shot, &name("new")).await, Ok(None));
-            assert_eq!(file.sync().await, Ok(()));
         });
     }
 }

@@ -1,4 +1,4 @@
-//! Campaigns of random runs. Even seeds run with the default options, and odd seeds with witnesses.
+//! Campaigns of random runs.
 
 use baton_sim::campaign::Campaign;
 use baton_sim::workload;
@@ -30,8 +30,6 @@ fn random_runs_keep_every_promise_and_reach_the_rare_paths() {
         "shard: pages split",
         "transaction: aborted",
         "transaction: committed",
-        "witnesses: blind fences",
-        "witnesses: tails recovered",
     ];
     for path in rare {
         assert!(campaign.counts.get(path).is_some_and(|count| *count > 0), "never reached: {path}");
@@ -61,13 +59,12 @@ fn a_seed_replays_exactly_whether_or_not_it_is_traced() {
 }
 
 #[test]
-fn random_runs_with_buffered_names_keep_every_promise() {
+fn random_runs_that_unpack_trees_keep_every_promise() {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
     let campaign = Campaign::run(0..400, threads, true, |_, _| {});
-    assert!(campaign.counts.contains_key("lease: buffered creates lost"));
     if let Some((seed, why)) = campaign.failures.first_key_value() {
         panic!(
-            "seed {seed}: {why}\nFor its trace: cargo run -p baton-sim -- --buffer-names --trace {seed}"
+            "seed {seed}: {why}\nFor its trace: cargo run -p baton-sim -- --unpacks --trace {seed}"
         );
     }
 }

@@ -20,7 +20,7 @@ use futures::future::{join, join_all, join3};
 use crate::stage::*;
 
 fn eager() -> Settings {
-    Settings { buffer_names: true, witnesses: true, inline_bytes: 0, ..Settings::default() }
+    Settings { inline_bytes: 0, ..Settings::default() }
 }
 
 /// A volume, and a directory of it on each of two other shards.
@@ -426,12 +426,11 @@ fn a_snapshot_says_that_a_silent_writer_has_not_flushed() {
 }
 
 #[test]
-fn a_snapshot_waits_for_a_silent_writer_that_has_shown_its_size() {
-    tell(async |stage| {
+fn a_snapshot_waits_for_a_silent_mount_with_buffered_writes() {
+    tell_with(baton_sim::nodes::Settings { mounts: 1.0, ..Default::default() }, async |stage| {
         let ((album, [dir, _]), client) = (spread_volume(&stage).await, stage.cluster.client());
         let file = client.create_open(dir, &name("frame")).await.unwrap();
         file.write(0..5).await.unwrap();
-        assert_eq!(file.stat().await.unwrap().size, 5);
         stage.cluster.pause_client(&client).heal_after(2 * READ_LEASE);
         let (snapshot, picture) = take_and_look(&stage, &album).await;
         assert_eq!((snapshot.unflushed, picture.0[&file.id].cells.len()), (0, 5));

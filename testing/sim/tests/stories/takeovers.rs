@@ -280,9 +280,9 @@ fn a_writer_keeps_its_writes_however_slow_the_appends_are() {
 /// writes. These clients' appends overlap, so the shard serves all the while.
 #[test]
 fn a_new_hold_outlasts_the_wait_for_its_answer() {
-    for (buffer_names, writes) in [(true, 2100), (false, 2400)] {
+    for writes in [2100, 2400] {
         let leases = Leases { read: secs(1), write: secs(6) };
-        tell_with(Settings { buffer_names, leases, ..Settings::default() }, async move |stage| {
+        tell_with(Settings { leases, ..Settings::default() }, async move |stage| {
             let slow = stage.cluster.slow_store(ms(writes), ms(writes / 2));
             let render = async |number: u32| {
                 sleep(ms(6 * writes) + ms(450) * number).await;

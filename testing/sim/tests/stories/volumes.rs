@@ -9,7 +9,7 @@ use baton_protocol::{Error as Refusal, Id, Kind, ShardId};
 use baton_shard::Effect;
 use baton_sim::campaign::Campaign;
 use baton_sim::history::NEVER;
-use baton_sim::nodes::{Settings, name};
+use baton_sim::nodes::name;
 use baton_sim::workload;
 use baton_sim::world::{now, secs, sleep};
 
@@ -17,10 +17,6 @@ use crate::stage::*;
 
 const OVER: Option<Error> = Some(Error::Refused(Refusal::OverQuota));
 const CELL: u64 = 8;
-
-fn eager() -> Settings {
-    Settings { buffer_names: true, witnesses: true, ..Settings::default() }
-}
 
 /// A volume, and a directory of it on each of two other shards.
 async fn spread_volume(stage: &Stage) -> (Id, [Id; 2]) {
@@ -58,7 +54,7 @@ fn random_runs_in_volumes_keep_every_promise_and_count_exactly() {
 #[test]
 fn one_client_fills_a_quota_exactly_across_shards_and_room_made_at_one_is_at_once_free_at_another()
 {
-    tell_with(eager(), async |stage| {
+    tell(async |stage| {
         let ((show, dirs), client) = (spread_volume(&stage).await, stage.cluster.client());
         limit(&stage, show, Some(120 * CELL), Some(2 + 60)).await;
         for number in 0..60 {
@@ -83,12 +79,13 @@ fn one_client_fills_a_quota_exactly_across_shards_and_room_made_at_one_is_at_onc
 
 #[test]
 fn what_was_buffered_before_a_quota_fell_is_stored_and_no_more_is_accepted() {
-    tell_with(eager(), async |stage| {
+    tell(async |stage| {
         let ((show, [dir, _]), client) = (spread_volume(&stage).await, stage.cluster.client());
         let own = client.create(dir, &name("own"), Kind::Directory).await.unwrap().id;
-        limit(&stage, show, Some(CELL), Some(1)).await;
         let file = client.create_open(own, &name("buffered")).await.unwrap();
         let stamp = file.write(0..50).await.unwrap();
+        limit(&stage, show, Some(CELL), Some(1)).await;
+        assert!(client.client.is_dirty(file.id));
         file.sync().await.unwrap();
         assert_eq!(file.append(1).await.err(), OVER);
         assert_eq!(client.create(own, &name("next"), Kind::File).await.err(), OVER);
@@ -117,7 +114,7 @@ fn a_removed_file_counts_for_as_long_as_it_is_written() {
 
 #[test]
 fn a_full_volume_stays_full_through_the_takeover_of_any_shard() {
-    tell_with(eager(), async |stage| {
+    tell(async |stage| {
         let ((show, dirs), client) = (spread_volume(&stage).await, stage.cluster.client());
         client.create(dirs[0], &name("only"), Kind::File).await.unwrap();
         limit(&stage, show, None, Some(3)).await;

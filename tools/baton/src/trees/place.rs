@@ -34,12 +34,8 @@ impl Place {
             true => RealHost::through(dialer.clone()).await?,
             false => RealHost::keyless(dialer.clone()),
         };
-        let options = Options {
-            name: AdminClient::NAME.into(),
-            cached_facts: 20_000,
-            buffer_names: false,
-            ..Options::default()
-        };
+        let options =
+            Options { name: AdminClient::NAME.into(), cached_facts: 20_000, ..Options::default() };
         Ok(Place { dialer, client: Client::new(host, options), object })
     }
 

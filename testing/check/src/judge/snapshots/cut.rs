@@ -73,13 +73,10 @@ impl<'c, 'h> Changes<'c, 'h> {
                 _ => {}
             }
         }
-        let mut lives = case.group(|call| match *call {
+        let lives = case.group(|call| match *call {
             Call::Open(File::Frame(frame)) | Call::Advance(frame, _) => Some(frame),
             _ => None,
         });
-        // After an early answer has been lost, the later steps leave other names than those of a life.
-        let is_undone = |step: &&Op| matches!(step.reply, Some(Reply::Undone(_)));
-        lives.values_mut().filter(|steps| steps.iter().any(is_undone)).for_each(Vec::clear);
         let by_stamp = by_target.values().flatten().map(|&op| (op.stamp, op)).collect();
         Changes { case, by_target, by_stamp, lives, closes, logs }
     }
@@ -125,7 +122,7 @@ impl<'h> Cut<'_, 'h> {
 
     fn lacks(&mut self, change: &'h Op, read: &'h Op) -> Found<'h> {
         let Changes { case, closes, .. } = self.changes;
-        if !change.done() || self.made_by < change.begin || case.made(change).may_be_lost {
+        if !change.done() || self.made_by < change.begin {
             return Ok(());
         }
         let is_durable = case.history.durable.contains_key(&change.stamp);

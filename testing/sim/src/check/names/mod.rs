@@ -6,7 +6,6 @@
 //! every change that has no bearing on the call which must end first (a *stubborn set*). Without that,
 //! each dead end would be tried again with every subset of the changes that never returned.
 
-mod births;
 mod tree;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -69,8 +68,7 @@ pub(super) fn check(history: &History) -> Verdict {
 
 /// Makes no more than so many `guesses`: changes that did not return, and whose result nobody saw.
 fn search(history: &History, guesses: usize, states_max: usize) -> Verdict {
-    let mut ops = ops(history);
-    births::allow_for_silence(history, &mut ops);
+    let ops = ops(history);
     let mut search = Search {
         unplaced: (0..ops.len()).collect(),
         by_end: ops.iter().enumerate().map(|(index, op)| (op.end, index)).collect(),

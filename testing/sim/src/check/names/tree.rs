@@ -39,11 +39,6 @@ impl Step {
             Step::Links(_) | Step::Parent(_) => Vec::new(),
         }
     }
-
-    pub fn concerns(&self, place: Place, file: Id) -> bool {
-        self.places().contains(&place)
-            || matches!(*self, Step::Links(id) | Step::Link(_, id) if id == file)
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

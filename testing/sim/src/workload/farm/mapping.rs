@@ -158,12 +158,7 @@ impl Farm {
         let clients = mappers.iter().map(|(mapper, _)| mapper).chain([&writer]);
         drop(join_all(clients.map(|it| it.client.sync_all())).await);
         // The history knows nothing of these bytes.
-        while let Err(error) = founder.truncate(id, 0).await {
-            // A blind fence may have lost the file's create.
-            let may_be_lost = !self.cluster.history.borrow().blind_fences.is_empty();
-            if may_be_lost && error == baton_protocol::Error::Stale.into() {
-                break;
-            }
+        while founder.truncate(id, 0).await.is_err() {
             sleep(pause).await;
         }
     }

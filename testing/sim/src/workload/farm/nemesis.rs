@@ -1,7 +1,6 @@
 //! Inflicts random faults, several at a time, and in the end heals them all.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -27,8 +26,8 @@ enum Kind {
     /// Kills or pauses a server between two effects, soon after something delicate.
     Ambush,
     KillAllServers,
-    /// Just after an early answer, its server is lost, and none, one or both of its witnesses.
-    LoseWitnesses,
+    /// Just after a create has been answered, its server is lost, and up to two others.
+    LoseAnswerer,
     CutPeers,
     /// A shard hears no other, while the failover monitors notice nothing.
     DeafenShard,
@@ -61,16 +60,6 @@ enum Kind {
     RefusingStore,
     UnsettleStore,
     UnsettleNetwork,
-}
-
-impl Kind {
-    fn can_cost_a_buffer(self) -> bool {
-        use Kind::*;
-        let cuts = [IsolateServer, CutClient, StallLink, ThinLink, UnsettleNetwork];
-        cuts.contains(&self)
-            || [KillClient, PauseClient, SlowClient, Blink, Evict, FillStore, RefusingStore]
-                .contains(&self)
-    }
 }
 
 struct Nemesis {
@@ -118,14 +107,12 @@ pub async fn run(farm: &Rc<Farm>, until: Duration) {
     let is_used = |(kind, _): &_| dice.chance(if *kind == StallLink { 0.5 } else { share });
     let mut kinds: Vec<_> = all.into_iter().filter(is_used).collect();
     let settings = &farm.cluster.settings;
-    if settings.witnesses && dice.chance(0.5) {
-        kinds.push((LoseWitnesses, 6));
+    if world().seed % 2 == 1 && dice.chance(0.5) {
+        kinds.push((LoseAnswerer, 6));
     }
     if settings.is_strained {
         kinds.extend([StallLog, StallPages, ThinLink].map(|kind| (kind, dice.among(2..12) as _)));
     }
-    let is_risky = settings.strands_clients() || kinds.iter().any(|it| it.0.can_cost_a_buffer());
-    farm.cluster.history.borrow_mut().names_at_risk |= settings.buffer_names && is_risky;
     let overheard = Rc::new(RefCell::new(Vec::new()));
     let (farm, cluster) = (farm.clone(), farm.cluster.clone());
     let nemesis = Rc::new(Nemesis {
@@ -134,7 +121,6 @@ pub async fn run(farm: &Rc<Farm>, until: Duration) {
         in_force: RefCell::default(),
         overheard: overheard.clone(),
     });
-    let _refusals = count_refused_async_creates();
     let _listening = Rule::watch(move |traffic| {
         if let Traffic::Up { client, message: message @ ToShard::Request(request), .. } = traffic
             && request.op.is_change()
@@ -154,21 +140,6 @@ pub async fn run(farm: &Rc<Farm>, until: Duration) {
     nemesis.cluster.clear_tripwires();
 }
 
-fn count_refused_async_creates() -> Rule {
-    let mut births = BTreeSet::new();
-    Rule::watch(move |traffic| match traffic {
-        Traffic::Up { client, message: ToShard::Request(request), .. } => {
-            births.extend(matches!(request.op, Op::Register(_)).then_some((client, request.seq)));
-        }
-        Traffic::Down { client, message: ToClient::Reply(reply), .. }
-            if reply.outcome.is_err() && births.remove(&(client, reply.seq)) =>
-        {
-            world().trace.count("lease: buffered creates lost");
-        }
-        _ => {}
-    })
-}
-
 /// All, or what goes one way, or what goes the other.
 fn some_ways(one: Machine, others: Vec<Machine>) -> Vec<(Machine, Machine)> {
     let (mut pairs, ways) = (both_ways(one, others), world().dice.below(4));
@@ -183,7 +154,6 @@ fn is_delicate(effect: &Effect) -> bool {
         }
         Effect::Store { op: StoreOp::Put { key, .. }, .. } => !key.starts_with("log/"),
         Effect::Store { op, .. } => matches!(op, StoreOp::Delete { .. }),
-        Effect::Witness { .. } => world().dice.chance(0.05),
         Effect::Peer { .. } => world().dice.chance(0.3),
         Effect::Send { .. } | Effect::Close(_) | Effect::Stop(_) => world().dice.chance(0.02),
     }
@@ -213,7 +183,7 @@ impl Nemesis {
         self.in_force.borrow_mut().push(kind);
         let actor = self.victim().await;
         let fault = match kind {
-            Kind::LoseWitnesses => self.lose_witnesses().await,
+            Kind::LoseAnswerer => self.lose_answerer().await,
             Kind::Ambush => self.ambush().await,
             Kind::StopServer => {
                 let (number, notice) =
@@ -228,14 +198,14 @@ impl Nemesis {
         self.in_force.borrow_mut().retain(|other| *other != kind);
     }
 
-    /// A buffered create is at risk only for a moment, so faults often lie in wait for one.
+    /// An unpacking is brief, so faults often lie in wait for a create.
     async fn victim(&self) -> Actor {
         let (dice, mother, born) = (&world().dice, Rc::new(Cell::new(None)), Gate::default());
-        if self.cluster.settings.buffer_names && dice.chance(0.6) {
+        if self.cluster.settings.unpacks && dice.chance(0.6) {
             let (mother, seen) = (mother.clone(), born.clone());
             let _watching = Rule::watch(move |traffic| {
                 if let Traffic::Up { client, message: ToShard::Request(request), .. } = traffic
-                    && matches!(request.op, Op::Register(_))
+                    && matches!(request.op, Op::Create { .. })
                 {
                     mother.set(Some(client));
                     seen.hold();
@@ -266,10 +236,9 @@ impl Nemesis {
                 return Some(Fault::all((0..servers).map(|number| cluster.kill_server(number))));
             }
             Kind::CutPeers => {
-                return Some(cluster.cut_off_server(
+                return Some(cluster.cut(
                     "fault: server cut from peers",
                     Victim::Service,
-                    number,
                     some_ways(server, some_servers()),
                 ));
             }
@@ -312,23 +281,17 @@ impl Nemesis {
             }
             Kind::CutServerFromStore => {
                 let pairs = some_ways(server, vec![Machine::Store]);
-                return Some(cluster.cut_off_server(
-                    "fault: server cut from store",
-                    Victim::Service,
-                    number,
-                    pairs,
-                ));
+                return Some(cluster.cut("fault: server cut from store", Victim::Service, pairs));
             }
             Kind::IsolateServer => {
                 let others = cluster
                     .servers()
                     .chain(cluster.clients())
                     .chain(dice.chance(0.5).then_some(Machine::Store));
-                return Some(cluster.cut_off_server(
+                return Some(cluster.cut(
                     "fault: server cut from all",
                     // The only server cannot tell that from the death of all its clients.
                     if servers == 1 { Victim::AllClients } else { Victim::Service },
-                    number,
                     both_ways(server, others),
                 ));
             }
@@ -411,7 +374,7 @@ impl Nemesis {
                 );
                 world.trace.count("fault: wall clock jumped");
             }
-            Kind::Ambush | Kind::LoseWitnesses | Kind::StopServer => {
+            Kind::Ambush | Kind::LoseAnswerer | Kind::StopServer => {
                 unreachable!("these take time to begin")
             }
         }
@@ -467,13 +430,13 @@ impl Nemesis {
         sprung.take()
     }
 
-    async fn lose_witnesses(&self) -> Option<Fault> {
+    async fn lose_answerer(&self) -> Option<Fault> {
         let (dice, cluster) = (&world().dice, &self.cluster);
-        let (early, answered) = (Rc::new(Cell::new(None)), Gate::default());
-        let (seen, gate) = (early.clone(), answered.clone());
+        let (answerer, answered) = (Rc::new(Cell::new(None)), Gate::default());
+        let (seen, gate) = (answerer.clone(), answered.clone());
         let watching = Rule::watch(move |traffic| {
             if let Traffic::Down { shard, message: ToClient::Reply(reply), .. } = traffic
-                && reply.early.is_some()
+                && matches!(reply.outcome, Ok(baton_protocol::Outcome::Created { .. }))
             {
                 seen.set(Some(shard));
                 gate.hold();
@@ -482,10 +445,11 @@ impl Nemesis {
         within(secs(1), answered.reached()).await?;
         drop(watching);
         sleep(dice.spread(Duration::from_micros(100), ms(20))).await;
-        let owner = cluster.hosts(early.get()?).pop()?;
+        let owner = cluster.hosts(answerer.get()?).pop()?;
         let spared = dice.weighted(&[(0, 1), (1, 4), (2, 1)]);
-        let mut victims: Vec<usize> =
-            owner.status().witnesses.iter().map(|it| it.0.into()).collect();
+        let servers = cluster.settings.servers;
+        let mut victims =
+            Vec::from_iter((1..servers.min(3)).map(|it| (owner.server + it) % servers));
         if dice.chance(0.5) {
             victims.reverse();
         }
@@ -493,12 +457,7 @@ impl Nemesis {
             0 => cluster.pause_server(number),
             1 => {
                 let ways = some_ways(Machine::Server(number), cluster.servers().collect());
-                cluster.cut_off_server(
-                    "fault: server cut from peers",
-                    Victim::Service,
-                    number,
-                    ways,
-                )
+                cluster.cut("fault: server cut from peers", Victim::Service, ways)
             }
             2 => {
                 cluster.kill_server(number).heal();

@@ -57,7 +57,7 @@ pub struct Mix {
 }
 
 impl Mix {
-    pub fn draw(&Settings { cell, buffer_names, .. }: &Settings) -> Mix {
+    pub fn draw(&Settings { cell, unpacks, .. }: &Settings) -> Mix {
         use Verb::*;
         let dice = &world().dice;
         let mut verbs = vec![(Read, 6), (Stat, 3), (Open, 2), (Lookup, 2)];
@@ -93,7 +93,7 @@ impl Mix {
         let (data, names) = dice.pick(&[(0.7, 0.0), (0.15, 0.85), (0.6, 0.6)]);
         verbs.extend(on_data.into_iter().filter(|_| dice.chance(data)));
         verbs.extend(on_names.into_iter().filter(|_| dice.chance(names)));
-        verbs.extend(buffer_names.then_some((Unpack, 3)));
+        verbs.extend(unpacks.then_some((Unpack, 3)));
         let regions = [0, WINDOW / cell - 4, (1 << 33) / cell][..dice.pick(&[1, 1, 2, 3])].to_vec();
         let think = dice.pick(&[ms(5), ms(100), ms(500), ms(500), secs(2)]);
         let (names, impatience) = (dice.pick(&[2, 3, 5, 12]), dice.pick(&[0.0, 0.0, 0.0, 0.02]));
@@ -268,7 +268,7 @@ impl Program {
             Verb::Mkdir => {
                 let made = actor.create(dir, &name, Kind::Directory).await.ok()?;
                 self.add_dir(made.id);
-                if self.farm.cluster.settings.buffer_names {
+                if self.farm.cluster.settings.unpacks {
                     self.unpack_into(made.id).await?;
                 }
             }

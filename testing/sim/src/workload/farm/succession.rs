@@ -34,7 +34,6 @@ impl Farm {
         let mut programs = self.work_stubbornly(&old, 3, end);
 
         sleep(lead).await;
-        cluster.history.borrow_mut().names_at_risk |= cluster.settings.buffer_names;
         let (number, shard) = (old.number, self.any_shard());
         let fault = match dice.below(4) {
             0 => cluster.pause_client(&old),
