@@ -56,8 +56,6 @@ struct Loss {
     bytes: RangeSet<u64>,
     names: BTreeSet<NameHash>,
     lacks_attributes: bool,
-    /// All of it was lost by a program that had taken a record lock on the file.
-    is_of_a_locker: bool,
 }
 
 #[derive(Default)]
@@ -82,21 +80,10 @@ impl Losses {
         }
         self.doubt_record(id);
         let loss = self.files.entry(id).or_insert_with(|| Loss::new(why));
-        loss.is_of_a_locker = false;
         let others = self.pieces - loss.pieces();
         missing.into_iter().for_each(|it| loss.add(it, others + loss.pieces() < PIECES_MAX));
         self.pieces = others + loss.pieces();
         self.forget_if_complete(id);
-    }
-
-    /// Whether the file lacks nothing but what was lost while it was used with record locks.
-    pub fn is_of_lockers(&self, id: Id) -> bool {
-        self.overflow.is_none() && self.files.get(&id).is_none_or(|loss| loss.is_of_a_locker)
-    }
-
-    /// The loss that has just been recorded is a locker's, as any earlier one of this file was.
-    pub fn blame_locker(&mut self, id: Id) {
-        self.files.get_mut(&id).into_iter().for_each(|loss| loss.is_of_a_locker = true);
     }
 
     /// Something has been lost that may leave no file of this client's incomplete.
@@ -195,7 +182,7 @@ impl Losses {
 impl Loss {
     fn new(why: &Error) -> Loss {
         let (bytes, names) = Default::default();
-        Loss { why: why.clone(), bytes, names, lacks_attributes: false, is_of_a_locker: false }
+        Loss { why: why.clone(), bytes, names, lacks_attributes: false }
     }
 
     fn pieces(&self) -> usize {

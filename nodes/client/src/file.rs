@@ -2,10 +2,9 @@
 
 use std::ops::Range;
 use std::pin::pin;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use baton_client_core::{Core, Handle, Tenure, Ticket, Write};
+use baton_client_core::{Handle, Tenure, Ticket, Write};
 use baton_protocol::{
     AttrChange, Error as Refusal, FILE_SIZE_MAX, Id, Lock, LockKind, LockMode, Op, Outcome,
 };
@@ -22,8 +21,6 @@ pub struct File {
     pub(crate) id: Id,
     pub(crate) handle: Handle,
     pub(crate) readahead: Mutex<ReadaheadState>,
-    /// An `fcntl` lock has been taken through this handle.
-    pub(crate) has_locked: AtomicBool,
 }
 
 impl Drop for File {
@@ -40,7 +37,7 @@ impl std::fmt::Debug for File {
 
 impl File {
     pub(crate) fn new(client: Client, id: Id, handle: Handle) -> File {
-        File { client, id, handle, readahead: Mutex::default(), has_locked: false.into() }
+        File { client, id, handle, readahead: Mutex::default() }
     }
 
     pub fn id(&self) -> Id {
@@ -66,31 +63,46 @@ impl File {
         self.client.driver().with(|core| core.is_watched(self.id))
     }
 
-    /// The tenure in which the file has this size, if that is cached and no other client can be changing it.
+    /// The tenure in which a write at this offset is the same as an append: the file is cached with
+    /// that size, and no other client can be changing it. In a file that lacks a lost write the two
+    /// always differ, since an append mends nothing.
     pub fn ends_at(&self, size: u64) -> Option<Tenure> {
         self.client.driver().with(|core| {
+            core.check_complete(self.id).ok()?;
             let attr = core.is_sole_writer(self.id).then(|| core.cached_attr(self.id))??;
             core.tenure(self.id).filter(|_| attr.value.size == size)
         })
     }
 
-    /// As [`File::write`], of at most 4 MiB. Writes nothing and returns false if the tenure is over.
+    /// As [`File::write_without_mending`], of at most 4 MiB. Writes nothing and returns false if the
+    /// tenure is over.
     pub async fn write_in(&self, tenure: Tenure, offset: u64, data: Bytes) -> Result<bool> {
-        let bytes = offset..offset + data.len() as u64;
         match self.change(Write::Within(offset, data, tenure)).await {
-            Err(Error::Refused(Refusal::Raced)) => return Ok(false),
-            outcome => outcome?,
-        };
-        self.client.driver().with(|core| core.stored(self.handle, bytes));
-        Ok(true)
+            Err(Error::Refused(Refusal::Raced)) => Ok(false),
+            outcome => outcome.map(|_| true),
+        }
     }
 
     /// Every client sees it once this returns. Each 4 MiB of it is atomic.
-    pub async fn write(&self, mut offset: u64, mut data: Bytes) -> Result<()> {
+    pub async fn write(&self, offset: u64, data: Bytes) -> Result<()> {
+        self.write_parts(Write::At, offset, data).await
+    }
+
+    /// For a write that its caller may have meant as an append, and so not to replace lost bytes.
+    pub async fn write_without_mending(&self, offset: u64, data: Bytes) -> Result<()> {
+        self.write_parts(Write::MaybeAppend, offset, data).await
+    }
+
+    async fn write_parts(
+        &self,
+        write: fn(u64, Bytes) -> Write,
+        mut offset: u64,
+        mut data: Bytes,
+    ) -> Result<()> {
         while !data.is_empty() {
             let part = data.split_to(data.len().min(Write::AT_MAX));
             let len = part.len() as u64;
-            self.change(Write::At(offset, part)).await?;
+            self.change(write(offset, part)).await?;
             offset += len;
         }
         self.end_write().await
@@ -176,14 +188,8 @@ impl File {
     /// `fsync`. Fails for as long as the file lacks a write that this client has lost, or is
     /// keeping because the store refuses it.
     pub async fn sync(&self) -> Result<()> {
-        let (driver, durable) = (self.client.driver(), self.client.make_durable(self.id).await);
-        let is_suspect = driver
-            .with(|core| core.check_complete(self.id).is_err() && core.may_write(self.handle));
-        let report = match is_suspect && self.is_recovered_by_sqlite().await {
-            true => Core::report_own_loss,
-            false => Core::report_loss,
-        };
-        driver.with(|core| report(core, self.handle)).and(durable)
+        let durable = self.client.make_durable(self.id).await;
+        self.client.driver().with(|core| core.report_loss(self.handle)).and(durable)
     }
 
     /// For `close`: fails if a loss is already known, and waits for nothing.
@@ -250,9 +256,6 @@ impl File {
         let mut attempt = Attempt { file: self, unanswered: Some(ticket) };
         let answer = answer.await;
         attempt.unanswered = None;
-        if answer.is_ok() && lock.kind == LockKind::Range && lock.mode != LockMode::Unlock {
-            self.has_locked.store(true, Relaxed);
-        }
         answer.map(drop)
     }
 

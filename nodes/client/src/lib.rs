@@ -55,7 +55,6 @@ mod search;
 mod showing;
 mod snapshot_tree;
 mod snapshots;
-mod sqlite;
 mod transfers;
 mod volumes;
 mod write_back;

@@ -170,11 +170,6 @@ impl Core {
         self.files.tenure(id)
     }
 
-    /// Whether this client has an `fcntl` lock on the file.
-    pub fn has_record_lock(&self, id: Id) -> bool {
-        self.files.has_record_lock(id)
-    }
-
     pub fn dirty_files(&self) -> Vec<Id> {
         self.files.dirty_files()
     }

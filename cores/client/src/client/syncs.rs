@@ -23,23 +23,9 @@ impl Core {
         self.check_complete(id)
     }
 
-    /// The same, but only of what was lost while the handle was open.
-    pub fn report_own_loss(&mut self, handle: Handle) -> Result<(), Error> {
-        self.files.report_loss(&self.session, handle).map(drop)
-    }
-
-    pub fn may_write(&mut self, handle: Handle) -> bool {
-        self.files.is_writer(handle) && self.check_generation(handle).is_ok()
-    }
-
     /// Fails if the file lacks a write that has been lost.
     pub fn check_complete(&self, id: Id) -> Result<(), Error> {
         self.session.losses.check(id)
-    }
-
-    /// Whether all that the file lacks was lost while it was used with record locks.
-    pub fn lacks_only_lockers_writes(&self, id: Id) -> bool {
-        self.session.losses.is_of_lockers(id)
     }
 
     /// Fails if the client has lost track of which files are incomplete.

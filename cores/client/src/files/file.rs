@@ -82,8 +82,6 @@ pub(super) struct File {
     /// When it must be polled, if that cannot wait for the next sweep.
     pub due: Option<Tick>,
     pub locks: Locks,
-    /// It has had a record lock since it was last closed with all of its writes committed.
-    pub was_locked: bool,
     /// The ticket of the lock that was granted last, and the steps that would take it back.
     pub last_lock: Option<(Ticket, Vec<Lock>)>,
     pub buffer: Buffer,
@@ -139,7 +137,6 @@ impl File {
             guard: OpenFileGuard::new(session.turn.now),
             due: None,
             locks: Locks::default(),
-            was_locked: false,
             last_lock: None,
             buffer: Buffer::default(),
             rests_until: Tick(0),
@@ -161,7 +158,6 @@ impl File {
     }
 
     pub fn opened(&mut self, session: &mut Session, handle: Handle, is_writer: bool) {
-        self.was_locked &= self.handles > 0 || self.has_unflushed();
         self.was_written &= !self.writers.is_empty();
         self.handles += 1;
         self.writers.extend(is_writer.then_some(handle));
@@ -392,7 +388,6 @@ impl File {
                     let undoable = ticket.filter(|_| lock.mode != LockMode::Unlock);
                     self.last_lock = undoable.map(|ticket| (ticket, self.locks.undoing(lock)));
                     self.locks.apply(lock);
-                    self.was_locked |= self.locks.has_record_lock();
                 }
                 if let Some(ticket) = ticket {
                     session.turn.done(ticket, answer);

@@ -96,9 +96,10 @@ impl File {
         let size = self.size_over(known.map_or(0, |(size, _)| size));
         let (end, data) = match write {
             Write::Append(data) => (size + write.end(), Some(data)),
-            Write::At(_, data) | Write::Within(_, data, _) | Write::Merged(_, data, _) => {
-                (write.end(), Some(data))
-            }
+            Write::At(_, data)
+            | Write::MaybeAppend(_, data)
+            | Write::Within(_, data, _)
+            | Write::Merged(_, data, _) => (write.end(), Some(data)),
             Write::Back(runs) => (write.end(), runs.last().map(|(_, data)| data)),
             Write::Punch(_) | Write::Zero(_) | Write::ExtendTo(_) => (write.end(), None),
         };
@@ -208,7 +209,11 @@ impl File {
                     offset = *at;
                     data.write(session.turn.now, offset, bytes.clone(), *mtime);
                 }
-                Write::Within(at, bytes, _) | Write::Merged(at, bytes, _) if alone => {
+                Write::MaybeAppend(at, bytes)
+                | Write::Within(at, bytes, _)
+                | Write::Merged(at, bytes, _)
+                    if alone =>
+                {
                     batch.mends = false;
                     offset = *at;
                     data.write(session.turn.now, offset, bytes.clone(), *mtime);
@@ -491,11 +496,7 @@ impl File {
     pub fn drop_batches(&mut self, session: &mut Session, from: usize, error: Error) {
         if self.is_dirty() {
             self.loss = Some(error.clone()).filter(|_| !self.is_abandoned);
-            let is_of_lockers = self.was_locked && session.losses.is_of_lockers(self.id);
             session.lose(self.id, &error, self.missing_without(from));
-            if is_of_lockers {
-                session.losses.blame_locker(self.id);
-            }
             session.withdraw_from_upper_cache(self.id);
             // After an expiry, the only writes left are newer than the gap, and through new handles.
             if !self.is_abandoned {

@@ -1,6 +1,6 @@
 //! This client's copy of the locks that it holds on one file. The shard's is the one that counts.
 
-use baton_protocol::{Lock, LockKind, LockMode};
+use baton_protocol::{Lock, LockMode};
 
 #[derive(Default)]
 pub(super) struct Locks(Vec<Lock>);
@@ -12,10 +12,6 @@ fn meet(a: &Lock, b: &Lock) -> bool {
 impl Locks {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
-    }
-
-    pub fn has_record_lock(&self) -> bool {
-        self.0.iter().any(|lock| lock.kind == LockKind::Range)
     }
 
     /// Every `close` unlocks, and nearly always nothing.
@@ -54,6 +50,8 @@ impl Locks {
 #[cfg(test)]
 mod tests {
     use baton_protocol::LockMode::*;
+
+    use baton_protocol::LockKind;
 
     use super::*;
 

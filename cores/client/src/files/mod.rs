@@ -55,6 +55,8 @@ pub enum Write {
     Back(Vec<(u64, Bytes)>),
     /// At most [`Write::APPEND_MAX`] bytes.
     Append(Bytes),
+    /// As `At`, but mends no loss.
+    MaybeAppend(u64, Bytes),
     /// As `At`, but fails with `Raced` if this tenure is over. It mends no loss either.
     Within(u64, Bytes, Tenure),
     /// As `Within`, of a mapping's runs and the bytes between them. Those were read from the file in
@@ -86,6 +88,7 @@ impl Write {
         let end_of = |offset: u64, data: &Bytes| offset.saturating_add(data.len() as u64);
         match self {
             Write::At(offset, data)
+            | Write::MaybeAppend(offset, data)
             | Write::Within(offset, data, _)
             | Write::Merged(offset, data, _) => end_of(*offset, data),
             Write::Back(runs) => runs.last().map_or(0, |(offset, data)| end_of(*offset, data)),
@@ -150,10 +153,6 @@ impl Files {
 
     pub fn tenure(&self, id: Id) -> Option<Tenure> {
         self.files.get(&id)?.tenure()
-    }
-
-    pub fn has_record_lock(&self, id: Id) -> bool {
-        self.files.get(&id).is_some_and(|file| file.locks.has_record_lock())
     }
 
     pub fn dirty_files(&self) -> Vec<Id> {

@@ -124,15 +124,18 @@ impl Files {
         if plan.may_go_on && plan.cut.is_none() {
             plan.cut = Some(self.begin_long_append(open, piece).await?);
         }
-        let _alone;
-        if plan.place == Place::End {
-            let start = open.file.append(data.clone()).await?;
-            return Ok(start..start + data.len() as u64);
-        } else if plan.place == Place::Either {
-            _alone = open.file.cover_pages().await?;
-            self.check_right_for_both(open, piece).await?;
+        match plan.place {
+            Place::End => {
+                let start = open.file.append(data.clone()).await?;
+                return Ok(start..start + data.len() as u64);
+            }
+            Place::Either => {
+                let _alone = open.file.cover_pages().await?;
+                self.check_right_for_both(open, piece).await?;
+                open.file.write_without_mending(offset, data.clone()).await?;
+            }
+            _ => open.file.write(offset, data.clone()).await?,
         }
-        open.file.write(offset, data.clone()).await?;
         Ok(piece.bytes())
     }
 

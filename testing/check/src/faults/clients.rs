@@ -13,8 +13,9 @@ use super::lab::{PATIENCE, shell, wait_for};
 use crate::history::{Call, History, Line, Reply, Seat, Stamp, now};
 use crate::judge::may_lack_writes;
 
-/// What `umount` runs where the package is installed.
-const UMOUNT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/umount.baton");
+/// The bare call, without the sync that the package's helper makes first. Linux counts a mount as busy
+/// during its brief calls on itself, so this tries for three seconds.
+const UMOUNT: &str = r#"for _ in $(seq 60); do umount -ic "$0" 2>/dev/null && exit; sleep 0.05; done; umount -ic "$0""#;
 
 /// Who is in a seat now.
 #[derive(Clone)]
@@ -107,6 +108,7 @@ impl Cluster<'_> {
             command.args(container.map(|it| format!("--pid=/proc/{it}/ns/pid_for_children")));
             command.arg(this);
             command.args(["record", part, "--mount"]).arg(self.mountpoint(seat));
+            command.arg("--baton").arg(self.options.baton());
         } else {
             command = self.on(&self.seats[usize::from(seat)]);
             command.arg(this).args(["record", part, "--servers", &self.addresses()]);
@@ -161,7 +163,7 @@ impl Cluster<'_> {
         let (stamp, name) = (Stamp::new(client, Stamp::UNMOUNT), self.client_process(seat));
         self.notes.write(&Line::Begin(stamp, 0, now(), Call::SyncAll));
         shell(&format!(
-            "timeout {} sh '{UMOUNT}' '{}'",
+            "timeout {} sh -c '{UMOUNT}' '{}'",
             PATIENCE.as_secs(),
             self.mountpoint(seat).display()
         ))?;

@@ -181,6 +181,9 @@ pub struct Options {
     /// Make system calls under this directory
     #[arg(long, required_unless_present = "servers", conflicts_with = "servers")]
     mount: Option<PathBuf>,
+    /// The program with which SQLite's lost writes are acknowledged
+    #[arg(long, default_value = "baton")]
+    baton: PathBuf,
     /// Use the library, with these servers
     #[arg(long, value_delimiter = ',')]
     servers: Vec<String>,

@@ -180,7 +180,13 @@ impl Process {
         Ok(Process { child, answers: BufReader::new(answers) })
     }
 
-    fn sqlite(database: &Path) -> io::Result<Process> {
+    /// As an operator would, it first accepts whatever an expiry has cost the database's files.
+    fn sqlite(options: &Options, database: &Path) -> io::Result<Process> {
+        for suffix in ["", "-journal", "-wal"] {
+            let file = format!("{}{suffix}", database.display());
+            // It fails for a missing file or a dead mount. If a loss stays, SQLite complains.
+            Command::new(&options.baton).args(["losses", &file, "--acknowledge"]).output()?;
+        }
         let mut command = Command::new("sqlite3");
         command.args(["-batch", "-init", "/dev/null"]).arg(database);
         let mut process = Process::start(command)?;
@@ -273,7 +279,7 @@ impl Processes {
                     command.arg("count").arg(file).arg(self.lane.to_string());
                     (Process::start(command)?, "")
                 } else {
-                    (Process::sqlite(&file)?, "select records from total;\n.print")
+                    (Process::sqlite(options, &file)?, "select records from total;\n.print")
                 };
                 let process = self.current.insert(process);
                 process.send(request);
@@ -308,7 +314,7 @@ impl Processes {
                 Ok(Reply::Records(counter::records(&fs::read(mount.join(path(program)))?)))
             }
             Call::Verify(program) => {
-                let mut process = Process::sqlite(&mount.join(path(program)))?;
+                let mut process = Process::sqlite(options, &mount.join(path(program)))?;
                 process.send(VERIFY);
                 // It ends in good order, and so checkpoints the log if it is the last to have it open.
                 drop(process.child.stdin.take());

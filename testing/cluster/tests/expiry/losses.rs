@@ -80,7 +80,7 @@ fn a_loss_is_found_by_any_name_of_its_file() {
 }
 
 #[test]
-fn a_lock_on_a_database_hides_its_loss_from_no_other_descriptor() {
+fn a_lock_on_a_database_hides_its_loss_from_no_descriptor() {
     let farm = farm();
     let database = farm.here.join("db");
     sql(&database, "create table t(x)");
@@ -89,7 +89,7 @@ fn a_lock_on_a_database_hides_its_loss_from_no_other_descriptor() {
     drop(old);
 
     let (locked, other) = (with_shared_lock(&database), read_write(&database));
-    locked.sync_all().unwrap();
+    assert_eio(locked.sync_all());
     assert_eio(other.sync_all());
 }
 
@@ -161,7 +161,7 @@ fn a_loss_in_many_pieces_ends_with_the_last_one_that_a_write_or_a_mapping_replac
 }
 
 #[test]
-fn sqlite_recovers_on_the_mount_that_lost_its_writes_and_other_syncs_still_fail() {
+fn sqlite_recovers_on_the_mount_that_lost_its_writes_once_they_are_acknowledged() {
     for (mode, journal) in [("delete", "db-journal"), ("wal", "db-wal")] {
         let farm = farm();
         let database = farm.here.join("db");
@@ -179,8 +179,12 @@ fn sqlite_recovers_on_the_mount_that_lost_its_writes_and_other_syncs_still_fail(
         });
         old.kill().and_then(|()| old.wait()).unwrap();
         assert_eio(read_write(&farm.here.join(journal)).sync_all());
+        let insert = "insert into t values (zeroblob(3000))";
+        let refused = Command::new("sqlite3").arg(&database).arg(insert).output().unwrap();
+        assert!(String::from_utf8_lossy(&refused.stderr).contains("disk I/O error"), "{refused:?}");
 
-        sql(&database, "insert into t values (zeroblob(3000))");
+        losses((&farm.cluster, &farm.here), "", &["--acknowledge"]);
+        sql(&database, insert);
         let check = "pragma integrity_check; select count(*) from t where x = zeroblob(3000)";
         assert_eq!(sql(&database, check), "ok\n301\n");
         assert_eq!(sql(&farm.there.join("db"), check), "ok\n301\n");
