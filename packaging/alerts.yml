@@ -68,7 +68,7 @@ groups:
           summary: "A takeover of shard {{ $labels.shard }} followed a server of release 0.2.0 that answered ahead of the store. Mounts report it if anything was lost."
 
       - alert: BatonChangesLost
-        expr: increase(baton_mount_lost_writes_total[15m]) > 0 or increase(baton_mount_lost_answers_total[15m]) > 0
+        expr: increase(baton_mount_lost_writes_total[15m]) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has lost unsynced changes. `baton losses` there lists the files."

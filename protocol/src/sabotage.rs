@@ -59,10 +59,7 @@ defences! {
     StoresGoFirst,
     StoredReadsConfirmTheClaim,
     PublishingChecksForLosses,
-    SyncsSettleEveryShard,
-    SyncsAskTheOwner,
     ReadersWaitForWhatWasShown,
-    NewLinksSettleFirst,
 }
 
 #[cfg(not(all(feature = "sabotage", debug_assertions)))]

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use baton_protocol::message::{Cap, Fact, Listing};
+use baton_protocol::message::{Fact, Listing};
 use baton_protocol::pack::Part;
 use baton_protocol::{Entry, Id, Layout, Name, NameHash, Outcome, codec};
 
@@ -42,15 +42,8 @@ impl Learned {
     }
 
     /// By itself, and not as a part of a listing.
-    pub fn grants(&self, cap: Cap) -> bool {
-        match self {
-            Learned::Name { dir, name, granted: true, .. } => cap == Cap::Name(*dir, name.hashed()),
-            Learned::Inode { id, granted: true, .. } => {
-                [Cap::Inode(*id), Cap::Times(*id)].contains(&cap)
-            }
-            Learned::Listing { dir, granted: true, .. } => cap == Cap::Home(*dir),
-            _ => false,
-        }
+    pub fn grants_inode(&self, of: Id) -> bool {
+        matches!(self, Learned::Inode { id, granted: true, .. } if *id == of)
     }
 
     /// An undecodable listing teaches nothing, so the call that needed it fails.

@@ -21,10 +21,6 @@ pub struct Config {
     pub inline_bytes: usize,
     /// No write returns before it is committed.
     pub write_through: bool,
-    /// No reply is to come ahead of the store.
-    pub waits_for_store: bool,
-    /// Creates and attribute changes may return before they are committed, under a delegation.
-    pub buffer_names: bool,
     /// Somebody keeps our answers, and must be told [`Effect::Forget`](crate::Effect::Forget).
     pub has_upper_cache: bool,
 }
@@ -111,13 +107,9 @@ pub struct Stats {
     pub cache_hits: u64,
     pub blocks_fetched: u64,
     pub blocks_uploaded: u64,
-    /// The changes of names and attributes that have returned before any shard had them.
-    pub buffered_changes: u64,
     pub expiries: u64,
     /// How many times some unsynced changes to a file were lost.
     pub lost_writes: u64,
-    /// How many times a shard has lost what it had answered early.
-    pub lost_answers: u64,
 }
 
 /// A file that lacks writes which have returned to their callers.

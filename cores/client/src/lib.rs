@@ -17,7 +17,6 @@
 //! | `losses` | the files that lack a lost write |
 //! | `pace` | how much may be buffered, given how fast it has been flushed |
 //! | `retries` | when the writes that the store has refused are tried again |
-//! | `unsettled` | the early replies that are not known to be stored |
 //! | `session` | all of those together |
 //! | `files` | open files, holds, write buffers and locks |
 //! | `client` | the [`Core`], which passes each call and message on |
@@ -40,7 +39,6 @@ mod retries;
 mod route;
 mod session;
 mod turn;
-mod unsettled;
 mod upper;
 mod write_lease;
 

@@ -2,18 +2,13 @@
 //!
 //! Such a file is **incomplete**. Reporting that does not end it, because nobody can tell which
 //! caller needs to know. It ends only when nothing is missing any more: the same bytes have been
-//! written again or cut off, the same name has been made again, or the file is gone. Or a person
-//! acknowledges it.
-//!
-//! Whatever is buffered names what would be [`Missing`] without it. A new kind of buffered change
-//! needs only to [`record`](Losses::record) that when it is dropped, and to
-//! [`repair`](Losses::repair) it when it is made again.
+//! written again or cut off, or the file is gone. Or a person acknowledges it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use baton_protocol::Id;
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{Id, NameHash};
 use rangemap::RangeSet;
 
 use crate::{Error, Unstored};
@@ -22,40 +17,13 @@ use crate::{Error, Unstored};
 const FILES_BEFORE_WRITING_THROUGH: usize = 16 << 10;
 /// What was already buffered, and mapped pages, can still be lost. Past this, everything fails.
 const FILES_MAX: usize = 256 << 10;
-/// How many ranges and names all files together may lack, which takes about 50 MB. Beyond it a range
+/// How many ranges all files together may lack, which takes about 50 MB. Beyond it a range
 /// grows rather than gain a neighbour, and shrinks only from its ends.
 const PIECES_MAX: usize = if cfg!(test) { 1 << 10 } else { 1 << 20 };
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) enum Missing {
-    Bytes(Range<u64>),
-    /// A name in a directory.
-    Name(NameHash),
-    Attributes,
-}
-
-impl Missing {
-    /// Only truncating a file to nothing, or removing a file or a directory, repairs this.
-    pub const EVERYTHING: Missing = Missing::Bytes(0..u64::MAX);
-
-    /// How many bytes are known to be missing.
-    pub fn bytes(&self) -> u64 {
-        match self {
-            Missing::Bytes(range) if range.end < u64::MAX => range.end - range.start,
-            _ => 0,
-        }
-    }
-
-    pub fn name(&self) -> Option<NameHash> {
-        if let Missing::Name(name) = self { Some(*name) } else { None }
-    }
-}
 
 struct Loss {
     why: Error,
     bytes: RangeSet<u64>,
-    names: BTreeSet<NameHash>,
-    lacks_attributes: bool,
 }
 
 #[derive(Default)]
@@ -72,7 +40,7 @@ pub(crate) struct Losses {
 }
 
 impl Losses {
-    pub fn record(&mut self, id: Id, why: &Error, missing: impl IntoIterator<Item = Missing>) {
+    pub fn record(&mut self, id: Id, why: &Error, missing: impl IntoIterator<Item = Range<u64>>) {
         self.unreported = Some(why.clone());
         if self.files.len() >= FILES_MAX && !self.files.contains_key(&id) {
             self.overflow = Some(why.clone());
@@ -86,13 +54,8 @@ impl Losses {
         self.forget_if_complete(id);
     }
 
-    /// Something has been lost that may leave no file of this client's incomplete.
-    pub fn record_unplaced(&mut self, why: &Error) {
-        self.unreported = Some(why.clone());
-    }
-
     /// `made` has been written again, and can only be lost anew by another `record`.
-    pub fn repair(&mut self, id: Id, made: Missing) {
+    pub fn repair(&mut self, id: Id, made: Range<u64>) {
         let Some(loss) = self.files.get_mut(&id) else { return };
         let others = self.pieces - loss.pieces();
         loss.remove(made, self.pieces < PIECES_MAX);
@@ -157,13 +120,9 @@ impl Losses {
         self.files.range((from, std::ops::Bound::Unbounded)).map(|(id, _)| *id)
     }
 
-    pub fn lacking_attributes(&self) -> impl Iterator<Item = Id> {
-        self.files.iter().filter(|(_, loss)| loss.lacks_attributes).map(|(id, _)| *id)
-    }
-
     pub fn list(&self) -> impl Iterator<Item = Unstored> {
         self.files.iter().map(|(id, loss)| {
-            let bytes = loss.bytes.iter().map(|it| Missing::Bytes(it.clone()).bytes()).sum();
+            let bytes = loss.bytes.iter().map(|it| it.end - it.start).sum();
             Unstored { file: *id, bytes, is_kept: false, why: loss.why.clone() }
         })
     }
@@ -181,48 +140,32 @@ impl Losses {
 
 impl Loss {
     fn new(why: &Error) -> Loss {
-        let (bytes, names) = Default::default();
-        Loss { why: why.clone(), bytes, names, lacks_attributes: false }
+        Loss { why: why.clone(), bytes: RangeSet::new() }
     }
 
     fn pieces(&self) -> usize {
-        self.bytes.len() + self.names.len()
+        self.bytes.len()
     }
 
     fn is_empty(&self) -> bool {
-        self.pieces() == 0 && !self.lacks_attributes
+        self.bytes.is_empty()
     }
 
     /// Without room, more counts as missing than is.
-    fn add(&mut self, missing: Missing, has_room: bool) {
-        match missing {
-            Missing::Bytes(lost) if lost.is_empty() => {}
-            Missing::Bytes(lost) if has_room || self.bytes.overlaps(&lost) => {
-                self.bytes.insert(lost)
-            }
-            Missing::Bytes(lost) => {
-                let last = self.bytes.last().unwrap_or(&lost);
-                self.bytes.insert(last.start.min(lost.start)..last.end.max(lost.end));
-            }
-            Missing::Name(name) if has_room => _ = self.names.insert(name),
-            Missing::Name(_) => self.add(Missing::EVERYTHING, true),
-            Missing::Attributes => self.lacks_attributes = true,
+    fn add(&mut self, lost: Range<u64>, has_room: bool) {
+        if lost.is_empty() {
+            return;
         }
+        let neighbour = self.bytes.last().filter(|_| !has_room && !self.bytes.overlaps(&lost));
+        let joined = neighbour.unwrap_or(&lost);
+        self.bytes.insert(joined.start.min(lost.start)..joined.end.max(lost.end));
     }
 
     /// Without room, no range is split.
-    fn remove(&mut self, made: Missing, has_room: bool) {
-        match made {
-            Missing::Bytes(made) => {
-                let is_split = |lost: &Range<u64>| lost.start < made.start && made.end < lost.end;
-                if !made.is_empty()
-                    && (has_room || !self.bytes.get(&made.start).is_some_and(is_split))
-                {
-                    self.bytes.remove(made);
-                }
-            }
-            Missing::Name(name) => _ = self.names.remove(&name),
-            Missing::Attributes => self.lacks_attributes = false,
+    fn remove(&mut self, made: Range<u64>, has_room: bool) {
+        let is_split = |lost: &Range<u64>| lost.start < made.start && made.end < lost.end;
+        if !made.is_empty() && (has_room || !self.bytes.get(&made.start).is_some_and(is_split)) {
+            self.bytes.remove(made);
         }
     }
 }
@@ -237,19 +180,19 @@ mod tests {
         Id::ROOT.file(Ino(number as u64 + 2))
     }
 
-    fn every_other_byte(pieces: usize) -> impl DoubleEndedIterator<Item = Missing> {
-        (0..pieces as u64).map(|n| Missing::Bytes(2 * n..2 * n + 1))
+    fn every_other_byte(pieces: usize) -> impl DoubleEndedIterator<Item = Range<u64>> {
+        (0..pieces as u64).map(|n| 2 * n..2 * n + 1)
     }
 
     #[test]
     fn a_file_is_incomplete_until_every_lost_byte_is_written_again() {
         let mut losses = Losses::default();
-        losses.record(file(0), &Error::StoreFull, [Missing::Bytes(10..20), Missing::Bytes(20..30)]);
+        losses.record(file(0), &Error::StoreFull, [10..20, 20..30]);
         for made in [0..12, 15..18, 25..u64::MAX, 18..25] {
-            losses.repair(file(0), Missing::Bytes(made));
+            losses.repair(file(0), made);
             assert_eq!(losses.check(file(0)), Err(Error::StoreFull));
         }
-        losses.repair(file(0), Missing::Bytes(12..15));
+        losses.repair(file(0), 12..15);
         assert_eq!(losses.check(file(0)), Ok(()));
     }
 
@@ -259,7 +202,7 @@ mod tests {
         losses.record(file(0), &Error::Lost, every_other_byte(1000));
         for start in (0..1000).map(|n| 2 * (n * 7 % 1000)) {
             assert_eq!(losses.check(file(0)), Err(Error::Lost));
-            losses.repair(file(0), Missing::Bytes(start..start + 1));
+            losses.repair(file(0), start..start + 1);
         }
         assert_eq!(losses.check(file(0)), Ok(()));
     }
@@ -276,7 +219,7 @@ mod tests {
                 .for_each(|made| losses.repair(id, made));
             losses.check_invariants();
             assert!(losses.pieces <= PIECES_MAX + 1 && losses.check(id).is_err());
-            (0..2 * pieces as u64).for_each(|at| losses.repair(id, Missing::Bytes(at..at + 1)));
+            (0..2 * pieces as u64).for_each(|at| losses.repair(id, at..at + 1));
             assert_eq!(losses.check(id), Ok(()));
         }
     }
@@ -286,10 +229,10 @@ mod tests {
         let mut losses = Losses::default();
         for number in 0..FILES_MAX {
             assert_eq!(losses.has_room(), number < FILES_BEFORE_WRITING_THROUGH);
-            losses.record(file(number), &Error::Lost, [Missing::EVERYTHING]);
+            losses.record(file(number), &Error::Lost, every_other_byte(1));
         }
         assert_eq!(losses.check(file(FILES_MAX)), Ok(()));
-        losses.record(file(FILES_MAX), &Error::Lost, [Missing::EVERYTHING]);
+        losses.record(file(FILES_MAX), &Error::Lost, every_other_byte(1));
         assert_eq!(losses.check(file(FILES_MAX)), Err(Error::Lost));
         assert!(losses.report_anywhere().is_err() && losses.report_anywhere().is_err());
         losses.acknowledge(&Vec::from_iter(losses.after(None)));

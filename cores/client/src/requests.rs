@@ -16,9 +16,6 @@ use crate::{Handle, LinkId, Stale, Ticket};
 
 /// With each so many unanswered requests, those that have yet to leave are looked at less often.
 const CROWD: usize = 4096;
-/// No request waits longer for company, nor for more.
-pub(crate) const GATHERING: Duration = Duration::from_millis(4);
-const GATHERED_MAX: usize = 24;
 const PROMPT_REDIRECTS: u32 = 3;
 const REDIRECT_PAUSE: Duration = Duration::from_millis(2);
 
@@ -32,11 +29,6 @@ pub(crate) enum Purpose {
     FileRefresh(Id),
     FileRenewals,
     Guess,
-    /// It has a shard append now, and its answer is of no use.
-    Hurry,
-    AsyncCreate(Id),
-    /// A buffered unlink or rename of this file.
-    AsyncName(Id),
 }
 
 impl Purpose {
@@ -111,13 +103,11 @@ pub(crate) struct Requests {
     permits: BTreeMap<(Id, Handle), Permit>,
     /// The requests that rest because the store refuses their shard, by target.
     stranded: BTreeSet<(Id, Seq)>,
-    /// The requests that wait a moment for more, so that they can leave together.
-    gathered: Vec<Seq>,
     last: Seq,
     /// The unanswered changes whose callers have gone, and the last deadline that any of them had.
     orphans: BTreeSet<Seq>,
     orphans_until: Tick,
-    /// Some change has been taken as refused on a shard's word alone, or as lost, without a stored record.
+    /// Some change has been taken as refused on a shard's word alone, without a stored record.
     has_voided: bool,
     read_lease: Duration,
 }
@@ -133,7 +123,6 @@ impl Requests {
             handled: BTreeMap::new(),
             permits: BTreeMap::new(),
             stranded: BTreeSet::new(),
-            gathered: Vec::new(),
             last: Seq(0),
             orphans: BTreeSet::new(),
             orphans_until: Tick(0),
@@ -168,31 +157,6 @@ impl Requests {
         self.last
     }
 
-    /// The request is not sent until it is [dispatched](Self::dispatch).
-    pub fn defer(&mut self, turn: &mut Turn, seq: Seq) {
-        let pending = self.pending.get_mut(&seq).expect("it has just been added");
-        pending.resend_at(turn, &mut self.by_due, seq, crate::write_lease::NEVER);
-    }
-
-    /// Dispatches it a moment later, with those that come meanwhile. The shard and its witnesses then wake
-    /// once for all of them.
-    pub fn gather(&mut self, turn: &mut Turn, links: &mut Links, seq: Seq) {
-        let first = self.gathered.first().and_then(|first| self.pending.get(first));
-        let due = first.map_or(turn.now + GATHERING, |first| first.due);
-        let Some(pending) = self.pending.get_mut(&seq) else { return };
-        pending.resend_at(turn, &mut self.by_due, seq, due);
-        self.gathered.push(seq);
-        if self.gathered.len() >= GATHERED_MAX {
-            self.dispatch_gathered(turn, links);
-        }
-    }
-
-    pub fn dispatch_gathered(&mut self, turn: &mut Turn, links: &mut Links) {
-        std::mem::take(&mut self.gathered)
-            .into_iter()
-            .for_each(|it| self.dispatch(turn, links, it));
-    }
-
     pub fn keep_permit(&mut self, open: (Id, Handle), permit: Permit) {
         self.permits.insert(open, permit);
     }
@@ -221,11 +185,6 @@ impl Requests {
         self.pending.values().filter_map(|pending| pending.first_sent).min()
     }
 
-    /// If so, more that nobody waits for would only queue ahead of those that somebody does.
-    pub fn fill_a_window(&self) -> bool {
-        self.pending.len() >= baton_protocol::flow::IN_FLIGHT_MAX
-    }
-
     pub fn has_changes(&self) -> bool {
         self.pending.values().any(|pending| pending.op.is_change())
     }
@@ -241,10 +200,8 @@ impl Requests {
         }
     }
 
-    /// Sends it to its probable owner, as soon as there is a link with room. Any that are gathered go first.
+    /// Sends it to its probable owner, as soon as there is a link with room.
     pub fn dispatch(&mut self, turn: &mut Turn, links: &mut Links, seq: Seq) {
-        self.gathered.retain(|it| *it != seq);
-        self.dispatch_gathered(turn, links);
         let Some(pending) = self.pending.get_mut(&seq) else { return };
         self.stranded.remove(&(pending.op.target(), seq));
         let shard = self.map.owner(pending.op.target());
@@ -455,7 +412,7 @@ impl Requests {
         self.tell_watermark(turn, link);
     }
 
-    pub fn tell_watermark(&self, turn: &mut Turn, link: LinkId) {
+    fn tell_watermark(&self, turn: &mut Turn, link: LinkId) {
         turn.send(link, ToShard::Answered(watermark(&self.pending, Seq(self.last.0 + 1))));
     }
 
@@ -551,10 +508,6 @@ impl Requests {
             let pending = self.pending.get_mut(seq).expect("only what is pending is due");
             pending.timeouts += u32::from(pending.lane.is_some());
             due.push((*seq, pending.lane));
-        }
-        if due.iter().any(|(seq, _)| self.gathered.contains(seq)) {
-            due.retain(|(seq, _)| !self.gathered.contains(seq));
-            self.dispatch_gathered(turn, links);
         }
         due.sort_unstable();
         let is_no_use =

@@ -1,47 +1,38 @@
 //! All of a client but its files, which are built on this: its links, its cache and its requests.
 
-use std::collections::VecDeque;
+use std::ops::Range;
 
 use baton_protocol::message::Cap;
-use baton_protocol::{Id, Name, NameHash, Op, Outcome, Seq, Tick};
+use baton_protocol::{Id, Name, Op, Outcome, Tick};
 
 use crate::answer::Learned;
 use crate::cache::{Cache, Source};
 use crate::changed::ChangedDirectories;
 use crate::links::Links;
-use crate::losses::{Losses, Missing};
+use crate::losses::Losses;
 use crate::pace::Pace;
 use crate::quotas::Quotas;
-use crate::requests::{GATHERING, Pending, Purpose, Requests};
+use crate::requests::{Pending, Purpose, Requests};
 use crate::retries::Retries;
 use crate::turn::Turn;
-use crate::unsettled::Unsettled;
 use crate::upper::Upper;
-use crate::{Config, Effect, Error, Generation, LinkId, Stale};
+use crate::{Config, Effect, Error, LinkId, Stale};
 
 pub(crate) struct Session {
     pub config: Config,
     pub turn: Turn,
     pub links: Links,
     pub cache: Cache,
-    /// Requests that were kept behind something buffered, and may now be tried again.
-    pub held_back: VecDeque<(Op, Purpose, Generation)>,
     pub losses: Losses,
     /// A file has found that its hold has ended. The rest of the client has yet to follow.
     pub has_expired: bool,
     /// There are so many files that their holds are renewed in batches.
     pub has_many_files: bool,
-    /// The store has lately refused a block. Until then, a rename that needs one hears its fate.
-    pub uploads_refused_until: Tick,
-    /// A shard has lately set no serials aside. Until then, no `mkdir` asks for any.
-    pub subdirectories_refused_until: Tick,
-    gathers_until: Tick,
     pub guesses_in_flight: usize,
     pub changed: ChangedDirectories,
     pub pace: Pace,
     pub quotas: Quotas,
     pub retries: Retries,
-    pub unsettled: Unsettled,
     pub requests: Requests,
     pub upper: Upper,
 }
@@ -53,19 +44,14 @@ impl Session {
             losses: Losses::default(),
             has_expired: false,
             has_many_files: false,
-            uploads_refused_until: Tick(0),
-            subdirectories_refused_until: Tick(0),
-            gathers_until: Tick(0),
             guesses_in_flight: 0,
             changed: ChangedDirectories::new(config.leases.read),
             pace: Pace::new(&config),
             quotas: Quotas::default(),
             retries: Retries::new(config.leases.read),
-            unsettled: Unsettled::default(),
             links: Links::new(&config),
             cache: Cache::new(&config),
             requests: Requests::new(config.leases.read),
-            held_back: VecDeque::new(),
             upper: Upper::default(),
             config,
         }
@@ -79,7 +65,6 @@ impl Session {
     }
 
     pub fn ask(&mut self, op: Op, purpose: Purpose) {
-        let can_wait = op.can_wait();
         let handled = ended_by(&op);
         let mut told = Vec::new();
         for cap in &handled {
@@ -97,50 +82,19 @@ impl Session {
             told.extend([to, from]);
         }
         let seq = self.requests.add(op, handled, told, purpose);
-        match can_wait {
-            true => self.send_unawaited(seq),
-            false => self.requests.dispatch(&mut self.turn, &mut self.links, seq),
-        }
+        self.requests.dispatch(&mut self.turn, &mut self.links, seq);
     }
 
-    /// Sends a buffered change. We go on using our own copy of what it changes.
-    pub fn ask_keeping(&mut self, op: Op, purpose: Purpose) -> Seq {
+    /// Sends a flush of buffered writes. We go on using our own copy of the inode.
+    pub fn ask_keeping(&mut self, op: Op, purpose: Purpose) {
         let handled = ended_by(&op);
         let seq = self.requests.add(op, handled, Vec::new(), purpose);
         self.requests.dispatch(&mut self.turn, &mut self.links, seq);
-        seq
-    }
-
-    /// The same, but it is sent only when it is dispatched.
-    pub fn ask_later(&mut self, op: Op, purpose: Purpose) -> Seq {
-        let handled = ended_by(&op);
-        let seq = self.requests.add(op, handled, Vec::new(), purpose);
-        self.requests.defer(&mut self.turn, seq);
-        seq
-    }
-
-    /// Sends a request that nobody is waiting for. Amid a run of those, it may wait for the next.
-    pub fn send_unawaited(&mut self, seq: Seq) {
-        let Session { turn, links, requests, .. } = self;
-        match turn.now < self.gathers_until {
-            true => requests.gather(turn, links, seq),
-            false => requests.dispatch(turn, links, seq),
-        }
-    }
-
-    pub fn stop_gathering(&mut self) {
-        self.gathers_until = Tick(0);
-        self.requests.dispatch_gathered(&mut self.turn, &mut self.links);
-    }
-
-    /// A long run of buffered changes has had one more.
-    pub fn expect_more(&mut self) {
-        self.gathers_until = self.turn.now + GATHERING;
     }
 
     /// Changes to a file that had returned to their callers will never be committed.
-    pub fn lose(&mut self, file: Id, why: &Error, missing: Vec<Missing>) {
-        let bytes = missing.iter().map(Missing::bytes).sum();
+    pub fn lose(&mut self, file: Id, why: &Error, missing: Vec<Range<u64>>) {
+        let bytes = missing.iter().map(|it| it.end - it.start).sum();
         self.turn.stats.lost_writes += 1;
         self.turn.effects.push(Effect::Lost { file, bytes, why: why.clone() });
         self.losses.record(file, why, missing);
@@ -149,22 +103,6 @@ impl Session {
     /// The upper cache has been shown writes that no shard has heard of, and so none will revoke.
     pub fn withdraw_from_upper_cache(&mut self, id: Id) {
         self.cache.stale.extend(self.config.has_upper_cache.then_some(Stale::Inode(id)));
-    }
-
-    /// Whether the name is known to be free, and its removal is not still on its way.
-    pub fn is_absent(&mut self, dir: Id, name: &Name) -> bool {
-        let cached = self.cache.name(&mut self.turn, &mut self.links, dir, name);
-        cached.is_some_and(|name| name.value.is_none()) && !self.is_changing(dir, name)
-    }
-
-    pub fn is_changing(&self, dir: Id, name: &Name) -> bool {
-        self.requests.handled().contains_key(&Cap::Name(dir, name.hashed()))
-    }
-
-    /// Whether this is known to be a directory without names, once our own changes are made.
-    pub fn is_emptied(&mut self, id: Id) -> bool {
-        let page = self.cache.page(&mut self.turn, &mut self.links, id, NameHash(0));
-        page.is_some_and(|page| page.names.is_empty() && !page.more)
     }
 
     pub fn learn(
@@ -177,10 +115,8 @@ impl Session {
     ) {
         let source = Source { link, asked, refused: self.requests.handled() };
         self.cache.take_reply(&mut self.turn, &source, pending, outcome, facts);
-        let is_buffered = matches!(pending.purpose, Purpose::AsyncName(_));
         let may_span = matches!(pending.op, Op::Link { .. } | Op::Unlink { .. } | Op::Rename(_));
-        if !pending.handled.is_empty() && (may_span && !is_buffered || !pending.went_only_by(link))
-        {
+        if !pending.handled.is_empty() && (may_span || !pending.went_only_by(link)) {
             // Another shard may have made the change, and its earlier grant may be on its way.
             self.requests.distrust_sent(Some(link));
         }
@@ -211,10 +147,6 @@ fn ended_by(op: &Op) -> Vec<Cap> {
     let mut caps = Vec::new();
     match op {
         Op::Create { dir, name, .. } => caps.extend(naming(*dir, name)),
-        Op::Register(create) => {
-            caps.extend(naming(create.dir, &create.name));
-            caps.push(Cap::Inode(create.id()));
-        }
         Op::Link { dir, name, entry, .. } | Op::Unlink { dir, name, entry, .. } => {
             caps.extend(naming(*dir, name));
             caps.push(Cap::Inode(entry.id));

@@ -57,10 +57,6 @@ pub enum Effect {
     },
     /// The client has expired, and a new [`Generation`] has begun.
     Expired,
-    /// The shard has lost changes that it had made for this client, or had shown it, in early replies.
-    AnswersLost {
-        shard: ShardId,
-    },
     /// The shard's log lacks what this client has seen of it. The driver must stop the client.
     Forgotten {
         shard: ShardId,

@@ -142,15 +142,8 @@ impl Client {
     /// name by which they may reach the inode without asking. The change is in force whether they hear
     /// or not, so this cannot fail.
     pub async fn show_new_owner(&self, id: Id, place: Option<(Id, Name)>) {
-        let driver = self.driver();
-        // Another mount that looks for the name ends its directory's delegation, though not the file's.
-        let is_unseen = self.has_delegation(id)
-            && place.as_ref().is_some_and(|(dir, _)| self.has_delegation(*dir))
-            && !driver.with(|core| core.is_watched(id));
-        if id.is_directory() || !is_unseen {
-            let recall = place.map(|(dir, name)| driver.ask(Op::RecallName { dir, name }));
-            _ = join(self.let_others_catch_up(id), OptionFuture::from(recall)).await;
-        }
+        let recall = place.map(|(dir, name)| self.driver().ask(Op::RecallName { dir, name }));
+        _ = join(self.let_others_catch_up(id), OptionFuture::from(recall)).await;
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use baton_protocol::{
-    AttrChange, Entry, Error as Refusal, Id, Name, NameHash, Op, Outcome, Presumed, SessionId,
+    AttrChange, Entry, Error as Refusal, Id, Name, NameHash, Op, Outcome, SessionId,
 };
 use futures::future::{join, join_all};
 
@@ -106,11 +106,6 @@ impl Client {
     /// Whether a lease covers the directory's names that the upper cache has not been told to forget.
     pub fn has_lease_on(&self, dir: Id) -> bool {
         self.driver().with(|core| core.has_lease_on(dir))
-    }
-
-    /// Whether creates there are buffered, so that they wait for no other client.
-    pub fn has_delegation(&self, dir: Id) -> bool {
-        self.driver().with(|core| core.has_delegation(dir))
     }
 
     pub async fn lookup(&self, dir: Id, name: &Name) -> Result<Leased<Option<Entry>>> {
@@ -235,16 +230,6 @@ impl Client {
     pub async fn setattr(&self, id: Id, change: AttrChange) -> Result<Option<Leased<Attr>>> {
         let op = Op::SetAttr { id, change: change.clone() };
         self.check_permission(&op).await?;
-        let at = self.driver().host.wall();
-        if self.is_sure_of_permission(&op)
-            && (change.presumed == Presumed::default()
-                || self.cached_attr(id).is_some_and(|it| change.presumed.holds_for(&it.value)))
-            && self.driver().with(|core| {
-                generation::check(core).is_ok() && core.set_attr_buffered(id, &change, at)
-            })
-        {
-            return self.peek(id).await.map(Some).map_err(Error::after_a_change);
-        }
         let answer = self.driver().ask(op).await?;
         if change.size.is_some() && !self.has_upper_cache() {
             // As after a write, which does not fail for this either.

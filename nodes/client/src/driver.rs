@@ -97,8 +97,6 @@ impl Driver {
             dirty_bytes: options.dirty_bytes,
             inline_bytes: options.inline_bytes,
             write_through: options.write_through,
-            waits_for_store: host.has_witnesses(),
-            buffer_names: false,
             has_upper_cache: options.upper_cache.is_some(),
         });
         let state = State {
@@ -381,23 +379,13 @@ impl Driver {
             Effect::Expired => {
                 tracing::warn!(
                     "this client has expired, because a server no longer has its hold on a file: it was \
-                     unheard for a write lease or evicted, or the hold was lost with three servers. Its \
+                     unheard for a write lease or evicted. Its \
                      locks and unsynced writes are gone, and files that it had open must be opened again"
                 );
                 self.options
                     .upper_cache
                     .iter()
                     .for_each(|upper| upper.expired(state.core.generation()));
-            }
-            Effect::AnswersLost { shard } => {
-                let detail = format!(
-                    "shard {shard} was lost together with both of its witnesses, and with it the \
-                     last unsynced changes of names and attributes that this client had made or seen"
-                );
-                tracing::error!("{detail}");
-                self.lost.notify_one();
-                let subject = self.options.name.clone();
-                self.host.report(Report { kind: problems::Kind::LostWrites, subject, detail });
             }
             Effect::Forgotten { shard } => {
                 let detail = format!(
@@ -470,9 +458,6 @@ impl Driver {
                 if let Some(end) = self.state.lock().links.get_mut(&id) {
                     end.send = Some(link.send);
                 }
-                // The dial may have brought the news that the cluster now has witnesses.
-                let waits = self.host.has_witnesses();
-                self.with(|core| core.wait_for_store(waits));
                 self.with(|core| core.connected(id));
                 let mut arrivals = link.receive.ready_chunks(ANSWERED_TOGETHER);
                 while let Some(messages) = arrivals.next().await {

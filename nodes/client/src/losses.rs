@@ -43,37 +43,16 @@ impl Client {
         self.driver().with(|core| core.check_complete(id))
     }
 
-    /// Also stores the buffered attributes of what is in the directory, and fails if any are lost.
+    /// Under a server of wire 17, other clients may have buffered changes there.
     async fn sync_directory(&self, dir: Id) -> Result<()> {
-        let ours = self.flush(self.driver().with(|core| core.with_buffered_attributes(dir)));
-        let (kept, theirs) = join(ours, self.driver().ask(Op::AwaitBuffered { dir })).await;
-        theirs?;
+        self.driver().ask(Op::AwaitBuffered { dir }).await?;
         self.make_durable(dir).await?;
-        self.let_others_catch_up(dir).await?;
-        let mut suspects = self.driver().with(|core| core.lacking_attributes());
-        suspects.extend(kept.keys());
-        for suspect in self.born_or_named_in(dir, suspects).await? {
-            kept.get(&suspect).cloned().map_or(Ok(()), Err)?;
-            self.check_unless_removed(suspect).await?;
-        }
-        Ok(())
-    }
-
-    /// In a directory that is too large to search, any of the files may have a name.
-    async fn born_or_named_in(&self, dir: Id, files: Vec<Id>) -> Result<BTreeSet<Id>> {
-        let (mut inside, others): (BTreeSet<Id>, _) =
-            files.into_iter().partition(|id| id.home() == dir);
-        match self.search(dir, false, &others).await? {
-            (_, true) => inside.extend(others),
-            (found, false) => inside.extend(found.into_keys()),
-        }
-        Ok(inside)
+        self.let_others_catch_up(dir).await
     }
 
     /// `syncfs`. Fails while any file lacks a lost write, and at least once after each loss.
     pub async fn sync_all(&self) -> Result<()> {
         let show_directories = async {
-            self.settle().await?;
             let changed = self.driver().with(|core| core.changed_directories());
             try_join_all(changed.into_iter().map(|dir| self.let_others_catch_up(dir))).await
         };
@@ -87,14 +66,12 @@ impl Client {
 
     /// `also` runs while others catch up with the files, so that a silent one is waited out only once.
     async fn store_all_with<T>(&self, also: impl Future<Output = Result<T>>) -> Result<T> {
-        self.driver().with(|core| core.give_back(None));
         if let Some((_, why)) = self.flush(self.dirty_files()).await.pop_first() {
             return Err(why);
         }
         let (announced, outcome) = join(self.driver().announce_all(), also).await;
         announced?;
-        let settled = self.settle().await;
-        self.driver().with(|core| core.report_any_loss()).and(settled)?;
+        self.driver().with(|core| core.report_any_loss())?;
         let mut last = None;
         while let Some(id) = self.driver().with(|core| core.incomplete_files(last).next()) {
             self.check_unless_removed(id).await?;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use baton_client_core::{Answer, Handle};
+use baton_client_core::Answer;
 use baton_protocol::{
     ANCESTRY_MAX, Entry, Error as Refusal, Id, Inode, Kind, Name, NewInode, Op, Outcome, Rename,
 };
@@ -16,7 +16,7 @@ use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use crate::{Attr, Client, Error, File, Leased, Result, generation};
+use crate::{Attr, Client, Error, File, Leased, Result};
 
 /// A climb that is longer than this is left out of a rename's ancestry if the other one will do.
 const LONG_CLIMB: usize = 16;
@@ -105,11 +105,7 @@ impl Client {
 
     async fn make(&self, dir: Id, name: &Name, new: NewInode) -> Result<Created> {
         let op = Op::Create { dir, name: name.clone(), new, write: false };
-        if let Some((entry, _)) = self.try_to_buffer(&op, false).await?
-            && let Some(created) = self.born(dir, name, entry).await
-        {
-            return Ok(created);
-        }
+        self.check_permission(&op).await?;
         let answer = self.driver().ask(op).await?;
         Ok(self.named(dir, name, created_entry(&answer)?, Some(&answer)).await)
     }
@@ -126,12 +122,7 @@ impl Client {
 
     async fn make_open(&self, dir: Id, name: &Name, new: NewInode) -> Result<(Created, File)> {
         let op = Op::Create { dir, name: name.clone(), new, write: true };
-        if let Some((entry, Some(handle))) = self.try_to_buffer(&op, true).await? {
-            let file = File::new(self.clone(), entry.id, handle);
-            if let Some(created) = self.born(dir, name, entry).await {
-                return Ok((created, file));
-            }
-        }
+        self.check_permission(&op).await?;
         let (handle, answer) =
             self.driver().begin_if(true, |core, ticket| core.create_open(ticket, op));
         // Made before its id is known, so that the handle is closed even if this future is dropped.
@@ -140,36 +131,6 @@ impl Client {
         let entry = created_entry(&answer)?;
         file.id = entry.id;
         Ok((self.named(dir, name, entry, Some(&answer)).await, file))
-    }
-
-    /// Checks a create, and makes it under a delegation if there is one.
-    async fn try_to_buffer(&self, op: &Op, open: bool) -> Result<Option<(Entry, Option<Handle>)>> {
-        let Op::Create { dir, name, new, .. } = op else { unreachable!("{op:?} is no create") };
-        self.check_permission(op).await?;
-        // Nobody else can change the rules while there is a delegation.
-        let stand = |rules| self.cached_attr(*dir).is_some_and(|it| it.value.rules() == rules);
-        let attempt = || {
-            let is_allowed = self.is_sure_of_permission(op) && new.rules.is_none_or(stand);
-            let at = self.driver().host.wall();
-            self.driver().with(|core| {
-                generation::check(core)?;
-                Ok(is_allowed.then(|| core.create_buffered((*dir, name), new, open, at)).flatten())
-            })
-        };
-        // Any other file would wait for the store, to have its times set or to be renamed. The first wait
-        // may be for the creates under a delegation that is used up, and the second for the next delegation.
-        let mut waits = if open || new.kind == Kind::Directory { 0..2 } else { 0..0 };
-        loop {
-            match attempt() {
-                Ok(None)
-                    if waits.next().is_some()
-                        && self.driver().with(|core| core.is_about_to_buffer(*dir, new.kind)) =>
-                {
-                    self.driver().ask(Op::AwaitRecall { dir: *dir }).await?;
-                }
-                outcome => return outcome,
-            }
-        }
     }
 
     pub async fn link(&self, dir: Id, name: &Name, entry: Entry) -> Result<Created> {
@@ -182,12 +143,6 @@ impl Client {
         };
         let answer = self.unless_taken((dir, name), || self.retry_races(&attempt)).await?;
         Ok(self.named(dir, name, entry, Some(&answer)).await)
-    }
-
-    /// `None` if the create had to wait after all, and was refused. It is then made the plain way.
-    async fn born(&self, dir: Id, name: &Name, entry: Entry) -> Option<Created> {
-        let created = self.named(dir, name, entry, None).await;
-        (!self.driver().with(|core| core.take_refusal(entry.id, name))).then_some(created)
     }
 
     /// The change has been made, so this must not fail, even if somebody has undone it already.
@@ -272,22 +227,6 @@ impl Client {
         mode: RenameMode,
         condition: Condition<'_>,
     ) -> Result<(Entry, Option<Entry>)> {
-        if mode != RenameMode::Exchange
-            && self.has_delegation(to_dir)
-            && self.cached_name(to_dir, to).is_some_and(|it| it.value.is_none())
-            && let Some(entry) = self.cached_name(from_dir, from).and_then(|name| name.value)
-            && entry.kind == Kind::File
-        {
-            condition(&[Some(entry), None])?;
-            let rename = Rename::plain((from_dir, from.clone()), entry, (to_dir, to.clone()));
-            let mut op = Op::Rename(Box::new(rename));
-            self.check_permission(&op).await?;
-            match self.check_user(&mut op).await {
-                Ok(()) if self.try_to_buffer_name(&op)? => return Ok((entry, None)),
-                Ok(()) | Err(Error::Refused(Refusal::Raced)) => {}
-                Err(error) => return Err(error),
-            }
-        }
         let (is_kept, prepared) = Default::default();
         let exchanged = (mode == RenameMode::Exchange).then_some((from_dir, from));
         let turn =
@@ -380,9 +319,6 @@ impl Client {
         self.check_permission(&op).await?;
         loop {
             self.check_user(&mut op).await?;
-            if matches!(op, Op::Unlink { .. }) && self.try_to_buffer_name(&op)? {
-                return Ok(Answer::at(0));
-            }
             match self.driver().ask(op.clone()).await {
                 Err(Error::Refused(Refusal::Delegated)) => {}
                 Err(Error::Refused(Refusal::NotEmpty)) if self.has_been_emptied(&op).await => {
@@ -424,14 +360,6 @@ impl Client {
             _ => return false,
         };
         self.readdir(dir, Default::default()).await.is_ok_and(|it| it.names.is_empty() && !it.more)
-    }
-
-    fn try_to_buffer_name(&self, op: &Op) -> Result<bool> {
-        let (is_allowed, at) = (self.is_sure_of_permission(op), self.driver().host.wall());
-        self.driver().with(|core| {
-            generation::check(core)?;
-            Ok(is_allowed && core.change_name_buffered(op, at))
-        })
     }
 
     /// A rename's [`Rename::ancestry`], given its two directories and which of them gain another.

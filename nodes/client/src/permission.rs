@@ -89,10 +89,6 @@ impl Client {
                     _ => return Err(Refusal::Denied.into()),
                 }
             }
-            if grounds.owner.is_some() && self.has_delegation(entry.id) {
-                // The `chown` that has made it the user's may be in our own buffer.
-                drop(self.driver().flush_for_reading(entry.id).await);
-            }
             if moves && entry.id.is_directory() {
                 user.may_reparent(&*inode(entry.id, Refusal::Raced).await?)?;
             }
@@ -161,15 +157,6 @@ impl Client {
             }
         }
         Ok(())
-    }
-
-    /// A change may be buffered only if its shard is sure to allow it.
-    pub(crate) fn is_sure_of_permission(&self, op: &Op) -> bool {
-        self.confined_to().is_none_or(|who| {
-            self.cached_attr(op.target()).is_some_and(|it| {
-                who.judge(op, &it.value, false).is_ok_and(|of_others| of_others.is_empty())
-            })
-        })
     }
 
     /// For [`Rename::into_sticky`](baton_protocol::Rename::into_sticky).

@@ -364,11 +364,6 @@ impl Watched for (baton_client::Client, Arc<Recorder>, Arc<RealHost>) {
             ("blocks_uploaded", "Writes to the store", stats.blocks_uploaded),
             ("expiries", "Times that the mount has lost its write lease", stats.expiries),
             ("lost_writes", "Times that a file's unsynced changes were lost", stats.lost_writes),
-            (
-                "lost_answers",
-                "Times that a shard lost what it had answered early",
-                stats.lost_answers,
-            ),
         ];
         for (name, help, count) in counters {
             metrics.counter(&format!("mount_{name}"), help, count as f64);

@@ -7,12 +7,11 @@ mod replies;
 mod shelf;
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
 use baton_protocol::message::Cap;
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{Entry, Id, MoveId, Name, NameHash, Region, Tick, Timestamp};
+use baton_protocol::{Entry, Id, MoveId, Name, NameHash, Region, Tick};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::guesses::Guesses;
@@ -22,8 +21,7 @@ use self::home::Home;
 pub(crate) use self::replies::Source;
 use crate::links::Links;
 use crate::turn::Turn;
-use crate::write_lease::NEVER;
-use crate::{Attr, Config, DirPage, Leased, LinkId, Stale};
+use crate::{Config, DirPage, Leased, LinkId, Stale};
 
 /// Forgetting a move too soon only costs the cache of its region.
 const MOVES_REMEMBERED: usize = 64;
@@ -146,33 +144,6 @@ impl Cache {
             Stale::Name(_, name) => home.name(name, true).is_some(),
             Stale::Inode(id) => home.inode(*id).map(|cached| cached.told = true).is_some(),
         }
-    }
-
-    /// Enters an inode that we have created under a delegation, before the shard has heard of it.
-    pub fn bear(&mut self, dir: Id, name: &Name, entry: Entry, attr: Attr) {
-        self.change_name(dir, name, Some(entry), attr.mtime);
-        let home = self.homes.get_mut(&dir).expect("the name is cached");
-        if entry.id.is_directory() {
-            home.inode(dir).into_iter().for_each(|it| Arc::make_mut(&mut it.attr).nlink += 1);
-            let mut own = Home::new(home.sponsor, home.used, None);
-            own.learn_listing(Arc::default(), None);
-            self.homes.insert(entry.id, own);
-            self.weight += 1;
-        }
-        let home = self.homes.get_mut(&entry.id.home()).expect("it is one of the two");
-        home.learn_inode(entry.id, &attr, None, NEVER);
-        self.weight += 1;
-    }
-
-    /// Enters a change of a cached name that we have made under a delegation.
-    pub fn change_name(&mut self, dir: Id, name: &Name, entry: Option<Entry>, at: Timestamp) {
-        let home = self.homes.get_mut(&dir).expect("the name is cached");
-        self.stale.extend(home.learn_name(name, entry).map(|twin| Stale::Name(dir, twin)));
-        if let Some(parent) = home.inode(dir).map(|it| Arc::make_mut(&mut it.attr)) {
-            parent.mtime = parent.mtime.raised_to(at);
-            parent.ctime = parent.ctime.raised_to(at);
-        }
-        self.weight += 1;
     }
 
     /// The home, emptied first if another link sponsored it.

@@ -12,7 +12,7 @@ use baton_protocol::{Flush, Id, Op, Outcome, Tick, shorten_for_drift};
 
 use super::{Cache, Sponsor, home};
 use crate::answer::Learned;
-use crate::requests::{Pending, Purpose};
+use crate::requests::Pending;
 use crate::turn::Turn;
 use crate::write_lease::NEVER;
 use crate::{LinkId, Stale, extents};
@@ -35,7 +35,7 @@ impl Cache {
         &mut self,
         turn: &mut Turn,
         source: &Source,
-        Pending { op, handled, purpose, trusted, .. }: &Pending,
+        Pending { op, trusted, .. }: &Pending,
         outcome: Option<&Outcome>,
         facts: &[Learned],
     ) {
@@ -49,18 +49,13 @@ impl Cache {
         guessed.retain(|dir| !self.has_home(*dir));
 
         // Any other change has given its capabilities up before it was sent.
-        let has_kept_copies = matches!(purpose, Purpose::AsyncName(_))
-            || matches!(op, Op::Flush(_) | Op::Register(_));
-        let mut ended = if has_kept_copies { handled.clone() } else { Vec::new() };
-        if let Op::Register(create) = op {
-            ended.extend(create.subdirectory.map(|_| Cap::Home(create.id())));
-        }
+        let mut outdated = if let Op::Flush(flush) = op { Some(flush.id) } else { None };
         for fact in facts {
             if self.learn(turn.now, source, fact) || is_sabotaged() {
-                ended.retain(|cap| !fact.grants(*cap));
+                outdated.take_if(|id| fact.grants_inode(*id));
             }
         }
-        ended.into_iter().for_each(|cap| self.revoke(cap));
+        outdated.into_iter().for_each(|id| self.revoke(Cap::Inode(id)));
 
         wanted.into_iter().for_each(|dir| self.entered(dir));
         guessed.into_iter().for_each(|dir| self.guessed(turn, dir));

@@ -3,12 +3,9 @@
 use std::ops::Range;
 
 use baton_protocol::permission::Permit;
-use baton_protocol::{
-    AttrChange, BlockHash, BlockId, Entry, Id, Kind, Lock, Name, NewInode, Op, Tick, Timestamp,
-};
+use baton_protocol::{BlockHash, BlockId, Id, Lock, Tick, Timestamp};
 
 use super::{Core, Moment};
-use crate::losses::Missing;
 use crate::session::Session;
 use crate::{
     Access, Answer, Attr, Borrower, Error, Generation, Handle, Tenure, Ticket, Urgency, View, Write,
@@ -227,68 +224,5 @@ impl Core {
     /// store itself, and reports one that is full or refuses.
     pub fn uploaded(&mut self, id: Id, block: BlockId, result: Result<BlockHash, Error>) {
         self.files.uploaded(&mut self.session, id, block, result);
-    }
-
-    /// Creates a file, symlink or directory without waiting for anybody, if a delegation allows that. With
-    /// `open`, it is also opened for writing.
-    pub fn create_buffered(
-        &mut self,
-        place: (Id, &Name),
-        new: &NewInode,
-        open: bool,
-        at: Timestamp,
-    ) -> Option<(Entry, Option<Handle>)> {
-        self.files.create_buffered(&mut self.session, place, new, open, at)
-    }
-
-    /// Whether a create that could not be buffered had better wait one round trip, and try again.
-    pub fn is_about_to_buffer(&self, dir: Id, kind: Kind) -> bool {
-        self.files.is_about_to_buffer(dir)
-            && (kind != Kind::Directory || self.files.buffers_mkdirs(&self.session, dir))
-    }
-
-    /// Makes an unlink or a rename without waiting for anybody, if a delegation allows that.
-    pub fn change_name_buffered(&mut self, op: &Op, at: Timestamp) -> bool {
-        match *op {
-            Op::Unlink { dir, ref name, entry, grounds } => {
-                self.files.unlink_buffered(&mut self.session, (dir, name, entry), grounds, at)
-            }
-            Op::Rename(ref rename) => self.files.rename_buffered(&mut self.session, rename, at),
-            _ => false,
-        }
-    }
-
-    /// Makes the change ride in the next flush, if a delegation allows that.
-    pub fn set_attr_buffered(&mut self, id: Id, change: &AttrChange, at: Timestamp) -> bool {
-        self.files.set_attr_buffered(&mut self.session, id, change, at)
-    }
-
-    /// The files and directories whose buffered attributes a sync of `dir` must store.
-    pub fn with_buffered_attributes(&mut self, dir: Id) -> Vec<Id> {
-        self.files.with_buffered_attributes(&mut self.session, dir)
-    }
-
-    /// Gives back the delegations of the directories above `id`, or else all. Whoever syncs has
-    /// finished something, and should block nobody by dying now.
-    pub fn give_back(&mut self, id: Option<Id>) {
-        self.files.give_back(&mut self.session, id);
-    }
-
-    /// Whether no other client can be caching names in the directory.
-    pub fn has_delegation(&self, dir: Id) -> bool {
-        self.files.has_delegation(dir)
-    }
-
-    /// Whether the shard has refused a file that has only just been born. A lost lease does not
-    /// count, since it may have been lost after the create. If it has, the caller must make the
-    /// create again and report the outcome, so the name is missed by nobody.
-    pub fn take_refusal(&mut self, id: Id, name: &Name) -> bool {
-        let losses = &mut self.session.losses;
-        let was_refused = matches!(losses.check(id), Err(Error::Refused(_)));
-        if was_refused {
-            losses.forget(id);
-            losses.repair(id.home(), Missing::Name(name.hashed()));
-        }
-        was_refused
     }
 }

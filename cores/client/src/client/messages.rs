@@ -2,13 +2,12 @@
 
 use baton_protocol::message::{Cap, Reply, ToClient, ToShard};
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{Error as Refusal, Id, NameHash, Op, Outcome, Tick};
+use baton_protocol::{Error as Refusal, Op, Outcome, Tick};
 
 use super::Core;
 use crate::answer::Learned;
 use crate::error::StoreRefusal;
 use crate::links::Heard;
-use crate::losses::Missing;
 use crate::requests::{Pending, Purpose};
 use crate::session::Session;
 use crate::{Answer, Effect, Error, LinkId};
@@ -30,14 +29,10 @@ impl Core {
                 self.expire();
             }
         }
-        let Session { config, turn, links, cache, requests, unsettled, .. } = &mut self.session;
+        let Session { turn, links, cache, requests, .. } = &mut self.session;
         if matches!(heard, Heard::Greeting) {
-            if config.waits_for_store {
-                turn.send(link, ToShard::WaitForStore);
-            }
-            if unsettled.relinked(turn, link) {
-                requests.tell_watermark(turn, link);
-            }
+            // A server of wire 17 may have witnesses, and would otherwise answer ahead of the store.
+            turn.send(link, ToShard::WaitForStore);
             requests.relinked(turn, links, link.shard);
         }
         if let ToClient::Reply(Reply { lease, .. }) | ToClient::Renewed { lease, .. } = message {
@@ -46,9 +41,6 @@ impl Core {
         if let ToClient::Reply(Reply { reach, .. }) = message {
             links.saw_log(link.shard, reach);
         }
-        if let ToClient::Reply(Reply { early: Some(mark), .. }) = message {
-            unsettled.shown(link.shard, mark);
-        }
         match message {
             ToClient::Reply(Reply { seq, outcome: Err(Refusal::Overdue), .. }) => {
                 requests.overdue(turn, links, (link, seq));
@@ -56,12 +48,7 @@ impl Core {
             ToClient::Reply(reply) => {
                 self.judge_claims(|core| core.replied(link, reply));
             }
-            ToClient::Settled { kept, is_final } => self.settled(link.shard, kept, is_final),
-            // The shard repeats this for as long as it is true.
-            ToClient::CannotSettle { .. } if turn.is_waking() => {}
-            ToClient::CannotSettle { is_full } => {
-                unsettled.fail_syncs(turn, link.shard, &StoreRefusal::Store { is_full }.error());
-            }
+            ToClient::Settled { .. } | ToClient::CannotSettle { .. } => {}
             ToClient::Clock(clock) => links.saw_clock(turn.now, link.shard, clock),
             ToClient::Redirect { seq, subtree, shard } => {
                 requests.redirected(turn, links, (link, seq), (subtree, shard));
@@ -136,9 +123,6 @@ impl Core {
         let asked = pending.first_sent.expect("only what was sent is answered");
         session.links.extend_lease(link, asked, reply.lease);
         session.learn(link, asked, &pending, reply.outcome.as_ref().ok(), &facts);
-        if let Ok(outcome) = &reply.outcome {
-            session.unsettled.made((link.shard, reply.early), (reply.seq, &pending.op), outcome);
-        }
         if let (Op::Flush(flush), Err(refusal)) = (&pending.op, &reply.outcome) {
             self.files.flush_refused(session, flush.id, asked, *refusal);
         }
@@ -146,12 +130,6 @@ impl Core {
         let answer = reply.outcome.map(|outcome| Answer { outcome, offset: 0, facts });
         let is_void = reply.seq < session.turn.write_lease.void_below();
         let answer = answer.map_err(|refusal| error_for(refusal, &pending, is_void));
-        if let (Some((dir, name)), Ok(_)) = (name_made_by(&pending.op), &answer) {
-            session.losses.repair(dir, Missing::Name(name));
-        }
-        if let (Some((dir, name)), Ok(_)) = (name_removed_by(&pending.op), &answer) {
-            session.losses.repair(dir, Missing::Name(name));
-        }
         match pending.purpose {
             Purpose::Call(ticket) | Purpose::CreateOpen(ticket, _) => {
                 if let Ok(Answer { outcome: Outcome::Created { entry, grant }, .. }) = &answer {
@@ -163,17 +141,8 @@ impl Core {
                 }
                 session.turn.done(ticket, answer);
             }
-            Purpose::AsyncCreate(id) => {
-                let (_, name) = name_made_by(&pending.op).expect("a create makes a name");
-                self.files.registered(session, (id, name), answer);
-            }
-            Purpose::AsyncName(id) => {
-                let place = name_made_by(&pending.op).or(name_removed_by(&pending.op));
-                self.files.name_changed(session, id, place.expect("it changes a name"), answer);
-            }
             Purpose::FileChange(id) => self.files.changed(session, id, asked, answer),
             Purpose::Guess => session.guesses_in_flight -= 1,
-            Purpose::Hurry => {}
             Purpose::FileRenewals => self.files.renewed(session, asked, &pending.op, answer),
             Purpose::FileRefresh(id) => {
                 if answer.is_err() && pending.op.token().is_some() {
@@ -212,22 +181,5 @@ fn error_for(refusal: Refusal, pending: &Pending, is_void: bool) -> Error {
         (Refusal::Withdrawn, None) => Error::BadAnswer,
         (Refusal::Kept { is_full }, _) => Error::of_kept_writes(is_full),
         (refusal, _) => Error::Refused(refusal),
-    }
-}
-
-fn name_made_by(op: &Op) -> Option<(Id, NameHash)> {
-    match op {
-        Op::Create { dir, name, .. } | Op::Link { dir, name, .. } => Some((*dir, name.hashed())),
-        Op::Register(create) => Some((create.dir, create.name.hashed())),
-        Op::Rename(rename) => Some((rename.to_dir, rename.to_name.hashed())),
-        _ => None,
-    }
-}
-
-fn name_removed_by(op: &Op) -> Option<(Id, NameHash)> {
-    match op {
-        Op::Unlink { dir, name, .. } => Some((*dir, name.hashed())),
-        Op::Rename(rename) => Some((rename.from_dir, rename.from_name.hashed())),
-        _ => None,
     }
 }

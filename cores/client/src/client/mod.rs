@@ -21,7 +21,7 @@ use crate::requests::Purpose;
 use crate::session::Session;
 use crate::write_lease::NEVER;
 use crate::{
-    Attr, Config, DirPage, Effect, Error, Generation, Handle, Leased, LinkId, Stats, Ticket, View,
+    Attr, Config, DirPage, Effect, Generation, Handle, Leased, LinkId, Stats, Ticket, View,
 };
 
 /// One life of one client.
@@ -54,16 +54,6 @@ impl Core {
 
     /// What the driver must now do, in order.
     pub fn effects(&mut self) -> Vec<Effect> {
-        while let Some((op, purpose, began)) = self.session.held_back.pop_front() {
-            match purpose {
-                Purpose::Call(ticket) | Purpose::CreateOpen(ticket, _)
-                    if op.is_guarded() && began != self.generation() =>
-                {
-                    self.session.turn.done(ticket, Err(Error::Lost));
-                }
-                _ => self.ask_in_order(op, purpose),
-            }
-        }
         self.guess();
         self.session.cache.shrink();
         self.session.pass_on_stale();
@@ -84,7 +74,6 @@ impl Core {
         let session = &mut self.session;
         self.files.retry(session);
         session.requests.poll(&mut session.turn, &mut session.links);
-        session.unsettled.poll(&mut session.turn, &mut session.links);
         session.links.poll(&mut session.turn);
     }
 
@@ -170,7 +159,7 @@ impl Core {
             Op::SetAttr { id, change } => {
                 self.files.set_attr(&mut self.session, ticket, id, change);
             }
-            op => self.ask_in_order(op, Purpose::Call(ticket)),
+            op => self.session.ask(op, Purpose::Call(ticket)),
         }
     }
 
@@ -196,27 +185,16 @@ impl Core {
         self.files.expire(session);
     }
 
-    fn ask_in_order(&mut self, op: Op, purpose: Purpose) {
-        if let Some((op, purpose)) = self.files.hold_back(&mut self.session, op, purpose) {
-            self.session.ask(op, purpose);
-        }
-    }
-
     /// Asks for a `Create` with `write`. If that succeeds, the handle has the file open.
     pub fn create_open(&mut self, ticket: Ticket, op: Op) -> Handle {
         let handle = self.files.reserve_handle(self.generation(), crate::Access::Write);
-        self.ask_in_order(op, Purpose::CreateOpen(ticket, handle));
+        self.session.ask(op, Purpose::CreateOpen(ticket, handle));
         handle
     }
 
     /// An [`Effect::Dial`] has reached a shard, and nothing has been received from it yet.
     pub fn connected(&mut self, link: LinkId) {
         self.session.links.connected(&mut self.session.turn, link);
-    }
-
-    /// Sets [`Config::waits_for_store`] for the links that are yet to be greeted.
-    pub fn wait_for_store(&mut self, waits: bool) {
-        self.session.config.waits_for_store = waits;
     }
 
     /// The link has ended, or could not be made.
@@ -262,8 +240,7 @@ impl Core {
         if gives_up && self.files.give_up(session, !self.stranded.is_empty()) {
             return true;
         }
-        if !self.files.is_empty() || session.requests.has_changes() || !session.held_back.is_empty()
-        {
+        if !self.files.is_empty() || session.requests.has_changes() {
             return false;
         }
         session.cache.clear();

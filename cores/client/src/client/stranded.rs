@@ -25,7 +25,6 @@ impl Core {
         if session.links.current(link.shard).is_some() || session.turn.is_waking() {
             return;
         }
-        session.unsettled.fail_syncs(&mut session.turn, link.shard, &why.error());
         for seq in session.requests.turned_away(session.turn.now, link) {
             // That holds only of those that have gone by no other link.
             self.stranded((link, seq), why, Fate::Void);

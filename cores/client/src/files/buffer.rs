@@ -5,15 +5,14 @@ use std::collections::BTreeSet;
 
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{
-    AttrChange, BATCH_BYTES_MAX, BlockHash, BlockId, Extent, FLUSH_INLINE_MAX, Op, SessionId,
-    Source, Tick, Timestamp, Token, WINDOW,
+    BATCH_BYTES_MAX, BlockHash, BlockId, Extent, FLUSH_INLINE_MAX, SessionId, Source, Tick,
+    Timestamp, Token, WINDOW,
 };
 use bytes::Bytes;
 
 use crate::BLOCK_NAMES;
 use crate::extents::Extents;
-use crate::requests::Purpose;
-use crate::{Generation, LinkId, Ticket};
+use crate::{LinkId, Ticket};
 
 /// With one write on top, this keeps a batch within one flush's limit on extents.
 pub(super) const PIECES_MAX: usize = 2048;
@@ -44,8 +43,6 @@ pub(super) struct Marks {
     /// Of the last write.
     pub mtime: Option<Timestamp>,
     pub ctime: Timestamp,
-    /// Applied after the writes.
-    pub attrs: Option<Box<AttrChange>>,
     /// The least size that any of the writes took the file to have before the first of them.
     pub assumed_size: Option<u64>,
 }
@@ -53,29 +50,14 @@ pub(super) struct Marks {
 impl Marks {
     pub fn wrote(&mut self, mtime: Timestamp) {
         self.mtime = self.mtime.max(Some(mtime));
-        // It comes after that `utimensat`, so the `utimensat` must not undo it.
-        self.attrs.iter_mut().flat_map(|attrs| &mut attrs.mtime).for_each(|set| *set = mtime);
     }
 
     pub fn assume_size(&mut self, size: u64) {
         self.assumed_size = Some(self.assumed_size.map_or(size, |other| other.min(size)));
     }
 
-    /// A later change has been committed first, and must not be undone.
-    pub fn overtaken_by(&mut self, later: &AttrChange) {
-        self.assumed_size.take_if(|_| later.size.is_some());
-        if let Some(attrs) = &mut self.attrs {
-            attrs.mode.take_if(|_| later.mode.is_some());
-            attrs.uid.take_if(|_| later.uid.is_some());
-            attrs.gid.take_if(|_| later.gid.is_some());
-            attrs.atime.take_if(|_| later.atime.is_some());
-            attrs.mtime.take_if(|_| later.size.is_some());
-        }
-    }
-
     pub fn mtime_over(&self, older: Timestamp) -> Timestamp {
-        let set = self.attrs.as_ref().and_then(|attrs| attrs.mtime);
-        set.unwrap_or(self.mtime.map_or(older, |written| written.max(older)))
+        self.mtime.map_or(older, |written| written.max(older))
     }
 }
 
@@ -140,10 +122,6 @@ pub(super) enum Waiter {
         link: LinkId,
         nonce: u64,
     },
-    /// A rename that has returned. It goes once the batch is committed.
-    Rename(baton_protocol::Seq),
-    /// Must not overtake it.
-    Request(Box<(Op, Purpose, Generation)>),
 }
 
 impl Buffer {
@@ -168,17 +146,6 @@ impl Buffer {
 
     pub fn write_runs(&mut self, now: Tick, runs: &[(u64, Bytes)], mtime: Timestamp) {
         runs.iter().for_each(|(offset, data)| self.write(now, *offset, data.clone(), mtime));
-    }
-
-    pub fn set_attr(&mut self, now: Tick, change: &AttrChange, at: Timestamp) {
-        self.since.get_or_insert(now);
-        self.marks.ctime = self.marks.ctime.max(at);
-        let attrs = self.marks.attrs.get_or_insert_default();
-        attrs.mode = change.mode.or(attrs.mode);
-        attrs.uid = change.uid.or(attrs.uid);
-        attrs.gid = change.gid.or(attrs.gid);
-        attrs.atime = change.atime.or(attrs.atime);
-        attrs.mtime = change.mtime.or(attrs.mtime);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -293,16 +260,6 @@ impl Batch {
             return BTreeSet::new();
         }
         self.extents.iter().filter_map(Extent::block).filter(|it| !self.awaits(*it)).collect()
-    }
-
-    /// Has all of its bytes travel in the flush. Returns the stored blocks that it no longer uses.
-    pub fn inline(&mut self) -> BTreeSet<BlockId> {
-        let stored = self.unused_blocks();
-        let pieces = Vec::from_iter(self.data.iter().flat_map(split_at_windows));
-        let runs = pieces.chunk_by(|a, b| a.end() == b.offset && b.offset % WINDOW > 0);
-        self.extents = runs.map(|run| Extent::inline(run[0].offset, joined(run))).collect();
-        self.uploads.clear();
-        stored
     }
 
     /// Drops the bytes from `size` on. Returns the stored blocks that it no longer uses.

@@ -47,11 +47,9 @@ impl File {
 
     fn claim_if(&self, was_written: bool) -> Option<Tick> {
         let hold = self.hold.as_ref().filter(|_| !self.is_abandoned)?;
-        // The directory's hold stands for a file whose create is still on its way to the shard.
-        let is_unborn = self.is_unborn();
         let is_writing = hold.grant.is_some() && was_written && !self.writers.is_empty();
         let matters = is_writing || self.may_have_lock() || self.has_unflushed();
-        (matters && !is_unborn).then_some(hold.confirmed)
+        matters.then_some(hold.confirmed)
     }
 
     /// A first write makes a claim of a grant, which may have ended while it was none.
@@ -75,7 +73,7 @@ impl File {
         if self.has_buffer() {
             session.losses.doubt_record(self.id);
         }
-        if self.has_buffered() {
+        if self.has_unflushed() {
             self.drop_batches(session, 0, Error::Lost);
         }
         let has_locks = self.has_old_locks || (self.has_lost_claim && !self.locks.is_empty());

@@ -6,9 +6,7 @@ use baton_protocol::{
     AttrChange, Error as Refusal, Id, Lock, LockMode, Op, Outcome, Release, Seq, Tick, Timestamp,
 };
 
-use super::async_creates::Exposure;
-use super::async_mkdirs::Birth;
-use super::buffer::{Batch, Buffer, Waiter};
+use super::buffer::{Batch, Buffer};
 use super::hold::{Hold, OpenFileGuard};
 use super::kept::{Kept, Step};
 use super::loan::Loan;
@@ -16,7 +14,6 @@ use super::locks::Locks;
 use super::shown::Shown;
 use super::watch::{Warning, Watch, Watchers};
 use super::{Answered, Write};
-use crate::losses::Missing;
 use crate::requests::Purpose;
 use crate::session::Session;
 use crate::{Answer, Error, Handle, Ticket};
@@ -49,7 +46,7 @@ impl Job {
 
 /// The change in flight.
 pub(super) enum Change {
-    Acquire { to_write: bool, for_pages: bool, for_mkdir: bool },
+    Acquire { to_write: bool, for_pages: bool },
     Release(Release),
     Flush { batches: usize, then: Option<Release> },
     SetAttr(Ticket, Box<AttrChange>),
@@ -69,8 +66,6 @@ pub(super) struct File {
     pub unbuffered: usize,
     pub jobs: VecDeque<Job>,
     pub change: Option<Change>,
-    /// It has been sent as one that [can wait](Op::can_wait).
-    pub can_wait: bool,
     pub hold: Option<Hold>,
     /// How often a hold has been granted or widened, which alone can begin a tenure.
     pub grants: u64,
@@ -95,11 +90,9 @@ pub(super) struct File {
     pub loan: Loan,
     /// The client's latest request at the time when buffered writes were last committed or cut off.
     pub contents_changed: Seq,
-    /// Asynchronous creates on their way to the shard: its own, and those in a directory.
-    pub unregistered: usize,
-    pub after_async_creates: Vec<Waiter>,
-    pub birth: Birth,
-    pub exposure: Exposure,
+    /// The requests of the last flush that was sent, and of the last that was committed.
+    pub flush_sent: Seq,
+    pub flush_committed: Seq,
     /// Writes that had returned have just been dropped, and the open handles have yet to hear.
     pub loss: Option<Error>,
     /// The hold dates from before the client expired. It is released before anything else is done.
@@ -127,7 +120,6 @@ impl File {
             unbuffered: 0,
             jobs: VecDeque::new(),
             change: None,
-            can_wait: false,
             hold: None,
             grants: 0,
             watch: Watch::new(session),
@@ -146,10 +138,8 @@ impl File {
             kept: Kept::default(),
             loan: Loan::default(),
             contents_changed: session.requests.last(),
-            unregistered: 0,
-            after_async_creates: Vec::new(),
-            birth: Birth::Over,
-            exposure: Exposure::Shared,
+            flush_sent: Seq(0),
+            flush_committed: Seq(0),
             loss: None,
             is_abandoned: false,
             has_old_locks: false,
@@ -180,8 +170,7 @@ impl File {
     /// Whoever closes one file is likely to create the next. An upload that started now would be
     /// in the store's way just when that create needs it, so it waits a moment if nobody else does.
     fn is_resting(&self, session: &mut Session) -> bool {
-        (self.exposure == Exposure::Closed
-            || self.buffer.needs_a_block(session.config.inline_bytes))
+        self.buffer.needs_a_block(session.config.inline_bytes)
             && self.locks.is_empty()
             && !self.is_recalled()
             && !session.turn.reached(self.rests_until)
@@ -199,7 +188,6 @@ impl File {
 
     pub fn send(&mut self, session: &mut Session, change: Change, op: Op) {
         self.begin(change);
-        self.can_wait = op.can_wait();
         session.ask(op, Purpose::FileChange(self.id));
     }
 
@@ -233,7 +221,7 @@ impl File {
         if !self.jobs.is_empty() || release.is_some() {
             self.seal(session);
         }
-        if self.change.is_none() && self.unregistered == 0 {
+        if self.change.is_none() {
             if self.must_reconcile() {
                 self.reconcile(session);
             } else if !self.batches.is_empty() {
@@ -248,7 +236,6 @@ impl File {
             self.start_uploads(session, false);
         }
         self.advance_watch(session);
-        self.hurry_if_awaited(session);
         matches!(progress, Progress::OutOfRoom)
     }
 
@@ -257,7 +244,7 @@ impl File {
             || matches!(self.jobs[0], Job::Write(..)) && self.is_grant_in_doubt(session);
         // Whatever was written before a change of attributes or locks goes before it, if it can.
         let is_its_turn = match self.is_kept() && self.jobs[0].overtakes_kept_writes() {
-            true => self.change.is_none() && self.unregistered == 0,
+            true => self.change.is_none(),
             false => self.is_quiet() && !self.is_recalled(),
         };
         match &self.jobs[0] {
@@ -344,7 +331,6 @@ impl File {
     /// The change in flight, first sent at `asked`, has been answered.
     pub fn changed(&mut self, session: &mut Session, asked: Tick, answer: Answered) {
         let change = self.change.take().expect("only a change in flight is answered");
-        self.can_wait = false;
         let expired = matches!(answer, Err(Error::Refused(Refusal::Expired)));
         if let (Some(hold), Ok(_)) = (&mut self.hold, &answer)
             && !matches!(change, Change::SetAttr(..))
@@ -362,10 +348,7 @@ impl File {
             Change::SetAttr(ticket, change) => {
                 if answer.is_ok() {
                     if let Some(size) = change.size {
-                        session.losses.repair(self.id, Missing::Bytes(size..u64::MAX));
-                    }
-                    if change.size.is_none_or(|size| size == 0) {
-                        session.losses.repair(self.id, Missing::Attributes);
+                        session.losses.repair(self.id, size..u64::MAX);
                     }
                     self.overtaken_by(session, &change);
                 }
@@ -417,14 +400,9 @@ impl File {
                 self.taken(Step::Commit);
             }
             Change::Flush { batches, then } => self.flushed(session, batches, then, answer),
-            Change::Acquire { to_write, for_pages, for_mkdir } => match answer
-                .map(|answer| answer.outcome)
-            {
+            Change::Acquire { to_write, for_pages } => match answer.map(|answer| answer.outcome) {
                 Ok(Outcome::Held { token, grant }) => {
                     self.held(session, token, asked, grant);
-                    if for_mkdir && grant.is_none_or(|it| it.subdirectories().is_empty()) {
-                        session.subdirectories_refused_until = asked + session.config.leases.write;
-                    }
                     if to_write {
                         self.taken(Step::Commit);
                     }

@@ -1,11 +1,13 @@
 //! The path of a write: into the buffer if the grant allows that, and otherwise straight through.
 
+use std::ops::Range;
+
 use baton_protocol::message::{Request, ToShard};
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{
     BlockHash, BlockId, Error as Refusal, Extent, FILE_SIZE_MAX, FLUSH_EXTENTS_MAX,
-    FLUSH_INLINE_MAX, Flush, NextBatch, Op, Outcome, Release, Source, Tick, Timestamp, WINDOW,
-    shorten_for_drift,
+    FLUSH_INLINE_MAX, Flush, Inode, NextBatch, Op, Outcome, Release, Source, Tick, Timestamp,
+    WINDOW, shorten_for_drift,
 };
 
 use super::buffer::{Batch, Buffer, Marks, Standing, Waiter, first_number};
@@ -14,7 +16,6 @@ use super::hold::{Hold, flush_time};
 use super::kept::Step;
 use super::{Answered, Write};
 use crate::extents::Extents;
-use crate::losses::Missing;
 use crate::requests::Purpose;
 use crate::session::Session;
 use crate::{Answer, Effect, Error, Urgency};
@@ -28,17 +29,13 @@ impl File {
     }
 
     pub fn has_unflushed(&self) -> bool {
-        self.has_buffered() || self.unregistered > 0
-    }
-
-    pub fn has_buffered(&self) -> bool {
         !self.buffer.is_empty() || !self.batches.is_empty()
     }
 
     /// Some write has returned and is not committed.
     pub fn is_dirty(&self) -> bool {
         let has_accepted = self.batches.back().is_some_and(Batch::is_accepted);
-        has_accepted || !self.buffer.is_empty() || self.unregistered > 0
+        has_accepted || !self.buffer.is_empty()
     }
 
     /// Only write-backs that are being kept can be behind such a batch.
@@ -63,6 +60,17 @@ impl File {
     fn mtime_over(&self, committed: Timestamp) -> Timestamp {
         let marks = self.batches.iter().map(|batch| &batch.marks).chain([&self.buffer.marks]);
         marks.fold(committed, |older, marks| marks.mtime_over(older))
+    }
+
+    /// Does to the inode's times and powers what the shard will do when it commits the buffered writes.
+    pub fn lay_times_over(&self, inode: &mut Inode) {
+        for marks in self.batches.iter().map(|batch| &batch.marks).chain([&self.buffer.marks]) {
+            if marks.mtime.is_some() {
+                inode.drop_capabilities();
+            }
+            inode.mtime = marks.mtime_over(inode.mtime);
+            inode.ctime = inode.ctime.max(marks.ctime);
+        }
     }
 
     pub fn may_buffer(&self, session: &Session) -> bool {
@@ -127,12 +135,11 @@ impl File {
                 return Progress::Waiting;
             } else if self.cost() >= room {
                 return Progress::OutOfRoom;
-            } else if self.buffer.is_full(0..0) {
-                // It cannot be sealed before the file is born.
-                return Progress::Waiting;
-            } else if matches!(write, Write::Back(runs) if !self.buffer.has_room_for(runs)) {
+            } else if self.buffer.is_full(0..0)
+                || matches!(write, Write::Back(runs) if !self.buffer.has_room_for(runs))
+            {
                 self.seal(session);
-                return if self.buffer.is_empty() { Progress::Done } else { Progress::Waiting };
+                return Progress::Done;
             }
             let (now, offset) = (session.turn.now, end - data.len() as u64);
             // Raised as the shard will raise it, so that it never seems to go back.
@@ -151,7 +158,7 @@ impl File {
             // An append or a page lands where lost bytes would have been, but is not meant to
             // replace them.
             if matches!(write, Write::At(..)) {
-                session.losses.repair(self.id, Missing::Bytes(offset..end));
+                session.losses.repair(self.id, offset..end);
             }
             self.wrote(session);
             if self.buffer.is_full(offset..end) {
@@ -246,14 +253,7 @@ impl File {
         self.batches.push_back(batch);
     }
 
-    /// Not before the file is born, since nothing could be sent.
     pub fn seal(&mut self, session: &mut Session) {
-        if self.unregistered == 0 {
-            self.seal_even_if_unborn(session);
-        }
-    }
-
-    pub fn seal_even_if_unborn(&mut self, session: &mut Session) {
         if !self.buffer.is_empty() {
             let buffer = std::mem::take(&mut self.buffer);
             self.batches.push_back(buffer.seal(
@@ -289,7 +289,6 @@ impl File {
         session.requests.hurry(&mut session.turn, &mut session.links, self.id);
         self.seal(session);
         match self.batches.back_mut() {
-            _ if self.unregistered > 0 => self.after_async_creates.push(waiter),
             Some(last) => last.waiters.push(waiter),
             None => self.tell(session, waiter, Ok(0)),
         }
@@ -325,11 +324,8 @@ impl File {
                 self.taken(Step::Upload);
             }
             Err(error) => {
-                session.uploads_refused_until = session.turn.now + session.config.leases.write;
-                if at > 0 || !self.rename_without_uploads(session) {
-                    self.batches[at].not_uploaded(block);
-                    self.failed(session, at, Step::Upload, error);
-                }
+                self.batches[at].not_uploaded(block);
+                self.failed(session, at, Step::Upload, error);
             }
         }
     }
@@ -388,7 +384,7 @@ impl File {
             extents.extend_from_slice(&batch.extents);
             mtime = mtime.max(batch.marks.mtime);
             batches += 1;
-            if batch.marks.attrs.is_some() || !batch.is_accepted() {
+            if !batch.is_accepted() {
                 break;
             }
         }
@@ -397,18 +393,10 @@ impl File {
         let (id, token, append, mtime) =
             (self.id, hold.token, last.append, mtime.unwrap_or_default());
         let then = release.filter(|_| batches == self.batches.len());
-        let (size_at_least, attrs) = (last.size_at_least, last.marks.attrs.clone());
+        let size_at_least = last.size_at_least;
         let keeps_inode = last.is_accepted() && then.is_none() && session.cache.has_inode(id);
         let is_awaited = self.may_fail_first_batch();
         let leaves_writes = batches < self.batches.len() || !self.buffer.is_empty();
-        // As the timed flush of a log is. A stream's would hold up the batches behind it.
-        let is_a_trickle = then.is_none()
-            && !id.is_directory()
-            && !leaves_writes
-            && last.is_accepted()
-            && extents.iter().all(|it| it.block().is_none());
-        let can_wait =
-            (then == Some(Release::Hold) || is_a_trickle) && !self.keeps_somebody_waiting();
         let op = Op::Flush(Flush {
             stays_shown: self.shown.ends_unless(leaves_writes),
             id,
@@ -417,21 +405,21 @@ impl File {
             append,
             size_at_least,
             mtime,
-            attrs,
+            attrs: None,
             then,
             is_awaited,
-            can_wait,
+            can_wait: false,
             assumed_size,
         });
         self.batches.range_mut(..batches).for_each(|batch| batch.flushes_in_doubt += 1);
         self.watchers.flush_sent();
         if keeps_inode {
             self.begin(Change::Flush { batches, then });
-            self.can_wait = can_wait;
             session.ask_keeping(op, Purpose::FileChange(id));
         } else {
             self.send(session, Change::Flush { batches, then }, op);
         }
+        self.flush_sent = session.requests.last();
     }
 
     /// The flush in flight, first sent at `asked`, has been refused. An earlier copy may have been made all
@@ -458,6 +446,7 @@ impl File {
         let granted = self.grant().map_or(0, |grant| grant.size);
         match answer.map(|answer| answer.outcome) {
             Ok(Outcome::Flushed { offset: landed, watched, .. }) => {
+                self.flush_committed = self.flush_sent;
                 self.watchers.flushed(watched);
                 let (file, went_through) = (self.id, self.may_fail_first_batch());
                 session
@@ -524,14 +513,10 @@ impl File {
     }
 
     /// What the file would lack without the buffer and the batches from `from` on.
-    pub fn missing_without(&self, from: usize) -> Vec<Missing> {
-        let batches = || self.batches.range(from..).filter(|batch| batch.is_accepted());
-        let extents = batches().flat_map(|batch| &batch.extents).chain(self.buffer.data.iter());
-        let mut missing: Vec<Missing> = extents.map(bytes_of).collect();
-        let mut marks = batches().map(|batch| &batch.marks).chain([&self.buffer.marks]);
-        missing.extend(marks.any(|marks| marks.attrs.is_some()).then_some(Missing::Attributes));
-        // Otherwise it is the file's own create that has failed.
-        if missing.is_empty() { vec![Missing::EVERYTHING] } else { missing }
+    pub fn missing_without(&self, from: usize) -> Vec<Range<u64>> {
+        let batches = self.batches.range(from..).filter(|batch| batch.is_accepted());
+        let extents = batches.flat_map(|batch| &batch.extents).chain(self.buffer.data.iter());
+        extents.map(bytes_of).collect()
     }
 
     pub fn tell(&self, session: &mut Session, waiter: Waiter, landed: Result<u64, Error>) {
@@ -543,8 +528,6 @@ impl File {
                 session.turn.done(ticket, Ok(Answer::at(0)));
             }
             Waiter::Recall { .. } => {}
-            Waiter::Rename(seq) => self.send_rename(session, seq),
-            Waiter::Request(request) => session.held_back.push_back(*request),
             Waiter::FlushRequest { link, nonce } => {
                 session.turn.send(link, ToShard::FlushDone { id: self.id, nonce });
             }
@@ -552,6 +535,6 @@ impl File {
     }
 }
 
-fn bytes_of(extent: &Extent) -> Missing {
-    Missing::Bytes(extent.offset..extent.end())
+fn bytes_of(extent: &Extent) -> Range<u64> {
+    extent.offset..extent.end()
 }

@@ -1,11 +1,7 @@
 //! Taking, keeping and giving up a file's hold.
 
-use std::ops::Range;
-use std::time::Duration;
-
 use baton_protocol::{
-    Delegation, Error as Refusal, FILE_SIZE_MAX, Grant, Id, Leases, Op, Outcome, Release, Tick,
-    Token, WINDOW,
+    Error as Refusal, FILE_SIZE_MAX, Grant, Id, Op, Outcome, Release, Tick, Token, WINDOW,
 };
 
 use super::file::{Change, File, Job};
@@ -20,9 +16,6 @@ use crate::{Error, Stale};
 const GRANT_HEADROOM: u64 = 64 * WINDOW;
 /// A writer that has paused for this many read leases lets readers cache the file again.
 const IDLE_LEASES: u32 = 2;
-/// A directory goes back after one such part of a read lease without a change. It is cheap to ask
-/// for again, and if we die with it, others cannot change it for a write lease.
-const IDLE_PARTS: u32 = 8;
 
 pub(super) struct Hold {
     pub token: Token,
@@ -36,9 +29,6 @@ pub(super) struct Hold {
     pub recalled: bool,
     /// Not before this do we ask for a buffer that was refused or recalled.
     pub ask_buffer_at: Tick,
-    /// What is left of the delegation: the places of its inode numbers, and its serials of subdirectories.
-    pub inos: Range<u64>,
-    pub subdirectories: Range<u64>,
 }
 
 /// Makes sure that an open file outlives its last name.
@@ -108,25 +98,16 @@ impl File {
         self.ask_for_hold(session, write_to, false);
     }
 
-    /// Asks for the right to buffer, whoever else may write to the file or caches the directory.
+    /// Asks for the right to buffer, whoever else may write to the file.
     pub fn acquire_alone(&mut self, session: &mut Session) {
         self.ask_for_hold(session, Some(self.size_over(0)), true);
-    }
-
-    /// Asks for a delegation under which `mkdir` can be buffered too.
-    pub fn acquire_for_mkdir(&mut self, session: &mut Session) {
-        let (token, size) =
-            (self.hold.as_ref().map(|it| it.token), Grant::SIZE_WITH_SUBDIRECTORIES);
-        let change = Change::Acquire { to_write: true, for_pages: false, for_mkdir: true };
-        let op = Op::Acquire { id: self.id, token, write_to: Some(size), to_keep: false };
-        self.send(session, change, op);
     }
 
     fn ask_for_hold(&mut self, session: &mut Session, write_to: Option<u64>, for_pages: bool) {
         let plenty = |end: u64| end.saturating_mul(2).saturating_add(GRANT_HEADROOM);
         let write_to = write_to.map(|end| plenty(end).min(FILE_SIZE_MAX));
         let token = self.hold.as_ref().map(|hold| hold.token);
-        let change = Change::Acquire { to_write: write_to.is_some(), for_pages, for_mkdir: false };
+        let change = Change::Acquire { to_write: write_to.is_some(), for_pages };
         let op = Op::Acquire { id: self.id, token, write_to, to_keep: for_pages };
         self.send(session, change, op);
     }
@@ -151,19 +132,12 @@ impl File {
             last_write: now,
             recalled: false,
             ask_buffer_at: now + leases.read,
-            inos: 0..Delegation::INOS,
-            subdirectories: grant.map_or(0..0, |grant| grant.subdirectories()),
         });
         session.turn.wake_by(asked + leases.write / 4);
-        if self.id.is_directory() {
-            session.turn.wake_by(now + idle_time(self.id, leases));
-        }
     }
 
     pub fn refused_hold(&mut self, session: &mut Session, to_write: bool, error: Error) {
         match self.jobs.front() {
-            // Whatever is left of an earlier delegation is no use without more numbers.
-            _ if self.id.is_directory() && to_write => self.recall(session),
             _ if to_write && (!self.batches.is_empty() || error.may_pass()) => {
                 self.failed(session, 0, Step::Commit, error);
             }
@@ -184,11 +158,7 @@ impl File {
     /// What to give up as soon as everything is flushed.
     pub fn wanted_release(&self) -> Option<Release> {
         let hold = self.hold.as_ref().filter(|_| !self.loan.has_pages())?;
-        if self.is_abandoned {
-            Some(Release::Hold)
-        } else if self.id.is_directory() && self.is_delegated() && !hold.recalled {
-            None
-        } else if self.jobs.is_empty() && self.handles == 0 {
+        if self.is_abandoned || self.jobs.is_empty() && self.handles == 0 {
             Some(Release::Hold)
         } else if self.jobs.is_empty() && self.writers.is_empty() && hold.grant.is_some() {
             Some(Release::Write)
@@ -218,9 +188,7 @@ impl File {
 
     /// Renews the hold, if there is one, and asks for the inode.
     pub fn refresh(&mut self, session: &mut Session) {
-        // A directory's hold is renewed even so: its creates may be waiting for just that.
-        let is_unborn = self.is_unborn() || self.unregistered > 0 && self.hold.is_none();
-        if is_unborn || std::mem::replace(self.guard.in_flight(self.hold.is_some()), true) {
+        if std::mem::replace(self.guard.in_flight(self.hold.is_some()), true) {
             return;
         }
         let op = match &mut self.hold {
@@ -245,8 +213,7 @@ impl File {
         match answer.map(|answer| answer.outcome) {
             // A change in flight under the hold may have released it. Its own answer will tell.
             Err(Error::Refused(Refusal::Expired | Refusal::Stale))
-                if matches!(self.change, None | Some(Change::SetAttr(..)))
-                    && self.unregistered == 0 =>
+                if matches!(self.change, None | Some(Change::SetAttr(..))) =>
             {
                 self.hold_ended(session);
             }
@@ -278,7 +245,7 @@ impl File {
         }
         if let Some(hold) = self.hold.as_mut().filter(|_| !self.loan.has_pages()) {
             let buffers = hold.grant.is_some_and(|grant| grant.buffer);
-            if buffers && session.turn.reached(hold.last_write + idle_time(self.id, leases)) {
+            if buffers && session.turn.reached(hold.last_write + leases.read * IDLE_LEASES) {
                 hold.recalled = true;
             }
         }
@@ -305,7 +272,7 @@ impl File {
 
     /// For when nothing but the hold itself is wanted.
     pub fn renew(&mut self, session: &mut Session) {
-        if !session.has_many_files || self.unregistered > 0 {
+        if !session.has_many_files {
             return self.refresh(session);
         }
         // A batch follows its target, which may have moved to a shard that does not answer.
@@ -346,9 +313,4 @@ impl File {
 /// When a buffer that was first written at `since` is flushed, even if nobody asks.
 pub(super) fn flush_time(session: &Session, since: Tick) -> Tick {
     since + session.config.leases.read / 2
-}
-
-/// For how long the right to buffer is kept unused.
-fn idle_time(id: Id, leases: Leases) -> Duration {
-    if id.is_directory() { leases.read / IDLE_PARTS } else { leases.read * IDLE_LEASES }
 }

@@ -154,7 +154,7 @@ impl File {
         let kept = if step == Step::Upload { &mut self.kept.upload } else { &mut self.kept.commit };
         *kept = Some(why.clone());
         self.kept.trying_since = None;
-        let has_kept_bytes = self.is_dirty() && !self.id.is_directory() && self.unregistered == 0;
+        let has_kept_bytes = self.is_dirty();
         session.turn.effects.extend(has_kept_bytes.then_some(Effect::Refused(self.id)));
 
         let mut write_backs = Vec::new();
@@ -172,14 +172,8 @@ impl File {
         self.jobs.extend(write_backs);
 
         let batches = self.batches.iter_mut().map(|batch| &mut batch.waiters);
-        let lists = batches.chain([&mut self.after_async_creates, &mut self.kept.after_truncate]);
-        let goes = |waiter: &mut Waiter| match waiter {
-            Waiter::Write { .. } => false,
-            // While the log is refused, its directory is kept with it.
-            Waiter::Rename(_) => step != Step::Log,
-            Waiter::Request(request) => request.1.caller().is_some(),
-            _ => true,
-        };
+        let lists = batches.chain([&mut self.kept.after_truncate]);
+        let goes = |waiter: &mut Waiter| !matches!(waiter, Waiter::Write { .. });
         for waiter in Vec::from_iter(lists.flat_map(|list| list.extract_if(.., goes))) {
             self.answer_as_kept(session, waiter, &why, step != Step::Log);
         }
@@ -198,7 +192,7 @@ impl File {
     /// Returns the waiter unless it has been seen to. A sync waits for one more try.
     pub fn answer_if_kept(&mut self, session: &mut Session, waiter: Waiter) -> Option<Waiter> {
         let Some(why) = self.why_kept().cloned() else { return Some(waiter) };
-        if let Waiter::Caller(_) | Waiter::Request(_) | Waiter::Rename(_) = waiter {
+        if let Waiter::Caller(_) = waiter {
             self.try_again(session);
             return Some(waiter);
         }
@@ -220,10 +214,6 @@ impl File {
             Waiter::Caller(ticket) | Waiter::Write { ticket, .. } => {
                 turn.done(ticket, Err(why.clone()))
             }
-            Waiter::Request(request) => {
-                request.1.caller().inspect(|ticket| turn.done(*ticket, Err(why.clone())));
-            }
-            Waiter::Rename(_) => self.withdraw_rename(session),
             _ if may_wait && self.may_be_cut_off() => self.kept.after_truncate.push(waiter),
             Waiter::Reader(ticket) if self.may_be_cut_off() => turn.done(ticket, Err(why.clone())),
             Waiter::Reader(ticket) => {
@@ -302,7 +292,7 @@ impl File {
             && let Job::Write(ticket, Write::Back(runs), mtime) = &self.jobs[at]
         {
             if self.buffer.is_full(0..0) || !self.buffer.has_room_for(runs) {
-                self.seal_even_if_unborn(session);
+                self.seal(session);
                 continue;
             }
             self.buffer.write_runs(session.turn.now, runs, *mtime);
@@ -312,8 +302,7 @@ impl File {
     }
 
     pub fn may_upload(&self) -> bool {
-        // A block whose hold the shard does not know is garbage.
-        self.kept.upload.is_none() && self.unregistered == 0
+        self.kept.upload.is_none()
     }
 
     /// Whether a flush may be sent now. If a try is due, it is made: with the oldest block alone,
@@ -339,8 +328,7 @@ impl File {
     /// Whoever truncates or removes the file takes our capability, so only without one need we ask.
     /// Nobody overtakes a file whose pages are lent.
     pub fn reconcile_if_overtaken(&mut self, session: &mut Session) {
-        let may_be_overtaken = self.is_kept() && !self.loan.has_pages();
-        if may_be_overtaken && !self.id.is_directory() && self.unregistered == 0 {
+        if self.is_kept() && !self.loan.has_pages() {
             let Session { turn, links, cache, .. } = session;
             let nlink = cache.inode(turn, links, self.id).map(|(cached, _)| cached.attr.nlink);
             self.kept.must_reconcile |= nlink.is_none_or(|nlink| nlink == 0 && self.handles == 0);
@@ -374,7 +362,6 @@ impl File {
             }
             Ok(Outcome::Removed) => {
                 self.seal(session);
-                self.batches.iter_mut().for_each(|batch| batch.marks.attrs = None);
                 self.cut_off(session, 0, false);
             }
             Ok(_) => {}
@@ -388,7 +375,9 @@ impl File {
     /// The shard has made a change that comes after all that is buffered.
     pub fn overtaken_by(&mut self, session: &mut Session, change: &AttrChange) {
         self.seal(session);
-        self.batches.iter_mut().for_each(|batch| batch.marks.overtaken_by(change));
+        if change.size.is_some() {
+            self.batches.iter_mut().for_each(|batch| batch.marks.assumed_size = None);
+        }
         if let Some(size) = change.size.filter(|_| !is_off(Defence::TruncatesCutKeptWrites)) {
             self.cut_off(session, size, change.mtime.is_none());
         }
@@ -404,7 +393,7 @@ impl File {
         for mut batch in std::mem::take(&mut self.batches) {
             if batch.is_accepted() {
                 self.discard(session, batch.cut_off(size));
-                if batch.extents.is_empty() && batch.marks.attrs.is_none() && !keeps_mtime {
+                if batch.extents.is_empty() && !keeps_mtime {
                     let place = self.batches.len();
                     batch
                         .waiters

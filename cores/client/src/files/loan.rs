@@ -199,7 +199,7 @@ impl File {
         for (ticket, _) in self.loan.borrowers.extract_if(.., may_go) {
             session.turn.done(ticket, Ok(Answer::at(0)));
         }
-        let may_ask = self.change.is_none() && self.unregistered == 0 && !self.is_abandoned;
+        let may_ask = self.change.is_none() && !self.is_abandoned;
         if may_ask && stage == Stage::None && !needs_no_right && !self.has_buffer() {
             self.acquire_alone(session);
         }

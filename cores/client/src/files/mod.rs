@@ -3,14 +3,10 @@
 //! Each [`File`] takes its jobs in order and has one change in flight. Opening costs nothing: a
 //! hold is taken only to write, to lock, or to pin a file that no capability covers.
 
-mod async_creates;
-mod async_mkdirs;
-mod async_names;
 mod buffer;
 mod expiry;
 mod file;
 mod flush;
-mod haste;
 mod hold;
 mod kept;
 mod loan;
@@ -33,7 +29,6 @@ use baton_protocol::{
 };
 use bytes::Bytes;
 
-use self::async_creates::Exposure;
 use self::buffer::Waiter;
 use self::file::{File, Job};
 pub use self::loan::Borrower;
@@ -112,18 +107,6 @@ pub(crate) struct Files {
     /// Files whose buffers are waiting for their timers, which a stalled write must not wait for too.
     unsealed: BTreeSet<Id>,
     timers: Timers,
-    /// Where the last creates were that had to wait, and how many in a row.
-    creating_in: Option<(Id, u64)>,
-    /// Grows while creates are buffered.
-    credit: u32,
-    removing: Option<async_names::Run>,
-    /// When the last `mkdir` was, and how many there have been without a pause.
-    mkdirs: (Tick, u64),
-    /// The files whose buffered unlink or rename has not been answered.
-    pub relinking: BTreeSet<Id>,
-    /// The new file that was closed last, and until when such files are kept [`Exposure::Closed`].
-    last_closed: Option<Id>,
-    linger_until: Tick,
 }
 
 impl Files {
@@ -163,10 +146,14 @@ impl Files {
         if self.is_dirty(id) {
             let waiter = if to_read { Waiter::Reader(ticket) } else { Waiter::Caller(ticket) };
             self.update(session, id, |file, session| file.flush_and_wait(session, waiter));
-            self.hasten_renames(session, id, false);
         } else {
             session.turn.done(ticket, Ok(Answer::at(0)));
         }
+    }
+
+    /// Whether a flush of the open file that was asked for after the request `began` has been committed.
+    pub fn has_flushed_after(&self, id: Id, began: Seq) -> bool {
+        self.files.get(&id).is_some_and(|file| file.flush_committed > began)
     }
 
     pub fn is_awaited(&self, id: Id) -> bool {
@@ -214,7 +201,6 @@ impl Files {
     /// locks stay open until a call that finds none under way.
     pub fn close_all(&mut self, session: &mut Session) {
         let is_changing = session.requests.has_guarded_changes()
-            || !session.held_back.is_empty()
             || self.files.values().any(|file| !file.jobs.is_empty() || file.has_unflushed());
         let is_locked = |id| self.files.get(&id).is_some_and(|file| !file.locks.is_empty());
         let handles = self.handles.iter();
@@ -222,7 +208,6 @@ impl Files {
         for handle in Vec::from_iter(due.map(|(handle, _)| *handle)) {
             self.close(session, handle);
         }
-        self.give_back(session, None);
     }
 
     fn submit(&mut self, session: &mut Session, id: Id, job: Job) {
@@ -269,13 +254,7 @@ impl Files {
     }
 
     pub fn flush_requested(&mut self, session: &mut Session, id: Id, link: LinkId, nonce: u64) {
-        self.expose(id, Exposure::Shared);
         self.files.entry(id).and_modify(|file| file.warning.spent = session.turn.now);
-        if id.is_directory() {
-            // It is no longer ours alone, and the reader would like to cache it.
-            self.update(session, id, File::recall);
-            self.hasten_renames(session, id, true);
-        }
         if self.files.get(&id).is_some_and(File::has_unflushed) {
             self.update(session, id, |file, session| {
                 file.is_awaited = true;
@@ -296,18 +275,14 @@ impl Files {
     /// acknowledge that, so the shard is told at once that the writer must not overlook us.
     pub fn revoked(&mut self, session: &mut Session, cap: Cap, link: LinkId) {
         let files = match cap {
-            Cap::Inode(id) => self.files.range_mut(id..=id),
-            Cap::Home(home) => self.files.range_mut(home..),
+            Cap::Inode(id) => self.files.range(id..=id),
+            Cap::Home(home) => self.files.range(home..),
             Cap::Name(..) | Cap::Times(_) => return,
         };
         let below = files.take_while(|(id, _)| id.is_under(&cap.home()));
-        let mut bared = Vec::new();
-        for (id, file) in below.filter(|(id, _)| cap.covers_inode(**id)) {
-            // That is all that we hear of another client's rename or link.
-            file.exposure = Exposure::Relinked;
-            bared.extend(file.is_open_without_a_hold().then_some(*id));
-        }
-        for id in bared {
+        let bared =
+            below.filter(|(id, file)| cap.covers_inode(**id) && file.is_open_without_a_hold());
+        for id in Vec::from_iter(bared.map(|(id, _)| *id)) {
             self.update(session, id, |file, session| {
                 file.say_watching(session, link);
                 file.watch(session, &mut None);
@@ -341,10 +316,6 @@ impl Files {
     /// A change of ours has ended our capability for the inode, and may not have brought a new one.
     /// If it `was_of_names`, the file may have been removed.
     pub fn inode_changed(&mut self, session: &mut Session, id: Id, was_of_names: bool) {
-        if was_of_names && id.is_directory() {
-            // It is finished, and other mounts are about to ask what has become of it.
-            self.update(session, id, File::recall);
-        }
         if was_of_names && self.files.get(&id).is_some_and(File::is_kept) {
             self.update(session, id, File::reconcile_if_overtaken);
         }
@@ -354,7 +325,6 @@ impl Files {
     }
 
     pub fn recalled(&mut self, session: &mut Session, id: Id, link: LinkId, nonce: u64) {
-        self.hasten_renames(session, id, true);
         self.update(session, id, |file, session| {
             file.is_awaited = true;
             file.recall(session);
@@ -381,7 +351,7 @@ impl Files {
             let buffered = file.buffered_layers().map(|layer| layer.bytes());
             inode.stored = (inode.stored + buffered.sum::<u64>()).min(size);
             inode.size = size;
-            file.lay_attributes_over(inode);
+            file.lay_times_over(inode);
         }
         attr
     }

@@ -71,7 +71,6 @@ impl Files {
             let mut writers = self.files.get(&id).into_iter().flat_map(|file| &file.writers);
             let is_written =
                 writers.any(|it| self.handles.get(it).is_some_and(|it| it.has_written));
-            self.closing(id, session.turn.now);
             self.update(session, id, |file, session| {
                 file.closed(session, handle);
                 // Stores into pages come through no handle until they are written back.
@@ -137,17 +136,8 @@ impl Files {
         }
     }
 
-    /// Makes the next `fsync` of every open file fail, after a loss that may concern any of them.
-    pub fn fail_next_syncs(&mut self, why: &Error) {
-        self.handles.values_mut().for_each(|opening| opening.fail_next_sync = Some(why.clone()));
-    }
-
     pub fn check_writes(&mut self, session: &Session, handle: Handle) -> Result<(), Error> {
-        let (id, opening) = self.opening(session, handle)?;
-        let outcome = opening.fail_next_sync.clone().map_or(Ok(()), Err);
-        // A kernel gives the handle up only some time after `close` has returned.
-        self.closing(id, session.turn.now);
-        outcome
+        self.opening(session, handle)?.1.fail_next_sync.clone().map_or(Ok(()), Err)
     }
 
     pub fn is_writer(&self, handle: Handle) -> bool {

@@ -17,8 +17,6 @@ impl Files {
     pub fn withdraw(&mut self, session: &mut Session, gone: Ticket) {
         if let Some(id) = self.files.values().find(|file| file.works_for(gone)).map(|it| it.id) {
             self.update(session, id, |file, session| file.withdraw(session, gone));
-        } else if self.files.values_mut().any(|file| file.drop_request_of(gone)) {
-            session.turn.done(gone, Err(Error::Lost));
         } else if self.files.values().flat_map(File::batched_writers).any(|it| it == gone) {
             session.turn.orphaned_writes.insert(gone);
         }
@@ -54,15 +52,6 @@ impl File {
 
     fn is_writing_only_for(&self, caller: Ticket) -> bool {
         self.may_fail_first_batch() && self.batched_writers().eq([caller])
-    }
-
-    /// Returns whether a request of that caller was waiting here, behind buffered names.
-    fn drop_request_of(&mut self, gone: Ticket) -> bool {
-        let is_it =
-            |it: &mut Waiter| matches!(it, Waiter::Request(it) if it.1.caller() == Some(gone));
-        let batches = self.batches.iter_mut().map(|batch| &mut batch.waiters);
-        let mut lists = batches.chain([&mut self.after_async_creates]);
-        lists.any(|list| list.extract_if(.., is_it).count() > 0)
     }
 
     fn withdraw(&mut self, session: &mut Session, gone: Ticket) {

@@ -36,7 +36,7 @@ impl File {
     }
 
     pub fn have_others_wait(&mut self, session: &mut Session) {
-        if let (Some(hold), None, 0) = (&self.hold, &self.change, self.unregistered) {
+        if let (Some(hold), None) = (&self.hold, &self.change) {
             self.send(session, Change::Show, Op::Show { id: self.id, token: hold.token });
         }
     }

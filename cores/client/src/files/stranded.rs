@@ -1,8 +1,6 @@
 //! The calls that wait for a file while the store refuses its shard's log. They all fail, and the
 //! file [keeps](super::kept) what it has buffered.
 
-use std::collections::BTreeMap;
-
 use baton_protocol::{Id, LockMode};
 
 use super::Files;
@@ -34,16 +32,7 @@ impl Files {
         session: &mut Session,
         refusal_for: impl Fn(Id) -> Option<StoreRefusal>,
     ) {
-        // A directory waits for its renames, and new directories wait for each other.
-        let awaited = self.files.keys().filter(|id| id.is_directory()).chain(&self.relinking);
-        let families =
-            awaited.filter_map(|id| Some((self.settled_ancestor(id.home()), refusal_for(*id)?)));
-        let families = BTreeMap::from_iter(families);
-        let of_its_family = |file: &File| {
-            let family = (file.unregistered > 0).then(|| self.settled_ancestor(file.id.home()));
-            families.get(&family?).copied()
-        };
-        let stranded = |it: &File| Some((it.id, refusal_for(it.id).or_else(|| of_its_family(it))?));
+        let stranded = |it: &File| Some((it.id, refusal_for(it.id)?));
         for (id, why) in Vec::from_iter(self.files.values().filter_map(stranded)) {
             self.update(session, id, |file, session| file.strand(session, why));
         }

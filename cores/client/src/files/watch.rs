@@ -113,10 +113,7 @@ impl File {
     /// Tells the shard that the file is open, if neither a hold nor a revocation would.
     pub fn say_it_is_open(&mut self, session: &mut Session) {
         let Session { turn, links, cache, .. } = session;
-        if self.is_open_without_a_hold()
-            && self.unregistered == 0
-            && cache.inode(turn, links, self.id).is_none()
-        {
+        if self.is_open_without_a_hold() && cache.inode(turn, links, self.id).is_none() {
             self.keep_watching(session);
         }
     }

@@ -81,8 +81,6 @@ impl Story {
             dirty_bytes: 64 << 20,
             inline_bytes: 16,
             write_through: false,
-            waits_for_store: false,
-            buffer_names: false,
             has_upper_cache: false,
         };
         adjust(&mut config);
@@ -111,7 +109,7 @@ impl Story {
                     self.links.insert(link.shard, link);
                     self.hear(link.shard, ToClient::Greeting(Default::default()));
                 }
-                Effect::Send(_, ToShard::Deadline(_)) => {}
+                Effect::Send(_, ToShard::Deadline(_) | ToShard::WaitForStore) => {}
                 Effect::Send(link, message) => self.sent.push_back((link.shard, message)),
                 Effect::Done(ticket, result) => assert!(self.done.insert(ticket, result).is_none()),
                 Effect::Upload { block, .. } => self.uploads.push(block),
@@ -125,7 +123,6 @@ impl Story {
                 | Effect::Refused(_)
                 | Effect::Forgotten { .. }
                 | Effect::Keeping { .. }
-                | Effect::AnswersLost { .. }
                 | Effect::TakePagesBack(_)
                 | Effect::Lost { .. } => {}
             }

@@ -68,18 +68,6 @@ fn a_buffer_is_flushed_within_a_second_and_still_read_from_the_cache() {
 }
 
 #[test]
-fn a_logs_timed_flush_can_wait_and_that_of_a_sync_cannot() {
-    let mut story = Story::new();
-    let (handle, _) = story.start_writing(BUFFERING);
-    story.wait(1000);
-    let timed = story.request(A);
-    story.commit(&timed, 0, 3, 1);
-    story.append(handle, "two");
-    flush_and_wait(&mut story);
-    assert_eq!([flush(&timed).can_wait, flush(&story.request(A)).can_wait], [true, false]);
-}
-
-#[test]
 fn a_flush_request_is_answered_after_the_flush_and_the_writer_goes_on_buffering() {
     let mut story = Story::new();
     let (handle, _) = story.start_writing(BUFFERING);

@@ -19,7 +19,7 @@ tests:
       - {series: 'baton_shard_blind_fences{shard="0",instance="dead"}', values: 1x30 _x30}
       - {series: 'baton_shard_blind_fences{shard="0",instance="successor"}', values: _x30 2x30}
       - {series: 'baton_mount_lost_writes_total{instance="a"}', values: 3x30 4x30}
-      - {series: 'baton_mount_lost_answers_total{instance="b"}', values: 0x30 1x30}
+      - {series: 'baton_mount_lost_writes_total{instance="b"}', values: 0x30 1x30}
       - {series: 'baton_shard_busy_ratio', values: 0.7x30 0.9x30}
       - {series: 'baton_server_append_seconds_bucket{le="0.01"}', values: 0+9x30 270x30}
       - {series: 'baton_server_append_seconds_bucket{le="1"}', values: 0+9x30 279+9x30}
