@@ -189,10 +189,11 @@ impl File {
         }
     }
 
-    /// Returns the waiter unless it has been seen to. A sync waits for one more try.
+    /// Returns the waiter unless it has been seen to. A sync waits for one more try, and so does
+    /// another client, since the last refusal may be older than its call.
     pub fn answer_if_kept(&mut self, session: &mut Session, waiter: Waiter) -> Option<Waiter> {
         let Some(why) = self.why_kept().cloned() else { return Some(waiter) };
-        if let Waiter::Caller(_) = waiter {
+        if let Waiter::Caller(_) | Waiter::FlushRequest { .. } = waiter {
             self.try_again(session);
             return Some(waiter);
         }
