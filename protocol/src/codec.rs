@@ -140,7 +140,7 @@ where
             match items.next_element::<u8>() {
                 // One byte can be wrong in no other way than by being absent.
                 Err(_) => Ok(None),
-                Ok(Some(1)) => items.next_element(),
+                Ok(Some(1..)) => items.next_element(),
                 Ok(_) => Err(A::Error::custom("junk follows the message")),
             }
         }

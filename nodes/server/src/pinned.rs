@@ -29,7 +29,7 @@ fn what_a_server_stores_is_frozen() {
 fn a_released_wire_is_frozen() {
     use baton_net::{admin, blocks, greeting, problems};
     use baton_protocol::{codec, message, witness};
-    Format::default()
+    let wire = Format::default()
         .root::<greeting::Hello>("hello")
         .root::<greeting::Welcome>("welcome")
         .root::<message::ToShard>("to a shard")
@@ -43,6 +43,10 @@ fn a_released_wire_is_frozen() {
         .root::<blocks::Answer>("from a gateway")
         .root::<admin::Request>("from an operator")
         .root::<admin::Reply>("to an operator")
-        .root::<problems::Report>("report")
-        .assert_pinned_once_begun(&format!("wire-{}", codec::WIRE_VERSION));
+        .root::<problems::Report>("report");
+    // The oldest wire has only gained variants, and a flush an ending, which has a test of its own.
+    let mut changed = wire.changed_since(&format!("wire-{}", codec::OLDEST_WIRE_VERSION));
+    changed.retain(|line| !line.starts_with("struct Flush "));
+    assert!(changed.is_empty(), "{changed:#?}");
+    wire.assert_pinned_once_begun(&format!("wire-{}", codec::WIRE_VERSION));
 }

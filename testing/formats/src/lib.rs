@@ -89,7 +89,13 @@ impl Format {
         }
     }
 
-    /// The same, if there is such a file. An empty one will do for a start.
+    /// The roots, structs and variants of `pinned/NAME.txt` that the code no longer has in that form.
+    pub fn changed_since(&self, name: &str) -> Vec<String> {
+        let (lost, _) = self.differences(&fs::read_to_string(path_of(name)).unwrap());
+        lost.lines().filter(|line| !line.starts_with("bytes ")).map(String::from).collect()
+    }
+
+    /// As [`Format::assert_pinned`], if there is such a file. An empty one will do for a start.
     #[track_caller]
     pub fn assert_pinned_once_begun(self, name: &str) {
         if path_of(name).exists() {
