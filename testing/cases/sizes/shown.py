@@ -54,17 +54,30 @@ def size_that_linux_has_shown_unasked_goes_back_when_its_writer_dies(c):
     return goes_back(c, UNASKED, lambda: c.signal("mount-0", signal.SIGKILL))
 
 
-@case(*SHORT_LEASE, "--store", "{dir}/metadata,data={small}/data", small="64M", bug="U6", fails="always")
-def size_of_a_mounts_own_kept_writes_goes_back_when_it_dies(c):
+def size_of_kept_writes(c):
     fd = os.open(c.a + "/frame", os.O_WRONLY | os.O_CREAT)
     c.fill()
     os.write(fd, b"n" * 100_000)
     assert error_of(os.fsync, fd)
-    shown = os.fstat(fd).st_size
+    return os.fstat(fd).st_size
+
+
+@case(*SHORT_LEASE, "--store", "{dir}/metadata,data={small}/data", small="64M", bug="U6", fails="always")
+def size_of_a_mounts_own_kept_writes_goes_back_when_it_dies(c):
+    shown = size_of_kept_writes(c)
     c.signal("mount-0", signal.SIGKILL)
     time.sleep(9)
     if (size := os.stat(c.b + "/frame").st_size) < shown:
         return f"the size went back from {shown} to {size}"
+
+
+@case(*LONG_LEASE, "--store", "{dir}/metadata,data={small}/data", small="64M", bug="W404")
+def size_of_kept_writes_goes_back_in_a_pause(c):
+    shown, later = size_of_kept_writes(c), []
+    c.signal("mount-0", signal.SIGSTOP)
+    threading.Timer(6, c.signal, ("mount-0", signal.SIGCONT)).start()
+    if not error_of(lambda: later.append(os.stat(c.b + "/frame").st_size)) and later[0] < shown:
+        return f"the size went back from {shown} to {later[0]}"
 
 
 @case(*LONG_LEASE, bug="H308")
