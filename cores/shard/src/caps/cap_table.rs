@@ -28,6 +28,8 @@ pub struct CapTable {
     /// The slots that a grant of the listing does not cover.
     holes: BTreeSet<Slot>,
     pub capabilities: usize,
+    /// Who came with a move, holding what a guess grants. In order.
+    imported: Holders,
     changes: u32,
     changer: SessionId,
     changers_differ: bool,
@@ -46,6 +48,10 @@ pub struct CapTable {
     pub old_times_gone_at: Tick,
 }
 
+fn guessed_slots(dir: Id) -> [Slot; 3] {
+    [Cap::Home(dir), Cap::Inode(dir), Cap::Times(dir)].map(Slot::of)
+}
+
 impl CapTable {
     pub(super) fn export(self, home: Id, now: Tick) -> ExportedCapTable {
         let CapTable { slots, holes, changes, changer, changers_differ, changed, .. } = self;
@@ -59,10 +65,13 @@ impl CapTable {
         let (changes, changer, changers_differ) = changes;
         let changed = changed_ago.map(|ago| now.earlier_by(ago));
         let capabilities = slots.values().map(Holders::len).sum();
+        let guessed = guessed_slots(table.home).into_iter().filter_map(|slot| slots.get(&slot));
+        let imported = BTreeSet::from_iter(guessed.flatten().copied()).into_iter().collect();
         CapTable {
             slots,
             holes,
             capabilities,
+            imported,
             changes,
             changer,
             changers_differ,
@@ -149,9 +158,15 @@ impl Caps {
     }
 
     /// Strikes out what a guess of the directory has granted. The client has dropped it.
+    ///
+    /// Only the order of one link shows that the client has dropped our latest grant. One that came with
+    /// a move was made on another link, and may be newer than the client's word, so it stays.
     pub fn given_back(&mut self, dir: Id, client: ClientId) {
         let Some(table) = self.tables.get_mut(&dir) else { return };
-        for slot in [Cap::Home(dir), Cap::Inode(dir), Cap::Times(dir)].map(Slot::of) {
+        if table.imported.binary_search(&client).is_ok() {
+            return;
+        }
+        for slot in guessed_slots(dir) {
             if let Some(holders) = table.slots.get_mut(&slot)
                 && let Ok(at) = holders.binary_search(&client)
             {
