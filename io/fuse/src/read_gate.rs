@@ -177,11 +177,17 @@ fn link_to(file: &OwnedFd) -> String {
 
 impl Gates<'_> {
     /// Opens the gate of the read's mount. The hidden root's attributes never time out, so this sends no request.
+    ///
+    /// A read that waits at a file's gate pins the mount's next mark, and a pinned ignore mark applies even after
+    /// the gate is shut. So the files' group first gets a mark there that does nothing, to be pinned in its place.
     pub fn open_mounts(&self) {
         let ignore = libc::FAN_MARK_IGNORED_MASK | libc::FAN_MARK_IGNORED_SURV_MODIFY;
-        let (group, how) = (self.groups[0].as_fd(), FAN_MARK_ADD | FAN_MARK_MOUNT | ignore);
+        let ([mounts, files], how) = (self.groups, FAN_MARK_ADD | FAN_MARK_MOUNT | ignore);
         let hidden_root = sys::open_node(self.file, (NodeId::ROOT.0, 0), OFlags::PATH);
-        _ = hidden_root.and_then(|it| sys::mark_reads(group, how, it.as_fd(), c"."));
+        _ = hidden_root.and_then(|it| {
+            sys::mark(files.as_fd(), (how, libc::FAN_OPEN_EXEC), it.as_fd(), c".")?;
+            sys::mark_reads(mounts.as_fd(), how, it.as_fd(), c".")
+        });
     }
 
     /// Gives a file or a directory a gate of its own, and calls `then`. The gate goes when the kernel forgets the

@@ -283,9 +283,18 @@ pub fn page_out(process: &OwnedFd, addresses: std::ops::Range<u64>) {
 
 /// Changes the group's marks for the permission to read or to list.
 pub fn mark_reads(group: BorrowedFd, how: u32, dir: BorrowedFd, path: &CStr) -> Result<(), Errno> {
-    let (group, reads) = (group.as_raw_fd(), libc::FAN_ACCESS_PERM | libc::FAN_ONDIR);
+    mark(group, (how, libc::FAN_ACCESS_PERM | libc::FAN_ONDIR), dir, path)
+}
+
+pub fn mark(
+    group: BorrowedFd,
+    (how, events): (u32, u64),
+    dir: BorrowedFd,
+    path: &CStr,
+) -> Result<(), Errno> {
+    let group = group.as_raw_fd();
     // SAFETY: the kernel only reads the path.
-    match unsafe { libc::fanotify_mark(group, how, reads, dir.as_raw_fd(), path.as_ptr()) } {
+    match unsafe { libc::fanotify_mark(group, how, events, dir.as_raw_fd(), path.as_ptr()) } {
         0 => Ok(()),
         _ => Err(last_errno()),
     }
