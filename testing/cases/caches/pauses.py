@@ -1,0 +1,56 @@
+"""What a kernel shows of open files while a mount is silent, and afterwards."""
+import ctypes, mmap, os, time
+from harness import background, case, error_of, libc, put
+from helpers.constants import PAGE
+from helpers.files import by_sendfile
+from helpers.links import cut_off, frozen
+from helpers.shards import mount
+from helpers.stores import within
+
+
+def beside_a_waiting_read(c, fault, writes_once_more):
+    """The order in which Linux asks the two gates is settled by chance when a mount starts, so ten are tried."""
+    for m in range(1, 11):
+        a, b = f"{c.a}/{m}", f"{mount(c, m)}/{m}"
+        os.mkdir(a), put(a + "/log", b"."), put(a + "/frame", b"")
+        logger, tail, frame = os.open(a + "/log", os.O_WRONLY | os.O_APPEND), os.open(b + "/log", os.O_RDONLY), os.open(b + "/frame", os.O_RDONLY)
+        for _ in range(5):  # As `tail -f` does.
+            os.write(logger, b"line\n"), os.read(tail, 99), by_sendfile(frame, 0, 6), time.sleep(0.02)
+        if writes_once_more:
+            os.write(logger, b"line\n"), by_sendfile(frame, 0, 6), by_sendfile(frame, 0, 6)
+        with fault(c, f"mount-{m}"):
+            background(error_of, os.read, tail, 99)
+            put(a + "/frame", b"synced")
+            time.sleep(0.5)
+            if within(0.5, by_sendfile, frame, 0, 6) == b"":
+                return f"sendfile on mount {m} found a file empty that had been synced with 6 bytes"
+
+
+@case("--mounts", "11", bug="W403")
+def gate_of_a_frozen_mount_stays_open_beside_a_waiting_read(c):
+    return beside_a_waiting_read(c, frozen, writes_once_more=False)
+
+
+@case("--mounts", "11", bug="W403")
+def gate_of_a_cut_off_mount_stays_open_beside_a_waiting_read(c):
+    return beside_a_waiting_read(c, cut_off, writes_once_more=True)
+
+
+@case(bug="W405", fails="always")
+def writer_that_was_silent_never_hears_of_a_new_reader(c):
+    """B opens a log while its writer's mount is paused. All else happens after the pause."""
+    writer, readers = os.open(c.a + "/log", os.O_WRONLY | os.O_CREAT | os.O_APPEND), []
+    os.write(writer, b"x"), os.fsync(writer)
+    with frozen(c, "mount-0"):
+        time.sleep(2.5)
+        opener = background(lambda: readers.append(os.open(c.b + "/log", os.O_RDONLY)))
+        opener.join(3)
+    opener.join(), time.sleep(1)
+    libc.mmap.restype = ctypes.c_long
+    page = libc.mmap(None, 2 * PAGE, mmap.PROT_READ, mmap.MAP_SHARED, readers[0], ctypes.c_long(0)) + PAGE
+    os.write(writer, b"x" * PAGE)
+    if by_sendfile(readers[0], 1, PAGE) != b"x" * PAGE:
+        return "sendfile on B missed a write that had returned on a healthy A"
+    # The kernel touches the page for us, so that SIGBUS becomes an error.
+    if libc.write(os.memfd_create("copy"), ctypes.c_long(page), 1) != 1:
+        return "a mapping on B missed a write that had returned on a healthy A"

@@ -1,0 +1,49 @@
+"""Faults of one mount, or of its links, for the time of a `with`. Each case has a network of its own."""
+import contextlib, itertools, signal, subprocess
+from helpers.processes import is_stopped, wait_until
+from helpers.shards import address
+
+tables = itertools.count()
+
+
+def port(c, server):
+    return address(c, server).rsplit(":", 1)[1]
+
+
+@contextlib.contextmanager
+def dropping(*matches):
+    table, rules = f"inet links{next(tables)}", "".join(f"{it} drop\n" for it in matches)
+    subprocess.check_call(["nft", f"table {table} {{\nchain c {{\ntype filter hook input priority 0;\n{rules}}}\n}}"])
+    try:
+        yield
+    finally:
+        subprocess.check_call(["nft", "delete table " + table])
+
+
+def packets_lost(c, mount, server, both_ways=True):
+    """On the connections that the mount has to this server now. TCP delivers everything afterwards."""
+    far = port(c, server)
+    lines = subprocess.check_output(["ss", "-Htnp", f"dport = :{far}"], text=True).splitlines()
+    near = ",".join(it.split()[3].rsplit(":", 1)[1] for it in lines if f"pid={c.pid(mount)}," in it)
+    ways = [f"tcp sport {{{near}}} tcp dport {far}", f"tcp dport {{{near}}} tcp sport {far}"]
+    return dropping(*ways[:1 + both_ways if near else 0])
+
+
+@contextlib.contextmanager
+def cut_off(c, mount):
+    """It loses all its packets, and nobody can dial a server meanwhile."""
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(dropping(*(f"tcp dport {port(c, n)} tcp flags == syn" for n in range(3))))
+        for n in range(3):
+            stack.enter_context(packets_lost(c, mount, n))
+        yield
+
+
+@contextlib.contextmanager
+def frozen(c, mount):
+    c.signal(mount, signal.SIGSTOP)
+    try:
+        assert wait_until(lambda: is_stopped(c.pid(mount)))
+        yield
+    finally:
+        c.signal(mount, signal.SIGCONT)
