@@ -76,7 +76,7 @@ In a wave the one server that has the shot fills its machine and drops packets: 
 ### Faults
 A server's power was cut at 21 s and a store machine's at 36. From 50 s, 11 servers were cut off from everything for 15 s. No server had a `--rack`.
 
-Three of those 11 shards had both witnesses on their side, and were [fenced blindly](../docs/semantics.md#witnesses). Four tasks had creates lost and got `EIO`, as did their last syncs, and the audit missed their images. Those are the 12. The promises allow it, but "nothing lost" needs racks that follow the cut.
+Three of those 11 shards had both witnesses on their side, and were [fenced blindly](witnesses.md). Four tasks had creates lost and got `EIO`, as did their last syncs, and the audit missed their images. Those are the 12. The promises allow it, but "nothing lost" needs racks that follow the cut.
 
 The independent check ran beside that night. In 208,335 calls nothing was lost, stale or doubled. Three syncs and 45 other calls passed their bound, and 15 programs failed because that machine had no `rsync`.
 **Three of its mounts hung each other before any fault (H215),** so its last audit never ran.
