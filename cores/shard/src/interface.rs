@@ -56,8 +56,11 @@ impl Config {
         self.generation << 32
     }
 
-    pub(crate) fn least_inos_drawn(&self) -> u64 {
-        self.generation << 36
+    /// Moves a count of the inode numbers drawn into this generation, to a random place in its first half.
+    /// Two adoptions of one backup have the same generation, and only chance can keep their numbers apart.
+    pub(crate) fn within_generation(&self, inos_drawn: u64) -> u64 {
+        let first = self.generation << 36;
+        if inos_drawn >= first { inos_drawn } else { first + self.nonce % (1 << 35) }
     }
 
     pub(crate) fn timing(&self) -> Timing {

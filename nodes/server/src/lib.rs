@@ -18,6 +18,7 @@ mod gateway;
 mod gossip;
 mod greetings;
 mod guard;
+mod high_water;
 mod history;
 mod host;
 mod memory;
@@ -70,6 +71,7 @@ use tokio::sync::mpsc;
 
 use crate::credentials::Security;
 use crate::gossip::Gossiper;
+use crate::high_water::HighWater;
 use crate::host::Hosting;
 use crate::namesakes::Compared;
 use crate::node::Node;
@@ -92,6 +94,8 @@ pub struct Options {
     /// Tells clients not to open the store, even while there is no gateway.
     pub keyless: bool,
     pub security: Security,
+    /// Where it notes how far the logs have come.
+    pub state_dir: std::path::PathBuf,
 }
 
 /// It runs until the process ends, which may be at any moment: all that it has acknowledged is in
@@ -106,17 +110,25 @@ impl Server {
     /// Returns once it listens and is in the roster, however long the store takes. Its shard
     /// follows within seconds.
     pub async fn start(options: Options) -> anyhow::Result<Server> {
-        let Options { url, name, listen, advertise, memory, keyless, security } = options;
+        let Options { url, name, listen, advertise, memory, keyless, security, state_dir } =
+            options;
         let say = |waiting: &str| tracing::warn!("{waiting}");
         let open = async {
             let file_system = wait_for_store(|| FileSystem::open(&url), say).await?;
+            let FileSystem { store, superblock, identity } = &file_system;
+            let high_water = HighWater::new(&state_dir, identity, &name)?;
+            wait_for_store(|| high_water.refuse_an_older_store(&**store, &url), say).await?;
+            // RADOS lists only by reading every name in its pool, which can take hours.
+            if superblock.level < baton_protocol::Level::L14 && !baton_store::is_rados(&url) {
+                wait_for_store(|| high_water::refuse_stranded_records(&**store, &url), say).await?;
+            }
             wait_for_store(|| file_system.check_conditions(), say).await?;
             wait_for_store(|| file_system.settle(), say).await?;
             let again = || async { Ok(baton_store::open(&url).await?) };
-            anyhow::Ok((file_system, wait_for_store(again, say).await?))
+            anyhow::Ok((file_system, high_water, wait_for_store(again, say).await?))
         };
         let mut listener = None;
-        let (file_system, spare_store) = tokio::select! {
+        let (file_system, high_water, spare_store) = tokio::select! {
             opened = open => opened?,
             never = store::tell_of_the_wait(&listen, &mut listener) => match never {},
         };
@@ -178,6 +190,7 @@ impl Server {
             guarded,
             store,
             spare_store,
+            high_water,
             main: tokio::runtime::Handle::current(),
             dialer,
             roster: Default::default(),

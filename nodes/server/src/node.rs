@@ -29,6 +29,7 @@ pub struct Node {
     pub store: Arc<dyn Store>,
     /// For the watchdogs. It shares no pooled connection with a shard's thread, which may be stuck.
     pub spare_store: Arc<dyn Store>,
+    pub high_water: crate::high_water::HighWater,
     pub main: tokio::runtime::Handle,
     pub gate: Arc<Gate>,
     /// Also holds this server's view of the cluster.

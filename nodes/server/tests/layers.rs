@@ -9,7 +9,7 @@ fn imports_run_one_way() {
         "process", "memory", "greetings", "clocks", "store", "objects",
         // The file system's own objects, and whether this store is the right one.
         "roster", "quarantine", "credentials", "superblock", "ownership", "formatting",
-        "guard", "namesakes", "adoption", "upgrade",
+        "guard", "high_water", "namesakes", "adoption", "upgrade",
         // What shards need.
         "node", "news", "peers", "reach", "history", "room", "host",
         // Upkeep and membership.

@@ -1,5 +1,5 @@
 """Starting, stopping, copying and adopting stores."""
-import contextlib, errno, glob, json, os, signal, socket, subprocess, time
+import contextlib, errno, glob, json, os, signal, socket, subprocess, tempfile, time
 from harness import BATON, background, get, put, run
 
 SPLIT = ("--store", "{dir}/meta,data={dir}/data")
@@ -95,6 +95,18 @@ def back_up(c, *folders):
     for folder in folders:
         copy(f"{c.dir}/{folder}", f"{c.dir}/{folder}-copy")
     assert up(c)
+
+
+def put_back(store):
+    """Its objects become those of its copy, and the store itself stays where it is."""
+    for path in glob.glob(store + "/**/*+", recursive=True):
+        os.unlink(path)
+    copy(store + "-copy", store)
+
+
+def replace_the_machines(c):
+    """The servers that start from now on have no note of how far the logs had come."""
+    os.environ["STATE_DIRECTORY"] = tempfile.mkdtemp(dir=c.dir)
 
 
 def adopt(url):

@@ -4,7 +4,7 @@ from harness import BATON, Cluster, background, case, error_of, get, put, run
 from helpers.buckets import Bucket, bucket, copy_bucket
 from helpers.constants import SHORT_LEASE
 from helpers.gateways import APART, settings, what_is_wrong_with
-from helpers.stores import SPLIT, address, copy, elsewhere, frame, mount, serve, servers, shown, start, stop, up, within
+from helpers.stores import SPLIT, address, copy, elsewhere, frame, mount, replace_the_machines, serve, servers, shown, start, stop, up, within
 
 
 @case(*APART, small="1G", bug="L4")
@@ -185,7 +185,7 @@ def ends_for_a_copy(c, name):
 @case("--servers", "1", "--mounts", "0", bug="L5")
 def server_that_finds_an_image_beside_a_running_one(c):
     url, cloned, (_, at) = image_of_a_cluster(c, "first", "second")
-    stop(c, "second")
+    stop(c, "second"), replace_the_machines(c)
     if serve(c, url, "second", at, cloned) or not ends_for_a_copy(c, "second"):
         return "a server has served an image, while another ran on its original"
 
@@ -236,7 +236,7 @@ def mount_that_finds_an_image_while_its_server_is_slow_to_look(c):
     assert get(mount(c, "reader", at, "--direct") + "/frame") == frame("n")
 
 
-@case("--servers", "1", "--mounts", "0", bug="L5", fails="always")
+@case("--servers", "1", "--mounts", "0", bug="L5")
 def server_that_finds_an_image_of_the_stores_disk(c):
     url, cloned = store_and_its_image(c)
     assert (at := serve(c, url, "xfs"))
@@ -246,7 +246,7 @@ def server_that_finds_an_image_of_the_stores_disk(c):
         return "a server has served the image in its original's place, and a synced file is gone"
 
 
-@case("--servers", "1", "--mounts", "0", bug="L5", fails="always")
+@case("--servers", "1", "--mounts", "0", bug="L5")
 def server_whose_usual_endpoint_leads_to_a_copy(c):
     """As `localhost` does on another machine."""
     assert run(BATON, "format", url := bucket(c)) == 0

@@ -4,8 +4,8 @@ from harness import BATON, case, get, libc, put, run
 from helpers.buckets import Bucket, bucket, copy_bucket
 from helpers.constants import SHORT_LEASE
 from helpers.stores import (
-    ALONE, SPLIT, WRITE_BACK, address, adopt, back_up, copy, elsewhere, frame, mount, records, serve, servers, settle_on_pages, shown, start, stop,
-    stop_servers, up, within,
+    ALONE, SPLIT, WRITE_BACK, address, adopt, back_up, copy, elsewhere, frame, mount, put_back, records, replace_the_machines, serve, servers,
+    settle_on_pages, shown, start, stop, stop_servers, up, within,
 )
 
 
@@ -27,13 +27,6 @@ def restore(c):
     for n, at in enumerate(servers(c)):
         start(c, f"server-{n}", "server", url, "--name", f"server-{n}", "--listen", at, *["--tls=on"] * os.path.exists(c.dir + "/credentials"))
     time.sleep(5)
-
-
-def put_back(store):
-    """Its objects become those of its copy, and the store itself stays where it is."""
-    for path in glob.glob(store + "/**/*+", recursive=True):
-        os.unlink(path)
-    copy(store + "-copy", store)
 
 
 @case(*SHORT_LEASE, *SPLIT, bug="L16")
@@ -186,7 +179,7 @@ def adopt_of_the_original_with_an_old_bucket_of_the_same_name(c):
     assert adopt_the_copy(), "that is how a data store is moved"
 
 
-@case(*SHORT_LEASE, "--tls", bug="S10", fails="always")
+@case(*SHORT_LEASE, "--tls", bug="S10")
 def whole_store_put_back_without_adopt(c):
     """As when a snapshot of the pool is rolled back."""
     file = c.dir + "/stolen.pem"
@@ -225,7 +218,7 @@ def mount_that_outlives_a_snapshot_put_back(c):
     os.mkdir(c.a + "/newer")
     old = os.open(c.a + "/newer", os.O_RDONLY)
     stop(c, "server-0", how=signal.SIGKILL)
-    put_back(c.dir + "/store")
+    put_back(c.dir + "/store"), replace_the_machines(c)
     assert serve(c, c.dir + "/store", at=servers(c)[0])
     c.signal("mount-1", signal.SIGCONT)
     assert within(30, os.mkdir, c.b + "/other") is None, "a mount that has seen nothing newer goes on"
@@ -288,6 +281,7 @@ def backup_on_top_of_a_directory_that_had_no_head_yet(c):
 @case(*SHORT_LEASE, bug="L68")
 def whole_backup_on_top_that_is_started_without_adopt(c):
     rename_and_copy_the_backup_on_top(c, back_up, "store")
+    replace_the_machines(c)
     starting = start(c, "up", "up", c.dir)
     while not any(b"and later records are there" in get(it) for it in glob.glob(c.dir + "/log/server-*.log")):
         if starting.poll() is not None:
@@ -364,7 +358,7 @@ def file_handle_from_a_past_that_was_given_up(c):
     assert ctypes.get_errno() == errno.ESTALE and os.read(libc.open_by_handle_at(root, new, os.O_RDONLY), 99) == b"tuesday"
 
 
-@case(*ALONE, bug="W106", fails="always")
+@case(*ALONE, bug="W106")
 def backup_that_is_restored_twice_draws_the_same_inode_numbers(c):
     _, (first, second) = restore_twice(c)
     if first == second:

@@ -10,7 +10,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::gateway::LimitArgs;
 use crate::metrics::{Endpoint, Watching};
 
-/// Run a metadata server. It keeps nothing on its own disk, and may be killed at any time.
+/// Run a metadata server. It needs nothing from its own disk, and may be killed at any time.
 /// SIGTERM is gentler: it first hands its work over, which keeps no writer waiting
 #[derive(clap::Args)]
 #[command(
@@ -27,6 +27,10 @@ pub struct Args {
     /// Where clients and other servers find it, if not at --listen
     #[arg(long, value_name = "HOST:PORT", value_parser = crate::input::address)]
     advertise: Option<String>,
+    /// Where it notes how far the logs have come, so as to refuse an older copy of the store
+    /// [default: ~/.local/state/baton]
+    #[arg(long, env = "STATE_DIRECTORY", value_name = "DIR")]
+    state_dir: Option<PathBuf>,
     /// Changes nothing
     #[arg(long, hide = true)]
     rack: Option<String>,
@@ -102,6 +106,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         name,
         listen,
         advertise,
+        state_dir,
         rack: _,
         cache,
         keyless,
@@ -115,7 +120,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let blocks = gateway.with_cache(gateway.part(block_cache, 64));
     let memory = Memory::for_server(all, gateway.part(cache, 16), blocks)?;
     let security = security.read()?;
-    let options = Options { url, name, listen, advertise, memory, keyless, security };
+    let state_dir =
+        state_dir.unwrap_or(std::env::home_dir().unwrap_or("/".into()).join(".local/state/baton"));
+    let options = Options { url, name, listen, advertise, memory, keyless, security, state_dir };
     let server = Server::start(options).await?;
     endpoint.serve(server.clone());
     let mut terminate = signal(SignalKind::terminate())?;

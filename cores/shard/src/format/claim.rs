@@ -25,7 +25,8 @@ impl Claim {
         format!("shard/{shard}")
     }
 
-    pub(crate) fn replay_from(&self) -> u64 {
+    /// Records before this position may have been trimmed.
+    pub fn replay_from(&self) -> u64 {
         self.checkpoint.map_or(0, |checkpoint| checkpoint.position)
     }
 }

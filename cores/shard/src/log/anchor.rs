@@ -13,13 +13,13 @@
 
 use std::collections::VecDeque;
 
-use baton_protocol::codec::{seal, unseal};
+use baton_protocol::codec::{Damaged, seal, unseal};
 use baton_protocol::message::Reach;
 use baton_protocol::store::Condition;
 use baton_protocol::{ShardId, Tick};
 use serde::{Deserialize, Serialize};
 
-use crate::interface::Config;
+use crate::interface::{Config, Stop};
 use crate::io::{Answer, Io, LogIo, Purpose};
 use crate::state::Lsn;
 
@@ -43,7 +43,7 @@ pub fn position_in_anchor(key: &str, body: &[u8]) -> Option<u64> {
     unseal::<Note>(key, body).ok().map(|note| note.position)
 }
 
-/// What is stored. An anchor that is missing or corrupt demands nothing, and is soon written anew.
+/// What is stored. An anchor that is missing demands nothing, and is soon written anew.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Note {
     /// Replay must reach it.
@@ -55,10 +55,10 @@ pub struct Note {
 
 impl Note {
     /// One of an earlier generation, whose write was under way during `baton adopt`, counts as missing.
-    pub fn of(config: &Config, key: &str, answer: Answer) -> Note {
-        let Answer::Found(body, _) = answer else { return Note::default() };
-        let note = unseal::<Note>(key, &body).ok();
-        note.filter(|note| note.term >= config.least_term()).unwrap_or_default()
+    pub fn of(config: &Config, key: &str, answer: Answer) -> Result<Note, Stop> {
+        let Answer::Found(body, _) = answer else { return Ok(Note::default()) };
+        let note = unseal::<Note>(key, &body).map_err(|why| unreadable(key, why))?;
+        Ok(if note.term >= config.least_term() { note } else { Note::default() })
     }
 
     /// Whether its writer had come further than where one of these later terms began, so that the
@@ -66,6 +66,15 @@ impl Note {
     pub fn is_past(&self, fences: &VecDeque<Reach>) -> bool {
         fences.iter().any(|it| self.term < it.term && self.position > it.position)
     }
+}
+
+/// Such a note may be all that tells of a lost end, so only an operator may do without it.
+pub(super) fn unreadable(key: &str, why: Damaged) -> Stop {
+    let mut stop = Stop::unreadable(key.into(), why);
+    if let Stop::Damaged { why, .. } = &mut stop {
+        *why += ". To serve the log as it is, though its end may be lost, delete this object";
+    }
+    stop
 }
 
 /// Keeps the anchor close behind the log. Nothing waits for its writes.

@@ -59,6 +59,9 @@ use crate::timing::Timing;
 /// The most appends in flight. This number is part of the format, as a fence skips this many
 /// positions.
 const PIPELINE: u64 = 4;
+/// The most positions in a row that a crash leaves empty: those that a fence skips, and then those of appends
+/// that a later one has overtaken.
+pub const LOG_GAP_MAX: u64 = 2 * (PIPELINE - 1);
 /// Appends start no closer together than this. A fast store gains nothing from overlapping them.
 const SPACING_MIN: Duration = Duration::from_millis(1);
 /// Appends do not overlap once this many edits are waiting or in flight. Under such load more
@@ -128,6 +131,12 @@ impl Record {
 
 pub fn record_key(shard: ShardId, position: u64) -> String {
     format!("log/{shard}/{position:016x}")
+}
+
+/// The shard and the position, if the key is a record's.
+pub fn place_of_record(key: &str) -> Option<(ShardId, u64)> {
+    let (shard, position) = key.strip_prefix("log/")?.split_once('/')?;
+    Some((ShardId(shard.parse().ok()?), u64::from_str_radix(position, 16).ok()?))
 }
 
 struct Append {

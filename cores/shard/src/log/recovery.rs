@@ -253,7 +253,7 @@ impl Recovery {
                 return Ok(None);
             }
             (LogIo::ReadAnchor, _) => {
-                let note = *self.anchor.insert(Note::of(config, &anchor_key(config.id), answer));
+                let note = *self.anchor.insert(Note::of(config, &anchor_key(config.id), answer)?);
                 let seen = config.sighting.map_or(0, |it| it.position);
                 self.least_end = Some(note.position.max(seen));
                 let claim = self.early_claim.take_if(|_| self.noted_end.is_some());
@@ -261,7 +261,7 @@ impl Recovery {
                 (LogIo::ReadClaim, claim)
             }
             (LogIo::ReadEnd(place), _) => {
-                self.noted_end = self.end.read(place, answer, config);
+                self.noted_end = self.end.read(place, answer, config)?;
                 let claim =
                     self.early_claim.take_if(|_| self.least_end.and(self.noted_end).is_some());
                 let Some(claim) = claim else { return Ok(None) };
@@ -486,7 +486,7 @@ impl Recovery {
     /// other. If the predecessor has stored more meanwhile, the fence loses and is made anew.
     fn fence(&mut self, now: Tick, preamble: Preamble, config: &Config, io: &mut Io) {
         let Preamble { mut edits, inos_drawn } = preamble;
-        let inos_drawn = inos_drawn.max(config.least_inos_drawn());
+        let inos_drawn = config.within_generation(inos_drawn);
         edits.push(Edit::Fence);
         let fence = Record {
             term: self.claim.term,

@@ -15,6 +15,7 @@ mod levels;
 mod losses;
 mod many_files;
 mod mappings;
+mod notes;
 mod notices;
 mod publishing;
 mod removals;

@@ -272,8 +272,9 @@ impl Driver {
             }
             Command::Clients(reply) => {
                 let (clients, mut peers) = (self.shard.clients(clock::now()), self.links.peers());
-                let clients =
-                    clients.into_iter().filter_map(|it| Some((peers.remove(&it.session)?, it)));
+                let clients = clients
+                    .into_iter()
+                    .map(|it| (peers.remove(&it.session).unwrap_or_default(), it));
                 drop(reply.send(clients.collect()));
             }
         }
@@ -320,14 +321,19 @@ impl Driver {
                 }
                 Effect::Store { ticket, op } => {
                     let (hosting, patience) = (self.hosting.clone(), self.patience.clone());
-                    let is_append =
-                        matches!(&op, StoreOp::Put { key, .. } if key.starts_with("log/"));
+                    let appended = match &op {
+                        StoreOp::Put { key, .. } => baton_shard::place_of_record(key),
+                        _ => None,
+                    };
                     let is_one_of_many_loads = self.stores.len() >= MANY_OPERATIONS
                         && matches!(&op, StoreOp::Get { key } if key.starts_with("dir/"));
                     let result = async move {
                         let execute = |op| patience.execute(&*hosting.node.store, op);
                         let result = hosting.reach.watch(op, execute).await;
-                        if is_append {
+                        if let Some(mark) = appended {
+                            if result.is_ok() {
+                                hosting.node.high_water.raise(mark);
+                            }
                             hosting.history.waits.appends.record(clock::tick() - now);
                         }
                         result
