@@ -68,3 +68,6 @@ The store has the same bytes in both, as the story asserts, and every process th
 - **The last quarter of a second of a log** is not yet covered by its anchor, nor is anything written while the data store takes no writes. If that part is lost, `end/N` tells.
   But if a copy that recent is put back in the log's very place, `end/N` and all, only a server or a mount that has seen the shard get further notices (L19).
   A move, and another shard's part of a rename, do not wait for that shard's `end/N`, which follows one write later.
+
+## A note on the server's disk
+The proof above assumed a server that remembers nothing. Now it [remembers](U3-store-that-went-back.md), and the proof holds only for servers that have all lost their disks as well.

@@ -86,3 +86,6 @@ Take another in which an image is made at T, the cluster goes on, and that serve
 ## The exact conditions in release 0.2.0
 - **A copy that nobody has adopted** (L5) passes for its original with a server if it is an image of a whole disk or Ceph cluster, or a bucket at the very same endpoint, for as long as no server with the original answers.
   A mount or a gateway stores no block until a server has read its probe, and until then its blocks go by the servers.
+
+## A note on the server's disk
+The proof above assumed a server that remembers nothing. Now it [remembers](U3-store-that-went-back.md), and the proof holds only for servers that have all lost their disks as well.

@@ -26,3 +26,7 @@ Handles of the root, directories, files, hard links, symbolic links and FIFOs st
 ## Why that is no wrong answer
 An inode number is unique within one file system, and each `adopt` makes a new one, with a new id. No mount, descriptor or file handle of the first restore works with the second, so no program is shown both files. `mkfs` draws the same numbers again too.
 Nor can it be ruled out. Both restores read the same bytes, so only chance or the clock could part them. Chance among 8,192 generations repeats, and a clock that is wrong once would repeat a range, or use up all that are left.
+
+## A random place
+Chance among the generations was too poor, but each generation has 2^36 numbers for each shard. A shard now begins at a random place in the first half of those. Two adoptions that each draw a million numbers at one shard overlap once in 17,000 times.
+That leaves each generation at least 2^35 numbers. `backup_that_is_restored_twice_draws_the_same_inode_numbers` passes.
