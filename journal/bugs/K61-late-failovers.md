@@ -42,3 +42,8 @@ The case is `server_that_is_starting_keeps_no_caller_waiting`. The gain of 1.5 s
 The check's whole load fills four cores, with a flat profile. Renames of one name then queue for 4 to 8 s. A mount whose rename loses a race waits for its turn, finds that its kernel must begin again, and queues a second time. We did not change that.
 
 H223, the reads of 9 s, was at least in part the check's own: it followed a growing log by many calls, and timed them as one.
+
+## Servers that take shards in circles
+Three monitors that each waited 1.2 to 1.7 s for a processor, half of the time, made 25 takeovers in 100 s, even after the fix of [H301](H301-server-that-keeps-crashing.md). Each took the others' silence for death.
+A server that has itself stalled twice within 5 s of running now bears with a silent host for twice the shorter stall more, up to 3 s. One that is well does not wait, nor does anybody if the host's port refuses. So only a successor that is starved is later than before.
+The test is `servers_that_are_all_short_of_processors_do_not_take_shards_in_circles`. We did not repeat the storm on real servers. A starved successor still passes the bound, as above.

@@ -30,6 +30,7 @@
 mod interface;
 mod peers;
 mod queue;
+mod stalls;
 mod store_heartbeats;
 mod trial;
 
@@ -41,6 +42,7 @@ pub use interface::*;
 
 use crate::peers::{PROBATION, Peers};
 use crate::queue::{Load, queue_for};
+use crate::stalls::Stalls;
 use crate::store_heartbeats::{OUTAGE, StoreHeartbeats};
 use crate::trial::Trial;
 
@@ -70,6 +72,7 @@ pub struct FailoverMonitor {
     now: Tick,
     driver_now: Tick,
     new_until: Tick,
+    stalls: Stalls,
     next_round: Tick,
     /// Something has happened that should not wait for the next round.
     hurried: bool,
@@ -114,6 +117,7 @@ impl FailoverMonitor {
             now: Tick(0),
             driver_now: Tick(0),
             new_until: Tick(0) + NEW,
+            stalls: Stalls::default(),
             next_round: Tick(0),
             hurried: false,
             peers: Peers::new(config.me),
@@ -277,6 +281,9 @@ impl FailoverMonitor {
         if driver_now - self.driver_now >= SILENCE {
             (self.new_until, self.fit_since) = (self.now + NEW, None);
         }
+        if self.driver_now > Tick(0) {
+            self.stalls.note(self.now, driver_now - self.driver_now);
+        }
         self.driver_now = driver_now;
         self.now
     }
@@ -406,6 +413,9 @@ impl FailoverMonitor {
                 Reason::Own | Reason::HostCrowded => Duration::ZERO,
                 _ => TURN * queue_for(shard, self.config.me, &mut loads),
             };
+            let may_be_busy = matches!(reason, Reason::HostSilent | Reason::HostWithoutStore)
+                && !self.peers.has_refused(ward.host.server);
+            let wait = wait + self.stalls.lenience(now) * u32::from(may_be_busy);
             if now >= since + wait && now >= ward.not_before && !ward.reading_claim {
                 ward.reading_claim = true;
                 out.push(Effect::ReadClaim(shard));

@@ -37,6 +37,8 @@ struct Peer {
     last_in_touch: Option<Tick>,
     /// How many of its stays before this one were short, on end.
     relapses: u32,
+    /// Its port has refused us since it was last heard.
+    has_refused: bool,
     heartbeat: Heartbeat,
 }
 
@@ -66,7 +68,7 @@ impl Peers {
 
     pub fn hear(&mut self, now: Tick, from: ShardId, heartbeat: Heartbeat) {
         let Some(peer) = self.peers.get_mut(&from) else { return };
-        peer.heard_until = now + SILENCE;
+        (peer.heard_until, peer.has_refused) = (now + SILENCE, false);
         if heartbeat.hears.contains(&self.me) {
             let is_restarted = peer.heartbeat.is_new && !peer.heartbeat.hears.contains(&self.me);
             if now >= peer.in_touch_until || is_restarted {
@@ -85,8 +87,12 @@ impl Peers {
 
     pub fn refused_by(&mut self, now: Tick, server: ShardId) {
         if let Some(peer) = self.peers.get_mut(&server) {
-            (peer.heard_until, peer.in_touch_until) = (now, now);
+            (peer.heard_until, peer.in_touch_until, peer.has_refused) = (now, now, true);
         }
+    }
+
+    pub fn has_refused(&self, server: ShardId) -> bool {
+        self.peers.get(&server).is_some_and(|peer| peer.has_refused)
     }
 
     pub fn heard(&self, now: Tick) -> BTreeSet<ShardId> {

@@ -553,3 +553,24 @@ fn no_orphan_goes_to_a_server_that_is_back_without_all_of_the_store() {
         assert!(farm.hosts().iter().all(|it| ![victim, 4].contains(it)), "{:?}", farm.hosts());
     }
 }
+
+#[test]
+fn servers_that_are_all_short_of_processors_do_not_take_shards_in_circles() {
+    let mut farm = Farm::of(3);
+    farm.run(10.0);
+    // In tenths of a second: how long each waits for a processor, and how often.
+    let rhythms = [(12, 23), (14, 29), (17, 37)];
+    for tenth in 0..1000 {
+        (0..).zip(rhythms).for_each(|(id, (wait, every))| farm.pause(id, tenth % every < wait));
+        farm.run(0.1);
+    }
+    assert!(farm.takeovers <= 3, "{} takeovers", farm.takeovers);
+
+    // A death is no matter of opinion.
+    (0..3).for_each(|id| farm.pause(id, false));
+    farm.run(2.0);
+    let dead = farm.hosts()[0];
+    farm.kill(dead);
+    farm.run(0.7);
+    assert_ne!(farm.hosts()[0], dead);
+}

@@ -101,3 +101,23 @@ fn nor_does_one_that_keeps_losing_its_peers() {
 fn nor_does_one_that_keeps_losing_the_store() {
     shards_go_on(NOTHING, WITHOUT_STORE);
 }
+
+#[test]
+fn a_takeover_needs_no_data_store() {
+    let is_answered = tell_once(0, Settings::default(), async |stage| {
+        let is_of_data =
+            |it: Traffic| matches!(it, Traffic::Store { op, .. } if op.key().starts_with("data/"));
+        let away = stage.cluster.hold("fault: data store away", Victim::Store, is_of_data);
+        let dead = stage.cluster.kill_server(stage.server_of(A));
+        let mut change = std::pin::pin!(stage.operator.chgrp(stage.file));
+        let is_answered = within(LASTING, &mut change).await.is_some();
+        Fault::all([away, dead]).heal();
+        if !is_answered {
+            change.await.unwrap();
+        }
+        is_answered
+    });
+    baton_known_bugs::expect_failure("U25", "a chgrp waits", || {
+        assert!(is_answered, "a chgrp waits for the data store");
+    });
+}

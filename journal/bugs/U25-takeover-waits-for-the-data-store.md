@@ -1,0 +1,16 @@
+# U25: a takeover waits for the data store, so calls that need no data wait too
+
+**Open.** A reading of our documents found it in `docs/limits.md`.
+
+## Cause
+A successor reads its anchor before it claims, and the anchor is kept with the blocks.
+
+## What has been tried
+Two forms of a start without the anchor were built, and both were removed because they served a log that had lost its end: see [L18](L18-takeover-without-anchor.md). We built no third.
+
+## Why no fix keeps that promise
+Take two histories in which a host dies while the data store is silent. In one, its log ends where its last heartbeat said. In the other it confirmed more, its anchor says so, and the metadata's store has gone back.
+All that a successor can read or hear is the same in both. If it serves in the first, it serves in the second, without confirmed changes. A wait is the lesser harm.
+
+## Test
+`a_takeover_needs_no_data_store`, in the simulator, is expected to fail.
