@@ -7,10 +7,12 @@ An independent check of calls under faults parted nine servers into two rooms, w
 A mount drew one relay at random, waited about a second for it, and remembered no failure. One in eight worked.
 
 ## Fix
-When the direct way fails and no relay is known, a search tries them all within 0.3 s, and notes the first that works. It begins after 0.3 s, and stops if the shard changes hands, so that a farm does not call every server whenever one dies. Relays also [go round](H303-two-hops.md) by themselves.
+A relay now [finds its own way](H303-two-hops.md) to the host, so any that the mount reaches will do. The mount takes the server that last answered its surveys, which go on while a shard is silent.
+
+We first had each mount try all relays when it could not connect to the host. That missed ways that open and then carry nothing, and to search for those too would have a farm send a busy host a handshake by every server. It was removed.
 
 ## Cost
-While a host is out of everybody's reach and keeps its shard, each mount that needs it calls every other server about once a second.
+Relays of release 0.2.0 find no way round, so among them a mount still tries one after another.
 
 ## Tests
 `the_one_relay_that_works_is_found_among_many_that_are_silent` in `io/net`. The case `one_server_of_nine_joins_two_rooms` has the real servers, but passed without the fix in our one run.

@@ -123,6 +123,11 @@ impl Peers {
         self.peers.get(&server).filter(|peer| now < peer.in_touch_until).map(|peer| &peer.heartbeat)
     }
 
+    /// This server has stalled, so it may have lost touch through no fault of the others.
+    pub fn pardon(&mut self) {
+        self.peers.values_mut().for_each(|peer| peer.relapses = 0);
+    }
+
     pub fn is_flapping(&self, now: Tick, server: ShardId) -> bool {
         self.peers.get(&server).is_some_and(|it| it.relapses >= 2 && now - it.returned < PROBATION)
     }
@@ -143,6 +148,12 @@ impl Peers {
     /// This server and its allies.
     pub fn camp(&self, now: Tick) -> BTreeSet<ShardId> {
         self.allies(now).map(|(id, _)| id).chain([self.me]).collect()
+    }
+
+    /// Whether allies that are fit to take shards make a majority without this server.
+    pub fn are_most_steady(&self, now: Tick) -> bool {
+        let is_steady = |it: &Heartbeat| !it.is_new && !it.is_leaving && it.store_outage < OUTAGE;
+        2 * self.allies(now).filter(|(_, it)| is_steady(it)).count() > self.peers.len() + 1
     }
 
     pub fn is_majority(&self, now: Tick) -> bool {

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use baton_protocol::ShardId;
-use futures::FutureExt;
 use futures::future::select_ok;
+use futures::{FutureExt, TryFutureExt};
 use tokio::io::{AsyncWriteExt, copy, split};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{sleep, timeout};
@@ -50,9 +50,7 @@ impl Relay {
     pub async fn run(mut self, address: &str) -> Result<(), Error> {
         let reached = timeout(PATIENCE, self.reach(address)).await;
         let (server, answer) = reached.unwrap_or(Err(Error::Closed))?;
-        if let Some(answer) = answer {
-            answer.send(&mut self.caller).await?;
-        }
+        answer.send(&mut self.caller).await?;
         let (mut from_caller, mut to_caller) = split(self.caller);
         let (mut from_server, mut to_server) = split(server);
         let forward = async {
@@ -67,18 +65,17 @@ impl Relay {
         Ok(ended.map(drop)?)
     }
 
-    /// Only the far server's answer shows that a detour leads to it, so that is then returned too.
-    async fn reach(&self, address: &str) -> Result<(Socket, Option<Preamble>), Error> {
+    /// Only the far server's answer shows that a way leads to it, so that is returned too.
+    async fn reach(&self, address: &str) -> Result<(Socket, Preamble), Error> {
         let has_failed = Notify::new();
-        let direct = async {
-            let opened = self.open(address, None).await.inspect_err(|_| has_failed.notify_one());
-            Ok((opened?, None))
-        };
+        let direct = self.open(address, None).inspect_err(|_| has_failed.notify_one());
         let round = async {
             _ = timeout(HEAD_START, has_failed.notified()).await;
             let place = DETOURS.try_acquire().ok().filter(|_| !self.detours.is_empty());
             let place = place.ok_or(Error::Closed)?;
-            let found = select_ok(self.detours.iter().map(|it| self.detour(it).boxed())).await;
+            let found =
+                select_ok(self.detours.iter().map(|it| self.open(it, Some(self.server)).boxed()))
+                    .await;
             if found.is_err() {
                 tokio::spawn(sleep(DETOUR_REST).map(|()| drop(place)));
             }
@@ -87,15 +84,14 @@ impl Relay {
         Ok(select_ok([direct.boxed(), round.boxed()]).await?.0)
     }
 
-    async fn detour(&self, by: &str) -> Result<(Socket, Option<Preamble>), Error> {
-        let mut socket = self.open(by, Some(self.server)).await?;
-        let answer = Preamble::read(&mut socket).await?;
-        Ok((socket, Some(answer)))
-    }
-
-    async fn open(&self, address: &str, beyond: Option<ShardId>) -> Result<Socket, Error> {
+    async fn open(
+        &self,
+        address: &str,
+        beyond: Option<ShardId>,
+    ) -> Result<(Socket, Preamble), Error> {
         let mut socket = Socket::dialled(names::connect(address).await?)?;
         Preamble { beyond, is_relayed: true, ..self.preamble }.send(&mut socket).await?;
-        Ok(socket)
+        let answer = Preamble::read(&mut socket).await?;
+        Ok((socket, answer))
     }
 }

@@ -39,10 +39,19 @@ def one_server_of_nine_joins_two_rooms(c):
         return f"the mount reaches five of nine servers, and a sync on each of the others {wrong}"
 
 
-@case(*ALONE, bug="H303")
-def mount_two_hops_from_its_server(c):
+def sync_by_two_hops(c, lost):
     lab = Lab(c).up()
     fd = create(c.a + "/f")
-    lab.cut("mount-0", "server-0", "server-1"), lab.cut("server-2", "server-0")
+    lab.cut("mount-0", "server-0", "server-1", only=lost), lab.cut("server-2", "server-0", only=lost)
     if wrong := outcome(append_and_sync, fd):
         return f"the mount reaches one server, which reaches the shard's only by the third, and fsync {wrong}"
+
+
+@case(*ALONE, bug="H303")
+def mount_two_hops_from_its_server(c):
+    return sync_by_two_hops(c, "")
+
+
+@case(*ALONE, bug="H303")
+def two_hops_round_ways_that_open_and_carry_nothing(c):
+    return sync_by_two_hops(c, "tcp flags & syn == 0")

@@ -65,6 +65,11 @@ impl Kept {
 }
 
 impl Informants {
+    /// Their addresses, by when they last answered.
+    pub fn latest_first(&self) -> Vec<String> {
+        self.0.lock().connections.iter().rev().map(|(address, _)| address.clone()).collect()
+    }
+
     /// Asks one server after another until one answers. A process's first survey knows no `cluster`.
     pub async fn survey(
         &self,

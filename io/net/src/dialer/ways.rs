@@ -10,9 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use baton_protocol::{ShardId, Tick};
-use futures::StreamExt;
-use futures::future::{join_all, ready};
-use futures::stream::FuturesUnordered;
+use futures::future::join_all;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
@@ -25,8 +23,6 @@ use crate::{Cluster, Connection, Error, LARGE, Server, clock, names};
 const LONG_SILENCE: Duration = Duration::from_secs(1);
 /// How often a direct way that is shunned is tried again.
 const SHUNNED_FOR: Duration = Duration::from_secs(5);
-/// A search tries every relay within this time, after as long again for news of a takeover.
-const SEARCH: Duration = Duration::from_millis(300);
 
 /// The maps are by host, and know each server by its own shard.
 #[derive(Default)]
@@ -39,8 +35,6 @@ pub(super) struct Ways {
     narrowed: BTreeMap<ShardId, Tick>,
     /// Until when it is taken to accept connections.
     accepted: BTreeMap<ShardId, Tick>,
-    /// Until when a search for a relay may be under way.
-    searched: BTreeMap<ShardId, Tick>,
 }
 
 impl Dialer {
@@ -56,9 +50,9 @@ impl Dialer {
     }
 
     /// Directly if that works, and otherwise through another server.
-    pub(super) async fn greet_host<'a>(
+    pub(super) async fn greet_host(
         &self,
-        cluster: &'a Cluster,
+        cluster: &Cluster,
         shard: ShardId,
         hello: &Hello,
         patience: &mut Duration,
@@ -86,67 +80,32 @@ impl Dialer {
             }
             return Ok((greeted?, path));
         }
-        self.search_for_a_relay(shard, host);
-        let through = |relay: &'a Server| async move {
+        let relay = self.relay_to(cluster, host).ok_or(Error::Silent)?;
+        let through = async {
             let stream = self.open(&relay.address).await?;
             let greeted = greeting::call(stream, Some(host.shard), self.credential(), hello);
             timeout(2 * CONNECT, greeted).await?
         };
-        let greeted = self.by_a_relay(cluster, host, through).await;
+        let greeted = through.await;
+        self.note_relay(host, relay, greeted.is_ok());
         if greeted.is_err() {
             self.0.ways.lock().shunned.remove(&host.shard);
         }
-        greeted.map(|(greeted, relay)| (greeted, Path { relay: Some(relay), ..path }))
-    }
-
-    /// Tries one relay, and if that fails, any other that has been found to work meanwhile.
-    async fn by_a_relay<'a, T, F: Future<Output = Result<T, Error>>>(
-        &self,
-        cluster: &'a Cluster,
-        host: &Server,
-        attempt: impl Fn(&'a Server) -> F,
-    ) -> Result<(T, ShardId), Error> {
-        let mut may_try_another = true;
-        loop {
-            let relay = self.relay_to(cluster, host).ok_or(Error::Silent)?;
-            let result = attempt(relay).await;
-            self.note_relay(host, relay, result.is_ok());
-            let is_one_known = self.0.ways.lock().relays.contains_key(&host.shard);
-            if result.is_ok() || !is_one_known || !std::mem::take(&mut may_try_another) {
-                return Ok((result?, relay.shard));
-            }
-        }
+        Ok((greeted?, Path { relay: Some(relay.shard), ..path }))
     }
 
     fn relay_to<'a>(&self, cluster: &'a Cluster, host: &Server) -> Option<&'a Server> {
         let known = self.0.ways.lock().relays.get(&host.shard).and_then(|it| cluster.server(*it));
-        known.or_else(|| any_but(cluster, &[host]))
+        known.or_else(|| self.any_but(cluster, &[host]))
     }
 
-    /// The direct way has failed, and a relay drawn at random may too: of a majority that we reach and
-    /// one that the host does, only one server need be in both. So all are tried until one has worked.
-    fn search_for_a_relay(&self, shard: ShardId, host: &Server) {
-        let Ways { relays, searched, .. } = &mut *self.0.ways.lock();
-        let (now, until) = (clock::tick(), searched.entry(host.shard).or_default());
-        if now < *until || relays.contains_key(&host.shard) {
-            return;
-        }
-        *until = now + 2 * SEARCH + CONNECT;
-        let (dialer, host) = (self.clone(), host.clone());
-        self.0.runtime.spawn(async move {
-            let mut relays = dialer.cluster().servers.clone();
-            relays.retain(|it| it.shard != host.shard);
-            fastrand::shuffle(&mut relays);
-            let (dialer, host, count) = (&dialer, &host, relays.len() as u32);
-            let tries = relays.into_iter().zip(0..).map(|(relay, turn)| async move {
-                sleep(SEARCH + SEARCH * turn / count).await;
-                let is_over = dialer.0.ways.lock().relays.contains_key(&host.shard);
-                is_over
-                    || dialer.cluster().host_of(shard) != Some(host)
-                    || dialer.relays(&relay, host, 0).await
-            });
-            FuturesUnordered::from_iter(tries).any(ready).await
-        });
+    /// A relay finds its own way to the host, so what matters is that we reach it. Surveys show that,
+    /// and they go on for as long as a shard is silent.
+    fn any_but<'a>(&self, cluster: &'a Cluster, these: &[&Server]) -> Option<&'a Server> {
+        let others = Vec::from_iter(cluster.servers.iter().filter(|it| !these.contains(it)));
+        let at = |address: String| others.iter().find(|it| it.address == address);
+        let reached = self.0.informants.latest_first().into_iter().find_map(at);
+        reached.or_else(|| fastrand::choice(&others)).copied()
     }
 
     fn note_relay(&self, host: &Server, relay: &Server, has_worked: bool) {
@@ -164,11 +123,10 @@ impl Dialer {
         let Some(host) = cluster.host_of(path.shard) else { return };
         let is_broken = match path.relay.and_then(|relay| cluster.server(relay)) {
             Some(relay) => !self.relays(relay, host, 0).await,
-            None if cluster.servers.len() == 1 || self.accepts(host).await => false,
-            None => {
-                self.search_for_a_relay(path.shard, host);
-                self.by_a_relay(&cluster, host, |it| self.echo_by(it, host, 0)).await.is_ok()
-            }
+            None => match self.relay_to(&cluster, host) {
+                Some(relay) => !self.accepts(host).await && self.relays(relay, host, 0).await,
+                None => false,
+            },
         };
         if is_broken {
             self.give_up(path);
@@ -181,7 +139,7 @@ impl Dialer {
         let is_broken = match path.relay.and_then(|relay| cluster.server(relay)) {
             Some(_) if path.is_one_way && self.is_direct_way_well(host).await => true,
             Some(relay) if self.relays(relay, host, LARGE).await => false,
-            Some(relay) => match any_but(&cluster, &[host, relay]) {
+            Some(relay) => match self.any_but(&cluster, &[host, relay]) {
                 Some(other) => self.relays(other, host, LARGE).await,
                 None => false,
             },
@@ -269,13 +227,11 @@ impl Dialer {
 
     /// Whether so many bytes get to the host and back through this relay.
     async fn relays(&self, relay: &Server, host: &Server, bytes: usize) -> bool {
-        let has_worked = self.echo_by(relay, host, bytes).await.is_ok();
+        let echo = self.echo(host, (Some(relay), Packets::Any), bytes);
+        let echo = timeout(CONNECT, echo).await;
+        let has_worked = matches!(echo, Ok(Ok(())));
         self.note_relay(host, relay, has_worked);
         has_worked
-    }
-
-    async fn echo_by(&self, relay: &Server, host: &Server, bytes: usize) -> Result<(), Error> {
-        timeout(CONNECT, self.echo(host, (Some(relay), Packets::Any), bytes)).await?
     }
 
     async fn echo(
@@ -293,10 +249,6 @@ impl Dialer {
             _ => Err(Error::Junk),
         }
     }
-}
-
-fn any_but<'a>(cluster: &'a Cluster, these: &[&Server]) -> Option<&'a Server> {
-    fastrand::choice(cluster.servers.iter().filter(|it| !these.contains(it)).collect::<Vec<_>>())
 }
 
 impl Links {

@@ -8,7 +8,7 @@ use baton_protocol::Kind;
 use baton_sim::faults::{Fault, both_ways};
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Cluster, Settings, name};
-use baton_sim::world::{Machine, ms, now, secs, sleep, within, world};
+use baton_sim::world::{Machine, Traffic, ms, now, secs, sleep, within, world};
 use futures::future::join_all;
 
 use crate::stage::*;
