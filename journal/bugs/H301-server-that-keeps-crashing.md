@@ -12,7 +12,6 @@ No server gets a shard ahead of one that has shown that it lasts.
 - One that has just started or woken, or does not run its own shard, comes last in every queue. It used to come first, as the least loaded.
 - A further term of the same server gets no new time to be heard from.
 - No host resigns for a server that is new, or that has twice been lost within 6 s of its return, until it has stayed for 6 s.
-- One that has stalled for 0.4 s three times on end resigns, if most servers are steady. Running for 10 ms in each 0.7 s, a server had kept its shard, and a rename took 7.9 s.
 
 Each server raises the problem `no_progress` for a shard that has had no host able to commit for two read leases and 4 s.
 

@@ -13,6 +13,7 @@ We first had each mount try all relays when it could not connect to the host. Th
 
 ## Cost
 Relays of release 0.2.0 find no way round, so among them a mount still tries one after another.
+With six to eleven cuts at once among five servers, on an overloaded machine, a rename across shards still took up to 5.7 s. A link between shards is given up only after 2 s.
 
 ## Tests
 `the_one_relay_that_works_is_found_among_many_that_are_silent` in `io/net`. The case `one_server_of_nine_joins_two_rooms` has the real servers, but passed without the fix in our one run.

@@ -47,3 +47,8 @@ H223, the reads of 9 s, was at least in part the check's own: it followed a grow
 Three monitors that each waited 1.2 to 1.7 s for a processor, half of the time, made 25 takeovers in 100 s, even after the fix of [H301](H301-server-that-keeps-crashing.md). Each took the others' silence for death.
 A server that has itself stalled twice within 5 s of running now bears with a silent host for twice the shorter stall more, up to 3 s. One that is well does not wait, nor does anybody if the host's port refuses. So only a successor that is starved is later than before.
 The test is `servers_that_are_all_short_of_processors_do_not_take_shards_in_circles`. We did not repeat the storm on real servers. A starved successor still passes the bound, as above.
+
+## A server that hardly runs
+One that ran for 10 ms in each 0.7 s sent its heartbeats and kept its shard. Calls went on, but a rename took 7.9 s.
+We had a server resign after three stalls of 0.4 s on end, if most others were steady. That worked in the core's test. On an overloaded machine, though, servers that were all starved resigned to each other, and in two runs of 20 a new cluster's shards were not home within 30 s.
+It was removed. `a_server_that_hardly_runs_loses_its_shard` is expected to fail.

@@ -7,7 +7,6 @@
 //! |---|---|---|
 //! | Killed | Its port refuses them | The least loaded of the majority |
 //! | Paused, or cut off from the majority | 0.8 s without a heartbeat | The same |
-//! | Stalled again and again, though never for 0.8 s | It resigns, if most servers are steady | The same |
 //! | Cut off from the store | It says so, while their own writes succeed | The same |
 //! | The same, and heard only by others that are too | Its store heartbeat stands still | The same |
 //! | Gone with most of the cluster | Its store heartbeat in the store stands still | The largest camp left |
@@ -282,7 +281,7 @@ impl FailoverMonitor {
         if self.driver_now > Tick(0) {
             self.stalls.note(self.now, driver_now - self.driver_now);
         }
-        if driver_now - self.driver_now >= SILENCE || self.stalls.on_end(self.now) >= 2 {
+        if driver_now - self.driver_now >= SILENCE {
             (self.new_until, self.fit_since) = (self.now + NEW, None);
             self.peers.pardon();
         }
@@ -427,14 +426,13 @@ impl FailoverMonitor {
 
     fn resign_what_is_wanted(&mut self, out: &mut Vec<Effect>) {
         self.resigning.retain(|shard| self.runs.contains_key(shard));
-        // Others that stall as this server does have said that they are new, one stall ago.
-        let gives_up = self.is_leaving
-            || self.stalls.on_end(self.now) >= 3 && self.peers.are_most_steady(self.now);
         for &shard in self.runs.keys() {
             let is_wanted = self.peers.allies(self.now).any(|(id, ally)| {
                 ally.wants.contains(&shard) && !ally.is_new && !self.peers.is_flapping(self.now, id)
             });
-            if (gives_up || is_wanted && shard != self.config.me) && self.resigning.insert(shard) {
+            if (self.is_leaving || is_wanted && shard != self.config.me)
+                && self.resigning.insert(shard)
+            {
                 out.push(Effect::Resign(shard));
             }
         }

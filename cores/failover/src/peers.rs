@@ -150,12 +150,6 @@ impl Peers {
         self.allies(now).map(|(id, _)| id).chain([self.me]).collect()
     }
 
-    /// Whether allies that are fit to take shards make a majority without this server.
-    pub fn are_most_steady(&self, now: Tick) -> bool {
-        let is_steady = |it: &Heartbeat| !it.is_new && !it.is_leaving && it.store_outage < OUTAGE;
-        2 * self.allies(now).filter(|(_, it)| is_steady(it)).count() > self.peers.len() + 1
-    }
-
     pub fn is_majority(&self, now: Tick) -> bool {
         2 * (self.allies(now).count() + 1) > self.peers.len() + 1
     }

@@ -9,30 +9,23 @@ use baton_protocol::Tick;
 
 const STALL: Duration = Duration::from_millis(400);
 const REMEMBERED: Duration = Duration::from_secs(5);
-/// By the monitor's clock, on which each stall counts for a fifth of it.
-const STUTTER: Duration = Duration::from_secs(1);
 const LENIENCE_MAX: Duration = Duration::from_secs(3);
 
-/// The last three, each with its end.
+/// The last two, each with its end.
 #[derive(Default)]
-pub struct Stalls([(Duration, Tick); 3]);
+pub struct Stalls([(Duration, Tick); 2]);
 
 impl Stalls {
     /// The monitor has not been run for this long.
     pub fn note(&mut self, now: Tick, gap: Duration) {
         if gap >= STALL {
-            self.0 = [self.0[1], self.0[2], (gap, now)];
+            self.0 = [self.0[1], (gap, now)];
         }
-    }
-
-    /// How many have just come, with hardly any running in between.
-    pub fn on_end(&self, now: Tick) -> usize {
-        self.0.iter().filter(|(gap, at)| !gap.is_zero() && now - *at <= STUTTER).count()
     }
 
     /// How much longer to bear with a silent host. One stall alone makes no habit.
     pub fn lenience(&self, now: Tick) -> Duration {
-        let [_, (earlier, at), (later, _)] = self.0;
+        let [(earlier, at), (later, _)] = self.0;
         if now - at > REMEMBERED {
             Duration::ZERO
         } else {
