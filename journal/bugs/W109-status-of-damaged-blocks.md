@@ -7,15 +7,17 @@ A mount met two damaged blocks within 5 s, and `status` never named the second. 
 A client sent one report of each kind in 5 s, and dropped the rest.
 
 ## Fix
-In that time it now names up to 16 different damaged objects.
+At first it named up to 16 different damaged objects in that time. But a report was still an event: it was shown for an hour even if the block was mended, and forgotten if its server restarted.
+
+Now a client has the servers' list follow its own. It names each damaged object, up to the 32 that `status` lists, and one line for the rest. It repeats them whenever it makes a new link.
+Once it has read all that had failed, from the store and not from a gateway's cache, it tells every server that the block is mended. That is a report with a fixed text, which an older server merely shows.
 
 ## What is left
-A report is an event, and nobody looks at the block again. So it is shown for an hour even if the block is mended, and is forgotten if its server restarts. `baton fsck --deep` gives the present state.
-To have mounts repeat and withdraw their reports has not been tried.
+`status` says what mounts have met in the last hour. A block that is mended and that no mount which met it reads again stays listed for that hour, and one that nobody reads is never listed. `baton fsck --deep` gives the present state.
+We turned down having each mount probe its blocks: 4,000 of them would, and a missing block cannot be told from one whose file has been removed.
 
 ## Cost
-Up to 16 reports in place of one.
+Up to 33 reports for each new link of a client that has met damage, and one more read of a mended block.
 
 ## Tests
-The case `two_damaged_blocks_at_once`. `status_names_a_block_that_has_been_mended` is expected to fail.
-So are `status_forgets_a_damaged_block_when_its_server_restarts` and `status_misses_some_of_many_damaged_blocks`.
+The cases of W109 in `testing/cases/stores/damage.py`. `status_names_a_mended_block_that_nobody_has_read_since` is expected to fail.

@@ -189,6 +189,17 @@ pub struct Report {
 }
 
 impl Report {
+    const MENDED: &str = "it has been mended";
+
+    /// Ends what clients have said of the damage to this object.
+    pub fn of_mending(key: &str) -> Report {
+        Report { kind: Kind::Damaged, subject: key.into(), detail: Report::MENDED.into() }
+    }
+
+    pub fn is_of_mending(&self) -> bool {
+        self.kind == Kind::Damaged && self.detail.ends_with(Report::MENDED)
+    }
+
     pub fn of_store(key: &str, error: &StoreError) -> Report {
         let kind = match error {
             StoreError::Full => Kind::StoreFull,
@@ -201,7 +212,7 @@ impl Report {
 }
 
 impl Dialer {
-    /// Tells the first server that answers, and adds the name of this machine.
+    /// Tells the first server that answers, and adds the name of this machine. All hear of a mending.
     pub async fn report(&self, mut report: Report) {
         let machine = rustix::system::uname().nodename().to_string_lossy().into_owned();
         report.detail = printable(&format!("on the client {machine}, {}", report.detail));
@@ -211,7 +222,9 @@ impl Dialer {
                 connection.send(&report).await?;
                 connection.recv::<()>().await
             };
-            if let Ok(Ok::<(), Error>(())) = tokio::time::timeout(REPORTING, tell).await {
+            if let Ok(Ok::<(), Error>(())) = tokio::time::timeout(REPORTING, tell).await
+                && !report.is_of_mending()
+            {
                 return;
             }
         }
@@ -256,7 +269,10 @@ impl Problems {
         self.record_of(Witness::Client, report);
     }
 
-    fn record_of(&self, witness: Witness, Report { kind, subject, detail }: &Report) {
+    fn record_of(&self, witness: Witness, report @ Report { kind, subject, detail }: &Report) {
+        if report.is_of_mending() {
+            return self.clear_of(witness, *kind, subject);
+        }
         // A store that goes on saying no is asked again, but writes are lost only once.
         let seconds = match kind {
             Kind::LostWrites | Kind::Damaged => 3600,
@@ -267,7 +283,11 @@ impl Problems {
     }
 
     pub fn clear(&self, kind: Kind, subject: &str) {
-        if self.0.lock().remove(&(Witness::Us, kind, printable(subject))).is_some() {
+        self.clear_of(Witness::Us, kind, subject);
+    }
+
+    fn clear_of(&self, witness: Witness, kind: Kind, subject: &str) {
+        if self.0.lock().remove(&(witness, kind, printable(subject))).is_some() {
             tracing::info!(kind = kind.name(), subject, "a problem is over");
         }
     }

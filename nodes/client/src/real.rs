@@ -145,9 +145,11 @@ impl Host for RealHost {
         name: &str,
     ) -> BoxFuture<'static, Result<Link, String>> {
         let (dialer, name) = (self.dialer.clone(), name.to_owned());
+        let has_linked = self.reporter.on_a_new_link();
         Box::pin(async move {
             let dialled = dialer.dial(shard, session, &name).await;
             let (sender, mut receiver) = dialled.map_err(|error| error.to_string())?;
+            has_linked();
             let (wire, sender) = (sender.wire(), Arc::new(sender));
             let send = Box::new(move |mut message| {
                 if let ToShard::Request(request) = &mut message {

@@ -30,7 +30,7 @@ def two_damaged_blocks_at_once(c):
         return "two damaged blocks have been read, and status does not name both"
 
 
-@case("--servers", "1", bug="W109", fails="always")
+@case("--servers", "1", bug="W109")
 def status_names_a_block_that_has_been_mended(c):
     assert comes_to_name(c, blocks := read_damaged_blocks(c, "f"), 1, 15)
     for block, content in blocks.items():
@@ -40,7 +40,7 @@ def status_names_a_block_that_has_been_mended(c):
         return "a block has been put back and read, and status still calls it damaged"
 
 
-@case("--servers", "1", bug="W109", fails="always")
+@case("--servers", "1", bug="W109")
 def status_forgets_a_damaged_block_when_its_server_restarts(c):
     assert comes_to_name(c, blocks := read_damaged_blocks(c, "f"), 1, 15)
     stop(c, "server-0")
@@ -50,10 +50,19 @@ def status_forgets_a_damaged_block_when_its_server_restarts(c):
         return "a block is still damaged, and since its server has restarted status does not name it"
 
 
-@case("--servers", "1", bug="W109", fails="sometimes")
+@case("--servers", "1", bug="W109")
 def status_misses_some_of_many_damaged_blocks(c):
     if not comes_to_name(c, blocks := read_damaged_blocks(c, "abcdefghijklmnopqrst"), len(blocks), 6):
         return "twenty damaged blocks have been read, and status does not name them all"
+
+
+@case("--servers", "1", bug="W109", fails="always")
+def status_names_a_mended_block_that_nobody_has_read_since(c):
+    assert comes_to_name(c, blocks := read_damaged_blocks(c, "f"), 1, 15)
+    for block, content in blocks.items():
+        put(block, content)
+    if not comes_to_name(c, blocks, 0, 6):
+        return "a block has been put back, and status still calls it damaged"
 
 
 def read_what_the_disk_has_lost(c, pattern, read):

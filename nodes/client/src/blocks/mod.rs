@@ -1,5 +1,6 @@
 //! The cache of file data. Blocks are immutable, so it needs no lease and is never stale.
 
+mod damage;
 mod disk;
 mod guesses;
 
@@ -10,6 +11,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use baton_net::problems::Report;
 use baton_protocol::store::{StoreOp, StoreReply};
 use baton_protocol::{BlockHash, BlockId, Id, block};
 use bytes::Bytes;
@@ -20,6 +22,7 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
+use self::damage::Damage;
 use self::disk::Disk;
 use self::guesses::Credit;
 use crate::Error;
@@ -37,6 +40,7 @@ pub struct BlockCache {
     memory: Arc<Mutex<Memory>>,
     capacity: usize,
     credit: Arc<Credit>,
+    damage: Arc<Damage>,
     disk: Option<Arc<Disk>>,
 }
 
@@ -105,6 +109,7 @@ impl BlockCache {
             memory: Arc::new(Mutex::new(memory)),
             capacity: bytes,
             credit: Arc::new(Credit::new(bytes)),
+            damage: Arc::default(),
             disk: None,
         }
     }
@@ -250,6 +255,7 @@ impl Fetcher {
                 let read = StoreOp::GetRange { key: key.clone(), offset, len };
                 let reply = driver.store(read.clone()).await;
                 let StoreReply::Found { mut body, .. } = reply.map_err(Fault::Failed)? else {
+                    self.cache.damage.note(self.of, None);
                     return Err(Fault::Missing(block));
                 };
                 let damaged = |why| Fault::Failed(Error::Damaged { key: key.clone(), why });
@@ -257,12 +263,22 @@ impl Fetcher {
                 // A gateway may have cached a bad copy of a block that has been repaired since.
                 if checked.is_err()
                     && let Ok(StoreReply::Found { body: again, .. }) =
-                        driver.host.read_afresh(read).await
+                        driver.host.read_afresh(read.clone()).await
                 {
                     (checked, body) = (check(again.clone()), again);
                 }
-                let checked = checked.inspect_err(|why| driver.report_damage(&key, why));
+                let checked = checked.inspect_err(|why| {
+                    self.cache.damage.note(self.of, Some(self.run.clone()));
+                    driver.report_damage(&key, why)
+                });
                 let stripes = checked.map_err(damaged)?;
+                // A gateway may also have a good copy of a block that is still damaged.
+                if self.cache.damage.ends_with(self.of, &self.run)
+                    && let Ok(StoreReply::Found { body, .. }) = driver.host.read_afresh(read).await
+                    && check(body).is_ok()
+                {
+                    driver.host.report(Report::of_mending(&key));
+                }
                 self.cache.disk.iter().for_each(|disk| disk.write(&key, offset, body.clone()));
                 stripes
             }
