@@ -9,6 +9,8 @@
 **Fix.** The store now also tells how much it can take before half of its reserve is gone, and each shard gets a share. On a full store, any change that would keep a version is refused with `ENOSPC` unless that fits.
 The rule looks at the draft and not at the operation, also in a transaction. The other half is left for deleting snapshots and files, and `status` names snapshots in its advice.
 
+**A bug of the fix.** In 2 runs of 20, `rm` was still refused just after `snapshot delete`. Shards heard of a deletion only in the next round of housekeeping. On a full store they now hear as soon as it is stored.
+
 **What it costs.** On a full store, a snapshot may have to be deleted before the files that it has can be removed.
 
 **Turned down.** To refuse every such change on a full store would fail a single `rm` for no reason. An allowance that each shard counts down begins afresh with every takeover.

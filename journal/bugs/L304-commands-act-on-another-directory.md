@@ -23,6 +23,8 @@ this machine has seen the new name. So is the very root of a mount of an older r
 **What remains.** The removals that `rm` has already asked for when a directory is moved still happen, as with any `rm`. They are at most `--jobs` requests of 128 names. To refuse them, a shard would have to hold
 ancestors still that other shards own.
 
+**A bug of the fix.** `rm` at first looked at each ancestor every time, and took over 70 s for 6,000 levels in place of 12. It now keeps one lease for a whole chain of names, which any revocation ends.
+
 **Turned down.** Asking the mount, by an extended attribute, finds a renamed directory too, but `baton caps` is needed just when the mount is stuck. The root's cached inode number is made up
 until the first `stat`, so it would have taken a volume for the root. Holding back a revocation until `rm`'s requests have ended makes them and the rename wait for each other.
 

@@ -87,6 +87,10 @@ impl Snapshotting {
     /// Call it at the end of each turn.
     pub fn poll(&mut self, cx: &mut Context, clients: &mut Clients, peers: &[ShardId]) {
         self.member.lapse(cx);
+        if cx.store_is_full() && cx.is_serving() {
+            // A shard refuses removals for a snapshot's sake until it hears of its deletion.
+            self.notices.send(cx, &mut self.post, &self.leader, peers);
+        }
         while cx.is_serving() {
             self.leader.poll(cx, &mut self.post, peers);
             self.member.poll(cx, &mut self.post, clients);
@@ -97,6 +101,7 @@ impl Snapshotting {
 
     /// Call it now and then, while the shard serves.
     pub fn keep_house(&mut self, cx: &mut Context, peers: &[ShardId]) {
+        self.notices.repeat();
         self.notices.send(cx, &mut self.post, &self.leader, peers);
         self.leader.follow_schedules(cx);
     }

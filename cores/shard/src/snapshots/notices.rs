@@ -23,10 +23,17 @@ struct Notice {
     eras: Eras,
     /// A deletion that a takeover could undo must cost no snapshot its keys.
     after: Lsn,
+    /// Since the last round of repeats.
+    is_sent: bool,
     noted_by: BTreeSet<ShardId>,
 }
 
 impl Notices {
+    /// Has those sent again that have not been acknowledged.
+    pub fn repeat(&mut self) {
+        self.own.values_mut().for_each(|it| it.is_sent = false);
+    }
+
     pub fn send(&mut self, cx: &mut Context, post: &mut Post, leader: &Leader, peers: &[ShardId]) {
         for (&volume, catalog) in &cx.state.own.snapshots.catalogs {
             let current = leader.undecided(volume).unwrap_or(catalog.drawn.next());
@@ -34,15 +41,23 @@ impl Notices {
             let is_told = |it: &Notice| it.eras.current == current && it.eras.kept.iter().eq(kept);
             if !self.own.get(&volume).is_some_and(is_told) {
                 let (ticket, eras) = (post.draw_ticket(cx), catalog.eras_before(current));
-                let notice =
-                    Notice { ticket, eras, after: cx.log.latest, noted_by: BTreeSet::new() };
+                let notice = Notice {
+                    ticket,
+                    eras,
+                    after: cx.log.latest,
+                    is_sent: false,
+                    noted_by: BTreeSet::new(),
+                };
                 self.own.insert(volume, notice);
             }
         }
-        for (&volume, Notice { ticket, eras, after, noted_by }) in &self.own {
+        for (&volume, Notice { ticket, eras, after, is_sent, noted_by }) in &mut self.own {
             let is_stored = *after <= cx.log.durable || is_off(Defence::DeletionsWaitForTheStore);
+            if !is_stored || std::mem::replace(is_sent, true) {
+                continue;
+            }
             for shard in all_shards(cx, peers) {
-                if is_stored && !noted_by.contains(&shard) {
+                if !noted_by.contains(&shard) {
                     post.send(cx, shard, volume, SnapshotMessage::Notice(*ticket, eras.clone()));
                 }
             }

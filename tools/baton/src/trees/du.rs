@@ -83,7 +83,7 @@ struct Job {
 }
 
 pub async fn run(Args { path, depth, jobs, target, output, .. }: Args) -> Result<()> {
-    let place = Place::find(&target, &path, Purpose::ReadTree, false).await?;
+    let place = Place::find(&target, &path, Purpose::ReadTree, false, None).await?;
     place.leave(count(&place, depth, &jobs, &output).await).await
 }
 

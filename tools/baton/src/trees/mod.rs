@@ -4,6 +4,7 @@ pub mod du;
 mod faults;
 pub mod import;
 mod jobs;
+mod leases;
 mod place;
 pub mod rm;
 mod seen;

@@ -2,9 +2,10 @@
 
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::Result;
-use baton_client::{Client, Error, Options, RealHost};
+use baton_client::{Client, Error, Options, RealHost, UpperCache};
 use baton_net::{AdminClient, Dialer};
 use baton_protocol::{Entry, Error as Refusal, Id, Name};
 
@@ -25,6 +26,7 @@ impl Place {
         path: &str,
         purpose: Purpose,
         may_open_store: bool,
+        upper_cache: Option<Arc<dyn UpperCache>>,
     ) -> Result<Place> {
         let (dialer, object) = Object::find(target, path, purpose).await?;
         if object.named.is_none() {
@@ -34,8 +36,12 @@ impl Place {
             true => RealHost::through(dialer.clone()).await?,
             false => RealHost::keyless(dialer.clone()),
         };
-        let options =
-            Options { name: AdminClient::NAME.into(), cached_facts: 20_000, ..Options::default() };
+        let options = Options {
+            name: AdminClient::NAME.into(),
+            upper_cache,
+            cached_facts: 200_000,
+            ..Options::default()
+        };
         Ok(Place { dialer, client: Client::new(host, options), object })
     }
 

@@ -8,12 +8,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use baton_client::Client;
+use baton_net::clock;
 use baton_protocol::bulk::NAMES_MAX;
 use baton_protocol::{Entry, Id, Name, NameHash};
+use parking_lot::Mutex;
 use serde::Serialize;
 
 use super::faults::{self, Faults, unless_gone};
 use super::jobs::{Jobs, Work};
+use super::leases::{Lease, Revocations};
 use super::place::{Place, inside, remove_exactly};
 use crate::object::Purpose;
 use crate::output::{Output, count};
@@ -57,6 +60,7 @@ struct Report {
 
 struct Removal {
     client: Client,
+    revocations: Arc<Revocations>,
     files: AtomicU64,
     directories: AtomicU64,
     faults: Faults,
@@ -72,6 +76,8 @@ struct Dir {
     has_failed: AtomicBool,
     /// Its name has been found to lead to it no more.
     has_left: AtomicBool,
+    /// On all the names from the top down to it.
+    lease: Mutex<Lease>,
 }
 
 enum Step {
@@ -88,13 +94,15 @@ pub async fn run(args: Args) -> Result<()> {
         !matches!(last, Some("." | "..")),
         "give the directory by its name, and not as . or .."
     );
-    let place = Place::find(&args.target, &args.path, Purpose::ChangeTree, false).await?;
-    place.leave(remove(&place, &args).await).await
+    let revocations = Arc::<Revocations>::default();
+    let watcher = Some(revocations.clone() as _);
+    let place = Place::find(&args.target, &args.path, Purpose::ChangeTree, false, watcher).await?;
+    place.leave(remove(&place, revocations, &args).await).await
 }
 
-async fn remove(place: &Place, args: &Args) -> Result<()> {
-    let (files, directories, faults) = Default::default();
-    let work = Arc::new(Removal { client: place.client.clone(), files, directories, faults });
+async fn remove(place: &Place, revocations: Arc<Revocations>, args: &Args) -> Result<()> {
+    let (client, (files, directories, faults)) = (place.client.clone(), Default::default());
+    let work = Arc::new(Removal { client, revocations, files, directories, faults });
     let first = (place.object.entry.is_some() || !args.force).then(|| first_job(place, args));
     let began = Instant::now();
     if let Some(first) = first {
@@ -140,11 +148,14 @@ fn first_job(place: &Place, args: &Args) -> Result<Job> {
 
 impl Dir {
     fn new(id: Id, path: Box<Path>, named: Option<(Arc<Dir>, Name)>) -> Arc<Dir> {
-        Arc::new(Dir { id, path, named, has_failed: false.into(), has_left: false.into() })
-    }
-
-    fn lineage(&self) -> impl Iterator<Item = &Dir> {
-        std::iter::successors(Some(self), |it| Some(&it.named.as_ref()?.0))
+        Arc::new(Dir {
+            id,
+            path,
+            named,
+            has_failed: false.into(),
+            has_left: false.into(),
+            lease: Mutex::default(),
+        })
     }
 }
 
@@ -181,19 +192,31 @@ impl Removal {
     /// Leases nearly always cover the names. Where none does, a slow answer is not trusted.
     async fn is_in_the_tree(&self, dir: &Dir) -> Result<bool> {
         for _ in 0..LOOKS_MAX {
-            let (began, mut at) = (Instant::now(), dir);
+            let (began, mut lease) = (Instant::now(), self.revocations.begin());
+            let (mut at, mut doubted) = (dir, Vec::new());
             while let Some((parent, name)) = &at.named {
-                let now = unless_gone(self.client.lookup(parent.id, name).await)?;
-                if now.and_then(|it| it.value).is_none_or(|it| it.id != at.id) {
+                let known = *at.lease.lock();
+                if self.revocations.spare(known) {
+                    lease = known;
+                    break;
+                }
+                doubted.push((parent.id, name, at));
+                at = parent;
+            }
+            for (parent, name, at) in doubted.into_iter().rev() {
+                let asked = clock::tick();
+                let now = unless_gone(self.client.lookup(parent, name).await)?;
+                let Some(now) = now.filter(|it| it.value.is_some_and(|it| it.id == at.id)) else {
                     let is_news = !at.has_left.swap(true, Relaxed);
                     if is_news && self.client.parent(at.id).await?.is_some() {
                         self.faults.judge::<()>(|| at.path.clone(), Err(anyhow!(MOVED)))?;
                     }
                     return Ok(false);
-                }
-                at = parent;
+                };
+                lease = lease.and(asked, now.valid_for);
+                *at.lease.lock() = lease;
             }
-            if began.elapsed() < FRESH {
+            if self.revocations.spare(lease) || began.elapsed() < FRESH {
                 return Ok(true);
             }
         }
@@ -211,7 +234,7 @@ impl Removal {
     }
 
     async fn list(&self, dir: &Arc<Dir>, after: NameHash) -> Result<Vec<Job>> {
-        if dir.lineage().any(|it| it.has_left.load(Relaxed)) {
+        if !self.is_in_the_tree(dir).await? {
             return Ok(Vec::new());
         }
         let scanned = unless_gone(self.client.scan(dir.id, after).await)?.unwrap_or_default();

@@ -72,7 +72,8 @@ pub async fn run(args: Args) -> Result<()> {
             args.directory.display()
         )
     })?;
-    let place = Place::find(&args.target, &args.path, Purpose::ChangeTree, !args.keyless).await?;
+    let place =
+        Place::find(&args.target, &args.path, Purpose::ChangeTree, !args.keyless, None).await?;
     let began = Instant::now();
     // Only the client's end makes sure that all is durable.
     let import = place.leave(copy_tree(source, &place, &args).await).await?;
