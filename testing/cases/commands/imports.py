@@ -1,5 +1,5 @@
 """However an import is interrupted, repeated or raced, each name has a whole file, and nobody's work is lost."""
-import json, os, signal
+import json, os, shutil, signal
 from harness import case, get, put, run
 from helpers.commands import begin, beside, command, content, end_of, must, stop_once
 
@@ -109,3 +109,25 @@ def new_hard_links_take_a_file_from_under_its_writer(c):
         file.write(b"saved"), os.fsync(file)
     if (got := [get(c.b + "/show/shot/scene"), get(c.b + "/show/scene")]) != [b"saved"] * 2:
         return f"after a synced write, the file's names read {got}"
+
+
+@case("--servers", "1", bug="W444")
+def source_has_parted_two_names(c):
+    put((source := beside(c, "source")) + "/v1", b"approved"), os.link(source + "/v1", source + "/v2")
+    must(c, "import", source, "/show")
+    os.unlink(source + "/v2"), shutil.copy2(source + "/v1", source + "/v2")
+    status, _ = command(c, "import", source, "/show")
+    must(c, "import", source, "/show", "--replace")
+    if status == 0 or os.path.samefile(c.b + "/show/v1", c.b + "/show/v2"):
+        return "two files are one in the copy, and the import succeeded"
+
+
+@case("--servers", "1", bug="P447")
+def source_has_more_attributes_than_a_create_can(c):
+    os.makedirs(c.a + "/source/shot"), put(c.a + "/source/frame", b"pixels")
+    for name in ("shot", "frame"):
+        for n in range(1030):
+            os.setxattr(f"{c.a}/source/{name}", f"user.{n}", b"")
+    status, words = command(c, "import", c.a + "/source", "/show")
+    if status or [len(os.listxattr(f"{c.b}/show/{it}")) for it in ("shot", "frame")] != [1030] * 2:
+        return words

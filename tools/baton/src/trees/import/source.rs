@@ -94,6 +94,10 @@ impl Attrs {
         let by_proc = format!("/proc/self/fd/{}/.", dir.as_raw_fd());
         let path = name.map_or(Path::new(&by_proc).into(), |it| inside(by_proc.as_ref(), it));
         let (xattrs, has_foreign_xattrs) = xattrs(&path).context("its extended attributes")?;
+        ensure!(
+            xattrs.len() < NEW_XATTRS_MAX || matches!(kind, Kind::File | Kind::Directory),
+            "it has too many extended attributes"
+        );
         let (mode, rdev) = (stat.st_mode as u16 & 0o7777, stat.st_rdev as u32);
         let (uid, gid) = (stat.st_uid, stat.st_gid);
         Ok(Attrs {
@@ -111,8 +115,17 @@ impl Attrs {
         if self.new.kind == Kind::File { self.version.size } else { 0 }
     }
 
+    /// With only as many extended attributes as a create can have.
+    pub fn at_birth(&self) -> NewInode {
+        let mut new = self.new.clone();
+        new.xattrs.truncate(NEW_XATTRS_MAX - 1);
+        new
+    }
+
+    /// Whether it can be born whole.
     pub fn is_small(&self) -> bool {
-        self.len() <= DATA_MAX as u64
+        self.new.kind != Kind::File
+            || self.len() <= DATA_MAX as u64 && self.new.xattrs.len() < NEW_XATTRS_MAX
     }
 
     /// Whether it is safe to assume, as `rsync` does, that the copy has the same contents.
@@ -150,10 +163,7 @@ fn xattrs(path: &Path) -> Result<(Vec<(Bytes, Bytes)>, bool)> {
             "an ACL is too long"
         );
         bytes += name.len() + value.len();
-        ensure!(
-            bytes <= XATTR_BYTES_MAX && xattrs.len() + 1 < NEW_XATTRS_MAX,
-            "they are too large"
-        );
+        ensure!(bytes <= XATTR_BYTES_MAX, "they are too large");
         xattrs.push((list.slice_ref(name), value));
     }
     Ok((xattrs, has_foreign))
@@ -185,8 +195,14 @@ impl Item {
             self.attrs.version.check(&file)?;
             read?;
         }
-        let Attrs { ref new, atime, version: Version { mtime, .. }, .. } = self.attrs;
-        Ok(WholeFile { name: self.name.clone(), new: new.clone(), atime, mtime, data: data.into() })
+        let Attrs { atime, version: Version { mtime, .. }, .. } = self.attrs;
+        Ok(WholeFile {
+            name: self.name.clone(),
+            new: self.attrs.at_birth(),
+            atime,
+            mtime,
+            data: data.into(),
+        })
     }
 }
 

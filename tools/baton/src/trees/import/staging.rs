@@ -69,7 +69,7 @@ impl Staging {
             if source::has(source, &name).await? {
                 continue;
             }
-            let new = NewInode { mode: 0, ..item.attrs.new.clone() };
+            let new = NewInode { mode: 0, ..item.attrs.at_birth() };
             let made = self.client.create_open(dir, &name, new).await;
             let is_new = made.is_ok();
             let (entry, file) = match made {

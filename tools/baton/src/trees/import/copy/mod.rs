@@ -76,6 +76,8 @@ pub struct Import {
     device: u64,
     /// The copy of each file that has several names.
     copies: Seen,
+    /// The old copies that have several names, each by itself and with the file that it stands for.
+    claims: Seen,
     /// Made only if it is needed, from the source's top and the copy's.
     survey: tokio::sync::OnceCell<Arc<Survey>>,
     tops: (Arc<OwnedFd>, Id),
@@ -176,7 +178,7 @@ impl Import {
     ) -> Import {
         let (client, leases) = (place.client.clone(), place.dialer.cluster().leases);
         let staging = Staging { client: client.clone(), patience: leases.write + 8 * leases.read };
-        let (counts, faults, copies, survey) = Default::default();
+        let (counts, faults, copies, claims, survey) = Default::default();
         let copier = Copier::new(client.clone(), !rules.no_verify);
         let turns = (0..TURNS).map(|_| Default::default()).collect();
         Import {
@@ -187,6 +189,7 @@ impl Import {
             rules,
             device: top.version.device,
             copies,
+            claims,
             survey,
             tops,
             jobs,
@@ -238,7 +241,7 @@ impl Import {
             if let Some(whole) = whole {
                 items.push(item);
                 files.push(whole);
-            } else if inode.is_some_and(|it| item.attrs.matches(it))
+            } else if inode.is_some_and(|it| it.nlink == 1 && item.attrs.matches(it))
                 && !(self.rules.checksum || item.attrs.has_other_names)
             {
                 self.counts.lock().unchanged += 1;
@@ -355,7 +358,7 @@ impl Import {
         Dir { source, attrs, copy, is_new, has_failed, .. }: &Dir,
     ) -> Result<()> {
         if *is_new {
-            let born = attrs.new.born(copy.ino, copy.id, attrs.ctime);
+            let born = attrs.at_birth().born(copy.ino, copy.id, attrs.ctime);
             return self.copier.give_attrs(copy.id, &born, attrs).await;
         } else if !has_failed.load(Relaxed) {
             self.staging.sweep(source, copy.id).await?;

@@ -15,6 +15,7 @@ use crate::trees::import::survey::{Job, Survey};
 use crate::trees::place::remove_exactly;
 
 const DIFFERS: &str = "a file that differs from it is there already; --replace replaces such files";
+const LINKED: &str = "a hard link of another file is there already; --replace replaces such files";
 const SEPARATE: &str =
     "it is a hard link, and a separate file is there already; --replace replaces such files";
 
@@ -47,6 +48,8 @@ impl Import {
         ensure!(is_right || self.rules.replace, DIFFERS);
         if earlier.is_some_and(|it| it != entry) {
             ensure!(self.rules.replace, SEPARATE);
+        } else if is_right && old.nlink > 1 && !self.claim(entry, item)? {
+            ensure!(self.rules.replace, LINKED);
         } else if is_right {
             self.counts.lock().unchanged += 1;
             return Ok(entry);
@@ -57,6 +60,15 @@ impl Import {
             return Ok(entry);
         }
         self.copy(dir, item, earlier, Some(entry)).await
+    }
+
+    /// An old copy stands for the first file that meets it. The source may have parted its names since.
+    fn claim(&self, copy: Entry, item: &Item) -> Result<bool> {
+        let pair = (copy.id, item.attrs.version);
+        match self.claims.insert(&copy.id, copy)? {
+            true => self.claims.insert(&pair, copy),
+            false => Ok(self.claims.get(&pair)?.is_some()),
+        }
     }
 
     async fn has_its_bytes(&self, dir: &Dir, item: &Item, copy: Entry) -> Result<bool> {
@@ -75,7 +87,11 @@ impl Import {
             self.jobs.run(&survey, first).await.map(|()| survey)
         });
         Ok(match survey.await?.likely_copies.get(&item.attrs.version)? {
-            Some(copy) if self.has_its_bytes(dir, item, copy).await? => Some(copy),
+            Some(copy)
+                if self.has_its_bytes(dir, item, copy).await? && self.claim(copy, item)? =>
+            {
+                Some(copy)
+            }
             _ => None,
         })
     }
