@@ -36,5 +36,5 @@ Both need the writer to die or expire with the write unsynced. Each has a case t
 - **Kept writes, on their own mount.** They cannot be committed. To hide them would be a wrong answer too, and to fail `stat` and `read` would keep their owner from copying the only copy elsewhere. Other mounts get an error.
 
 ## Tests
-`sizes/shown.py` among the cases, and `shown` in the simulator, whose judge no longer excuses a size that goes back after an expiry. Its test of the low-level `stat` kills the writer again.
+`sizes/shown.py` among the cases, and `shown` in the simulator, whose judge no longer excuses a size that goes back after an expiry, unless its writes may have been kept. Its test of the low-level `stat` kills the writer again.
 The case of H201 that forbade the commit is gone.

@@ -1,10 +1,10 @@
 //! A size or an mtime that a program has seen must never go back, and buffered writes can be lost. So
 //! they are committed before they are shown.
 
-use baton_protocol::Id;
 use baton_protocol::sabotage::{Defence, is_off};
+use baton_protocol::{Id, Outcome};
 
-use crate::{Client, Result};
+use crate::{Client, Error, Result};
 
 /// How many losses there had been just before a look at a file.
 #[derive(Clone, Copy, PartialEq)]
@@ -25,10 +25,16 @@ impl Client {
         Look(self.driver().with(|core| core.stats().lost_writes))
     }
 
-    /// Returns once the file's writes so far are committed, lost or kept.
+    /// Returns once the file's writes so far are committed, lost or kept. Fails if they are kept, and
+    /// the shard will not have other clients wait for them.
     pub async fn prepare_to_show(&self, id: Id) -> Result<()> {
-        if self.is_dirty(id) && !is_off(Defence::WhatIsShownIsCommitted) {
-            self.driver().flush_for_reading(id).await?;
+        if self.is_dirty(id)
+            && !is_off(Defence::WhatIsShownIsCommitted)
+            && let Outcome::Kept { is_full, .. } =
+                self.driver().flush_for_reading(id).await?.outcome
+            && !self.driver().with(|core| core.can_have_others_wait(id))
+        {
+            return Err(Error::of_kept_writes(is_full));
         }
         Ok(())
     }

@@ -122,6 +122,11 @@ impl Core {
         self.files.is_sole_writer(&self.session, id)
     }
 
+    /// False if the file's shard has lately refused an `Op::Show`, as it does below level 14.
+    pub fn can_have_others_wait(&self, id: Id) -> bool {
+        self.files.can_have_others_wait(&self.session, id)
+    }
+
     /// Whether the store has refused writes to the file that have returned.
     pub fn is_kept(&self, id: Id) -> bool {
         self.files.is_kept(id)

@@ -47,6 +47,8 @@ pub(super) struct Kept {
     is_due: bool,
     /// Since when a try has been under way, and has not been refused.
     trying_since: Option<Tick>,
+    /// Until then, the shard is taken to be unable to log anything.
+    log_refused_until: Tick,
     must_reconcile: bool,
     /// Those who wait to hear what a truncate leaves of the kept writes.
     after_truncate: Vec<Waiter>,
@@ -154,6 +156,9 @@ impl File {
         let kept = if step == Step::Upload { &mut self.kept.upload } else { &mut self.kept.commit };
         *kept = Some(why.clone());
         self.kept.trying_since = None;
+        if step == Step::Log {
+            self.kept.log_refused_until = session.turn.now + session.config.leases.read;
+        }
         let has_kept_bytes = self.is_dirty();
         session.turn.effects.extend(has_kept_bytes.then_some(Effect::Refused(self.id)));
 
@@ -172,7 +177,7 @@ impl File {
         self.jobs.extend(write_backs);
 
         let batches = self.batches.iter_mut().map(|batch| &mut batch.waiters);
-        let lists = batches.chain([&mut self.kept.after_truncate]);
+        let lists = batches.chain([&mut self.kept.after_truncate, &mut self.shown.readers]);
         let goes = |waiter: &mut Waiter| !matches!(waiter, Waiter::Write { .. });
         for waiter in Vec::from_iter(lists.flat_map(|list| list.extract_if(.., goes))) {
             self.answer_as_kept(session, waiter, &why, step != Step::Log);
@@ -209,6 +214,8 @@ impl File {
         why: &Error,
         may_wait: bool,
     ) {
+        let must_guard =
+            self.kept.log_refused_until <= session.turn.now && self.must_guard_kept_writes(session);
         let (turn, is_full) = (&mut session.turn, why.errno() == libc::ENOSPC);
         let (id, end) = (self.id, self.size_over(0));
         match waiter {
@@ -217,6 +224,7 @@ impl File {
             }
             _ if may_wait && self.may_be_cut_off() => self.kept.after_truncate.push(waiter),
             Waiter::Reader(ticket) if self.may_be_cut_off() => turn.done(ticket, Err(why.clone())),
+            Waiter::Reader(_) if must_guard => self.shown.readers.push(waiter),
             Waiter::Reader(ticket) => {
                 turn.done(
                     ticket,
@@ -268,6 +276,7 @@ impl File {
                 self.flush_and_wait(session, waiter);
             }
         }
+        self.advance_shown(session);
     }
 
     pub fn keeps_its_buffer(&self) -> bool {

@@ -2,12 +2,14 @@
 //!
 //! Once a write has returned, Linux can tell the new size without asking: as the offset after an append, or
 //! by `statx` with `AT_STATX_DONT_SYNC`. So no write stays in the buffer before the shard has logged
-//! an [`Op::Show`], which lasts until a flush leaves nothing behind.
+//! an [`Op::Show`], which lasts until a flush leaves nothing behind. Any other client needs that only before
+//! it shows writes that are kept, since it commits the rest.
 
-use baton_protocol::{Op, Tick, Token};
+use baton_protocol::{Id, Op, Tick, Token};
 
+use super::buffer::Waiter;
 use super::file::{Change, File};
-use super::{Answered, Write};
+use super::{Answered, Files, Write};
 use crate::session::Session;
 
 #[derive(Default)]
@@ -16,6 +18,8 @@ pub(super) struct Shown {
     logged_in: Option<Token>,
     /// The shard has refused, so until then writes go through.
     pub refused_until: Tick,
+    /// Those who are about to be shown kept writes.
+    pub readers: Vec<Waiter>,
 }
 
 impl Shown {
@@ -26,13 +30,40 @@ impl Shown {
     }
 }
 
+impl Files {
+    /// See [`Core::can_have_others_wait`](crate::Core::can_have_others_wait).
+    pub fn can_have_others_wait(&self, session: &Session, id: Id) -> bool {
+        self.files.get(&id).is_none_or(|file| file.shown.refused_until <= session.turn.now)
+    }
+}
+
 impl File {
     /// Whether other clients could pass this write by, if it were buffered now. A store into a mapping
     /// changes no size, and has returned long ago.
     pub fn could_be_missed(&self, session: &Session, write: &Write) -> bool {
-        session.config.has_upper_cache
-            && !write.is_of_a_mapping()
-            && self.hold.as_ref().is_none_or(|hold| Some(hold.token) != self.shown.logged_in)
+        session.config.has_upper_cache && !write.is_of_a_mapping() && !self.are_others_waiting()
+    }
+
+    fn are_others_waiting(&self) -> bool {
+        self.hold.as_ref().is_some_and(|hold| Some(hold.token) == self.shown.logged_in)
+    }
+
+    /// Whether other clients could pass the kept writes by, and the shard can still be asked to stop that.
+    pub fn must_guard_kept_writes(&self, session: &Session) -> bool {
+        self.is_kept()
+            && self.is_dirty()
+            && !self.is_abandoned
+            && !self.are_others_waiting()
+            && self.shown.refused_until <= session.turn.now
+    }
+
+    pub fn advance_shown(&mut self, session: &mut Session) {
+        if !self.must_guard_kept_writes(session) {
+            let readers = std::mem::take(&mut self.shown.readers);
+            readers.into_iter().for_each(|reader| self.flush_and_wait(session, reader));
+        } else if !self.shown.readers.is_empty() {
+            self.have_others_wait(session);
+        }
     }
 
     pub fn have_others_wait(&mut self, session: &mut Session) {

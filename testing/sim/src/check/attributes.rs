@@ -97,10 +97,13 @@ fn mtime_follows_utimens(file: &File, sight: &Sight) -> Verdict {
 }
 
 /// What a `stat` or a read has shown of buffered writes binds everybody, whatever becomes of their writer,
-/// unless the store may have refused them.
-fn sight_binds(file: &File, earlier: &Call) -> bool {
+/// unless they were kept. Those bind until it expires, if the log has taken a word of them. See U6.
+fn sight_binds(file: &File, earlier: &Call, later: &Call) -> bool {
+    let history = file.history;
     matches!(earlier.ask, Ask::Stat { .. } | Ask::Read { .. })
-        && !file.history.was_refusing(Default::default()..earlier.end)
+        && !history.was_refusing(Default::default()..earlier.end)
+        && !(history.may_have_kept(earlier.start..earlier.end)
+            && history.may_have_expired(earlier.client, later.end))
 }
 
 fn nothing_goes_backward(file: &File, before: &[Sight], later: &Sight) -> Verdict {
@@ -112,7 +115,7 @@ fn nothing_goes_backward(file: &File, before: &[Sight], later: &Sight) -> Verdic
         let binds = || {
             !earlier.is_buffered
                 || file.buffer_binds(earlier.call, later.call)
-                || sight_binds(file, earlier.call)
+                || sight_binds(file, earlier.call, later.call)
         };
         let between =
             |it: &Change| it.over() > earlier.call.start && it.call.start < later.call.end;

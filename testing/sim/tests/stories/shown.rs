@@ -4,7 +4,7 @@
 
 use baton_protocol::sabotage::Defence;
 use baton_sim::nodes::Settings;
-use baton_sim::world::{Gate, Rule, sleep};
+use baton_sim::world::{Gate, Room, Rule, sleep};
 use futures::future::join;
 
 use crate::defences::needs_with;
@@ -115,5 +115,32 @@ fn below_level_14_a_mount_writes_through() {
         file.write(4..8).await.unwrap();
         stage.cluster.kill_client(&writer);
         assert_eq!(stage.cluster.client().stat(stage.file).await.unwrap().size, 8);
+    });
+}
+
+#[test]
+fn readers_wait_for_any_silent_client_that_has_shown_kept_writes() {
+    let (defence, symptom) = (Defence::ReadersWaitForWhatWasShown, "the size went backward");
+    needs_with(Settings::default(), defence, symptom, async |stage| {
+        let ((writer, file), full) =
+            (stage.writer(), stage.cluster.fill_store(Room::OnlyForMetadata));
+        file.write(0..40).await.unwrap();
+        assert_eq!(file.stat().await.unwrap().size, 40);
+        stage.cluster.pause_client(&writer).heal_after(3 * READ_LEASE);
+        _ = stage.cluster.client().stat(stage.file).await;
+        full.heal();
+    });
+}
+
+#[test]
+fn below_level_14_kept_writes_are_not_shown() {
+    let settings = Settings { upgraded_at: std::time::Duration::MAX, ..Settings::default() };
+    tell_with(settings, async |stage| {
+        let ((_writer, file), full) =
+            (stage.writer(), stage.cluster.fill_store(Room::OnlyForMetadata));
+        file.write(0..40).await.unwrap();
+        assert_eq!(file.stat().await.err(), Some(baton_client::Error::StoreFull));
+        full.heal();
+        file.sync().await.unwrap();
     });
 }
