@@ -10,7 +10,7 @@ use baton_protocol::{Error, Id, Name, Region, ShardId, Tick, Timestamp};
 use super::{Post, all_shards};
 use crate::context::Context;
 use crate::peer::{Readiness, SnapshotMessage, Stage, Ticket};
-use crate::state::{self, Call, Catalog, Edit, Lsn};
+use crate::state::{self, Call, Catalog, Edit, Eras, Lsn};
 use crate::waiting::{Admitted, Halt, Wait};
 
 /// Each of its maps is by volume.
@@ -25,6 +25,9 @@ pub struct Leader {
 
 struct Attempt {
     era: Era,
+    /// What the shards are told at the end. It dates from the drawing, which is stored by then: a later
+    /// deletion may yet be lost, and a shard that heard of it would prune the snapshot.
+    eras: Eras,
     cause: Cause,
     step: Step,
     /// When the step began, and when its command is next sent.
@@ -111,10 +114,12 @@ impl Leader {
         if !self.attempts.contains_key(&volume) && !is_resting {
             let catalog = catalog_of(cx, volume);
             let era = catalog.drawn.next();
+            let mut eras = catalog.eras_before(era.next());
+            eras.kept.insert(era);
             cx.log(Catalog { drawn: era, ..catalog }.edit(volume));
             let (step, since, answers) = (Step::Drawing(cx.log.latest), cx.now(), BTreeMap::new());
             self.attempts
-                .insert(volume, Attempt { era, cause, step, since, send_at: since, answers });
+                .insert(volume, Attempt { era, eras, cause, step, since, send_at: since, answers });
         }
     }
 
@@ -233,9 +238,7 @@ impl Attempt {
                 Step::Draining => SnapshotMessage::Drain(era),
                 Step::Freezing => SnapshotMessage::Freeze(era),
                 Step::Ending(_, awaited) if let Some(&ticket) = awaited.get(&shard) => {
-                    let mut eras = cx.state.own.snapshots.catalogs[&volume].eras_before(era.next());
-                    eras.kept.insert(era);
-                    SnapshotMessage::End { era, ticket, eras }
+                    SnapshotMessage::End { era, ticket, eras: self.eras.clone() }
                 }
                 Step::Drawing(_) | Step::Ending(..) | Step::Taken(_) => continue,
             };

@@ -29,7 +29,8 @@ impl SnapshotTree {
         loop {
             let (mut pieces, mut start) = (Vec::new(), offset);
             while start < range.end {
-                let layout = self.layout(file.version, start, missing.is_some()).await?;
+                let layout =
+                    self.layout(file.version, (start, LAYOUT_SPAN), missing.is_some()).await?;
                 let part = start..range.end.min(layout.covers.end);
                 start = part.end;
                 pieces.extend(claim(driver, file.id(), part.clone(), within(&layout, part)));
@@ -51,9 +52,11 @@ impl SnapshotTree {
 
     /// `SEEK_DATA`, or else `SEEK_HOLE`.
     pub async fn seek(&self, file: &PastNode, start: u64, wants_data: bool) -> Result<u64> {
-        let mut offset = start;
+        let (mut offset, mut span) = (start, LAYOUT_SPAN);
         while offset < file.attr.size {
-            let layout = self.layout(file.version, offset, false).await?;
+            let layout = self.layout(file.version, (offset, span), false).await?;
+            // The longest hole is crossed in a few requests.
+            span = span.saturating_mul(64);
             offset = match within(&layout, offset..u64::MAX).next() {
                 Some(next) if wants_data => return Ok(next.offset),
                 Some(next) if next.offset == offset => next.end(),
@@ -71,14 +74,19 @@ impl SnapshotTree {
     }
 
     /// It covers the offset.
-    async fn layout(&self, file: Version, offset: u64, afresh: bool) -> Result<Arc<Layout>> {
+    async fn layout(
+        &self,
+        file: Version,
+        (offset, len): (u64, u64),
+        afresh: bool,
+    ) -> Result<Arc<Layout>> {
         let covers = |it: &Arc<Layout>| !afresh && it.covers.contains(&offset);
         if let Some(kept) = self.layouts.lock().get(&file).cloned().filter(covers) {
             return Ok(kept);
         }
         let layout = match self.listed_layout(file).filter(covers) {
             Some(listed) => listed,
-            None => self.ask_for_layout(file, offset).await?.into(),
+            None => self.ask_for_layout(file, offset, len).await?.into(),
         };
         self.layouts.lock().put(file, layout.clone());
         Ok(layout)
@@ -90,10 +98,10 @@ impl SnapshotTree {
         of_its_home.find_map(|(_, page)| page.layout_of(id)).cloned().map(Arc::new)
     }
 
-    async fn ask_for_layout(&self, (id, era): Version, offset: u64) -> Result<Layout> {
+    async fn ask_for_layout(&self, (id, era): Version, offset: u64, len: u64) -> Result<Layout> {
         let mut searched = 0;
         loop {
-            let read = PastRead::Layout { offset, len: LAYOUT_SPAN, searched };
+            let read = PastRead::Layout { offset, len, searched };
             match self.client.read_past(id, era, read).await? {
                 Past::Layout(layout) if layout.covers.contains(&offset) => return Ok(layout),
                 Past::Searched(further) if further > searched => searched = further,

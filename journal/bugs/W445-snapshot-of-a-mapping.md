@@ -1,0 +1,13 @@
+# W445: a snapshot lacks stores into a live mapping, and does not count them
+
+## How it showed
+A process stored into a shared mapping, and called no `msync`. A snapshot had the old bytes, and its `unflushed` was 0. An independent test of the operator's tools found it.
+
+## Cause
+Presumably a snapshot's recall flushes the client's buffer, but not the kernel's dirty pages. That has not been traced.
+
+## Why it is open
+No fix has been tried. The recall could write those pages back, or files that are mapped for writing could count as unflushed.
+
+## Test
+The case `snapshot_lacks_stores_into_a_mapping_and_counts_none`, which is expected to fail.

@@ -1,0 +1,45 @@
+"""What the list of a volume's snapshots says, and whether those on it can be read."""
+import os, resource, signal, time
+from harness import case, child, get, put
+from helpers.commands import begin, must
+from helpers.stores import frame, shown, within
+
+
+@case("--read-lease", "8s", "--write-lease", "60s", bug="W442")
+def snapshot_whose_deletion_was_never_stored(c):
+    """The volume's server loses its store and dies, while one snapshot is being taken and another deleted."""
+    must(c, "volume", "create", "/v"), os.mkdir(c.a + "/v/shot")
+    must(c, "pin", "/v", "--to", "server-0"), must(c, "pin", "/v/shot", "--to", "server-1")
+    put(c.a + "/v/shot/frame", frame("o")), must(c, "snapshot", "create", "v@old"), put(c.a + "/v/shot/frame", frame("n"))
+    # The next snapshot waits for this writer, which fixes the order.
+    told, tell = os.pipe()
+    child(lambda: (os.write(os.open(c.a + "/v/shot/log", os.O_WRONLY | os.O_CREAT), b"x"), os.write(tell, b"!"), time.sleep(99)))
+    os.read(told, 1), c.signal("mount-0", signal.SIGSTOP)
+    create, _ = begin(c, "snapshot", "create", "v@new"), time.sleep(2)
+    resource.prlimit(c.pid("server-0"), resource.RLIMIT_FSIZE, (0, 0))
+    delete, _ = begin(c, "snapshot", "delete", "v@old"), time.sleep(0.5)
+    c.signal("mount-0", signal.SIGCONT), time.sleep(2)
+    delete.kill(), create.kill(), c.signal("server-0", signal.SIGKILL)
+    if "old" in os.listdir(c.b + "/v/.snapshot") and (left := within(90, get, c.b + "/v/.snapshot/old/shot/frame")) != frame("o"):
+        return f"v@old is still listed, but its file gives {shown(left)}"
+
+
+@case("--servers", "1", bug="H310")
+def seek_over_a_huge_hole_in_a_snapshot(c):
+    must(c, "volume", "create", "/show")
+    fd = os.open(c.a + "/show/sparse", os.O_WRONLY | os.O_CREAT)
+    os.pwrite(fd, b"head", 0), os.pwrite(fd, b"tail", 2**52), os.fsync(fd), os.close(fd)
+    must(c, "snapshot", "create", "show@night")
+    fd = os.open(c.b + "/show/.snapshot/night/sparse", os.O_RDONLY)
+    if (found := within(30, os.lseek, fd, 4096, os.SEEK_DATA)) != 2**52:
+        return f"SEEK_DATA over a hole of 4 PiB gives {found}"
+    assert os.pread(fd, 9, 2**52) == b"tail"
+
+
+@case("--servers", "1", bug="W312", fails="always")
+def mtime_of_the_list_of_snapshots_stands_still(c):
+    must(c, "volume", "create", "/show")
+    before = os.fstat(os.open(c.a + "/show/.snapshot", os.O_RDONLY)).st_mtime_ns
+    must(c, "snapshot", "create", "show@night")
+    if os.stat(c.a + "/show/.snapshot").st_mtime_ns == before:
+        return "the mtime of .snapshot has not moved with a new snapshot"
