@@ -181,11 +181,15 @@ impl Args {
 
     /// A digest of what decides how the mount behaves. It has the credential itself, and not its path.
     pub(super) fn terms(&self, credential: &Option<String>) -> String {
+        let flags = [self.read_only, self.suid, self.dev, self.noexec, self.nosymfollow];
+        format!("{}{flags:?}", self.fixed_terms(credential))
+    }
+
+    /// How the terms begin: with all that no remount can change.
+    pub(super) fn fixed_terms(&self, credential: &Option<String>) -> String {
         let mut digest = DefaultHasher::new();
-        (credential, self.sync, self.nosymfollow, &self.log, format!("{:?}", self.watching))
-            .hash(&mut digest);
-        [self.read_only, self.suid, self.dev, self.noexec, self.direct, self.keyless]
-            .hash(&mut digest);
+        (credential, self.sync, &self.log, format!("{:?}", self.watching)).hash(&mut digest);
+        [self.direct, self.keyless].hash(&mut digest);
         [self.sync_close, self.dirsync].hash(&mut digest);
         (self.loose_mappings, self.ring_pages, &self.name, &self.file_handles).hash(&mut digest);
         (&self.cache_dir, self.cache_size.as_u64(), self.memory_cache.as_u64()).hash(&mut digest);

@@ -85,6 +85,11 @@ fn add(flags: &mut Vec<OsString>, option: &str) {
     flags.push(format!("--{name}{value}").into());
 }
 
+/// Whether it is one of Linux's own flags, or takes one back.
+pub fn is_for_linux(option: &str) -> bool {
+    option == "ro" || DEFAULTS.iter().any(|(default, flag)| [default, &flag[2..]].contains(&option))
+}
+
 pub fn is_ignored(option: &str) -> bool {
     let name = option.split_once('=').map_or(option, |(name, _)| name);
     let is_for_others = name.starts_with("x-") || name.starts_with("X-");

@@ -4,18 +4,37 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, ensure};
+use clap::{Args as _, FromArgMatches};
 
-use super::options::is_ignored;
+use super::Args;
+use super::options::{is_for_linux, is_ignored, spell_out};
 use crate::mounts;
 
 const SCRIPT: &str = include_str!("../../../../packaging/remount.baton");
+
+/// Those of a new mount with these options, if there could be one.
+fn fixed_terms(list: &str) -> Option<String> {
+    let list = Vec::from_iter(list.split(',').filter(|it| *it != "remount")).join(",");
+    let words = spell_out(["baton", "mount", "-", "-", "-o", &list].map(Into::into).into());
+    let parser = Args::augment_args(clap::Command::new("mount"));
+    let mut args = Args::from_arg_matches(&parser.try_get_matches_from(&words[1..]).ok()?).ok()?;
+    args.make_paths_absolute().ok()?;
+    Some(args.fixed_terms(&args.read_credential().ok()?))
+}
 
 pub fn run(mountpoint: &Path, list: &str) -> anyhow::Result<()> {
     let find = || {
         let mount = mounts::working_at(mountpoint);
         mount.with_context(|| format!("batonfs is not mounted on {}", mountpoint.display()))
     };
-    let (before, options) = (find()?, Vec::from_iter(list.split(',').filter(|it| !is_ignored(it))));
+    let before = find()?;
+    let mut options = Vec::from_iter(list.split(',').filter(|it| !is_ignored(it)));
+    // mount(8) repeats the options in fstab. If the mount has just those, they ask for no change.
+    if before.terms().zip(fixed_terms(list)).is_some_and(|(has, asked)| has.starts_with(&asked)) {
+        let allowed = options.iter().filter_map(|it| it.strip_prefix("allow_"));
+        options = allowed.chain(options.iter().copied()).filter(|it| is_for_linux(it)).collect();
+        options.push("remount");
+    }
     let mut script = Command::new("/bin/sh");
     script
         .args(["-c", SCRIPT, "remount", "baton"])
