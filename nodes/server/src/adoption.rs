@@ -10,12 +10,13 @@ use anyhow::{Context, bail, ensure};
 use baton_net::security::Authority;
 use baton_protocol::{Identity, ShardId, Sites};
 use baton_shard::{Claim, Inventory};
-use baton_store::{Owner, Store, StoreError, StoreOp, StoreReply};
-use futures::{StreamExt, TryStreamExt};
+use baton_store::{Condition, Owner, Store, StoreError, StoreOp, StoreReply};
+use futures::{Stream, StreamExt, TryStreamExt};
 
 use crate::{Roster, Superblock, credentials, guard, namesakes, objects, ownership};
 
 const EARLIER_MAX: usize = 1024;
+const LOST_SHOWN: usize = 8;
 const AT_ONCE: usize = 32;
 
 /// Makes the metadata at `url` the owner of the data store at `url`, however old the metadata is.
@@ -23,8 +24,9 @@ const AT_ONCE: usize = 32;
 /// nothing, and if it is interrupted, it can be run again.
 ///
 /// A backup that was put in its original's very place is the same as a stopped original, so only the
-/// operator can say that it `is_in_place`.
-pub async fn adopt(url: &str, is_in_place: bool) -> anyhow::Result<()> {
+/// operator can say that it `is_in_place`. Metadata that lacks some of its own objects would take the
+/// blocks of older files for garbage too, so it is refused unless it `may_be_incomplete`.
+pub async fn adopt(url: &str, is_in_place: bool, may_be_incomplete: bool) -> anyhow::Result<()> {
     let (store, sites) = baton_store::locate(url).await?;
     let store = &*store;
     let old = Superblock::find(store).await?.with_context(|| format!("{url} has no superblock"))?;
@@ -41,8 +43,8 @@ pub async fn adopt(url: &str, is_in_place: bool) -> anyhow::Result<()> {
         earlier.insert(0, old.id);
     }
     ownership::check_halves(url, &earlier).await?;
-    let has_been_served =
-        Roster::read(store).await?.servers.iter().any(|it| !it.address.is_empty());
+    let roster = Roster::read(store).await?;
+    let has_been_served = roster.servers.iter().any(|it| !it.address.is_empty());
     let is_at_home = sites.moved_since(&old.sites) == [false; 2]
         && !old.is_unadopted
         && match &owner {
@@ -65,8 +67,8 @@ pub async fn adopt(url: &str, is_in_place: bool) -> anyhow::Result<()> {
 
     // A running shard rewrites its anchor, and appends to its log, at least twice in a read lease.
     let (anchors, claims) = (anchors(store).await?, of_each_shard(store, Claim::key).await?);
-    let ends = of_each_shard(store, baton_shard::end_key).await?;
-    let logs = read_logs(store).await?;
+    let ends: Vec<_> = read_all(store, &["end/"]).try_collect().await?;
+    let (mut logs, unreadable) = take_inventory(store).await?;
     tokio::time::sleep(old.leases.read + Duration::from_secs(1)).await;
     ensure!(
         self::anchors(store).await? == anchors,
@@ -80,6 +82,12 @@ pub async fn adopt(url: &str, is_in_place: bool) -> anyhow::Result<()> {
         !is_in_use && of_each_shard(store, Claim::key).await? == claims,
         "servers are using the metadata in {url}; stop them all first, or copy the metadata too"
     );
+    for (key, reply) in &ends {
+        if let StoreReply::Found { body, .. } = reply {
+            logs.add_end(key, body, old.generation);
+        }
+    }
+    let carried = logs.complete_logs();
     if let Some((record, claim)) = logs.left_from_a_later_time() {
         bail!(
             "the metadata in {url} is of two times: {record} is newer than {claim}, as when a backup \
@@ -110,6 +118,19 @@ pub async fn adopt(url: &str, is_in_place: bool) -> anyhow::Result<()> {
         }
     );
 
+    let shards = roster.servers.iter().map(|it| it.shard);
+    let have_served = shards.filter(|it| anchor(&baton_shard::anchor_key(*it)).is_some());
+    let mut lost = logs.lost(&have_served.collect());
+    lost.extend(unreadable);
+    ensure!(
+        lost.is_empty() || may_be_incomplete,
+        "the metadata in {url} is incomplete. Missing or damaged, perhaps among others: {}. Nothing \
+         has been changed. Copy it again, on RADOS with `rados export` and `rados import`, never \
+         `rados cppool`. Only if no whole copy is left, add --accept-incomplete, and lose files \
+         that are older than the copy too",
+        Vec::from_iter(lost.into_iter().take(LOST_SHOWN)).join(", ")
+    );
+
     let is_sound = logs.are_whole(anchor)
         && !logs.has_an_older_claim()
         && match credentials::find(store).await {
@@ -136,6 +157,11 @@ pub async fn adopt(url: &str, is_in_place: bool) -> anyhow::Result<()> {
 
     // The log would grow into these, and replay them.
     delete(store, logs.beyond_the_ends()).await?;
+    for (key, body) in carried {
+        let append = StoreOp::Put { key: key.clone(), body, when: Condition::Fence };
+        let outcome = objects::execute(store, append).await;
+        outcome.with_context(|| format!("cannot append {key}; run `baton adopt` again"))?;
+    }
     delete(store, self::anchors(store).await?.into_iter().map(|(key, _)| key).collect()).await?;
     delete(store, ends.into_iter().map(|(key, _)| key).chain([namesakes::KEY.into()]).collect())
         .await?;
@@ -188,20 +214,29 @@ async fn check_pair(
     Ok(())
 }
 
-async fn read_logs(store: &dyn Store) -> Result<Inventory, StoreError> {
-    let listed = futures::stream::iter(["shard/", "log/"]).flat_map(|prefix| store.list(prefix));
-    let mut objects = listed.map_ok(|listed| read(store, listed.key)).try_buffer_unordered(AT_ONCE);
-    let mut inventory = Inventory::default();
+/// Also returns the keys that are listed, but read as missing.
+async fn take_inventory(store: &dyn Store) -> Result<(Inventory, Vec<String>), StoreError> {
+    let (mut inventory, mut unreadable) = (Inventory::default(), Vec::new());
+    let mut objects = read_all(store, &["dir/", "shard/", "log/"]);
     while let Some((key, reply)) = objects.try_next().await? {
-        if let StoreReply::Found { body, .. } = reply {
-            inventory.add(&key, &body);
+        match reply {
+            StoreReply::Found { body, .. } => inventory.add(&key, &body),
+            _ => unreadable.push(key),
         }
     }
-    let mut checkpoints = store.list("snap/");
-    while let Some(listed) = checkpoints.try_next().await? {
+    let mut others = store.list("snap/").chain(store.list("leaf/"));
+    while let Some(listed) = others.try_next().await? {
         inventory.add(&listed.key, &[]);
     }
-    Ok(inventory)
+    Ok((inventory, unreadable))
+}
+
+fn read_all(
+    store: &dyn Store,
+    prefixes: &'static [&str],
+) -> impl Stream<Item = Result<(String, StoreReply), StoreError>> {
+    let listed = futures::stream::iter(prefixes).flat_map(|prefix| store.list(prefix));
+    listed.map_ok(|listed| read(store, listed.key)).try_buffer_unordered(AT_ONCE)
 }
 
 async fn anchors(store: &dyn Store) -> Result<Vec<(String, StoreReply)>, StoreError> {

@@ -77,7 +77,8 @@ def files_made_after_a_log_was_given_up(c):
     stop_servers(c, how=signal.SIGKILL)
     for record in records(c.dir + "/meta")[kept:]:
         os.unlink(record)
-    if not (adopt(f"{c.dir}/meta,data={c.dir}/data") and up(c)):
+    assert run(BATON, "adopt", f"{c.dir}/meta,data={c.dir}/data", "--discard-newer", "--accept-incomplete") == 0
+    if not up(c):
         return None
     if within(30, put, c.a + "/new", frame("n")) is None:
         old = within(20, get, c.b + "/old")

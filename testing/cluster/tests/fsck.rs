@@ -206,7 +206,7 @@ async fn a_log_restored_from_before_a_move_leaves_two_owners_and_is_caught() {
     cluster.down();
     let store = &*baton_store::open(cluster.dir().join("store").to_str().unwrap()).await.unwrap();
     let first_shard = async || {
-        let parts = ["log/0/", "snap/0/", "shard/0"].map(|prefix| objects(store, prefix));
+        let parts = ["log/0/", "snap/0/", "shard/0", "end/0"].map(|prefix| objects(store, prefix));
         futures::future::join_all(parts).await.concat()
     };
     let backup = first_shard().await;

@@ -20,17 +20,24 @@ pub struct Args {
     /// Confirm that a backup has been put back into the very store that the servers have used
     #[arg(long)]
     in_place: bool,
+    // Lets damaged metadata take over, so there is no gain to measure. It is off because files of any
+    // age may then be lost for good. Give it only when no whole copy is left. See
+    // journal/bugs/L441-adopt-of-an-incomplete-copy.md.
+    /// Adopt metadata that lacks some of its objects. Files that are older than the copy may be lost for good
+    #[arg(long)]
+    accept_incomplete: bool,
     #[command(flatten)]
     output: Output,
 }
 
-pub async fn run(Args { url, discard_newer, in_place, output }: Args) -> anyhow::Result<()> {
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let Args { url, discard_newer, in_place, accept_incomplete, output } = args;
     anyhow::ensure!(
         discard_newer,
         "the servers of {url} will delete all blocks that were written after its metadata was \
          copied, and any other copy, and all mounts and credentials, will be refused; if you mean that, add --discard-newer"
     );
-    baton_server::adopt(&url, in_place).await?;
+    baton_server::adopt(&url, in_place, accept_incomplete).await?;
     let next = format!(
         "Adopted, as a file system of its own, in which no earlier mount or credential is good. \
          Next: issue credentials, start the servers with {url}, and run `baton fsck --deep`"

@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_protocol::{Id, ShardId};
+use bytes::Bytes;
 
 use crate::format::{Checkpoint, Claim, Head, PageId, open};
 use crate::log::{
-    Record, anchor_key, end_key, position_in_anchor, position_in_end, record_key, term_in_anchor,
+    EndNote, Record, anchor_key, end_key, position_in_anchor, position_in_end, record_key,
+    term_in_anchor,
 };
 
 #[derive(Default)]
@@ -23,6 +25,13 @@ struct ShardObjects {
     corrupt: BTreeSet<u64>,
     /// The last term that has appended more than its fence.
     served_term: u64,
+    /// That of each record's writer.
+    terms: BTreeMap<u64, u64>,
+    checkpoint_term: Option<u64>,
+    /// The furthest position in the notes of the log's end.
+    noted_end: Option<u64>,
+    /// The records that those carry, by term and position.
+    carried: BTreeMap<(u64, u64), Bytes>,
 }
 
 impl ShardObjects {
@@ -30,6 +39,10 @@ impl ShardObjects {
     fn replay(&self) -> impl Iterator<Item = u64> {
         let next = |at: &u64| self.records.get(at).copied().filter(|next| next > at);
         std::iter::successors(self.replay_from, next)
+    }
+
+    fn term_at_the_end(&self) -> Option<u64> {
+        self.replay().filter_map(|at| self.terms.get(&at).copied()).last().or(self.checkpoint_term)
     }
 
     /// The first position that replay needs and does not find.
@@ -43,6 +56,8 @@ impl ShardObjects {
 pub struct Inventory {
     present: BTreeSet<String>,
     needed: BTreeSet<String>,
+    /// Heads, and notes of ends.
+    corrupt: BTreeSet<String>,
     shards: BTreeMap<ShardId, ShardObjects>,
 }
 
@@ -53,7 +68,10 @@ impl Inventory {
         let (kind, owner) = (words.next(), words.next().unwrap_or_default());
         match (kind, owner.parse::<Id>(), owner.parse().map(ShardId)) {
             (Some("dir"), Ok(home), _) => {
-                let leaves = open::<Head>(key, object).into_iter().flat_map(|head| head.leaves);
+                let head = open::<Head>(key, object);
+                self.corrupt.extend(head.is_err().then(|| key.into()));
+                self.present.extend((home == Id::ROOT).then(|| key.into()));
+                let leaves = head.into_iter().flat_map(|head| head.leaves);
                 self.needed.extend(leaves.map(|(_, leaf)| PageId::leaf(home, leaf).key()));
             }
             (Some("shard"), _, Ok(shard)) => {
@@ -63,6 +81,7 @@ impl Inventory {
                 objects.claimed_term = claim.as_ref().map_or(0, |it| it.term);
                 objects.replay_from = claim.as_ref().map(Claim::replay_from);
                 let checkpoint = claim.and_then(|it| it.checkpoint);
+                objects.checkpoint_term = checkpoint.map(|it| it.term);
                 self.needed.extend(checkpoint.into_iter().flat_map(|it| it.keys(shard)));
             }
             (Some("log"), _, Ok(shard)) => {
@@ -77,10 +96,62 @@ impl Inventory {
                 objects.served_term = objects.served_term.max(if span == 1 { term } else { 0 });
                 objects.corrupt.extend(reach.is_none().then_some(at));
                 objects.records.insert(at, at.saturating_add(span));
+                objects.terms.insert(at, term);
                 objects.durable_below = objects.durable_below.max(durable_below);
             }
             _ => _ = self.present.insert(key.into()),
         }
+    }
+
+    /// Takes in an object below `end/`. As for a shard that starts, a note of an earlier generation is void.
+    pub fn add_end(&mut self, key: &str, object: &[u8], generation: u64) {
+        let Some(Ok(shard)) = key.split(['/', '.']).nth(1).map(str::parse) else { return };
+        match EndNote::parts(key, object) {
+            Some((term, position, carried)) if term >> 32 >= generation => {
+                let objects = self.shards.entry(ShardId(shard)).or_default();
+                objects.noted_end = objects.noted_end.max(Some(position));
+                objects.carried.extend((position..u64::MAX).map(|at| (term, at)).zip(carried));
+            }
+            Some(_) => {}
+            None => _ = self.corrupt.insert(key.into()),
+        }
+    }
+
+    /// Adds the records that only the notes of the ends have, and returns them. They may have been confirmed.
+    pub fn complete_logs(&mut self) -> Vec<(String, Bytes)> {
+        let next = |(shard, objects): (&ShardId, &mut ShardObjects)| {
+            let end = objects.replay().last()?;
+            let record = objects.carried.remove(&(objects.term_at_the_end()?, end))?;
+            Some((record_key(*shard, end), record))
+        };
+        let mut added = Vec::new();
+        while let Some((key, record)) = self.shards.iter_mut().find_map(next) {
+            self.add(&key, &record);
+            added.push((key, record));
+        }
+        added
+    }
+
+    /// What a stopped store lacks, or has only damaged, by its own evidence. It must have been given all heads,
+    /// leaves and ends. The shards that `have_served` are known to have had a log.
+    pub fn lost(&self, have_served: &BTreeSet<ShardId>) -> BTreeSet<String> {
+        let mut lost = &self.needed - &self.present;
+        lost.extend(self.corrupt.iter().cloned());
+        lost.extend(Some(PageId::head(Id::ROOT).key()).filter(|it| !self.present.contains(it)));
+        for &shard in have_served.iter().chain(self.shards.keys()) {
+            let objects = self.shards.get(&shard);
+            let Some((objects, end)) = objects.and_then(|it| Some((it, it.replay().last()?)))
+            else {
+                lost.insert(Claim::key(shard));
+                continue;
+            };
+            // Nothing beyond the note had been confirmed, so the records there may be of a later time.
+            let is_short = end < objects.noted_end.unwrap_or(objects.durable_below)
+                || objects.records.is_empty() && (end > 0 || have_served.contains(&shard));
+            let corrupt = objects.replay().filter(|at| objects.corrupt.contains(at));
+            lost.extend(corrupt.chain(is_short.then_some(end)).map(|at| record_key(shard, at)));
+        }
+        lost
     }
 
     /// Of each log, the key of the record that would be appended next.

@@ -44,7 +44,6 @@ pub use self::anchor::{anchor_key, end_key, position_in_anchor, term_in_anchor};
 use self::checkpoint::Checkpoints;
 pub use self::checkpoint::spent_checkpoints;
 use self::end::End;
-#[cfg(test)]
 pub use self::end::EndNote;
 pub use self::end::position_in_end;
 use self::extension::{Delays, EXTENSION_MAX};
