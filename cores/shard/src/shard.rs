@@ -820,7 +820,9 @@ impl Shard {
     }
 
     pub fn clients(&self, now: Now) -> Vec<ClientStatus> {
-        self.clients.sessions.statuses(now.tick)
+        let mut clients = self.clients.sessions.statuses(now.tick);
+        clients.extend(crate::writers::losses::absent_holders(&self.cx, &self.clients.sessions));
+        clients
     }
 
     /// Requests since the last call, by the directory that they were about.

@@ -284,6 +284,7 @@ pub struct ClientReport {
     /// Its credential's serial, or zero if it has none.
     pub credential: u64,
     pub release: String,
+    /// Zero if it has holds there, but no link.
     pub wire: u16,
     pub server: String,
     pub lease_left_ms: f64,
@@ -395,6 +396,11 @@ impl Dialer {
     }
 
     pub async fn clients(&self) -> Result<Vec<ClientReport>, Error> {
+        Ok(self.sessions().await?.into_iter().filter(|it| it.wire > 0).collect())
+    }
+
+    /// The clients, and those that have gone and left holds behind. The name of such a one may be empty.
+    pub async fn sessions(&self) -> Result<Vec<ClientReport>, Error> {
         let replies = self.ask_all(&Request::Clients).await?.into_iter();
         let lists = replies.map(|(_, reply)| match reply {
             Some(Reply::Clients(clients)) => clients,

@@ -108,26 +108,47 @@ pub async fn run(Args { target, output }: Args) -> Result<()> {
     Ok(())
 }
 
+/// A mount that has died has the same name as its successor, so a name must fit no other holder.
+async fn session_of(dialer: &Dialer, who: &str) -> Result<SessionId> {
+    let mut known = BTreeMap::<SessionId, (String, bool)>::new();
+    for report in dialer.sessions().await? {
+        let (name, is_connected) = known.entry(report.session).or_default();
+        *is_connected |= report.wire > 0;
+        if !report.name.is_empty() {
+            *name = report.name;
+        }
+    }
+    known.retain(|_, (name, is_connected)| {
+        name == who && who != baton_net::AdminClient::NAME || name.is_empty() && !*is_connected
+    });
+    let Some((session, _)) = known.iter().find(|(_, (name, _))| !name.is_empty()) else {
+        return match u64::from_str_radix(who, 16) {
+            Ok(session) if who.len() == 16 => Ok(SessionId(session)),
+            _ => {
+                bail!("no client is called {who}; `baton clients` and `baton caps PATH` name them")
+            }
+        };
+    };
+    let sessions = Vec::from_iter(known.iter().map(|(session, (_, is_connected))| {
+        format!("{session}{}", if *is_connected { "" } else { " (not connected)" })
+    }));
+    ensure!(
+        sessions.len() == 1,
+        "several clients are called {who}, or may be; give one session: {}",
+        sessions.join(", ")
+    );
+    Ok(*session)
+}
+
 pub async fn evict(EvictArgs { client, target, output }: EvictArgs) -> Result<()> {
     let (dialer, who) = (target.connect().await?, client.as_str());
-    let clients = list(&dialer).await?;
-    let matching: Vec<_> = clients.iter().filter(|c| c.name == who || c.session == who).collect();
-    let session = match matching[..] {
-        [client] => &client.session,
-        // A client that has died may have holds and no link.
-        [] if who.len() == 16 && u64::from_str_radix(who, 16).is_ok() => who,
-        [] => bail!("no client is called {who}; `baton clients` and `baton caps PATH` name them"),
-        _ => {
-            let sessions: Vec<_> = matching.iter().map(|client| client.session.as_str()).collect();
-            bail!("several clients are called {who}; give one session: {}", sessions.join(", "))
-        }
-    };
-    let unsure = dialer.evict(SessionId(u64::from_str_radix(session, 16)?)).await?;
+    let session = session_of(&dialer, who).await?;
+    let unsure = dialer.evict(session).await?;
     ensure!(
         unsure.is_empty(),
         "some shards are not being served, and may still honour {who}, whose locks stay meanwhile; see `baton status`, then repeat"
     );
-    output.print(&json!({ "evicted": session }), || {
+    output.print(&json!({ "evicted": session.to_string() }), || {
         format!("Evicted {who}: its locks and unsynced writes are gone. It may connect again.")
     });
     Ok(())

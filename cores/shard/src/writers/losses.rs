@@ -5,7 +5,7 @@
 //! still alive then says what it has really lost. A record lasts until its file is emptied or reaped,
 //! its client has written it again, or a person accepts it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use baton_protocol::message::Rights;
@@ -13,7 +13,7 @@ use baton_protocol::{Certainty, Error, Id, Level, LossReport, Outcome, SessionId
 
 use super::Liveness;
 use crate::context::Context;
-use crate::interface::Event;
+use crate::interface::{ClientStatus, Event};
 use crate::sessions::Sessions;
 use crate::state::{Edit, Loss, Role};
 use crate::waiting::{Halt, Wait};
@@ -27,6 +27,26 @@ const CLIENTS_ANNOUNCED: usize = 32;
 
 fn are_recorded(cx: &Context) -> bool {
     cx.io.level() >= Level::L13
+}
+
+/// The clients that have holds and no link. One whose whole name is not known here has an empty one.
+pub fn absent_holders(cx: &Context, sessions: &Sessions) -> Vec<ClientStatus> {
+    let mut holders = BTreeSet::from_iter(cx.state.own.holds.keys().map(|(_, session)| *session));
+    holders.retain(|it| !sessions.of(*it).is_some_and(|it| it.is_linked()));
+    let status = |session| {
+        let said = sessions.of(session).map(|it| it.name()).filter(|it| !it.is_empty());
+        let logged = cx.state.own.names.get(&session).map(String::as_str);
+        let name = said.or(logged.filter(|it| it.chars().count() < NAME_CHARACTERS_MAX));
+        ClientStatus {
+            session,
+            name: name.unwrap_or_default().into(),
+            credential: 0,
+            lease_left: Default::default(),
+            requests: 0,
+            slow_revocations: 0,
+        }
+    };
+    holders.into_iter().map(status).collect()
 }
 
 fn name_of(cx: &Context, sessions: &Sessions, session: SessionId) -> String {
