@@ -1,0 +1,50 @@
+"""A directory's times and link count, as other mounts show them."""
+import glob, os, signal, subprocess, time
+from harness import background, case, put, run
+
+
+def times(path):
+    return (it := os.stat(path)).st_mtime_ns, it.st_ctime_ns, it.st_nlink
+
+
+@case(bug="U14", fails="sometimes")
+def busy_directory_shows_old_times(c):
+    os.mkdir(c.a + "/out")
+    for n in range(40):
+        ours, theirs = (c.a, c.b) if n % 2 else (c.b, c.a)
+        before = times(theirs + "/out")
+        os.mkdir(f"{ours}/out/{n}")
+        if (after := times(theirs + "/out"))[0] <= before[0] or after[2] != 3 + n:
+            return f"after {n + 1} calls of mkdir had returned, another mount showed {after}, and {before} before the last"
+
+
+@case(bug="U14", fails="sometimes")
+def paused_mount_shows_a_directorys_old_times(c):
+    os.mkdir(c.a + "/out"), time.sleep(3)
+    before, after = times(held := os.open(c.b + "/out", os.O_RDONLY)), []
+    c.signal("mount-1", signal.SIGSTOP)
+    os.mkdir(c.a + "/out/take")
+    looking = background(lambda: after.append(times(held)))
+    time.sleep(0.2), c.signal("mount-1", signal.SIGCONT), looking.join()
+    if after == [before]:
+        return "after a mkdir had returned, a paused mount showed the directory's old times"
+
+
+@case(bug="W304", fails="sometimes")
+def finished_tree_changes_under_tar(c):
+    """Both mounts copy into one directory, one of them with times and modes."""
+    for half in "ab":
+        os.makedirs(f"{c.dir}/{half}/{half}.sub")
+        for n in range(20):
+            put(f"{c.dir}/{half}/{half}{n}", os.urandom(n * 5000))
+    for n, reader in enumerate((c.a, c.b)):
+        os.mkdir(f"{c.a}/{n}")
+        assert run("cp", "-r", c.dir + "/b/.", f"{c.b}/{n}") == 0 and run("cp", "-a", c.dir + "/a", f"{c.a}/{n}/a") == 0
+        times(f"{c.b}/{n}"), os.mkdir(f"{c.a}/{n}/last")
+        paths = [top := f"{reader}/{n}", *glob.glob(top + "/a/*")]
+        before = list(map(times, paths))
+        tar = subprocess.Popen(["tar", "-C", top, "-cf", "-", "."], stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        time.sleep(2.5)
+        complaint = tar.communicate()[1]
+        if (moved := [path for path, old in zip(paths, before) if times(path) != old]) or tar.returncode:
+            return f"the times of {moved} moved after their writers had ended, and tar said {complaint}"
