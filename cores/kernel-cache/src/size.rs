@@ -36,6 +36,8 @@ pub struct Size {
     ends_told: u64,
     /// The highest data version that a reader may be relying on, and its size.
     newest: (u64, u64),
+    /// The least end at which a fetch has come short since we last heard from the lock's holder.
+    padded_from: Option<u64>,
     late: Option<LateAnswer>,
     late_answers: u64,
     last_mark: u8,
@@ -202,6 +204,21 @@ impl Size {
         self.open_spans().for_each(|(least, _)| *least = size.min(*least));
     }
 
+    /// Whether the answer to a write may yet raise the size above this.
+    pub fn may_rise_above(&self, size: u64) -> bool {
+        self.late.as_ref().is_some_and(|it| !it.sets && it.size > size && !it.is_beyond_proof)
+    }
+
+    /// A fetch is about to come short here, and the kernel will pad its page with zeros.
+    pub fn will_be_padded(&mut self, end: u64) {
+        self.padded_from = Some(self.padded_from.map_or(end, |it| it.min(end)));
+    }
+
+    /// Where those zeros begin that the lock's holder would show by raising the size to this.
+    pub fn padding_below(&self, end: u64) -> Option<u64> {
+        self.padded_from.filter(|it| *it < end)
+    }
+
     fn may_grow_to(&mut self, size: u64) {
         self.give(size);
         self.at_most = self.at_most.max(size);
@@ -258,7 +275,7 @@ impl Size {
     /// A request has arrived for which the kernel holds the inode's lock, and which is a write if
     /// it has an offset. Returns whether somebody is waiting for this news.
     pub fn heard_with_the_lock(&mut self, offset: Option<u64>) -> bool {
-        self.late_cut = None;
+        (self.late_cut, self.padded_from) = (None, None);
         match &mut self.late {
             // The kernel raises the size once, after the last piece.
             Some(late) if late.may_go_on && offset == Some(late.size) => {

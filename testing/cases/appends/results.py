@@ -71,7 +71,7 @@ def append_that_meets_the_quota_leaves_a_part(c):
 
 @case(*IN_MEMORY, small="200M", bug="W302")
 def append_that_fills_the_store_leaves_a_part(c):
-    put(c.small + "/filler", bytes(180 * MIB))
+    put(c.small + "/filler", bytes(100 * MIB))
     return appends_until_one_fails(c, "/frames", "ENOSPC", c.free)
 
 

@@ -68,6 +68,14 @@ def o_direct_maps_a_page_that_another_has_read_and_is_not_told(c):
         return "msync vouched for a store into a mapping that this kernel can lose"
 
 
+@case("--servers", "1", bug="P423", kernel="6.1")
+def read_gives_enodev_beside_an_untouched_mapping(c):
+    put(c.b + "/f", b"o" * 3 * PAGE)
+    with mmap.mmap(os.open(c.a + "/f", os.O_RDWR | os.O_DIRECT), PAGE):
+        if error := error_of(get, c.a + "/f"):
+            return f"a plain read through another descriptor gave {error}"
+
+
 @case(*LONG_LEASES, bug="L14", fails="always")
 def read_from_another_mount_into_a_mapping_is_lost(c):
     """B stands for any file system that fills a pinned buffer later. Meanwhile the file is mapped once more, at which Linux drops its pages."""

@@ -12,7 +12,7 @@ use baton_fuse::{Caller, Errno, LostPositions, NodeId};
 use baton_net::clock::tick as now;
 
 use super::{Files, OpenFile};
-use crate::caller::{Reader, stacks};
+use crate::caller::{Reader, stacks, system_call};
 use crate::convert::Result;
 
 impl Files {
@@ -44,10 +44,17 @@ impl Files {
     }
 
     /// Before Linux 6.6 a handle with `O_DIRECT` is kept for rings, so its `mmap` cannot be refused. Its faults can.
-    pub(super) async fn refuse_loose_mapping(&self, node: NodeId, caller: Caller) -> Result<()> {
+    pub(super) async fn refuse_loose_mapping(
+        &self,
+        node: NodeId,
+        caller: Caller,
+        is_readahead: bool,
+    ) -> Result<()> {
         if self.abilities.refuses_stores
             && self.may_be_stored_into(node)
             && Reader::mapped_for_writing(caller.thread).await?.contains(&node.ino().0)
+            // A `read` then asks for the page that it needs, and sleeps, so that its call can be seen.
+            && (is_readahead || system_call(caller.thread).await.is_none())
         {
             tracing::warn!(
                 "a shared writable mapping gets SIGBUS, since it needs -o loose_mappings"

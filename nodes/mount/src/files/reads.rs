@@ -67,7 +67,7 @@ impl Files {
             // Only readahead asks for several pages. The kernel unlocks them, and asks for the one it needs.
             return Err(Errno::AGAIN.into());
         }
-        self.refuse_loose_mapping(node, caller).await?;
+        self.refuse_loose_mapping(node, caller, len > page_size()).await?;
         let turn = self.caches.transfer((node, Transit::Fetch), asked.clone(), asked.clone());
         let (mut fetching, mut has_shown_size) =
             (Fetching::start(&self.caches, node, asked.clone()), false);
@@ -96,7 +96,12 @@ impl Files {
             }
             let end = offset + pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
             fetching.check_cuts(end, self.may_be_stored_into(node)).await?;
-            if fetching.would_show_padding(end).await? {
+            if fetching.may_show_padding_later(end) {
+                let inode = open.file.attr().await?.value;
+                if inode.size <= end {
+                    fetching.outwait_overtaken_call(&inode).await?;
+                }
+            } else if fetching.would_show_padding(end).await? {
                 if open.file.attr().await?.value.size <= end {
                     fetching.shorten(end, self.erasures.is_zeroing(node, &asked)).await?;
                 }

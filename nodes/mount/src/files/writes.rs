@@ -95,8 +95,23 @@ impl Files {
             self.caches.drop_under_a_write(node, piece.bytes()).await;
         }
         finished?;
+        self.drop_padding((node, piece.caller), end).await;
         open.true_offset.follow((&self.caches.inode_probe, node), (piece, landed.end)).await;
         Ok(())
+    }
+
+    /// Our answer raises the kernel's size to `end`, even if another mount has truncated the file since.
+    /// So no page below that may be padded with zeros.
+    async fn drop_padding(&self, (node, caller): (NodeId, Caller), end: u64) {
+        // A cut may be waiting for a fetch, and from here on those that come short wait for us.
+        _ = timeout(LOCK_PATIENCE, self.caches.until_cut(node, end)).await;
+        let padding = self.caches.size(node, |size| {
+            size.will_reach(end, caller.thread);
+            size.padding_below(end)
+        });
+        if let Some(start) = padding {
+            self.caches.drop_under_a_write(node, start..end).await;
+        }
     }
 
     /// What a mapping has stored beyond the file's end must not come to lie in the hole before a write at this offset.
@@ -178,6 +193,9 @@ impl Files {
         if mode & ZEROING != 0 {
             self.punch(open, offset..offset + length, lengthens).await?;
         } else if lengthens {
+            // After our answer Linux waits for the old last page, and takes in no smaller size for its fetch.
+            let _alone = self.take_turn(open).await?;
+            self.keep_others_out(open, self.erasures.begin(open.node, Eraser::Punch)).await?;
             open.file.allocate(offset + length).await?;
         }
         Ok(open.file.show_to_watchers().await?)
@@ -271,6 +289,7 @@ impl Files {
             self.sync_with_stores(to).await?;
         }
         to.file.show_to_watchers().await?;
+        self.drop_padding((to.node, caller), end).await;
         Ok(len)
     }
 }

@@ -117,13 +117,29 @@ impl<'a> Fetching<'a> {
         Ok(caches.believed_size(node).await.ok_or(Errno::IO)? > end)
     }
 
+    /// Whether it would show them once a call that has had its answer has raised the size.
+    pub fn may_show_padding_later(&self, end: u64) -> bool {
+        end < self.bytes.end && self.caches.size(self.node, |size| size.may_rise_above(end))
+    }
+
+    /// Waits for the end of such a call, which a truncate has overtaken. It may need these pages, and then
+    /// only a failure frees them. The kernel repeats a readahead that fails.
+    pub async fn outwait_overtaken_call(&self, inode: &Inode) -> Result<()> {
+        let patience = if self.is_readahead() { LOCK_PATIENCE } else { MARK_PATIENCE };
+        let ended = timeout(patience, self.caches.until_settled(self.node, inode)).await;
+        Ok(ended.or(Err(Errno::IO))?)
+    }
+
+    fn is_readahead(&self) -> bool {
+        self.bytes.end - self.bytes.start > page_size() as u64
+    }
+
     /// Has the kernel ask for the size, and gives it a moment to come down to this one. That is in vain
     /// if a call that `is_in_the_way` keeps the size up, and needs these pages before it can end.
     pub async fn shorten(&mut self, end: u64, is_in_the_way: bool) -> Result<()> {
         // The kernel unlocks the pages of a readahead that fails, and asks for the one that it needs.
         // That one fails only once the call has had time to get in line for it.
-        let is_readahead = self.bytes.end - self.bytes.start > page_size() as u64;
-        if is_in_the_way && (is_readahead || self.began.elapsed() > MARK_PATIENCE) {
+        if is_in_the_way && (self.is_readahead() || self.began.elapsed() > MARK_PATIENCE) {
             return Err(Errno::IO.into());
         }
         let (caches, node) = (self.caches.clone(), self.node);
@@ -184,9 +200,10 @@ impl<'a> Fetching<'a> {
                 size.may_end_at(end);
                 // A short read would take back a greater size that some reader has since been told.
                 let is_overtaken = size.newer_than(data_version).is_some_and(|newer| newer > end);
-                if is_overtaken {
+                if is_overtaken || size.may_rise_above(end) {
                     return false;
                 }
+                size.will_be_padded(end);
             }
             pages.in_hand.end_reading(turn)
         })
