@@ -9,13 +9,16 @@ An independent reading of our documents found it. On a full store, a write with 
 Such a write was a buffered write and then a sync. The store refused the sync, and the write was kept like any that has returned.
 
 ## Fix
-The mount syncs the file first, so that a lost or kept write fails the call before it changes anything. The write is then not buffered, and hears its own fate. So it is for `copy_file_range`.
+Such a write is not buffered, and hears its own fate. So it is for `copy_file_range`.
+
+Before an append the mount also syncs the file, so that a lost write fails the call before it changes anything. We first did that before every such write. An independent test found that `O_SYNC` could then never mend an incomplete file
+(P460, `synchronous_rewrite_never_mends_an_incomplete_file`). So an overwrite of such a file is made, and gives `EIO` until all that was lost has been rewritten.
 
 A piece that Linux has copied into its pages was [always kept](../cached-writes.md), for the stores that it may have replaced and for whoever may have read it. If the file has a handle with `O_SYNC`, the stores are now collected before the copy.
 That handle's piece is then kept only if another handle can read the pages.
 
 ## Cost
-One more request for each such write. Through the page cache, a thread that shares the writer's descriptor can see bytes of a write that then fails, and its store into those very bytes during that call can be undone.
+One more request for each such append. Through the page cache, a thread that shares the writer's descriptor can see bytes of a write that then fails, and its store into those very bytes during that call can be undone.
 We judged that race less harmful than a failure that is made with no race at all.
 
 ## Tests

@@ -7,27 +7,24 @@ An independent test of files' contents found it. Ten appends of 3 MiB returned 3
 Linux cuts such a call into pieces. At the first, the mount read the whole call from its caller's memory and appended that. It knew the later pieces by their bytes, so one that had changed passed for a new append.
 
 ## Fix
-**Each piece is appended by itself, and answered for itself.** The mount reads no buffer of a write any more. Other mounts are kept from between the pieces as they already were for io_uring:
-the mount keeps the right to buffer until somebody else has had the inode's lock.
+The whole call still lands with its first piece. A later piece is known by its thread and its offset, until the call's length is used up, or somebody else has had the inode's lock. That costs one wait for the lock, by another thread.
 
-The report proposed to know later pieces by thread and offset. That leaves the deeper mistake, which is to write bytes that Linux has not sent. With a buffer that was protected after the first piece, the old code added 4 MiB and returned 2.
+## What failed
+We first appended each piece by itself, and kept other mounts out by the right to buffer, as for io_uring. That is exact, needs no look at the caller's memory, and passed every case. An independent test of the change then found four new bugs.
 
-Two things had to change, since that path now carries appends that are promised to be whole.
-- It gave up the right when another mount was slow to catch up, and ended the call with a short count. That is deleted. We feared the stall of 2 s beside a mapping that [W11](W11-torn-appends.md) records, and did not meet it: a catch-up has since learnt to go around fetches.
-- With eight waits for the lock under way it began no ninth, though all eight could have had the lock before the call. Now only a wait that began under the newest piece ends a call.
+| Id | What happened | Why |
+|---|---|---|
+| W461 | `SIGTERM` left half a record of 300 buffers | Linux sends no more pieces of a killed caller |
+| P462 | A healthy mount's append got `EIO` | The right was kept while a buffer's fault waited for a frozen mount |
+| H463 | Two appends from each other's mappings stood still for 24 s | Each kept a right that the other's fault needed |
+| H464 | One slow reader made 60 MiB take 57 s | Each piece waited for its catch-up |
 
-## Cost
-Medians of single runs on a very busy machine. The new build had debug assertions, and the old one had none.
+Together they were worse than W301, so we went back. Appends by io_uring and libaio, and those of over 64 MiB, are still made piece by piece, as they always were. Two things have changed for them.
+- They no longer give the right up, with a short count, when another mount is slow to catch up. So others wait for the whole call.
+- With eight waits for the lock under way they began no ninth, though all eight could have had the lock before the call. Now only a wait that began under the newest piece ends a call.
 
-| | Before | After |
-|---|---:|---:|
-| 4 MiB | 3.7 ms | 3.6 ms |
-| 300 buffers of 8 bytes | 0.97 ms | 0.27 ms |
-| 4 MiB, while another mount keeps mapping the file for writing | 41 ms | 95 ms |
-| 300 buffers, likewise | 22 ms | 50 ms |
-
-A reader can see the first pieces of an append of over 256 buffers before the call returns, as it could those of one over 1 MiB, and as on a local disk.
-Another mount's change waits for the whole call, even while that waits out a frozen reader.
+## What is left
+If another thread protects or unmaps a buffer during the call, Linux stops short, and the file has more than the call returns. Only the attempt above ends that.
 
 ## Tests
-The cases of W301 in `appends/results` failed before. `append_of_several_pieces_is_short_while_a_reader_stands_still` and `offset_after_a_long_append_that_began_before_its_mount_had_heard` guard what the old code got right.
+The cases of W301 in `appends/results`, of which `append_whose_buffer_goes_away_adds_more_than_it_returns` is expected to fail. `appends/held_up` has those of W461 and P462. H463 and H464 have none, since only a clock shows them.

@@ -143,15 +143,6 @@ impl File {
         self.end_write().await
     }
 
-    /// For a write that a sync is to follow, and that must not be made if that would fail. While the result
-    /// lasts, the file's writes are committed before they return, so none is kept for later.
-    pub async fn prepare_synced_write(&self) -> Result<impl Sized> {
-        self.sync().await?;
-        let driver = self.client.driver();
-        driver.with(|core| core.stop_buffering(self.id));
-        Ok(scopeguard::guard((), |()| driver.with(|core| core.resume_buffering(self.id))))
-    }
-
     /// A mount shows its writes by itself, once it has let go of what other mounts may be waiting for.
     async fn end_write(&self) -> Result<()> {
         if self.client.has_upper_cache() { Ok(()) } else { self.show_to_watchers().await }

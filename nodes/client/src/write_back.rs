@@ -100,6 +100,13 @@ impl File {
         Ok(lent)
     }
 
+    /// While the result lasts, the file's writes are committed before they return, so none is kept for later.
+    pub fn unbuffered(&self) -> impl Sized {
+        let driver = self.client.driver();
+        driver.with(|core| core.stop_buffering(self.id));
+        scopeguard::guard((), |()| driver.with(|core| core.resume_buffering(self.id)))
+    }
+
     /// A write-back has brought stores, which are a claim from now on even if it has to wait for its turn.
     pub fn note_stores(&self) {
         self.client.driver().with(|core| core.note_stores(self.id));

@@ -37,7 +37,7 @@ def append_of_a_changing_buffer_through_the_page_cache_is_made_twice(c):
     return append_of_a_changing_buffer_is_made_twice(c)
 
 
-@case("--servers", "1", bug="W301")
+@case("--servers", "1", bug="W301", fails="sometimes")
 def append_whose_buffer_goes_away_adds_more_than_it_returns(c):
     """Its second half is protected while the first piece waits for the server."""
     put(c.b + "/log", b"")
@@ -52,10 +52,10 @@ def append_whose_buffer_goes_away_adds_more_than_it_returns(c):
         return f"an append returned {counts}, and added {size} bytes"
 
 
-def appends_until_one_fails(c, name, error, make_room=lambda: None):
+def appends_until_one_fails(c, name, error, make_room=lambda: None, buffers=(b"a" * 7 * MIB,)):
     fd, counts = os.open(c.a + name, os.O_WRONLY | os.O_CREAT | os.O_APPEND), []
     os.open(c.b + name, os.O_RDONLY)  # So that they are not buffered.
-    while not (found := error_of(lambda: counts.append(os.write(fd, b"a" * 7 * MIB)))):
+    while not (found := error_of(lambda: counts.append(os.writev(fd, buffers)))):
         assert len(counts) < 100, "no append failed"
     assert found == error, found
     make_room(), os.fsync(fd)
@@ -67,6 +67,12 @@ def appends_until_one_fails(c, name, error, make_room=lambda: None):
 def append_that_meets_the_quota_leaves_a_part(c):
     assert c.baton("volume", "create", "/show", "--quota", "10MiB") == 0
     return appends_until_one_fails(c, "/show/frames", "EDQUOT")
+
+
+@case(bug="W302")
+def append_that_meets_the_quota_within_a_piece_returns_too_much(c):
+    assert c.baton("volume", "create", "/show", "--quota", "10MiB") == 0
+    return appends_until_one_fails(c, "/show/frames", "EDQUOT", buffers=[b"a" * 7001] * 1000)
 
 
 @case(*IN_MEMORY, small="200M", bug="W302")

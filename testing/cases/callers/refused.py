@@ -1,7 +1,7 @@
 """A call that is refused has changed nothing, and a quota refuses what would add."""
 import ctypes, errno, mmap, os
 from harness import case, error_of, get, libc, put
-from helpers.constants import IN_MEMORY
+from helpers.constants import IN_MEMORY, SHORT_LEASE
 from helpers.processes import wait_until
 from helpers.rings import RING_PAGES
 
@@ -71,3 +71,13 @@ def writes_through_the_page_cache_pass_the_quota_without_bound(c):
     assert os.pwrite(fd, b"y" * MIB, MIB) == os.write(fd, b"y" * MIB) == MIB, "an overwrite was short"
     assert c.baton("volume", "set", "/show", "--quota", "1GiB") == 0
     assert wait_until(lambda: not error_of(os.pwrite, fd, b"x" * MIB, 99 * MIB)), "a write fails though there is room"
+
+
+@case(*SHORT_LEASE, bug="P460")
+def synchronous_rewrite_never_mends_an_incomplete_file(c):
+    put(c.a + "/f", b"a" * 100)
+    os.write(fd := os.open(c.a + "/f", os.O_WRONLY), b"b" * 100)
+    c.expire(), error_of(os.close, fd)
+    if error := error_of(os.write, os.open(c.a + "/f", os.O_WRONLY | os.O_SYNC), b"c" * 100):
+        return f"a rewrite of all lost bytes gave {error}"
+    assert get(c.b + "/f") == b"c" * 100

@@ -40,20 +40,25 @@ pub struct IoCall {
 
 impl IoCall {
     /// `None` unless it is one.
-    pub fn read(SystemCall { number, arguments, mut word }: SystemCall) -> Option<IoCall> {
+    pub fn read(call: SystemCall) -> Option<IoCall> {
+        match call.number {
+            // The `read` for 32 bits, if a 64-bit program makes it. Its own `close` reads no file.
+            3 if cfg!(target_arch = "x86_64") => {
+                IoCall::of(SystemCall { number: libc::SYS_read, word: 4, ..call })
+            }
+            number => IoCall::of(call).filter(|_| !super::WRITES.contains(&number)),
+        }
+    }
+
+    pub fn of(SystemCall { number, arguments, word }: SystemCall) -> Option<IoCall> {
         use libc::*;
         let [descriptor, mut address, mut count, offset, ..] = arguments;
         #[allow(non_upper_case_globals)]
         let (kind, offset) = match number {
-            // The `read` for 32 bits, if a 64-bit program makes it. Its own `close` reads no file.
-            3 if cfg!(target_arch = "x86_64") => {
-                word = 4;
-                (Kind::Plain, HERE)
-            }
-            SYS_read => (Kind::Plain, HERE),
-            SYS_readv => (Kind::Vector, HERE),
-            SYS_pread64 => (Kind::Plain, offset),
-            SYS_preadv | SYS_preadv2 => (Kind::Vector, offset),
+            SYS_read | SYS_write => (Kind::Plain, HERE),
+            SYS_readv | SYS_writev => (Kind::Vector, HERE),
+            SYS_pread64 | SYS_pwrite64 => (Kind::Plain, offset),
+            SYS_preadv | SYS_preadv2 | SYS_pwritev | SYS_pwritev2 => (Kind::Vector, offset),
             SYS_io_submit => (Kind::Submit, 0),
             _ => return None,
         };

@@ -14,6 +14,7 @@ use super::processes::{all, can_write, numbers, read_about};
 /// One line of `/proc/PID/maps`.
 pub(super) struct Mapping {
     pub addresses: Range<u64>,
+    pub is_readable: bool,
     pub is_writable: bool,
     pub is_shared: bool,
     pub offset: u64,
@@ -27,6 +28,7 @@ pub(super) fn mappings(thread: u32) -> std::io::Result<Vec<Mapping>> {
         let ((start, end), access) = (words.next()?.split_once('-')?, words.next()?);
         Some(Mapping {
             addresses: hex(start)?..hex(end)?,
+            is_readable: access.contains('r'),
             is_writable: access.contains('w'),
             is_shared: access.contains('s'),
             offset: hex(words.next()?)?,

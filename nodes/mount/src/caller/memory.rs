@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
@@ -18,6 +19,16 @@ use crate::threads::Pool;
 const STORING_ATTEMPTS: usize = 100;
 /// A thread that is killed waits longer than this before it is let go.
 const LOOK_FOR_DEATH: Duration = Duration::from_millis(10);
+
+/// Whether the thread itself may read all of these buffers, each an address and a length. Through `/proc`
+/// we can read protected pages too.
+pub(super) fn can_read(thread: u32, buffers: &[Buffer]) -> bool {
+    let has_a_buffer = |Range { start, end }| {
+        buffers.iter().any(|it| it.address.max(start) < it.address.saturating_add(it.len).min(end))
+    };
+    mappings(thread)
+        .is_ok_and(|all| !all.into_iter().any(|it| !it.is_readable && has_a_buffer(it.addresses)))
+}
 
 fn shared_mappings(thread: u32) -> io::Result<Vec<Mapping>> {
     Ok(mappings(thread)?.into_iter().filter(|it| it.is_shared).collect())

@@ -4,13 +4,15 @@
 //! whatever a ring shows may be of another call.
 
 use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use baton_fuse::{Piece, page_size};
+use baton_fuse::{Errno, Piece, page_size};
+use bytes::Bytes;
 use tokio::time::timeout;
 
-use super::buffers::{SUBMITTED_MAX, words_at};
-use super::{SystemCall, stacks, system_call};
+use super::buffers::{IoCall, SUBMITTED_MAX, words_at};
+use super::{SystemCall, WRITES, memory, processes, stacks, system_call};
 use crate::threads::Pool;
 
 /// For a look into a caller's memory, which may be a mapping of the very page that its write has locked.
@@ -81,6 +83,39 @@ impl Writer {
         }
     }
 
+    /// All that is being written, if the call begins with this piece and has no more than `at_most`.
+    /// `None` too if Linux will stop short of some bytes, or they cannot be found.
+    /// Memory that does not come in time gives `EINTR`, since nothing has been written.
+    pub async fn whole(self, piece: &Piece, at_most: u64) -> Result<Option<Bytes>, Errno> {
+        let Some(call) = self.call.filter(|it| WRITES.contains(&it.number)).and_then(IoCall::of)
+        else {
+            return Ok(None);
+        };
+        let (thread, offset, first) = (self.thread, piece.offset, piece.data.clone());
+        let look = move || {
+            let memory = File::open(format!("/proc/{thread}/mem")).ok()?;
+            let buffers = call.buffers(&memory, 0).ok()?;
+            let len = buffers.iter().try_fold(0u64, |sum, it| sum.checked_add(it.len))?;
+            if len == first.len() as u64 {
+                return Some(first);
+            } else if !(first.len() as u64..=at_most).contains(&len)
+                || offset.saturating_add(len) > file_size_limit(thread)?
+                || !memory::can_read(thread, &buffers)
+            {
+                return None;
+            }
+            let mut data = vec![0; len as usize];
+            for it in buffers {
+                memory
+                    .read_exact_at(&mut data[it.at as usize..][..it.len as usize], it.address)
+                    .ok()?;
+            }
+            data[..first.len()].copy_from_slice(&first);
+            Some(data.into())
+        };
+        timeout(MEMORY_PATIENCE, Pool::Callers.run(look)).await.or(Err(Errno::INTR))
+    }
+
     /// False only if the call's arguments show that the piece is its last.
     pub fn may_go_on_after(self, piece: &Piece) -> bool {
         let len = piece.data.len();
@@ -109,4 +144,14 @@ fn of_all_submitted(memory: &File, call: SystemCall) -> Option<Appending> {
     let list = words_at(memory, list, count, call.word).ok()?;
     let mut writes = list.into_iter().filter_map(of_a_write);
     writes.next().filter(|first| writes.all(|it| it == *first))
+}
+
+/// Linux ends the thread's writes there.
+fn file_size_limit(thread: u32) -> Option<u64> {
+    let limits = processes::read_about(thread, "limits")?;
+    let line = limits.lines().find_map(|line| line.strip_prefix("Max file size"))?;
+    match line.split_whitespace().next()? {
+        "unlimited" => Some(u64::MAX),
+        limit => limit.parse().ok(),
+    }
 }

@@ -1,10 +1,11 @@
-//! Keeps other mounts from appending between the pieces of one call.
+//! The appends that Linux sends in several pieces. Either all have landed with the first, or the right to
+//! buffer keeps other mounts from appending between them.
 //!
-//! No piece is marked as the last. But the call has the inode's lock throughout, so the right to buffer
-//! is kept until somebody else has had that lock. Until then the piece that would follow counts as the
-//! call's next. If it begins another call, nobody else has changed the file in between.
+//! No piece is marked as the last. But the call has the inode's lock throughout, so it has ended once somebody
+//! else has had that lock. Until then its thread's piece at the next offset counts as the call's next.
 
 use std::collections::hash_map::Entry;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,7 +18,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::time::sleep;
 
 use super::{Files, OpenFile};
-use crate::convert::Result;
+use crate::convert::{Failure, Result};
 use crate::kernel::Caches;
 
 /// Of a call's waits for the lock, each of which takes a thread.
@@ -37,7 +38,7 @@ struct Call {
     waits: Arc<Semaphore>,
     turn_is_due: Instant,
     /// Other mounts are kept out while this lasts.
-    _alone: oneshot::Sender<()>,
+    _alone: Option<oneshot::Sender<()>>,
 }
 
 /// The end of one piece, after which its call may go on.
@@ -45,11 +46,24 @@ pub(super) struct Cut {
     node: NodeId,
     thread: u32,
     offset: u64,
+    pub rest: Mutex<Option<Rest>>,
+}
+
+/// What has landed with a call's first piece, and is yet to be answered for.
+pub(super) struct Rest {
+    pub landed: Range<u64>,
+    /// Why no more has.
+    pub failure: Option<Failure>,
 }
 
 impl Cut {
-    fn after(node: NodeId, piece: &Piece) -> Arc<Cut> {
-        Arc::new(Cut { node, thread: piece.caller.thread, offset: piece.bytes().end })
+    fn after(node: NodeId, piece: &Piece, rest: Option<Rest>) -> Arc<Cut> {
+        Arc::new(Cut {
+            node,
+            thread: piece.caller.thread,
+            offset: piece.bytes().end,
+            rest: rest.into(),
+        })
     }
 }
 
@@ -58,7 +72,22 @@ impl LongAppends {
         Arc::new(LongAppends { caches, calls: Mutex::default() })
     }
 
-    /// `None` unless the piece goes on with a call that keeps others out.
+    pub fn begin(
+        self: &Arc<Self>,
+        node: NodeId,
+        piece: &Piece,
+        alone: Option<oneshot::Sender<()>>,
+    ) -> Arc<Cut> {
+        let call = Call {
+            newest: Cut::after(node, piece, None),
+            waits: Arc::new(Semaphore::new(WAITS_MAX)),
+            turn_is_due: Instant::now() + TURN_EVERY,
+            _alone: alone,
+        };
+        self.wait_for_end(self.calls.lock().entry(node).insert_entry(call).get())
+    }
+
+    /// `None` unless the piece goes on with such a call.
     pub async fn resume(self: &Arc<Self>, open: &OpenFile, piece: &Piece) -> Option<Arc<Cut>> {
         let (node, is_due) = (open.node, self.calls.lock().get(&open.node)?.turn_is_due);
         let gives_a_turn = is_due <= Instant::now();
@@ -72,7 +101,8 @@ impl LongAppends {
         } else if gives_a_turn {
             call.turn_is_due = Instant::now() + TURN_EVERY;
         }
-        call.newest = Cut::after(node, piece);
+        let rest = call.newest.rest.lock().take();
+        call.newest = Cut::after(node, piece, rest);
         Some(self.wait_for_end(calls.entry(node).or_insert(call)))
     }
 
@@ -114,14 +144,7 @@ impl Files {
         give_a_turn(&open.file).await;
         let (alone, ended) = oneshot::channel();
         self.keep_others_out(open, async { _ = ended.await }).await?;
-        let call = Call {
-            newest: Cut::after(open.node, piece),
-            waits: Arc::new(Semaphore::new(WAITS_MAX)),
-            turn_is_due: Instant::now() + TURN_EVERY,
-            _alone: alone,
-        };
-        let mut calls = self.long_appends.calls.lock();
-        Ok(self.long_appends.wait_for_end(calls.entry(open.node).insert_entry(call).get()))
+        Ok(self.long_appends.begin(open.node, piece, Some(alone)))
     }
 }
 

@@ -3,8 +3,8 @@
 //! The kernel passes on `O_APPEND`, but not the flags of a call that override it. It only puts an append
 //! at the size that it remembers, cuts a long call into pieces, and marks none as the first or the last.
 //!
-//! Each piece is made by itself, whole or not at all, so the file gains just what the call returns.
-//! Other mounts are [kept out](super::long_appends) from between those of an append.
+//! It sends no more once their caller is killed, and may wait long for a buffer in between. So if the rest of an
+//! append can be found, that lands with its first piece. The later ones are answered for as far as it has.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,13 +12,19 @@ use std::sync::Arc;
 use baton_client::{Error, Tenure};
 use baton_fuse::Errno;
 use baton_kernel_cache::duties::Driver;
+use baton_protocol::FLUSH_INLINE_MAX;
+use bytes::Bytes;
+use futures::future::OptionFuture;
 use tokio::time::timeout;
 
 use super::catch_up::CORRECTION_PATIENCE;
-use super::long_appends::Cut;
+use super::long_appends::{Cut, Rest};
 use super::{Files, OpenFile, Piece};
 use crate::caller::{Appending, Writer, may_be_cut};
 use crate::convert::Result;
+
+/// An append of up to this much is made at its first piece.
+const WHOLE_APPEND_MAX: u64 = 64 << 20;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Place {
@@ -35,11 +41,24 @@ pub(super) struct Plan {
     place: Place,
     /// It may be of an append that has more to come.
     pub may_go_on: bool,
-    /// Set if its call keeps other mounts out.
+    /// Set if its call is a [long append](super::long_appends).
     pub cut: Option<Arc<Cut>>,
 }
 
 impl Plan {
+    /// What has become of a piece of this length, if it was brought along by the first.
+    fn take_landed(&mut self, len: u64) -> Option<Result<Range<u64>>> {
+        let mut rest = self.cut.as_ref()?.rest.lock();
+        let Rest { landed, failure } = rest.take()?;
+        if landed.is_empty() {
+            return failure.map(Err);
+        }
+        let end = landed.start + len;
+        self.may_go_on = end < landed.end || end == landed.end && failure.is_some();
+        *rest = self.may_go_on.then_some(Rest { landed: end..landed.end, failure });
+        Some(Ok(landed.start..end.min(landed.end)))
+    }
+
     pub fn is_at_its_offset(&self) -> bool {
         self.place == Place::Offset
     }
@@ -111,6 +130,9 @@ impl Files {
         plan: &mut Plan,
     ) -> Result<Range<u64>> {
         let Piece { caller, offset, ref data, .. } = *piece;
+        if let Some(landed) = plan.take_landed(data.len() as u64) {
+            return landed;
+        }
         if piece.drop_setid {
             open.file.check_generation()?;
             self.attrs.drop_setid(open.file.id(), caller, true).await?;
@@ -122,6 +144,12 @@ impl Files {
             *plan = self.ask_for_plan(open, piece, plan.cut.clone()).await?;
         }
         if plan.may_go_on && plan.cut.is_none() {
+            let writer = Writer::of(caller.thread, piece.flags);
+            if plan.place == Place::End
+                && let Some(whole) = writer.await.whole(piece, WHOLE_APPEND_MAX).await?
+            {
+                return self.append_whole(open, (piece, whole), plan).await;
+            }
             plan.cut = Some(self.begin_long_append(open, piece).await?);
         }
         match plan.place {
@@ -137,6 +165,36 @@ impl Files {
             _ => open.file.write(offset, data.clone()).await?,
         }
         Ok(piece.bytes())
+    }
+
+    /// Only a failure of the piece's own bytes fails it. A later one makes the call's count short.
+    async fn append_whole(
+        &self,
+        open: &OpenFile,
+        (piece, mut whole): (&Piece, Bytes),
+        plan: &mut Plan,
+    ) -> Result<Range<u64>> {
+        let (len, part_max) = (piece.data.len(), FLUSH_INLINE_MAX as usize);
+        let has_parts = whole.len() > part_max;
+        plan.may_go_on = whole.len() > len;
+        let _alone =
+            OptionFuture::from(has_parts.then(|| open.file.cover_pages())).await.transpose()?;
+        let first = whole.split_to(if has_parts { len } else { whole.len() });
+        let start = open.file.append(first.clone()).await?;
+        let mut rest =
+            Rest { landed: start + len as u64..start + first.len() as u64, failure: None };
+        while !whole.is_empty() && rest.failure.is_none() {
+            let part = whole.split_to(whole.len().min(part_max));
+            match open.file.append(part.clone()).await {
+                Ok(_) => rest.landed.end += part.len() as u64,
+                Err(why) => rest.failure = Some(why.into()),
+            }
+        }
+        if plan.may_go_on {
+            *plan.cut.insert(self.long_appends.begin(open.node, piece, None)).rest.lock() =
+                Some(rest);
+        }
+        Ok(start..start + len as u64)
     }
 
     /// For a write that may be an append, while no other mount changes the file. It fails unless its

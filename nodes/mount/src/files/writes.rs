@@ -22,7 +22,8 @@ use crate::kernel::LOCK_PATIENCE;
 const COPY_MAX: u64 = 4 << 20;
 
 impl Files {
-    pub async fn write(self: &Arc<Self>, open: &OpenFile, piece: &Piece) -> Result<()> {
+    /// Returns how many of the piece's bytes are in the file.
+    pub async fn write(self: &Arc<Self>, open: &OpenFile, piece: &Piece) -> Result<usize> {
         let (node, page, end) = (open.node, page_size() as u64, piece.bytes().end);
         let last_page = end.saturating_sub(1) / page * page..end.next_multiple_of(page);
         // If a write with `O_DIRECT` falls short, its rest goes through the page cache.
@@ -32,7 +33,10 @@ impl Files {
         let transfer = || self.caches.transfer((node, Transit::Write), filled.clone(), last_page);
         let _transfer = piece.is_cached.then(transfer);
         let is_synced = piece.flags & libc::O_DSYNC != 0;
-        let synced = OptionFuture::from(is_synced.then(|| open.file.prepare_synced_write())).await;
+        // An append mends no loss, so a sync that would fail it does so first.
+        let is_an_append = piece.flags & libc::O_APPEND != 0;
+        let synced =
+            OptionFuture::from((is_synced && is_an_append).then(|| open.file.sync())).await;
         self.drop_last_page_before(node, piece.offset).await;
         let mut plan = self.plan_piece(open, piece).await;
         let has_its_place = plan.as_ref().is_ok_and(Plan::is_at_its_offset);
@@ -40,7 +44,8 @@ impl Files {
         // The pages that it has filled can be stored into, and so need the right to buffer.
         let landed = {
             let write = pin!(async {
-                let _unbuffered = synced.transpose()?;
+                synced.transpose()?;
+                let _unbuffered = is_synced.then(|| open.file.unbuffered());
                 if piece.is_cached && !filled.is_empty() {
                     lent = Some(open.file.cover_pages().await?);
                     self.set_deadline(open);
@@ -95,9 +100,10 @@ impl Files {
             self.caches.drop_under_a_write(node, piece.bytes()).await;
         }
         finished?;
-        self.drop_padding((node, piece.caller), end).await;
+        let count = landed.end - landed.start;
+        self.drop_padding((node, piece.caller), piece.offset + count).await;
         open.true_offset.follow((&self.caches.inode_probe, node), (piece, landed.end)).await;
-        Ok(())
+        Ok(count as usize)
     }
 
     /// Our answer raises the kernel's size to `end`, even if another mount has truncated the file since.
@@ -277,8 +283,7 @@ impl Files {
         }
         to.file.check_generation()?;
         self.attrs.drop_setid(to.file.id(), caller, false).await?;
-        let synced = to.is_synchronous().then(|| to.file.prepare_synced_write());
-        let _unbuffered = OptionFuture::from(synced).await.transpose()?;
+        let _unbuffered = to.is_synchronous().then(|| to.file.unbuffered());
         let _changing = self.caches.changing(to.node).await;
         let write = async {
             to.file.write(to_offset, data).await?;

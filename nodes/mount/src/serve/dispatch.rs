@@ -156,8 +156,8 @@ impl FileSystem {
                 Ok(Answer::Count(pages.data.len()))
             }
             Write(piece) => {
-                Box::pin(files.write(&*files.get(piece.handle)?, &piece)).await?;
-                let (end, count) = (piece.bytes().end, piece.data.len());
+                let count = Box::pin(files.write(&*files.get(piece.handle)?, &piece)).await?;
+                let end = piece.offset + count as u64;
                 Ok(self.wrote((node, piece.is_cached), end, Some(count)).await)
             }
             Fallocate { handle, offset, length, mode } => {
