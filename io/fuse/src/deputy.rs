@@ -1,4 +1,4 @@
-//! A tiny process that shuts the [read gate](crate::ReadGate) and drops pages in time if this one stands still.
+//! A tiny process that shuts the [read gate](crate::ReadGate) and drops pages and ACLs in time if this one stands still.
 //!
 //! Mappings, `sendfile` and their like use cached pages and consult no timeout. So we keep a table, in memory
 //! that the **deputy** shares, of when the gate must be shut and each file's pages are due to go. While we
@@ -13,11 +13,12 @@ use rustix::process::{Signal, getppid};
 use rustix::thread::futex;
 use rustix::time::{ClockId, Timespec, clock_gettime};
 
+use crate::acls::Acls;
 use crate::drops::Drops;
 use crate::kernel::has_ended;
 use crate::read_gate::{self, Groups};
 use crate::side_process::{self, Alarm};
-use crate::{Kernel, NodeId, sys};
+use crate::{Kernel, NodeId, sys, wire};
 
 /// Signs of life must come more often than this.
 const SILENCE: Duration = Duration::from_millis(100);
@@ -40,6 +41,7 @@ pub(crate) struct Table {
     shut_at: &'static AtomicU64,
     /// For how many milliseconds the deputy may sleep, since nothing is planned. It is woken when that ends.
     rest: &'static AtomicU32,
+    pub acls: Acls,
 }
 
 impl Table {
@@ -52,7 +54,14 @@ impl Table {
             shut_at: &head[2],
             rest: &sys::shared_words(1)?[0],
             entries: rest.as_chunks().0,
+            acls: Acls::new()?,
         })
+    }
+
+    fn end_rest(self) {
+        if self.rest.swap(0, SeqCst) > 0 {
+            _ = futex::wake(self.rest, futex::Flags::empty(), 1);
+        }
     }
 
     fn in_use(self) -> &'static [Entry] {
@@ -104,9 +113,7 @@ impl Deputy {
     /// In nanoseconds since the machine's start. From then on the deputy keeps shutting the gate.
     pub fn shut_gate_at(&self, time: Option<u64>) {
         self.table.shut_at.store(time.unwrap_or(NEVER), SeqCst);
-        if self.table.rest.swap(0, SeqCst) > 0 {
-            _ = futex::wake(self.table.rest, futex::Flags::empty(), 1);
-        }
+        self.table.end_rest();
     }
 
     /// It need look only so often, until the next [`Deputy::shut_gate_at`].
@@ -139,12 +146,30 @@ impl Deputy {
     }
 }
 
+/// The way to have the deputy drop ACLs.
+pub struct AclTimeouts {
+    pub(crate) table: Table,
+    pub(crate) root: NodeId,
+}
+
+impl AclTimeouts {
+    /// For before an ACL is answered. Returns whether the kernel will keep it no longer than `due`, which is in
+    /// nanoseconds since the machine's start.
+    pub fn set(&mut self, node: NodeId, due: u64) -> bool {
+        let is_set =
+            now() < due && self.table.acls.plan(wire::for_kernel(node, self.root), due, now);
+        self.table.end_rest();
+        is_set
+    }
+}
+
 /// The deputy's own work. Returns once the connection has ended.
 fn serve(table: Table, drops: &mut Drops, [connection, gate]: [BorrowedFd; 2]) {
     let alarm = Alarm::new();
     loop {
         let rest = table.rest.load(SeqCst);
-        let pause = LOOK_EVERY.max(Duration::from_millis(rest.into()));
+        let may_rest = if table.acls.is_empty() { rest } else { 0 };
+        let pause = LOOK_EVERY.max(Duration::from_millis(may_rest.into()));
         // Whoever stops the mount may stop its children too.
         alarm.set(pause + LOOK_EVERY);
         let pause = if drops.are_running() { BUSY_LOOK_EVERY } else { pause };
@@ -158,6 +183,7 @@ fn serve(table: Table, drops: &mut Drops, [connection, gate]: [BorrowedFd; 2]) {
         if table.shut_at.load(SeqCst) <= now {
             read_gate::shut(gate);
         }
+        table.acls.drop_due(connection, now);
         drops.look();
         if table.last_sign.load(SeqCst) + SILENCE.as_nanos() as u64 > now {
             drops.forget_parts();

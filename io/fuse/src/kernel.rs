@@ -20,6 +20,7 @@ pub const ALL_PAGES: Range<u64> = 0..u64::MAX;
 const INVAL_INODE: i32 = 2;
 const INVAL_ENTRY: i32 = 3;
 const STORE: i32 = 4;
+const NO_PAGES: u64 = -1i64 as u64;
 
 #[derive(Clone)]
 pub struct Kernel {
@@ -94,7 +95,6 @@ impl Kernel {
     pub fn notify_after(&self, notice: Notice, prelude: impl FnOnce() + Send + 'static) -> bool {
         const PRUNE: i32 = 9;
         const EXPIRE_ONLY: u32 = 1 << 0;
-        const NO_PAGES: u64 = -1i64 as u64;
 
         let (mut out, number) = (Record::new(), |node| for_kernel(node, self.root));
         let (code, out) = match notice {
@@ -141,7 +141,16 @@ impl Kernel {
 
     /// [`Notice::Pages`] for a regular file, for whoever may not allocate.
     pub(crate) fn notice_of_pages(file: NodeId, bytes: &Range<u64>) -> [u8; 40] {
-        let (mut notice, words) = ([0; 40], [file.0, bytes.start, bytes.end - bytes.start]);
+        Kernel::notice_of_inode([file.0, bytes.start, bytes.end - bytes.start])
+    }
+
+    /// The same for [`Notice::Attributes`], by the kernel's number of any node.
+    pub(crate) fn notice_of_attributes(number: u64) -> [u8; 40] {
+        Kernel::notice_of_inode([number, NO_PAGES, 0])
+    }
+
+    fn notice_of_inode(words: [u64; 3]) -> [u8; 40] {
+        let mut notice = [0; 40];
         notice[..16].copy_from_slice(&header(INVAL_INODE, 0, 24));
         notice[16..].copy_from_slice(words.map(u64::to_ne_bytes).as_flattened());
         notice

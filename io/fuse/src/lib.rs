@@ -9,6 +9,7 @@
 //! `journal/fuse.md` says why this is not a library off the shelf.
 
 mod abilities;
+mod acls;
 mod attach;
 mod deputy;
 mod drops;
@@ -42,7 +43,7 @@ mod write_backs;
 pub use abilities::{Abilities, LostPositions};
 pub use attach::{MountError, MountOptions, node_at, resolve_mountpoint, unmount};
 pub use baton_kernel_cache::NodeId;
-pub use deputy::{Deputy, Post};
+pub use deputy::{AclTimeouts, Deputy, Post};
 pub use hidden_root::ROOT_NAME;
 pub use identity::{Generation, Identity};
 pub use inode_probe::{InodeProbe, PROBED_BYTES, Visited};

@@ -21,9 +21,9 @@ use crate::ring_positions::find_lost_positions;
 use crate::sentinel::Sentinel;
 use crate::wire::{OWN_FILE, REAL_ROOT, from_kernel};
 use crate::{
-    Abilities, Caller, Deputy, Gates, HeldRead, InodeProbe, Kernel, LostPositions, NodeId,
-    Operation, Queue, ReadGate, Reply, Request, WriteBacks, check_requirements, hidden_root, sys,
-    watchdog,
+    Abilities, AclTimeouts, Caller, Deputy, Gates, HeldRead, InodeProbe, Kernel, LostPositions,
+    NodeId, Operation, Queue, ReadGate, Reply, Request, WriteBacks, check_requirements,
+    hidden_root, sys, watchdog,
 };
 
 /// There is work for two after this many requests without a pause, or with a read this long.
@@ -110,6 +110,11 @@ impl Session {
     /// The way to give the deputy its plans. Only one may be used.
     pub fn deputy(&self) -> Deputy {
         Deputy::of(self.table)
+    }
+
+    /// Only one may be used.
+    pub fn acl_timeouts(&self) -> AclTimeouts {
+        AclTimeouts { table: self.table, root: self.kernel.root }
     }
 
     /// Puts the [`ReadGate`] up, shut. No file may be open yet: a recent kernel decides at `open` whether its reads ask.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use baton_client::{Attr, Client, Error, Leased};
 use baton_fuse::{Caller, Errno, NodeId, SetAttr};
+use baton_kernel_cache::RequestContext;
 use baton_protocol::acl::{self, Acl};
 use baton_protocol::{AttrChange, Error as Refusal, Id, Inode, XattrMode};
 use bytes::Bytes;
@@ -187,11 +188,19 @@ impl Attrs {
         self.change(id, draft).await
     }
 
-    pub async fn get_xattr(&self, id: Id, name: &[u8]) -> Result<Bytes> {
-        let inode = self.client.getattr(id).await?.value;
+    pub async fn get_xattr(
+        &self,
+        context: &RequestContext,
+        caller: Caller,
+        name: &[u8],
+    ) -> Result<Bytes> {
+        let attr = self.client.getattr(context.id).await?;
+        if is_acl(name) {
+            Box::pin(self.caches.lease_acl(context, caller, attr.valid_for)).await;
+        }
         // No security module takes its labels from us. Told so, `ls -l` stops asking for each file's.
         let absence = if name == b"security.selinux" { Errno::OPNOTSUPP } else { Errno::NODATA };
-        Ok(acl::xattr(&inode, name).ok_or(absence)?.clone())
+        Ok(acl::xattr(&attr.value, name).ok_or(absence)?.clone())
     }
 
     pub async fn list_xattrs(&self, id: Id, caller: Caller) -> Result<Bytes> {

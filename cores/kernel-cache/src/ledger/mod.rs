@@ -4,6 +4,7 @@
 //! **promise** recorded here, ending before the lease does, so that a revocation knows what to take
 //! back and can skip the kernel altogether where nothing was promised.
 
+mod acls;
 mod gates;
 mod held;
 mod links;
@@ -93,6 +94,9 @@ struct Node {
     has_changed_hands: bool,
     /// Or of any other mode or ACL.
     has_changed_modes: bool,
+    /// How often `ownership` has changed, and how many of those changes the kernel is known to have taken in.
+    modes_told: u32,
+    modes_seen: u32,
     is_unleased: bool,
     /// Changes of our own during which the kernel must keep asking for the attributes.
     attrs_withheld: u32,
@@ -398,7 +402,8 @@ impl Ledger {
         let acl = acl::xattr(inode, acl::ACCESS);
         known.has_changed_hands |= !known.has_the_owner_of(inode);
         known.has_changed_modes |= !known.has_the_mode_of(inode);
-        known.ownership = (inode.mode, inode.uid, inode.gid);
+        let before = std::mem::replace(&mut known.ownership, (inode.mode, inode.uid, inode.gid));
+        known.modes_told = known.modes_told.wrapping_add((before != known.ownership).into());
         known.is_unleased = valid_for.is_zero();
         if getattr {
             known.acl = acl.cloned();

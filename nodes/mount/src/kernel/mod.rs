@@ -16,7 +16,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use baton_client::Client;
-use baton_fuse::{Errno, InodeProbe, Kernel, NodeId, Notice, Session, WriteBacks};
+use baton_fuse::{AclTimeouts, Errno, InodeProbe, Kernel, NodeId, Notice, Session, WriteBacks};
 use baton_kernel_cache::duties;
 use baton_kernel_cache::{Ledger, MARGIN, Recall};
 use baton_net::activity::Activity;
@@ -56,6 +56,7 @@ pub struct Caches {
     pub inode_probe: InodeProbe,
     write_backs: Option<Arc<WriteBacks>>,
     ledger: Mutex<Ledger>,
+    acl_timeouts: Mutex<AclTimeouts>,
     /// Notified whenever a chore has got further.
     woken: Notify,
     pub trial: Trial,
@@ -76,6 +77,7 @@ impl Caches {
             inode_probe: session.inode_probe.clone(),
             write_backs: session.write_backs.clone(),
             ledger: Mutex::new(Ledger::rooted_at(root)),
+            acl_timeouts: Mutex::new(session.acl_timeouts()),
             woken: Notify::new(),
             trial: Trial::default(),
             root_is_shown: OnceCell::new(),

@@ -2,12 +2,15 @@
 //! ask until we see that it has listened.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use baton_fuse::{Caller, Errno, NodeId, apart};
+use baton_kernel_cache::RequestContext;
 use baton_protocol::Inode;
 use rustix::fs::Statx;
+use tokio::time::timeout;
 
-use super::Caches;
+use super::{Caches, UNKNOWN_HOLDER_PATIENCE};
 use crate::convert::Result;
 use crate::threads::Pool;
 
@@ -30,6 +33,43 @@ impl Caches {
             self.root_is_shown.get_or_try_init(|| self.have_it_ask(NodeId::ROOT, None)).await?;
         }
         Ok(())
+    }
+
+    /// For before an ACL, or the lack of one, is answered. The kernel keeps that within its lease, or not at all.
+    pub async fn lease_acl(
+        self: &Arc<Self>,
+        context: &RequestContext,
+        caller: Caller,
+        valid_for: Duration,
+    ) {
+        let (node, due) = (context.node, self.ledger().acl_due(context, valid_for));
+        if self.acl_timeouts.lock().set(node, due.0) {
+            return;
+        }
+        if caller.is_the_mount() || !self.forget_attrs_behind_mode(node).await {
+            self.forget_attrs(node);
+        }
+    }
+
+    /// Sends a notice that overtakes no new mode. Returns false, and sends none, if the kernel cannot be made to ask.
+    async fn forget_attrs_behind_mode(self: &Arc<Self>, node: NodeId) -> bool {
+        for _ in 0..ATTEMPTS {
+            let unseen = {
+                let ledger = self.ledger();
+                let Some(unseen) = ledger.unseen_mode(node) else {
+                    self.forget_attrs(node);
+                    return true;
+                };
+                unseen
+            };
+            // The caller may hold the inode's lock.
+            let Ok(Ok(())) = timeout(UNKNOWN_HOLDER_PATIENCE, self.have_it_ask(node, None)).await
+            else {
+                break;
+            };
+            self.ledger().mode_is_seen(node, unseen);
+        }
+        false
     }
 
     /// Ends once the kernel has this owner, or the mode and the owner of our last answer.

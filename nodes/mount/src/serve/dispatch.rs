@@ -123,7 +123,7 @@ impl FileSystem {
             ReadLink => Ok(Answer::Pieces(vec![client.getattr(id).await?.value.target.clone()])),
             GetXattr { name, size } => {
                 client.check_access(id, Need::Read).await?;
-                Ok(Answer::Xattr(attrs.get_xattr(id, &name).await?, size))
+                Ok(Answer::Xattr(attrs.get_xattr(&context, caller, &name).await?, size))
             }
             ListXattr { size } => Ok(Answer::Xattr(attrs.list_xattrs(id, caller).await?, size)),
             SetXattr { name, value, flags, drop_setgid } => done(
