@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use baton_protocol::message::{Cap, Request, ToShard};
 use baton_protocol::permission::Permit;
-use baton_protocol::{Id, Op, Seq, ShardId, Tick, Watermark};
+use baton_protocol::{Id, Op, Region, Seq, ShardId, Tick, Watermark};
 
 use crate::error::StoreRefusal;
 use crate::lane::{Lane, Size};
@@ -50,6 +50,8 @@ pub(crate) struct Pending {
     pub first_sent: Option<Tick>,
     /// Whether the grants in its reply may be taken.
     pub trusted: bool,
+    /// The shards from which a file that it names has moved meanwhile. That news can overtake their replies.
+    pub exporters: BTreeSet<ShardId>,
     /// Why its caller no longer wants it.
     pub withdrawn: Option<StoreRefusal>,
     /// Its caller has been given an error, and will not hear whether the change was made.
@@ -141,6 +143,7 @@ impl Requests {
             told,
             first_sent: None,
             trusted: true,
+            exporters: BTreeSet::new(),
             withdrawn: None,
             is_abandoned: false,
             is_orphaned: false,
@@ -197,6 +200,17 @@ impl Requests {
     pub fn distrust_sent(&mut self, trusted: Option<LinkId>) {
         for pending in self.pending.values_mut().filter(|pending| pending.first_sent.is_some()) {
             pending.trusted &= trusted.is_some_and(|link| pending.went_only_by(link));
+        }
+    }
+
+    pub fn moved(&mut self, region: &Region, from: ShardId, to: ShardId) {
+        self.map.moved(region, to);
+        for pending in self.pending.values_mut().filter(|pending| pending.first_sent.is_some()) {
+            let has_left = match &pending.op {
+                Op::RenewHolds { holds, .. } => holds.iter().any(|(id, _)| region.contains(id)),
+                op => region.contains(&op.target()),
+            };
+            pending.exporters.extend(has_left.then_some(from));
         }
     }
 

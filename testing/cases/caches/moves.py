@@ -31,7 +31,7 @@ def late_give_back_leaves_a_cache_stale_for_ever(c):
             return f"after A had synced new bytes in f and a file g, B showed {seen}"
 
 
-@case(bug="W402", fails="sometimes")
+@case(bug="W402")
 def wrong_hint_lets_a_cut_off_mount_serve_old_bytes(c):
     """B has a file of server 1 open, comes to believe that it is on server 2, and loses server 1 for 4 s."""
     def cut():

@@ -36,7 +36,7 @@ def gate_of_a_cut_off_mount_stays_open_beside_a_waiting_read(c):
     return beside_a_waiting_read(c, cut_off, writes_once_more=True)
 
 
-@case(bug="W405", fails="always")
+@case(bug="W405")
 def writer_that_was_silent_never_hears_of_a_new_reader(c):
     """B opens a log while its writer's mount is paused. All else happens after the pause."""
     writer, readers = os.open(c.a + "/log", os.O_WRONLY | os.O_CREAT | os.O_APPEND), []

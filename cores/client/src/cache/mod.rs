@@ -27,7 +27,7 @@ use crate::{Config, DirPage, Leased, LinkId, Stale};
 const MOVES_REMEMBERED: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Sponsor {
+pub(crate) enum Sponsor {
     Link(LinkId),
     /// No renewal extends `until`, and only the importer of `by` can take it further.
     InTransit {

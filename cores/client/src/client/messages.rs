@@ -7,6 +7,7 @@ use baton_protocol::{Error as Refusal, Op, Outcome, Tick};
 use super::Core;
 use crate::answer::Learned;
 use crate::error::StoreRefusal;
+use crate::files::Files;
 use crate::links::Heard;
 use crate::requests::{Pending, Purpose};
 use crate::session::Session;
@@ -95,7 +96,8 @@ impl Core {
             ToClient::AckRequest { bytes } => turn.send(link, ToShard::Ack { bytes }),
             ToClient::Moved { .. } if is_off(Defence::MovedCapsTheLease) => {}
             ToClient::Moved { id, region, to } => {
-                requests.map.moved(&region, to);
+                requests.moved(&region, link.shard, to);
+                self.files.moved(link, links.lease_until(link), id, &region);
                 cache.moved(link, links.lease_until(link), id, &region);
                 links.follow_move(turn, link.shard, to);
                 if is_off(Defence::OnlyTheImporterAdopts)
@@ -107,6 +109,7 @@ impl Core {
             ToClient::Owns { region } => requests.map.moved(&region, link.shard),
             ToClient::Adopted { id, region } => {
                 requests.map.moved(&region, link.shard);
+                self.files.adopted(link, id, &region);
                 if !cache.adopted(link, id, &region) && !is_off(Defence::LateGrantsAreRefused) {
                     requests.distrust_sent(None);
                 }
@@ -127,6 +130,11 @@ impl Core {
             self.files.flush_refused(session, flush.id, asked, *refusal);
         }
 
+        let confirmed = reply
+            .outcome
+            .as_ref()
+            .ok()
+            .map(|it| Files::confirmed_by(link, (reply.seq, &pending), it));
         let answer = reply.outcome.map(|outcome| Answer { outcome, offset: 0, facts });
         let is_void = reply.seq < session.turn.write_lease.void_below();
         let answer = answer.map_err(|refusal| error_for(refusal, &pending, is_void));
@@ -151,6 +159,7 @@ impl Core {
                 self.files.refreshed(session, id, &pending.op, answer);
             }
         }
+        confirmed.into_iter().flatten().for_each(|hold| self.files.sponsor(link, hold));
         for cap in pending.handled {
             if let Cap::Times(dir) = cap {
                 session.changed.note(session.turn.now, dir);

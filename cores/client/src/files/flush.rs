@@ -94,6 +94,7 @@ impl File {
     }
 
     pub fn try_write(&mut self, session: &mut Session, room: usize) -> Progress {
+        self.presume_watchers_after_silence(session);
         let Job::Write(ticket, write, mtime) = &self.jobs[0] else { unreachable!("not a write") };
         let is_awaited = self.is_write_back_awaited();
         // A write-back needs nothing of the inode, but only the lease that keeps us from being silent.

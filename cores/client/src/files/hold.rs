@@ -2,12 +2,14 @@
 
 use baton_protocol::{
     Error as Refusal, FILE_SIZE_MAX, Grant, Id, Op, Outcome, Release, Tick, Token, WINDOW,
+    shorten_for_drift,
 };
 
 use super::file::{Change, File, Job};
 use super::kept::Step;
 use super::locks::Locks;
 use super::{Answered, Tenure};
+use crate::cache::Sponsor;
 use crate::requests::Purpose;
 use crate::session::Session;
 use crate::{Error, Stale};
@@ -24,6 +26,9 @@ pub(super) struct Hold {
     pub renewed: Tick,
     /// The same, if that has been answered. The hold lasts at least a write lease from then.
     pub confirmed: Tick,
+    pub sponsor: Option<Sponsor>,
+    /// Until then we hear of every reader who comes, as far as we have last looked.
+    pub audible_until: Tick,
     pub last_write: Tick,
     /// Another writer wants the buffer, or we have stopped using it.
     pub recalled: bool,
@@ -129,6 +134,8 @@ impl File {
             grant,
             renewed: asked,
             confirmed: asked,
+            sponsor: None,
+            audible_until: asked + shorten_for_drift(leases.read),
             last_write: now,
             recalled: false,
             ask_buffer_at: now + leases.read,
@@ -251,6 +258,7 @@ impl File {
         }
         self.give_up_on_lapsed_loan(session);
         self.renew_if_due(session);
+        self.presume_watchers_after_silence(session);
         self.check_cover(session);
         if self.handles > 0 {
             self.guard_open_file(session);

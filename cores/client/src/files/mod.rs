@@ -14,6 +14,7 @@ mod locks;
 mod openings;
 mod orphans;
 mod shown;
+mod sponsors;
 mod stranded;
 mod timers;
 mod watch;

@@ -89,6 +89,18 @@ impl File {
             && (asked <= spent || *asked + shorten_for_drift(lease) <= session.turn.now)
     }
 
+    /// A reader passes a silent writer without a word. So after any gap in our lease the file counts as
+    /// watched, until the answer to a later flush says that it is not.
+    pub fn presume_watchers_after_silence(&mut self, session: &Session) {
+        let (now, until) = (session.turn.now, self.heard_until(session));
+        let may_be_passed = self.has_buffer();
+        let Some(hold) = self.hold.as_mut().filter(|_| may_be_passed) else { return };
+        if hold.audible_until <= now {
+            (self.watchers, self.warning.spent) = (Watchers::Announced, now);
+        }
+        hold.audible_until = hold.audible_until.max(until);
+    }
+
     fn is_watching(&self, session: &Session) -> bool {
         self.handles > 0 && !self.id.is_directory() && session.config.has_upper_cache
     }
@@ -196,7 +208,10 @@ impl File {
         }
         let (now, was_until) = (session.turn.now, self.watch.covered_until);
         let until = match self.keeps_its_hold() {
-            true => session.stay_in_touch_with_owner(self.id),
+            true => {
+                self.stay_in_touch_with_sponsor(session);
+                self.heard_until(session)
+            }
             false => self.cover_without_a_hold(session),
         };
         if was_until <= now && now < until {
