@@ -19,3 +19,4 @@ Two more ways to pin that mark follow from the same reasoning. Neither has been 
 
 ## Tests
 The cases `gate_of_a_frozen_mount_stays_open_beside_a_waiting_read` and `gate_of_a_cut_off_mount_stays_open_beside_a_waiting_read`.
+The second at first let nobody dial a server during the cut. On an overloaded machine a shard was taken over meanwhile, the healthy writer could not reach its successor, and the case never ended. Now only the mount that is cut off cannot dial.

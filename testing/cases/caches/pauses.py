@@ -4,14 +4,14 @@ from harness import background, case, error_of, libc, put
 from helpers.constants import PAGE
 from helpers.files import by_sendfile
 from helpers.links import cut_off, frozen
-from helpers.shards import mount
+from helpers.shards import extra_mount
 from helpers.stores import within
 
 
 def beside_a_waiting_read(c, fault, writes_once_more):
     """The order in which Linux asks the two gates is settled by chance when a mount starts, so ten are tried."""
-    for m in range(1, 11):
-        a, b = f"{c.a}/{m}", f"{mount(c, m)}/{m}"
+    for m in range(2, 12):
+        a, b = f"{c.a}/{m}", extra_mount(c, m, group=4200 + m) + f"/{m}"
         os.mkdir(a), put(a + "/log", b"."), put(a + "/frame", b"")
         logger, tail, frame = os.open(a + "/log", os.O_WRONLY | os.O_APPEND), os.open(b + "/log", os.O_RDONLY), os.open(b + "/frame", os.O_RDONLY)
         for _ in range(5):  # As `tail -f` does.
@@ -26,12 +26,12 @@ def beside_a_waiting_read(c, fault, writes_once_more):
                 return f"sendfile on mount {m} found a file empty that had been synced with 6 bytes"
 
 
-@case("--mounts", "11", bug="W403")
+@case(bug="W403")
 def gate_of_a_frozen_mount_stays_open_beside_a_waiting_read(c):
     return beside_a_waiting_read(c, frozen, writes_once_more=False)
 
 
-@case("--mounts", "11", bug="W403")
+@case(bug="W403")
 def gate_of_a_cut_off_mount_stays_open_beside_a_waiting_read(c):
     return beside_a_waiting_read(c, cut_off, writes_once_more=True)
 

@@ -1,5 +1,5 @@
 """Faults of one mount, or of its links, for the time of a `with`. Each case has a network of its own."""
-import contextlib, itertools, signal, subprocess
+import contextlib, itertools, os, signal, subprocess
 from helpers.processes import is_stopped, wait_until
 from helpers.shards import address
 
@@ -11,9 +11,9 @@ def port(c, server):
 
 
 @contextlib.contextmanager
-def dropping(*matches):
+def dropping(*matches, hook="input"):
     table, rules = f"inet links{next(tables)}", "".join(f"{it} drop\n" for it in matches)
-    subprocess.check_call(["nft", f"table {table} {{\nchain c {{\ntype filter hook input priority 0;\n{rules}}}\n}}"])
+    subprocess.check_call(["nft", f"table {table} {{\nchain c {{\ntype filter hook {hook} priority 0;\n{rules}}}\n}}"])
     try:
         yield
     finally:
@@ -31,9 +31,10 @@ def packets_lost(c, mount, server, both_ways=True):
 
 @contextlib.contextmanager
 def cut_off(c, mount):
-    """It loses all its packets, and nobody can dial a server meanwhile."""
+    """It loses all its packets. It must run in a group of its own, so that everybody else can still dial."""
+    assert (group := os.stat(f"/proc/{c.pid(mount)}").st_gid)
     with contextlib.ExitStack() as stack:
-        stack.enter_context(dropping(*(f"tcp dport {port(c, n)} tcp flags == syn" for n in range(3))))
+        stack.enter_context(dropping(f"meta skgid {group} tcp flags == syn", hook="output"))
         for n in range(3):
             stack.enter_context(packets_lost(c, mount, n))
         yield
