@@ -288,7 +288,7 @@ fn do_chores(cluster: &Cluster, calm: &AtomicBool, mut rng: Rng) {
             let problems = said["problems"].as_array().map_or(&[][..], Vec::as_slice);
             match problems.iter().find(|problem| problem["fault"] != "unreadable") {
                 Some(problem) => cluster.damage(&anyhow!("fsck found, under load: {problem}")),
-                None if problems.is_empty() => done("fsck"),
+                None if said["sound"] == true => done("fsck"),
                 None => done("fsck that could not read something"),
             }
         }
