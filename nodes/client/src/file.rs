@@ -156,10 +156,15 @@ impl File {
         Ok(done.await?.offset)
     }
 
-    /// `ftruncate`, `fchmod` and the like. See [`Client::setattr`].
+    /// `ftruncate`, `fchmod` and the like. Only a handle that may write can change the size.
+    /// See [`Client::setattr`].
     pub async fn setattr(&self, change: AttrChange) -> Result<Option<Leased<Attr>>> {
         let call = async {
+            let may_write = self.client.driver().with(|core| core.may_write(self.handle));
             self.check_generation()?;
+            if change.size.is_some() && !may_write {
+                return Err(Error::BadHandle);
+            }
             self.client.setattr(self.id, change).await
         };
         self.client.as_one_call(call).await

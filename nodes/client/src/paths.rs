@@ -1,12 +1,14 @@
 //! The same calls by path, for programs. A path starts at the file system's root, with or without
-//! a leading `/`, and symlinks are followed as POSIX would.
+//! a leading `/`, and symlinks are followed as POSIX would. One that ends in `/` names a directory.
 
 use std::collections::VecDeque;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use baton_protocol::{AttrChange, Entry, Error as Refusal, Id, Kind, Name, NameHash, NewInode};
+use baton_protocol::{
+    AttrChange, Entry, Error as Refusal, Id, Kind, Name, NameHash, NewInode, acl,
+};
 use bytes::Bytes;
 
 use crate::{Access, Attr, Client, Error, File, RenameMode, Result};
@@ -25,6 +27,8 @@ enum Place {
         dir: Id,
         name: Name,
         entry: Option<Entry>,
+        /// A slash follows the name, so only a directory may have it.
+        has_slash: bool,
     },
     /// By way of `/`, `.` or `..`, none of which can be created or removed.
     Unnamed(Entry),
@@ -48,12 +52,16 @@ fn bytes_of(path: &Path) -> Bytes {
     Bytes::copy_from_slice(path.as_os_str().as_bytes())
 }
 
+fn ends_in_slash(path: &Path) -> bool {
+    path.as_os_str().as_bytes().ends_with(b"/")
+}
+
 impl Paths {
     pub(crate) fn new(client: Client) -> Paths {
         Paths { client, umask: 0o022 }
     }
 
-    /// The permissions that new files and directories lack. It is `0o022` at first.
+    /// The permissions that new files and directories lack, unless a default ACL applies. It is `0o022` at first.
     pub fn with_umask(self, umask: u16) -> Paths {
         Paths { umask, ..self }
     }
@@ -65,6 +73,7 @@ impl Paths {
     async fn walk(&self, path: &Path, last: Last) -> Result<Place> {
         let mut left: VecDeque<Bytes> = steps(bytes_of(path)).collect();
         let (mut trail, mut symlinks) = (Vec::<Entry>::new(), 0);
+        let mut has_slash = ends_in_slash(path);
         while let Some(step) = left.pop_front() {
             match &step[..] {
                 b"." => continue,
@@ -88,12 +97,18 @@ impl Paths {
                         return Err(Error::TooManyLinks);
                     }
                     let target = self.client.peek(link.id).await?.value.target.clone();
-                    if target.starts_with(b"/") {
+                    if target.is_empty() {
+                        return Err(Refusal::NotFound.into());
+                    } else if target.starts_with(b"/") {
                         trail.clear();
                     }
+                    has_slash |= left.is_empty() && target.ends_with(b"/");
                     steps(target).rev().for_each(|step| left.push_front(step));
                 }
-                _ if left.is_empty() => return Ok(Place::Named { dir, name, entry }),
+                Some(entry) if has_slash && entry.kind != Kind::Directory => {
+                    return Err(Refusal::NotDirectory.into());
+                }
+                _ if left.is_empty() => return Ok(Place::Named { dir, name, entry, has_slash }),
                 Some(entry @ Entry { kind: Kind::Directory, .. }) => trail.push(entry),
                 Some(_) => return Err(Refusal::NotDirectory.into()),
                 None => return Err(Refusal::NotFound.into()),
@@ -103,6 +118,7 @@ impl Paths {
     }
 
     async fn find(&self, path: &Path, last: Last) -> Result<Entry> {
+        let last = if ends_in_slash(path) { Last::Follow } else { last };
         match self.walk(path, last).await? {
             Place::Named { entry, .. } => Ok(entry.ok_or(Refusal::NotFound)?),
             Place::Unnamed(entry) => Ok(entry),
@@ -116,12 +132,47 @@ impl Paths {
         }
     }
 
+    /// Where a link, hard or symbolic, is to be made.
+    async fn place_for_link(&self, path: &Path) -> Result<(Id, Name)> {
+        let (dir, name) = self.parent(path, Refusal::Exists).await?;
+        if !ends_in_slash(path) {
+            return Ok((dir, name));
+        }
+        let entry = self.client.lookup(dir, &name).await?.value;
+        Err(entry.map_or(Refusal::NotFound, |_| Refusal::Exists).into())
+    }
+
+    async fn check_is_directory(&self, dir: Id, name: &Name) -> Result<()> {
+        match self.client.lookup(dir, name).await?.value.ok_or(Refusal::NotFound)?.kind {
+            Kind::Directory => Ok(()),
+            _ => Err(Refusal::NotDirectory.into()),
+        }
+    }
+
+    /// Gives `make` the new inode with what it inherits, and again if the directory's rules have changed meanwhile.
+    async fn inheriting<T, F: Future<Output = Result<T>>>(
+        &self,
+        dir: Id,
+        new: NewInode,
+        make: impl Fn(NewInode) -> F,
+    ) -> Result<T> {
+        loop {
+            let parent = self.client.getattr(dir).await?.value;
+            let new = NewInode { rules: Some(parent.rules()), ..new.clone() };
+            match make(acl::inherit(new, self.umask, &parent)).await {
+                Err(Error::Refused(Refusal::Raced)) => {}
+                made => return made,
+            }
+        }
+    }
+
+    async fn make_file(&self, dir: Id, name: &Name) -> Result<File> {
+        let make = |new| self.client.create_open(dir, name, new);
+        Ok(self.inheriting(dir, self.new_inode(Kind::File), make).await?.1)
+    }
+
     fn new_inode(&self, kind: Kind) -> NewInode {
-        let mode = match kind {
-            Kind::Symlink => 0o777,
-            Kind::Directory => 0o777 & !self.umask,
-            _ => 0o666 & !self.umask,
-        };
+        let mode = if kind == Kind::File { 0o666 } else { 0o777 };
         let options = &self.client.driver().options;
         NewInode { kind, mode, uid: options.uid, gid: options.gid, ..NewInode::default() }
     }
@@ -178,7 +229,10 @@ impl Paths {
     pub async fn create_new(&self, path: impl AsRef<Path>) -> Result<File> {
         let call = async {
             let (dir, name) = self.parent(path.as_ref(), Refusal::Exists).await?;
-            Ok(self.client.create_open(dir, &name, self.new_inode(Kind::File)).await?.1)
+            if ends_in_slash(path.as_ref()) {
+                return Err(Refusal::IsDirectory.into());
+            }
+            self.make_file(dir, &name).await
         };
         self.client.as_one_call(call).await
     }
@@ -204,17 +258,21 @@ impl Paths {
     /// Unless the cache says that the file exists, it is quicker to try creating it than to ask.
     async fn open_or_make(&self, path: &Path) -> Result<(File, bool)> {
         let (dir, name) = self.parent(path, Refusal::IsDirectory).await?;
+        if ends_in_slash(path) {
+            return Err(Refusal::IsDirectory.into());
+        }
         let exists = self.client.cached_name(dir, &name).is_some_and(|it| it.value.is_some());
         let mut vacancy = (!exists).then_some((dir, name));
         loop {
             if let Some((dir, name)) = vacancy {
-                match self.client.create_open(dir, &name, self.new_inode(Kind::File)).await {
+                match self.make_file(dir, &name).await {
                     Err(Error::Refused(Refusal::Exists)) => {}
-                    created => return Ok((created?.1, true)),
+                    created => return Ok((created?, true)),
                 }
             }
             vacancy = match self.walk(path, Last::Follow).await? {
-                Place::Named { dir, name, entry: None } => Some((dir, name)),
+                Place::Named { has_slash: true, .. } => return Err(Refusal::IsDirectory.into()),
+                Place::Named { dir, name, entry: None, .. } => Some((dir, name)),
                 Place::Named { entry: Some(entry), .. } | Place::Unnamed(entry) => {
                     return Ok((self.open_entry(entry, Access::Write).await?, false));
                 }
@@ -234,8 +292,8 @@ impl Paths {
     pub async fn mkdir(&self, path: impl AsRef<Path>) -> Result<Entry> {
         let call = async {
             let (dir, name) = self.parent(path.as_ref(), Refusal::Exists).await?;
-            let new = self.new_inode(Kind::Directory);
-            Ok(self.client.create(dir, &name, new).await?.entry.value)
+            let make = |new| self.client.create(dir, &name, new);
+            Ok(self.inheriting(dir, self.new_inode(Kind::Directory), make).await?.entry.value)
         };
         self.client.as_one_call(call).await
     }
@@ -278,10 +336,13 @@ impl Paths {
 
     pub async fn symlink(&self, target: impl AsRef<Path>, path: impl AsRef<Path>) -> Result<()> {
         let call = async {
-            let (dir, name) = self.parent(path.as_ref(), Refusal::Exists).await?;
             let target = bytes_of(target.as_ref());
+            if target.is_empty() {
+                return Err(Refusal::NotFound.into());
+            }
+            let (dir, name) = self.place_for_link(path.as_ref()).await?;
             let new = NewInode { target, ..self.new_inode(Kind::Symlink) };
-            self.client.create(dir, &name, new).await.map(drop)
+            self.inheriting(dir, new, |new| self.client.create(dir, &name, new)).await.map(drop)
         };
         self.client.as_one_call(call).await
     }
@@ -301,7 +362,7 @@ impl Paths {
     ) -> Result<()> {
         let call = async {
             let entry = self.find(existing.as_ref(), Last::LookUp).await?;
-            let (dir, name) = self.parent(path.as_ref(), Refusal::Exists).await?;
+            let (dir, name) = self.place_for_link(path.as_ref()).await?;
             self.client.link(dir, &name, entry).await.map(drop)
         };
         self.client.as_one_call(call).await
@@ -318,8 +379,15 @@ impl Paths {
         mode: RenameMode,
     ) -> Result<()> {
         let call = async {
+            let [from_slash, to_slash] = [from.as_ref(), to.as_ref()].map(ends_in_slash);
             let (from_dir, from) = self.parent(from.as_ref(), Refusal::Invalid).await?;
             let (to_dir, to) = self.parent(to.as_ref(), Refusal::Invalid).await?;
+            if from_slash || to_slash && mode != RenameMode::Exchange {
+                self.check_is_directory(from_dir, &from).await?;
+            }
+            if to_slash && mode == RenameMode::Exchange {
+                self.check_is_directory(to_dir, &to).await?;
+            }
             self.client.rename(from_dir, &from, to_dir, &to, mode).await
         };
         self.client.as_one_call(call).await
@@ -328,6 +396,10 @@ impl Paths {
     pub async fn unlink(&self, path: impl AsRef<Path>) -> Result<()> {
         let call = async {
             let (dir, name) = self.parent(path.as_ref(), Refusal::IsDirectory).await?;
+            if ends_in_slash(path.as_ref()) {
+                self.check_is_directory(dir, &name).await?;
+                return Err(Refusal::IsDirectory.into());
+            }
             self.client.unlink(dir, &name).await
         };
         self.client.as_one_call(call).await
@@ -344,7 +416,8 @@ impl Paths {
     /// `rm -r`.
     pub async fn remove_all(&self, path: impl AsRef<Path>) -> Result<()> {
         let call = async {
-            let Place::Named { dir, name, entry } = self.walk(path.as_ref(), Last::LookUp).await?
+            let Place::Named { dir, name, entry, .. } =
+                self.walk(path.as_ref(), Last::LookUp).await?
             else {
                 return Err(Refusal::Invalid.into());
             };

@@ -19,6 +19,10 @@ impl Core {
         self.check_complete(id)
     }
 
+    pub fn may_write(&self, handle: Handle) -> bool {
+        self.files.is_writer(handle)
+    }
+
     /// Fails if the file lacks a write that has been lost.
     pub fn check_complete(&self, id: Id) -> Result<(), Error> {
         self.session.losses.check(id)
