@@ -18,6 +18,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [Old nodes](old-nodes.md) | Telling what came before an expiry, and who has been killed, without watching threads |
 | [Lost writes](lost-writes.md) | Which calls report a loss, and for how long |
 | [Doubt and success](doubt-and-success.md) | Where a timer, a dropped error or silence passed for proof |
+| [The last check of each promise](last-check-of-each-promise.md) | Which promises a record under faults has covered, and which it has not |
 | [Placing writes](placing-writes.md) | Why a ring's racing write once returned its count, and what may authorise an overwrite |
 | [Kept writes](kept-writes.md) | Why a full store drops nothing, how truncates and removals overtake what is kept, and how a loss ends |
 | [Reading while the log is refused](stored-reads.md) | Why a shard looks back past its unstored edits, who serves a subtree whose move has stopped, and why a refusal is paid for once |
