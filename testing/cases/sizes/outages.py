@@ -149,9 +149,9 @@ def cut_off_mount_with_many_open_files_misses_a_synced_append(c):
         return f"sendfile missed {sum(missed)} of {len(missed)} synced appends, on a mount with {len(names)} files open"
 
 
-@case(bug="W3")
+@case(*IN_MEMORY, small="1G", bug="W3")
 def open_file_without_a_hold_misses_a_synced_append(c):
-    """The servers have little memory only so that the limit on holds is near."""
+    """The servers have little memory only so that the limit on holds is near. Reaching it takes 24,000 commits in a row, so the store is in memory."""
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     os.environ["BATON_MEMORY"] = "384MiB"
     assert c.baton("down", c.dir) == 0 and c.baton("up", c.dir, "--cache", "16MiB") == 0
