@@ -1,5 +1,5 @@
 """However an import is interrupted, repeated or raced, each name has a whole file, and nobody's work is lost."""
-import json, os, shutil, signal
+import glob, json, os, shutil, signal, time
 from harness import case, get, put, run
 from helpers.commands import begin, beside, command, content, end_of, must, stop_once
 
@@ -131,3 +131,84 @@ def source_has_more_attributes_than_a_create_can(c):
     status, words = command(c, "import", c.a + "/source", "/show")
     if status or [len(os.listxattr(f"{c.b}/show/{it}")) for it in ("shot", "frame")] != [1030] * 2:
         return words
+
+
+@case("--servers", "1", bug="L475")
+def directory_is_moved_away_while_its_files_are_replaced(c):
+    os.mkdir((source := beside(c, "source")) + "/current")
+    fill = lambda word: [put(f"{source}/current/{n}", word) for n in range(800)]
+    old = lambda top: sum(get(f"{c.b}{top}/{n}") == b"old" for n in range(800))
+    fill(b"old"), must(c, "import", source, "/show"), fill(b"newer")
+    running = begin(c, "import", source, "/show", "--replace", "--jobs", "1")
+    stop_once(running, lambda: old("/show/current") < 800)
+    os.rename(c.b + "/show/current", c.b + "/archive")
+    assert (before := old("/archive")) > 2
+    running.send_signal(signal.SIGCONT)
+    status, _ = end_of(running)
+    # Its one job may have had a rename under way.
+    if old("/archive") < before - 1 or status == 0:
+        return f"{before} old files were moved out of the tree, {old('/archive')} are left, and the import ended with {status}"
+
+
+@case("--servers", "1", bug="W471")
+def two_imports_meet_different_names_of_a_file(c):
+    source = beside(c, "source")
+    os.mkdir(source + "/a"), os.mkdir(source + "/b"), os.mkdir(c.a + "/show")
+    for n in range(500):
+        put(f"{source}/a/{n}", os.urandom(20000)), os.link(f"{source}/a/{n}", f"{source}/b/{n}")
+    for running in [begin(c, "import", source, "/show", "--exclude", it) for it in "ab"]:
+        end_of(running)
+    status, _ = command(c, "import", source, "/show")
+    if (split := sum(os.stat(f"{c.b}/show/a/{n}").st_nlink != 2 for n in range(500))) or status:
+        return f"{split} hard links are separate files, and a further import ended with {status}"
+    return difference(source, c.b + "/show")
+
+
+def kill_among_many_files(c, source):
+    running = begin(c, "import", source, "/show")
+    while running.poll() is None and len(glob.glob(c.b + "/show/*")) < 200:
+        time.sleep(0.01)
+    kill(running)
+
+
+@case(*SHORT_LEASE, bug="P472")
+def import_is_killed_before_a_rename_and_its_source_changes(c):
+    source = beside(c, "source")
+    fill = lambda size: [put(f"{source}/{n}", os.urandom(size)) for n in range(900)]
+    fill(20000), os.mkdir(c.a + "/show")
+    kill_among_many_files(c, source)
+    fill(20001), must(c, "import", source, "/show", "--replace")
+    return difference(source, c.b + "/show")
+
+
+def replacement_under_a_quota(c, files, size):
+    source = beside(c, "source")
+    fill = lambda: [put(f"{source}/{n}", os.urandom(size)) for n in range(files)]
+    must(c, "volume", "create", "/show", "--quota", "100MiB")
+    fill(), must(c, "import", source, "/show"), fill()
+    return source, command(c, "import", source, "/show", "--replace")
+
+
+@case("--servers", "1", bug="P476")
+def replacements_fit_a_quota_only_in_turn(c):
+    source, (status, words) = replacement_under_a_quota(c, 20, 4 * MIB)
+    return words if status else difference(source, c.b + "/show")
+
+
+@case("--servers", "1", bug="P476")
+def replacement_that_cannot_fit_keeps_the_volume_full(c):
+    _, (status, words) = replacement_under_a_quota(c, 1, 80 * MIB)
+    if status == 0 or os.listdir(c.b + "/show") != ["0"]:
+        return f"the import ended with {status}, and left {os.listdir(c.b + '/show')}: {words}"
+
+
+@case(*SHORT_LEASE, bug="P473", fails="sometimes")
+def verified_files_of_a_killed_import_stay_doubtful(c):
+    source = beside(c, "source")
+    for n in range(900):
+        put(f"{source}/{n}", os.urandom(20000))
+    kill_among_many_files(c, source)
+    time.sleep(9)
+    must(c, "import", source, "/show", "--checksum")
+    if doubtful := begin(c, "losses", c.a).communicate()[0].count("\ndoubtful"):
+        return f"{doubtful} verified files are doubtful"

@@ -1,5 +1,5 @@
 """A command acts on the very object that its path leads to, or refuses."""
-import json, os, signal
+import json, os, signal, time
 from harness import BATON, case, get, put, run
 from helpers.commands import begin, beside, command, content, end_of, must, stop_once
 from helpers.stores import mount, servers
@@ -104,3 +104,23 @@ def directory_is_moved_away_while_rm_is_in_it(c):
     # Its one job may have had a removal under way.
     if left("") < before - 1 or status == 0:
         return f"{before} files were moved out of the tree, and {left('')} are left: {words}"
+
+
+def removal_after_a_move(c, mount, new_name, removed):
+    save(c.b + "/current/cache/frame"), os.mkdir(c.b + "/trash")
+    assert run("mount", *mount, c.a + "/current/cache") == 0
+    # A mount whose lease has lapsed is told of no rename.
+    time.sleep(8)
+    os.rename(c.b + "/current", c.b + new_name), os.mkdir(c.b + "/current")
+    status, _ = command(c, "rm", c.a + removed)
+    return lost(c.b + new_name + "/cache/frame") or (None if status else "rm succeeded")
+
+
+@case("--servers", "1", bug="L470")
+def local_disk_is_in_a_renamed_tree(c):
+    return removal_after_a_move(c, ["-t", "tmpfs", "none"], "/v1", "/v1")
+
+
+@case("--servers", "1", bug="L470")
+def read_only_bind_mount_is_moved_into_the_tree(c):
+    return removal_after_a_move(c, ["-o", "bind,ro", c.a + "/current/cache"], "/trash/v1", "/trash")

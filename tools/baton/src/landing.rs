@@ -3,10 +3,11 @@
 //! An operator asks about a file because its mount is stuck. So once the rest of the path can only mean to Linux
 //! what it means to the servers, it is left to them, and the mount gets no request.
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::os::unix::ffi::OsStringExt;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_fuse::Identity;
@@ -16,6 +17,7 @@ use rustix::io::Errno;
 use crate::mounts::{Mount, Table};
 
 pub const SYMLINKS_MAX: usize = 40;
+const SEARCH_PATIENCE: Duration = Duration::from_secs(20);
 const FUSE_SUPER_MAGIC: fs::FsWord = 0x6573_5546;
 
 /// The last thing on a path that Linux has been asked for, and the names that follow it.
@@ -28,8 +30,8 @@ pub struct Landing {
     pub names: Vec<OsString>,
     /// The path's last name is a symbolic link outside the mounts.
     pub is_behind_a_link: bool,
-    /// The mounts that hide something below the whole path.
-    pub covers: Vec<PathBuf>,
+    /// The mounts that lay in this one before Linux was asked for the path.
+    inner: Vec<Mount>,
     spot: Spot,
 }
 
@@ -37,6 +39,7 @@ struct Spot {
     file: OwnedFd,
     mount: u64,
     is_link: bool,
+    is_directory: bool,
 }
 
 impl Spot {
@@ -47,8 +50,40 @@ impl Spot {
     fn of(file: OwnedFd) -> Result<Spot, Errno> {
         let cached = AtFlags::STATX_DONT_SYNC | AtFlags::EMPTY_PATH;
         let stat = fs::statx(&file, "", cached, StatxFlags::MNT_ID | StatxFlags::TYPE)?;
-        let is_link = FileType::from_raw_mode(stat.stx_mode.into()) == FileType::Symlink;
-        Ok(Spot { file, mount: stat.stx_mnt_id, is_link })
+        let kind = FileType::from_raw_mode(stat.stx_mode.into());
+        let (is_link, is_directory) = (kind == FileType::Symlink, kind == FileType::Directory);
+        Ok(Spot { file, mount: stat.stx_mnt_id, is_link, is_directory })
+    }
+
+    fn seen_at(&self) -> std::io::Result<PathBuf> {
+        std::fs::read_link(format!("/proc/self/fd/{}", self.file.as_raw_fd()))
+    }
+
+    fn list(&self) -> Result<fs::Dir, Errno> {
+        fs::Dir::new(fs::openat(
+            &self.file,
+            ".",
+            OFlags::DIRECTORY | OFlags::CLOEXEC,
+            Mode::empty(),
+        )?)
+    }
+
+    /// Linux learns that another machine has moved a directory, with the mounts in it, by looking up its new name.
+    fn look_up_all_directories(&self) -> Result<()> {
+        let (began, mut listings) = (Instant::now(), vec![self.list()?]);
+        while let Some(listing) = listings.last_mut() {
+            ensure!(began.elapsed() < SEARCH_PATIENCE, "the search takes too long");
+            let Some(entry) = listing.next().transpose()? else {
+                listings.pop();
+                continue;
+            };
+            let name = OsStr::from_bytes(entry.file_name().to_bytes());
+            if entry.file_type() == FileType::Directory && name != "." && name != ".." {
+                let inner = Spot::open(listing.fd()?, name.as_ref(), OFlags::NOFOLLOW)?;
+                listings.extend((inner.mount == self.mount).then(|| inner.list()).transpose()?);
+            }
+        }
+        Ok(())
     }
 }
 
@@ -76,17 +111,42 @@ impl Landing {
         walk(self.spot, path)?.context("its mount has gone")
     }
 
+    /// A mount that hides something below the whole path. Linux is only asked if any mount lies in this one.
+    pub fn cover(&self) -> Result<Option<PathBuf>> {
+        let is_tree = self.names.is_empty() && self.spot.is_directory;
+        let known = self.known_cover()?;
+        if known.is_some() || !is_tree || self.inner.is_empty() {
+            return Ok(known);
+        }
+        self.spot
+            .look_up_all_directories()
+            .context("cannot tell whether a mount hides a part of it")?;
+        self.known_cover()
+    }
+
+    /// The lookup of a directory's new name can detach the mounts in it.
+    fn known_cover(&self) -> Result<Option<PathBuf>> {
+        let (table, whole) =
+            (Table::read()?, self.spot.seen_at()?.join(PathBuf::from_iter(&self.names)));
+        if let Some(gone) = self.inner.iter().find(|it| !table.has(it)) {
+            bail!(
+                "the mount on {} has just gone, and may have hidden a part of it",
+                gone.point().display()
+            );
+        }
+        let mut points = table.inside(&self.mount).map(Mount::point);
+        Ok(points.find(|it| it.starts_with(&whole)).map(PathBuf::from))
+    }
+
     fn new(table: &Table, mount: &Mount, spot: Spot, names: Vec<OsString>) -> Result<Landing> {
-        let seen_at = std::fs::read_link(format!("/proc/self/fd/{}", spot.file.as_raw_fd()))?;
-        let whole = seen_at.join(PathBuf::from_iter(&names));
-        let points = table.inside(mount).map(|it| it.point().to_owned());
+        let seen_at = spot.seen_at()?;
         Ok(Landing {
             mount: mount.clone(),
             identity: Identity::of(&spot.file).context("Linux does not say which file it is")?,
             hint: mount.below_its_top(&seen_at).context("its mount has just been moved")?,
             names,
             is_behind_a_link: false,
-            covers: points.filter(|it| it.starts_with(&whole)).collect(),
+            inner: table.inside(mount).cloned().collect(),
             spot,
         })
     }

@@ -121,6 +121,10 @@ impl Table {
         self.0.iter().find(|it| it.id == id)
     }
 
+    pub fn has(&self, mount: &Mount) -> bool {
+        self.get(mount.id).is_some()
+    }
+
     pub fn ours(&self, id: u64) -> Option<&Mount> {
         self.get(id).filter(|it| it.kind.ends_with(b".baton"))
     }

@@ -131,7 +131,9 @@ impl Object {
     ) -> Result<(Dialer, Object)> {
         if purpose == Purpose::ChangeTree {
             ensure!(!landing.mount.is_read_only(), "its mount is read-only; {INSIST}");
-            if let Some(point) = landing.covers.first() {
+            let cover;
+            (cover, landing) = by_linux(move || Ok((landing.cover()?, landing))).await?;
+            if let Some(point) = cover {
                 bail!("the mount on {} hides a part of it; {INSIST}", point.display());
             }
         }

@@ -8,6 +8,11 @@ use baton_net::clock;
 use baton_protocol::Tick;
 use futures::future::BoxFuture;
 
+/// A look at some names that takes longer is begun again.
+pub const FRESH: Duration = Duration::from_secs(1);
+pub const LOOKS_MAX: usize = 8;
+pub const TOO_SLOW: &str = "the servers are too slow to tell whether it is still in the tree";
+
 /// Counts how often the client has had to forget any name.
 #[derive(Default)]
 pub struct Revocations(AtomicU64);

@@ -4,7 +4,7 @@ use std::io::{IsTerminal, Write};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use baton_client::Client;
@@ -16,15 +16,13 @@ use serde::Serialize;
 
 use super::faults::{self, Faults, unless_gone};
 use super::jobs::{Jobs, Work};
-use super::leases::{Lease, Revocations};
+use super::leases::{FRESH, LOOKS_MAX, Lease, Revocations, TOO_SLOW};
 use super::place::{Place, inside, remove_exactly};
 use crate::object::Purpose;
 use crate::output::{Output, count};
 use crate::target::Target;
 
 const MOVED: &str = "it was moved while it was being emptied, so the rest of it stays";
-const FRESH: Duration = Duration::from_secs(1);
-const LOOKS_MAX: usize = 8;
 
 /// Remove a file, or a directory with all that is in it, with the rights of the credential
 #[derive(clap::Args)]
@@ -220,7 +218,7 @@ impl Removal {
                 return Ok(true);
             }
         }
-        bail!("the servers are too slow to tell whether it is still in the tree")
+        bail!(TOO_SLOW)
     }
 
     /// A directory that somebody has moved away since it was listed is spared.

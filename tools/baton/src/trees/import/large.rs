@@ -50,7 +50,7 @@ impl Copier {
         blocking(move || item.open(&dir).map(Arc::new)).await
     }
 
-    /// Copies the data that it lacks, and then the attributes.
+    /// Copies the data that it lacks.
     pub async fn fill(
         &self,
         (source, attrs): (&Arc<std::fs::File>, &Attrs),
@@ -72,9 +72,7 @@ impl Copier {
                 self.verify(copy, std::mem::take(&mut pieces)).await?;
             }
         }
-        self.verify(copy, pieces).await?;
-        let inode = copy.attr().await?.value;
-        self.give_attrs(copy.id(), &inode, attrs).await
+        self.verify(copy, pieces).await
     }
 
     async fn next_piece(

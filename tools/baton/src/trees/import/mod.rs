@@ -5,9 +5,11 @@
 
 mod copy;
 mod large;
+mod slack;
 mod source;
 mod staging;
 mod survey;
+mod trail;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -21,6 +23,7 @@ use serde::Serialize;
 
 use self::copy::{Counts, Import, Rules};
 use self::source::Attrs;
+use self::trail::Trail;
 use super::faults;
 use super::jobs::Jobs;
 use super::place::Place;
@@ -120,11 +123,16 @@ async fn copy_tree(
         }
         _ => place.object.directory()?,
     };
-    let tops = (Arc::new(source.try_clone()?), top.id);
-    let import = Arc::new(Import::new(place, args.rules.clone(), args.jobs.clone(), tops, &attrs));
+    let trail = match place.object.named.clone() {
+        Some((dir, name)) if !top.id.is_volume() => Trail::default().then(dir, name, top.id),
+        _ => Trail::default(),
+    };
+    let first = copy::listing((source, (*args.directory).into(), attrs), (top, trail), false)?;
+    let import =
+        Arc::new(Import::new(place, args.rules.clone(), args.jobs.clone(), first.0.clone()).await?);
     import.counts.lock().directories = place.object.entry.is_none().into();
-    let first = copy::listing((source, (*args.directory).into(), attrs), top, false)?;
-    args.jobs.run(&import, first).await.map(|()| import)
+    args.jobs.run(&import, first).await?;
+    import.end().await.map(|()| import)
 }
 
 async fn is_within(place: &Place, source: &std::os::fd::OwnedFd) -> Result<bool> {

@@ -3,7 +3,8 @@
 //!
 //! A **part** is the copy of a large file. Its name follows from the real one, so a later import finds it and goes on.
 //! Whoever writes, renames or removes it has a lock on it, and a client that has lost that lock can do none of these.
-//! Any other copy is whole from its birth, and has a **spare** name, which is drawn at random.
+//! Any other copy is whole from its birth, and has a **spare** name, which is drawn at random. A part takes
+//! such a name before it gets its attributes, so a part with a mode is never an import's.
 
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use baton_protocol::{
     Entry, Error as Refusal, Id, Inode, Kind, Lock, LockKind, LockMode, Name, NameHash, NewInode,
 };
 
-use super::source::{self, Item};
+use super::source;
 use crate::trees::faults::unless_gone;
 use crate::trees::place::{leads_to, remove_exactly};
 
@@ -41,6 +42,16 @@ pub struct Part {
     pub is_new: bool,
 }
 
+/// Somebody keeps the lock on a part.
+#[derive(Debug)]
+pub struct Busy;
+
+impl std::fmt::Display for Busy {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("another import is copying it")
+    }
+}
+
 pub fn spare_name() -> Name {
     private_name(fastrand::u128(..), SPARE)
 }
@@ -62,14 +73,19 @@ fn is_unclaimed(part: &Inode) -> bool {
 
 impl Staging {
     /// Makes the file's part, or takes over the one that an earlier import has left.
-    pub async fn part(&self, (source, dir): (&Arc<OwnedFd>, Id), item: &Item) -> Result<Part> {
+    pub async fn part(
+        &self,
+        (source, dir): (&Arc<OwnedFd>, Id),
+        real_name: &[u8],
+        new: NewInode,
+    ) -> Result<Part> {
         for number in 0..PART_NAMES {
-            let hash = blake3::hash(&[item.name.as_bytes(), &[number]].concat());
+            let hash = blake3::hash(&[real_name, &[number]].concat());
             let name = private_name(u128::from_le_bytes(hash.as_bytes()[..16].try_into()?), PART);
             if source::has(source, &name).await? {
                 continue;
             }
-            let new = NewInode { mode: 0, ..item.attrs.at_birth() };
+            let new = NewInode { mode: 0, ..new.clone() };
             let made = self.client.create_open(dir, &name, new).await;
             let is_new = made.is_ok();
             let (entry, file) = match made {
@@ -84,8 +100,8 @@ impl Staging {
                 Err(error) => return Err(error.into()),
             };
             let part = Part { name, entry, file, is_new };
-            let inode = self.lock(dir, &part).await.context("another import is copying it")??;
-            if is_unclaimed(&inode) || inode.nlink == 1 && item.attrs.matches(&inode) {
+            let inode = self.lock(dir, &part).await.context(Busy)??;
+            if is_unclaimed(&inode) {
                 return Ok(part);
             }
         }

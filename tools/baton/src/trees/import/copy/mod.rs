@@ -1,5 +1,6 @@
 //! Walks the source, and decides what each name needs.
 
+mod links;
 mod one_name;
 
 use std::os::fd::OwnedFd;
@@ -11,14 +12,16 @@ use anyhow::{Context, Result, anyhow, ensure};
 use baton_client::{Access, Client, Error};
 use baton_protocol::bulk::{DATA_MAX, Found, NAMES_MAX, WholeFile};
 use baton_protocol::snapshot::check_new_name;
-use baton_protocol::{Entry, Error as Refusal, Extent, Id, Kind, Name};
+use baton_protocol::{Entry, Error as Refusal, Extent, Kind, Name};
 use parking_lot::Mutex;
 use serde::Serialize;
 
+use self::links::Turn;
 use super::large::Copier;
+use super::slack::Slack;
 use super::source::{self, Attrs, Item, blocking};
 use super::staging::Staging;
-use super::survey::Survey;
+use super::trail::Trail;
 use crate::output::bytes;
 use crate::trees::faults::Faults;
 use crate::trees::jobs::{Jobs, Work};
@@ -78,11 +81,11 @@ pub struct Import {
     copies: Seen,
     /// The old copies that have several names, each by itself and with the file that it stands for.
     claims: Seen,
-    /// Made only if it is needed, from the source's top and the copy's.
-    survey: tokio::sync::OnceCell<Arc<Survey>>,
-    tops: (Arc<OwnedFd>, Id),
+    turn_at_links: tokio::sync::Mutex<Turn>,
+    top: Arc<Dir>,
     jobs: Jobs,
     staging: Staging,
+    slack: Slack,
     turns: Vec<tokio::sync::Mutex<()>>,
 }
 
@@ -92,6 +95,7 @@ pub struct Dir {
     path: Box<Path>,
     attrs: Attrs,
     copy: Entry,
+    trail: Trail,
     /// This import has made the copy.
     is_new: bool,
     /// One of its names has, so a later import may want its parts.
@@ -112,7 +116,7 @@ type Job = (Arc<Dir>, Step);
 
 pub fn listing(
     (source, path, attrs): (OwnedFd, Box<Path>, Attrs),
-    copy: Entry,
+    (copy, trail): (Entry, Trail),
     is_new: bool,
 ) -> Result<Job> {
     let step = Step::List(rustix::fs::Dir::new(source.try_clone()?)?);
@@ -122,6 +126,7 @@ pub fn listing(
             path,
             attrs,
             copy,
+            trail,
             is_new,
             has_failed: false.into(),
         }),
@@ -164,38 +169,44 @@ impl Work for Import {
 
 async fn enter(dir: &Dir, item: Item, copy: Entry, is_new: bool) -> Result<Vec<Job>> {
     let (above, path) = (dir.source.clone(), inside(&dir.path, &item.name));
+    let copy = (copy, dir.trail.then(dir.copy.id, item.name.clone(), copy.id));
     let open = move || listing((item.open(&above)?.into(), path, item.attrs), copy, is_new);
     Ok(vec![blocking(open).await?])
 }
 
 impl Import {
-    pub fn new(
-        place: &Place,
-        rules: Rules,
-        jobs: Jobs,
-        tops: (Arc<OwnedFd>, Id),
-        top: &Attrs,
-    ) -> Import {
+    pub async fn new(place: &Place, rules: Rules, jobs: Jobs, top: Arc<Dir>) -> Result<Import> {
         let (client, leases) = (place.client.clone(), place.dialer.cluster().leases);
         let staging = Staging { client: client.clone(), patience: leases.write + 8 * leases.read };
-        let (counts, faults, copies, claims, survey) = Default::default();
+        let (counts, faults, copies, claims, turn_at_links) = Default::default();
         let copier = Copier::new(client.clone(), !rules.no_verify);
         let turns = (0..TURNS).map(|_| Default::default()).collect();
-        Import {
+        let slack = Slack::of(&client, top.copy.id.volume().filter(|_| rules.replace)).await?;
+        Ok(Import {
             copier,
             counts,
             faults,
             client,
             rules,
-            device: top.version.device,
+            device: top.attrs.version.device,
             copies,
             claims,
-            survey,
-            tops,
+            turn_at_links,
+            top,
             jobs,
             staging,
+            slack,
             turns,
-        }
+        })
+    }
+
+    /// The top is finished last, since it has the lock on the hard links.
+    pub async fn end(&self) -> Result<()> {
+        let finish = async {
+            self.end_turn_at_links().await?;
+            self.finish(&self.top).await
+        };
+        self.faults.judge(|| self.top.path.clone(), Box::pin(finish).await).map(drop)
     }
 
     async fn list(&self, dir: &Dir, mut listing: rustix::fs::Dir) -> Result<Vec<Step>> {

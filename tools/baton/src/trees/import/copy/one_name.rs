@@ -1,17 +1,15 @@
 //! Makes one name lead to a copy. Whatever happens, the name has its whole old file or its whole new one, and
 //! only `--replace` takes an old one away.
 
-use std::sync::Arc;
-
 use anyhow::{Result, ensure};
-use baton_protocol::{Entry, Kind, Name, NameHash};
+use baton_client::Error;
+use baton_protocol::{Entry, Error as Refusal, Kind, Name};
 
 use super::{Dir, Import};
 use crate::trees::faults::stops_everything;
 use crate::trees::import::large::Copier;
 use crate::trees::import::source::{Item, blocking};
 use crate::trees::import::staging::spare_name;
-use crate::trees::import::survey::{Job, Survey};
 use crate::trees::place::remove_exactly;
 
 const DIFFERS: &str = "a file that differs from it is there already; --replace replaces such files";
@@ -55,10 +53,12 @@ impl Import {
             return Ok(entry);
         } else if is_same && (old.nlink == 1 || earlier == Some(entry)) {
             // Otherwise its other names may belong to another file by now.
+            dir.trail.check(&self.client).await?;
             self.copier.give_attrs(entry.id, &old, attrs).await?;
             self.counts.lock().files += 1;
             return Ok(entry);
         }
+        dir.trail.check(&self.client).await?;
         self.copy(dir, item, earlier, Some(entry)).await
     }
 
@@ -80,13 +80,7 @@ impl Import {
 
     /// The copy that an earlier import has made under another name of the file.
     async fn copy_elsewhere(&self, dir: &Dir, item: &Item) -> Result<Option<Entry>> {
-        let survey = self.survey.get_or_try_init(|| async {
-            let (client, likely_copies) = (self.client.clone(), Default::default());
-            let survey = Arc::new(Survey { client, likely_copies });
-            let first = Job::List(self.tops.0.clone(), self.tops.1, NameHash::default());
-            self.jobs.run(&survey, first).await.map(|()| survey)
-        });
-        Ok(match survey.await?.likely_copies.get(&item.attrs.version)? {
+        Ok(match self.take_turn_at_links().await?.likely_copies.get(&item.attrs.version)? {
             Some(copy)
                 if self.has_its_bytes(dir, item, copy).await? && self.claim(copy, item)? =>
             {
@@ -111,7 +105,11 @@ impl Import {
             _ if earlier.is_none() && !item.attrs.is_small() => {
                 return self.copy_large(dir, item, old).await;
             }
-            Some(old) => self.replace(dir, item, earlier, old).await?,
+            Some(_) => {
+                let spare = spare_name();
+                let make = Box::pin(self.make_whole(dir, item, earlier, &spare));
+                self.publish(dir, (&spare, make), (&item.name, old)).await?
+            }
             None => self.make_whole(dir, item, earlier, &item.name).await?,
         };
         match earlier {
@@ -141,43 +139,58 @@ impl Import {
         self.make(dir, std::slice::from_ref(item), vec![whole]).await?.remove(0)
     }
 
-    async fn replace(
+    /// `make` gives the copy its spare name.
+    async fn publish(
         &self,
         dir: &Dir,
-        item: &Item,
-        earlier: Option<Entry>,
-        old: Entry,
+        (spare, make): (&Name, impl Future<Output = Result<Entry>>),
+        (name, old): (&Name, Option<Entry>),
     ) -> Result<Entry> {
-        let (spare, id) = (spare_name(), dir.copy.id);
+        let id = dir.copy.id;
         let attempt = async {
-            let copy = self.make_whole(dir, item, earlier, &spare).await?;
-            self.staging.publish(id, (&spare, copy), (&item.name, Some(old))).await?;
-            if copy.kind == Kind::Directory {
-                remove_exactly(&self.client, (id, &spare), old.id).await?;
+            let copy = make.await?;
+            if old.is_some() {
+                dir.trail.check(&self.client).await?;
+            }
+            self.staging.publish(id, (spare, copy), (name, old)).await?;
+            if let Some(old) = old.filter(|_| copy.kind == Kind::Directory) {
+                remove_exactly(&self.client, (id, spare), old.id).await?;
             }
             anyhow::Ok(copy)
         };
         let outcome = attempt.await;
         if outcome.as_ref().is_err_and(|it| !it.downcast_ref().is_some_and(stops_everything))
-            && let Some(left) = self.look_up(dir, &spare).await?
+            && let Some(left) = self.look_up(dir, spare).await?
         {
-            remove_exactly(&self.client, (id, &spare), left.entry.id).await?;
+            remove_exactly(&self.client, (id, spare), left.entry.id).await?;
         }
         outcome
     }
 
     async fn copy_large(&self, dir: &Dir, item: &Item, old: Option<Entry>) -> Result<Entry> {
+        let _room = self.slack.take(old.map_or(0, |_| item.attrs.len())).await?;
         let (source, id) = (Copier::open(&dir.source, item).await?, dir.copy.id);
-        let part = self.staging.part((&dir.source, id), item).await?;
-        self.copier.fill((&source, &item.attrs), &part.file).await?;
+        let part = self
+            .staging
+            .part((&dir.source, id), item.name.as_bytes(), item.attrs.at_birth())
+            .await?;
+        if let Err(error) = self.copier.fill((&source, &item.attrs), &part.file).await {
+            // The name still has a file, and the volume's users need the room.
+            if old.is_some() && error.downcast_ref() == Some(&Error::Refused(Refusal::OverQuota)) {
+                remove_exactly(&self.client, (id, &part.name), part.entry.id).await?;
+            }
+            return Err(error);
+        }
         if !part.is_new {
             self.client.end_recorded_losses(part.entry.id).await?;
         }
-        let published = self.staging.publish(id, (&part.name, part.entry), (&item.name, old)).await;
-        if published.as_ref().is_err_and(|it| !stops_everything(it)) {
-            remove_exactly(&self.client, (id, &part.name), part.entry.id).await?;
-        }
-        published?;
+        let spare = spare_name();
+        let complete = Box::pin(async {
+            self.staging.publish(id, (&part.name, part.entry), (&spare, None)).await?;
+            let inode = part.file.attr().await?.value;
+            self.copier.give_attrs(part.entry.id, &inode, &item.attrs).await.map(|()| part.entry)
+        });
+        self.publish(dir, (&spare, complete), (&item.name, old)).await?;
         self.counts.lock().files += 1;
         Ok(part.entry)
     }
