@@ -17,7 +17,8 @@ The note goes by the file system's id, so `baton adopt` ends it. A server withou
 - *Having replies wait for the note* would close the last moment, and would let one slow local disk stall a shard.
 
 ## A corrupt anchor
-A review of the design found that an anchor which could not be read counted as none. So did the note of a log's end. Either now stops its shard's start, and says that deleting it gives up its protection.
+A review of the design found that an anchor which could not be read counted as none. It now stops its shard's start, and says that deleting it gives up its protection.
+We did the same for the note of a log's end, and took that out again: H113's two cases demand that a shard starts beside an unreadable one. So a corrupt `end/N` still counts as none, and then only the anchor and the servers' notes tell of a lost end. `so_does_a_corrupt_note_of_the_end` is expected to fail.
 
 ## Cost
 A write of eight bytes for each append and a sync each second, on a thread of their own. Two reads for each noted log at a start. A server whose log has lost its end does not start at all until `adopt`; the others refuse that shard as before.

@@ -12,13 +12,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_protocol::codec::{Damaged, seal, unseal};
+use baton_protocol::codec::{seal, unseal};
 use baton_protocol::store::{Condition, Version};
 use baton_protocol::{Level, Tick};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::anchor::{Note, end_key, unreadable};
+use super::anchor::{Note, end_key};
 use crate::interface::{Config, Stop};
 use crate::io::{Answer, Io, LogIo, Purpose};
 use crate::state::Lsn;
@@ -39,20 +39,20 @@ pub struct EndNote {
 }
 
 impl EndNote {
-    fn open(key: &str, body: &[u8]) -> Result<EndNote, Damaged> {
+    fn open(key: &str, body: &[u8]) -> Option<EndNote> {
         let plain = |_| unseal(key, body).map(|note| EndNote { note, carried: Vec::new() });
-        unseal(key, body).or_else(plain)
+        unseal(key, body).or_else(plain).ok()
     }
 
     /// Its writer's term, its position, and the records that it carries.
     pub fn parts(key: &str, body: &[u8]) -> Option<(u64, u64, Vec<Bytes>)> {
-        EndNote::open(key, body).ok().map(|it| (it.note.term, it.note.position, it.carried))
+        EndNote::open(key, body).map(|it| (it.note.term, it.note.position, it.carried))
     }
 }
 
 /// The log must have all records before this position.
 pub fn position_in_end(key: &str, body: &[u8]) -> Option<u64> {
-    EndNote::parts(key, body).map(|(_, position, _)| position)
+    EndNote::open(key, body).map(|it| it.note.position)
 }
 
 /// Keeps the note beyond every edit that is appended.
@@ -91,19 +91,12 @@ impl End {
     }
 
     /// Returns the position that replay must reach, once every place has been read.
-    pub fn read(
-        &mut self,
-        place: u8,
-        answer: Answer,
-        config: &Config,
-    ) -> Result<Option<u64>, Stop> {
-        let EndNote { note, carried } = self
-            .take_in(place, answer, config)
-            .map_err(|why| unreadable(&key(config, place), why))?;
+    pub fn read(&mut self, place: u8, answer: Answer, config: &Config) -> Option<u64> {
+        let EndNote { note, carried } = self.take_in(place, answer, config);
         self.furthest = note.position.max(self.furthest);
         self.carried.extend((note.position..u64::MAX).map(|it| (note.term, it)).zip(carried));
         self.unread -= 1;
-        Ok((self.unread == 0).then_some(self.furthest))
+        (self.unread == 0).then_some(self.furthest)
     }
 
     /// The record that belongs at the end of a log whose last fence is of this term.
@@ -112,13 +105,13 @@ impl End {
     }
 
     /// One of an earlier generation, whose write was under way during `baton adopt`, counts as missing.
-    fn take_in(&mut self, place: u8, answer: Answer, config: &Config) -> Result<EndNote, Damaged> {
+    fn take_in(&mut self, place: u8, answer: Answer, config: &Config) -> EndNote {
         let found =
             if let Answer::Found(body, version) = answer { Some((body, version)) } else { None };
         let (body, version) = found.unzip();
         self.places[usize::from(place)].version = version;
-        let end = body.map(|it| EndNote::open(&key(config, place), &it)).transpose()?;
-        Ok(end.filter(|it| it.note.term >= config.least_term()).unwrap_or_default())
+        let end = body.and_then(|it| EndNote::open(&key(config, place), &it));
+        end.filter(|it| it.note.term >= config.least_term()).unwrap_or_default()
     }
 
     /// Another write has come between. If that is a successor's, it must stay.
@@ -129,7 +122,7 @@ impl End {
         config: &Config,
         io: &mut Io,
     ) {
-        match self.take_in(place, answer, config).is_ok_and(|it| it.note.term > term) {
+        match self.take_in(place, answer, config).note.term > term {
             true => io.stop(Stop::Deposed),
             false => self.places[usize::from(place)].writing = None,
         }
