@@ -19,6 +19,7 @@ fn problems(cluster: &Cluster, options: &[&str]) -> BTreeSet<String> {
     let report: Value =
         serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
     assert_eq!(report["sound"], output.status.success());
+    assert!(report["sound"] == true || report["problems"][0].is_object(), "{report}");
     let problems = report["problems"].as_array().unwrap().iter().map(|problem| {
         let place = problem["path"].as_str().or(problem["subject"].as_str());
         format!("{} {}", problem["fault"].as_str().unwrap(), place.unwrap())

@@ -261,7 +261,7 @@ impl Recovery {
                 (LogIo::ReadClaim, claim)
             }
             (LogIo::ReadEnd(place), _) => {
-                self.noted_end = self.end.read(place, answer, config)?;
+                self.noted_end = self.end.read(place, answer, config);
                 let claim =
                     self.early_claim.take_if(|_| self.least_end.and(self.noted_end).is_some());
                 let Some(claim) = claim else { return Ok(None) };

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::queues::{Queues, Span, steps_of};
 use super::{Case, OpenBug, Verdict, pages};
-use crate::history::{Call, Client, Effect, Fault, File, NEVER, Op, SECOND, Through, Time};
+use crate::history::{Call, Client, Effect, Fault, File, NEVER, Op, Reply, SECOND, Through, Time};
 use crate::promise::Promise;
 
 /// The longest calls of clients that a kind of fault did not itself strike, when it came alone.
@@ -178,8 +178,17 @@ fn looks_at_buffered_writes(case: &Case, op: &Op, rival: &Client, silence: &Faul
         _ => None,
     };
     let writes = |it: &&Op| match it.call {
-        Write(..) | Append(_) | Fill(_) => it.call.writes() == file,
-        Plant(spot) => op.call == Look(spot),
+        Write(..) | Append(_) | Fill(_) => {
+            let is_synced =
+                case.history.durable.contains_key(&it.stamp) && it.done_by() < silence.begin;
+            it.call.writes() == file && !is_synced
+        }
+        Plant(spot) => {
+            op.call == Look(spot)
+                && !spot.is_symlink()
+                && !spot.is_renamed()
+                && it.reply != Some(Reply::Taken)
+        }
         _ => false,
     };
     let lease = case.trouble.read_lease;
@@ -187,7 +196,8 @@ fn looks_at_buffered_writes(case: &Case, op: &Op, rival: &Client, silence: &Faul
     let mut last = begun
         .filter(|it| it.client() == rival.number && silence.begin <= it.end.saturating_add(lease));
     let Some(written) = last.clone().filter(writes).map(|it| it.end).max() else { return false };
-    let commits = |it: &Op| matches!(it.call, Sync(of) | Stat(of) if Some(of) == file);
+    let commits =
+        |it: &Op| it.call == SyncAll || matches!(it.call, Sync(of) | Stat(of) if Some(of) == file);
     rival.through == Through::Mount
         && !last
             .any(|it| commits(it) && !it.in_doubt() && written < it.begin && it.end < silence.begin)

@@ -162,6 +162,18 @@ fn a_loss_in_many_pieces_ends_with_the_last_one_that_a_write_or_a_mapping_replac
 
 #[test]
 fn sqlite_recovers_on_the_mount_that_lost_its_writes_once_they_are_acknowledged() {
+    sqlite_recovers_after_a_loss(|farm| {
+        losses((&farm.cluster, &farm.here), "", &["--acknowledge"]);
+        &farm.here
+    });
+}
+
+#[test]
+fn sqlite_recovers_by_itself_on_another_mount() {
+    sqlite_recovers_after_a_loss(|farm| &farm.there);
+}
+
+fn sqlite_recovers_after_a_loss(prepare_mount: fn(&Farm) -> &Path) {
     for (mode, journal) in [("delete", "db-journal"), ("wal", "db-wal")] {
         let farm = farm();
         let database = farm.here.join("db");
@@ -183,8 +195,7 @@ fn sqlite_recovers_on_the_mount_that_lost_its_writes_once_they_are_acknowledged(
         let refused = Command::new("sqlite3").arg(&database).arg(insert).output().unwrap();
         assert!(String::from_utf8_lossy(&refused.stderr).contains("disk I/O error"), "{refused:?}");
 
-        losses((&farm.cluster, &farm.here), "", &["--acknowledge"]);
-        sql(&database, insert);
+        sql(&prepare_mount(&farm).join("db"), insert);
         let check = "pragma integrity_check; select count(*) from t where x = zeroblob(3000)";
         assert_eq!(sql(&database, check), "ok\n301\n");
         assert_eq!(sql(&farm.there.join("db"), check), "ok\n301\n");

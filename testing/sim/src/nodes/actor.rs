@@ -114,7 +114,9 @@ impl Actor {
         if let Err(Error::OutcomeUnknown { is_full }) = result {
             let told = Told::Failed(Error::OutcomeUnknown { is_full });
             let failed = Call { told, end: moment(), ..history.calls[index].clone() };
-            let is_too_old = (failed.end - failed.start).as_secs() >= Request::AGE_MAX.into();
+            let is_too_old = (failed.end - failed.start).as_secs() >= Request::AGE_MAX.into()
+                && !is_full
+                && matches!(failed.ask, Ask::Write { .. } | Ask::Append { .. });
             assert!(
                 is_too_old || history.store_said_no(is_full, &failed),
                 "the store had not said no: {failed}"
