@@ -18,6 +18,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [Old nodes](old-nodes.md) | Telling what came before an expiry, and who has been killed, without watching threads |
 | [Lost writes](lost-writes.md) | Which calls report a loss, and for how long |
 | [A review of replaced tests](review-of-replaced-tests.md) | Which were as strict as before, and which were not |
+| [Storing every answer](stored-answers.md) | Why witnesses and buffered names went, and what that cost |
 | [Doubt and success](doubt-and-success.md) | Where a timer, a dropped error or silence passed for proof |
 | [The last check of each promise](last-check-of-each-promise.md) | Which promises a record under faults has covered, and which it has not |
 | [Placing writes](placing-writes.md) | Why a ring's racing write once returned its count, and what may authorise an overwrite |
