@@ -16,3 +16,5 @@ A lookup in a rename whose path ends in a slash.
 
 ## Test
 `calls_that_posix_refuses_destroy_nothing` in `testing/cluster/tests/library_paths.rs`.
+
+The simulator's own load had truncated through handles for reading, and 14 of 150 seeds failed with the new error. It now makes those truncates by the file's id, with the same dice.

@@ -431,7 +431,9 @@ impl Program {
         match verb {
             Verb::Stat => file.stat().await.map(drop),
             Verb::Sync => file.sync().await,
-            Verb::Truncate if dice.chance(0.5) => file.truncate(self.cells(1).start).await,
+            Verb::Truncate if dice.chance(0.5) && matches!(access, Access::Write) => {
+                file.truncate(self.cells(1).start).await
+            }
             Verb::Truncate => actor.truncate(file.id, self.cells(1).start).await,
             Verb::Utimens => actor.utimens(file.id, Timestamp((dice.any() >> 2) as i64)).await,
             Verb::Chgrp => actor.chgrp(file.id).await,
