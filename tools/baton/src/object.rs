@@ -1,7 +1,7 @@
 //! What the path that a command was given leads to. Every command finds that here, once, and then goes by its id.
 //!
 //! Linux's names for a mount or a working directory can be old, and a mount's notes can be missing. They only say
-//! where to look. What is found there is believed only if it has the [identity](baton_fuse::Identity) that Linux
+//! where to look. What is found there is believed only if it has the [`Identity`] that Linux
 //! gives for the path.
 
 use std::ffi::{OsStr, OsString};
@@ -10,10 +10,12 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use baton_fuse::Identity;
 use baton_net::{AdminClient, AdminError, Dialer};
 use baton_protocol::snapshot::check_new_name;
 use baton_protocol::{Entry, Error, Id, Kind, Name};
 
+use crate::input;
 use crate::landing::{Landing, SYMLINKS_MAX};
 use crate::target::{self, Target};
 
@@ -27,8 +29,16 @@ pub enum Purpose {
     Any,
     /// No link of the file system is.
     ReadTree,
-    /// The same, and this machine's mounts must let a program change all of the tree.
+    /// The same, and a mount of this machine that the path leads into must be writable.
+    ChangeVolume,
+    /// The same, and no other mount may hide a part of the tree.
     ChangeTree,
+}
+
+impl Purpose {
+    fn changes(self) -> bool {
+        matches!(self, Purpose::ChangeVolume | Purpose::ChangeTree)
+    }
 }
 
 #[derive(Clone)]
@@ -60,12 +70,56 @@ impl Object {
         {
             return Ok(found);
         }
+        if purpose.changes() {
+            check_that_it_is_not_local(typed).await?;
+        }
         let (path, dialer) = (Path::new(insisted.unwrap_or(typed)), target.connect().await?);
         ensure!(
             purpose == Purpose::Any || path.has_root() && path.iter().all(|it| it != ".."),
             "{typed} is in no mount, and is no plain path; {HINT}"
         );
         let object = Object::from_the_root(&mut AdminClient::new(&dialer), path, purpose).await?;
+        Ok((dialer, object))
+    }
+
+    /// `moana` and `/moana` are a volume's name, and also paths of this machine. The two meanings must agree.
+    pub async fn find_volume(
+        target: &Target,
+        typed: &str,
+        purpose: Purpose,
+    ) -> Result<(Dialer, Object)> {
+        let word = typed.trim_matches('/');
+        if word.contains('/') || word == "." || word == ".." {
+            return Object::find(target, typed, purpose).await;
+        }
+        let (name, local) = (input::volume(typed)?, PathBuf::from(typed));
+        let as_a_path = async {
+            match by_linux(move || may_lead_to_a_top(&local))
+                .await
+                .with_context(|| typed.to_owned())?
+            {
+                true => Object::find(target, typed, purpose).await.map(Some),
+                false => Ok(None),
+            }
+        };
+        let is_meant = |(_, it): &(Dialer, Object)| {
+            typed.starts_with('/') || it.named.as_ref().is_some_and(|(dir, _)| *dir == Id::ROOT)
+        };
+        let Some((dialer, object)) = as_a_path.await?.filter(is_meant) else {
+            return Object::find(target, &format!("baton:/{name}"), purpose).await;
+        };
+        if target.cluster.is_some() {
+            ensure!(
+                target.connect().await?.cluster().identity.id == dialer.cluster().identity.id,
+                "on this machine {typed} leads to another file system than the cluster's; give \
+                 its whole path without a cluster, or write baton:/{name} for the cluster's volume"
+            );
+            ensure!(
+                object.named == Some((Id::ROOT, name.clone())),
+                "on this machine {typed} leads to {0}; write baton:{0} or baton:/{name}",
+                object.shown()
+            );
+        }
         Ok((dialer, object))
     }
 
@@ -129,8 +183,11 @@ impl Object {
         mut landing: Landing,
         purpose: Purpose,
     ) -> Result<(Dialer, Object)> {
+        ensure!(
+            !(purpose.changes() && landing.mount.is_read_only()),
+            "its mount is read-only; {INSIST}"
+        );
         if purpose == Purpose::ChangeTree {
-            ensure!(!landing.mount.is_read_only(), "its mount is read-only; {INSIST}");
             let cover;
             (cover, landing) = by_linux(move || Ok((landing.cover()?, landing))).await?;
             if let Some(point) = cover {
@@ -194,6 +251,28 @@ impl Object {
     }
 }
 
+/// Whoever types the path of something on another file system may well mean that, and not its namesake.
+pub async fn check_that_it_is_not_local(typed: &str) -> Result<()> {
+    let path = PathBuf::from(typed);
+    let is_local =
+        move || Ok(path.has_root() && path.parent().is_some() && path.symlink_metadata().is_ok());
+    ensure!(
+        !by_linux(is_local).await?,
+        "{typed} is on this machine, but in no batonfs mount; {INSIST}"
+    );
+    Ok(())
+}
+
+/// Whether a single name is a mount point, a link into a mount, or in a mount's top directory.
+fn may_lead_to_a_top(path: &Path) -> Result<bool> {
+    match Landing::of(path) {
+        Err(_) if path.try_exists().is_ok_and(|exists| !exists) => Ok(false),
+        landing => Ok(landing?.is_some_and(|it| {
+            it.names.is_empty() || it.is_behind_a_link || matches!(it.identity, Identity::Top(_))
+        })),
+    }
+}
+
 async fn by_linux<T: Send + 'static>(
     walk: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
@@ -203,9 +282,10 @@ async fn by_linux<T: Send + 'static>(
     }
 }
 
-/// The mount's servers may have moved, and `BATON_CLUSTER` may name another file system.
+/// The mount's servers may have moved, and `BATON_CLUSTER` may name another file system. `--cluster` may not.
 async fn identify(target: &Target, landing: &Landing) -> Result<(Dialer, AdminClient, Object)> {
-    let (noted, mut failure) = (landing.mount.servers().map(Ok), None);
+    let (noted, mut failure) =
+        (landing.mount.servers().filter(|_| !target.is_typed()).map(Ok), None);
     for seeds in noted.into_iter().chain([target.seeds()]) {
         let attempt = async {
             let dialer = target::connect(&seeds?, target.credential().as_deref()).await?;

@@ -9,9 +9,11 @@ use baton_protocol::snapshot::Snapshot;
 use baton_protocol::{Error as Refusal, Id, Level, Name};
 use serde_json::{Value, json};
 
+use crate::object::{self, Purpose};
 use crate::output::{Output, count, table};
 use crate::target::Target;
-use crate::{input, schedule, volume};
+use crate::volume::{self, Chosen};
+use crate::{input, schedule};
 
 /// Keep a volume as it is now. Mounts show it at VOLUME/.snapshot/NAME
 #[derive(clap::Args)]
@@ -32,14 +34,14 @@ enum Verb {
     #[command(after_help = "Example:\n  baton snapshot create moana@final")]
     Create {
         #[arg(value_name = "VOLUME@NAME", value_parser = named)]
-        snapshot: (String, Name),
+        snapshot: Named,
     },
     /// Delete one. The space that only it has kept comes back in the background
     #[command(visible_aliases = ["rm", "remove"])]
     #[command(after_help = "Example:\n  baton snapshot delete moana@final")]
     Delete {
         #[arg(value_name = "VOLUME@NAME", value_parser = named)]
-        snapshot: (String, Name),
+        snapshot: Named,
     },
     /// Show those of a volume, oldest first
     #[command(visible_alias = "ls", after_help = "Example:\n  baton snapshot list moana --json")]
@@ -49,35 +51,69 @@ enum Verb {
     },
 }
 
-fn named(text: &str) -> Result<(String, Name)> {
+#[derive(Clone)]
+struct Named {
+    volume: String,
+    name: Name,
+    /// All that was typed, if that goes through `.snapshot`.
+    path: Option<String>,
+}
+
+fn named(text: &str) -> Result<Named> {
     let text = text.trim_end_matches('/');
-    let parts = text.rsplit_once("/.snapshot/").or(text.rsplit_once('@'));
+    let as_a_path = text.rsplit_once("/.snapshot/");
+    let parts = as_a_path.or(text.rsplit_once('@'));
     let (volume, name) = parts.context("write a volume and a name, such as moana@final")?;
     ensure!(
         input::is_plain(&name.replace(':', "-")),
         "a name has letters, digits, dots and dashes"
     );
-    Ok((volume.into(), Name::new(name)?))
+    Ok(Named {
+        volume: volume.into(),
+        name: Name::new(name)?,
+        path: as_a_path.map(|_| text.into()),
+    })
 }
 
 pub async fn run(Args { verb, target, output }: Args) -> Result<()> {
-    let (Verb::Create { snapshot: (path, _) }
-    | Verb::Delete { snapshot: (path, _) }
-    | Verb::List { volume: path }) = &verb;
-    let (dialer, client, path) =
-        volume::connect(&target, path, !matches!(verb, Verb::List { .. })).await?;
+    let (typed, purpose) = match &verb {
+        Verb::Create { snapshot } => (&snapshot.volume, Purpose::ReadTree),
+        Verb::Delete { snapshot } => (&snapshot.volume, Purpose::ChangeVolume),
+        Verb::List { volume } => (volume, Purpose::ReadTree),
+    };
+    let (dialer, chosen) = Chosen::find(&target, typed, purpose).await?;
+    let client = volume::client_of(&dialer, !matches!(verb, Verb::List { .. }))?;
     let outcome = async {
-        let called = input::volume(&path)?;
-        let volume = (volume::find(&client, &called).await?, &called);
+        let volume = (chosen.id()?, &chosen.name);
+        if let Verb::Delete { snapshot: Named { path: Some(path), .. } } = &verb {
+            check_that_it_leads_to_a_snapshot(&client, &chosen, path).await?;
+        }
         match &verb {
             Verb::Create { snapshot } => {
-                create((&dialer, &client), volume, &snapshot.1, &output).await
+                create((&dialer, &client), volume, &snapshot.name, &output).await
             }
-            Verb::Delete { snapshot } => delete(&client, volume, &snapshot.1, &output).await,
+            Verb::Delete { snapshot } => delete(&client, volume, &snapshot.name, &output).await,
             Verb::List { .. } => list(&client, volume, &output).await,
         }
     };
     outcome.await.and(client.shutdown().await.map_err(Into::into))
+}
+
+async fn check_that_it_leads_to_a_snapshot(
+    client: &Client,
+    volume: &Chosen,
+    path: &str,
+) -> Result<()> {
+    let hiding = client.lookup(volume.id()?, &Name::new(".snapshot")?).await?.value;
+    ensure!(
+        hiding.is_none(),
+        "{path} is in an ordinary directory; write {}@NAME for a snapshot",
+        volume.name
+    );
+    match volume.object.is_in_a_mount {
+        true => Ok(()),
+        false => object::check_that_it_is_not_local(path).await,
+    }
 }
 
 async fn create(

@@ -11,10 +11,12 @@ use baton_net::{Dialer, Server};
 use crate::input;
 use crate::local::{ADMIN, Local};
 
+const VARIABLE: &str = "BATON_CLUSTER";
+
 #[derive(clap::Args)]
 pub struct Target {
     /// A directory made by `baton up`, or the HOST:PORT of one or more servers
-    #[arg(long, env = "BATON_CLUSTER", value_name = "DIR|ADDRESS", value_parser = cluster)]
+    #[arg(long, env = VARIABLE, value_name = "DIR|ADDRESS", value_parser = cluster)]
     pub cluster: Option<String>,
     /// A file from `baton credential issue`. Servers off loopback want one
     #[arg(long, env = security::VARIABLE, value_name = "FILE")]
@@ -31,6 +33,11 @@ impl Target {
             return Ok(Local::open(Path::new(cluster))?.settings.servers);
         }
         input::addresses(cluster)
+    }
+
+    /// Whether the command line names another cluster than the environment does.
+    pub fn is_typed(&self) -> bool {
+        self.cluster != std::env::var(VARIABLE).ok()
     }
 
     /// The one that was given, or else the one that `baton up --tls` made.

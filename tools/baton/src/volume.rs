@@ -84,44 +84,49 @@ pub async fn run(Args { verb, target, output }: Args) -> Result<()> {
     if let Verb::Set(Setting { quota: None, files: None, keep: None, .. }) = verb {
         bail!("there is nothing to set; give --quota, --files or --keep");
     }
-    let path = match &verb {
-        Verb::Create(Setting { named, .. })
-        | Verb::Set(Setting { named, .. })
-        | Verb::Remove(named) => &named.volume,
-        Verb::List => "",
+    let (named, keep) = match &verb {
+        Verb::Create(it) | Verb::Set(it) => (&it.named, &it.keep),
+        Verb::Remove(named) => (named, &None),
+        Verb::List => {
+            let client = client_of(&target.connect().await?, false)?;
+            let outcome = show(&client, Id::ROOT, &output).await;
+            return outcome.and(client.shutdown().await.map_err(Into::into));
+        }
     };
-    let (dialer, client, path) = connect(&target, path, !matches!(verb, Verb::List)).await?;
-    let (name, output) = (input::volume(&path), &output);
-    if let Verb::Create(Setting { keep: Some(_), .. }) | Verb::Set(Setting { keep: Some(_), .. }) =
-        verb
-    {
-        ensure!(dialer.status().await?.level >= Level::L15, schedule::NEEDS_LEVEL);
-    }
+    let (dialer, volume) = Chosen::find(&target, &named.volume, Purpose::ChangeVolume).await?;
+    let client = client_of(&dialer, true)?;
+    ensure!(keep.is_none() || dialer.status().await?.level >= Level::L15, schedule::NEEDS_LEVEL);
     let outcome = match &verb {
-        Verb::Create(setting) => create(&dialer, &client, (&name?, setting), output).await,
-        Verb::Set(setting) => set(&client, (&name?, setting), output).await,
-        Verb::Remove(_) => remove(&client, &name?, output).await,
-        Verb::List => show(&client, Id::ROOT, output).await,
+        Verb::Create(setting) => create(&dialer, &client, (&volume.name, setting), &output).await,
+        Verb::Set(setting) => set(&client, (&volume, setting), &output).await,
+        _ => remove(&client, &volume, &output).await,
     };
     outcome.and(client.shutdown().await.map_err(Into::into))
 }
 
-/// Also returns the volume's path from the root.
-pub async fn connect(
-    target: &Target,
-    path: &str,
-    changes: bool,
-) -> Result<(Dialer, Client, String)> {
-    let (dialer, path) = match path.trim_matches('/').contains('/') {
-        true => {
-            Object::find(target, path, Purpose::ReadTree).await.map(|it| (it.0, it.1.shown()))?
-        }
-        false => (target.connect().await?, path.into()),
-    };
+/// The volume that a command was given. It need not exist.
+pub struct Chosen {
+    pub name: Name,
+    pub object: Object,
+}
+
+impl Chosen {
+    pub async fn find(target: &Target, typed: &str, purpose: Purpose) -> Result<(Dialer, Chosen)> {
+        let (dialer, object) = Object::find_volume(target, typed, purpose).await?;
+        Ok((dialer, Chosen { name: input::volume(&object.shown())?, object }))
+    }
+
+    pub fn id(&self) -> Result<Id> {
+        let id = self.object.entry.map(|entry| entry.id);
+        id.filter(Id::is_volume).with_context(|| unknown(&self.name))
+    }
+}
+
+pub fn client_of(dialer: &Dialer, changes: bool) -> Result<Client> {
     let may = dialer.rights().admin || !changes;
     ensure!(may, "this takes an admin's credential; name one in --credential");
     let options = Options { name: AdminClient::NAME.into(), ..Options::default() };
-    Ok((dialer.clone(), Client::new(RealHost::keyless(dialer), options), path))
+    Ok(Client::new(RealHost::keyless(dialer.clone()), options))
 }
 
 async fn create(
@@ -139,9 +144,11 @@ async fn create(
             setting.set_schedule(client, entry.id).await?;
             show(client, entry.id, output).await
         }
-        Err(Error::Refused(Refusal::Exists)) => match find(client, name).await {
-            Ok(_) => bail!("the volume /{name} exists already; `baton volume set` changes it"),
-            Err(_) => {
+        Err(Error::Refused(Refusal::Exists)) => match client.lookup(Id::ROOT, name).await?.value {
+            Some(it) if it.id.is_volume() => {
+                bail!("the volume /{name} exists already; `baton volume set` changes it")
+            }
+            _ => {
                 bail!("/{name} exists and is no volume; rename it, make the volume, and copy it in")
             }
         },
@@ -155,8 +162,12 @@ async fn create(
     }
 }
 
-async fn set(client: &Client, (name, setting): (&Name, &Setting), output: &Output) -> Result<()> {
-    let id = find(client, name).await?;
+async fn set(
+    client: &Client,
+    (volume, setting): (&Chosen, &Setting),
+    output: &Output,
+) -> Result<()> {
+    let id = volume.id()?;
     setting.set_schedule(client, id).await?;
     client.set_quota(id, setting.change()).await?;
     // The root's owner has the new quota, and tells every shard as it asks them for their usage.
@@ -164,8 +175,10 @@ async fn set(client: &Client, (name, setting): (&Name, &Setting), output: &Outpu
     show(client, id, output).await
 }
 
-async fn remove(client: &Client, name: &Name, output: &Output) -> Result<()> {
-    find(client, name).await?;
+async fn remove(client: &Client, volume: &Chosen, output: &Output) -> Result<()> {
+    let (id, name) = (volume.id()?, &volume.name);
+    let now = client.lookup(Id::ROOT, name).await?.value;
+    ensure!(now.is_some_and(|it| it.id == id), unknown(name));
     client.remove_volume(name).await.map_err(|error| match error {
         Error::Refused(Refusal::NotEmpty) => {
             anyhow!("/{name} is not empty; remove what is in it first")
@@ -174,11 +187,6 @@ async fn remove(client: &Client, name: &Name, output: &Output) -> Result<()> {
     })?;
     output.print(&json!({ "removed": name.to_string() }), || format!("Removed /{name}."));
     Ok(())
-}
-
-pub async fn find(client: &Client, name: &Name) -> Result<Id> {
-    let id = client.lookup(Id::ROOT, name).await?.value.map(|entry| entry.id);
-    id.filter(Id::is_volume).with_context(|| unknown(name))
 }
 
 pub fn unknown(name: &Name) -> String {
