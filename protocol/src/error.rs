@@ -72,7 +72,9 @@ pub enum Error {
     OtherVolume,
     #[error("a volume cannot be renamed, and only `baton volume remove` removes it")]
     IsVolume,
-    #[error("no snapshot could be taken: a server of the volume is away, or a rename is stuck")]
+    #[error(
+        "no snapshot could be taken: a server of the volume is away, a writer is too slow, or a rename is stuck"
+    )]
     NoSnapshot,
     #[error("the volume has snapshots; delete them first")]
     HasSnapshots,

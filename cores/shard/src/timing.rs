@@ -325,12 +325,6 @@ impl Timing {
         (self.hidden_wait() + one_append * 3 * parts as u32).min(self.txn_limit(one_append))
     }
 
-    /// How long a snapshot waits for the writers of directories, and then for those of files, if they
-    /// are heard from or have shown their writes, and still do not flush.
-    pub fn snapshot_flush(self) -> Duration {
-        self.0.write / 2
-    }
-
     /// How long a request for a snapshot may go unanswered, or a schedule unmet.
     pub fn snapshot_wait(self) -> Duration {
         self.0.write + self.0.read * 4

@@ -14,6 +14,7 @@ use crate::format::{Key, PastCuts, Stamp};
 use crate::peer::{Readiness, SnapshotMessage, Stage, Ticket};
 use crate::state::{Call, Edit, Eras, Lsn, Role, SnapshotEdit};
 use crate::waiting::Wait;
+use crate::writers::losses;
 
 #[derive(Default)]
 pub(super) struct Member {
@@ -57,8 +58,6 @@ struct Round {
     directories: [BTreeSet<Id>; 2],
     /// Its place among the arrivals of requests.
     arrived: u64,
-    /// When the first round of its kind began.
-    began: Tick,
     asked: Option<Tick>,
     awaited: Vec<(Id, SessionId)>,
 }
@@ -79,28 +78,25 @@ impl Round {
         let mut awaited =
             Vec::from_iter(buffers().filter(|(id, _)| id.is_directory() && is_new(id)));
         let these = BTreeSet::from_iter(awaited.iter().map(|(id, _)| *id));
-        let (mut began, mut all) = match last {
-            Some(last) => (last.began, std::mem::take(&mut last.directories[1])),
-            None => (cx.now(), BTreeSet::new()),
-        };
+        let mut all = last.map(|it| std::mem::take(&mut it.directories[1])).unwrap_or_default();
         all.extend(&these);
         if these.is_empty() {
-            (began, awaited) = (cx.now(), buffers().filter(|(id, _)| !id.is_directory()).collect());
+            awaited = buffers().filter(|(id, _)| !id.is_directory()).collect();
         }
         let arrived = clients.callbacks.next_arrival();
-        Round { directories: [these, all], arrived, began, asked: None, awaited }
+        Round { directories: [these, all], arrived, asked: None, awaited }
     }
 
-    /// Returns how many more of the writers have been given up.
+    /// Returns how many more of the writers have been given up. A slow one never is: the attempt fails instead.
     fn advance(&mut self, cx: &mut Context, clients: &mut Clients) -> u32 {
         let (now, timing, mut given_up) = (cx.now(), cx.timing(), 0);
         let Clients { callbacks, sessions, liveness, .. } = clients;
         let mut is_over = |writer: &mut (Id, SessionId)| {
             let has_flushed =
                 callbacks.await_flush(cx, (sessions, liveness), *writer, self.arrived);
-            let is_over = has_flushed.is_ok() || now - self.began >= timing.snapshot_flush();
-            given_up += u32::from(is_over && has_flushed != Ok(true));
-            is_over
+            let is_lacking = has_flushed.is_ok_and(|it| !it || losses::may_concern(cx, *writer));
+            given_up += u32::from(is_lacking);
+            has_flushed.is_ok()
         };
         // Thousands may be awaited, so most turns look no further than the first that is.
         if self.asked.is_none_or(|at| now - at >= timing.tick()) {

@@ -89,6 +89,15 @@ pub fn recording(
     (are_recorded(cx) && is_news).then_some(Edit::Loss { id, session, loss: Some(loss) })
 }
 
+/// Whether the writer's right to buffer has ended, and a record says that it may have lost what it had.
+pub fn may_concern(cx: &Context, writer @ (id, _): (Id, SessionId)) -> bool {
+    let own = &cx.state.own;
+    !own.holds.get(&writer).is_some_and(|it| it.buffers())
+        && (own.losses.contains_key(&writer)
+            || own.losses.len() >= RECORDS_MAX
+                && id.lineage().any(|it| own.losses.contains_key(&(it, GATHERED))))
+}
+
 /// The edit that ends a record. A credential that is confined to some users may end only its own.
 pub fn ending(
     cx: &Context,

@@ -438,6 +438,48 @@ fn a_snapshot_waits_for_a_silent_mount_with_buffered_writes() {
 }
 
 #[test]
+fn u11_a_snapshot_has_the_writes_of_a_slow_writer_or_fails() {
+    tell_with(eager(), async |stage| {
+        let ((album, [dir, _]), client) = (spread_volume(&stage).await, stage.cluster.client());
+        let over = stage.cluster.trouble(Victim::Service);
+        for (it, delay) in [("slow", WRITE_LEASE * 3 / 4), ("slower", WRITE_LEASE * 2)] {
+            let (file, upload) =
+                (client.create_open(dir, &name(it)).await.unwrap(), Gate::default());
+            let _slow = Rule::hold(
+                &upload,
+                |it| matches!(it, Traffic::Store { op: StoreOp::Put { key, .. }, .. } if key.starts_with("data/")),
+            );
+            file.write(0..5).await.unwrap();
+            let (taken, ()) = join(album.take(), async {
+                sleep(delay).await;
+                upload.open();
+            })
+            .await;
+            let listed = stage.operator.client.snapshots(album.volume).await.unwrap().0;
+            if delay < WRITE_LEASE {
+                let picture = album.look_at(&stage.operator, &listed[0]).await.unwrap();
+                assert_eq!((listed[0].unflushed, picture.0[&file.id].cells.len()), (0, 5));
+            } else {
+                assert_eq!((taken, listed.len()), (None, 1));
+            }
+        }
+        over();
+    });
+}
+
+#[test]
+fn a_snapshot_counts_the_files_of_a_mount_that_expires_while_it_waits() {
+    tell_with(Settings { mounts: 1.0, ..Default::default() }, async |stage| {
+        let ((album, [dir, _]), client) = (spread_volume(&stage).await, stage.cluster.client());
+        let frame = stage.operator.create(dir, &name("frame"), Kind::File).await.unwrap().id;
+        let file = client.open(frame, Access::Write);
+        file.write(0..5).await.unwrap();
+        stage.cluster.kill_client(&client);
+        assert_eq!(take_and_look(&stage, &album).await.0.unflushed, 1);
+    });
+}
+
+#[test]
 fn wrong_requests_are_refused_and_a_volume_outlasts_its_snapshots() {
     tell(async |stage| {
         let (operator, it) = (&stage.operator, name("it"));
