@@ -106,6 +106,23 @@ def directory_is_moved_away_while_rm_is_in_it(c):
         return f"{before} files were moved out of the tree, and {left('')} are left: {words}"
 
 
+@case(bug="L304", fails="sometimes")
+def directory_is_moved_while_a_frozen_rm_has_unanswered_requests(c):
+    source = beside(c, "source")
+    for frame in range(6000):
+        save(f"{source}/rescued/shots/{frame % 3}/{frame}")
+    must(c, "import", source, "/trash"), must(c, "pin", "/trash/rescued/shots", "--to", "server-1")
+    left = lambda top: json.loads(must(c, "du", top + "/rescued", "--json"))["files"]
+    removal = begin(c, "rm", "/trash", "--jobs", "4")
+    stop_once(removal, lambda: left("/trash") < 6000)
+    c.signal("server-1", signal.SIGKILL), removal.send_signal(signal.SIGCONT), time.sleep(0.02), removal.send_signal(signal.SIGSTOP)
+    os.rename(c.b + "/trash/rescued", c.b + "/rescued")
+    before = left("")
+    removal.send_signal(signal.SIGCONT), end_of(removal)
+    if left("") < before:
+        return f"{before} files were moved out of the tree, and {left('')} are left"
+
+
 def removal_after_a_move(c, mount, new_name, removed):
     save(c.b + "/current/cache/frame"), os.mkdir(c.b + "/trash")
     assert run("mount", *mount, c.a + "/current/cache") == 0

@@ -87,10 +87,13 @@ impl Spot {
     }
 }
 
+pub fn mount_of(file: &OwnedFd) -> Result<u64> {
+    Ok(Spot::of(file.try_clone()?)?.mount)
+}
+
 /// `None` unless the file is in a batonfs mount.
 pub fn identity_of(file: &OwnedFd) -> Result<Option<Identity>> {
-    let mount = Spot::of(file.try_clone()?)?.mount;
-    Ok(Table::read()?.ours(mount).map(|_| Identity::of(file)).transpose()?)
+    Ok(Table::read()?.ours(mount_of(file)?).map(|_| Identity::of(file)).transpose()?)
 }
 
 /// Last first.

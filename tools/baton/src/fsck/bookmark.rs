@@ -1,7 +1,7 @@
 //! The file from which an interrupted check goes on.
 
 use std::fs;
-use std::io::{ErrorKind, Read};
+use std::io::{ErrorKind, Read, Write};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use baton_protocol::codec::{seal, unseal};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tempfile::NamedTempFile;
 
 const INTERVAL: Duration = Duration::from_secs(5);
 /// More than any check saves.
@@ -50,11 +51,13 @@ impl Bookmark {
 
     pub fn save(&mut self, progress: &impl Serialize) -> Result<()> {
         let Some(path) = &self.file else { return Ok(()) };
-        let new = path.with_added_extension("new");
-        fs::write(&new, seal(&self.title, progress))
-            .and_then(|()| fs::File::open(&new)?.sync_data())
-            .and_then(|()| fs::rename(&new, path))
-            .with_context(|| format!("cannot write {}", path.display()))?;
+        let replace = || {
+            let mut new = NamedTempFile::new_in(path.with_file_name("."))?;
+            new.write_all(&seal(&self.title, progress))?;
+            new.as_file().sync_data()?;
+            anyhow::Ok(new.persist(path)?)
+        };
+        replace().with_context(|| format!("cannot write {}", path.display()))?;
         self.saved = Instant::now();
         Ok(())
     }

@@ -3,10 +3,8 @@
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
-use baton_client::{Stale, UpperCache};
 use baton_net::clock;
 use baton_protocol::Tick;
-use futures::future::BoxFuture;
 
 /// A look at some names that takes longer is begun again.
 pub const FRESH: Duration = Duration::from_secs(1);
@@ -30,6 +28,10 @@ impl Revocations {
         Lease { revocations: self.0.load(SeqCst), until: Tick(u64::MAX) }
     }
 
+    pub fn count_one(&self) {
+        self.0.fetch_add(1, SeqCst);
+    }
+
     pub fn spare(&self, lease: Lease) -> bool {
         self.0.load(SeqCst) == lease.revocations && clock::tick() < lease.until
     }
@@ -39,12 +41,5 @@ impl Lease {
     /// Also covers a name that was `asked` for after this lease began.
     pub fn and(self, asked: Tick, valid_for: Duration) -> Lease {
         Lease { until: self.until.min(asked + valid_for), ..self }
-    }
-}
-
-impl UpperCache for Revocations {
-    fn forget(&self, stale: Vec<Stale>) -> BoxFuture<'static, ()> {
-        self.0.fetch_add(stale.iter().any(|it| matches!(it, Stale::Name(..))).into(), SeqCst);
-        Box::pin(async {})
     }
 }

@@ -8,3 +8,5 @@ mod leases;
 mod place;
 pub mod rm;
 mod seen;
+mod trail;
+mod under_way;

@@ -16,8 +16,10 @@ use serde::Serialize;
 
 use super::faults::{self, Faults, unless_gone};
 use super::jobs::{Jobs, Work};
-use super::leases::{FRESH, LOOKS_MAX, Lease, Revocations, TOO_SLOW};
+use super::leases::{FRESH, LOOKS_MAX, Lease, TOO_SLOW};
 use super::place::{Place, inside, remove_exactly};
+use super::trail::Trail;
+use super::under_way::{UnderWay, Watch};
 use crate::object::Purpose;
 use crate::output::{Output, count};
 use crate::target::Target;
@@ -58,7 +60,7 @@ struct Report {
 
 struct Removal {
     client: Client,
-    revocations: Arc<Revocations>,
+    watch: Arc<Watch>,
     files: AtomicU64,
     directories: AtomicU64,
     faults: Faults,
@@ -70,6 +72,7 @@ struct Dir {
     path: Box<Path>,
     /// `None` if it is to stay.
     named: Option<(Arc<Dir>, Name)>,
+    trail: Trail,
     /// Something in it could not be removed.
     has_failed: AtomicBool,
     /// Its name has been found to lead to it no more.
@@ -92,15 +95,15 @@ pub async fn run(args: Args) -> Result<()> {
         !matches!(last, Some("." | "..")),
         "give the directory by its name, and not as . or .."
     );
-    let revocations = Arc::<Revocations>::default();
-    let watcher = Some(revocations.clone() as _);
+    let watch = Arc::<Watch>::default();
+    let watcher = Some(watch.clone() as _);
     let place = Place::find(&args.target, &args.path, Purpose::ChangeTree, false, watcher).await?;
-    place.leave(remove(&place, revocations, &args).await).await
+    place.leave(remove(&place, watch, &args).await).await
 }
 
-async fn remove(place: &Place, revocations: Arc<Revocations>, args: &Args) -> Result<()> {
+async fn remove(place: &Place, watch: Arc<Watch>, args: &Args) -> Result<()> {
     let (client, (files, directories, faults)) = (place.client.clone(), Default::default());
-    let work = Arc::new(Removal { client, revocations, files, directories, faults });
+    let work = Arc::new(Removal { client, watch, files, directories, faults });
     let first = (place.object.entry.is_some() || !args.force).then(|| first_job(place, args));
     let began = Instant::now();
     if let Some(first) = first {
@@ -137,19 +140,23 @@ fn first_job(place: &Place, args: &Args) -> Result<Job> {
         ensure!(matches!(&*answer.trim().to_lowercase(), "y" | "yes"), "nothing was removed");
     }
     Ok(match place.object.path.parent().filter(|_| !entry.id.is_volume()) {
-        Some(above) => (Dir::new(parent, above.into(), None), Step::of(name, entry)),
-        None => {
-            (Dir::new(entry.id, (*place.object.path).into(), None), Step::List(NameHash::default()))
+        Some(above) => {
+            (Dir::new(parent, above.into(), None, Trail::default()), Step::of(name, entry))
         }
+        None => (
+            Dir::new(entry.id, (*place.object.path).into(), None, Trail::default()),
+            Step::List(NameHash::default()),
+        ),
     })
 }
 
 impl Dir {
-    fn new(id: Id, path: Box<Path>, named: Option<(Arc<Dir>, Name)>) -> Arc<Dir> {
+    fn new(id: Id, path: Box<Path>, named: Option<(Arc<Dir>, Name)>, trail: Trail) -> Arc<Dir> {
         Arc::new(Dir {
             id,
             path,
             named,
+            trail,
             has_failed: false.into(),
             has_left: false.into(),
             lease: Mutex::default(),
@@ -188,13 +195,13 @@ impl Work for Removal {
 impl Removal {
     /// Asked just before each removal, so that none is begun in a directory that has been moved away, or below one.
     /// Leases nearly always cover the names. Where none does, a slow answer is not trusted.
-    async fn is_in_the_tree(&self, dir: &Dir) -> Result<bool> {
-        for _ in 0..LOOKS_MAX {
-            let (began, mut lease) = (Instant::now(), self.revocations.begin());
+    async fn keep_in_the_tree(&self, dir: &Dir) -> Result<Option<UnderWay>> {
+        for look in 0..LOOKS_MAX {
+            let (began, mut lease) = (Instant::now(), self.watch.revocations.begin());
             let (mut at, mut doubted) = (dir, Vec::new());
             while let Some((parent, name)) = &at.named {
                 let known = *at.lease.lock();
-                if self.revocations.spare(known) {
+                if self.watch.revocations.spare(known) {
                     lease = known;
                     break;
                 }
@@ -209,13 +216,14 @@ impl Removal {
                     if is_news && self.client.parent(at.id).await?.is_some() {
                         self.faults.judge::<()>(|| at.path.clone(), Err(anyhow!(MOVED)))?;
                     }
-                    return Ok(false);
+                    return Ok(None);
                 };
                 lease = lease.and(asked, now.valid_for);
                 *at.lease.lock() = lease;
             }
-            if self.revocations.spare(lease) || began.elapsed() < FRESH {
-                return Ok(true);
+            let under_way = self.watch.begin(&dir.trail);
+            if self.watch.revocations.spare(lease) || look > 0 && began.elapsed() < FRESH {
+                return Ok(Some(under_way));
             }
         }
         bail!(TOO_SLOW)
@@ -227,12 +235,13 @@ impl Removal {
         if unless_gone(now)?.and_then(|mut it| it.pop()?).is_none_or(|it| it.entry != entry) {
             return Ok(Vec::new());
         }
-        let inner = Dir::new(entry.id, inside(&dir.path, &name), Some((dir.clone(), name)));
+        let trail = dir.trail.then(Some((dir.id, name.clone())), entry);
+        let inner = Dir::new(entry.id, inside(&dir.path, &name), Some((dir.clone(), name)), trail);
         Ok(vec![(inner, Step::List(NameHash::default()))])
     }
 
     async fn list(&self, dir: &Arc<Dir>, after: NameHash) -> Result<Vec<Job>> {
-        if !self.is_in_the_tree(dir).await? {
+        if self.keep_in_the_tree(dir).await?.is_none() {
             return Ok(Vec::new());
         }
         let scanned = unless_gone(self.client.scan(dir.id, after).await)?.unwrap_or_default();
@@ -246,9 +255,8 @@ impl Removal {
 
     /// Names that fail together are tried again one by one.
     async fn unlink(&self, dir: &Arc<Dir>, names: Vec<(Name, Entry)>) -> Result<Vec<Job>> {
-        if !self.is_in_the_tree(dir).await? {
-            return Ok(Vec::new());
-        } else if let [(name, entry)] = &names[..] {
+        let Some(_under_way) = self.keep_in_the_tree(dir).await? else { return Ok(Vec::new()) };
+        if let [(name, entry)] = &names[..] {
             self.remove_name(dir.id, name, entry.id).await?;
         } else if self.client.unlink_many(dir.id, &names).await.is_ok() {
             self.files.fetch_add(names.len() as u64, Relaxed);
@@ -274,8 +282,8 @@ impl Removal {
                 return Ok(());
             };
             has_failed = inside.into_inner() || {
-                let removed = match self.is_in_the_tree(&parent).await {
-                    Ok(true) => self.remove_name(parent.id, &name, id).await,
+                let removed = match self.keep_in_the_tree(&parent).await {
+                    Ok(Some(_under_way)) => self.remove_name(parent.id, &name, id).await,
                     other => other.map(drop),
                 };
                 self.faults.judge(|| path, removed)?.is_none()

@@ -5,11 +5,11 @@
 
 mod copy;
 mod large;
+mod overlap;
 mod slack;
 mod source;
 mod staging;
 mod survey;
-mod trail;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -22,11 +22,12 @@ use rustix::fs::{Mode, OFlags};
 use serde::Serialize;
 
 use self::copy::{Counts, Import, Rules};
+use self::overlap::Origin;
 use self::source::Attrs;
-use self::trail::Trail;
 use super::faults;
 use super::jobs::Jobs;
 use super::place::Place;
+use super::trail::Trail;
 use crate::landing;
 use crate::object::Purpose;
 use crate::output::{Output, bytes, count};
@@ -123,11 +124,11 @@ async fn copy_tree(
         }
         _ => place.object.directory()?,
     };
-    let trail = match place.object.named.clone() {
-        Some((dir, name)) if !top.id.is_volume() => Trail::default().then(dir, name, top.id),
-        _ => Trail::default(),
-    };
-    let first = copy::listing((source, (*args.directory).into(), attrs), (top, trail), false)?;
+    let trail =
+        Trail::default().then(place.object.named.clone().filter(|_| !top.id.is_volume()), top);
+    let origin = Origin::above_the_top(place.dialer.cluster().identity.id);
+    let first =
+        copy::listing((source, (*args.directory).into(), attrs, origin), (top, trail), false)?;
     let import =
         Arc::new(Import::new(place, args.rules.clone(), args.jobs.clone(), first.0.clone()).await?);
     import.counts.lock().directories = place.object.entry.is_none().into();

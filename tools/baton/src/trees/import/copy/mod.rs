@@ -18,15 +18,16 @@ use serde::Serialize;
 
 use self::links::Turn;
 use super::large::Copier;
+use super::overlap::Origin;
 use super::slack::Slack;
 use super::source::{self, Attrs, Item, blocking};
 use super::staging::Staging;
-use super::trail::Trail;
 use crate::output::bytes;
 use crate::trees::faults::Faults;
 use crate::trees::jobs::{Jobs, Work};
 use crate::trees::place::{Place, inside};
 use crate::trees::seen::Seen;
+use crate::trees::trail::Trail;
 
 const LISTED_AT_ONCE: usize = 4 * NAMES_MAX;
 /// The names of one file take turns. So do those of files whose numbers differ by a multiple of this.
@@ -94,6 +95,7 @@ pub struct Dir {
     source: Arc<OwnedFd>,
     path: Box<Path>,
     attrs: Attrs,
+    origin: Origin,
     copy: Entry,
     trail: Trail,
     /// This import has made the copy.
@@ -115,13 +117,14 @@ pub enum Step {
 type Job = (Arc<Dir>, Step);
 
 pub fn listing(
-    (source, path, attrs): (OwnedFd, Box<Path>, Attrs),
+    (source, path, attrs, above): (OwnedFd, Box<Path>, Attrs, Origin),
     (copy, trail): (Entry, Trail),
     is_new: bool,
 ) -> Result<Job> {
     let step = Step::List(rustix::fs::Dir::new(source.try_clone()?)?);
     Ok((
         Arc::new(Dir {
+            origin: above.enter(&source, copy, &trail)?,
             source: source.into(),
             path,
             attrs,
@@ -169,8 +172,9 @@ impl Work for Import {
 
 async fn enter(dir: &Dir, item: Item, copy: Entry, is_new: bool) -> Result<Vec<Job>> {
     let (above, path) = (dir.source.clone(), inside(&dir.path, &item.name));
-    let copy = (copy, dir.trail.then(dir.copy.id, item.name.clone(), copy.id));
-    let open = move || listing((item.open(&above)?.into(), path, item.attrs), copy, is_new);
+    let copy = (copy, dir.trail.then(Some((dir.copy.id, item.name.clone())), copy));
+    let origin = dir.origin.clone();
+    let open = move || listing((item.open(&above)?.into(), path, item.attrs, origin), copy, is_new);
     Ok(vec![blocking(open).await?])
 }
 

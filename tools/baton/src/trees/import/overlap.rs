@@ -1,0 +1,51 @@
+//! The source can be, or contain, a mount of the very file system that gets the copy. An import must then neither
+//! read its own copy, which would never end, nor write into its source.
+
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use baton_fuse::Identity;
+use baton_protocol::Entry;
+
+use crate::landing;
+use crate::trees::trail::Trail;
+
+/// Where a directory of the source lies.
+#[derive(Clone)]
+pub struct Origin {
+    /// The one that gets the copy.
+    file_system: u64,
+    mount: Option<u64>,
+    is_in_batonfs: bool,
+    /// Where the way here has entered batonfs mounts.
+    entrances: Arc<Vec<Identity>>,
+}
+
+impl Origin {
+    pub fn above_the_top(file_system: u64) -> Origin {
+        Origin { file_system, mount: None, is_in_batonfs: false, entrances: Arc::default() }
+    }
+
+    /// The trail ends with the `copy`.
+    pub fn enter(mut self, source: &OwnedFd, copy: Entry, trail: &Trail) -> Result<Origin> {
+        let mount = Some(landing::mount_of(source)?);
+        if std::mem::replace(&mut self.mount, mount) != mount {
+            let entrance = landing::identity_of(source)?;
+            self.is_in_batonfs = entrance.is_some();
+            Arc::make_mut(&mut self.entrances).extend(entrance);
+        }
+        if self.is_in_batonfs {
+            let identity = Identity::of(source)?;
+            ensure!(
+                !trail.directories().any(|it| identity.is(self.file_system, it)),
+                "it is a part of the copy, so it is left out"
+            );
+        }
+        ensure!(
+            !self.entrances.iter().any(|it| it.is(self.file_system, copy)),
+            "its copy would be a part of the source, so it is left out"
+        );
+        Ok(self)
+    }
+}
