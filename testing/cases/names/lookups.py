@@ -2,6 +2,7 @@
 import ctypes, os, random, signal, struct, time
 from harness import MNT_DETACH, background, busy_core, case, child, demote, error_of, get, libc, put
 from helpers.constants import IN_MEMORY
+from helpers.links import frozen
 from helpers.locks import another_mount, with_notices_that_take_no_lock
 from helpers.processes import wait_until
 from helpers.starving import crowded_core, feed
@@ -159,3 +160,29 @@ def seekdir_shows_removed_names(c):
     seen, right = names_from_here(fd), names_from_here(fresh)
     if seen != right:
         return f"after a seek, a listing showed {sum('old' in name for name, _ in seen)} names that had been removed"
+
+
+def listed_parent(fd):
+    """The inode number that `getdents64` gives for `..`."""
+    buffer, at = ctypes.create_string_buffer(4096), 0
+    end = libc.syscall(217, fd, buffer, 4096)
+    while at < end:
+        number, _, size = struct.unpack_from("QqH", buffer, at)
+        if buffer.raw[at + 19:at + 22] == b"..\0":
+            return number
+        at += size
+
+
+@case(bug="W311")
+def moved_directory_lists_itself_as_its_parent(c):
+    """Its mount has never seen the new parent, and hears of the listing and of the move together."""
+    for n in range(3):
+        os.makedirs(f"{c.b}/old{n}/d"), os.makedirs(parent := f"{c.b}/new{n}/parent")
+        fd, listed = os.open(f"{c.a}/old{n}/d", os.O_RDONLY), []
+        with frozen(c, "mount-0"):
+            os.rename(f"{c.b}/old{n}/d", parent + "/d")
+            lister = background(lambda: listed.append(listed_parent(fd)))
+            assert wait_until(lambda: b"iterate_dir" in get(f"/proc/{lister.native_id}/stack"))
+        lister.join()
+        if listed != [os.stat(parent).st_ino]:
+            return f"directory {os.fstat(fd).st_ino} lists `..` as {listed}, but its parent is {os.stat(parent).st_ino}"

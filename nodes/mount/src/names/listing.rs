@@ -7,7 +7,7 @@ use baton_client::{DirPage, Leased};
 use baton_fuse::{Caller, HandleId, Listing, NodeId};
 use baton_kernel_cache::{Found, Occasion, RequestContext};
 use baton_net::clock::tick as now;
-use baton_protocol::{Entry, Id, Kind, Name, NameHash};
+use baton_protocol::{Entry, Id, Ino, Kind, Name, NameHash};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
@@ -80,24 +80,16 @@ impl Names {
         with_entries: bool,
     ) -> Result<Listed> {
         let (dir, open) = (context.id, self.directories.get(handle)?);
-        let real = self.caches.ledger().stands_in_for(context.node).unwrap_or(context.node);
         let mut listing = Listing::new(size, with_entries);
         if let Some(names) = self.names_to_renew(context, size) {
             return Ok(Listed { listing, names, occasion: Occasion::Renewal });
         }
-        if cookie < AFTER_DOT {
-            listing.push(b".", real.ino().0, Kind::Directory, AFTER_DOT, None);
-        }
         if cookie < AFTER_DOT_DOT {
-            let parent = self.client.getattr(dir).await.map_err(in_directory)?.value.parent;
-            let parent = parent.and_then(|parent| self.caches.ledger().node(parent));
-            listing.push(
-                b"..",
-                parent.unwrap_or(real).ino().0,
-                Kind::Directory,
-                AFTER_DOT_DOT,
-                None,
-            );
+            let (own, parent) = self.numbers_of_the_dots(dir).await?;
+            if cookie < AFTER_DOT {
+                listing.push(b".", own.0, Kind::Directory, AFTER_DOT, None);
+            }
+            listing.push(b"..", parent.0, Kind::Directory, AFTER_DOT_DOT, None);
         }
 
         let after = NameHash(if cookie <= AFTER_DOT_DOT { 0 } else { cookie });
@@ -120,6 +112,20 @@ impl Names {
         let names: Vec<_> = names.collect();
         *open.page.lock() = names.last().map(|(name, ..)| (after, name.hashed(), page));
         Ok(Listed { listing, names, occasion: Occasion::Listing })
+    }
+
+    /// The inode numbers of `.` and `..`. The mount's root is its own parent.
+    async fn numbers_of_the_dots(&self, dir: Id) -> Result<(Ino, Ino)> {
+        let inode = self.client.getattr(dir).await.map_err(in_directory)?.value;
+        let root = self.caches.id(NodeId::ROOT)?;
+        let Some(parent) = inode.parent.filter(|_| dir != root) else {
+            return Ok((inode.ino, inode.ino));
+        };
+        let known = self.caches.ledger().node(parent).filter(|it| *it != NodeId::ROOT);
+        Ok(match known {
+            Some(node) => (inode.ino, node.ino()),
+            None => (inode.ino, self.client.getattr(parent).await?.value.ino),
+        })
     }
 
     /// If this listing is an errand that renews names, as many of those as fit in `size` bytes.
