@@ -7,16 +7,29 @@ So did a mount that had been paused for a moment. The times then moved by themse
 ## Cause
 A change of a name waited 50 ms for those who cached the directory's times, and not at all for more than eight. A busy directory's times were not granted, and clients kept them all the same. [W8](W8-directory-mtime.md) had mended only syncs.
 
-## A fix that has been tried
-The bug is open. We had `Caps::clear` wait for the times as for anything else, and had clients cache none without a grant. The three cases then passed in four runs of four.
-The rest of the tests have not been run with both halves, and many of them freeze a mount, so the fix is not in yet.
+## Fix
+**Times are shown only under a grant, or straight from the shard.**
 
-## What it would cost
-The first change in a directory waits up to a read lease for a silent mount that has walked through it. While several mounts fill a directory, every path through it asks its shard. Neither has been measured.
+- A change waits for the holders of `Cap::Times` as for any others. Times that keep being revoked are withheld, like any contended capability.
+- A transaction revokes them when it prepares, and they are not granted while it hides a name. To wait at its end would hide names behind a silent reader.
+- A client keeps a directory's inode without its times. `stat` then asks the shard, and whatever needs only the mode or the parent does not.
+- The kernel gets no timeout for such attributes, so each path through the directory asks the mount. If the caller is seen to check a permission, it is answered from the client's cache. In any doubt the mount asks the shard.
 
-## What it would leave
+`CatchUp` still revokes times from all who have the inode, since clients up to 0.2.1 show them without a grant.
+
+## What failed
+The first fix had clients cache no directory without its times. In an earlier attempt that was not kept, that made the render night ten times slower, since every path through a busy directory asked its shard.
+
+## Cost
+The first change in a directory waits up to a read lease for a silent mount that has walked through it. That mount's kernel would answer a `stat` by itself, so no fix can avoid this while attributes have timeouts.
+
+`scripts/bench night --clients 16 --seconds 15 --warm-up 3 --software-files 200`, with debug builds: 30.9 requests to servers for each task before and after, and 442 requests of the kernel before and 466 after. The machine was too busy to compare times.
+
+## What is left
 A rename between shards is answered before its last part is done if that part's shard cannot write. Its names are hidden meanwhile, but that directory shows its old times.
+A request for attributes does not say whether it is for a `stat`, and to fail them all would close every path through the directory.
 U14 also names mappings that lag behind unsynced writes, which this does not touch.
 
 ## Tests
-The cases in `names/times.py` are expected to fail.
+The cases in `names/times.py`, and the stories `a_directorys_sync_waits_for_whoever_may_show_its_old_times` and `a_rename_between_shards_hides_no_name_while_it_waits_for_a_reader_of_times`.
+Two older set-ups had relied on the brief wait: `an_unlogged_verdict`, and `a_slow_change_holds_up_no_path_through_its_directory_whatever_is_revoked_there`. They reach the same states by other steps.

@@ -84,7 +84,7 @@ pub enum Cap {
     /// Revoking it from a directory takes `Times` along.
     Inode(Id),
     /// A directory's mtime, ctime and link count. It is withheld while many clients are filling
-    /// the directory; its times may then be used for one read lease from when they were asked for.
+    /// the directory. Whoever shows them must then ask each time, but a path through it need not.
     Times(Id),
     /// Only ever revoked: everything cached of one home.
     Home(Id),

@@ -69,7 +69,7 @@ impl Session {
         let mut told = Vec::new();
         for cap in &handled {
             let stale = self.cache.give_up(*cap);
-            // The kernel drops a directory's times by itself when it changes a name there.
+            // An upper cache drops a directory's times by itself when it changes a name there.
             told.extend(stale.filter(|_| !matches!(cap, Cap::Times(_))));
         }
         if let Op::Rename(rename) = &op

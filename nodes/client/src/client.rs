@@ -121,12 +121,16 @@ impl Client {
     }
 
     /// Has a symlink's target, extended attributes and a directory's parent too. The writes that it
-    /// shows are committed first, unless the client has an upper cache, which sees to that by itself.
+    /// shows are committed first, and a directory's times are the latest, unless the client has an upper
+    /// cache, which sees to both by itself.
     ///
     /// It succeeds while another client keeps writes to the file, so that the file can be found,
     /// truncated and removed. The size then includes those writes, so that whoever reads to the end
     /// meets an error. But it goes back if they are lost, and the times lack them.
     pub async fn getattr(&self, id: Id) -> Result<Leased<Attr>> {
+        if self.has_upper_cache() {
+            return self.peek(id).await;
+        }
         self.attr_and_outcome(id).await.map(|(attr, _)| attr)
     }
 
@@ -152,13 +156,21 @@ impl Client {
         self.committed(id, || self.attr_with_buffered_writes(id)).await
     }
 
-    /// As [`Client::getattr`], but commits nothing. So the size and the times can go back.
+    /// As [`Client::getattr`], but commits nothing. So the size and the times can go back, and a
+    /// directory's times and link count can be old.
     pub(crate) async fn peek(&self, id: Id) -> Result<Leased<Attr>> {
+        if let Some(cached) = self.cached_attr(id) {
+            return Ok(cached);
+        }
         self.attr_with_buffered_writes(id).await.map(|(attr, _)| attr)
     }
 
+    fn cached_with_times(&self, id: Id) -> Option<Leased<Attr>> {
+        self.cached_attr(id).filter(|it| !(id.is_directory() && it.valid_for.is_zero()))
+    }
+
     async fn attr_with_buffered_writes(&self, id: Id) -> Result<(Leased<Attr>, Outcome)> {
-        if let Some(cached) = self.cached_attr(id) {
+        if let Some(cached) = self.cached_with_times(id) {
             return Ok((cached, Outcome::Done));
         }
         let (mut attr, outcome) = self.fetch_attr(id).await?;
@@ -185,7 +197,7 @@ impl Client {
         loop {
             // A shard's answer would lack what we have buffered.
             let flushed = driver.flush_for_reading(id).await?;
-            if let Some(cached) = self.cached_attr(id) {
+            if let Some(cached) = self.cached_with_times(id) {
                 return Ok((cached, Outcome::Done));
             }
             let whole = id.is_directory() && !driver.with(|core| core.has_listing(id));
@@ -200,7 +212,7 @@ impl Client {
                     answer => answer?,
                 };
             let committed = answer.attr(id).ok_or(Error::BadAnswer)?;
-            let attr = self.cached_attr(id).or_else(|| match kept_when {
+            let attr = self.cached_with_times(id).or_else(|| match kept_when {
                 Some(asked) => driver
                     .with(|core| core.attr_with_kept_writes(id, asked, &answer))
                     .map(Leased::uncached),

@@ -400,7 +400,7 @@ impl Client {
 
     /// `None` once the directory has been removed.
     pub async fn parent(&self, dir: Id) -> Result<Option<Id>> {
-        match self.getattr(dir).await {
+        match self.peek(dir).await {
             Ok(attr) => Ok(attr.value.parent.filter(|_| attr.value.nlink > 0)),
             Err(Error::Refused(Refusal::Stale | Refusal::NotFound)) => Ok(None),
             Err(error) => Err(error),

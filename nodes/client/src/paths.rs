@@ -157,7 +157,7 @@ impl Paths {
         make: impl Fn(NewInode) -> F,
     ) -> Result<T> {
         loop {
-            let parent = self.client.getattr(dir).await?.value;
+            let parent = self.client.peek(dir).await?.value;
             let new = NewInode { rules: Some(parent.rules()), ..new.clone() };
             match make(acl::inherit(new, self.umask, &parent)).await {
                 Err(Error::Refused(Refusal::Raced)) => {}

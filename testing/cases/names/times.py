@@ -1,13 +1,13 @@
 """A directory's times and link count, as other mounts show them."""
-import glob, os, signal, subprocess, time
-from harness import background, case, put, run
+import glob, os, select, signal, subprocess, time
+from harness import background, case, child, put, run
 
 
 def times(path):
     return (it := os.stat(path)).st_mtime_ns, it.st_ctime_ns, it.st_nlink
 
 
-@case(bug="U14", fails="sometimes")
+@case(bug="U14")
 def busy_directory_shows_old_times(c):
     os.mkdir(c.a + "/out")
     for n in range(40):
@@ -18,7 +18,7 @@ def busy_directory_shows_old_times(c):
             return f"after {n + 1} calls of mkdir had returned, another mount showed {after}, and {before} before the last"
 
 
-@case(bug="U14", fails="sometimes")
+@case(bug="U14")
 def paused_mount_shows_a_directorys_old_times(c):
     os.mkdir(c.a + "/out"), time.sleep(3)
     before, after = times(held := os.open(c.b + "/out", os.O_RDONLY)), []
@@ -30,7 +30,7 @@ def paused_mount_shows_a_directorys_old_times(c):
         return "after a mkdir had returned, a paused mount showed the directory's old times"
 
 
-@case(bug="W304", fails="sometimes")
+@case(bug="W304")
 def finished_tree_changes_under_tar(c):
     """Both mounts copy into one directory, one of them with times and modes."""
     for half in "ab":
@@ -48,3 +48,39 @@ def finished_tree_changes_under_tar(c):
         complaint = tar.communicate()[1]
         if (moved := [path for path, old in zip(paths, before) if times(path) != old]) or tar.returncode:
             return f"the times of {moved} moved after their writers had ended, and tar said {complaint}"
+
+
+def times_that_go_back(c, watched, change):
+    """Several processes keep looking at the inode, on the mount that changes it."""
+    fd, (complaints, complain) = os.open(watched, os.O_PATH), os.pipe()
+
+    def watch():
+        last = 0
+        while (ctime := os.fstat(fd).st_ctime_ns) >= last:
+            last = ctime
+        os.write(complain, f"the ctime went back by {last - ctime} ns\n".encode())
+
+    for _ in range(4):
+        child(watch)
+    end = time.time() + 10
+    while time.time() < end:
+        for step in change:
+            before = os.fstat(fd).st_ctime_ns
+            step()
+            if os.fstat(fd).st_ctime_ns <= before:
+                return "after a change had returned, its own mount showed the old ctime"
+        if select.select([complaints], [], [], 0)[0]:
+            return os.read(complaints, 4096).decode().splitlines()[0]
+
+
+@case(bug="W483", busy=True)
+def own_links_and_renames_set_a_files_ctime_back(c):
+    first, second, third = (f"{c.a}/{name}" for name in "fgh")
+    put(first, b"x")
+    return times_that_go_back(c, first, [lambda: os.link(first, second), lambda: os.rename(second, third), lambda: os.unlink(third)])
+
+
+@case(bug="W483", busy=True)
+def own_changes_leave_a_directorys_old_times(c):
+    os.mkdir(out := c.a + "/out")
+    return times_that_go_back(c, out, [lambda: os.mkdir(out + "/take"), lambda: os.rmdir(out + "/take")])

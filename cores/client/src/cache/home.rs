@@ -13,7 +13,6 @@ use baton_protocol::{Entry, Id, Kind, Layout, Name, NameHash, Tick, codec};
 use super::Sponsor;
 use crate::answer::{listed_after, listed_with_hash};
 use crate::extents::{self, KnownLayout};
-use crate::write_lease::NEVER;
 use crate::{Attr, DirPage, Stale};
 
 const PAGE_NAMES: usize = 1024;
@@ -62,9 +61,15 @@ struct CachedName {
 pub(crate) struct CachedInode {
     pub attr: Attr,
     pub layout: KnownLayout,
-    /// When a directory's times are too old, lease or no lease.
-    pub times_until: Tick,
+    pub times: Times,
     pub told: bool,
+}
+
+/// A directory's times and link count have a capability of their own.
+#[derive(Clone, Copy)]
+pub(crate) struct Times {
+    pub are_granted: bool,
+    pub asked: Tick,
 }
 
 impl CachedInode {
@@ -77,7 +82,8 @@ impl CachedInode {
             known.filter(|it| it.attr == attr || is_off(Defence::ShelvedLayoutsAreCompared));
         let mut layout = known.map(|it| it.layout).unwrap_or_default();
         layout.learn_end(attr.size);
-        CachedInode { attr, layout, times_until: NEVER, told: false }
+        let times = Times { are_granted: true, asked: Tick(0) };
+        CachedInode { attr, layout, times, told: false }
     }
 }
 
@@ -249,7 +255,7 @@ impl Home {
         told_of.filter(|_| !told)
     }
 
-    pub fn learn_inode(&mut self, id: Id, attr: &Attr, layout: Option<&Layout>, times: Tick) {
+    pub fn learn_inode(&mut self, id: Id, attr: &Attr, layout: Option<&Layout>, times: Times) {
         if self.inode(id).is_none() {
             self.inodes.insert(id, Some(CachedInode::new(id, attr.clone(), &mut self.former)));
         }
@@ -259,7 +265,7 @@ impl Home {
                 CachedInode { told: cached.told, ..CachedInode::new(id, attr.clone(), &mut None) };
         }
         cached.attr = attr.clone();
-        cached.times_until = times;
+        cached.times = times;
         layout.iter().for_each(|layout| cached.layout.learn(layout));
     }
 
@@ -329,7 +335,7 @@ impl Home {
             }
             Cap::Times(dir) => {
                 let cached = self.inodes.get_mut(&dir)?.as_mut()?;
-                cached.times_until = Tick(0);
+                cached.times.are_granted = false;
                 cached.told.then_some(Stale::Inode(dir))
             }
             Cap::Home(_) => unreachable!("a home is dropped whole"),

@@ -8,13 +8,12 @@ use std::sync::Arc;
 
 use baton_protocol::message::Cap;
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{Flush, Id, Op, Outcome, Tick, shorten_for_drift};
+use baton_protocol::{Flush, Id, Op, Outcome, Tick};
 
 use super::{Cache, Sponsor, home};
 use crate::answer::Learned;
 use crate::requests::Pending;
 use crate::turn::Turn;
-use crate::write_lease::NEVER;
 use crate::{LinkId, Stale, extents};
 
 /// Where and how a reply's facts arrived.
@@ -80,11 +79,8 @@ impl Cache {
                     // Only its times can differ from ours, and those are about to change again.
                     return true;
                 }
-                let times = match () {
-                    () if !takes(Cap::Times(*id)) => Tick(0),
-                    () if *times_granted || !id.is_directory() => NEVER,
-                    () => source.asked + shorten_for_drift(self.read_lease),
-                };
+                let are_granted = !id.is_directory() || *times_granted && takes(Cap::Times(*id));
+                let times = home::Times { are_granted, asked: source.asked };
                 let weight = 1 + extents::weight(layout.iter().flat_map(|it| &it.extents));
                 let home = self.sponsored(now, source.link, id.home(), weight);
                 home.learn_inode(*id, attr, layout.as_ref(), times);

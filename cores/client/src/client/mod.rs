@@ -104,15 +104,16 @@ impl Core {
         cache.name(turn, links, dir, name).inspect(|_| turn.stats.cache_hits += 1)
     }
 
+    /// If a directory's attributes are valid for no time, its times and link count may be old.
     pub fn cached_attr(&mut self, id: Id) -> Option<Leased<Attr>> {
         let Session { turn, links, cache, config, .. } = &mut self.session;
         let (cached, until) = cache.inode(turn, links, id)?;
-        // An upper cache cannot keep what has only a moment left, and would ask at every use.
-        let least = if config.has_upper_cache { config.leases.read / 10 } else { Duration::ZERO };
-        let valid_for = until.min(cached.times_until) - turn.now;
-        (cached.times_until - turn.now > least).then(|| {
+        // An upper cache keeps no attributes without their times, so those are worth a request now and then.
+        let is_due = config.has_upper_cache && turn.now - cached.times.asked > config.leases.read;
+        (cached.times.are_granted || !is_due).then(|| {
             turn.stats.cache_hits += 1;
-            let valid_for = if self.files.is_changing(id) { Duration::ZERO } else { valid_for };
+            let will_hold = cached.times.are_granted && !self.files.is_changing(id);
+            let valid_for = if will_hold { until - turn.now } else { Duration::ZERO };
             Leased { value: self.files.with_buffered_writes(id, &cached.attr), valid_for }
         })
     }

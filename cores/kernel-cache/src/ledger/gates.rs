@@ -39,6 +39,12 @@ pub enum Held {
     Unknown,
 }
 
+impl Held {
+    pub fn node(&self) -> Option<NodeId> {
+        if let Held::Node(node) = self { Some(*node) } else { None }
+    }
+}
+
 impl Change {
     /// Whether the kernel may leave some directory in the wrong place.
     pub fn misleads(&self) -> bool {

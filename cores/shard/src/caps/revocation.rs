@@ -16,10 +16,6 @@ use crate::notices::Haste;
 use crate::sessions::Sessions;
 use crate::waiting::{Admitted, Wait};
 
-/// A directory's times may lag, so a change waits for their holders only briefly, and only when
-/// they are few. That keeps them exact for a few workstations, and a slow one costs little.
-const TIMES_WAIT_MAX: Duration = Duration::from_millis(50);
-const TIMES_AUDIENCE: usize = 8;
 /// The contended capabilities are looked through again after this long for each of them.
 const CALMING_REST: Duration = Duration::from_micros(10);
 /// A capability revoked this often in quick succession is withheld until its changes pause.
@@ -60,15 +56,10 @@ impl Caps {
         for &cap in caps {
             let mut is_contended = false;
             for (dropped, holders) in self.strike(cap, spare(cap)) {
-                let patience = match cap {
-                    Cap::Times(_) if holders.len() <= TIMES_AUDIENCE => TIMES_WAIT_MAX,
-                    Cap::Times(_) => Duration::ZERO,
-                    _ => Duration::MAX,
-                };
-                let holders = holders.into_iter().map(|client| (client, now + patience));
+                let holders = holders.into_iter().map(|client| (client, now + Duration::MAX));
                 is_contended |= self.revoke(cx, sessions, dropped, holders.collect());
             }
-            if is_contended && !matches!(cap, Cap::Times(_)) {
+            if is_contended {
                 let contention = self.contended.entry(cap).or_default();
                 (contention.strikes, contention.last) = (contention.strikes + 1, now);
             }
@@ -88,7 +79,7 @@ impl Caps {
     }
 
     /// `Ok` once nobody can show the directory's times from before the request came, when `arrivals`
-    /// have come in all. Those who were granted the inode without its times keep those for a while too.
+    /// have come in all. Only clients up to release 0.2.1 need this: they show times that are not granted.
     pub fn clear_old_times(
         &mut self,
         cx: &mut Context,
@@ -273,7 +264,6 @@ impl Caps {
             let before = revocation.waiting.len();
             for (id, until) in revocation.waiting.extract_if(|_, deadline| *deadline <= now) {
                 if let Some(client) = sessions.get_mut(id)
-                    && !matches!(cap, Cap::Times(_))
                     && until - revocation.began >= self.timing.time_to_answer()
                 {
                     client.count_slow_revocation();

@@ -272,8 +272,7 @@ fn prepare(
         return Err(Error::Raced.into());
     }
     cx.quarantine.check_writable(draft.change.puts.keys().map(|(home, _)| *home))?;
-    let mut ends = draft.change.ends;
-    ends.retain(|cap| !matches!(cap, Cap::Times(_)));
+    let ends = draft.change.ends;
     // A recall can take a write lease, and the earlier parts' intents would stay all that time.
     clients.recall_directories(cx, &ends, call.session).map_err(|_| Error::Delegated)?;
     clients.watch_a_move(cx, id, steps, (command.credential, call.session));
@@ -281,7 +280,8 @@ fn prepare(
     let edits = vec![Edit::Intent { id, call, intent: Some(intent) }];
     // A coordinator on this shard can decide before the intent is stored, and nobody here knows
     // whether its caller holds a lock.
-    let hidden = if cx.owns(coordinator) { ends.clone() } else { Vec::new() };
+    let mut hidden = if cx.owns(coordinator) { ends.clone() } else { Vec::new() };
+    hidden.retain(|cap| !matches!(cap, Cap::Times(_)));
     clients.deferrals.preparing(call, id.home());
     match clients.commit(cx, Change { edits, ends, ..Change::default() }, call.session, |_| None) {
         Err(Wait::Revocation(cap)) if part > 0 && clients.deferrals.gives_way(cx, call, cap) => {

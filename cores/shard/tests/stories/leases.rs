@@ -402,12 +402,15 @@ fn a_directorys_sync_waits_for_whoever_may_show_its_old_times() {
             stage.make(A, dir, &number.to_string(), Kind::File);
         }
         stage.call(reader, A, Op::GetAttr { id: dir, whole: false });
-        stage.make(A, dir, "frame", Kind::File);
+        let made = stage.ask(Client(23), A, create(dir, "frame", Kind::File, false));
+        let took = stage.await_reply(Client(23), A, &made).1;
+        assert_eq!(took >= LEASES.read, !is_busy, "it waits only for times that were granted");
+        stage.send(Client(23), A, ToShard::Goodbye);
         if moves {
             stage.hand_over(dir, A, B);
         }
         let at = if moves { B } else { A };
-        for least in [LEASES.read / 2, Duration::ZERO] {
+        for least in [LEASES.read / 2 * u32::from(is_busy), Duration::ZERO] {
             let sync = stage.ask(writer, at, Op::CatchUp { id: dir });
             let took = stage.await_reply(writer, at, &sync).1;
             assert!((least..=least * 9 / 4).contains(&took), "{took:?}");

@@ -138,16 +138,37 @@ fn an_unlogged_verdict(is_taken: bool) -> (Stage, Id) {
         stage.make(A, shot, "latest", Kind::File);
     }
     stage.hand_over(shot, A, B);
-    // A's own part of a commit will wait a moment for this reader of the directory's times.
-    stage.call(READER, A, Op::GetAttr { id: drafts, whole: false });
 
     stage.paused = vec![B];
     stage.ask(WRITER, A, rename((drafts, "draft"), draft, (shot, "latest"), Vec::new()));
+    // A's own part of a commit will wait for this reader, from whom a sync revokes the directory's times.
+    stage.call(READER, A, Op::GetAttr { id: drafts, whole: false });
+    stage.ask(Client(23), A, Op::CatchUp { id: drafts });
+    assert!(stage.take(READER, A, crate::leases::revocation).is_some());
     (stage.paused, stage.stalled) = (Vec::new(), vec![A]);
     stage.overheard.clear();
     stage.pass(Duration::from_millis(10));
     assert!(stage.overheard.contains_key("prepared"));
     (stage, drafts)
+}
+
+#[test]
+fn a_rename_between_shards_hides_no_name_while_it_waits_for_a_reader_of_times() {
+    let mut stage = Stage::new();
+    let [drafts, shot] =
+        ["drafts", "shot"].map(|name| stage.make(A, Id::ROOT, name, Kind::Directory).id);
+    let draft = stage.make(A, drafts, "draft", Kind::File);
+    stage.hand_over(shot, A, B);
+    stage.call(READER, A, Op::GetAttr { id: drafts, whole: false });
+
+    let asked = stage.ask(WRITER, A, rename((drafts, "draft"), draft, (shot, "v1"), Vec::new()));
+    stage.pass(LEASES.read / 2);
+    assert_eq!(stage.reply(WRITER, A, &asked), None);
+    let lookup = Op::Lookup { dir: drafts, name: name("draft"), whole: false };
+    let lookup = stage.ask(Client(23), A, lookup);
+    assert_eq!(stage.await_reply(Client(23), A, &lookup).1, Duration::ZERO);
+    stage.send(Client(23), A, message::ToShard::Goodbye);
+    assert_eq!(stage.await_reply(WRITER, A, &asked).0.outcome, Ok(Outcome::Done));
 }
 
 #[test]

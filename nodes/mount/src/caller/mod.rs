@@ -80,6 +80,11 @@ pub async fn needs_only_permissions(caller: Caller) -> bool {
     caller.is_the_mount() || system_call(caller.thread).await.is_some_and(|it| !may_be_a_stat(it))
 }
 
+/// The same for a directory, which the path of a `stat` may only lead through.
+pub async fn shows_no_times(caller: Caller) -> bool {
+    needs_only_permissions(caller).await || stacks::checks_a_permission(caller.thread).await
+}
+
 /// Whether the caller may be about to see the size or the times of the file that it asks about.
 pub async fn may_see_size(caller: Caller) -> bool {
     let sees = |call: SystemCall| may_be_a_stat(call) || call.number == libc::SYS_lseek;

@@ -54,6 +54,11 @@ pub async fn finds_what_it_changes(thread: u32, calls: &[&str]) -> Option<bool> 
     Some(position_in(&stack) != Position::Walking && calls.iter().any(|it| stack.contains(it)))
 }
 
+/// Whether the thread is known to ask for attributes only so that the kernel can check a permission.
+pub async fn checks_a_permission(thread: u32) -> bool {
+    stack_of_waiter(thread).await.is_some_and(|stack| stack.contains("fuse_permission"))
+}
+
 /// Whether the thread asks for a file's size in an `lseek`, and so has its lock. No read does.
 pub async fn seeks(thread: u32) -> bool {
     stack_of_waiter(thread).await.is_some_and(|stack| stack.contains("llseek"))

@@ -18,6 +18,8 @@ use crate::convert::Result;
 pub struct ChangingNames<'a> {
     names: &'a Names,
     change: Change,
+    /// The inodes whose times it changes, as far as the kernel knows.
+    touched: Vec<NodeId>,
     chore: Option<Chore>,
 }
 
@@ -31,6 +33,7 @@ impl Drop for ChangingNames<'_> {
             self.names.gate_if_removed(last);
         }
         caches.ledger().end_change(change, now());
+        self.touched.iter().for_each(|node| caches.ledger().attrs_changed(*node));
         self.chore.take().into_iter().for_each(|chore| caches.start(chore));
     }
 }
@@ -68,9 +71,20 @@ impl Names {
     ) -> Option<ChangingNames<'_>> {
         let places = changed_by(dir, operation)?;
         let unlinked = places.last().filter(|_| may_unlink(operation)).cloned();
+        let mut touched = Vec::from_iter(places.iter().map(|place| place.0));
         let (change, mut recall) = self.caches.ledger().begin_change(places, thread);
         matches!(operation, Operation::Unlink { .. }).then(|| recall.leave_drops_to_walks());
-        let mut changing = ChangingNames { names: self, change, chore: None };
+        touched.extend(change.held.iter().filter_map(Held::node));
+        if let Operation::Link { target, .. } = operation {
+            touched.push(*target);
+        }
+        // The kernel drops their times only afterwards, and then still takes in an older answer. It
+        // holds these inodes, so a notice is sure to find them.
+        for &node in &touched {
+            _ = self.caches.ledger().attrs_changing(node);
+            self.caches.forget_attrs(node);
+        }
+        let mut changing = ChangingNames { names: self, change, touched, chore: None };
         self.caches.recall(recall).await;
         if let Some(place) = unlinked.filter(|_| self.caches.ledger().has_linked_files()) {
             changing.chore = self.begin_unlink(place).await;

@@ -112,8 +112,15 @@ impl Names {
     }
 
     /// Linux sends one request for a `stat` and for a check of permissions. The first must fail while the
-    /// file has kept writes, and the second must not, or no truncate could discard them.
+    /// file has kept writes, and the second must not, or no truncate could discard them. And only the first
+    /// needs a directory's times. The kernel shows nobody those of an answer that has no timeout.
     async fn stat_or_check(&self, id: Id, caller: Caller) -> Result<Leased<Attr>> {
+        if id.is_directory()
+            && let Some(attr) = self.client.cached_attr(id)
+            && (!attr.valid_for.is_zero() || caller::shows_no_times(caller).await)
+        {
+            return Ok(attr);
+        }
         Ok(match self.client.stat(id).await {
             Err(why) if why.is_refusal_by_the_store() && !id.is_directory() => {
                 if caller::needs_only_permissions(caller).await {

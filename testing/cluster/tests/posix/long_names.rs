@@ -228,7 +228,9 @@ fn a_slow_change_holds_up_no_path_through_its_directory_whatever_is_revoked_ther
     sleep(AT_REST);
     let said = farm.bash(&format!(
         "cd $THERE; ls show/textures/wood show/done > /dev/null; test ! -e show/new
-         test ! -e {third}/work/show/slow; kill -STOP {reader}; trap 'kill -CONT {reader}' EXIT
+         test ! -e {third}/work/show/slow
+         touch $HERE/show/early # This leaves the third mount that name, but not the directory's times.
+         kill -STOP {reader}; trap 'kill -CONT {reader}' EXIT
          mkdir show/slow & changing=$!
          sleep 1; rm $HERE/show/done
          timeout -s KILL 20 ls show/textures/wood; kill -0 $changing

@@ -136,6 +136,8 @@ impl<'a> Facts<'a> {
         let times_granted = granted
             && id.is_directory()
             && !self.caps.is_busy(id, now)
+            // The transaction's end would wait for their holders, with its names hidden.
+            && !self.view.own.hides_a_name(id)
             && self.caps.may_grant(Cap::Times(id), now);
         self.told.push(Fact::Inode { id, inode, layout, granted, times_granted });
     }

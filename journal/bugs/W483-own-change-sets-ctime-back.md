@@ -1,0 +1,17 @@
+# W483: a ctime went back on the mount that changed a name
+
+## How it showed
+An independent test of names found it. While one process linked, renamed and unlinked a file, another on that mount saw its ctime go back. A directory's did so beside `mkdir` and `rmdir`.
+
+## Cause
+Nobody revokes a mount's own change from it, and for changes of names we left the attributes to Linux. It drops them only after our answer, and may then still take in an older one.
+A `stat` shows its own answer even if the kernel ignores that, so one could show the new time and the next the cached one.
+
+## Fix
+A change of names follows the rule of `setattr` and `write`: the kernel forgets the attributes first, and is promised none until the end. `Names::begin_change` does that for the directories, for what the names lead to, and for the target of a link.
+
+## Cost
+One notice for each of those inodes. While a change waits, paths through its directory ask the mount.
+
+## Tests
+The cases `own_links_and_renames_set_a_files_ctime_back` and `own_changes_leave_a_directorys_old_times`. Without the fix both showed a step back of over a millisecond.
