@@ -15,12 +15,17 @@ Only the data store's anchors mean "newer". All other evidence is the copy's own
 - a checkpoint, a leaf that a head lists, or the root's head is missing
 - an object is listed, but reads as missing.
 
-Records that a note carries are appended before the note goes. `--accept-incomplete` gives up what is missing, for when no whole copy is left.
+Records that a note carries are appended. `--accept-incomplete` gives up what is missing, for when no whole copy is left.
 
 The first idea was to refuse every gap. But a whole backup on top of a trimmed log has one, with the later records beyond it. Nothing past the note was confirmed, so the note decides.
 
-Two lacks are not seen. Another head than the root's is missed only when it is read, since its anchor may be a leftover. It then gives `EIO`, keeps its blocks, and can be put back.
-A copy without both its last records and its notes is the same as an older one. Checkpoints and leaves are only listed, so the servers find damage inside them.
+One lack is not seen. Another head than the root's is missed only when it is read, since its anchor may be a leftover. It then gives `EIO`, keeps its blocks, and can be put back.
+Checkpoints and leaves are only listed, so the servers find damage inside them.
+
+## A copy without its last records and its note
+We first took that for the same as an older copy. It is not: an owner notes the end as soon as it has started, so an older copy has an older note. `adopt` now refuses a log that has been claimed and served in this generation and has none.
+It no longer deletes the notes, or a second run after an interruption would refuse its own work. A shard that was killed in its very first start, between its first record or anchor and its first note, is refused too, and needs the flag.
+A copy with an older note and the records up to that is an older copy.
 
 ## Cost
 `adopt` reads every directory's head and lists the leaves. That was not measured. To give up a log whose end is lost takes the new flag.

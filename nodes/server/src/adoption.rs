@@ -3,6 +3,9 @@
 //! It gets a new id, so that no process of the original works with it, and a new authority, so that
 //! no credential is good for both. Its generation rises, so that it draws no number that was drawn
 //! in the past that it gives up.
+//!
+//! It deletes no key that is used again, since a deletion may reach the store at any later time. The
+//! notes of how far the logs had come stay, and the new generation makes them void.
 
 use std::time::Duration;
 
@@ -11,6 +14,7 @@ use baton_net::security::Authority;
 use baton_protocol::{Identity, ShardId, Sites};
 use baton_shard::{Claim, Inventory};
 use baton_store::{Condition, Owner, Store, StoreError, StoreOp, StoreReply};
+use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt};
 
 use crate::{Roster, Superblock, credentials, guard, namesakes, objects, ownership};
@@ -18,6 +22,8 @@ use crate::{Roster, Superblock, credentials, guard, namesakes, objects, ownershi
 const EARLIER_MAX: usize = 1024;
 const LOST_SHOWN: usize = 8;
 const AT_ONCE: usize = 32;
+/// Far more than a log has between two checkpoints.
+const GAP_MAX: u64 = 1 << 16;
 
 /// Makes the metadata at `url` the owner of the data store at `url`, however old the metadata is.
 /// Its servers will delete every block that it does not know of. If this refuses, it has changed
@@ -62,12 +68,11 @@ pub async fn adopt(url: &str, is_in_place: bool, may_be_incomplete: bool) -> any
     };
     let is_data_a_copy = has_moved == [false, true]
         && owner.as_ref().is_some_and(|it| !it.earlier.contains(&old.id));
-    let generation = old.generation.max(owner.map_or(0, |it| it.generation)) + 1;
-    ensure!(generation <= baton_shard::GENERATION_MAX, "{url} has been adopted too often");
+    let data_generation = owner.map_or(old.generation, |it| it.generation);
 
     // A running shard rewrites its anchor, and appends to its log, at least twice in a read lease.
-    let (anchors, claims) = (anchors(store).await?, of_each_shard(store, Claim::key).await?);
-    let ends: Vec<_> = read_all(store, &["end/"]).try_collect().await?;
+    let (mut anchors, claims) = (anchors(store).await?, of_each_shard(store, Claim::key).await?);
+    let mut ends: Vec<_> = read_all(store, &["end/"]).try_collect().await?;
     let (mut logs, unreadable) = take_inventory(store).await?;
     tokio::time::sleep(old.leases.read + Duration::from_secs(1)).await;
     ensure!(
@@ -87,6 +92,12 @@ pub async fn adopt(url: &str, is_in_place: bool, may_be_incomplete: bool) -> any
             logs.add_end(key, body, old.generation);
         }
     }
+    let notes = || anchors.iter().chain(&ends);
+    let latest = old.generation.max(data_generation);
+    let generation = notes().filter_map(generation_of).fold(latest, u64::max) + 1;
+    ensure!(generation <= baton_shard::GENERATION_MAX, "{url} has been adopted too often");
+    let corrupt_notes = Vec::from_iter(notes().filter(|it| generation_of(it).is_none()).cloned());
+    anchors.retain(|it| generation_of(it).is_none_or(|its| its >= data_generation));
     let carried = logs.complete_logs();
     if let Some((record, claim)) = logs.left_from_a_later_time() {
         bail!(
@@ -101,6 +112,15 @@ pub async fn adopt(url: &str, is_in_place: bool, may_be_incomplete: bool) -> any
              backup in again. Only if nothing was copied over it, delete that checkpoint instead"
         );
     }
+    let padding = logs.padding();
+    if let Some(far) = padding.iter().find(|it| it.empty > GAP_MAX) {
+        bail!(
+            "the metadata in {url} is of two times: its log breaks off at {}, and has records far \
+             beyond that. Empty the metadata's store, and put the backup in again",
+            baton_shard::record_key(far.shard, far.positions.start)
+        );
+    }
+    ends.retain(|it| generation_of(it).is_none_or(|its| its >= old.generation));
     let anchor = |key: &str| match anchors.iter().chain(&ends).find(|(it, _)| it == key) {
         Some((_, StoreReply::Found { body, .. })) => Some(&body[..]),
         _ => None,
@@ -120,7 +140,7 @@ pub async fn adopt(url: &str, is_in_place: bool, may_be_incomplete: bool) -> any
 
     let shards = roster.servers.iter().map(|it| it.shard);
     let have_served = shards.filter(|it| anchor(&baton_shard::anchor_key(*it)).is_some());
-    let mut lost = logs.lost(&have_served.collect());
+    let mut lost = logs.lost(&have_served.collect(), old.generation);
     lost.extend(unreadable);
     ensure!(
         lost.is_empty() || may_be_incomplete,
@@ -155,16 +175,22 @@ pub async fn adopt(url: &str, is_in_place: bool, may_be_incomplete: bool) -> any
     objects::replace(store, Owner::KEY, &owner).await?;
     tokio::time::sleep(guard::TRUST).await;
 
-    // The log would grow into these, and replay them.
-    delete(store, logs.beyond_the_ends()).await?;
-    for (key, body) in carried {
-        let append = StoreOp::Put { key: key.clone(), body, when: Condition::Fence };
-        let outcome = objects::execute(store, append).await;
-        outcome.with_context(|| format!("cannot append {key}; run `baton adopt` again"))?;
+    for record in carried {
+        write(store, record, Condition::Fence).await?;
     }
-    delete(store, self::anchors(store).await?.into_iter().map(|(key, _)| key).collect()).await?;
-    delete(store, ends.into_iter().map(|(key, _)| key).chain([namesakes::KEY.into()]).collect())
-        .await?;
+    for padding in padding {
+        let fill = |position| write(store, padding.record(position), Condition::Always);
+        let beyond = futures::stream::iter(padding.positions.clone().skip(1));
+        beyond.map(Ok).try_for_each_concurrent(AT_ONCE, fill).await?;
+        fill(padding.positions.start).await?;
+    }
+    for (key, reply) in corrupt_notes {
+        if let StoreReply::Found { version, .. } = reply {
+            let blank = Inventory::blank_note(&key);
+            write(store, (key, blank), Condition::Matches(version)).await?;
+        }
+    }
+    namesakes::forget_endpoints(store).await?;
     objects::replace(store, credentials::KEY, &Authority::new(new.id)?).await?;
     let forget_addresses = |roster: &mut Roster| {
         roster.gateways.clear();
@@ -259,8 +285,16 @@ async fn read(store: &dyn Store, key: String) -> Result<(String, StoreReply), St
     objects::execute(store, StoreOp::Get { key: key.clone() }).await.map(|reply| (key, reply))
 }
 
-async fn delete(store: &dyn Store, keys: Vec<String>) -> Result<(), StoreError> {
-    let delete = |key| objects::execute(store, StoreOp::Delete { key });
-    let deletions = futures::stream::iter(keys).map(delete).buffer_unordered(AT_ONCE);
-    deletions.try_for_each(async |_| Ok(())).await
+fn generation_of((key, note): &(String, StoreReply)) -> Option<u64> {
+    let StoreReply::Found { body, .. } = note else { return None };
+    Inventory::generation_of_note(key, body)
+}
+
+async fn write(
+    store: &dyn Store,
+    (key, body): (String, Bytes),
+    when: Condition,
+) -> anyhow::Result<()> {
+    let outcome = objects::execute(store, StoreOp::Put { key: key.clone(), body, when }).await;
+    outcome.map(drop).with_context(|| format!("cannot write {key}; run `baton adopt` again"))
 }

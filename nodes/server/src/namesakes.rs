@@ -277,6 +277,13 @@ pub async fn may_be_copies(store: &dyn Store, url: &str) -> anyhow::Result<[bool
     Ok(copies)
 }
 
+pub async fn forget_endpoints(store: &dyn Store) -> Result<(), StoreError> {
+    match ownership::has(store, KEY).await? {
+        true => objects::replace(store, KEY, &Endpoints::default()).await,
+        false => Ok(()),
+    }
+}
+
 /// Whether any of these endpoints has a fresh probe. Fails if one has this file system without it.
 async fn is_found_at(
     store: &dyn Store,

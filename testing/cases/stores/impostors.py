@@ -67,6 +67,30 @@ def write_of_an_adoption_lands_after_a_revocation(c):
         return "a credential was revoked, and the store has forgotten that"
 
 
+@case(*NO_CLUSTER, bug="P306")
+def every_request_of_an_adoption_lands_again_under_its_servers(c):
+    """The log has a record beyond its end, as when an append had overtaken another at a crash."""
+    url, usual, sent = formatted(c), Bucket.apply, []
+    last = lambda: max(int(key[-16:], 16) for key in list(Bucket.objects) if key.startswith("/b/log/0/0"))
+    put(mount(c, "early", serve(c, url, "s3")) + "/older", b"synced")
+    stop(c, "mount-early"), stop(c, "s3")
+    Bucket.objects[f"/b/log/0/{(stray := last() + 12):016x}"] = b"given up"
+    Bucket.apply = staticmethod(lambda *request: sent.append(request) or usual(*request))
+    assert said(c, "adopt", url, "--discard-newer", "--in-place")[0]
+    Bucket.apply = usual
+    node = mount(c, "node", serve(c, url, "s3"))
+    while last() < stray + 12 or not os.path.exists(node + "/newer"):
+        put(node + "/newer", b"synced")
+    stop(c, "mount-node"), stop(c, "s3")
+    before = set(Bucket.objects)
+    for request in sent:
+        Bucket.apply(*request)
+    if gone := sorted(before & {key for method, key, *_ in sent if method == "DELETE"}):
+        return f"late deletions have removed {gone}"
+    later = mount(c, "later", serve(c, url, "s3"))
+    assert get(later + "/older") == get(later + "/newer") == b"synced"
+
+
 @case(*NO_CLUSTER, bug="H312")
 def block_whose_answer_begins_and_never_ends(c):
     """So radosgw answers for an object whose second piece is lost."""

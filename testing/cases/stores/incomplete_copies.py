@@ -38,6 +38,18 @@ def copy_that_lacks_some_of_its_log(c):
     return adopt_without(c, [record], [record, "end"], ["log"], ["log", "end"], ["shard"], ["log", "end", "shard"])
 
 
+def records_from(c, word):
+    log = records(c.dir + "/meta")
+    return [os.path.relpath(it, c.dir + "/meta") for it in log[next(n for n, it in enumerate(log) if word in get(it)):]]
+
+
+@case(*ALONE, *SPLIT, bug="L441")
+def copy_that_lacks_its_last_records_and_the_note_of_its_end(c):
+    fill(c.a)
+    assert c.baton("down", c.dir) == 0
+    return adopt_without(c, [*records_from(c, b"frame-10"), "end"])
+
+
 @case(*ALONE, *SPLIT, bug="L441")
 def copy_that_lacks_its_checkpoint_or_its_pages(c):
     fill(c.a)

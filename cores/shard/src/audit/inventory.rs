@@ -1,14 +1,16 @@
 //! Finds the objects that others refer to, and that the store does not have.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
+use baton_protocol::codec::seal;
 use baton_protocol::{Id, ShardId};
 use bytes::Bytes;
 
 use crate::format::{Checkpoint, Claim, Head, PageId, open};
 use crate::log::{
-    EndNote, Record, anchor_key, end_key, position_in_anchor, position_in_end, record_key,
-    term_in_anchor,
+    EndNote, Note, PIPELINE, Record, anchor_key, end_key, position_in_anchor, position_in_end,
+    record_key, term_in_anchor,
 };
 
 #[derive(Default)]
@@ -48,6 +50,24 @@ impl ShardObjects {
     /// The first position that replay needs and does not find.
     fn gap(&self) -> Option<u64> {
         self.replay().last().filter(|end| *end < self.durable_below)
+    }
+}
+
+/// The positions that take a log past records which no replay reaches, and which it must not grow into.
+/// Those are overwritten and not deleted, since a late copy of a deletion would remove a live record.
+pub struct Padding {
+    pub shard: ShardId,
+    /// The first must be filled last, since that lets a replay reach the others.
+    pub positions: Range<u64>,
+    /// How many of them have no record.
+    pub empty: u64,
+}
+
+impl Padding {
+    pub fn record(&self, position: u64) -> (String, Bytes) {
+        let key = record_key(self.shard, position);
+        let body = seal(&key, &Record::default());
+        (key, body)
     }
 }
 
@@ -117,6 +137,16 @@ impl Inventory {
         }
     }
 
+    /// The generation in which an anchor or the note of an end was written, unless it is corrupt.
+    pub fn generation_of_note(key: &str, object: &[u8]) -> Option<u64> {
+        EndNote::parts(key, object).map(|(term, ..)| term >> 32)
+    }
+
+    /// An anchor, or a note of an end, that demands nothing.
+    pub fn blank_note(key: &str) -> Bytes {
+        seal(key, &Note::default())
+    }
+
     /// Adds the records that only the notes of the ends have, and returns them. They may have been confirmed.
     pub fn complete_logs(&mut self) -> Vec<(String, Bytes)> {
         let next = |(shard, objects): (&ShardId, &mut ShardObjects)| {
@@ -133,8 +163,8 @@ impl Inventory {
     }
 
     /// What a stopped store lacks, or has only damaged, by its own evidence. It must have been given all heads,
-    /// leaves and ends. The shards that `have_served` are known to have had a log.
-    pub fn lost(&self, have_served: &BTreeSet<ShardId>) -> BTreeSet<String> {
+    /// leaves and ends. The shards that `have_served` are known to have had a log in this `generation`.
+    pub fn lost(&self, have_served: &BTreeSet<ShardId>, generation: u64) -> BTreeSet<String> {
         let mut lost = &self.needed - &self.present;
         lost.extend(self.corrupt.iter().cloned());
         lost.extend(Some(PageId::head(Id::ROOT).key()).filter(|it| !self.present.contains(it)));
@@ -145,6 +175,12 @@ impl Inventory {
                 lost.insert(Claim::key(shard));
                 continue;
             };
+            // An owner notes the end as soon as it has started, and only that shows a log to be whole.
+            let is_current = |term: u64| term > generation << 32;
+            let has_started = have_served.contains(&shard) || is_current(objects.served_term);
+            if has_started && is_current(objects.claimed_term) && objects.noted_end.is_none() {
+                lost.insert(end_key(shard));
+            }
             // Nothing beyond the note had been confirmed, so the records there may be of a later time.
             let is_short = end < objects.noted_end.unwrap_or(objects.durable_below)
                 || objects.records.is_empty() && (end > 0 || have_served.contains(&shard));
@@ -209,16 +245,19 @@ impl Inventory {
         })
     }
 
-    /// The records that no replay reaches. A log whose end is hidden by damage has none.
-    pub fn beyond_the_ends(&self) -> Vec<String> {
-        let mut keys = Vec::new();
-        for (&shard, objects) in &self.shards {
+    /// A log whose end is hidden by damage gets none.
+    pub fn padding(&self) -> Vec<Padding> {
+        let pad = |(&shard, objects): (&ShardId, &ShardObjects)| {
             let is_damaged = objects.replay().any(|at| objects.corrupt.contains(&at));
-            if let Some(end) = objects.replay().last().filter(|_| !is_damaged) {
-                keys.extend(objects.records.range(end..).map(|(at, _)| record_key(shard, *at)));
-            }
-        }
-        keys
+            let end = objects.replay().last().filter(|_| !is_damaged)?;
+            let (last, _) = objects.records.range(end..).next_back()?;
+            // The appends that were under way with the last may still land.
+            let positions = end..last.saturating_add(PIPELINE);
+            let empty =
+                positions.end - end - objects.records.range(positions.clone()).count() as u64;
+            Some(Padding { shard, positions, empty })
+        };
+        self.shards.iter().filter_map(pad).collect()
     }
 
     /// Of each log, only the first missing record is given.

@@ -38,9 +38,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use self::anchor::Anchor;
-#[cfg(test)]
-pub use self::anchor::Note;
-pub use self::anchor::{anchor_key, end_key, position_in_anchor, term_in_anchor};
+pub use self::anchor::{Note, anchor_key, end_key, position_in_anchor, term_in_anchor};
 use self::checkpoint::Checkpoints;
 pub use self::checkpoint::spent_checkpoints;
 use self::end::End;
@@ -57,7 +55,7 @@ use crate::timing::Timing;
 
 /// The most appends in flight. This number is part of the format, as a fence skips this many
 /// positions.
-const PIPELINE: u64 = 4;
+pub const PIPELINE: u64 = 4;
 /// The most positions in a row that a crash leaves empty: those that a fence skips, and then those of appends
 /// that a later one has overtaken.
 pub const LOG_GAP_MAX: u64 = 2 * (PIPELINE - 1);
@@ -69,7 +67,7 @@ const OVERLAP_EDITS: u64 = 128;
 /// The most that a record needs beside the bytes of its part.
 const RECORD_OVERHEAD: usize = 64;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Record {
     /// Only one start of the shard has this term, so a record that is read back is surely its own.
     pub term: u64,
