@@ -1,12 +1,12 @@
 //! Requests about snapshots.
 
 use baton_protocol::snapshot::{Era, PastRead};
-use baton_protocol::{Error, Id, Level, Op, Outcome};
+use baton_protocol::{Error, Id, Level, Op, Outcome, Tick};
 
 use super::{Handler, Response};
 use crate::namespace::PastView;
 use crate::state::{Edit, Lsn};
-use crate::waiting::{Admitted, Halt};
+use crate::waiting::{Admitted, Halt, Wait};
 
 impl Handler<'_> {
     /// The edit with which a request changes the catalog of its volume.
@@ -41,7 +41,15 @@ impl Handler<'_> {
     }
 
     /// The store had all of the snapshot before that was named, so the answer waits for no edit.
-    pub(super) fn read_past(&self, id: Id, era: Era, read: &PastRead) -> Result<Response, Halt> {
+    pub(super) fn read_past(
+        &mut self,
+        (id, era, read): (Id, Era, &PastRead),
+        asked: Tick,
+    ) -> Result<Response, Halt> {
+        // A successor may end an era while our lease still runs.
+        if !self.cx.state.own.snapshots.is_kept(id, era) && !self.cx.confirm_claim_after(asked) {
+            return Err(Wait::Claim.into());
+        }
         let catalog = self.cx.state.own.snapshots.catalogs.get(&id);
         if catalog.is_some_and(|it| it.snapshots.iter().all(|it| it.era != era)) {
             return Err(Error::Stale.into());

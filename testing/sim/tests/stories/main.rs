@@ -8,6 +8,7 @@ mod crashes;
 mod crowds;
 mod deafness;
 mod defences;
+mod deposed;
 mod expiry;
 mod fairness;
 mod gateways;
