@@ -70,4 +70,4 @@ The store has the same bytes in both, as the story asserts, and every process th
   A move, and another shard's part of a rename, do not wait for that shard's `end/N`, which follows one write later.
 
 ## A note on the server's disk
-The proof above assumed a server that remembers nothing. Now it [remembers](U3-store-that-went-back.md), and the proof holds only for servers that have all lost their disks as well.
+The proof above assumed a server that remembers nothing. Now it [remembers](U3-store-that-went-back.md), and one that has lost its disk waits for another, or for the operator. The proof holds only for servers whose disks have all gone back with the store.

@@ -88,4 +88,4 @@ Take another in which an image is made at T, the cluster goes on, and that serve
   A mount or a gateway stores no block until a server has read its probe, and until then its blocks go by the servers.
 
 ## A note on the server's disk
-The proof above assumed a server that remembers nothing. Now it [remembers](U3-store-that-went-back.md), and the proof holds only for servers that have all lost their disks as well.
+The proof above assumed a server that remembers nothing. Now it [remembers](U3-store-that-went-back.md), and one that has lost its disk waits for another, or for the operator. The proof holds only for servers whose disks have all gone back with the store.

@@ -29,4 +29,4 @@ A note on a server's own disk is ruled out by D54, and would be missing on a new
 - **A whole store that is put back without `adopt`** has its old revocations, unless a server has kept running (S10). A mount that has seen a later state fails its calls, or waits if the shard has since had more than one new term.
 
 ## A note on the server's disk
-The proof above assumed a server that remembers nothing. Now it [remembers](U3-store-that-went-back.md), and the proof holds only for servers that have all lost their disks as well.
+The proof above assumed a server that remembers nothing. Now it [remembers](U3-store-that-went-back.md), and one that has lost its disk waits for another, or for the operator. The proof holds only for servers whose disks have all gone back with the store.

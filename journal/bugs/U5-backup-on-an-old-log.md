@@ -11,8 +11,9 @@ A server that starts on a store below level 14 lists the names of its records. I
 ## Cost
 One listing of the logs at each start, until `baton upgrade`.
 
-## What is left
-RADOS is not listed, since that reads every name in the pool, and would keep each server down for hours. `baton adopt`, which every restore needs, lists there too.
+## RADOS
+A listing there reads every name in the pool, which can take hours, so at first RADOS was left out. But a server with a [note](U3-store-that-went-back.md) sees that the log has gone back, and one without starts only if another vouches, or on the operator's word.
+So only that last start lists, once. A rolling upgrade avoids it, and believes the servers of the old release that are running.
 
 ## Test
 The case `old_backup_on_top_of_a_log_without_landmarks`. `old_stores.rs` shows that sound stores of those levels start.

@@ -64,6 +64,12 @@ pub struct Heartbeat {
     pub(crate) hosts: Vec<(ShardId, Host)>,
 }
 
+impl Heartbeat {
+    pub fn runs(&self) -> &BTreeMap<ShardId, Run> {
+        &self.runs
+    }
+}
+
 /// What a server keeps rewriting in the store whenever anything seems amiss. While it changes, that
 /// server is alive and can work, whether or not it can be heard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

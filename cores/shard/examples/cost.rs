@@ -31,6 +31,7 @@ impl Rig {
         let shard = Shard::new(Config {
             permit_key: baton_protocol::permission::PermitKey::derived_from(b""),
             is_copy: false,
+            marks: Vec::new(),
             has_spare_ends: false,
             generation: 0,
             id,

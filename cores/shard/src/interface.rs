@@ -36,6 +36,8 @@ pub struct Config {
     /// A sighting of the predecessor's clock. Without one, the wait for old leases begins only
     /// after replay.
     pub sighting: Option<Sighting>,
+    /// How far this machine has seen the log come. No shorter log is served.
+    pub marks: Vec<Mark>,
     pub leases: Leases,
     pub limits: Limits,
     pub permit_key: PermitKey,
@@ -46,6 +48,15 @@ pub struct Config {
     pub is_copy: bool,
     /// The store can stall some objects and not others, so the note of the log's end has spares.
     pub has_spare_ends: bool,
+}
+
+/// The store has had all records of a log before `position`, the last of them from this term.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Mark {
+    pub term: u64,
+    pub position: u64,
+    /// Where that term began, if it ran on this machine.
+    pub fence: Option<baton_protocol::message::Reach>,
 }
 
 /// Beyond it, the numbers of a generation would no longer fit.

@@ -11,7 +11,7 @@ use crate::commit::Clients;
 use crate::context::Context;
 use crate::format::{Claim, PageId};
 use crate::interface::{
-    ClientStatus, Config, Counters, Effect, Input, Limits, LinkId, Status, Stop,
+    ClientStatus, Config, Counters, Effect, Input, Limits, LinkId, Mark, Status, Stop,
 };
 use crate::io::{Answer, LogIo, Purpose};
 use crate::log::{Recovered, Recovery};
@@ -732,6 +732,16 @@ impl Shard {
         clients.export(cx, &region);
         transactions.export(&region);
         exporter.commit(cx, to, region);
+    }
+
+    /// How far its log has come, once it has replayed that.
+    pub fn mark(&self) -> Option<Mark> {
+        let (log, fence) = (&self.cx.log, self.cx.state.terms.fences.back().copied());
+        matches!(self.stage, Stage::Running).then_some(Mark {
+            term: log.term,
+            position: log.position,
+            fence,
+        })
     }
 
     pub fn status(&self, now: Now) -> Status {

@@ -9,7 +9,7 @@ use baton_failover::{Config, Effect, FailoverMonitor, Host, Input, NoAnswer, Sto
 use baton_net::problems::Kind;
 use baton_net::{Cluster, LARGE, clock};
 use baton_protocol::{ShardId, Tick};
-use baton_shard::Claim;
+use baton_shard::{Claim, Mark};
 use baton_store::{Condition, Hedger, StoreError};
 use futures::future::ready;
 use futures::{StreamExt, stream};
@@ -167,6 +167,12 @@ impl FailoverDriver {
                 self.clocks.hear(clock::tick(), from, clock);
                 if revision > self.node.roster.borrow().revision {
                     self.roster_is_stale.notify_one();
+                }
+                if let Some(host) = self.node.dialer.cluster().server(from) {
+                    for (&shard, run) in heartbeat.runs() {
+                        let mark = Mark { term: run.term, position: run.position, fence: None };
+                        self.node.high_water.hear(&host.name, shard, mark);
+                    }
                 }
                 self.step(Input::Heartbeat { from, heartbeat });
             }

@@ -1,4 +1,4 @@
-//! The metadata server. It keeps nothing on its own disk.
+//! The metadata server. Its own disk has only notes of how far the logs have come.
 //!
 //! | Thread | Work |
 //! |---|---|
@@ -55,8 +55,11 @@ use baton_net::problems::Problems;
 use baton_net::{Cluster, Dialer, clock};
 use baton_store::{Counted, Store};
 pub use formatting::format;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 pub use gateway::{GatewayOptions, GatewayProcess};
 pub use guard::Guarded;
+pub use high_water::{Evidence, UNVOUCHED};
 pub use host::record_last_task;
 pub use memory::Memory;
 pub use objects::{newer, unless_newer};
@@ -71,7 +74,6 @@ use tokio::sync::mpsc;
 
 use crate::credentials::Security;
 use crate::gossip::Gossiper;
-use crate::high_water::HighWater;
 use crate::host::Hosting;
 use crate::namesakes::Compared;
 use crate::node::Node;
@@ -82,6 +84,8 @@ use crate::reach::Reach;
 
 /// For the last append of a shard that resigns.
 const LEAVING: Duration = Duration::from_secs(1);
+/// How often a server without a note looks for one that can vouch for its store.
+const VOUCHER_GAP: Duration = Duration::from_secs(1);
 
 pub struct Options {
     pub url: String,
@@ -96,6 +100,9 @@ pub struct Options {
     pub security: Security,
     /// Where it notes how far the logs have come.
     pub state_dir: std::path::PathBuf,
+    // Off by default: tools/baton/src/server.rs says why, and when to turn it on.
+    /// The operator vouches that the store is no older copy.
+    pub trusts_store: bool,
 }
 
 /// It runs until the process ends, which may be at any moment: all that it has acknowledged is in
@@ -110,25 +117,40 @@ impl Server {
     /// Returns once it listens and is in the roster, however long the store takes. Its shard
     /// follows within seconds.
     pub async fn start(options: Options) -> anyhow::Result<Server> {
-        let Options { url, name, listen, advertise, memory, keyless, security, state_dir } =
-            options;
+        let Options {
+            url,
+            name,
+            listen,
+            advertise,
+            memory,
+            keyless,
+            security,
+            state_dir,
+            trusts_store,
+        } = options;
         let say = |waiting: &str| tracing::warn!("{waiting}");
         let open = async {
             let file_system = wait_for_store(|| FileSystem::open(&url), say).await?;
-            let FileSystem { store, superblock, identity } = &file_system;
-            let high_water = HighWater::new(&state_dir, identity, &name)?;
-            wait_for_store(|| high_water.refuse_an_older_store(&**store, &url), say).await?;
-            // RADOS lists only by reading every name in its pool, which can take hours.
-            if superblock.level < baton_protocol::Level::L14 && !baton_store::is_rados(&url) {
+            let FileSystem { store, superblock, .. } = &file_system;
+            let evidence = Evidence::read(&state_dir, &file_system, &url, &name)?;
+            wait_for_store(|| evidence.refuse_an_older_store(&file_system), say).await?;
+            let is_vouched_for =
+                trusts_store || wait_for_store(|| evidence.suffices(&file_system), say).await?;
+            // RADOS lists only by reading every name in its pool, so that is left to the first server with a note.
+            let is_first = is_vouched_for && !evidence.has_a_note();
+            if superblock.level < baton_protocol::Level::L14
+                && (is_first || !baton_store::is_rados(&url))
+            {
                 wait_for_store(|| high_water::refuse_stranded_records(&**store, &url), say).await?;
             }
             wait_for_store(|| file_system.check_conditions(), say).await?;
+            let high_water = is_vouched_for.then(|| evidence.accept());
             wait_for_store(|| file_system.settle(), say).await?;
             let again = || async { Ok(baton_store::open(&url).await?) };
-            anyhow::Ok((file_system, high_water, wait_for_store(again, say).await?))
+            anyhow::Ok((file_system, evidence, high_water, wait_for_store(again, say).await?))
         };
         let mut listener = None;
-        let (file_system, high_water, spare_store) = tokio::select! {
+        let (file_system, evidence, high_water, spare_store) = tokio::select! {
             opened = open => opened?,
             never = store::tell_of_the_wait(&listen, &mut listener) => match never {},
         };
@@ -157,14 +179,27 @@ impl Server {
         let permit_key = wait_for_store(|| credentials::read(&*store), say).await?.permit_key();
         let cluster = Cluster { data_url, keyless, ..Cluster::of(identity, leases) };
         let dialer = Dialer::knowing(cluster, &[], credential);
-        let earlier = wait_for_store(|| Roster::read(&*store), say).await?;
-        refuse_a_namesake(&dialer, &earlier, &name, &address).await?;
-        let mut others = earlier.servers;
-        others.retain(|it| it.name != name && it.address != address && !it.address.is_empty());
-        let admit = || Compared::admitted(store.clone(), &url, dialer.clone(), others.clone());
         let ask_the_others = async {
-            dialer.check_welcome(&others).await?;
-            wait_for_store(admit, say).await
+            loop {
+                let earlier = wait_for_store(|| Roster::read(&*store), say).await?;
+                refuse_a_namesake(&dialer, &earlier, &name, &address).await?;
+                let mut others = earlier.servers;
+                others.retain(|it| {
+                    it.name != name && it.address != address && !it.address.is_empty()
+                });
+                dialer.check_welcome(&others).await?;
+                let admit =
+                    || Compared::admitted(store.clone(), &url, dialer.clone(), others.clone());
+                let compared = wait_for_store(admit, say).await?;
+                // A store that takes no probe takes no other write of ours until it has been compared.
+                if high_water.is_some()
+                    || !compared.is_unanswered() && is_any_running(&dialer, &others).await
+                {
+                    return anyhow::Ok(compared);
+                }
+                say(&format!("waiting for another server: {UNVOUCHED}"));
+                tokio::time::sleep(VOUCHER_GAP).await;
+            }
         };
         // They may be starting too, as after a power cut, and must not wait for our answer meanwhile.
         let compared = tokio::select! {
@@ -190,7 +225,7 @@ impl Server {
             guarded,
             store,
             spare_store,
-            high_water,
+            high_water: high_water.unwrap_or_else(|| evidence.accept()),
             main: tokio::runtime::Handle::current(),
             dialer,
             roster: Default::default(),
@@ -249,6 +284,8 @@ fn start_components(node: Arc<Node>, counted: Arc<Counted>) -> std::io::Result<A
     let gateway = Gateway::start(node.store.clone(), node.dialer.clone(), node.memory.blocks);
     let seats = node.memory.seats();
     tokio::spawn(balance::run(hosting.clone(), peers.clone(), (balancer.clone(), loads)));
+    let (watcher, read_lease) = (node.clone(), node.dialer.cluster().leases.read);
+    tokio::spawn(async move { watcher.high_water.watch(&*watcher.store, read_lease).await });
     tokio::spawn(patrol::run(hosting.clone()));
     tokio::spawn(sweep::run(hosting.clone()));
     let gossiper = Gossiper { node, peers, reach, monitor, balancer, checks: Default::default() };
@@ -256,6 +293,13 @@ fn start_components(node: Arc<Node>, counted: Arc<Counted>) -> std::io::Result<A
     on_own_thread("failover".into(), move || failover::run(watched, Arc::new(gossiper), news))?;
     let (started, settlers) = (clock::tick(), Default::default());
     Ok(Arc::new(Parts { hosting, seats, gateway, counted, started, settlers }))
+}
+
+/// A server that runs has compared the store with its own notes, or has been vouched for in its turn.
+async fn is_any_running(dialer: &Dialer, servers: &[baton_net::Server]) -> bool {
+    let asked = servers.iter().map(|it| dialer.ask(it, &baton_net::admin::Request::Status));
+    let is_status = |reply| matches!(reply, Ok(baton_net::admin::Reply::Status(_)));
+    FuturesUnordered::from_iter(asked).any(|reply| std::future::ready(is_status(reply))).await
 }
 
 /// Two servers of one name would take their shard from each other for ever.

@@ -6,7 +6,7 @@
 //! is a new one, at those that servers have used before.
 //!
 //! A server that is silent may be dead for good, so it is not waited for. But it is asked again until
-//! it answers. journal/bugs/L5-drill-joins-production.md shows why a server that is alone can do no more.
+//! it answers. A server that is alone goes by its [marks](crate::high_water).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -82,6 +82,11 @@ impl Compared {
         let halves = metadata.into_iter().chain([true]).map(half).collect();
         let compared = Compared { store, url: url.into(), dialer, others, halves };
         compared.admit().await.map(|()| compared)
+    }
+
+    /// Whether a probe was written beside the metadata, and nobody has looked for it.
+    pub fn is_unanswered(&self) -> bool {
+        self.halves[0].findings.get().is_some_and(Vec::is_empty)
     }
 
     async fn admit(&self) -> anyhow::Result<()> {

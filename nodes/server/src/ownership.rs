@@ -66,10 +66,14 @@ impl FileSystem {
         Ok(())
     }
 
-    /// Once both halves are served at new sites, those are the ones that half a copy is told from.
+    pub(crate) fn has_moved_whole(&self) -> bool {
+        self.identity.sites.moved_since(&self.superblock.sites) == [true; 2]
+    }
+
+    /// Once both halves are served at new sites, those are the ones that a copy is told from.
     pub(crate) async fn settle(&self) -> anyhow::Result<()> {
         let sites = self.identity.sites.clone();
-        if sites.metadata == sites.data || sites.moved_since(&self.superblock.sites) != [true; 2] {
+        if !self.has_moved_whole() {
             return Ok(());
         }
         // Another server, or `adopt`, may have been first.
@@ -78,9 +82,10 @@ impl FileSystem {
         {
             let settled = Superblock { sites, is_unadopted: true, ..found };
             let when = Condition::Matches(version);
-            match objects::put(&*self.store, superblock::KEY, &settled, when).await {
-                Ok(()) | Err(StoreError::Lost) => {}
-                Err(error) => return Err(error.into()),
+            // A store that is full must still be served. The next start tries again.
+            let written = objects::put(&*self.store, superblock::KEY, &settled, when).await;
+            if let Err(error @ StoreError::Unavailable(_)) = written {
+                return Err(error.into());
             }
         }
         Ok(())

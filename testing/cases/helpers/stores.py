@@ -104,9 +104,9 @@ def put_back(store):
     copy(store + "-copy", store)
 
 
-def replace_the_machines(c):
+def replace_the_machines(c, trusts_store=True):
     """The servers that start from now on have no note of how far the logs had come."""
-    os.environ["STATE_DIRECTORY"] = tempfile.mkdtemp(dir=c.dir)
+    os.environ |= {"STATE_DIRECTORY": tempfile.mkdtemp(dir=c.dir), "BATON_TRUST_STORE": str(int(trusts_store))}
 
 
 def adopt(url):

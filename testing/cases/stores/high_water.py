@@ -2,7 +2,7 @@
 import glob, os, shutil, signal, time
 from harness import BATON, case, get, put, run
 from helpers.constants import SHORT_LEASE
-from helpers.stores import SPLIT, copy, put_back, records, replace_the_machines, serve, stop, up, within
+from helpers.stores import SPLIT, copy, put_back, records, replace_the_machines, said, serve, stop, up, within
 
 ONE = (*SHORT_LEASE, "--servers", "1", "--mounts", "1")
 
@@ -28,18 +28,21 @@ def metadata_put_back_behind_a_stalled_anchor(c):
         return "the older metadata cannot be adopted"
 
 
-@case(*ONE, *SPLIT, bug="L19", fails="always")
+@case(*ONE, *SPLIT, bug="L19")
 def metadata_put_back_under_servers_with_empty_disks(c):
     lose_a_sync_that_no_anchor_covers(c)
-    replace_the_machines(c)
-    if up(c):
+    replace_the_machines(c, trusts_store=False)
+    is_up, words = said(c, "up", c.dir)
+    if is_up:
         return f"the older metadata is served, and a synced file gives {within(10, get, c.a + '/note')}"
+    assert "--trust-store" in words, words
+    assert c.baton("up", c.dir, "--trust-store") == 0 and c.baton("down", c.dir) == 0 and up(c, 100)
 
 
 @case(*ONE, bug="U3")
 def server_needs_no_disk_for_its_note(c):
     assert c.baton("down", c.dir) == 0
-    os.environ["STATE_DIRECTORY"] = "/dev/null/state"
+    os.environ |= {"STATE_DIRECTORY": "/dev/null/state", "BATON_TRUST_STORE": "1"}
     if not up(c) or within(30, put, c.a + "/note", b"synced"):
         return "a server that cannot write its note does not serve"
 

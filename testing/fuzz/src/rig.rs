@@ -57,6 +57,7 @@ impl Rig {
             let config = Config {
                 permit_key: baton_protocol::permission::PermitKey::derived_from(b""),
                 is_copy: false,
+                marks: Vec::new(),
                 has_spare_ends: false,
                 generation: 0,
                 id: ShardId(id),

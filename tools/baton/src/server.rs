@@ -10,7 +10,9 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::gateway::LimitArgs;
 use crate::metrics::{Endpoint, Watching};
 
-/// Run a metadata server. It needs nothing from its own disk, and may be killed at any time.
+const STATE_DIRECTORY: &str = "STATE_DIRECTORY";
+
+/// Run a metadata server. It keeps no data on its own disk, and may be killed at any time.
 /// SIGTERM is gentler: it first hands its work over, which keeps no writer waiting
 #[derive(clap::Args)]
 #[command(
@@ -29,8 +31,10 @@ pub struct Args {
     advertise: Option<String>,
     /// Where it notes how far the logs have come, so as to refuse an older copy of the store
     /// [default: ~/.local/state/baton]
-    #[arg(long, env = "STATE_DIRECTORY", value_name = "DIR")]
+    #[arg(long, env = STATE_DIRECTORY, value_name = "DIR")]
     state_dir: Option<PathBuf>,
+    #[command(flatten)]
+    trust: TrustArgs,
     /// Changes nothing
     #[arg(long, hide = true)]
     rack: Option<String>,
@@ -54,6 +58,21 @@ pub struct Args {
     security: SecurityArgs,
     #[command(flatten)]
     pub watching: Watching,
+}
+
+#[derive(clap::Args)]
+pub struct TrustArgs {
+    // Lets a cluster start whose servers have all lost their disks, so there is no gain to measure. It is off
+    // because an older copy of the store is then served, and newer blocks are deleted. Give it for one start.
+    // See journal/bugs/U3-store-that-went-back.md.
+    /// Confirm that the store is no older copy, if no server is left that has a note of it. For one start only
+    #[arg(long, env = "BATON_TRUST_STORE", value_parser = clap::builder::BoolishValueParser::new())]
+    pub trust_store: bool,
+}
+
+pub fn usual_state_dir() -> PathBuf {
+    let at_home = || std::env::home_dir().unwrap_or("/".into()).join(".local/state/baton");
+    std::env::var_os(STATE_DIRECTORY).map_or_else(at_home, PathBuf::from)
 }
 
 #[derive(clap::Args)]
@@ -107,6 +126,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         listen,
         advertise,
         state_dir,
+        trust,
         rack: _,
         cache,
         keyless,
@@ -120,9 +140,18 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let blocks = gateway.with_cache(gateway.part(block_cache, 64));
     let memory = Memory::for_server(all, gateway.part(cache, 16), blocks)?;
     let security = security.read()?;
-    let state_dir =
-        state_dir.unwrap_or(std::env::home_dir().unwrap_or("/".into()).join(".local/state/baton"));
-    let options = Options { url, name, listen, advertise, memory, keyless, security, state_dir };
+    let (state_dir, trusts_store) = (state_dir.unwrap_or_else(usual_state_dir), trust.trust_store);
+    let options = Options {
+        url,
+        name,
+        listen,
+        advertise,
+        memory,
+        keyless,
+        security,
+        state_dir,
+        trusts_store,
+    };
     let server = Server::start(options).await?;
     endpoint.serve(server.clone());
     let mut terminate = signal(SignalKind::terminate())?;

@@ -9,7 +9,7 @@ use baton_net::security::Role;
 use baton_net::{Dialer, Gateway};
 use baton_protocol::Leases;
 use baton_protocol::permission::Identities;
-use baton_server::{FileSystem, Roster, Superblock, credentials};
+use baton_server::{Evidence, FileSystem, Roster, Superblock, UNVOUCHED, credentials};
 use bytesize::ByteSize;
 use tokio::time::sleep;
 
@@ -17,6 +17,7 @@ use crate::credential;
 use crate::format::{LeaseArgs, WitnessArgs};
 use crate::local::{ADMIN, Local, MOUNTS, Process, Settings};
 use crate::output::progress;
+use crate::server::{TrustArgs, usual_state_dir};
 use crate::target::connect;
 
 const PATIENCE: Duration = Duration::from_secs(90);
@@ -60,6 +61,8 @@ pub struct Args {
     leases: LeaseArgs,
     #[command(flatten)]
     witnesses: WitnessArgs,
+    #[command(flatten)]
+    trust: TrustArgs,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
@@ -75,7 +78,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     choose_addresses(&mut local).await?;
     prepare_store(&mut local, &args, is_new).await?;
     local.save()?;
+    local.settings.has_notes &= !args.trust.trust_store;
     start_servers(&local).await?;
+    if !std::mem::replace(&mut local.settings.has_notes, true) {
+        local.save()?;
+    }
     start_gateways(&local).await?;
     start_mounts(&local).await?;
     progress("");
@@ -88,7 +95,8 @@ fn settle(args: &Args) -> anyhow::Result<(Local, bool)> {
     let store = args.store.as_deref().map(baton_store::absolute_url).transpose()?;
     let earlier = Local::find(&args.dir)?;
     let is_new = earlier.is_none();
-    let fresh = Settings { store: store.clone(), mounts: 2, ..Settings::default() };
+    let fresh =
+        Settings { store: store.clone(), mounts: 2, has_notes: true, ..Settings::default() };
     let mut local = earlier.unwrap_or(Local { dir: args.dir.canonicalize()?, settings: fresh });
     let (dir, had) = (args.dir.display(), local.store());
     ensure!(store.is_none_or(|url| url == had), "{dir} uses the store {had}; choose another DIR");
@@ -171,7 +179,14 @@ async fn prepare_store(local: &mut Local, args: &Args, is_new: bool) -> anyhow::
     if is_new && Superblock::find(&*store).await?.is_none() {
         baton_server::format(&url, leases.or(Leases::default())).await?;
     }
-    let FileSystem { store, superblock, identity } = FileSystem::open(&url).await?;
+    let file_system = FileSystem::open(&url).await?;
+    let is_vouched_for = args.trust.trust_store
+        || !local.settings.has_notes
+        || local.servers().iter().any(Process::is_running)
+        || Evidence::read(&usual_state_dir(), &file_system, &url, "")?
+            .suffices(&file_system)
+            .await?;
+    let FileSystem { store, superblock, identity } = file_system;
     let had = superblock.leases;
     let Leases { read, write } = had;
     ensure!(
@@ -192,6 +207,7 @@ async fn prepare_store(local: &mut Local, args: &Args, is_new: bool) -> anyhow::
          machine's CEPH_CONF, AWS_ENDPOINT or disks, or choose another DIR",
         local.dir.display()
     );
+    let has_others = earlier.iter().any(|it| ours.iter().all(|(our, _)| our.name != it.name));
     earlier.retain(|it| {
         is_new || ours.iter().any(|(our, address)| our.name == it.name && **address != it.address)
     });
@@ -203,6 +219,8 @@ async fn prepare_store(local: &mut Local, args: &Args, is_new: bool) -> anyhow::
         let at = others.cluster().servers.first().map(|server| server.address.clone());
         bail!("a cluster is running on {url}; use it with --cluster {}", at.unwrap_or_default());
     }
+    // Our servers would only wait for each other.
+    ensure!(is_vouched_for || has_others, UNVOUCHED);
     for (name, role) in [(ADMIN, Role::Admin), (MOUNTS, Role::ReadWrite)] {
         // After `baton adopt` the store has another authority.
         let is_ours =

@@ -69,7 +69,7 @@ impl Note {
 }
 
 /// Such a note may be all that tells of a lost end, so only an operator may do without it.
-fn unreadable(key: &str, why: Damaged) -> Stop {
+pub(super) fn unreadable(key: &str, why: Damaged) -> Stop {
     let mut stop = Stop::unreadable(key.into(), why);
     if let Stop::Damaged { why, .. } = &mut stop {
         *why += ". To serve the log as it is, though its end may be lost, delete this object";

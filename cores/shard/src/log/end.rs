@@ -5,6 +5,9 @@
 //! then that the record is there, so it **carries** the record, and a successor that misses it appends it. That is
 //! right whether the record was lost or had not landed: in the second case it is as if the append had been slow.
 //!
+//! The swap also shows an owner that its store has gone back, where an append would just leave a gap. For that
+//! the note follows heartbeats too, so that any copy which lacks a record has another note.
+//!
 //! Where one frozen daemon can stall that object, a late note is written to spare objects too. Any of
 //! them will do, since a successor reads them all and goes by the furthest. The first spare also takes a note
 //! that somebody needs while an older one is still being written.
@@ -12,14 +15,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_protocol::codec::{seal, unseal};
+use baton_protocol::codec::{Damaged, seal, unseal};
 use baton_protocol::store::{Condition, Version};
 use baton_protocol::{Level, Tick};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::anchor::{Note, end_key};
-use crate::interface::{Config, Stop};
+use super::anchor::{Note, end_key, unreadable};
+use crate::interface::{Config, Event, Stop};
 use crate::io::{Answer, Io, LogIo, Purpose};
 use crate::state::Lsn;
 
@@ -39,20 +42,20 @@ pub struct EndNote {
 }
 
 impl EndNote {
-    fn open(key: &str, body: &[u8]) -> Option<EndNote> {
+    fn open(key: &str, body: &[u8]) -> Result<EndNote, Damaged> {
         let plain = |_| unseal(key, body).map(|note| EndNote { note, carried: Vec::new() });
-        unseal(key, body).or_else(plain).ok()
+        unseal(key, body).or_else(plain)
     }
 
     /// Its writer's term, its position, and the records that it carries.
     pub fn parts(key: &str, body: &[u8]) -> Option<(u64, u64, Vec<Bytes>)> {
-        EndNote::open(key, body).map(|it| (it.note.term, it.note.position, it.carried))
+        EndNote::open(key, body).ok().map(|it| (it.note.term, it.note.position, it.carried))
     }
 }
 
 /// The log must have all records before this position.
 pub fn position_in_end(key: &str, body: &[u8]) -> Option<u64> {
-    EndNote::open(key, body).map(|it| it.note.position)
+    EndNote::open(key, body).ok().map(|it| it.note.position)
 }
 
 /// Keeps the note beyond every edit that is appended.
@@ -68,6 +71,8 @@ pub struct End {
     furthest: u64,
     /// What those carry, by term and position.
     carried: BTreeMap<(u64, u64), Bytes>,
+    /// One that could not be read may have said more than all others.
+    corruption: Option<Stop>,
 }
 
 #[derive(Default)]
@@ -77,6 +82,10 @@ struct Place {
     writing: Option<(Tick, Lsn)>,
     /// The version that the store was last seen to have.
     version: Option<Version>,
+    /// What was last read there.
+    note: Note,
+    /// The position after the records that our last note there covers.
+    reach: u64,
 }
 
 fn key(config: &Config, place: u8) -> String {
@@ -99,6 +108,14 @@ impl End {
         (self.unread == 0).then_some(self.furthest)
     }
 
+    pub fn corruption(&self) -> Option<Stop> {
+        self.corruption.clone()
+    }
+
+    pub fn notes(&self) -> impl Iterator<Item = Note> + use<> {
+        self.places.each_ref().map(|it| it.note).into_iter()
+    }
+
     /// The record that belongs at the end of a log whose last fence is of this term.
     pub fn carried_record(&self, term: u64, position: u64) -> Option<Bytes> {
         self.carried.get(&(term, position)).cloned()
@@ -109,23 +126,42 @@ impl End {
         let found =
             if let Answer::Found(body, version) = answer { Some((body, version)) } else { None };
         let (body, version) = found.unzip();
-        self.places[usize::from(place)].version = version;
-        let end = body.and_then(|it| EndNote::open(&key(config, place), &it));
-        end.filter(|it| it.note.term >= config.least_term()).unwrap_or_default()
+        let key = key(config, place);
+        let end = body.map(|it| EndNote::open(&key, &it)).transpose().unwrap_or_else(|why| {
+            self.corruption = Some(unreadable(&key, why));
+            None
+        });
+        let end = end.filter(|it| it.note.term >= config.least_term()).unwrap_or_default();
+        let place = &mut self.places[usize::from(place)];
+        (place.version, place.note) = (version, end.note);
+        end
     }
 
-    /// Another write has come between. If that is a successor's, it must stay.
+    /// Another write has come between. Before our first, that may be a predecessor's last. Anything else is a
+    /// successor's or an objection, which must stay, or the store has gone back. The next replay finds out which.
     pub fn read_again(
         &mut self,
-        (place, term): (u8, u64),
+        (number, term): (u8, u64),
         answer: Answer,
         config: &Config,
         io: &mut Io,
     ) {
-        match self.take_in(place, answer, config).note.term > term {
-            true => io.stop(Stop::Deposed),
-            false => self.places[usize::from(place)].writing = None,
+        let place = &self.places[usize::from(number)];
+        let (version, known) = (place.version.clone(), place.note);
+        let found = self.take_in(number, answer, config).note;
+        let place = &mut self.places[usize::from(number)];
+        let is_a_predecessors = place.noted.is_none()
+            && found.term < term
+            && (found.term, found.position) >= (known.term, known.position);
+        if is_a_predecessors || place.version == version {
+            (place.writing, place.reach) = (None, 0);
+            return;
         }
+        if found.term <= term {
+            let why = "it is no longer what this shard has written".into();
+            io.report(Event::Damaged { key: key(config, number), why });
+        }
+        io.stop(Stop::Deposed);
     }
 
     /// All records before `position` are in the store, and they hold the edits up to `durable`. Those
@@ -146,10 +182,13 @@ impl End {
         let wants_a_spare =
             config.has_spare_ends && io.level() >= Level::L14 && self.covered < Some(covers);
         for (number, place) in (0..).zip(&mut self.places) {
-            if place.writing.is_none() && place.noted < Some(covers) {
+            let trails = number == 0 && appended == durable && place.reach < position;
+            if place.writing.is_none() && (place.noted < Some(covers) || trails) {
                 place.writing = Some((now, covers));
                 let key = key(config, number);
                 let note = Note { position, term, time: now.0 };
+                let carried = if carries { in_flight.clone().count() } else { 0 };
+                place.reach = position + carried as u64;
                 let body = match carries {
                     true => Level::L14.seal(
                         &key,

@@ -25,6 +25,7 @@ mod deposit;
 mod end;
 mod extension;
 mod landmarks;
+mod mark;
 mod recovery;
 
 use std::collections::{BTreeSet, VecDeque};

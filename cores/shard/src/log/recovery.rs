@@ -255,6 +255,7 @@ impl Recovery {
             (LogIo::ReadAnchor, _) => {
                 let note = *self.anchor.insert(Note::of(config, &anchor_key(config.id), answer)?);
                 let seen = config.sighting.map_or(0, |it| it.position);
+                let seen = config.marks.iter().map(|it| it.position).fold(seen, u64::max);
                 self.least_end = Some(note.position.max(seen));
                 let claim = self.early_claim.take_if(|_| self.noted_end.is_some());
                 let Some(claim) = claim else { return Ok(None) };
@@ -393,6 +394,10 @@ impl Recovery {
         if config.succeeds.is_some_and(|term| old.term > term) {
             return Err(Stop::Deposed);
         }
+        // The last owner's machine knows all that the note said.
+        if !config.marks.iter().any(|it| it.fence.is_some() && it.term == old.term) {
+            self.end.corruption().map_or(Ok(()), Err)?;
+        }
         let term = old.term.max(config.least_term()) + 1;
         self.claim = Claim { term, host: config.host.clone(), nonce: config.nonce, ..old };
         self.phase = Phase::Claiming { has_looked: false };
@@ -454,8 +459,10 @@ impl Recovery {
         }
         let should_be_there = self.position < self.durable_below;
         let key = record_key(config.id, self.position);
+        let marks = config.marks.iter().map(|it| it.note());
+        let mut notes = self.end.notes().chain(self.anchor).chain(marks);
         let is_behind = Some(self.position) < self.least_end.max(self.noted_end)
-            || self.anchor.is_some_and(|note| note.is_past(&self.state.terms.fences));
+            || notes.any(|note| note.is_past(&self.state.terms.fences));
         if config.is_copy {
             return Err(Stop::Damaged { key, why: COPY.into() });
         } else if let Some(record) =

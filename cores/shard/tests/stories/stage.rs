@@ -46,6 +46,7 @@ pub struct Stage {
     /// For the shards that start from now on.
     pub generation: u64,
     pub sighting: Option<Sighting>,
+    pub marks: Vec<baton_shard::Mark>,
     /// The store does not answer for keys that begin with this.
     pub away: Option<&'static str>,
     /// The store refuses all for keys that begin with this.
@@ -97,6 +98,7 @@ impl Stage {
             nonce,
             succeeds: None,
             sighting: self.sighting,
+            marks: self.marks.clone(),
             leases: LEASES,
             limits,
         });
@@ -240,6 +242,10 @@ impl Stage {
         let link = self.links.iter().position(|link| *link == (client, at)).unwrap();
         self.starts[at].1.set_unsent(LinkId(link as u64), bytes);
         self.run_until_idle();
+    }
+
+    pub fn mark(&self, at: usize) -> baton_shard::Mark {
+        self.starts[at].1.mark().unwrap()
     }
 
     pub fn check_invariants(&self, at: usize) {

@@ -20,7 +20,7 @@ use baton_net::problems::Kind;
 use baton_protocol::message::{Request, ToShard};
 use baton_protocol::store::StoreOp;
 use baton_protocol::{Op, ShardId, Tick};
-use baton_shard::{Canary, Config, Effect, Event, Input, Shard, Stop};
+use baton_shard::{Canary, Config, Effect, Event, Input, Mark, Shard, Stop, place_of_record};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -65,6 +65,8 @@ pub struct Driver {
     id: ShardId,
     nonce: u64,
     shard: Shard,
+    /// The last that the server has been given.
+    mark: Option<Mark>,
     verdicts: watch::Receiver<Verdicts>,
     effects: Vec<Effect>,
     links: Links,
@@ -109,6 +111,7 @@ impl Driver {
             id,
             nonce,
             shard,
+            mark: None,
             effects: Vec::new(),
             turn_lasted: Duration::ZERO,
             turn_ends_by: Tick(0),
@@ -194,6 +197,9 @@ impl Driver {
             (self.turn_lasted, self.turn_ends_by) = (Duration::ZERO, began + TURN_WITH_ANSWERS);
             wake = self.shard.poll(clock::now(), &mut self.effects);
         }
+        if self.mark != self.shard.mark() {
+            self.raise_mark();
+        }
         if let Err(stop) = self.carry_out() {
             self.links.close_all();
             return Poll::Ready(ControlFlow::Break(stop));
@@ -220,6 +226,11 @@ impl Driver {
             timer.as_mut().reset(Instant::now() + (wake - now));
         }
         timer.poll(cx).map(ControlFlow::Continue)
+    }
+
+    fn raise_mark(&mut self) {
+        self.mark = self.shard.mark();
+        self.mark.into_iter().for_each(|mark| self.node.high_water.raise(self.id, mark));
     }
 
     fn step(&mut self, input: Input) {
@@ -321,19 +332,14 @@ impl Driver {
                 }
                 Effect::Store { ticket, op } => {
                     let (hosting, patience) = (self.hosting.clone(), self.patience.clone());
-                    let appended = match &op {
-                        StoreOp::Put { key, .. } => baton_shard::place_of_record(key),
-                        _ => None,
-                    };
+                    let is_append =
+                        matches!(&op, StoreOp::Put { key, .. } if place_of_record(key).is_some());
                     let is_one_of_many_loads = self.stores.len() >= MANY_OPERATIONS
                         && matches!(&op, StoreOp::Get { key } if key.starts_with("dir/"));
                     let result = async move {
                         let execute = |op| patience.execute(&*hosting.node.store, op);
                         let result = hosting.reach.watch(op, execute).await;
-                        if let Some(mark) = appended {
-                            if result.is_ok() {
-                                hosting.node.high_water.raise(mark);
-                            }
+                        if is_append {
                             hosting.history.waits.appends.record(clock::tick() - now);
                         }
                         result
@@ -375,6 +381,7 @@ impl Driver {
             return;
         }
         self.next_report = now + REPORT;
+        self.raise_mark();
         if now >= self.next_review {
             self.next_review = now + REVIEW;
             self.review_memory(now);

@@ -108,6 +108,7 @@ impl Hosted {
             nonce: fastrand::u64(..),
             succeeds: Some(succeeds),
             sighting,
+            marks: node.high_water.marks(id),
             leases: node.dialer.cluster().leases,
             limits: node.memory.for_each_of(1),
             permit_key: node.permit_key,

@@ -193,6 +193,7 @@ impl Driver {
         let config = baton_shard::Config {
             permit_key: baton_protocol::permission::PermitKey::derived_from(b""),
             is_copy: false,
+            marks: Vec::new(),
             has_spare_ends: self.cluster.settings.hedges,
             generation: 0,
             id: shard,

@@ -39,6 +39,9 @@ pub struct Settings {
     pub cache: Option<String>,
     #[serde(default)]
     pub tls: bool,
+    /// Its servers have noted how far the logs have come. Until then, they start on the operator's word.
+    #[serde(default)]
+    pub has_notes: bool,
     /// As in fstab.
     pub mount_options: Option<String>,
 }
@@ -103,6 +106,7 @@ impl Local {
             let name = format!("server-{number}");
             let mut arguments = vec!["server".into(), self.store(), "--name".into(), name.clone()];
             arguments.extend(["--listen".into(), address.clone()]);
+            arguments.extend((!self.settings.has_notes).then(|| "--trust-store".into()));
             arguments.extend(self.settings.cache.iter().map(|size| format!("--cache={size}")));
             arguments.extend(self.settings.tls.then(|| "--tls=on".into()));
             Process::new(self, name, arguments, address.clone())

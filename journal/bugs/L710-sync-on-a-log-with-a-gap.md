@@ -1,0 +1,23 @@
+# L710: a sync was confirmed on top of a log with a gap
+
+## How it showed
+Older metadata was put back under a running server. It went on confirming syncs, which no successor could reach. An independent test of stores that go back found it.
+
+## Cause
+An append asks only that its own position be free. The swap of `end/N` did fail, but the owner read the older note, or none, and wrote over it.
+If only heartbeats had been lost, not even that swap failed, since the note followed only changes.
+
+## Fix
+**Every confirmation rests on an unbroken chain of swaps.** The note now follows heartbeats too, and an owner whose note has been replaced by anything stops. The next replay, which has the server's marks, tells a lost note from a lost log.
+
+We thought of reading the previous record beside each append instead. On RADOS that read waits for a frozen daemon which the append would have gone round.
+
+## Cost
+An idle shard writes eight more small objects in each read lease. Where the note has no spares, a change may wait for such a write. A note that is deleted or spoilt under its owner now costs a restart of the shard.
+
+## What is left
+By our reading, two short windows. On RADOS a spare note that the copy still has can confirm the changes of the two or three round trips before the failed swap is understood.
+And a copy that is made between a note and the append that it carries, and is put back before the next heartbeat, has the same note. Neither is served afterwards.
+
+## Tests
+The story `an_owner_confirms_nothing_on_a_store_that_has_gone_back`, and the case `idle_store_goes_back_under_its_server`.

@@ -1,0 +1,144 @@
+//! The marks on a server's own disk. No reply waits for them, so that a slow disk slows nothing down.
+//!
+//! Each server has one file, with two slots for each shard: for the mark of its own last term, and for the
+//! furthest that it has heard of. Each slot is sealed by itself, and one that cannot be read says nothing.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use baton_protocol::codec::{encode, seal, unseal};
+use baton_protocol::{Identity, ShardId, Sites};
+use baton_shard::Mark;
+use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// A byte of length, and then a sealed shard and mark.
+const SLOT: usize = 128;
+const SEAL: &str = "mark";
+const SYNC_GAP: Duration = Duration::from_secs(1);
+
+type Unwritten = Mutex<BTreeMap<usize, (ShardId, Mark)>>;
+
+/// One that some server of this file system has left in the folder.
+pub struct Note {
+    pub path: PathBuf,
+    pub has_our_site: bool,
+    pub has_our_url: bool,
+    pub has_our_name: bool,
+    pub marks: Vec<(ShardId, Mark)>,
+}
+
+impl Note {
+    pub fn is_its_server_running(&self) -> bool {
+        let lock = File::open(&self.path).map(|it| it.try_lock());
+        matches!(lock, Ok(Err(TryLockError::WouldBlock)))
+    }
+}
+
+pub struct Folder {
+    dir: PathBuf,
+    /// The file system, the site, the URL and the server, which together name our file.
+    ours: [String; 4],
+}
+
+impl Folder {
+    pub fn new(dir: &Path, identity: &Identity, url: &str, server: &str) -> Folder {
+        // The number of a disk may change at a restart.
+        let site = identity.sites.metadata.split(Sites::DISK).next().unwrap_or_default();
+        let [site, url, server] = [site, url, server].map(|it| xxh3_64(&encode(&it)));
+        Folder {
+            dir: dir.into(),
+            ours: [identity.id, site, url, server].map(|it| format!("{it:016x}")),
+        }
+    }
+
+    pub fn read(&self) -> anyhow::Result<Vec<Note>> {
+        let unreadable = |path: &Path| format!("cannot read {}", path.display());
+        let mut notes = Vec::new();
+        if !self.dir.is_dir() {
+            return Ok(notes);
+        }
+        for entry in fs::read_dir(&self.dir).with_context(|| unreadable(&self.dir))? {
+            let path = entry.with_context(|| unreadable(&self.dir))?.path();
+            let name = path.file_name().unwrap_or_default().to_string_lossy();
+            let is_ours =
+                Vec::from_iter(name.split('-').zip(&self.ours).map(|(its, ours)| its == ours));
+            let [true, has_our_site, has_our_url, has_our_name] = is_ours[..] else { continue };
+            let slots = fs::read(&path).with_context(|| unreadable(&path))?;
+            let open = |slot: &[u8]| unseal(SEAL, slot.get(1..=slot[0].into())?).ok();
+            let marks = Vec::from_iter(slots.chunks(SLOT).filter_map(open));
+            if !marks.is_empty() {
+                notes.push(Note { path, has_our_site, has_our_url, has_our_name, marks });
+            }
+        }
+        Ok(notes)
+    }
+
+    /// The note exists when this returns, so that a server which is killed at once can start again.
+    pub fn begin_writing(&self) -> Writer {
+        let path = self.dir.join(self.ours.join("-"));
+        let ((wake, woken), unwritten) = (sync_channel(1), Arc::<Unwritten>::default());
+        let writer = Writer { unwritten: unwritten.clone(), wake };
+        let file = self.create(&path);
+        let warn = move |why: io::Error| {
+            tracing::warn!(
+                "cannot write {}: {why}. After a restart, this server will not know an older copy of \
+                 the store from its original",
+                path.display()
+            );
+        };
+        let warn_later = warn.clone();
+        let thread = std::thread::Builder::new().name("high-water".into());
+        let spawn =
+            |file| thread.spawn(move || keep(&file, &unwritten, &woken).unwrap_or_else(warn_later));
+        file.and_then(spawn).map(drop).unwrap_or_else(warn);
+        writer
+    }
+
+    fn create(&self, path: &Path) -> io::Result<File> {
+        fs::create_dir_all(&self.dir)?;
+        let file = File::options().write(true).create(true).truncate(false).open(path)?;
+        file.lock_shared()?;
+        write(&file, 0, (ShardId(0), Mark::default()))?;
+        Ok(file)
+    }
+}
+
+pub struct Writer {
+    unwritten: Arc<Unwritten>,
+    wake: SyncSender<()>,
+}
+
+impl Writer {
+    pub fn note(&self, shard: ShardId, mark: Mark) {
+        let slot = 1 + 2 * usize::from(shard.0) + usize::from(mark.fence.is_some());
+        self.unwritten.lock().insert(slot, (shard, mark));
+        let _ = self.wake.try_send(());
+    }
+}
+
+fn keep(file: &File, unwritten: &Unwritten, woken: &Receiver<()>) -> io::Result<()> {
+    let mut synced = Instant::now();
+    for () in woken {
+        let marks = std::mem::take(&mut *unwritten.lock());
+        marks.into_iter().try_for_each(|(slot, mark)| write(file, slot, mark))?;
+        if synced.elapsed() >= SYNC_GAP {
+            file.sync_data()?;
+            synced = Instant::now();
+        }
+    }
+    Ok(())
+}
+
+fn write(file: &File, slot: usize, mark: (ShardId, Mark)) -> io::Result<()> {
+    let sealed = seal(SEAL, &mark);
+    assert!(sealed.len() < SLOT);
+    file.write_all_at(&[&[sealed.len() as u8], &sealed[..]].concat(), (slot * SLOT) as u64)
+}

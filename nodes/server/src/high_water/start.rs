@@ -1,0 +1,100 @@
+//! What a server that starts can tell of its store from the notes on its machine.
+
+use std::path::Path;
+
+use anyhow::bail;
+use baton_shard::{Claim, record_key};
+use baton_store::StoreError;
+
+use super::HighWater;
+use super::comparison::{Comparison, Verdict};
+use super::notes::{Folder, Note};
+use crate::{FileSystem, Roster, objects};
+
+pub const UNVOUCHED: &str = "this machine has no note of how far the store's logs have come, so it \
+    cannot tell the store from an older copy. Start a server that has kept its --state-dir or, if you \
+    know that the store is the newest, give --trust-store once. For a copy, run `baton adopt`";
+
+pub struct Evidence {
+    url: String,
+    folder: Folder,
+    notes: Vec<Note>,
+}
+
+impl Evidence {
+    pub fn read(
+        dir: &Path,
+        file_system: &FileSystem,
+        url: &str,
+        server: &str,
+    ) -> anyhow::Result<Evidence> {
+        let folder = Folder::new(dir, &file_system.identity, url, server);
+        let mut notes = folder.read()?;
+        // A whole copy at a new site is a file system of its own, unless it has taken its original's place.
+        let is_new = file_system.has_moved_whole() && notes.iter().all(|it| !it.has_our_site);
+        let was_ours = |it: &Note| it.has_our_url && it.has_our_name && !it.is_its_server_running();
+        notes.retain(|it| it.has_our_site || is_new && was_ours(it));
+        Ok(Evidence { url: url.into(), folder, notes })
+    }
+
+    pub fn has_a_note(&self) -> bool {
+        !self.notes.is_empty()
+    }
+
+    /// Whether nobody else need vouch for the store. Nobody can have a note of one that has not been served since
+    /// it was formatted, adopted or moved.
+    pub async fn suffices(&self, file_system: &FileSystem) -> anyhow::Result<bool> {
+        if self.has_a_note() || file_system.has_moved_whole() {
+            return Ok(true);
+        }
+        let FileSystem { store, superblock, .. } = file_system;
+        // No shard runs on half a copy, and each says why.
+        if file_system.copied_metadata().is_some() {
+            return Ok(true);
+        }
+        for shard in Roster::read(&**store).await?.shards() {
+            match objects::get::<Claim>(&**store, &Claim::key(shard)).await {
+                Ok(None) => {}
+                Ok(Some((claim, _))) if claim.term >> 32 < superblock.generation => {}
+                Err(error) if error.is::<StoreError>() => return Err(error),
+                _ => return Ok(false),
+            }
+        }
+        Ok(true)
+    }
+
+    /// Fails if the store lacks what this very server has stored. Any other mark stops only its own shard, once
+    /// the server runs. A log that we may not read is left to its shard too.
+    pub async fn refuse_an_older_store(&self, file_system: &FileSystem) -> anyhow::Result<()> {
+        let (store, mut lacks) = (&*file_system.store, Vec::new());
+        for note in self.notes.iter().filter(|it| it.has_our_name) {
+            for &(shard, mark) in note.marks.iter().filter(|(_, it)| it.fence.is_some()) {
+                match (Comparison { store, shard, mark }).verdict().await {
+                    Err(error @ StoreError::Unavailable(_)) => return Err(error.into()),
+                    Ok(Verdict::Reached) | Err(_) => {}
+                    Ok(_) => {
+                        lacks.push((record_key(shard, mark.position - 1), note.path.display()))
+                    }
+                }
+            }
+        }
+        let Some((record, path)) = lacks.first() else { return Ok(()) };
+        // Servers that know less may be running, or start later.
+        self.high_water().review(store, file_system.superblock.leases.read).await;
+        bail!(
+            "{} lacks {record}, which this server has stored there and noted in {path}: the log's end \
+             is lost, or the metadata is an older copy. Check this machine's CEPH_CONF, AWS_ENDPOINT \
+             or disks or, to give up all that is newer, run `baton adopt`",
+            self.url
+        )
+    }
+
+    fn high_water(&self) -> HighWater {
+        HighWater::knowing(self.notes.iter().flat_map(|it| it.marks.iter().copied()))
+    }
+
+    /// From now on this machine has a note, and so vouches for the store.
+    pub fn accept(&self) -> HighWater {
+        self.high_water().noting_with(self.folder.begin_writing())
+    }
+}

@@ -1,0 +1,154 @@
+"""Servers with disks of their own, whose store goes back in time. Whoever has seen a log go further must stop the others."""
+import glob, os, signal, time
+from harness import BATON, case, get, put, run
+from helpers.buckets import Bucket, bucket
+from helpers.stores import address, copy, mount, put_back, start, stop, within
+
+NO_CLUSTER = ("--servers", "1", "--mounts", "0")
+SERVES, WAITS, REFUSES = b" serving shard=0", b"waiting for another server", b"has been seen to go further"
+
+
+def formatted(c):
+    os.makedirs(c.dir + "/mnt", exist_ok=True)
+    assert run(BATON, "format", store := c.dir + "/film", "--read-lease", "1s") == 0
+    return store
+
+
+def machine(c, name, *flags, store=None, disk=None):
+    """Starts a server, and returns its address."""
+    put(f"{c.dir}/log/{name}.log", b"")
+    start(c, name, "server", store or c.dir + "/film", "--name", name, "--listen", at := address(), "--keyless", "--state-dir", f"{c.dir}/disk-{disk or name}", *flags)
+    return at
+
+
+def first_of(c, name, *words, since=0):
+    """Waits until the server has logged one of these, and returns it, or None if it ends first."""
+    deadline = time.time() + 120
+    while time.time() < deadline:
+        has_ended = os.waitid(os.P_PID, c.pid(name), os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        log = get(f"{c.dir}/log/{name}.log")[since:]
+        if (found := [it for it in words if it in log]) or has_ended:
+            return min(found, key=log.index, default=None)
+        time.sleep(0.05)
+    raise AssertionError(f"{name} has logged none of {words}: {log[-2000:]}")
+
+
+def await_records(store, count):
+    """Until shard 0 has logged so many more."""
+    keys = lambda: [*Bucket.objects, *glob.glob(store + "/log/0/*+")]
+    last = lambda: max(int(it.rstrip("+")[-16:], 16) for it in keys() if "/log/0/0" in it)
+    goal = last() + count
+    while last() < goal:
+        time.sleep(0.05)
+
+
+def backed_up(c):
+    """`first` has served the store, and it has been copied since."""
+    store = formatted(c)
+    machine(c, "first"), first_of(c, "first", SERVES), stop(c, "first")
+    copy(store, store + "-copy")
+    return store
+
+
+def sync_a_file(c, name, *flags, **more):
+    at = machine(c, name, *flags, **more)
+    assert first_of(c, name, SERVES)
+    put(mount(c, name, at) + "/frame", b"synced")
+    stop(c, "mount-" + name)
+
+
+@case(*NO_CLUSTER, bug="L5")
+def server_with_an_empty_disk_waits_for_one_with_a_note(c):
+    backed_up(c)
+    machine(c, "new")
+    if first_of(c, "new", WAITS, b"joined the cluster") != WAITS:
+        return "a server that cannot tell its store from an older copy has not waited"
+    machine(c, "first")
+    assert first_of(c, "new", b" serving shard=1")
+
+
+@case(*NO_CLUSTER, small="64M", bug="L5")
+def server_with_an_empty_disk_joins_on_a_full_store(c):
+    assert run(BATON, "format", store := c.small + "/film", "--read-lease", "1s") == 0
+    machine(c, "first", store=store), first_of(c, "first", SERVES)
+    at = machine(c, "second", store=store)
+    assert first_of(c, "second", b" serving shard=1")
+    stop(c, "second"), put(c.dir + "/log/second.log", b""), c.fill()
+    start(c, "second", "server", store, "--name", "second", "--listen", at, "--keyless", "--state-dir", c.dir + "/empty")
+    assert first_of(c, "second", b"joined the cluster")
+
+
+@case(*NO_CLUSTER, bug="L19")
+def server_with_a_stale_note_beside_a_newer_one(c):
+    store = backed_up(c)
+    sync_a_file(c, "second", disk="first"), stop(c, "second")
+    put_back(store), machine(c, "first")
+    if first_of(c, "first", SERVES, REFUSES) == SERVES:
+        return "an older copy is served, although the server's own machine has a note of a longer log"
+
+
+@case(*NO_CLUSTER, bug="S10")
+def older_copy_takes_the_place_of_its_original(c):
+    """It is another directory, or another pool, with the same name."""
+    store = backed_up(c)
+    sync_a_file(c, "first"), stop(c, "first")
+    os.rename(store, store + "-newest"), os.rename(store + "-copy", store), machine(c, "first")
+    if first_of(c, "first", SERVES):
+        return "a server takes an older copy at its usual URL for a file system of its own"
+    os.rename(store, store + "-copy"), copy(store + "-newest", store), machine(c, "first")
+    assert first_of(c, "first", SERVES)
+
+
+@case(*NO_CLUSTER, bug="L710")
+def idle_store_goes_back_under_its_server(c):
+    """Only heartbeats are lost, but no successor gets past the gap."""
+    assert run(BATON, "format", url := bucket(c), "--read-lease", "1s", seconds=120) == 0
+    at = machine(c, "first", store=url)
+    assert first_of(c, "first", SERVES)
+    put((node := mount(c, "node", at)) + "/older", b"synced"), await_records(url, 16)
+    with Bucket.lock:
+        older = dict(Bucket.objects)
+    await_records(url, 8)
+    with Bucket.lock:
+        Bucket.objects = older
+    if within(60, put, node + "/frame", b"synced") is None:
+        return "a sync is confirmed on top of a log with a gap"
+
+
+@case(*NO_CLUSTER, bug="L711")
+def server_that_knows_better_comes_after_one_that_does_not(c):
+    store = backed_up(c)
+    copy(c.dir + "/disk-first", c.dir + "/disk-second")
+    sync_a_file(c, "second"), stop(c, "second")
+    lost = len(os.listdir(store + "/log/0")) + 16
+    put_back(store), machine(c, "first")
+    assert first_of(c, "first", SERVES), "nothing tells this one"
+    await_records(store, lost)
+    machine(c, "second")
+    if first_of(c, "second", b"joined the cluster"):
+        return "a server has joined on a log that has grown over its own records"
+    assert first_of(c, "first", REFUSES)
+    stop(c, "first")
+    assert run(BATON, "adopt", store, "--discard-newer", "--in-place") == 0
+    sync_a_file(c, "first")
+
+
+@case(*NO_CLUSTER, bug="L712")
+def server_that_has_only_heard_of_a_log_remembers_it(c):
+    """Shard 0 alone goes back, and its own server is gone for good."""
+    store = backed_up(c)
+    machine(c, "first"), first_of(c, "first", SERVES)
+    machine(c, "second"), first_of(c, "second", b" serving shard=1")
+    deadline = time.time() + 60
+    # Those are the slots of shard 0.
+    while not any(get(glob.glob(c.dir + "/disk-second/*")[0])[128:384]) and time.time() < deadline:
+        time.sleep(0.05)
+    stop(c, "second", "first", how=signal.SIGKILL)
+    for pattern in ("log/0/*+", "shard/0+", "end/0+", "data/*/anchor.0+"):
+        for path in glob.glob(pattern, root_dir=store):
+            os.unlink(f"{store}/{path}")
+        for path in glob.glob(pattern, root_dir=store + "-copy"):
+            copy(f"{store}-copy/{path}", f"{store}/{path}")
+    machine(c, "second")
+    if first_of(c, "second", SERVES, REFUSES) == SERVES:
+        return "a server serves a log that it has heard go further"
