@@ -11,9 +11,9 @@ So it did if its mount had been detached, replaced and then stopped.
 A mount writes down who has locked what in `/run/baton/DEVICE.locks`, or for an ordinary user under `/run/user`. A later mount at the same path takes those locks over as lost ones, once the earlier has ended.
 They stop whoever still has the dead descriptor, by L9's rules, and are forgotten when nobody has. A process that only had other files open is not stopped.
 
-## What is left
-A lock that was lost on one mount does not stop changes through a mount at another path,
-since a program that uses two mounts may well be the next holder on the second. `holder_of_a_lost_lock_goes_through_a_mount_at_another_path` is expected to fail.
+## What was left
+Until [mounts read their neighbours' notes](#neighbours), a lock that was lost on one mount did not stop changes through a mount at another path,
+since a program that uses two mounts may well be the next holder on the second.
 The first mount may be frozen, and then nothing on the machine knows of the loss. So the second would have to look at each caller's descriptors before every change, and ask the servers about other mounts' leases, for which the wire has no message.
 
 ## Cost
@@ -33,7 +33,7 @@ A process that only had the locked file open was stopped: [W43](W43-opener-of-a-
 A mount that could not write its note, as with a full or read-only `/run`, logged that and granted the lock. It now gives the lock back and answers `ENOLCK`. The case is `lock_is_granted_though_the_next_mount_could_not_hear_of_it`.
 Mounts that cannot see their callers, or lack root, are refused altogether, so `/run/user` has gone.
 
-## Why the rest stays
+## Why the rest stayed
 **A mount at another path** is another client. Its requests for a process that has lost a lock on the first mount are those of a process that has taken that lock anew on the second, or works under another there. The first mount may be frozen,
 so that nobody on the machine knows of the loss. And the same program reaches a third client by `ssh`. A lease fences the client that holds it.
 
@@ -80,3 +80,24 @@ The cases are `holder_of_a_lock_outlives_the_container_of_its_mount` and `holder
 - A mount learns who had locks on the last mount at its path from a file in `/run/baton`, and a lock gets `ENOLCK` if it cannot be noted there. A lost lock stops no change through a mount at another path (L48).
   A mount with another `/run/baton`, as in a new container, cannot read those notes. It stops every process that still has a file of the last mount open, and its descendants, until it closes that (W43).
   A dead mount hears of no `close`. So a `flock` there, or the lock of an open file description, stops each process that has its file open until that process closes it (W43).
+
+## Neighbours
+Of the two histories above we now choose the one that keeps synced data, so `expiry_of_one_mount_fails_the_calls_of_another` is inverted. A mount reads the registers of all mounts of its file system and pid namespace, living or not.
+
+- A register has its mount's generation, and each entry that of its lock, so one write marks them all as lost.
+- A frozen mount writes nothing. So a mount with locks *vouches* for them a second at a time, and only while it is not in doubt. If that has run out and the caller counts on one of its locks, the neighbour asks the file's shard,
+  by the request behind `F_GETLK`. We had overlooked that one when we said that the wire has no message. If the lock stands the call goes on, and if not it fails. If the shard names another's shared lock, the call waits.
+- Descriptors of the neighbour outlast the loss, so there each `write` is checked too ([L604](L604-descriptor-on-the-next-mount.md)).
+
+To fail as soon as the vouching ends would have failed calls during every outage of the servers. To wait for the first mount would have hung them for as long as it is frozen.
+
+**Cost.** Each change takes a `stat` of `/run/baton`, and a read for each neighbour that has ever had a lock. While a lost lock is open, each change on its neighbours reads `/proc`.
+The registers have a new layout. A mount treats a predecessor with the other layout as one with another `/run`.
+
+**What is left.**
+- A store into a mapping of the other mount has no caller: `holder_of_a_lost_lock_stores_through_a_mount_at_another_path` is expected to fail.
+- A call that was let in while its lock stood, and waits on the other mount until after the loss. An eviction can also end a frozen mount's lock within the second that it had vouched for.
+- At another path, a [suspect](L9-lost-locks.md#suspects) is stopped only if it shows that it was adopted: its parent is `init`, or its session is neither its own nor its parent's. Otherwise a healthy mount would refuse the lock's next holder,
+  which is mostly a new child of the same scheduler. `orphan_under_a_subreaper_goes_through_a_mount_at_another_path` is expected to fail.
+
+The cases are those of `locks/neighbours.py`.

@@ -52,7 +52,7 @@ The case is `holder_of_a_lost_lock_writes_into_a_page_with_stores`.
 - Refuse every store, or every page, while such a descriptor is open. A process that waits to lock anew would then lose its successor's stores, or stop it for good.
 
 ## Further attacks
-A daemon that closes the inherited descriptor and outlives its parent is not stopped, since `/proc` then has nothing that ties it to the lock. `daemon_of_the_holder_of_a_lost_lock_overwrites_its_successor` is expected to fail.
+A daemon that closes the inherited descriptor and outlives its parent was not stopped, since `/proc` then has nothing that ties it to the lock. [It is now](#suspects).
 
 A lock that was lost with its whole mount stopped nobody on the next: [L48](L48-locks-of-the-last-mount.md). Thousands of lost locks held up every process: [H46](H46-many-lost-locks.md).
 
@@ -66,7 +66,7 @@ To refuse those too would have stopped such a shell for good. A SQLite connectio
 
 `holder_of_a_lost_lock_stores_beside_its_successors_mapping` now tries six ways to such a descriptor, and a child. It replaces the two cases that needed one.
 
-## Why the daemon cannot be stopped
+## Why we thought that the daemon could not be stopped
 A process D that has no descriptor of the lock, and no ancestor that has one, sends the same requests whether or not the lock's holder H once started it. All that `/proc` shows of it can be the same too:
 its parent is `init` or a subreaper, and it may have called `setsid`. So one history in which D works for H, and one in which D is the next job of a scheduler, differ in nothing that the mount can read when the change comes.
 To refuse both would stop every process of the machine that is younger than the lock, against "the mount carries on".
@@ -77,3 +77,26 @@ A record of all forks, from the kernel's process connector, would tell these two
 ## The exact conditions in release 0.2.0
 - A process that has lost a lock [changes nothing](../../docs/semantics.md#when-a-mount-expires). Nor, while a lost `flock` lasts, or a lost lock of an open file description whose taker has gone, does any other that had its file open through the expiry.
   So a supervisor that keeps a lock on the mount must take it again after an expiry, or the jobs that it starts can change nothing. A child that has left its parent, as a daemon does, and has no descriptor of the lock, is not stopped (L9).
+
+## Suspects
+That proof assumed that the next job of a scheduler may not be refused. Synced data matters more, so now both are refused.
+
+Linux gives an orphan to one of its ancestors, and `/proc` does not say which of those are subreapers. So a process can descend from a holder only if it, or an ancestor of it, is newer than the lock and is a child
+of the holder or of one of the holder's ancestors. Those are the *suspects*, and their changes get `EIO`. Older processes go on, and so do the new children of older processes off that line, such as the commands of another terminal.
+
+The suspicion ends when the lock is unlocked or taken anew, when no process has its file open, or with `baton losses --acknowledge`. `baton losses` lists each such lock with the processes that have it.
+An acknowledgement does not free the holder or its children: an operator who accepts a lost write must not thereby let a known holder overwrite its successor. It is written into the register, so the next mount knows of it.
+
+| Tried | What happened |
+|---|---|
+| Refusing all processes newer than the lock | An earlier attempt, which was not kept. Independent tests found innocent processes stopped for good, and notes that never cleared |
+| Refusing them all when the mount has heard no release and no process shows the descriptor | That is also the state just after an honest `close`, since nobody waits for a release. Dropped before it ran |
+| Telling a daemon by its session or control group | A daemon need change neither. It can be a reason to refuse, as [on another mount](L48-locks-of-the-last-mount.md#neighbours), but never to allow |
+
+**Cost.** One idle holder stops the new jobs of its scheduler, the new commands of its shell and new services on that mount, until somebody ends it or acknowledges. An idle SQLite process with a log is such a holder.
+So two tests of an expiry now acknowledge the lock before they start a program, and the check's judge lets a program fail until its load has done so.
+The first newer caller after an expiry makes the mount look at the descriptors of all processes, unless each lost lock is a process's own.
+
+**What it does not reach.** Work that the holder asks an older process to do, as with `ssh` or `at`, and a daemon that it leaves in an older pid namespace. A daemon that outlives the last descriptor goes on, as it would on a local disk.
+
+The cases are `daemon_of_the_holder_of_a_lost_lock_overwrites_its_successor` and those of `locks/daemons.py`.

@@ -44,6 +44,11 @@ impl Client {
         BEGAN.scope(BEGAN.try_with(|began| *began).unwrap_or_else(|_| self.generation()), call)
     }
 
+    /// Whether it is not sure of its claims for another quarter of a write lease.
+    pub fn is_in_doubt(&self) -> bool {
+        self.driver().with(|core| core.is_in_doubt())
+    }
+
     /// The generation, and for how long it may have been over without the client's knowing.
     pub fn standing(&self) -> (Generation, Option<Duration>) {
         self.driver().with(|core| (core.generation(), core.lease_lapsed_for()))

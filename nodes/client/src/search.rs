@@ -55,7 +55,7 @@ impl Client {
     }
 
     /// A path for each of the files that can be found. Nearly all are where they were created.
-    pub(crate) async fn paths_of(&self, files: BTreeSet<Id>) -> BTreeMap<Id, PathBuf> {
+    pub async fn paths_of(&self, files: BTreeSet<Id>) -> BTreeMap<Id, PathBuf> {
         let mut by_home = BTreeMap::<Id, BTreeSet<Id>>::new();
         for file in files.iter().filter(|file| !file.is_directory()) {
             by_home.entry(file.home()).or_default().insert(*file);

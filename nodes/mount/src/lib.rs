@@ -50,6 +50,7 @@ use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
 pub use crate::file_handles::HandleTable;
+pub use crate::locks::{AllLostLocks, LostLock};
 pub use crate::options::Options;
 use crate::serve::FileSystem;
 use crate::threads::Pool;
@@ -115,6 +116,10 @@ impl Mount {
 
     pub fn client(&self) -> &Client {
         &self.file_system.client
+    }
+
+    pub fn lost_locks(&self) -> AllLostLocks {
+        self.file_system.locks.lost_locks()
     }
 
     /// Of the kernel's requests that the cache could not answer.

@@ -12,6 +12,8 @@ use crate::file_handles::HandleTable;
 pub struct Options {
     pub kernel: MountOptions,
     pub client: baton_client::Options,
+    /// Its id, by which the mounts of one machine find each other.
+    pub file_system: u64,
     /// `close` waits as `fsync` does.
     pub sync_close: bool,
     /// The most memory for copies of pages that may be mapped for writing, and so for those pages.

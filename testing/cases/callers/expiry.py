@@ -58,7 +58,8 @@ def claim(c):
 
     put(c.a + "/claim", b"")
     has_locked, locked = os.pipe()
-    child(hold), os.read(has_locked, 1)
+    # The judge adopts it. Otherwise its lost lock would stop our later children, which could be its daemons.
+    os.waitpid(child(lambda: os.fork() or hold()), 0), os.read(has_locked, 1)
     return lambda: fcntl.flock(os.open(c.b + "/claim", os.O_RDWR), fcntl.LOCK_EX)
 
 

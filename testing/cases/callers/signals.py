@@ -2,6 +2,7 @@
 import ctypes, errno, fcntl, mmap, os, random, resource, signal, struct, subprocess, time
 from harness import BATON, background, case, child, error_of, get, libc, put, run
 from helpers.constants import IN_MEMORY
+from helpers.locks import another_writer
 from helpers.processes import ends, has_ended, is_stopped, pauser, wait_until
 
 
@@ -131,11 +132,12 @@ def fatal_signals_that_stay_pending_end_no_wait(c):
 @case("--servers", "1", "--write-lease", "6s", bug="L45")
 def holder_of_a_lost_lock_whose_name_is_no_text(c):
     """Its child is another user."""
+    successor_puts = another_writer(c)
     put(c.a + "/queue", b"0"), os.chmod(c.a + "/queue", 0o666)
     queue = os.open(c.a, os.O_PATH)
     take_a_name_that_is_no_text()
     fcntl.lockf(os.open(c.a + "/queue.lock", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
-    c.expire(lambda: put(c.b + "/queue", b"B"))
+    c.expire(lambda: successor_puts("/queue", b"B"))
     os.waitpid(child(lambda: (os.fchdir(queue), os.setuid(65534), put("queue", b"A"))), 0)
     if get(c.b + "/queue") != b"B":
         return "the child of a process that had lost its lock, and whose name is no text, overwrote what another had synced"

@@ -19,6 +19,16 @@ def another_mount(c, *prefix):
     c.a = path
 
 
+def mount_again(c):
+    assert c.baton("up", c.dir) == 0
+
+
+def kill_and_mount_again(c):
+    c.signal("mount-0", signal.SIGKILL)
+    assert wait_until(lambda: not c.is_running("mount-0") and error_of(os.statvfs, c.a))
+    mount_again(c)
+
+
 def with_notices_that_take_no_lock(start):
     """As from Linux 6.19 to 7.0: whatever `start` starts is told at once that a notice has not found its name."""
     def filtered():
@@ -113,17 +123,17 @@ def lock_files(c, processes, each):
     assert all(os.read(has_locked, 1) for _ in range(processes))
 
 
-def lose_a_lock(c):
+def lose_a_lock(c, take="fcntl.flock(old, fcntl.LOCK_EX)", check=True):
     """The process, whose mount has carried on. Another has had the lock since, and synced the file `job`."""
     put(c.a + "/queue", b"")
     loser = Worker(c)
-    loser.does("old = os.open(path, os.O_RDWR); fcntl.flock(old, fcntl.LOCK_EX)")
+    loser.does("old = os.open(path, os.O_RDWR); " + take)
     c.signal("mount-0", signal.SIGSTOP)
-    fcntl.flock(theirs := os.open(c.b + "/queue", os.O_RDWR), fcntl.LOCK_EX)
+    fcntl.flock(theirs := os.open(c.b + "/queue", os.O_RDWR), fcntl.LOCK_EX), fcntl.lockf(theirs, fcntl.LOCK_EX)
     put(c.b + "/job", b"B"), os.close(theirs)
     c.signal("mount-0", signal.SIGCONT)
     assert wait_until(lambda: not error_of(put, c.a + "/carries-on", b""))
-    assert loser.tries(f"put({c.a + '/job'!r}, b'A')") == "EIO"
+    assert not check or loser.tries(f"put({c.a + '/job'!r}, b'A')") == "EIO"
     return loser
 
 
@@ -149,3 +159,19 @@ class Worker:
 
     def does(self, line):
         assert (error := self.tries(line)) == "None", f"{line} gave {error}"
+
+    def has_a_daemon_try(self, line, first="None"):
+        """Its parent does something `first`. It closes the descriptor `old`, and waits until that parent has ended."""
+        self.does(f"""
+def daemon(parent):
+    error_of(os.close, old), wait_until(lambda: os.getppid() != parent), {line}
+
+has_ended, running = os.pipe()
+child(lambda: ({first}, parent := os.getpid(), os.fork() or daemon(parent)))
+os.close(running), os.read(has_ended, 1)""")
+
+
+def another_writer(c):
+    """Returns a `put` through mount B that a process of its own makes, which no later lock of ours stops."""
+    writer = Worker(c)
+    return lambda name, byte, count=1: writer.does(f"put({c.b + name!r}, {byte!r} * {count})")

@@ -2,7 +2,7 @@
 import fcntl, glob, os, shutil, signal
 from harness import MNT_DETACH, background, case, error_of, get, libc, put, run
 from helpers.constants import MNT_FORCE
-from helpers.locks import LONG_LEASES, Worker, another_mount, changes_behind_a_reader, lose_a_lock
+from helpers.locks import LONG_LEASES, Worker, another_mount, changes_behind_a_reader, kill_and_mount_again, mount_again
 from helpers.processes import wait_until
 
 
@@ -39,18 +39,8 @@ def lock_of_the_last_mount(c, lock, replace, has_notes=True):
     loser.does(f"error_of(os.close, old); {overwrites}")
 
 
-def mount_again(c):
-    assert c.baton("up", c.dir) == 0
-
-
 def fresh_run():
     assert run("mount", "-t", "tmpfs", "-o", "mode=755", "none", "/run") == 0
-
-
-def kill_and_mount_again(c):
-    c.signal("mount-0", signal.SIGKILL)
-    assert wait_until(lambda: not c.is_running("mount-0") and error_of(os.statvfs, c.a))
-    mount_again(c)
 
 
 @case("--servers", "1", "--write-lease", "6s", bug="L48")
@@ -102,20 +92,6 @@ def opener_is_taken_for_a_holder_by_a_mount_with_another_run(c):
     fresh_run(), kill_and_mount_again(c)
     if (error := opener.tries(f"put({c.a + '/job'!r}, b'A')")) != "None":
         return f"a process that had never had a lock got {error} on the next mount, which had another /run"
-
-
-@case("--servers", "1", "--mounts", "3", "--write-lease", "6s", bug="L48", fails="always")
-def holder_of_a_lost_lock_goes_through_a_mount_at_another_path(c):
-    lose_a_lock(c).tries(f"put({c.dir + '/mnt/2/job'!r}, b'A')")
-    if get(c.b + "/job") != b"B":
-        return "a process had lost its lock on one mount, and through another overwrote what the next holder had synced"
-
-
-@case("--servers", "1", "--mounts", "3", "--write-lease", "6s", bug="L48")
-def expiry_of_one_mount_fails_the_calls_of_another(c):
-    """Mount 2 is asked the very same as in the case above, by a process whose lost lock has nothing to do with that file."""
-    if (error := lose_a_lock(c).tries(f"put({c.dir + '/mnt/2/frame'!r}, b'A')")) != "None":
-        return f"a mount that had never expired gave {error}, because another had"
 
 
 @case("--servers", "1", bug="L48")

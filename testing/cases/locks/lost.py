@@ -2,7 +2,7 @@
 import fcntl, mmap, os, signal, struct, subprocess, time
 from harness import background, case, child, error_of, get, libc, put, run
 from helpers.constants import LOOSE_MAPPINGS, SHORT_LEASE
-from helpers.locks import LONG_LEASES, Worker, changes_behind_a_reader, lock_files, lose_a_lock
+from helpers.locks import LONG_LEASES, Worker, another_writer, changes_behind_a_reader, lock_files, lose_a_lock
 from helpers.processes import wait_until
 from helpers.shards import directory, extra_mount
 from helpers.stores import within
@@ -37,16 +37,9 @@ def many_lost_locks_hold_up_other_processes(c):
         return "one process had lost 1,500 locks, and another could not make ten files in 30 s"
 
 
-@case("--servers", "1", "--write-lease", "6s", bug="L9", fails="always")
+@case("--servers", "1", "--write-lease", "6s", bug="L9")
 def daemon_of_the_holder_of_a_lost_lock_overwrites_its_successor(c):
-    """It closes the descriptor that it has inherited, and its parent ends."""
-    lose_a_lock(c).does(f"""
-def daemon(parent):
-    error_of(os.close, old), wait_until(lambda: os.getppid() != parent), put({c.a + '/job'!r}, b'A')
-
-has_ended, running = os.pipe()
-child(lambda: (parent := os.getpid(), os.fork() or daemon(parent)))
-os.close(running), os.read(has_ended, 1)""")
+    lose_a_lock(c).has_a_daemon_try(f"put({c.a + '/job'!r}, b'A')")
     if get(c.b + "/job") != b"B":
         return "a process had lost its lock, and started a daemon that overwrote what the next holder had synced"
 
@@ -73,9 +66,10 @@ def holder_of_a_lost_lock_maps_the_locked_file_anew(c):
             fcntl.flock(os.open(c.a + "/queue", os.O_RDONLY), fcntl.LOCK_EX)
         store(os.open(c.a + "/queue", os.O_RDWR))
 
+    successor_puts = another_writer(c)
     put(c.a + "/queue", b"0" * 8192)
     fcntl.flock(os.open(c.a + "/queue", os.O_RDWR), fcntl.LOCK_EX)
-    c.expire(lambda: put(c.b + "/queue", b"B" * 8192))
+    c.expire(lambda: successor_puts("/queue", b"B", 8192))
     os.waitpid(child(job, False), 0)
     if get(c.b + "/queue") != b"B" * 8192:
         return "a process that had lost its lock mapped the locked file anew, and its store overwrote what another had synced"
@@ -127,10 +121,11 @@ def holder_of_a_lost_lock_writes_into_a_page_with_stores(c):
 @case("--write-lease", "6s", bug="L9")
 def lost_lock_of_a_description_outlives_its_taker(c):
     """As after `flock --fcntl 9`, or in a daemon that locks before it forks."""
+    successor_puts = another_writer(c)
     put(c.a + "/queue", b"0")
     fd, whole = os.open(c.a + "/queue.lock", os.O_RDWR | os.O_CREAT), struct.pack("hhqqi4x", fcntl.F_WRLCK, 0, 0, 0, 0)
     assert os.waitpid(child(fcntl.fcntl, fd, fcntl.F_OFD_SETLKW, whole), 0)[1] == 0
-    c.expire(lambda: put(c.b + "/queue", b"B" * 8192))
+    c.expire(lambda: successor_puts("/queue", b"B", 8192))
     if error_of(put, c.a + "/queue", b"A") != "EIO":
         return "a process that shared a lost lock of an open file description overwrote what another had synced"
     error_of(os.close, fd)
@@ -143,14 +138,41 @@ def lock_of_other_bytes_stands_in_for_a_lost_one(c):
     def lock(byte):
         fcntl.fcntl(os.open(c.a + "/locks", os.O_WRONLY), fcntl.F_OFD_SETLKW, struct.pack("hhqqi4x", fcntl.F_WRLCK, 0, byte, 1, 0))
 
+    successor_puts = another_writer(c)
     put(c.a + "/locks", b""), put(c.a + "/job-0", b"0")
     lock(0)
-    c.expire(lambda: put(c.b + "/job-0", b"B"))
+    c.expire(lambda: successor_puts("/job-0", b"B"))
     lock(1)
     if error_of(put, c.a + "/job-0", b"A") != "EIO" or get(c.b + "/job-0") != b"B":
         return "a process that had lost the lock of one byte locked another, and then overwrote what the next holder had synced"
     lock(0)
     put(c.a + "/job-0", b"A")
+
+
+@case("--servers", "1", "--write-lease", "6s", bug="L601")
+def weaker_lock_stands_in_for_a_lost_one(c):
+    loser = lose_a_lock(c, "fcntl.lockf(old, fcntl.LOCK_EX, 1, 0); fcntl.lockf(old, fcntl.LOCK_EX, 1, 100)")
+    loser.does("reader, writer = os.open(path, os.O_RDONLY), os.open(path, os.O_WRONLY)")
+    for weaker in ("flock(reader, fcntl.LOCK_EX)", "lockf(reader, fcntl.LOCK_SH)", "lockf(writer, fcntl.LOCK_EX, 1, 0)"):
+        loser.does("fcntl." + weaker)
+        if loser.tries(f"put({c.a + '/job'!r}, b'A')") != "EIO":
+            return f"a process that had lost two write locks went on after {weaker}"
+    loser.does(f"fcntl.lockf(writer, fcntl.LOCK_EX, 1, 100); put({c.a + '/job'!r}, b'A')")
+
+
+@case("--servers", "1", "--write-lease", "6s", bug="L607")
+def parent_shares_a_lost_lock_that_its_living_child_took(c):
+    loser = lose_a_lock(c, check=False, take="""(has_it, got_it), whole = os.pipe(), struct.pack('hhqqq', fcntl.F_WRLCK, 0, 0, 0, 0)
+child(lambda: (fcntl.fcntl(old, fcntl.F_OFD_SETLKW, whole), os.write(got_it, b'x'), time.sleep(3600))), os.read(has_it, 1)""")
+    if loser.tries(f"put({c.a + '/job'!r}, b'A')") != "EIO":
+        return "a process that shared the lost lock of an open file description overwrote what the next holder had synced"
+
+
+@case("--servers", "1", "--write-lease", "6s", bug="L607")
+def only_a_mapping_keeps_a_lost_flock(c):
+    loser = lose_a_lock(c, check=False, take="fcntl.flock(old, fcntl.LOCK_EX); libc.mmap(None, 1, 1, 1, old, None); os.close(old)")
+    if loser.tries(f"put({c.a + '/job'!r}, b'A')") != "EIO":
+        return "a process whose mapping had kept its lost flock overwrote what the next holder had synced"
 
 
 @case("--write-lease", "6s", bug="L9")
@@ -159,9 +181,10 @@ def shell_takes_a_lost_lock_anew(c):
     shell = subprocess.Popen(["bash", "-c", script, c.a], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     shell.stdout.readline()
     time.sleep(0.1)  # The mount dates a process by ticks, and the shell must be older than our own lock.
+    successor_puts = another_writer(c)
     put(c.a + "/queue", b"0")
     fcntl.flock(os.open(c.a + "/queue", os.O_RDWR), fcntl.LOCK_EX)
-    c.expire(lambda: put(c.b + "/queue", b"B"))
+    c.expire(lambda: successor_puts("/queue", b"B"))
     shell.communicate(b"\n", timeout=60)
     if shell.returncode != 0 or get(c.b + "/result") != b"A\n":
         return "a shell that had lost its lock could not take it anew in the way in which it first took it"

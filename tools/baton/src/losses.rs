@@ -13,17 +13,20 @@ use std::time::Duration;
 use anyhow::Context;
 use baton_client::{Client, Options, RealHost, RecordedLosses, Unstored};
 use baton_fuse::Identity;
+use baton_mount::AllLostLocks;
 use baton_net::admin::ClusterProblem;
 use baton_net::problems::Kind;
 use baton_net::{AdminClient, Dialer, clock};
 use baton_protocol::Ino;
 use baton_protocol::{Certainty, Id, LossReport, Tick};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::time::{sleep, timeout};
 
 use crate::landing::Landing;
+use crate::lost_locks::{self, Row};
 use crate::mounts::{self, Mount};
 use crate::output::{self, Output};
 
@@ -35,7 +38,8 @@ const SERVERS_PATIENCE: Duration = Duration::from_secs(5);
 const LEAVING: Duration = Duration::from_millis(500);
 const PAUSE: Duration = Duration::from_millis(100);
 
-/// List the files that lack a write which some mount has lost, or that this one is keeping for want of room
+/// List the files that lack a write which some mount has lost, or that this one is keeping for want of room,
+/// and the lost locks that stop processes here
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   baton losses /film
@@ -44,7 +48,7 @@ pub struct Args {
     /// The mount point, or a file or directory in the mount
     path: PathBuf,
     /// Accept the files as they are, so that their lost writes fail no more syncs and renames.
-    /// Writes that are being kept stay so
+    /// Writes that are being kept stay so. A lost lock then stops only its holders and their children
     #[arg(long)]
     acknowledge: bool,
     #[command(flatten)]
@@ -60,6 +64,16 @@ struct Question {
     acknowledge: bool,
     /// It is about other mounts, and not about this one.
     of_others: bool,
+    /// It is about lost locks, and not about writes.
+    #[serde(default)]
+    of_locks: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Subject {
+    OwnWrites,
+    OthersWrites,
+    Locks,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -89,10 +103,13 @@ enum State {
 }
 
 pub async fn run(Args { path, acknowledge, output }: Args) -> anyhow::Result<()> {
+    let locks = ask_about(&path, acknowledge, Subject::Locks, |it: &mut Row| &mut it.path).await?;
     let files = if acknowledge { accept(&path).await? } else { ask(&path, false).await? };
-    let others = ask_about(&path, acknowledge, true).await?;
-    let report = serde_json::json!({ "files": files, "others": others });
-    output.print(&report, || describe(&Vec::from_iter(files.into_iter().chain(others))));
+    let others =
+        ask_about(&path, acknowledge, Subject::OthersWrites, |it: &mut File| &mut it.path).await?;
+    let report = serde_json::json!({ "files": files, "others": others, "locks": locks });
+    let files = Vec::from_iter(files.into_iter().chain(others));
+    output.print(&report, || describe(&files) + &lost_locks::describe(&locks));
     Ok(())
 }
 
@@ -126,10 +143,15 @@ pub async fn kept_and_lost(mountpoint: &Path) -> anyhow::Result<[Vec<String>; 2]
 }
 
 async fn ask(path: &Path, acknowledge: bool) -> anyhow::Result<Vec<File>> {
-    ask_about(path, acknowledge, false).await
+    ask_about(path, acknowledge, Subject::OwnWrites, |it: &mut File| &mut it.path).await
 }
 
-async fn ask_about(path: &Path, acknowledge: bool, of_others: bool) -> anyhow::Result<Vec<File>> {
+async fn ask_about<T: DeserializeOwned>(
+    path: &Path,
+    acknowledge: bool,
+    subject: Subject,
+    path_of: fn(&mut T) -> &mut Option<String>,
+) -> anyhow::Result<Vec<T>> {
     let Landing { mount, identity, hint, names, .. } = Landing::of(path)?
         .with_context(|| format!("{} is not in a batonfs mount", path.display()))?;
     let mut stream = connect(&mount)
@@ -141,21 +163,30 @@ async fn ask_about(path: &Path, acknowledge: bool, of_others: bool) -> anyhow::R
     let ino = if let Identity::Below(_, ino) = identity { Some(ino) } else { None };
     let mut answer = Vec::new();
     let exchange = async {
-        let question = Question { below, start: Some((start, ino)), acknowledge, of_others };
+        let (of_others, of_locks) = (subject == Subject::OthersWrites, subject == Subject::Locks);
+        let question =
+            Question { below, start: Some((start, ino)), acknowledge, of_others, of_locks };
         stream.write_all(&serde_json::to_vec(&question)?).await?;
         stream.shutdown().await?;
         stream.read_to_end(&mut answer).await
     };
     let refusal = "the mount gave no answer; only root and the user who mounted it may ask";
     exchange.await.context(refusal)?;
-    let files: Option<Vec<File>> = serde_json::from_slice(&answer).ok().context(refusal)?;
-    let mut files = files.with_context(|| {
+    let files: Option<Vec<serde_json::Value>> =
+        serde_json::from_slice(&answer).ok().context(refusal)?;
+    let files = files.with_context(|| {
         format!(
             "cannot tell what {} leads to; give its path from the host's own mount point",
             path.display()
         )
     })?;
-    for path in files.iter_mut().flat_map(|file| &mut file.path) {
+    // A mount that knows of no such subject tells of its writes.
+    let files = files
+        .into_iter()
+        .map(serde_json::from_value)
+        .filter(|it| it.is_ok() || subject != Subject::Locks);
+    let mut files = files.collect::<Result<Vec<T>, _>>().context(refusal)?;
+    for path in files.iter_mut().flat_map(path_of) {
         *path = mount.show(path.as_ref()).map_or(path.clone(), |it| it.display().to_string());
     }
     Ok(files)
@@ -273,7 +304,7 @@ fn is_trusted(stream: &UnixStream, mount: &Mount) -> bool {
 }
 
 /// Answers the command for as long as the process lives.
-pub fn answer_for(mountpoint: &Path, volume: &str, client: Client) {
+pub fn answer_for(mountpoint: &Path, volume: &str, client: Client, locks: AllLostLocks) {
     let Some(mount) = mounts::at(mountpoint) else { return };
     let top = Path::new("/").join(volume);
     tokio::spawn(async move {
@@ -293,7 +324,7 @@ pub fn answer_for(mountpoint: &Path, volume: &str, client: Client) {
         loop {
             match listener.accept().await {
                 Ok((stream, _)) if is_trusted(&stream, &mount) => {
-                    drop(answer(stream, &top, &client).await)
+                    drop(answer(stream, &top, &client, &locks).await)
                 }
                 Ok(_) => {}
                 Err(_) => sleep(PAUSE).await,
@@ -302,10 +333,16 @@ pub fn answer_for(mountpoint: &Path, volume: &str, client: Client) {
     });
 }
 
-async fn answer(mut stream: UnixStream, top: &Path, client: &Client) -> io::Result<()> {
+async fn answer(
+    mut stream: UnixStream,
+    top: &Path,
+    client: &Client,
+    locks: &AllLostLocks,
+) -> io::Result<()> {
     let (mut question, mut limited) = (Vec::new(), (&mut stream).take(QUESTION_BYTES_MAX));
     timeout(QUESTION_PATIENCE, limited.read_to_end(&mut question)).await??;
-    let Question { below, start, acknowledge, of_others } = serde_json::from_slice(&question)?;
+    let Question { below, start, acknowledge, of_others, of_locks } =
+        serde_json::from_slice(&question)?;
     if let Some((start, ino)) = start {
         let start: &Path = OsStr::from_bytes(&start).as_ref();
         let is_right = match ino {
@@ -320,6 +357,10 @@ async fn answer(mut stream: UnixStream, top: &Path, client: &Client) -> io::Resu
         }
     }
     let below: &Path = OsStr::from_bytes(&below).as_ref();
+    if of_locks {
+        let rows = lost_locks::list((client, locks), (below != top).then_some(below), acknowledge);
+        return stream.write_all(&serde_json::to_vec(&rows.await)?).await;
+    }
     let files = match of_others {
         true => list_of_others(client, below, acknowledge).await,
         false => list_own(client, below, acknowledge).await,

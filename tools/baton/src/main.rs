@@ -26,6 +26,7 @@ mod locate;
 mod log_queue;
 mod logging;
 mod losses;
+mod lost_locks;
 mod metrics;
 mod monitor;
 mod mount;

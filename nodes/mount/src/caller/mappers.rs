@@ -51,6 +51,11 @@ fn mappings_of(process: u32, device: (u32, u32)) -> impl Iterator<Item = (Mappin
     })
 }
 
+/// The inode numbers of the files on this device that the process has mapped.
+pub fn inos(process: u32, device: (u32, u32)) -> impl Iterator<Item = u64> {
+    mappings_of(process, device).map(|(it, _)| it.ino)
+}
+
 /// Whether some process has mapped this file through a descriptor that could write.
 pub fn any_may_store(device: (u32, u32), node: NodeId) -> bool {
     let mut mappings = all().flat_map(|it| mappings_of(it, device));

@@ -4,7 +4,7 @@
 use std::cell::Cell;
 use std::fs::{self, File};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use baton_fuse::{Errno, NodeId};
@@ -13,14 +13,14 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
 use rustix::time::{ClockId, clock_gettime};
 
-/// No chain of processes is followed further.
-const ANCESTORS_MAX: usize = 64;
+/// No chain of processes is followed further, in case ids that are used again make a circle of it.
+const ANCESTORS_MAX: usize = 1 << 15;
 /// The [`field`] that says whether a thread runs or sleeps.
 pub(super) const STATE: usize = 3;
 const STARTED: usize = 22;
 
 /// In the ticks since the machine's start by which `/proc` dates a process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct Moment(pub u64);
 
 impl Moment {
@@ -36,6 +36,23 @@ pub struct Process {
     /// Its first thread may have ended, and then shows no descriptors.
     pub thread: u32,
     pub started: Moment,
+    session: u32,
+}
+
+impl Process {
+    pub fn is(&self, other: &Process) -> bool {
+        (self.id, self.started) == (other.id, other.started)
+    }
+
+    /// Whether its parent is `init`, or it has a session that it has neither begun nor got from that parent.
+    pub fn seems_adopted_by(&self, parent: &Process) -> bool {
+        parent.id == 1 || ![self.id, parent.session].contains(&self.session)
+    }
+}
+
+/// The number of our pid namespace.
+pub fn namespace() -> u64 {
+    fs::metadata("/proc/self/ns/pid").map_or(0, |it| it.ino())
 }
 
 /// A field of a thread's `stat`, by its number in proc(5).
@@ -56,14 +73,24 @@ pub fn process_of(thread: u32) -> Option<u32> {
 /// The thread's process, its parent, and so on. It is empty if we cannot see the thread.
 pub fn lineage(thread: u32) -> Vec<Process> {
     const PARENT: usize = 4;
+    const SESSION: usize = 6;
     let read = |id: u32, thread: u32| {
         let stat = read_about(id, "stat")?;
         let started = Moment(field(&stat, STARTED)?.parse().ok()?);
-        Some((Process { id, thread, started }, field(&stat, PARENT)?.parse::<u32>().ok()?))
+        let number = |at| field(&stat, at)?.parse::<u32>().ok();
+        Some((Process { id, thread, started, session: number(SESSION)? }, number(PARENT)?))
     };
-    let first = process_of(thread).and_then(|id| read(id, thread));
-    let all = std::iter::successors(first, |(_, parent)| read(*parent, *parent));
-    all.map(|(process, _)| process).take(ANCESTORS_MAX).collect()
+    let mut all = Vec::from_iter(process_of(thread).and_then(|id| read(id, thread)));
+    for _ in 0..ANCESTORS_MAX {
+        let Some(&(Process { id, thread, .. }, parent @ 1..)) = all.last() else { break };
+        let next = read(parent, parent).or_else(|| {
+            // The parent has just ended, so the process has been adopted.
+            all.pop();
+            read(id, thread)
+        });
+        all.extend(next);
+    }
+    all.into_iter().map(|(process, _)| process).collect()
 }
 
 /// A thread's descriptors, by the inode numbers of their files.
@@ -85,6 +112,14 @@ impl Descriptors {
             }
         }
         Some(Descriptors { thread, by_ino })
+    }
+
+    /// The same, but those of another of its process's threads if this one has ended, as a first thread may.
+    pub fn of_process(thread: u32) -> Option<Descriptors> {
+        let own = Descriptors::of(thread)?;
+        let others = own.by_ino.is_empty().then(|| numbers(format!("/proc/{thread}/task")));
+        let mut others = others.into_iter().flatten().filter_map(Descriptors::of);
+        Some(others.find(|it| !it.by_ino.is_empty()).unwrap_or(own))
     }
 
     pub fn inos(&self) -> impl Iterator<Item = u64> {

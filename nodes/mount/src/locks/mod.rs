@@ -1,18 +1,25 @@
 //! File locks. The shard decides who gets one; we release them on `close`, and end a wait when a
 //! signal arrives.
 
+mod holders;
 mod lost;
+mod neighbours;
 mod register;
+mod reliance;
+mod spans;
 
 use std::sync::Arc;
 
 use baton_client::Client;
-use baton_fuse::{Caller, Errno, HandleId, LockRequest, NodeId, Queue};
+use baton_fuse::{Caller, Errno, HandleId, LockRequest, NodeId, Queue, Session};
 use baton_protocol::{Id, Lock, LockKind, LockMode};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-pub use self::lost::Holders;
+use self::holders::Holders;
+pub use self::lost::{AllLostLocks, LostLock};
+use self::neighbours::Neighbours;
+use self::register::Place;
 use crate::caller::{self, Listener};
 use crate::convert::{Failure, Result};
 use crate::files::{Files, OpenFile};
@@ -37,16 +44,16 @@ pub struct Locks {
     files: Arc<Files>,
     owners: Mutex<FxHashMap<Id, Owners>>,
     pub holders: Arc<Holders>,
+    neighbours: Arc<Neighbours>,
 }
 
 impl Locks {
-    pub fn new(
-        client: Client,
-        queue: Arc<Queue>,
-        files: Arc<Files>,
-        holders: Arc<Holders>,
-    ) -> Locks {
-        Locks { client, queue, files, owners: Mutex::default(), holders }
+    pub fn new(client: Client, session: &Session, files: Arc<Files>, file_system: u64) -> Locks {
+        let (mount, queue) = (&session.inode_probe, session.queue.clone());
+        let place = Place::new("/run/baton".as_ref(), mount.device, &mount.mountpoint, file_system);
+        let holders = Arc::new(Holders::new(place.clone()));
+        let neighbours = Arc::new(Neighbours::new(place));
+        Locks { client, queue, files, owners: Mutex::default(), holders, neighbours }
     }
 
     pub async fn test_lock(&self, request: LockRequest) -> Result<Option<Lock>> {
@@ -121,6 +128,11 @@ impl Locks {
         let owner =
             Owner { kind: lock.kind, owner: lock.owner, handle: request.handle, is_process };
         let mut owner = self.note(id, owner).await;
+        // A caller that gets no processor must not have its lock meanwhile.
+        while owner.is_process.is_none() {
+            caller::system_call(caller.thread).await;
+            owner.is_process = caller::locks_as_a_process(caller.thread);
+        }
         let locked = match waiting {
             None => open.file.lock(lock, false).await.map_err(Failure::from),
             Some(listener) => tokio::select! {
@@ -134,7 +146,6 @@ impl Locks {
             self.holders.unlocked(id, lock);
         }
         locked?;
-        owner.is_process = owner.is_process.or_else(|| caller::locks_as_a_process(caller.thread));
         let taken = (lock, owner.is_process == Some(true));
         if let Err(error) = self.holders.locked((id, open.node, request.handle), taken, generation)
         {

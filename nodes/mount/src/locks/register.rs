@@ -1,30 +1,107 @@
-//! A file in `/run` that says who has locks on a mount, for the next mount in its place.
+//! A file in `/run` that says who has locks on a mount, for the machine's other mounts and the next in its place.
 //!
-//! The locks of a mount that dies pass on, but their holders live, and their paths lead to the next mount.
+//! The locks of a mount that expires or dies pass on, but their holders live, and have paths that lead to other mounts.
 //! Linux keeps no record of such locks. The file is named for the mount's device, so the next mount
 //! to get that number removes it: by then no descriptor of the old one is left.
-//!
-//! A mount in another container may have had another `/run`. Its device's [`Label`] shows that it was here,
-//! and once it has ended, every file of it that is still open counts as locked.
 
 use std::fs::{self, DirBuilder, File};
-use std::io::{self, Read};
-use std::ops::RangeInclusive;
+use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
 
+use baton_client::Generation;
 use baton_fuse::{Label, NodeId};
-use baton_protocol::LockKind;
-use rustc_hash::FxHashMap;
+use baton_protocol::{Id, LockKind, Tick};
 use rustix::fs::{MemfdFlags, memfd_create};
 
+use super::spans::Span;
 use crate::caller::processes::{self, Moment};
 
-/// The file begins with the mountpoint, padded with zeros. Slots follow, of which a free one has only zeros.
-const HEAD: usize = 4096;
-const SLOT: usize = 64;
+/// The file begins with the [`Place`], and the [`Standing`]. Slots follow, of which a free one has only zeros.
+const MOUNTPOINT: usize = 4096;
+const STANDING: usize = MOUNTPOINT + 16;
+const HEAD: usize = MOUNTPOINT + SLOT;
+const SLOT: usize = 128;
+/// Where a slot has the length of the file's id, and then its bytes.
+const ID: usize = 96;
+
+pub type Device = (u32, u32);
+
+/// What makes other mounts' locks matter to a mount.
+#[derive(Clone)]
+pub struct Place {
+    pub folder: PathBuf,
+    pub device: Device,
+    pub label: Option<Label>,
+    /// A mark of this layout and the mountpoint, padded with zeros, and then the file system and the pid namespace.
+    head: Vec<u8>,
+}
+
+impl Place {
+    pub fn new(folder: &Path, device: Device, mountpoint: &Path, file_system: u64) -> Place {
+        // The mount itself answers nothing yet.
+        let real = || Some(mountpoint.parent()?.canonicalize().ok()?.join(mountpoint.file_name()?));
+        let mut head =
+            [b"2", real().as_deref().unwrap_or(mountpoint).as_os_str().as_bytes()].concat();
+        head.resize(MOUNTPOINT, 0);
+        head.extend(encode([file_system, processes::namespace()]));
+        Place { folder: folder.into(), device, label: Label::of(device), head }
+    }
+
+    /// Whether the register is of a mount at our path, and whether it is of our file system and processes.
+    pub fn compare(&self, register: &File) -> io::Result<[bool; 2]> {
+        let mut head = [0; STANDING];
+        register.read_exact_at(&mut head, 0)?;
+        Ok([0..MOUNTPOINT, MOUNTPOINT..STANDING].map(|part| head[part.clone()] == self.head[part]))
+    }
+
+    /// Whether the mount with this label keeps its register in our folder.
+    pub fn is_shared_with(&self, device: Device, label: Label) -> bool {
+        fs::read_to_string(self.path(device, "label")).is_ok_and(|it| it == label.0.to_string())
+    }
+
+    fn path(&self, (major, minor): Device, ending: &str) -> PathBuf {
+        self.folder.join(format!("{major}:{minor}.{ending}"))
+    }
+}
+
+/// The device whose register this is.
+pub fn device_of(path: &Path) -> Option<Device> {
+    let (major, minor) = path.file_name()?.to_str()?.strip_suffix(".locks")?.split_once(':')?;
+    Some((major.parse().ok()?, minor.parse().ok()?))
+}
+
+pub fn token_name(label: Label) -> String {
+    format!("baton-locks-{}", label.0)
+}
+
+/// What another mount reads before each change, to learn whether it must look at the entries.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Standing {
+    /// No lock is lost before then. It is [`Standing::FOR_EVER`] only while there is none.
+    pub vouched_until: Tick,
+    /// The locks of earlier ones are lost.
+    pub generation: Generation,
+    /// Grows after each change of the entries or the generation.
+    pub version: u64,
+}
+
+impl Standing {
+    pub const FOR_EVER: Tick = Tick(u64::MAX);
+
+    pub fn read(register: &File) -> io::Result<Standing> {
+        let mut bytes = [0; 24];
+        register.read_exact_at(&mut bytes, STANDING as u64)?;
+        let [until, generation, version] = decode(&bytes);
+        Ok(Standing { vouched_until: Tick(until), generation: Generation(generation), version })
+    }
+
+    fn write(self, register: &File) -> io::Result<()> {
+        let words = [self.vouched_until.0, self.generation.0, self.version];
+        register.write_all_at(&encode(words), STANDING as u64)
+    }
+}
 
 #[derive(Clone, Copy)]
 pub struct Slot(u64);
@@ -33,58 +110,118 @@ pub struct Slot(u64);
 #[derive(Clone, Debug, PartialEq)]
 pub struct Entry {
     pub node: NodeId,
+    /// `None` if the lock is only presumed, since its mount's register is out of reach.
+    pub id: Option<Id>,
     pub kind: LockKind,
     /// It is known to belong to a process, and not to an open file description.
     pub is_private: bool,
     /// From the first that it has locked to the last.
-    pub bytes: RangeInclusive<u64>,
+    pub bytes: Span,
     /// Of whoever last took a lock.
     pub process: u32,
     /// When it took its first.
     pub since: Moment,
+    pub generation: Generation,
+    /// It is lost, and an operator has said that no daemon counts on it.
+    pub is_acknowledged: bool,
 }
 
 impl Entry {
-    fn encode(&self) -> Vec<u8> {
-        let Entry { node, kind, is_private, bytes, process, since } = self;
-        let (process, is_flock) = ((*process).into(), (*kind == LockKind::Flock).into());
-        let (first, last, is_private) = (*bytes.start(), *bytes.end(), (*is_private).into());
-        let words = [node.0, is_flock, first, last, process, 0, since.0, is_private];
-        words.map(u64::to_le_bytes).concat()
+    fn write(&self, register: &File, slot: Slot) -> io::Result<()> {
+        let (is_flock, id) = (self.kind == LockKind::Flock, self.id.unwrap_or_default());
+        let mut bytes = encode([
+            self.node.0,
+            is_flock.into(),
+            self.is_private.into(),
+            self.bytes.first,
+            self.bytes.last,
+            self.bytes.is_exclusive.into(),
+            self.process.into(),
+            self.since.0,
+            self.generation.0,
+            self.is_acknowledged.into(),
+        ]);
+        bytes.resize(ID, 0);
+        bytes.push(id.as_bytes().len() as u8);
+        bytes.extend(id.as_bytes());
+        bytes.resize(SLOT, 0);
+        register.write_all_at(&bytes, slot.offset())
     }
 
     fn decode(slot: &[u8; SLOT]) -> Option<Entry> {
-        let word = |at: usize| u64::from_le_bytes(slot.as_chunks().0[at]);
-        (word(0) != 0).then(|| Entry {
-            node: NodeId(word(0)),
-            kind: if word(1) == 1 { LockKind::Flock } else { LockKind::Range },
-            is_private: word(7) == 1,
-            bytes: word(2)..=word(3),
-            process: word(4) as u32,
-            since: Moment(word(6)),
+        let [node, is_flock, is_private, first, last, is_exclusive, rest @ ..] = decode::<10>(slot);
+        let [process, since, generation, is_acknowledged] = rest;
+        (node != 0).then(|| Entry {
+            node: NodeId(node),
+            id: slot[ID + 1..].get(..slot[ID].into()).and_then(Id::from_bytes),
+            kind: if is_flock == 1 { LockKind::Flock } else { LockKind::Range },
+            is_private: is_private == 1,
+            bytes: Span { first, last, is_exclusive: is_exclusive == 1 },
+            process: process as u32,
+            since: Moment(since),
+            generation: Generation(generation),
+            is_acknowledged: is_acknowledged == 1,
         })
     }
+
+    pub fn read_all(register: &File) -> io::Result<Vec<(Slot, Entry)>> {
+        let mut slots = vec![0; (register.metadata()?.len() as usize).saturating_sub(HEAD)];
+        let len = register.read_at(&mut slots, HEAD as u64)?;
+        let slots = (0..).map(Slot).zip(slots[..len].as_chunks().0);
+        Ok(slots.filter_map(|(slot, bytes)| Some((slot, Entry::decode(bytes)?))).collect())
+    }
+}
+
+impl Slot {
+    fn offset(self) -> u64 {
+        HEAD as u64 + self.0 * SLOT as u64
+    }
+}
+
+/// Only for the register of a mount that has ended.
+pub fn acknowledge_in(register: &File, is_meant: impl Fn(&Entry) -> bool) -> io::Result<()> {
+    for (slot, entry) in Entry::read_all(register)?.into_iter().filter(|it| is_meant(&it.1)) {
+        Entry { is_acknowledged: true, ..entry }.write(register, slot)?;
+    }
+    let standing = Standing::read(register)?;
+    Standing { version: standing.version + 1, ..standing }.write(register)
+}
+
+/// The same. Nobody has any of its locked files open.
+pub fn clear(register: &File) -> io::Result<()> {
+    Standing { vouched_until: Standing::FOR_EVER, ..Standing::read(register)? }.write(register)?;
+    register.set_len(HEAD as u64)
+}
+
+fn encode<const N: usize>(words: [u64; N]) -> Vec<u8> {
+    words.map(u64::to_le_bytes).concat()
+}
+
+fn decode<const N: usize>(bytes: &[u8]) -> [u64; N] {
+    std::array::from_fn(|at| u64::from_le_bytes(bytes.as_chunks().0[at]))
 }
 
 /// Ours. We keep it locked for as long as our locks stand.
 pub struct Register {
-    path: PathBuf,
-    head: Vec<u8>,
+    place: Place,
     /// It is made for the first lock.
     file: Option<File>,
+    standing: Standing,
     slots: u64,
     free: Vec<Slot>,
-    label: Option<Label>,
     /// An empty file in memory, locked as `file` is, for mounts that have another `/run`.
     token: Option<File>,
 }
 
 impl Register {
-    pub fn new(device: (u32, u32), mountpoint: &Path) -> Register {
-        let mut register = Register::in_folder("/run/baton".as_ref(), device, mountpoint);
-        register.label = Label::of(device);
+    pub fn new(place: Place) -> Register {
+        let _ = fs::remove_file(place.path(place.device, "locks"));
+        let standing =
+            Standing { vouched_until: Standing::FOR_EVER, generation: Generation(0), version: 0 };
+        let mut register =
+            Register { place, file: None, standing, slots: 0, free: Vec::new(), token: None };
         // Without these, the next mount can only refuse too much.
-        let _ = register.label.map(|it| register.announce(it));
+        let _ = register.place.label.map(|it| register.announce(it));
         register
     }
 
@@ -92,182 +229,79 @@ impl Register {
     fn announce(&mut self, label: Label) -> io::Result<()> {
         let token = File::from(memfd_create(token_name(label), MemfdFlags::CLOEXEC)?);
         self.token.insert(token).lock()?;
-        self.create(&self.path.with_extension("label"))?.write_all_at(&label.0.to_le_bytes(), 0)
+        self.create("label")?.write_all_at(label.0.to_string().as_bytes(), 0)
     }
 
-    fn create(&self, path: &Path) -> io::Result<File> {
-        let _ = self.path.parent().map(|it| DirBuilder::new().mode(0o755).create(it));
+    fn create(&self, ending: &str) -> io::Result<File> {
+        let path = self.place.path(self.place.device, ending);
+        let _ = DirBuilder::new().mode(0o755).create(&self.place.folder);
         // An earlier mount, or an attempt that found no room, has left its file.
-        let _ = fs::remove_file(path);
-        File::options().write(true).create_new(true).mode(0o600).open(path)
-    }
-
-    fn in_folder(folder: &Path, (major, minor): (u32, u32), mountpoint: &Path) -> Register {
-        let path = folder.join(format!("{major}:{minor}.locks"));
         let _ = fs::remove_file(&path);
-        // The mount itself answers nothing yet.
-        let real = || Some(mountpoint.parent()?.canonicalize().ok()?.join(mountpoint.file_name()?));
-        let mut head = real().as_deref().unwrap_or(mountpoint).as_os_str().as_bytes().to_vec();
-        head.resize(HEAD, 0);
-        Register { path, head, file: None, slots: 0, free: Vec::new(), label: None, token: None }
+        File::options().read(true).write(true).create_new(true).mode(0o600).open(path)
     }
 
     /// Writes the entry into its slot, or into a free one.
     pub fn enter(&mut self, slot: Option<Slot>, entry: &Entry) -> io::Result<Slot> {
         let used = slot.or(self.free.last().copied()).unwrap_or(Slot(self.slots));
-        self.write(used, &entry.encode())?;
+        entry.write(self.file()?, used)?;
+        if self.standing.vouched_until == Standing::FOR_EVER
+            || entry.generation != self.standing.generation
+        {
+            self.standing.vouched_until = Tick(0);
+        }
+        self.announce_change()?;
         self.free.pop_if(|_| slot.is_none());
         self.slots = self.slots.max(used.0 + 1);
         Ok(used)
     }
 
     pub fn strike(&mut self, slot: Slot) {
-        // An entry that stays can only make the next mount refuse too much.
-        let _ = self.write(slot, &[0; SLOT]);
+        // An entry that stays can only make other mounts refuse too much.
+        let _ = self.file.as_ref().map(|it| it.write_all_at(&[0; SLOT], slot.offset()));
+        let _ = self.announce_change();
         self.free.push(slot);
     }
 
-    pub fn end(&mut self) {
-        if self.slots == self.free.len() as u64 {
-            let _ = self.file.as_ref().map(|it| it.set_len(0));
+    /// If this cannot be written, what we last vouched for runs out.
+    pub fn vouch(&mut self, until: Tick) {
+        if std::mem::replace(&mut self.standing.vouched_until, until) != until {
+            let _ = self.file.as_ref().map(|it| self.standing.write(it));
         }
+    }
+
+    pub fn expired(&mut self, generation: Generation) {
+        self.standing.generation = generation;
+        if !self.is_empty() {
+            self.standing.vouched_until = Tick(0);
+        }
+        let _ = self.announce_change();
+    }
+
+    pub fn end(&mut self) {
+        let _ = self.file.as_ref().filter(|_| self.is_empty()).map(clear);
         self.file.iter().chain(&self.token).for_each(|it| _ = it.unlock());
     }
 
-    fn write(&mut self, Slot(slot): Slot, bytes: &[u8]) -> io::Result<()> {
-        self.file()?.write_all_at(bytes, HEAD as u64 + slot * SLOT as u64)
+    fn is_empty(&self) -> bool {
+        self.slots == self.free.len() as u64
     }
 
+    fn announce_change(&mut self) -> io::Result<()> {
+        self.standing.version += 1;
+        self.file.as_ref().map_or(Ok(()), |it| self.standing.write(it))
+    }
+
+    /// It gets its name once it is locked and has its head, since others look at it only once.
     fn file(&mut self) -> io::Result<&File> {
         if self.file.is_none() {
-            let file = self.create(&self.path)?;
+            let file = self.create("new")?;
             file.lock()?;
-            file.write_all_at(&self.head, 0)?;
+            file.write_all_at(&self.place.head, 0)?;
+            self.standing.write(&file)?;
+            let [new, path] = ["new", "locks"].map(|it| self.place.path(self.place.device, it));
+            fs::rename(new, path)?;
             self.file = Some(file);
         }
         Ok(self.file.as_ref().expect("it has just been made"))
-    }
-
-    /// Those of the other mounts that have been made at our mountpoint.
-    pub fn left_by_others(&self) -> Vec<Left> {
-        let open = |entry: fs::DirEntry| {
-            let name = entry.file_name();
-            let (major, minor) = name.to_str()?.strip_suffix(".locks")?.split_once(':')?;
-            let device = (major.parse().ok()?, minor.parse().ok()?);
-            let mut file = File::options().read(true).write(true).open(entry.path()).ok()?;
-            let mut head = [0; HEAD];
-            file.read_exact(&mut head).ok()?;
-            (head[..] == self.head).then_some(Left {
-                device,
-                file: Some(file),
-                label: None,
-                entries: OnceLock::new(),
-            })
-        };
-        let folder = self.path.parent().and_then(|it| fs::read_dir(it).ok());
-        let noted = folder.into_iter().flatten().flatten().filter_map(open);
-        // A register with the number of a mount that is out of reach is that of a still earlier one.
-        let by_device = noted.chain(self.out_of_reach()).map(|it| (it.device, it));
-        FxHashMap::from_iter(by_device).into_values().collect()
-    }
-
-    /// The mounts at our mountpoint whose registers are not in our folder.
-    fn out_of_reach(&self) -> impl Iterator<Item = Left> {
-        let is_foreign = |((major, minor), label): &((u32, u32), Label)| {
-            let noted = fs::read(self.path.with_file_name(format!("{major}:{minor}.label")));
-            Some(*label) != self.label && !noted.is_ok_and(|it| it == label.0.to_le_bytes())
-        };
-        let all = self.label.into_iter().flat_map(Label::in_same_place);
-        all.filter(is_foreign).map(|(device, label)| Left {
-            device,
-            file: processes::memory_file_of(label.process(), &token_name(label)),
-            label: Some(label),
-            entries: OnceLock::new(),
-        })
-    }
-}
-
-fn token_name(label: Label) -> String {
-    format!("baton-locks-{}", label.0)
-}
-
-/// The register of an earlier mount. That may still be running, if it was only detached.
-pub struct Left {
-    pub device: (u32, u32),
-    /// It is locked until that mount has ended.
-    file: Option<File>,
-    /// Only if the register is out of our reach. `file` is then the mount's token.
-    label: Option<Label>,
-    entries: OnceLock<Vec<Entry>>,
-}
-
-impl Left {
-    pub fn has_ended(&self) -> bool {
-        self.file.as_ref().is_none_or(|it| it.try_lock_shared().is_ok())
-    }
-
-    /// Whether [`Left::entries`] has yet to search `/proc`, which may wait for our own answers.
-    pub fn needs_a_search(&self) -> bool {
-        self.label.is_some() && self.entries.get().is_none()
-    }
-
-    /// Blocks until it has ended.
-    pub fn entries(&self) -> &[Entry] {
-        let wait = || self.file.as_ref().map_or(Ok(()), File::lock_shared);
-        while wait().is_err_and(|it| it.kind() == io::ErrorKind::Interrupted) {}
-        self.entries.get_or_init(|| {
-            if self.label.is_some() {
-                return processes::all().flat_map(|it| self.presumed_of(it)).collect();
-            }
-            let mut slots = Vec::new();
-            let _ = self.file.as_ref().map(|mut it| it.read_to_end(&mut slots));
-            slots.as_chunks().0.iter().filter_map(Entry::decode).collect()
-        })
-    }
-
-    /// The most that the process can have held. No file of a dead mount can be opened anew.
-    fn presumed_of(&self, process: u32) -> impl Iterator<Item = Entry> {
-        let (kind, is_private, since) = (LockKind::Flock, false, Moment(0));
-        let entry =
-            move |node| Entry { node, kind, is_private, bytes: 0..=u64::MAX, process, since };
-        processes::files_on(self.device, process).map(entry)
-    }
-
-    /// Another mount has got its device's number.
-    pub fn is_replaced(&self) -> bool {
-        let is_removed = |file: &File| file.metadata().is_ok_and(|it| it.nlink() == 0);
-        self.label.map_or_else(
-            || self.file.iter().any(is_removed),
-            |it| Label::of(self.device) != Some(it),
-        )
-    }
-
-    /// No later mount need look at it.
-    pub fn clear(&self) {
-        let _ = self.file.as_ref().map(|it| it.set_len(0));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_mount_in_the_same_place_finds_the_locks_that_stood_when_another_ended() {
-        let folder = tempfile::tempdir().unwrap();
-        let mount = |minor, at: &str| Register::in_folder(folder.path(), (7, minor), at.as_ref());
-        let (kind, is_private, since) = (LockKind::Flock, true, Moment(6));
-        let entry = |node| Entry { node, kind, is_private, bytes: 2..=3, process: 4, since };
-        let mut first = mount(0, "/shows");
-        let slots = [8, 9].map(|node| first.enter(None, &entry(NodeId(node))).unwrap());
-        first.strike(slots[0]);
-        assert!(mount(1, "/other").left_by_others().is_empty());
-
-        let left = mount(1, "/shows/").left_by_others().pop().unwrap();
-        assert_eq!((left.device, left.has_ended()), ((7, 0), false));
-        first.end();
-        assert_eq!(left.entries(), [entry(NodeId(9))]);
-        assert!(!left.is_replaced());
-        assert!(mount(0, "/shows").left_by_others().is_empty() && left.is_replaced());
     }
 }

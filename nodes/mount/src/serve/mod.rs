@@ -36,7 +36,7 @@ use crate::expiry::{Arrivals, Expiry};
 use crate::file_handles::HandleTable;
 use crate::files::Files;
 use crate::kernel::{Caches, REQUESTS};
-use crate::locks::{Holders, Locks};
+use crate::locks::Locks;
 use crate::names::Names;
 use crate::options::Options;
 use crate::squash::Squash;
@@ -65,8 +65,6 @@ impl FileSystem {
     pub fn new(host: Arc<dyn Host>, session: &Session, mut options: Options) -> Arc<FileSystem> {
         let root = options.client.top.as_ref().map_or(baton_protocol::Id::ROOT, |top| top.id);
         let caches = Caches::new(session, root, options.client.cached_facts / 2);
-        let holders = Holders::new(caches.device);
-        holders.follow_others_at(&session.inode_probe.mountpoint);
         let arrivals = Arrivals::new(caches.clone());
         let kernel_cache = Arc::<KernelCache>::default();
         options.client.upper_cache = Some(kernel_cache.clone());
@@ -77,7 +75,7 @@ impl FileSystem {
         let handle_table =
             options.handle_table.or_else(|| HandleTable::in_memory().ok().map(Arc::new));
         let file_system = Arc::new(FileSystem {
-            locks: Locks::new(client.clone(), session.queue.clone(), files.clone(), holders),
+            locks: Locks::new(client.clone(), session, files.clone(), options.file_system),
             expiry: Expiry::new(client.clone(), caches.clone(), arrivals.clone(), files.clone()),
             signals: Arc::default(),
             fetches: Fetches::watch(session.kernel.clone()),
@@ -103,7 +101,8 @@ impl FileSystem {
         let owners = self.names.watch_owners(self.leases.read);
         let places = self.names.watch_places(self.leases.read);
         let deadlines = self.files.keep_deadlines();
-        tokio::join!(sweep, deadlines, owners, places, self.client.log_losses());
+        let vouching = self.locks.holders.vouch(&self.client, self.leases);
+        tokio::join!(sweep, deadlines, vouching, owners, places, self.client.log_losses());
     }
 
     /// Answers the kernel's requests until the file system is unmounted. Several threads may serve at once.

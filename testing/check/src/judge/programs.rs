@@ -51,6 +51,17 @@ fn is_contended(case: &Case, op: &Op, ops: &[&Op]) -> bool {
     ops.iter().any(|other| other.stamp == op.stamp) && ops.iter().any(holds)
 }
 
+/// A SQLite process with a log keeps its locks while it is idle. If it loses them, they stop the newer programs of its
+/// mount until they are acknowledged. This is when the last call began that had done so before `op`.
+fn last_acknowledgement(case: &Case, op: &Op) -> Option<Time> {
+    let acknowledges = |it: &&Op| {
+        matches!(it.call, Call::Start(Program::Wal(_)) | Call::Verify(Program::Wal(_)))
+            && it.client() == op.client()
+            && it.end < op.begin
+    };
+    case.history.ops.iter().filter(acknowledges).map(|it| it.begin).max()
+}
+
 /// SQLite calls a database malformed when a read of it fails, so even that complaint can have a cause.
 /// If it is true, a later process says it again without one.
 fn check_complaints<'h>(
@@ -91,6 +102,7 @@ fn check_complaints<'h>(
         } else {
             started
         };
+        let since = since.min(last_acknowledgement(case, op).unwrap_or(since));
         // A counter runs between its commits too.
         let running = if counts { started } else { op.begin };
         if !trouble.may_have_expired(client, since, op.end)

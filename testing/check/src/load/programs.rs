@@ -166,6 +166,16 @@ fn await_last_user(mount: &Path, program: Program) -> io::Result<()> {
     Ok(())
 }
 
+/// As an operator would, this accepts whatever writes and locks an expiry has cost the database's files.
+fn acknowledge(options: &Options, database: &Path) -> io::Result<()> {
+    for suffix in ["", "-journal", "-wal", "-shm"] {
+        let file = format!("{}{suffix}", database.display());
+        // It fails for a missing file or a dead mount. If a loss stays, SQLite complains.
+        Command::new(&options.baton).args(["losses", &file, "--acknowledge"]).output()?;
+    }
+    Ok(())
+}
+
 /// A process that answers each request with any number of lines, and then an empty one.
 struct Process {
     child: Child,
@@ -180,13 +190,8 @@ impl Process {
         Ok(Process { child, answers: BufReader::new(answers) })
     }
 
-    /// As an operator would, it first accepts whatever an expiry has cost the database's files.
     fn sqlite(options: &Options, database: &Path) -> io::Result<Process> {
-        for suffix in ["", "-journal", "-wal"] {
-            let file = format!("{}{suffix}", database.display());
-            // It fails for a missing file or a dead mount. If a loss stays, SQLite complains.
-            Command::new(&options.baton).args(["losses", &file, "--acknowledge"]).output()?;
-        }
+        acknowledge(options, database)?;
         let mut command = Command::new("sqlite3");
         command.args(["-batch", "-init", "/dev/null"]).arg(database);
         let mut process = Process::start(command)?;

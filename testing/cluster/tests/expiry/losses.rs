@@ -109,7 +109,10 @@ fn a_process_that_has_lost_its_lock_on_a_database_leaves_its_successors_journal_
     let [database, journal, log] = ["db", "db-journal", "db-wal"].map(|it| farm.here.join(it));
     let old = with_shared_lock(&database);
     lose(&farm, || {});
+    let successor = File::open(farm.there.join("db")).unwrap();
+    rustix::fs::fcntl_lock(&successor, FlockOperation::NonBlockingLockShared).unwrap();
     put(&farm.there.join("db-journal"), b'B');
+    drop(successor);
 
     assert_eio(fs::remove_file(&journal));
     assert_eio(File::create(&journal));

@@ -251,6 +251,8 @@ fn nothing_that_an_expired_mount_began_or_opened_changes_its_successors_files() 
     // The lost stores do not ride along with a later one in the same page.
     Mapping::of(&read_write(&path("mapped"))).store(2, b'B');
     assert_holds(&there.join("mapped/f"), b'B');
+    // A new process could be the job's daemon.
+    farm.cluster.baton(&["losses", here.join("locks/job").to_str().unwrap(), "--acknowledge"]);
     let mut shell = Command::new("sh");
     assert!(
         shell

@@ -167,6 +167,7 @@ fn a_mapping_whose_stores_are_lost_is_told_and_never_shown_older_bytes() {
     mapping.store(0, b'B');
     drop((lock(&farm.there), frozen));
     assert_eio(held.write_at(b"late", 0));
+    drop(held);
 
     put(&there, b'C');
     eventually("the mapping has lost its page", || {
@@ -196,6 +197,10 @@ fn a_database_with_a_shared_index_takes_new_commits_and_none_from_an_old_process
     let slow = ["begin immediate", insert, ".shell sleep 0.03", "commit", ".shell sleep 0.01"];
     let quick = || (0..50).for_each(|_| drop(sql(&farm.here, &[insert])));
     let new_programs = || {
+        // They could be the old process's daemons.
+        for locked in ["db", "db-shm"].map(|name| farm.here.join(name)) {
+            farm.cluster.baton(&["losses", locked.to_str().unwrap(), "--acknowledge"]);
+        }
         std::thread::scope(|scope| {
             (0..2).for_each(|_| drop(scope.spawn(quick)));
             sql(&farm.here, &slow.repeat(50));

@@ -238,6 +238,7 @@ impl Args {
             },
             mapped_bytes: self.memory_cache.as_u64().max(usable_memory() / 8),
             sync_close: self.sync_close,
+            ..Default::default()
         })
     }
 }

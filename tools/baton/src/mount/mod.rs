@@ -142,7 +142,8 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
     }
     // A backup that is restored twice draws the same inode numbers, but each time under a new id.
     let top = options.client.top.as_ref().map(|it| it.id).unwrap_or_default();
-    options.kernel.generation = baton_fuse::Generation::new(dialer.cluster().identity.id, top);
+    options.file_system = dialer.cluster().identity.id;
+    options.kernel.generation = baton_fuse::Generation::new(options.file_system, top);
     let open = || async {
         let store = RealHost::open_store(&dialer).await;
         store.context("without gateways or --keyless, a mount opens the store itself, but")
@@ -166,7 +167,7 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
     tokio::spawn(fail_once_refused(dialer, mount.client().clone()));
     tracing::info!(mountpoint = %mountpoint.display(), session = %mount.client().session(), "mounted");
     mounts::leave_note(&mountpoint, (&addresses, &shown), &terms);
-    crate::losses::answer_for(&mountpoint, &shown, mount.client().clone());
+    crate::losses::answer_for(&mountpoint, &shown, mount.client().clone(), mount.lost_locks());
     endpoint.serve((mount.client().clone(), mount.waits(), host.clone()));
     background::announce_ready();
 

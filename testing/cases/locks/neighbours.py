@@ -1,0 +1,121 @@
+"""A lock that is lost on one mount, and changes through another of the same machine."""
+import fcntl, os, signal, time
+from harness import MNT_DETACH, case, get, libc, put
+from helpers.locks import Worker, lose_a_lock, mount_again
+
+THREE_MOUNTS = ("--servers", "1", "--mounts", "3", "--write-lease", "6s")
+
+
+def job(c):
+    """As the third mount has it, quoted."""
+    return repr(c.dir + "/mnt/2/job")
+
+
+def holder_of_a_lock(c, also="pass"):
+    put(c.b + "/queue", b""), put(c.b + "/job", b"0")
+    holder = Worker(c)
+    holder.does(f"old = os.open(path, os.O_RDWR); fcntl.flock(old, fcntl.LOCK_EX); {also}")
+    return holder
+
+
+def succeed_it(c, fault, mount=None):
+    os.kill(mount or c.pid("mount-0"), fault)
+    fcntl.flock(theirs := os.open(c.b + "/queue", os.O_RDWR), fcntl.LOCK_EX)
+    put(c.b + "/job", b"B"), os.close(theirs)
+
+
+@case(*THREE_MOUNTS, bug="L48")
+def holder_of_a_lost_lock_goes_through_a_mount_at_another_path(c):
+    lose_a_lock(c).tries(f"put({job(c)}, b'A')")
+    if get(c.b + "/job") != b"B":
+        return "a process had lost its lock on one mount, and through another overwrote what the next holder had synced"
+
+
+@case(*THREE_MOUNTS, bug="L48")
+def expiry_of_one_mount_fails_more_calls_of_another_than_its_holders(c):
+    loser, makes = lose_a_lock(c), f"put({c.dir + '/mnt/2/frame'!r}, b'A')"
+    errors = [it.tries(makes) for it in (loser, Worker(c))]
+    loser.does("error_of(os.close, old)")
+    if (errors := [*errors, loser.tries(makes)]) != ["EIO", "None", "None"]:
+        return f"on another mount, the holder of a lost lock, a newer process, and the holder after its close got {errors}"
+
+
+def writes_through_an_older_descriptor(c, fault):
+    loser = holder_of_a_lock(c, f"fd = os.open({job(c)}, os.O_WRONLY)")
+    succeed_it(c, fault)
+    loser.tries("os.write(fd, b'A'); os.fsync(fd)")
+    if get(c.b + "/job") != b"B":
+        return "a process's lock had passed on, and its descriptor of another mount overwrote what the next holder had synced"
+
+
+@case(*THREE_MOUNTS, bug="L48")
+def holder_of_a_frozen_mounts_lock_writes_through_another(c):
+    return writes_through_an_older_descriptor(c, signal.SIGSTOP)
+
+
+@case(*THREE_MOUNTS, bug="L48")
+def holder_of_a_killed_mounts_lock_writes_through_another(c):
+    return writes_through_an_older_descriptor(c, signal.SIGKILL)
+
+
+@case(*THREE_MOUNTS, bug="L48")
+def holder_of_a_stopped_mounts_lock_writes_through_another(c):
+    return writes_through_an_older_descriptor(c, signal.SIGTERM)
+
+
+@case("--servers", "1", "--mounts", "3", "--write-lease", "600s", bug="L48")
+def lock_that_stands_stops_its_holder_because_its_mount_is_frozen(c):
+    holder = holder_of_a_lock(c)
+    c.signal("mount-0", signal.SIGSTOP)
+    time.sleep(1)  # It has vouched for its locks for no longer.
+    if (error := holder.tries(f"put({job(c)}, b'A')")) != "None":
+        return f"a process whose lock still stood on a frozen mount got {error} on another"
+
+
+@case(*THREE_MOUNTS, bug="L48")
+def daemon_of_the_holder_of_a_lost_lock_goes_through_a_mount_at_another_path(c):
+    lose_a_lock(c).has_a_daemon_try(f"put({job(c)}, b'A')", first="os.setsid()")
+    if get(c.b + "/job") != b"B":
+        return "a process had lost its lock, and through another mount its daemon overwrote what the next holder had synced"
+
+
+@case(*THREE_MOUNTS, bug="L48", fails="always")
+def orphan_under_a_subreaper_goes_through_a_mount_at_another_path(c):
+    """It keeps the session of the judge, which adopts it, so it looks like a child of that."""
+    lose_a_lock(c).has_a_daemon_try(f"put({job(c)}, b'A')")
+    if get(c.b + "/job") != b"B":
+        return "a process had lost its lock, and through another mount its orphan overwrote what the next holder had synced"
+
+
+@case(*THREE_MOUNTS, bug="L48", fails="always")
+def holder_of_a_lost_lock_stores_through_a_mount_at_another_path(c):
+    loser = holder_of_a_lock(c, f"fd = os.open({job(c)}, os.O_RDWR)")
+    succeed_it(c, signal.SIGKILL)
+    loser.tries("page = mmap.mmap(fd, 1); page[0] = ord('A'); page.flush()")
+    if get(c.b + "/job") != b"B":
+        return "a process had lost its lock, and its mapping on another mount overwrote what the next holder had synced"
+
+
+def replace_its_mount(c):
+    """Returns the pid of the old one, which lives on."""
+    old = c.pid("mount-0")
+    assert libc.umount2(c.a.encode(), MNT_DETACH) == 0
+    os.unlink(c.dir + "/run/mount-0.pid"), mount_again(c)
+    return old
+
+
+@case(*THREE_MOUNTS, bug="L603")
+def lock_of_a_frozen_mount_stops_nobody_on_its_replacement(c):
+    loser = holder_of_a_lock(c)
+    succeed_it(c, signal.SIGSTOP, replace_its_mount(c))
+    if loser.tries(f"put({c.a + '/job'!r}, b'A')") != "EIO" or get(c.b + "/job") != b"B":
+        return "a detached mount froze, and through the next at its path a lock's holder overwrote what its successor had synced"
+
+
+@case(*THREE_MOUNTS, bug="L604")
+def descriptor_on_the_next_mount_outlasts_the_old_mounts_lock(c):
+    loser, old = holder_of_a_lock(c), replace_its_mount(c)
+    loser.does(f"fd = os.open({c.a + '/job'!r}, os.O_WRONLY)")
+    succeed_it(c, signal.SIGTERM, old)
+    if loser.tries("os.write(fd, b'A'); os.fsync(fd)") != "EIO" or get(c.b + "/job") != b"B":
+        return "a detached mount was stopped, and a descriptor of the next overwrote what the lock's next holder had synced"
