@@ -9,7 +9,8 @@ use baton_protocol::{
     AttrChange, Error as Refusal, FILE_SIZE_MAX, Id, Lock, LockKind, LockMode, Op, Outcome,
 };
 use bytes::Bytes;
-use futures::future::{Either, select};
+use futures::FutureExt;
+use futures::future::{Either, pending, select};
 use parking_lot::Mutex;
 
 use crate::read::ReadaheadState;
@@ -194,41 +195,57 @@ impl File {
     }
 
     /// Without `wait`, a conflict is `Refused(Locked)`. If the future is dropped, the lock is not
-    /// taken. All of a client's locks on a file go when it closes its last handle.
+    /// taken, but an exclusive one that it replaces may have become shared. All of a client's locks
+    /// on a file go when it closes its last handle.
     pub async fn lock(&self, lock: Lock, wait: bool) -> Result<()> {
-        if !wait || lock.mode == LockMode::Unlock {
-            let outcome = self.try_lock(lock).await;
-            if outcome == Err(Refusal::Locked.into()) {
-                self.give_up_to_convert(lock).await?;
-            }
-            return outcome;
+        if wait && lock.mode != LockMode::Unlock {
+            return self.lock_unless(lock, pending::<()>()).await;
         }
+        let outcome = self.try_lock(lock).await;
+        if outcome == Err(Refusal::Locked.into()) {
+            self.give_up_to_convert(lock).await?;
+        }
+        outcome
+    }
+
+    /// Waits for a shared or exclusive lock. If `interruption` ends the wait, that is
+    /// `Refused(Locked)`, and the owner's exclusive locks are as they were.
+    pub async fn lock_unless(&self, lock: Lock, interruption: impl Future) -> Result<()> {
+        let mut interruption = pin!(interruption.map(drop));
         let driver = self.client.driver();
         let unlocks = driver.unlocks_of(self.id, lock.owner);
         let mut place = PlaceInQueue { file: self, lock: Some(lock) };
         let (began, mut may_convert) = (driver.host.now(), true);
         loop {
-            self.check_generation()?;
-            let unlocked = pin!(unlocks.notified());
-            let queue = Op::QueueForLock { id: self.id, lock, waited: driver.host.now() - began };
-            let is_our_turn = match driver.ask(queue).await {
-                Ok(_) => true,
-                // Asking again keeps the place, and finds the new queue after a move or a takeover.
-                Err(Error::Refused(Refusal::Locked)) => {
+            let our_turn = async {
+                loop {
+                    self.check_generation()?;
+                    let unlocked = pin!(unlocks.notified());
+                    let waited = driver.host.now() - began;
+                    match driver.ask(Op::QueueForLock { id: self.id, lock, waited }).await {
+                        // Asking again keeps the place, and finds the new queue after a move or a takeover.
+                        Err(Error::Refused(Refusal::Locked)) => {}
+                        answer => return answer.map(drop),
+                    }
                     if std::mem::take(&mut may_convert) {
                         self.give_up_to_convert(lock).await?;
                     }
                     let again = driver.host.sleep(driver.host.leases().read / 4);
-                    matches!(select(unlocked, again).await, Either::Left(_))
+                    if let Either::Left(_) = select(unlocked, again).await {
+                        return Ok(());
+                    }
                 }
-                Err(error) => return Err(error),
             };
-            if is_our_turn {
-                match self.try_lock(lock).await {
-                    // Somebody who does not wait, and so does not queue, was quicker.
-                    Err(Error::Refused(Refusal::Locked)) => {}
-                    outcome => return outcome.inspect(|()| place.lock = None),
-                }
+            unless(&mut interruption, our_turn).await??;
+            // Readers come in as soon as it is made, so a downgrade cannot be taken back.
+            let outcome = if driver.with(|core| core.is_downgrade(self.id, &lock)) {
+                self.try_lock(lock).await
+            } else {
+                unless(&mut interruption, self.try_lock(lock)).await?
+            };
+            // Otherwise somebody who does not wait, and so does not queue, was quicker.
+            if outcome != Err(Refusal::Locked.into()) {
+                return outcome.inspect(|()| place.lock = None);
             }
         }
     }
@@ -261,6 +278,13 @@ impl File {
             Outcome::Conflict(conflict) => Ok(conflict),
             _ => Err(Error::BadAnswer),
         }
+    }
+}
+
+async fn unless<T>(interruption: impl Future + Unpin, step: impl Future<Output = T>) -> Result<T> {
+    match select(pin!(step), interruption).await {
+        Either::Left((outcome, _)) => Ok(outcome),
+        Either::Right(_) => Err(Refusal::Locked.into()),
     }
 }
 

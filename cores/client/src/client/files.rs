@@ -62,6 +62,11 @@ impl Core {
         self.files.lock(&mut self.session, ticket, handle, lock);
     }
 
+    /// Whether `lock` would make an exclusive lock of its owner's shared.
+    pub fn is_downgrade(&self, id: Id, lock: &Lock) -> bool {
+        self.files.is_downgrade(id, lock)
+    }
+
     /// The caller of [`Core::lock`] has gone without its answer, so it must not get the lock.
     pub fn cancel_lock(&mut self, ticket: Ticket, id: Id) {
         self.files.cancel_lock(&mut self.session, ticket, id);

@@ -314,6 +314,18 @@ impl File {
         });
     }
 
+    pub fn is_downgrade(&self, lock: &Lock) -> bool {
+        let sent = self.change.iter().filter_map(|change| match change {
+            Change::Lock { lock, .. } => Some(lock),
+            _ => None,
+        });
+        let waiting = self.jobs.iter().filter_map(|job| match job {
+            Job::Lock(_, lock) => Some(lock),
+            _ => None,
+        });
+        self.locks.is_downgrade(lock, sent.chain(waiting))
+    }
+
     pub fn cancel_lock(&mut self, session: &mut Session, gone: Ticket) {
         let is_it = |job: &Job| matches!(job, Job::Lock(Some(ticket), _) if *ticket == gone);
         if let Some(at) = self.jobs.iter().position(is_it) {

@@ -19,6 +19,12 @@ impl Locks {
         lock.mode == LockMode::Unlock && !self.0.iter().any(|held| meet(held, lock))
     }
 
+    /// Whether `lock` makes an exclusive one shared, of these or of those that are `coming`.
+    pub fn is_downgrade<'a>(&'a self, lock: &Lock, coming: impl Iterator<Item = &'a Lock>) -> bool {
+        let is_replaced = |held: &Lock| held.mode == LockMode::Exclusive && meet(held, lock);
+        lock.mode == LockMode::Shared && self.0.iter().chain(coming).any(is_replaced)
+    }
+
     pub fn apply(&mut self, lock: Lock) {
         for held in self.0.extract_if(.., |held| meet(held, &lock)).collect::<Vec<_>>() {
             if held.first < lock.first {

@@ -25,8 +25,8 @@ use std::sync::Arc;
 
 use baton_protocol::message::{Cap, ToShard};
 use baton_protocol::{
-    AttrChange, BlockHash, BlockId, Error as Refusal, FLUSH_INLINE_MAX, Grant, Id, Op, Seq, Tick,
-    Token, WINDOW,
+    AttrChange, BlockHash, BlockId, Error as Refusal, FLUSH_INLINE_MAX, Grant, Id, Lock, Op, Seq,
+    Tick, Token, WINDOW,
 };
 use bytes::Bytes;
 
@@ -188,6 +188,10 @@ impl Files {
         self.files
             .entry(id)
             .and_modify(|it| it.unbuffered = it.unbuffered.saturating_add_signed(more));
+    }
+
+    pub fn is_downgrade(&self, id: Id, lock: &Lock) -> bool {
+        self.files.get(&id).is_some_and(|file| file.is_downgrade(lock))
     }
 
     pub fn cancel_lock(&mut self, session: &mut Session, ticket: Ticket, id: Id) {
