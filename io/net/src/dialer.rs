@@ -83,6 +83,7 @@ struct Shared {
 struct Surveys {
     is_under_way: bool,
     last_ended: Tick,
+    has_last_failed: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -413,13 +414,30 @@ impl Dialer {
         addresses.dedup();
         let addresses = (addresses, self.narrowed_addresses());
         let asked = clock::tick();
-        if let Ok(news) =
-            self.0.informants.survey(addresses, Some(cluster.id), self.credential()).await
-        {
+        let news = self.0.informants.survey(addresses, Some(cluster.id), self.credential()).await;
+        let has_last_failed = news.is_err();
+        if let Ok(news) = news {
             self.rule_out_witnesses(asked, news.no_witnesses_for);
             self.learn(news);
         }
-        self.0.surveys.send_replace(Surveys { is_under_way: false, last_ended: clock::tick() });
+        let last_ended = clock::tick();
+        self.0.surveys.send_replace(Surveys { is_under_way: false, last_ended, has_last_failed });
+    }
+
+    /// Gateways read the roster from the store, so they know it even if every server has moved.
+    async fn ask_a_gateway(&self) -> Result<(), Error> {
+        let known = self.cluster();
+        let Some(gateway) = fastrand::choice(&known.gateways) else { return Ok(()) };
+        let stream = self.open(&gateway.address).await?;
+        let hello = self.hello(Purpose::Watch(known.revision));
+        if let (_, Welcome::Cluster(news)) =
+            greeting::call(stream, None, self.credential(), &hello).await?
+            && news.id == known.id
+            && news.revision > known.revision
+        {
+            self.learn(news);
+        }
+        Ok(())
     }
 
     fn credential(&self) -> Option<&Credential> {
@@ -495,6 +513,9 @@ async fn follow_roster(dialer: Weak<Shared>) {
         let Some(shared) = dialer.upgrade() else { return };
         let known = Dialer(shared);
         known.refresh().await;
+        if known.0.surveys.borrow().has_last_failed {
+            _ = timeout(SURVEY, known.ask_a_gateway()).await;
+        }
         let cluster = known.cluster();
         if SPEECH.is_quiet()
             && let Some(server) = fastrand::choice(&cluster.servers)

@@ -150,6 +150,7 @@ impl GatewayProcess {
                 };
                 timeout(GREETING, exchange).await?
             }
+            Purpose::Watch(_) if is_ours => acceptor::tell_of(&self.dialer, connection).await,
             _ if !is_ours && hello.cluster.is_some() => {
                 acceptor::tell_of(&self.dialer, connection).await
             }
@@ -164,9 +165,16 @@ impl GatewayProcess {
     async fn follow_roster(self: Arc<Self>) {
         let mut has_joined = false;
         loop {
-            if let Ok(Roster { revision, servers, gateways, .. }) = Roster::read(&*self.store).await
-            {
-                self.dialer.learn(Cluster { revision, servers, gateways, ..Cluster::default() });
+            if let Ok(roster) = Roster::read(&*self.store).await {
+                let (vacant, Roster { revision, servers, gateways, .. }) =
+                    (roster.vacant(), roster);
+                self.dialer.learn(Cluster {
+                    revision,
+                    servers,
+                    gateways,
+                    vacant,
+                    ..Cluster::default()
+                });
             }
             // With a store that it cannot write to, it can still serve reads.
             let verdict = self.vouched.is_original().await;

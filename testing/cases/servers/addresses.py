@@ -75,3 +75,27 @@ def path_in_a_mount_whose_servers_have_moved(c):
         return "a path in a mount was looked up in another file system"
     if run(BATON, "where", c.a, "--cluster", serve(c, c.dir + "/store")) != 0:
         return "a command that is given a path in a mount ignores --cluster"
+
+
+def sync_after_all_servers_have_moved(c):
+    fd, names = create(c.a + "/f"), ["server-0", "server-1", "server-2"]
+    commands = [get(f"/proc/{c.pid(name)}/cmdline").decode().split("\0")[1:-1] for name in names]
+    for name in names:
+        c.signal(name, signal.SIGKILL)
+    assert wait_for(lambda: not any(map(c.is_running, names)), 60)
+    for number, (name, command) in enumerate(zip(names, commands)):
+        command[command.index("--listen") + 1] = address = addresses(c)[number].replace("127.0.0.1", "127.0.0.2")
+        start(c, name, *command)
+    assert wait_for(lambda: at_home(ask(address, "status")) == 3, 120), "the servers did not start"
+    if wrong := outcome(append_and_sync, fd):
+        return f"all servers are up at new addresses, and fsync {wrong}"
+
+
+@case("--gateways", "1", bug="H606")
+def all_servers_move_beside_a_gateway(c):
+    return sync_after_all_servers_have_moved(c)
+
+
+@case(bug="H606", fails="always")
+def all_servers_move_with_no_gateway(c):
+    return sync_after_all_servers_have_moved(c)
