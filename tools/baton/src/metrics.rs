@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use baton_net::latency::{Latencies, Recorder};
 use baton_net::problems::{DATA_STORE, Kind, METADATA_STORE, Problem, Severity};
 use baton_protocol::Id;
 use baton_protocol::volume::VolumeReport;
+use clap::builder::BoolishValueParser;
 use futures::future::BoxFuture;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text};
@@ -24,17 +26,27 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 
+use crate::web::password::Password;
+
+const SHUT: &str = "/metrics is shut; give --metrics-password-file FILE, or --metrics-open";
 /// How long a mount's cluster may take to answer before the mount is called unwell.
 const PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args, Debug)]
 pub struct Watching {
     // Lets Prometheus and health checks watch the node; nothing was measured. It is off because it
-    // tells anybody who can reach it. Turn it on in production, at an address that only the
-    // monitors reach. It has no journal entry; docs/operations.md says what it shows.
-    /// Serve /metrics for Prometheus, and /health, here. Neither asks for a password
+    // opens a port. Turn it on in production. It has no journal entry; docs/operations.md says what it shows.
+    /// Serve /metrics for Prometheus, and /health, here. /metrics needs one of the next two options
     #[arg(long, env = "BATON_METRICS", value_name = "HOST:PORT", value_parser = crate::input::resolved_address)]
     metrics: Option<SocketAddr>,
+    /// Have /metrics ask for the password in this file's first line, with any user name
+    #[arg(long, env = "BATON_METRICS_PASSWORD_FILE", value_name = "FILE")]
+    metrics_password_file: Option<PathBuf>,
+    // Spares the monitors a password, so there is no gain to measure. It is off because /metrics has the
+    // names and sizes of volumes. Turn it on where only monitors reach it. See journal/bugs/U30-guesses-and-metrics.md.
+    /// Show /metrics to whoever reaches it
+    #[arg(long, env = "BATON_METRICS_OPEN", value_parser = BoolishValueParser::new())]
+    metrics_open: bool,
     #[arg(long, env = "BATON_LOG_FORMAT", default_value = "text", value_name = "FORMAT")]
     pub log_format: crate::logging::Format,
 }
@@ -76,8 +88,18 @@ impl Endpoint {
         let taken = || format!("cannot listen on {address}; choose another with --metrics");
         let listener = TcpListener::bind(address).await.with_context(taken)?;
         tracing::info!(address = %listener.local_addr()?, "serving /metrics and /health");
-        let routes = Router::new().route("/metrics", get(scrape)).route("/health", get(health));
-        tokio::spawn(axum::serve(listener, routes.with_state(endpoint.clone())).into_future());
+        let open = Router::new().route("/metrics", get(scrape));
+        let routes = match &watching.metrics_password_file {
+            Some(file) => Password::read(file)?.protect(open),
+            None if watching.metrics_open => open,
+            None => {
+                tracing::warn!("{SHUT}");
+                Router::new().route("/metrics", get((StatusCode::FORBIDDEN, SHUT)))
+            }
+        };
+        let routes = routes.route("/health", get(health)).with_state(endpoint.clone());
+        let service = routes.into_make_service_with_connect_info::<SocketAddr>();
+        tokio::spawn(axum::serve(listener, service).into_future());
         Ok(endpoint)
     }
 

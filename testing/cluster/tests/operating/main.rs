@@ -53,6 +53,7 @@ fn on(disk: &Disk) -> Builder {
 
 /// Every process serves metrics on a port of its own, and says which in its log.
 fn watched(builder: Builder) -> Cluster {
+    let builder = builder.env("BATON_METRICS_OPEN", "1");
     builder.env("BATON_METRICS", "127.0.0.1:0").env("BATON_LOG_FORMAT", "json").start()
 }
 
@@ -386,9 +387,32 @@ fn the_web_page_answers_only_to_its_own_names_and_can_want_a_password() {
 }
 
 #[test]
+fn metrics_are_shut_or_want_a_password_that_is_slow_to_guess() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, "sesame\n").unwrap();
+    let builder = || {
+        let builder = Cluster::builder().servers(1).mounts(0).env("BATON_LOG_FORMAT", "json");
+        builder.env("BATON_METRICS", "127.0.0.1:0")
+    };
+    assert_eq!(get(&builder().start(), "server-0", "/metrics").0, 403);
+
+    let cluster =
+        builder().env("BATON_METRICS_PASSWORD_FILE", file.path().to_str().unwrap()).start();
+    let mut web = cluster.command(&["web", "--listen=127.0.0.1:0", "--password-file"]);
+    web.arg(file.path());
+    let (_web, page) = Running::until_it_speaks(web);
+    for url in [&format!("http://{}/metrics", metrics_address(&cluster, "server-0")), page.trim()] {
+        let with = |password| fetch(&url.replace("://", &format!("://ops:{password}@"))).0;
+        let began = std::time::Instant::now();
+        assert_eq!([fetch(url).0, with("a"), with("b"), with("sesame")], [401, 401, 401, 200]);
+        assert!(began.elapsed().as_secs() >= 2, "{url} has answered the guesses at once");
+    }
+}
+
+#[test]
 fn a_gateway_shows_in_the_status_and_has_metrics_and_health() {
     let cluster = Cluster::builder().servers(1).gateways(1).env("BATON_LOG_FORMAT", "json");
-    let cluster = cluster.env("BATON_METRICS", "127.0.0.1:0").start();
+    let cluster = watched(cluster);
     std::fs::write(cluster.mount(0).join("plate"), vec![7; 100_000]).unwrap();
     std::fs::read(cluster.mount(1).join("plate")).unwrap();
     assert_eq!(get(&cluster, "gateway-0", "/health"), (200, "ok\n".into()));

@@ -1,8 +1,10 @@
 //! `baton web`: the cluster on one read-only page, with everything it needs inside the binary.
 
 mod guard;
+pub mod password;
 
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -14,6 +16,7 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 
 use self::guard::{Guard, GuardArgs};
+use self::password::Password;
 use crate::monitor::{self, Snapshot};
 use crate::target::Target;
 
@@ -28,28 +31,37 @@ pub struct Args {
     listen: SocketAddr,
     #[command(flatten)]
     guard: GuardArgs,
+    /// Ask for the password in this file's first line, with any user name. It travels in the clear
+    /// unless a proxy adds HTTPS
+    #[arg(long, env = "BATON_WEB_PASSWORD_FILE", value_name = "FILE")]
+    password_file: Option<PathBuf>,
     #[command(flatten)]
     target: Target,
 }
 
-pub async fn run(Args { listen, guard, target }: Args) -> Result<()> {
-    let guard = Arc::new(Guard::new(guard)?);
+pub async fn run(Args { listen, guard, password_file, target }: Args) -> Result<()> {
+    let guard = Arc::new(Guard::new(guard));
+    let password = password_file.as_deref().map(Password::read).transpose()?;
     let dialer = target.connect().await?;
     let listener = TcpListener::bind(listen)
         .await
         .with_context(|| format!("cannot listen on {listen}; choose another with --listen"))?;
     say!("http://{}/", listener.local_addr()?);
-    if !listen.ip().is_loopback() && !guard.has_password() {
+    if !listen.ip().is_loopback() && password.is_none() {
         complain!("Whoever can reach this address can read the names of directories and clients.");
     }
     let snapshot = async |State(latest): State<Snapshots>| Json(latest.borrow().clone());
-    let routes = Router::new()
+    let mut routes = Router::new()
         .route("/", file("text/html; charset=utf-8", include_str!("index.html")))
         .route("/page.css", file("text/css", include_str!("page.css")))
         .route("/page.js", file("text/javascript", include_str!("page.js")))
         .route("/snapshot.json", get(snapshot))
-        .layer(axum::middleware::from_fn_with_state(guard, guard::check));
-    Ok(axum::serve(listener, routes.with_state(monitor::start(dialer))).await?)
+        .with_state(monitor::start(dialer));
+    if let Some(password) = password {
+        routes = password.protect(routes);
+    }
+    let routes = routes.layer(axum::middleware::from_fn_with_state(guard, guard::check));
+    Ok(axum::serve(listener, routes.into_make_service_with_connect_info::<SocketAddr>()).await?)
 }
 
 fn file(kind: &'static str, body: &'static str) -> MethodRouter<Snapshots> {
