@@ -101,6 +101,18 @@ impl Client {
 
     async fn with_paths(&self, files: Vec<baton_client_core::Unstored>) -> Vec<Unstored> {
         let paths = self.paths_of(files.iter().map(|it| it.file).collect()).await;
+        Self::with_these_paths(files, &paths)
+    }
+
+    /// What [`Client::unstored`] can tell without any server: it has no paths.
+    pub fn unstored_by_id(&self) -> Vec<Unstored> {
+        Self::with_these_paths(self.driver().with(|core| core.unstored()), &BTreeMap::new())
+    }
+
+    fn with_these_paths(
+        files: Vec<baton_client_core::Unstored>,
+        paths: &BTreeMap<Id, PathBuf>,
+    ) -> Vec<Unstored> {
         let with_path = |baton_client_core::Unstored { file: id, bytes, is_kept, why }| Unstored {
             id,
             path: paths.get(&id).cloned(),
@@ -222,6 +234,11 @@ impl Client {
             (found, false) => below.extend(found.into_keys()),
         }
         Ok(below)
+    }
+
+    /// Those of `files` that a search of bounded length finds below the directory.
+    pub async fn found_below(&self, top: Id, files: &BTreeSet<Id>) -> Result<BTreeSet<Id>> {
+        Ok(self.search(top, true, files).await?.0.into_keys().collect())
     }
 
     /// Climbs from `dir` to the first directory whose answer is `known`, and adds those on the way.

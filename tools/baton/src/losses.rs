@@ -1,7 +1,7 @@
 //! `baton losses`, and the end of it that runs in each mount.
 //!
-//! The command asks the mount's process, by a socket in the abstract namespace, and never touches the
-//! mount itself. That knows its own losses, and asks the servers about those of other mounts, dead or alive.
+//! The command asks the mount's process, by a socket in the abstract namespace, and touches the
+//! mount itself only to follow a link. The process knows its own losses, and asks the servers about those of other mounts, dead or alive.
 
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
@@ -18,7 +18,7 @@ use baton_net::admin::ClusterProblem;
 use baton_net::problems::Kind;
 use baton_net::{AdminClient, Dialer, clock};
 use baton_protocol::Ino;
-use baton_protocol::{Certainty, Id, LossReport, Tick};
+use baton_protocol::{Certainty, LossReport, Tick};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -29,11 +29,14 @@ use crate::landing::Landing;
 use crate::lost_locks::{self, Row};
 use crate::mounts::{self, Mount};
 use crate::output::{self, Output};
+use crate::reach::{self, Reach};
 
 const QUESTION_BYTES_MAX: u64 = 64 << 10;
 const QUESTION_PATIENCE: Duration = Duration::from_secs(5);
 /// A silent writer holds a path up for a read lease.
 const SERVERS_PATIENCE: Duration = Duration::from_secs(5);
+/// After this, the mount tells of its own losses without their paths.
+const PATHS_PATIENCE: Duration = Duration::from_secs(20);
 /// A report must come even when some servers are down.
 const LEAVING: Duration = Duration::from_millis(500);
 const PAUSE: Duration = Duration::from_millis(100);
@@ -102,7 +105,28 @@ enum State {
     Unknown,
 }
 
+/// The mount's process has met a symbolic link, or does not find the directory where Linux last saw it.
+#[derive(Debug)]
+struct UnclearPath(PathBuf);
+
+impl std::fmt::Display for UnclearPath {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let path = self.0.display();
+        write!(f, "cannot tell what {path} leads to; give its path from the host's own mount point")
+    }
+}
+
 pub async fn run(Args { path, acknowledge, output }: Args) -> anyhow::Result<()> {
+    match report(path.clone(), acknowledge, &output).await {
+        Err(error) if error.is::<UnclearPath>() => {
+            let followed = timeout(PATHS_PATIENCE, tokio::fs::canonicalize(path)).await;
+            report(followed.ok().and_then(Result::ok).ok_or(error)?, acknowledge, &output).await
+        }
+        outcome => outcome,
+    }
+}
+
+async fn report(path: PathBuf, acknowledge: bool, output: &Output) -> anyhow::Result<()> {
     let locks = ask_about(&path, acknowledge, Subject::Locks, |it: &mut Row| &mut it.path).await?;
     let files = if acknowledge { accept(&path).await? } else { ask(&path, false).await? };
     let others =
@@ -174,12 +198,7 @@ async fn ask_about<T: DeserializeOwned>(
     exchange.await.context(refusal)?;
     let files: Option<Vec<serde_json::Value>> =
         serde_json::from_slice(&answer).ok().context(refusal)?;
-    let files = files.with_context(|| {
-        format!(
-            "cannot tell what {} leads to; give its path from the host's own mount point",
-            path.display()
-        )
-    })?;
+    let files = files.with_context(|| UnclearPath(path.into()))?;
     // A mount that knows of no such subject tells of its writes.
     let files = files
         .into_iter()
@@ -241,14 +260,15 @@ pub fn put_paths_in(problems: &mut [ClusterProblem], files: &[File]) {
 async fn list_of_others(client: &Client, below: &Path, acknowledge: bool) -> Vec<File> {
     let RecordedLosses { files, gap } = client.recorded_losses(SERVERS_PATIENCE).await;
     let ids = files.iter().map(|(it, _)| it.id).collect();
-    let by_other_names = timeout(SERVERS_PATIENCE, reached_from(client, below, ids)).await;
-    let by_other_names = by_other_names.ok().flatten().unwrap_or_default();
+    let reach = timeout(SERVERS_PATIENCE, Reach::of(client, below, ids)).await;
+    let reach = reach.ok().flatten().unwrap_or_default();
     let mut listed = Vec::new();
     for (LossReport { id, session, client: mount, certainty }, path) in files {
         // What has no known path may be anywhere, and what lies above may stand for files below.
-        let is_inside = by_other_names.contains(&id)
+        let is_inside = reach.certain.contains(&id)
             || path.as_deref().unwrap_or("/".as_ref()).starts_with(below);
-        let may_concern = path.as_ref().is_none_or(|it| session.0 == 0 && below.starts_with(it));
+        let may_concern = reach.possible.contains(&id)
+            || path.as_ref().is_none_or(|it| session.0 == 0 && below.starts_with(it));
         if session == client.session() || !is_inside && !may_concern {
             continue;
         }
@@ -357,6 +377,11 @@ async fn answer(
         }
     }
     let below: &Path = OsStr::from_bytes(&below).as_ref();
+    if below != top
+        && timeout(SERVERS_PATIENCE, reach::has_a_link(client, below)).await == Ok(Some(true))
+    {
+        return stream.write_all(b"null").await;
+    }
     if of_locks {
         let rows = lost_locks::list((client, locks), (below != top).then_some(below), acknowledge);
         return stream.write_all(&serde_json::to_vec(&rows.await)?).await;
@@ -369,38 +394,34 @@ async fn answer(
 }
 
 async fn list_own(client: &Client, below: &Path, acknowledge: bool) -> Vec<File> {
-    let mut files = client.unstored().await;
-    let ids = files.iter().map(|file| file.id).collect();
-    let by_other_names = reached_from(client, below, ids).await.unwrap_or_default();
-    files.retain(|file| {
-        by_other_names.contains(&file.id)
+    let search = async {
+        let files = client.unstored().await;
+        (Reach::of(client, below, files.iter().map(|file| file.id).collect()).await, files)
+    };
+    let found = timeout(PATHS_PATIENCE, search).await;
+    let may_be_anywhere = found.is_err();
+    let (reach, mut files) = found.unwrap_or_else(|_| (None, client.unstored_by_id()));
+    let Reach { certain, possible } = reach.unwrap_or_default();
+    let is_inside = |file: &Unstored| {
+        certain.contains(&file.id)
             || file.path.as_deref().unwrap_or("/".as_ref()).starts_with(below)
-    });
+    };
+    files.retain(|file| may_be_anywhere || possible.contains(&file.id) || is_inside(file));
+    let accepted = files.iter().filter(|file| acknowledge && !file.is_kept && is_inside(file));
+    let accepted =
+        accepted.inspect(|it| tracing::warn!("the loss in {} is acknowledged", it.place()));
+    let accepted = BTreeSet::from_iter(accepted.map(|file| file.id));
     if acknowledge {
-        let lost = files.iter().filter(|file| !file.is_kept);
-        lost.clone().for_each(|it| tracing::warn!("the loss in {} is acknowledged", it.place()));
-        client.acknowledge_losses(&Vec::from_iter(lost.map(|file| file.id)));
+        client.acknowledge_losses(&Vec::from_iter(accepted.clone()));
     }
-    let lost = if acknowledge { State::Acknowledged } else { State::Lost };
+    let lost = |id| if accepted.contains(&id) { State::Acknowledged } else { State::Lost };
     let describe = |Unstored { id, path, bytes, is_kept, why }| File {
         path: path.map(|path| path.display().to_string()),
         id: id.to_string(),
         bytes,
-        state: if is_kept { State::Kept } else { lost },
+        state: if is_kept { State::Kept } else { lost(id) },
         why: why.to_string(),
         mount: None,
     };
     files.into_iter().map(describe).collect()
-}
-
-/// A file is listed by one path, and may have others. These are the ones that `path` leads to, or
-/// that would fail a rename of it.
-async fn reached_from(client: &Client, path: &Path, files: Vec<Id>) -> Option<BTreeSet<Id>> {
-    files.first()?;
-    let id = client.paths().resolve(path).await.ok()?.id;
-    if !id.is_directory() {
-        return Some([id].into());
-    }
-    let parent = client.paths().resolve(path.parent()?).await.ok()?.id;
-    client.published_with(id, parent, files).await.ok()
 }

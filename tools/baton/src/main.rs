@@ -36,6 +36,7 @@ mod output;
 mod paths;
 mod pin;
 mod quarantine;
+mod reach;
 mod relocate;
 mod schedule;
 mod server;
