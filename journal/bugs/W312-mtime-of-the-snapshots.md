@@ -4,11 +4,16 @@
 It went back from one mount to the next, and did not move with a new snapshot. An independent test of a studio's daily work found it.
 
 ## Cause
-`SnapshotTree::entrance` takes the time of each mount's first lookup.
+`SnapshotTree::entrance` took the time of each mount's first lookup.
 
-## Why it is open
-No fix was built. Two that need nothing stored were ruled out by reasoning. The newest snapshot's time goes back when that is deleted, and stands still when another is. The present time differs with each mount's clock.
-So the time of the catalog's last change must be stored, and sent with the list.
+## Fix
+The time follows from the list: that of the newest snapshot, and a nanosecond for each place that is free. So all mounts agree, and it rises with each new snapshot and each deletion of an older one.
 
-## Test
-The case `mtime_of_the_list_of_snapshots_stands_still`, which is expected to fail.
+## Cost
+Linux may not cache those attributes, so each path through `.snapshot` also asks for the list.
+
+## What is left
+Deleting the newest snapshot takes the time back, and with none it is 1970. Only a stored time of the catalog's last change would mend that. The present time differs with each mount's clock.
+
+## Tests
+The cases of W312 in `snapshots/catalogs.py`. `mtime_of_the_list_of_snapshots_goes_back` is expected to fail.

@@ -7,7 +7,8 @@ A process stored into a shared mapping, and called no `msync`. A snapshot had th
 Presumably a snapshot's recall flushes the client's buffer, but not the kernel's dirty pages. That has not been traced.
 
 ## Why it is open
-No fix has been tried. The recall could write those pages back, or files that are mapped for writing could count as unflushed.
+An earlier attempt had the snapshot force the write-back of mappings. That lost data, which is worse, so it was not kept.
+Counting the files that are mapped for writing as unflushed has not been tried.
 
 ## Test
 The case `snapshot_lacks_stores_into_a_mapping_and_counts_none`, which is expected to fail.

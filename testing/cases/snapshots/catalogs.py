@@ -36,10 +36,37 @@ def seek_over_a_huge_hole_in_a_snapshot(c):
     assert os.pread(fd, 9, 2**52) == b"tail"
 
 
-@case("--servers", "1", bug="W312", fails="always")
+@case("--servers", "1", bug="W312")
 def mtime_of_the_list_of_snapshots_stands_still(c):
     must(c, "volume", "create", "/show")
     before = os.fstat(os.open(c.a + "/show/.snapshot", os.O_RDONLY)).st_mtime_ns
     must(c, "snapshot", "create", "show@night")
     if os.stat(c.a + "/show/.snapshot").st_mtime_ns == before:
         return "the mtime of .snapshot has not moved with a new snapshot"
+
+
+@case("--servers", "1", bug="W312")
+def mtime_of_the_list_of_snapshots_differs_between_mounts(c):
+    must(c, "volume", "create", "/show")
+    times = []
+    for verb, name in [("create", "first"), ("create", "second"), ("delete", "first")]:
+        must(c, "snapshot", verb, "show@" + name)
+        times.append([os.stat(mount + "/show/.snapshot").st_mtime_ns for mount in (c.a, c.b)])
+    if any(a != b for a, b in times) or not times[0] < times[1] < times[2]:
+        return f"two mounts have shown {times}"
+
+
+@case("--servers", "1", bug="U15", fails="always")
+def access_calls_a_snapshot_writable(c):
+    must(c, "volume", "create", "/show"), put(c.a + "/show/frame", b"pixels"), must(c, "snapshot", "create", "show@night")
+    if os.access(c.b + "/show/.snapshot/night/frame", os.W_OK):
+        return "access allows a write that open refuses"
+
+
+@case("--servers", "1", bug="W312", fails="always")
+def mtime_of_the_list_of_snapshots_goes_back(c):
+    must(c, "volume", "create", "/show"), must(c, "snapshot", "create", "show@night")
+    before = os.stat(c.a + "/show/.snapshot").st_mtime_ns
+    must(c, "snapshot", "delete", "show@night")
+    if os.stat(c.a + "/show/.snapshot").st_mtime_ns < before:
+        return "deleting the newest snapshot has taken the mtime of .snapshot back"

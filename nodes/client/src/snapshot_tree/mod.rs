@@ -12,8 +12,8 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use baton_protocol::permission::{Identities, Need};
-use baton_protocol::snapshot::{DIRECTORY, Era};
-use baton_protocol::{Entry, Error as Refusal, Id, Ino, Inode, Kind, Layout, Name};
+use baton_protocol::snapshot::{DIRECTORY, Era, SNAPSHOTS_MAX};
+use baton_protocol::{Entry, Error as Refusal, Id, Ino, Inode, Kind, Layout, Name, Timestamp};
 use lru::LruCache;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -54,7 +54,7 @@ impl PastNode {
         self.version.1 == Era::default()
     }
 
-    /// For how long the names in this directory may be cached, with the attributes of what they lead to.
+    /// For how long the names in this directory may be cached, and its attributes.
     pub fn names_last(&self) -> Duration {
         if self.is_the_list() { Duration::ZERO } else { SnapshotTree::CACHED_FOR }
     }
@@ -112,16 +112,26 @@ impl SnapshotTree {
         let (ino, version) = (number(top_of(dir), Era::default()), (dir, Era::default()));
         // With one link, no program infers how many subdirectories it has.
         let inode = Inode { ino, kind: Kind::Directory, mode: 0o555, nlink: 1, ..Inode::default() };
-        let now = self.client.driver().host.wall();
-        let attr = Inode { atime: now, mtime: now, ctime: now, ..inode }.into();
         let new = PastNode {
-            attr,
+            attr: inode.into(),
             version,
             parent: ino,
             is_reached_by_nobody: true,
             read_to: Arc::default(),
         };
         Ok(Some(self.node(ino.0).unwrap_or(new)))
+    }
+
+    /// The times of `.snapshot` follow from its names. They rise with each snapshot that is taken, and with each
+    /// deletion but that of the newest.
+    pub async fn attr(&self, node: &PastNode) -> Result<Attr> {
+        if !node.is_the_list() {
+            return Ok(node.attr.clone());
+        }
+        let all = self.client.snapshots(node.id()).await?.0;
+        let room = SNAPSHOTS_MAX.saturating_sub(all.len()) as i64;
+        let time = Timestamp(all.last().map_or(0, |it| it.taken.0.saturating_add(room)));
+        Ok(Inode { atime: time, mtime: time, ctime: time, ..Inode::clone(&node.attr) }.into())
     }
 
     pub fn node(&self, number: u64) -> Result<PastNode> {

@@ -19,10 +19,9 @@ fn later(send: impl FnOnce(&SnapshotTree, Reply) + Send + 'static) -> Answer {
 }
 
 fn enter(tree: &SnapshotTree, dir: &PastNode, found: Option<PastNode>) -> Option<Entry> {
-    let (PastNode { attr, .. }, timeout) =
-        (found.inspect(|it| tree.remember(it))?, dir.names_last());
-    let node = NodeId(attr.ino.0);
-    Some(Entry { node, attr, name_timeout: timeout, attr_timeout: SnapshotTree::CACHED_FOR })
+    let found = found.inspect(|it| tree.remember(it))?;
+    let (name_timeout, attr_timeout) = (dir.names_last(), found.names_last());
+    Some(Entry { node: NodeId(found.attr.ino.0), attr: found.attr, name_timeout, attr_timeout })
 }
 
 pub fn show(dir: PastNode, found: Option<PastNode>) -> Answer {
@@ -71,7 +70,10 @@ impl FileSystem {
                     reply.listing(&listing)
                 })
             }
-            GetAttr { .. } => later(move |_, reply| reply.attr(&it.attr, SnapshotTree::CACHED_FOR)),
+            GetAttr { .. } => {
+                let attr = tree.attr(&it).await?;
+                later(move |_, reply| reply.attr(&attr, it.names_last()))
+            }
             Open { .. } | OpenDir => later(|_, reply| reply.opened(&Opened::default())),
             Read { offset, size, .. } | Fetch { offset, size, .. } => {
                 Answer::Pieces(tree.read(&it, offset, size).await?)
