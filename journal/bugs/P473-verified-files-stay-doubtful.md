@@ -1,12 +1,13 @@
-# P473: files of a killed import stay doubtful after they have been verified (open)
+# P473: files of a killed import stayed doubtful after they had been verified
 
 **Found by** an independent test of the fixes to `rm` and `import`.
 
+**How it showed.** After a killed import had been completed with `--checksum`, `baton losses` still listed some files as doubtful. Their bytes were right.
 
-**How it shows.** After a killed import has been completed with `--checksum`, `baton losses` still lists some files as doubtful. Their bytes are right.
+**Cause.** A file got its real name while the import still held it for writing, because the lock is part of that hold.
 
-**Cause, from reading.** A file gets its real name while the import still holds it for writing, because the lock is part of that hold. Only a part that is taken over has its records ended.
+**Fix.** The import closes the file once it has left its part's name, which is all that the lock guards.
 
-**Why it is open.** No fix has been tried. Ending the records of every file that equals its source would also end that of a user whose write to it was lost. The import should give up its right to write before the rename.
+**Turned down.** Ending the records of every file that equals its source would also end that of a user whose write to it was lost.
 
-**Test.** `verified_files_of_a_killed_import_stay_doubtful`, which is expected to fail.
+**Test.** `verified_files_of_a_killed_import_stay_doubtful`.

@@ -79,6 +79,13 @@ impl Sighting {
 pub struct Timestamp(pub i64);
 
 impl Timestamp {
+    /// A time that a program has chosen. The latest is a whole second, which leaves writes room to raise it.
+    pub fn clamped(seconds: i64, nanos: u32) -> Timestamp {
+        const SECOND: i64 = 1_000_000_000;
+        let time = seconds.saturating_mul(SECOND).saturating_add(nanos.into());
+        Timestamp(time.min(i64::MAX / SECOND * SECOND))
+    }
+
     /// `now`, unless that would fail to raise this time.
     pub fn raised_to(self, now: Timestamp) -> Timestamp {
         now.max(Timestamp(self.0.saturating_add(1)))

@@ -4,7 +4,7 @@ use baton_protocol::{Lock, LockKind, LockMode, Timestamp};
 use bytes::Bytes;
 use rustix::io::Errno;
 
-use crate::wire::{Fields, NANOS, OWN_FILE, from_kernel};
+use crate::wire::{Fields, OWN_FILE, from_kernel};
 use crate::{HandleId, NodeId, RequestId};
 
 #[derive(Debug)]
@@ -433,10 +433,6 @@ fn handle(fields: &mut Fields) -> Result<HandleId, Errno> {
     fields.u64().map(HandleId)
 }
 
-fn timestamp(seconds: i64, nanos: u32) -> Timestamp {
-    Timestamp(seconds.saturating_mul(NANOS).saturating_add(nanos.into()))
-}
-
 impl SetAttr {
     fn decode(f: &mut Fields) -> Result<SetAttr, Errno> {
         const MODE: u32 = 1 << 0;
@@ -453,7 +449,7 @@ impl SetAttr {
         let valid = f.u32()?;
         let has = |bit: u32| valid & bit != 0;
         let time = |given, now, seconds: u64, nanos| {
-            let to = SetTime::To(timestamp(seconds as i64, nanos));
+            let to = SetTime::To(Timestamp::clamped(seconds as i64, nanos));
             has(given).then_some(if has(now) { SetTime::Now } else { to })
         };
         let handle = has(FH).then_some(handle(f.skip(4)?)?);
@@ -517,7 +513,7 @@ mod tests {
 
     #[test]
     fn a_time_before_1970_survives_and_one_beyond_our_range_is_clamped() {
-        assert_eq!(timestamp(-5, 1), Timestamp(-4_999_999_999));
-        assert_eq!(timestamp(i64::MAX, 7), Timestamp(i64::MAX));
+        assert_eq!(Timestamp::clamped(-5, 1), Timestamp(-4_999_999_999));
+        assert_eq!(Timestamp::clamped(i64::MAX, 7), Timestamp(9_223_372_036_000_000_000));
     }
 }

@@ -202,7 +202,7 @@ def replacement_that_cannot_fit_keeps_the_volume_full(c):
         return f"the import ended with {status}, and left {os.listdir(c.b + '/show')}: {words}"
 
 
-@case(*SHORT_LEASE, bug="P473", fails="sometimes")
+@case(*SHORT_LEASE, bug="P473")
 def verified_files_of_a_killed_import_stay_doubtful(c):
     source = beside(c, "source")
     for n in range(900):

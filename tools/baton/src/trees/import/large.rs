@@ -111,6 +111,16 @@ impl Copier {
         Ok(hasher.finalize() == piece.hash)
     }
 
+    /// An old copy may have lost a block, and is then as much in need of replacing as one that differs.
+    async fn still_has(&self, copy: &File, piece: &Piece) -> Result<bool> {
+        match self.has(copy, piece).await {
+            Err(error) if matches!(error.downcast_ref(), Some(baton_client::Error::Store(_))) => {
+                Ok(false)
+            }
+            verdict => verdict,
+        }
+    }
+
     /// Compares every byte of two files of one size.
     pub async fn is_equal(&self, source: (&Arc<std::fs::File>, &Attrs), copy: Id) -> Result<bool> {
         let copy = self.client.open(copy, Access::Read);
@@ -130,13 +140,13 @@ impl Copier {
                 };
                 let len = WINDOW.min(hole_ends - offset) as usize;
                 let zeros = Piece { offset, len, hash: blake3::hash(&vec![0; len]) };
-                if !self.has(copy, &zeros).await? {
+                if !self.still_has(copy, &zeros).await? {
                     return Ok(offset);
                 }
                 offset += len as u64;
             }
             match piece {
-                Some(piece) if self.has(copy, &piece).await? => offset += piece.len as u64,
+                Some(piece) if self.still_has(copy, &piece).await? => offset += piece.len as u64,
                 _ => return Ok(offset),
             }
         }

@@ -55,13 +55,9 @@ pub async fn blocking<T: Send + 'static>(
     tokio::task::spawn_blocking(call).await?
 }
 
-fn timestamp(seconds: i64, nanos: u64) -> Timestamp {
-    Timestamp(seconds.saturating_mul(1_000_000_000).saturating_add(nanos as i64))
-}
-
 impl Version {
     fn of(stat: &Stat) -> Version {
-        let mtime = timestamp(stat.st_mtime, stat.st_mtime_nsec);
+        let mtime = Timestamp::clamped(stat.st_mtime, stat.st_mtime_nsec as u32);
         Version { device: stat.st_dev, ino: stat.st_ino, size: stat.st_size as u64, mtime }
     }
 
@@ -103,8 +99,8 @@ impl Attrs {
         Ok(Attrs {
             new: NewInode { kind, mode, uid, gid, rdev, target, xattrs, rules: None },
             version: Version::of(&stat),
-            atime: timestamp(stat.st_atime, stat.st_atime_nsec),
-            ctime: timestamp(stat.st_ctime, stat.st_ctime_nsec),
+            atime: Timestamp::clamped(stat.st_atime, stat.st_atime_nsec as u32),
+            ctime: Timestamp::clamped(stat.st_ctime, stat.st_ctime_nsec as u32),
             has_other_names: kind != Kind::Directory && stat.st_nlink > 1,
             has_foreign_xattrs,
         })

@@ -248,7 +248,11 @@ impl Import {
             let Some((whole, item)) = self.faults.judge(|| inside(&dir.path, &name), read)? else {
                 continue;
             };
-            if self.rules.one_file_system && item.attrs.version.device != self.device {
+            // On an overlay, other files have the devices of their layers.
+            if self.rules.one_file_system
+                && item.attrs.new.kind == Kind::Directory
+                && item.attrs.version.device != self.device
+            {
                 continue;
             }
             self.counts.lock().foreign_attributes += u64::from(item.attrs.has_foreign_xattrs);

@@ -12,7 +12,7 @@ use crate::trees::import::source::{Item, blocking};
 use crate::trees::import::staging::spare_name;
 use crate::trees::place::remove_exactly;
 
-const DIFFERS: &str = "a file that differs from it is there already; --replace replaces such files";
+const DIFFERS: &str = "a file that differs from it is there already, or one that cannot be read; --replace replaces such files";
 const LINKED: &str = "a hard link of another file is there already; --replace replaces such files";
 const SEPARATE: &str =
     "it is a hard link, and a separate file is there already; --replace replaces such files";
@@ -188,6 +188,8 @@ impl Import {
         let complete = Box::pin(async {
             self.staging.publish(id, (&part.name, part.entry), (&spare, None)).await?;
             let inode = part.file.attr().await?.value;
+            // If the import dies with the right to write a file, that file is recorded as doubtful.
+            drop(part.file);
             self.copier.give_attrs(part.entry.id, &inode, &item.attrs).await.map(|()| part.entry)
         });
         self.publish(dir, (&spare, complete), (&item.name, old)).await?;
