@@ -156,13 +156,16 @@ impl KnownLayout {
     }
 }
 
-/// In cached facts, which take about 256 bytes each.
+/// About what a cached fact takes.
+pub(crate) const FACT_BYTES: usize = 256;
+
+/// In cached facts.
 pub(crate) fn weight<'a>(extents: impl IntoIterator<Item = &'a Extent>) -> usize {
     let bytes = |extent: &Extent| match &extent.source {
         Source::Inline(bytes) => size_of::<Extent>() + bytes.len(),
         _ => size_of::<Extent>(),
     };
-    extents.into_iter().map(bytes).sum::<usize>() / 256
+    extents.into_iter().map(bytes).sum::<usize>() / FACT_BYTES
 }
 
 #[cfg(test)]

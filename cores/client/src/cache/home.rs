@@ -8,7 +8,7 @@ use std::time::Duration;
 use baton_protocol::message::{Cap, Listing};
 use baton_protocol::pack::Part;
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{Entry, Id, Kind, Layout, Name, NameHash, Tick, codec};
+use baton_protocol::{Entry, Id, Inode, Kind, Layout, Name, NameHash, Tick, codec};
 
 use super::Sponsor;
 use crate::answer::{listed_after, listed_with_hash};
@@ -354,15 +354,23 @@ impl Home {
     }
 
     pub fn weight(&self) -> usize {
-        let layouts = self.inodes.values().flatten().map(|cached| cached.layout.weight());
+        let extra = |cached: &CachedInode| cached.layout.weight() + attr_weight(&cached.attr);
+        let extras = self.inodes.values().flatten().map(extra);
         let listed = self.listing.as_deref().map_or(0, listing_weight);
         let former = self.former.as_ref().map_or(0, |it| it.weight());
-        1 + listed + former + self.names.len() + self.inodes.len() + layouts.sum::<usize>()
+        1 + listed + former + self.names.len() + self.inodes.len() + extras.sum::<usize>()
     }
 }
 
 pub(super) fn listing_weight(listing: &Listing) -> usize {
     let layouts = listing.files.iter().filter_map(|(_, _, layout)| layout.as_ref());
     let extents = layouts.flat_map(|layout| &layout.extents);
-    listing.names.len() + listing.files.len() + extents::weight(extents)
+    let attrs = listing.files.iter().map(|(_, inode, _)| 1 + attr_weight(inode));
+    listing.names.len() + attrs.sum::<usize>() + extents::weight(extents)
+}
+
+/// That of an inode's extended attributes and of a symbolic link's target.
+pub(super) fn attr_weight(inode: &Inode) -> usize {
+    let xattrs = inode.xattrs.iter().map(|it| size_of_val(it) + it.0.len() + it.1.len());
+    (xattrs.sum::<usize>() + inode.target.len()) / extents::FACT_BYTES
 }

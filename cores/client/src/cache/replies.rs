@@ -81,7 +81,8 @@ impl Cache {
                 }
                 let are_granted = !id.is_directory() || *times_granted && takes(Cap::Times(*id));
                 let times = home::Times { are_granted, asked: source.asked };
-                let weight = 1 + extents::weight(layout.iter().flat_map(|it| &it.extents));
+                let extents = layout.iter().flat_map(|it| &it.extents);
+                let weight = 1 + home::attr_weight(attr) + extents::weight(extents);
                 let home = self.sponsored(now, source.link, id.home(), weight);
                 home.learn_inode(*id, attr, layout.as_ref(), times);
             }

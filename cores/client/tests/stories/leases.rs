@@ -204,3 +204,14 @@ fn a_name_with_the_hash_of_another_does_not_keep_it_in_the_upper_cache() {
     let forgotten = Vec::from_iter(story.forgets.drain(..).flat_map(|(_, stale)| stale));
     assert_eq!(forgotten, twins.map(|name| Stale::Name(shot(), name)));
 }
+
+#[test]
+fn extended_attributes_count_towards_the_size_of_the_cache() {
+    for (bytes, stays) in [(60, true), (60_000, false)] {
+        let (mut story, mut fact) = (Story::with(|it| it.cached_facts = 100), frame_fact(5, 1));
+        let Fact::Inode { inode, .. } = &mut fact else { unreachable!() };
+        inode.xattrs.push(("user.thumbnail".into(), vec![1; bytes].into()));
+        story.learn(vec![fact]);
+        assert_eq!(story.cached_size(), stays.then_some(5));
+    }
+}
