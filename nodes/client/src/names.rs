@@ -345,9 +345,9 @@ impl Client {
         }
     }
 
-    /// For what has been renamed or removed. Only a mount has others' kernels follow.
+    /// For what has been renamed or removed.
     async fn show_if_directory(&self, id: Id) {
-        if id.is_directory() && self.has_upper_cache() {
+        if id.is_directory() {
             self.show_new_place(id).await;
         }
     }

@@ -184,3 +184,16 @@ fn the_path_of_a_working_directory_is_new_as_soon_as_the_move_has_returned() {
     fs::rename(farm.there.join("a/take"), farm.there.join("b/take")).unwrap();
     assert!(idler.is_in(&farm.here.join("b/take")), "its path is old");
 }
+
+#[test]
+fn a_move_by_the_library_returns_only_once_a_working_directory_has_its_new_path() {
+    let farm = Farm::start();
+    farm.bash("mkdir -p 0/take {1..10}");
+    let idler = Idler::start(&farm.here.join("0/take"));
+    let clients = baton_testing::Clients::of(&farm.cluster);
+    let paths = clients.client().paths();
+    for n in 1..=10 {
+        clients.run(paths.rename(format!("work/{}/take", n - 1), format!("work/{n}/take")));
+        assert!(idler.is_in(&farm.here.join(format!("{n}/take"))), "its path is old");
+    }
+}
