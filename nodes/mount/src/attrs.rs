@@ -134,7 +134,7 @@ impl Attrs {
         match self.client.setattr(id, change.clone()).await {
             Err(Error::Refused(Refusal::Raced)) => Ok(None),
             // No name leads to it, and no other mount hears of this.
-            Err(Error::Refused(Refusal::Stale)) if id.is_directory() => {
+            Err(Error::Refused(Refusal::Stale)) => {
                 let mut ledger = self.caches.ledger();
                 let mut inode = Inode::clone(&*ledger.remains(id).ok_or(Errno::STALE)?);
                 change.apply_to(&mut inode);

@@ -1,8 +1,9 @@
 """Linux acts on the inode that it has looked up, and directories that are removed while they are in use."""
 import os, random, signal, stat, threading, time
-from harness import background, case, error_of, put
+from harness import background, case, child, error_of, put
 from helpers.constants import SHORT_LEASE
 from helpers.outages import power_cut_after
+from helpers.processes import wait_until
 from helpers.renames import exchange, outcome
 
 
@@ -150,3 +151,49 @@ def renamed_directory_goes_stale_when_its_old_name_is_moved(c):
     assert len(outcomes) == 60
     if failures := [it for it in outcomes if it]:
         return f"in {len(failures)} of 60 directories, a file that exists gave {failures[0]}"
+
+
+@case("--mounts", "4", bug="P305", busy=True)
+def unlink_of_a_contended_name_gives_estale(c):
+    """Four mounts keep making and removing one lock file."""
+    (answers, tell), end = os.pipe(), time.time() + 20
+
+    def make(path):
+        while time.time() < end:
+            error_of(lambda: os.close(os.open(path, os.O_WRONLY | os.O_CREAT)))
+
+    def remove(path):
+        while time.time() < end:
+            if (failed := error_of(os.unlink, path)) not in (None, "ENOENT"):
+                return os.write(tell, failed.encode() + b" ")
+
+    for folder in "xyz":
+        os.mkdir(f"{c.a}/{folder}")
+    workers = [child(work, f"{c.dir}/mnt/{n}/{folder}/lock") for folder in "xyz" for n in range(4) for work in (make, remove)]
+    os.close(tell)
+    assert not any(os.waitpid(pid, 0)[1] for pid in workers)
+    if failures := os.read(answers, 4096).decode().split():
+        return f"a plain unlink gave {failures}"
+
+
+def open_until_freed(c, make, flags):
+    """Another mount shows when the shard has freed an inode that was removed later."""
+    make(c.a + "/removed"), put(c.b + "/later", b"")
+    fd, later = os.open(c.a + "/removed", flags), os.open(c.b + "/later", os.O_PATH)
+    os.unlink(c.a + "/removed"), time.sleep(2), os.unlink(c.b + "/later")
+    assert wait_until(lambda: error_of(os.fstat, later), seconds=120)
+    return fd
+
+
+@case(*SHORT_LEASE, bug="P307")
+def removed_fifo_goes_stale_while_open(c):
+    """The shell's `mkfifo p; exec 3<>p; rm p`."""
+    fd = open_until_freed(c, os.mkfifo, os.O_RDWR)
+    if failed := error_of(os.fstat, fd) or error_of(os.fchmod, fd, 0o600):
+        return f"a removed FIFO that is open gave {failed}"
+
+
+@case(*SHORT_LEASE, bug="P307", fails="sometimes")
+def removed_file_goes_stale_under_o_path(c):
+    if failed := error_of(os.fstat, open_until_freed(c, os.mknod, os.O_PATH)):
+        return f"a removed file gave {failed} through an O_PATH descriptor"

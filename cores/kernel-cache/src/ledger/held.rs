@@ -140,6 +140,11 @@ impl Ledger {
         self.calls.entry(thread).or_default().repeats = Some((places, removes));
     }
 
+    /// Whether the thread may be on the second try of a call.
+    pub fn may_repeat(&self, thread: u32) -> bool {
+        self.calls.get(&thread).is_some_and(|it| it.repeats.is_some())
+    }
+
     /// The thread is about to make this stand-in its working directory, where `getcwd` would fail for good.
     /// Returns its parent if the call is to start again, which it has not done yet.
     pub fn must_reenter(&mut self, thread: u32, stand_in: NodeId) -> Option<NodeId> {

@@ -71,7 +71,7 @@ struct Node {
     last_made: Option<NodeId>,
     /// The kernel takes this directory for removed, whatever we tell it.
     is_dead: bool,
-    /// A directory's latest attributes, which outlast it.
+    /// The latest attributes of a directory or a special file. They outlast it, since no hold keeps it for its users.
     remains: Option<Attr>,
     /// When this directory, or one below it, was last used, as far as we know.
     used_at: Option<Tick>,
@@ -283,6 +283,7 @@ impl Ledger {
     /// What the kernel has just been told answers a `setattr`, and it never ignores that. It holds the lock
     /// under which it judges changes in a directory, so none that it has judged by an older mode is left.
     pub fn mode_is_taken_in(&mut self, node: NodeId) {
+        self.each(&[node], |_, known| known.modes_seen = known.modes_told);
         if let Some(dir) = self.nodes.get_mut(&node).filter(|it| it.kind == Kind::Directory) {
             dir.has_changed_modes = false;
         }
@@ -396,6 +397,8 @@ impl Ledger {
         let is_misplaced = self.is_misplaced(node, inode);
         if id.is_directory() {
             self.note_use(node, now);
+        }
+        if !matches!(inode.kind, Kind::File | Kind::Symlink) {
             self.keep_remains(id, inode);
         }
         let known = self.nodes.get_mut(&node).expect("it has an id");

@@ -59,6 +59,11 @@ pub async fn checks_a_permission(thread: u32) -> bool {
     stack_of_waiter(thread).await.is_some_and(|stack| stack.contains("fuse_permission"))
 }
 
+/// Whether the thread is known to ask about a name that the kernel has. If that is gone, it asks once more.
+pub async fn revalidates(thread: u32) -> bool {
+    stack_of_waiter(thread).await.is_some_and(|stack| stack.contains("fuse_dentry_revalidate"))
+}
+
 /// Whether the thread asks for a file's size in an `lseek`, and so has its lock. No read does.
 pub async fn seeks(thread: u32) -> bool {
     stack_of_waiter(thread).await.is_some_and(|stack| stack.contains("llseek"))

@@ -175,6 +175,10 @@ impl Names {
         let found =
             match found.inspect_err(|_| self.caches.ledger().refuse_name(&(dir.node, name)))? {
                 LookedUp::Found(found) => found,
+                LookedUp::Absent(name) if self.second_try_goes_on(caller.thread).await => {
+                    self.caches.ledger().refuse_name(&(dir.node, name.value));
+                    return Err(Errno::NOENT.into());
+                }
                 answer => return Ok(answer),
             };
         if self.needs_a_double(dir.node, caller, &found).await? {
@@ -182,6 +186,12 @@ impl Names {
         }
         duties::make_way(&*self.caches, dir.node, &found).await;
         Ok(LookedUp::Found(found))
+    }
+
+    /// The ledger takes an absent name for the end of a second try. But the name may be back when that asks again.
+    async fn second_try_goes_on(&self, thread: u32) -> bool {
+        let may_repeat = self.caches.ledger().may_repeat(thread);
+        may_repeat && caller::stacks::revalidates(thread).await
     }
 
     /// A `walker` is on its way along a path, and may do with the name alone.
