@@ -34,9 +34,11 @@ On such a kernel the mount now passes the lock by a call of its own, which made 
 The rest is fixed by [the side door](../seen-callers.md#the-side-door). `link_behind_a_starved_removal_on_a_detached_mount` passes.
 
 ## W222: the same symptom, once more
-**This is open, and its cause is only our reading.** One mount linked a file, and another removed that name while it read and wrote the file. Its next `link` gave `ENOENT`.
+One mount linked a file, and another removed that name while it read and wrote the file. Its next `link` gave `ENOENT`.
 
-Linux ignores attributes that a write overtakes. So it may never count the second name, subtract from one, and believe zero until it next takes an answer in. The fix above guards only against subtracting twice.
+Linux ignores attributes that a write overtakes. So it may never count the second name, subtract from one, and believe zero until it next takes an answer in. The fix above guarded only against subtracting twice.
 
-To try: before answering such a removal, look at the kernel's count, and have it ask until that is at least two. The remover has the file's lock, so no write can come in between.
-A case that removed the only name which the kernel had counted, and then linked a descriptor, did not fail. With `fs.protected_hardlinks`, `link` probably asks for the attributes first, so a case must have that answer ignored too.
+Before it answers the removal or replacement of such a name, the mount now looks at the kernel's count, and has it ask if that is under two. The remover has the file's lock, so no write comes in between. That costs one call of the mount's own for each such removal.
+It needs the mount to have known of several names. By our reading, a first link that another mount makes during the removal can still be missed.
+
+Our first case had no writer, and did not fail. `link_gives_enoent_after_the_removal_of_another_mounts_link` failed within seconds without the fix.

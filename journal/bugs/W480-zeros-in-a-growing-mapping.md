@@ -8,7 +8,14 @@ Four more runs of that seed passed. On `11d75544`, without witnesses or buffered
 One had the same range, 2.6 s after two killed servers were back. The other had zeros from 1 to 3,694 in a file of 5,081 bytes. All three were on mount 1.
 
 ## Cause
-Not traced. The ranges suggest a page that was padded at an old end, and kept when the kernel's size grew.
+Three things give this symptom, and the record of that run cannot tell them apart.
+
+- **The check's own copy.** It copies a mapping up to the first page that fails, so it also reads beyond the size that the file had when it began. If an append overtakes it, it has the old padding of one page and the new bytes of the next.
+  That is no bug. On ext4 the same loop found zeros in 3,265 of 1,119,158 copies, and never below the size at the start. It fits both ranges from 5,000 to 8,191.
+- **[W621 and W622](W621-zeros-at-an-old-end.md),** which were real, and are fixed.
+
+## What found nothing
+Followers that read only up to a size which had been synced or shown, by mappings, `read` and `sendfile`, beside paced appends, kills and pauses: no zeros in 1,311 files. Their writers paused too much, and never raced with each other.
 
 ## What is left
-All of it. No fix has been tried, and it has no test yet.
+`scripts/check-black-box` is unchanged, so it can still report the first.

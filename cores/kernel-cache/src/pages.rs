@@ -24,6 +24,8 @@ pub enum Busy {
     Sizing,
     /// A catch-up for which other mounts may have stopped waiting.
     Lag,
+    /// A change of ours that goes past the pages. It can lengthen the file without changing its version.
+    Bypass,
 }
 
 #[derive(Default)]
@@ -31,7 +33,7 @@ pub struct Pages {
     size: Size,
     /// Open handles that use the page cache, and so perhaps mappings.
     handles: u32,
-    busy: [u32; 5],
+    busy: [u32; 6],
     pub in_hand: InHand,
     /// No cached page is older than this. `None` if some may hold bytes of no version at all.
     version: Option<u64>,
@@ -179,7 +181,12 @@ impl Pages {
     }
 
     pub fn is_stale(&self, inode: &Inode) -> bool {
-        !self.is_empty() && self.version != Some(inode.data_version)
+        !self.is_empty() && (self.version != Some(inode.data_version) || self.is_outgrown(inode))
+    }
+
+    /// Whether this size may come from a change of ours that has yet to drop the old last page.
+    fn is_outgrown(&self, inode: &Inode) -> bool {
+        self.has(Busy::Bypass) && self.size.may_seem_shorter_than(inode.size)
     }
 
     /// Whether a mapping could be showing some page.
@@ -236,7 +243,7 @@ impl Pages {
         self.handles > 0
             && self.is_stale(inode)
             && self.size.may_seem_shorter_than(inode.size)
-            && self.unpadded_for != Some(inode.data_version)
+            && (self.unpadded_for != Some(inode.data_version) || self.is_outgrown(inode))
     }
 
     /// All pages have been dropped but those of fetches, which will heed this inode's size. Each drop

@@ -186,3 +186,25 @@ def moved_directory_lists_itself_as_its_parent(c):
         lister.join()
         if listed != [os.stat(parent).st_ino]:
             return f"directory {os.fstat(fd).st_ino} lists `..` as {listed}, but its parent is {os.stat(parent).st_ino}"
+
+
+@case(bug="W222")
+def link_gives_enoent_after_the_removal_of_another_mounts_link(c):
+    """Linux ignores the attributes that a write overtakes, so it may never count the second name."""
+    put(first := c.a + "/f", b"x")
+    fd = os.open(first, os.O_RDWR)
+
+    def write():
+        while True:
+            os.pwrite(fd, b"y", 0), os.pread(fd, 1, 0)
+
+    child(write)
+    end = time.time() + 10
+    while time.time() < end:
+        for remove in os.unlink, lambda path: (put(c.a + "/new", b""), os.rename(c.a + "/new", path)):
+            os.link(c.b + "/f", c.b + "/g")
+            remove(c.a + "/g")
+            if failed := error_of(os.link, first, c.a + "/h"):
+                return f"a link of a file that exists gave {failed}"
+            os.unlink(c.a + "/h")
+        os.unlink(c.a + "/g")

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use baton_client_core::Stale;
-use baton_protocol::Tick;
+use baton_protocol::{Inode, Tick};
 
 use super::{Ledger, RequestContext};
 use crate::node_id::NodeId;
@@ -25,6 +25,13 @@ impl Ledger {
     /// The number of the last change of mode or owner that the kernel was told, if it may have ignored that.
     pub fn unseen_mode(&self, node: NodeId) -> Option<u32> {
         self.nodes.get(&node).filter(|it| it.modes_seen != it.modes_told).map(|it| it.modes_told)
+    }
+
+    /// Whether the kernel may have another mode or owner than this.
+    pub fn may_lack_mode(&self, node: NodeId, inode: &Inode) -> bool {
+        let ownership = (inode.mode, inode.uid, inode.gid);
+        self.unseen_mode(node).is_some()
+            || self.nodes.get(&node).is_some_and(|it| it.ownership != ownership)
     }
 
     pub fn mode_is_seen(&mut self, node: NodeId, number: u32) {

@@ -138,7 +138,6 @@ impl Files {
         if inode.kind != Kind::File {
             return Ok(());
         }
-        self.caches.show_ahead_of_late_answer(node, &inode, self.may_be_stored_into(node)).await;
         tokio::select! {
             biased;
             () = self.caches.show_file(node, &inode) => {}

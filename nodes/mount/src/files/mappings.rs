@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use baton_client::{Error, File};
 use baton_fuse::NodeId;
+use baton_kernel_cache::Busy;
 use baton_kernel_cache::Originals;
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -171,6 +172,7 @@ impl Mappings {
         let began = self.originals.lock().now();
         let locks = self.locks(node);
         let turn = locks.turn.write().await;
+        let _bypass = self.caches.busy(node, Busy::Bypass);
         let changed = change.await?;
         let has_pages = self.caches.pages(node, |pages| {
             pages.wrote(pages.may_be_mapped());

@@ -92,7 +92,7 @@ impl Files {
             // A fault passes no gate, and its thread's next may lie beyond the size that the kernel has.
             if !has_shown_size && self.is_in_doubt(open) {
                 has_shown_size = true;
-                fetching.show_size(&open.file.attr().await?.value).await;
+                fetching.show_size(&open.file.attr().await?.value).await?;
             }
             let end = offset + pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
             fetching.check_cuts(end, self.may_be_stored_into(node)).await?;

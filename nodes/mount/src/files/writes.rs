@@ -37,6 +37,7 @@ impl Files {
         let is_an_append = piece.flags & libc::O_APPEND != 0;
         let synced =
             OptionFuture::from((is_synced && is_an_append).then(|| open.file.sync())).await;
+        self.caches.let_mode_in(node).await;
         self.drop_last_page_before(node, piece.offset).await;
         let mut plan = self.plan_piece(open, piece).await;
         let has_its_place = plan.as_ref().is_ok_and(Plan::is_at_its_offset);

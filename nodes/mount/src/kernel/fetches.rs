@@ -95,15 +95,17 @@ impl<'a> Fetching<'a> {
     }
 
     /// Raises the kernel's size to this inode's, unless a cut that is waiting for the fetch keeps it down.
-    pub async fn show_size(&mut self, inode: &Inode) {
+    pub async fn show_size(&mut self, inode: &Inode) -> Result<()> {
         let Fetching { caches, node, .. } = *self;
         caches.size(node, |size| size.rely_on(inode));
+        self.until_no_answer_cuts(inode.size).await?;
         let is_short = caches.size(node, |size| size.may_seem_shorter_than(inode.size));
         if is_short && !self.holds_up_a_cut(inode.size).await {
             caches.drop_any_around_fetches(Pool::DropsForFetches, node).await;
             let Inode { data_version, size, .. } = *inode;
             caches.let_mappings_reach(Pool::SizesForFetches, node, data_version, size).await;
         }
+        Ok(())
     }
 
     /// Whether the kernel would show the zeros that it puts after this end.

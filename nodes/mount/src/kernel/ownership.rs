@@ -1,36 +1,75 @@
-//! The kernel tests ownership by what it remembers, without asking us. No notice changes that, so we have it
+//! The kernel tests ownership, permissions and link counts by what it remembers. No notice changes that, so we have it
 //! ask until we see that it has listened.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use baton_fuse::{Caller, Errno, NodeId, apart};
-use baton_kernel_cache::RequestContext;
+use baton_kernel_cache::{Ledger, RequestContext};
 use baton_protocol::Inode;
 use rustix::fs::Statx;
 use tokio::time::timeout;
 
-use super::{Caches, UNKNOWN_HOLDER_PATIENCE};
+use super::{Caches, LOCK_PATIENCE, UNKNOWN_HOLDER_PATIENCE};
 use crate::convert::Result;
 use crate::threads::Pool;
 
 /// Each fails only if something else touches the inode at that very time.
 const ATTEMPTS: usize = 100;
 
+fn rules(it: &Statx) -> (u16, u32, u32) {
+    (it.stx_mode & 0o7777, it.stx_uid, it.stx_gid)
+}
+
 impl Caches {
     /// Otherwise the kernel would refuse a file's new owner.
     pub async fn show_owner(self: &Arc<Self>, node: NodeId, inode: &Inode) {
         let is_forgotten = self.ledger().is_forgotten(node);
         if !is_forgotten && !self.ledger().knows_the_owner(node, inode) {
-            _ = self.have_it_ask(node, Some((inode.uid, inode.gid))).await;
+            let owner = (inode.uid, inode.gid);
+            _ = self.have_it_ask(node, move |it| (it.stx_uid, it.stx_gid) == owner).await;
         }
+    }
+
+    /// For before these attributes answer a check of permissions. If a write or a notice overtakes
+    /// that answer, the kernel judges the call by the mode that it had.
+    pub async fn show_mode(self: &Arc<Self>, node: NodeId, inode: &Inode) -> Result<()> {
+        let wanted = (inode.mode, inode.uid, inode.gid);
+        while !Ledger::is_stand_in(node) && self.ledger().may_lack_mode(node, inode) {
+            // A call that has brought the mode may go on to wait for a page.
+            let shown = self.have_it_ask(node, move |it| rules(it) == wanted);
+            if let Ok(shown) = timeout(UNKNOWN_HOLDER_PATIENCE, shown).await {
+                shown?;
+                self.let_mode_in(node).await;
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives the kernel a moment to take in a mode that it may have ignored. Each write begins with
+    /// this, or a run of them would overtake every answer.
+    pub async fn let_mode_in(self: &Arc<Self>, node: NodeId) {
+        let Some(unseen) = self.ledger().unseen_mode(node) else { return };
+        if let Ok(Ok(())) = timeout(LOCK_PATIENCE, self.have_it_ask(node, |_| false)).await {
+            self.ledger().mode_is_seen(node, unseen);
+        }
+    }
+
+    /// For before the answer to the removal of one of a file's names, whose caller has the file's lock. If
+    /// the kernel has ignored all news of the others, it would count none, and refuse `link` without asking.
+    pub async fn show_other_links(self: &Arc<Self>, node: NodeId) {
+        let shown = self.have_it_ask(node, |it| it.stx_nlink > 1);
+        _ = timeout(UNKNOWN_HOLDER_PATIENCE, shown).await;
     }
 
     /// The root's first mode is made up. The kernel ignores attributes that a notice has overtaken, as those
     /// of the [trial](super::trial) do, and would check the first caller's permissions by that mode.
     pub async fn show_root(self: &Arc<Self>, caller: Caller) -> Result<()> {
         if !self.root_is_shown.initialized() && !caller.is_the_mount() {
-            self.root_is_shown.get_or_try_init(|| self.have_it_ask(NodeId::ROOT, None)).await?;
+            self.root_is_shown
+                .get_or_try_init(|| self.have_it_ask(NodeId::ROOT, |_| false))
+                .await?;
         }
         Ok(())
     }
@@ -63,7 +102,8 @@ impl Caches {
                 unseen
             };
             // The caller may hold the inode's lock.
-            let Ok(Ok(())) = timeout(UNKNOWN_HOLDER_PATIENCE, self.have_it_ask(node, None)).await
+            let Ok(Ok(())) =
+                timeout(UNKNOWN_HOLDER_PATIENCE, self.have_it_ask(node, |_| false)).await
             else {
                 break;
             };
@@ -72,17 +112,21 @@ impl Caches {
         false
     }
 
-    /// Ends once the kernel has this owner, or the mode and the owner of our last answer.
-    async fn have_it_ask(self: &Arc<Self>, node: NodeId, owner: Option<(u32, u32)>) -> Result<()> {
-        let (caches, rules) = (self.clone(), |it: Statx| (it.stx_mode, (it.stx_uid, it.stx_gid)));
+    /// Ends once what the kernel believes `will_do`, or is the mode, the owner and the links of our last answer.
+    async fn have_it_ask(
+        self: &Arc<Self>,
+        node: NodeId,
+        will_do: impl Fn(&Statx) -> bool + Send + Sync + 'static,
+    ) -> Result<()> {
+        let (caches, gist) = (self.clone(), |it: Statx| (rules(&it), it.stx_nlink));
         let ask = move || {
             let (inode, mut answer) = (caches.inode_probe.visit(node)?, None);
             for _ in 0..ATTEMPTS {
-                let believed = rules(inode.believed()?);
-                if answer == Some(believed) || owner == Some(believed.1) {
+                let believed = inode.believed()?;
+                if answer == Some(gist(believed)) || will_do(&believed) {
                     return Ok(());
                 }
-                answer = Some(rules(caches.own_call(node, || inode.ask())?));
+                answer = Some(gist(caches.own_call(node, || inode.ask())?));
             }
             Err(Errno::STALE.into())
         };

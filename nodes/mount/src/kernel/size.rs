@@ -131,32 +131,6 @@ impl Caches {
         self.set_right(node, inode, Pages::is_being_truncated).await;
     }
 
-    /// A sync does not wait for a starved thread, so this shows the new bytes ahead of its answer. That
-    /// answer then cuts them off again, so a fetch of pages that can be stored into waits for it.
-    /// Since that fetch may then fail, such a file waits until the answer is overdue.
-    pub async fn show_ahead_of_late_answer(
-        self: &Arc<Self>,
-        node: NodeId,
-        inode: &Inode,
-        may_be_stored_into: bool,
-    ) {
-        let may_cut = || self.size(node, |size| size.may_fall_below(inode.size));
-        self.size(node, |size| size.rely_on(inode));
-        if !may_cut() {
-            return;
-        }
-        // The mark comes first if the thread has run, and is waiting for a page.
-        let patience = if may_be_stored_into { MARK_PATIENCE * 2 } else { LOCK_PATIENCE };
-        _ = timeout(
-            patience,
-            select(pin!(self.look_for_mark(node)), pin!(self.until_settled(node, inode))),
-        )
-        .await;
-        if may_cut() && (!may_be_stored_into || self.size(node, |size| size.is_overdue())) {
-            self.drop_and_lengthen(node, inode).await;
-        }
-    }
-
     /// Waits until no late answer can cut the file short of this size, and so throw stores away.
     /// Returns false if its thread has had no processor for too long. The caller may have the lock.
     pub(super) async fn outwait_late_answer(self: &Arc<Self>, node: NodeId, size: u64) -> bool {
@@ -275,8 +249,8 @@ impl Caches {
     }
 
     pub(super) fn lengthen(&self, node: NodeId, (data_version, wanted): (u64, u64)) {
-        // Buffered writes lengthen a file without changing its version.
-        let newest = |size: &Size| size.newer_than(data_version).unwrap_or(wanted);
+        // Whoever has found a still greater size may have yet to drop the page that is padded at this one.
+        let newest = |size: &Size| size.newer_than(data_version).unwrap_or(wanted).min(wanted);
         let (began, wanted, is_known) = loop {
             let mut since = Instant::now();
             while self.must_wait_for_cut(node, self.size(node, |size| newest(size)), &mut since) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use baton_client::{Error, RenameMode};
 use baton_fuse::{Caller, Errno, NodeId, Operation};
 use baton_kernel_cache::duties::{self, Driver};
-use baton_kernel_cache::{Change, Chore, Found, Held, MustStartAgain, Place};
+use baton_kernel_cache::{Change, Chore, Found, Held, Ledger, MustStartAgain, Place};
 use baton_net::clock::tick as now;
 use baton_protocol::{Entry, Error as Refusal, Id, Name};
 use parking_lot::Mutex;
@@ -133,6 +133,15 @@ impl Names {
         self.caches.ledger().begin_unlink(file).then_some(Chore::Unlink { dir, file })
     }
 
+    async fn show_other_links(&self, changing: &ChangingNames<'_>) {
+        if let (Some(Chore::Unlink { .. }), Some(&Held::Node(file))) =
+            (&changing.chore, changing.change.held.last())
+            && !Ledger::is_stand_in(file)
+        {
+            Box::pin(self.caches.show_other_links(file)).await;
+        }
+    }
+
     /// `unlink` and `rmdir`.
     pub async fn remove(
         self: &Arc<Self>,
@@ -145,6 +154,7 @@ impl Names {
         let removed = self.client.remove_if(name, is_directory, &|it| attempts.admit(it)).await;
         let entry = self.unless_refused(attempts, std::slice::from_ref(&place), removed).await?;
         self.files.note_lost_name(entry.id);
+        self.show_other_links(changing).await;
         self.caches.ledger().removed(&changing.change);
         Ok(())
     }
@@ -170,6 +180,7 @@ impl Names {
             self.client.rename_if(names[0], names[1], mode, &|it| attempts.admit(it)).await;
         let (_, replaced) = self.unless_refused(attempts, &places, renamed).await?;
         replaced.iter().for_each(|it| self.files.note_lost_name(it.id));
+        self.show_other_links(changing).await;
         let change = &changing.change;
         for source in moved.clone().filter(|source| change.carries_a_timeout(*source)) {
             let (dir, name) = names[1 - source];

@@ -112,6 +112,9 @@ impl FileSystem {
                     None => files.prepare_to_stat(node, caller, &mut attr.value).await,
                 }
                 let is_for_the_size = handle.is_some() || caller.is_the_mount();
+                if !is_for_the_size {
+                    Box::pin(self.caches.show_mode(node, &attr.value)).await?;
+                }
                 Ok(if is_for_the_size { Answer::Size(attr) } else { Answer::Attr(attr) })
             }
             SetAttr(mut change) => {

@@ -1,0 +1,25 @@
+# W621, W622: followers of a log read zeros from an old end
+
+## How it showed
+An independent test of the clients found both, on busy cores and with no fault. `read`, `sendfile` and io_uring gave zeros from an earlier end of the file to the end of that page.
+That happened on the writer's own mount (W621), and on another while a process there changed the file's mode (W622).
+
+## Cause
+The rule is that the kernel's size is not raised while a page is padded at an older end, or may yet be. Four paths broke it.
+
+- A write was in the client's buffer before it had dropped the old last page. It changes no data version, so another thread took the pages for current, and showed the new size.
+- A notice raised the size to the newest that anybody had found, whose finder might not have dropped the page yet. So did the answer to a `chmod`.
+- A catch-up waited only 50 ms for a `chmod` to take its answer in, and then went ahead. When that thread ran, Linux zeroed the page from the answer's size.
+- A fetch of a file in doubt did not wait for it at all.
+
+## Fix
+Pages count as stale for any greater size while a write of ours goes past them. A notice goes no further than its own caller's size, and a `chmod` prepares for the size that its answer will have.
+`show_ahead_of_late_answer` is deleted. It dated from before [the gate](../read-gate.md), at which reads now wait for the catch-up. The fetch waits too.
+
+The four were found by reading, and mended in two steps. We did not count how often each had struck.
+
+## Cost
+A starved `chmod` can hold another mount's sync up for a read lease. If it is starved for longer, a mapping on its mount gets `SIGBUS` beyond the old size until it runs, as in [W214](W214-mapping-beyond-an-old-size.md).
+
+## Tests
+The cases in `sizes/padding.py`. Both failed before.
