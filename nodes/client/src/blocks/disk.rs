@@ -2,7 +2,7 @@
 //!
 //! There is no index to keep true and nothing is synced. Every stripe is checked against its
 //! block's hash on each read, so a stripe that was never fetched, a write torn by a crash, a rotten
-//! sector and a forgery are all just misses.
+//! sector and a forgery are all just misses. So is a read that the disk does not answer.
 
 use std::fs::{self, File};
 use std::io;
@@ -11,7 +11,8 @@ use std::os::fd::OwnedFd;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, SystemTime};
 
 use baton_protocol::BlockId;
 use bytes::Bytes;
@@ -23,6 +24,9 @@ use tokio::task::spawn_blocking;
 
 /// A disk that is further behind than this does not get to slow reads down: it misses out.
 const UNWRITTEN_BYTES_MAX: usize = 128 << 20;
+/// A disk that hangs keeps no more of the runtime's threads, which a directory store needs too.
+const THREADS: usize = 64;
+const PATIENCE: Duration = Duration::from_secs(3);
 const SECTOR: u64 = 512;
 const FOLDERS: u64 = 256;
 
@@ -31,6 +35,9 @@ pub(super) struct Disk {
     capacity: u64,
     usage: Mutex<Usage>,
     unwritten: Arc<Semaphore>,
+    threads: Arc<Semaphore>,
+    /// A read has been given up, so the disk is left alone until it has done all that it was asked.
+    is_late: AtomicBool,
     /// Held locked, because two processes would each think that they had all the room.
     _claim: File,
 }
@@ -44,6 +51,18 @@ struct Usage {
 /// A new pipe belongs to whoever a new file would.
 fn own_user() -> io::Result<u32> {
     Ok(File::from(OwnedFd::from(io::pipe()?.0)).metadata()?.uid())
+}
+
+async fn on_a_thread<T: Send + 'static>(
+    threads: Arc<Semaphore>,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Option<T> {
+    let thread = threads.acquire_owned().await.ok()?;
+    let work = move || {
+        let _until_done = thread;
+        work()
+    };
+    spawn_blocking(work).await.ok()
 }
 
 impl Disk {
@@ -80,14 +99,23 @@ impl Disk {
 
         let usage = Usage { blocks: LruCache::unbounded_with_hasher(FxBuildHasher), bytes: 0 };
         let unwritten = Arc::new(Semaphore::new(UNWRITTEN_BYTES_MAX));
-        let disk = Disk { dir, capacity, usage: Mutex::new(usage), unwritten, _claim: claim };
+        let threads = Arc::new(Semaphore::new(THREADS));
+        let disk = Disk {
+            dir,
+            capacity,
+            usage: Mutex::new(usage),
+            unwritten,
+            threads,
+            is_late: false.into(),
+            _claim: claim,
+        };
         found.into_iter().for_each(|(_, key, bytes)| disk.account(key, bytes));
         Ok(disk)
     }
 
     /// Whatever is there. The caller checks it.
     pub async fn read(&self, key: &str, range: Range<u64>) -> Option<Bytes> {
-        self.usage.lock().blocks.get(key)?;
+        self.usage.lock().blocks.get(key).filter(|_| self.keeps_up())?;
         let path = self.path(key);
         let read = move || {
             let file = File::open(path)?;
@@ -97,16 +125,23 @@ impl Disk {
             let _ = file.set_modified(SystemTime::now());
             io::Result::Ok(bytes.into())
         };
-        spawn_blocking(read).await.ok()?.ok()
+        let read = tokio::time::timeout(PATIENCE, on_a_thread(self.threads.clone(), read)).await;
+        read.inspect_err(|_| self.is_late.store(true, Relaxed)).ok()??.ok()
+    }
+
+    fn keeps_up(&self) -> bool {
+        if self.threads.available_permits() == THREADS {
+            self.is_late.store(false, Relaxed);
+        }
+        !self.is_late.load(Relaxed)
     }
 
     /// In the background, if at all.
     pub fn write(self: &Arc<Self>, key: &str, offset: u64, bytes: Bytes) {
-        let Ok(permit) = self.unwritten.clone().try_acquire_many_owned(bytes.len() as u32) else {
-            return;
-        };
+        let permit = self.unwritten.clone().try_acquire_many_owned(bytes.len() as u32);
+        let Some(permit) = permit.ok().filter(|_| self.keeps_up()) else { return };
         let (disk, key) = (self.clone(), key.to_owned());
-        spawn_blocking(move || {
+        tokio::spawn(on_a_thread(self.threads.clone(), move || {
             let _permit = permit;
             let file =
                 File::options().write(true).create(true).truncate(false).open(disk.path(&key));
@@ -114,7 +149,7 @@ impl Disk {
                 let _ = file.write_all_at(&bytes, offset);
                 disk.account(key, file.metadata().map_or(0, |it| it.blocks() * SECTOR));
             }
-        });
+        }));
     }
 
     /// Notes what a block now takes up, and makes room for that.
