@@ -12,12 +12,14 @@ At first it named up to 16 different damaged objects in that time. But a report 
 Now a client has the servers' list follow its own. It names each damaged object, up to the 32 that `status` lists, and one line for the rest. It repeats them whenever it makes a new link.
 Once it has read all that had failed, from the store and not from a gateway's cache, it tells every server that the block is mended. That is a report with a fixed text, which an older server merely shows.
 
+A block that no program read again still stayed listed for an hour. We had turned down having each mount look, since 4,000 of them would. But no server can: it has not the block's hash.
+So a mount now reads one doubted stripe of each block that it has reported, after a quarter of the time since then, and at least once a minute.
+
 ## What is left
-`status` says what mounts have met in the last hour. A block that is mended and that no mount which met it reads again stays listed for that hour, and one that nobody reads is never listed. `baton fsck --deep` gives the present state.
-We turned down having each mount probe its blocks: 4,000 of them would, and a missing block cannot be told from one whose file has been removed.
+`status` says what mounts have met in the last hour. A block stays listed for that hour if its file is removed, or if the mounts that met it have gone. One that nobody reads is never listed. `baton fsck --deep` gives the present state.
 
 ## Cost
-Up to 33 reports for each new link of a client that has met damage, and one more read of a mended block.
+Up to 33 reports for each new link of a client that has met damage, and some 80 reads of one stripe for each of up to 32 blocks that stay damaged.
 
 ## Tests
-The cases of W109 in `testing/cases/stores/damage.py`. `status_names_a_mended_block_that_nobody_has_read_since` is expected to fail.
+The cases of W109 in `testing/cases/stores/damage.py`.

@@ -75,9 +75,9 @@ pub(crate) enum Piece {
 
 impl Driver {
     /// Reports that the store has lost a block.
-    pub fn lacks(&self, file: Id, block: BlockId) -> Error {
+    pub fn lacks(self: &Arc<Self>, file: Id, block: BlockId) -> Error {
         let key = block.key(file);
-        self.report_damage(&key, "it is missing");
+        self.report_block(file, block, "it is missing");
         Error::Store(format!("{key} is missing"))
     }
 }

@@ -56,12 +56,12 @@ def status_misses_some_of_many_damaged_blocks(c):
         return "twenty damaged blocks have been read, and status does not name them all"
 
 
-@case("--servers", "1", bug="W109", fails="always")
+@case("--servers", "1", bug="W109")
 def status_names_a_mended_block_that_nobody_has_read_since(c):
     assert comes_to_name(c, blocks := read_damaged_blocks(c, "f"), 1, 15)
     for block, content in blocks.items():
         put(block, content)
-    if not comes_to_name(c, blocks, 0, 6):
+    if not comes_to_name(c, blocks, 0, 90):
         return "a block has been put back, and status still calls it damaged"
 
 
