@@ -6,5 +6,11 @@ An independent test of clients and stores renamed the pool. Writes went on, and 
 ## Cause
 By reading: `usage_of` finds the pool by its old name, and takes its absence for an outage.
 
-## What is left
-All of it. No fix has been tried. It has no test yet.
+## Fix
+A process looks the name up once, and then goes by the pool's number. The handle for each log was opened by name too. By our reading a takeover after a rename would have failed, or gone to another pool that had been given the name.
+
+## Cost
+None. A process that starts later needs the new name.
+
+## Test
+The case `df_after_a_pool_has_been_renamed`.

@@ -64,8 +64,8 @@ functions! {
     ) -> c_int;
     fn buffer_free(*mut c_char);
 
-    fn ioctx_create(Handle, Text, *mut Handle) -> c_int;
-    fn ioctx_get_id(Handle) -> i64;
+    fn pool_lookup(Handle, Text) -> i64;
+    fn ioctx_create2(Handle, i64, *mut Handle) -> c_int;
     fn ioctx_get_pool_name(Handle, *mut c_char, c_uint) -> c_int;
     fn ioctx_set_namespace(Handle, Text);
     fn ioctx_locator_set_key(Handle, Text);

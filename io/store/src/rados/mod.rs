@@ -47,7 +47,6 @@ const SIZES_IN_FLIGHT: usize = 64;
 
 pub struct Rados {
     pool: &'static Pool,
-    name: String,
     /// An object of our own, which exists only for a moment.
     canary: String,
     lanes: Lanes,
@@ -67,7 +66,7 @@ impl Rados {
         let canary = format!("probe/{:x}", fastrand::u64(..));
         let pace = Mutex::new(Pace::new(Instant::now()));
         let has_had_figures = false.into();
-        Ok(Self { pool, name: url.pool.clone(), canary, pace, has_had_figures, lanes, segments })
+        Ok(Self { pool, canary, pace, has_had_figures, lanes, segments })
     }
 
     pub fn site(&self) -> String {
@@ -246,7 +245,7 @@ impl Store for Rados {
         let pool = self.pool;
         let df = on_a_thread(move || pool.df().map_err(failure)).await?;
         let df = serde_json::from_slice(&df).map_err(unavailable)?;
-        let usage = usage_of(&self.name, &df);
+        let usage = usage_of(pool.id, &df);
         match (usage, self.has_had_figures.fetch_or(usage.is_some(), Relaxed)) {
             (Some(usage), _) => Ok(usage),
             (None, true) => Err(unavailable("Ceph no longer gives figures for the pool")),
@@ -262,8 +261,8 @@ impl Store for Rados {
 }
 
 /// A cluster without a manager daemon has no figures.
-fn usage_of(pool: &str, df: &Value) -> Option<Usage> {
-    let stats = &df["pools"].as_array()?.iter().find(|entry| entry["name"] == pool)?["stats"];
+fn usage_of(pool: i64, df: &Value) -> Option<Usage> {
+    let stats = &df["pools"].as_array()?.iter().find(|entry| entry["id"] == pool)?["stats"];
     let (stored, mut available) = (stats["stored"].as_u64()?, stats["max_avail"].as_u64()?);
     if let Some(quota @ 1..) = stats["quota_bytes"].as_u64() {
         available = available.min(quota.saturating_sub(stored));
@@ -279,7 +278,7 @@ mod tests {
     fn a_pools_quota_bounds_its_capacity() {
         let usage = |quota: u64| {
             let stats = serde_json::json!({"stored": 30, "max_avail": 900, "quota_bytes": quota});
-            usage_of("film", &serde_json::json!({"pools": [{"name": "film", "stats": stats}]}))
+            usage_of(7, &serde_json::json!({"pools": [{"id": 7, "stats": stats}]}))
         };
         assert_eq!(
             usage(0),

@@ -31,7 +31,8 @@ const OPTIONS: [(&CStr, &CStr); 7] = [
 pub struct Pool {
     pub api: &'static Librados,
     cluster: Handle,
-    name: CString,
+    /// Unlike its name, this stays when the pool is renamed.
+    pub id: i64,
     namespace: CString,
     pub io: Handle,
     /// One for each shard whose log this process has touched.
@@ -65,7 +66,7 @@ impl Pool {
             let why = format!("cannot reach Ceph ({error}): check that `ceph status` works here");
             explain(why, error)
         })?;
-        pool.io = pool.context().map_err(|error| {
+        pool.open(&url.pool).map_err(|error| {
             let advice = format!("make it with `ceph osd pool create {}`", url.pool);
             explain(format!("cannot open the pool ({error}): {advice}"), error)
         })?;
@@ -76,14 +77,14 @@ impl Pool {
         let api = librados()?;
         let text = |text: &str| CString::new(text).map_err(|error| error.to_string());
         let pointer = |text: &Option<CString>| text.as_deref().map_or(null(), CStr::as_ptr);
-        let (name, namespace) = (text(&url.pool)?, text(&url.namespace)?);
+        let namespace = text(&url.namespace)?;
         let conf = url.conf.as_deref().map(text).transpose()?;
         let user = std::env::var("CEPH_ID").ok().as_deref().map(text).transpose()?;
 
         let mut pool = Self {
             api,
             cluster: null_mut(),
-            name,
+            id: 0,
             namespace,
             io: null_mut(),
             logs: Mutex::default(),
@@ -105,11 +106,20 @@ impl Pool {
         Ok(pool)
     }
 
+    fn open(&mut self, name: &str) -> io::Result<()> {
+        let name = CString::new(name)?;
+        // SAFETY: the cluster is connected, and the string outlives the call.
+        self.id = unsafe { (self.api.pool_lookup)(self.cluster, name.as_ptr()) };
+        check(self.id.min(0) as _)?;
+        self.io = self.context()?;
+        Ok(())
+    }
+
     fn context(&self) -> io::Result<Handle> {
         let mut io = null_mut();
         // SAFETY: the cluster is connected, and librados copies the strings.
         unsafe {
-            check((self.api.ioctx_create)(self.cluster, self.name.as_ptr(), &mut io))?;
+            check((self.api.ioctx_create2)(self.cluster, self.id, &mut io))?;
             (self.api.ioctx_set_namespace)(io, self.namespace.as_ptr());
         }
         Ok(io)
@@ -134,14 +144,13 @@ impl Pool {
     pub fn site(&self) -> String {
         let mut cluster = [0_u8; 64];
         // SAFETY: the pool is open, and librados writes no more than the length that it is given.
-        let pool = unsafe {
-            (self.api.cluster_fsid)(self.cluster, cluster.as_mut_ptr().cast(), cluster.len());
-            (self.api.ioctx_get_id)(self.io)
+        unsafe {
+            (self.api.cluster_fsid)(self.cluster, cluster.as_mut_ptr().cast(), cluster.len())
         };
         let cluster = CStr::from_bytes_until_nul(&cluster).unwrap_or_default().to_string_lossy();
         let namespace = self.namespace.to_string_lossy();
         let slash = if namespace.is_empty() { "" } else { "/" };
-        format!("pool {pool}{slash}{namespace} of Ceph cluster {cluster}")
+        format!("pool {}{slash}{namespace} of Ceph cluster {cluster}", self.id)
     }
 
     /// Looks only at our copy of the cluster's map, unless the pool is missing from it.
