@@ -12,5 +12,7 @@ Two forms of a start without the anchor were built, and both were removed becaus
 Take two histories in which a host dies while the data store is silent. In one, its log ends where its last heartbeat said. In the other it confirmed more, its anchor says so, and the metadata's store has gone back.
 All that a successor can read or hear is the same in both. If it serves in the first, it serves in the second, without confirmed changes. A wait is the lesser harm.
 
+The servers' notes do not change that. A successor's note has only what heartbeats have told it, and the anchor is now also how a server that knows better [stops the others](L711-server-that-knew-better.md).
+
 ## Test
 `a_takeover_needs_no_data_store`, in the simulator, is expected to fail.

@@ -30,3 +30,6 @@ Nor can it be ruled out. Both restores read the same bytes, so only chance or th
 ## A random place
 Chance among the generations was too poor, but each generation has 2^36 numbers for each shard. A shard now begins at a random place in the first half of those. Two adoptions that each draw a million numbers at one shard overlap once in 17,000 times.
 That leaves each generation at least 2^35 numbers. `backup_that_is_restored_twice_draws_the_same_inode_numbers` passes.
+
+## A last look
+We looked for something that both adoptions could read. The servers' notes are on other machines than `adopt`, and may be gone. A place that follows the clock would overlap for certain where a shard draws numbers faster than the clock moves the place, and 2^35 places cannot give both a high rate and a long period. So the chance stays.

@@ -82,6 +82,15 @@ fn a_late_write_does_not_bring_a_removed_directory_back() {
 
 #[test]
 fn the_late_creation_of_a_whole_head_does_not_bring_a_removed_directory_back() {
+    create_a_whole_head_late(false);
+}
+
+#[test]
+fn a_sweep_frees_a_head_that_has_landed_late() {
+    baton_known_bugs::expect_failure("U36", "the head stays", || create_a_whole_head_late(true));
+}
+
+fn create_a_whole_head_late(must_be_swept: bool) {
     // Write-back is always in a hurry.
     let limits = Limits { log_records: 20, dirty_bytes: 200, ..Limits::default() };
     for writer in [Writer::Killed, Writer::Frozen] {
@@ -116,6 +125,10 @@ fn the_late_creation_of_a_whole_head_does_not_bring_a_removed_directory_back() {
             let (from, to) = ((stage.shot, name("file")), (dir, name("file")));
             let renamed = client.rename(from, to, RenameMode::Replace).await;
             assert!(renamed.is_err(), "{writer:?}: a file went where no name leads");
+            if must_be_swept {
+                baton_sim::audit::sweep(&stage.operator).await;
+                assert!(world().store.list(&format!("dir/{dir}")).is_empty(), "the head stays");
+            }
         });
     }
 }
