@@ -33,3 +33,5 @@ U14 also names mappings that lag behind unsynced writes, which this does not tou
 ## Tests
 The cases in `names/times.py`, and the stories `a_directorys_sync_waits_for_whoever_may_show_its_old_times` and `a_rename_between_shards_hides_no_name_while_it_waits_for_a_reader_of_times`.
 Two older set-ups had relied on the brief wait: `an_unlogged_verdict`, and `a_slow_change_holds_up_no_path_through_its_directory_whatever_is_revoked_there`. They reach the same states by other steps.
+
+At first a mount asked for revoked times again only a read lease after its last request. `a_repeated_stat_failed_lookup_or_read_asks_no_server_even_after_a_move` then counted one request too many. It now asks at the next use.

@@ -166,6 +166,12 @@ impl Cache {
             let stale = self.give_up(cap);
             self.stale.extend(stale);
         }
+        if let Cap::Times(dir) = cap
+            && let Some(cached) = self.homes.get_mut(&dir).and_then(|home| home.inode(dir))
+        {
+            // One change seldom makes a directory busy, so its next use asks for them again.
+            cached.times.asked = Tick(0);
+        }
     }
 
     /// Drops a capability that our own change will end. Returns what the upper cache has of it.
