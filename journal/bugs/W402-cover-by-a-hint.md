@@ -11,8 +11,9 @@ A hold has a sponsor, as a cached home has: the link that last confirmed or adop
 
 After a broken link, an open file is therefore in doubt until its hold is renewed, and no longer just until the new link has a lease.
 
-## What is left
-A file that has neither a capability nor a hold still says `Watching` by the hint. It asks for a hold at once, which corrects the hint, unless holds have been refused. That was not tried.
+## A file that was refused a hold
+Such a file says `Watching` by the hint, and asked for nothing that would correct it. It is now covered only while the hint names the shard that refused it. Otherwise it asks for a hold again, and is in doubt until the answer.
+We showed this only in the story `a_file_whose_hold_was_refused_is_not_covered_by_a_shard_that_only_a_hint_names`, and not on a cluster.
 
 ## Tests
 The case `wrong_hint_lets_a_cut_off_mount_serve_old_bytes`.

@@ -129,6 +129,7 @@ impl File {
     pub fn held(&mut self, session: &mut Session, token: Token, asked: Tick, grant: Option<Grant>) {
         let (now, leases) = (session.turn.now, session.config.leases);
         self.grants += 1;
+        self.watch.refused_by = None;
         self.hold = Some(Hold {
             token,
             grant,
@@ -150,7 +151,10 @@ impl File {
             }
             Some(Job::Write(..)) if to_write => self.fail_next_job(session, error),
             Some(Job::Lock(..)) if !to_write => self.fail_next_job(session, error),
-            _ => self.guard.hopeless = true,
+            _ => {
+                self.guard.hopeless = true;
+                self.watch.refused_by = Some(session.requests.map.owner(self.id));
+            }
         }
     }
 

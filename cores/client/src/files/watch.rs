@@ -12,7 +12,7 @@
 use std::ops::Range;
 
 use baton_protocol::message::ToShard;
-use baton_protocol::{Release, Tick, shorten_for_drift};
+use baton_protocol::{Release, ShardId, Tick, shorten_for_drift};
 
 use super::file::{Change, File};
 use crate::session::Session;
@@ -23,6 +23,8 @@ pub(super) struct Watch {
     wanted_since: Option<Tick>,
     /// Callers of [`Core::watch`](crate::Core::watch) that wait for that hold.
     callers: Vec<Ticket>,
+    /// The shard that has refused a hold, and so is known to have had the file.
+    pub refused_by: Option<ShardId>,
     /// Where and when we last said that we are watching.
     said: Option<(LinkId, Tick)>,
     /// When the cover that we last saw will end, unless its lease is renewed.
@@ -71,7 +73,14 @@ impl Watch {
     pub fn new(session: &Session) -> Watch {
         let covered_until = session.turn.now + session.config.leases.read / 2;
         let cover = Tick(0)..Tick(0);
-        Watch { wanted_since: None, callers: Vec::new(), said: None, covered_until, cover }
+        Watch {
+            wanted_since: None,
+            callers: Vec::new(),
+            refused_by: None,
+            said: None,
+            covered_until,
+            cover,
+        }
     }
 }
 
@@ -234,6 +243,11 @@ impl File {
             return until;
         }
         self.keep_watching(session);
+        if self.watch.refused_by.is_some_and(|it| it != session.requests.map.owner(self.id)) {
+            // The map is only a hint, and any shard renews a lease. Asking for a hold again finds the owner.
+            self.guard.hopeless = false;
+            return Tick(0);
+        }
         let heard_until = session.stay_in_touch_with_owner(self.id);
         let lease = shorten_for_drift(session.config.leases.read);
         self.watch.said.map_or(Tick(0), |(_, at)| heard_until.min(at + lease))

@@ -215,3 +215,23 @@ fn extended_attributes_count_towards_the_size_of_the_cache() {
         assert_eq!(story.cached_size(), stays.then_some(5));
     }
 }
+
+#[test]
+fn a_file_whose_hold_was_refused_is_not_covered_by_a_shard_that_only_a_hint_names() {
+    let mut story = Story::with(|config| config.has_upper_cache = true);
+    story.act(|core| core.open(frame().id, Access::Read));
+    story.begin(|core, ticket| core.watch(ticket, frame().id));
+    let acquire = story.request(A);
+    story.refuse(&acquire, baton_protocol::Error::TooLarge);
+    let covered_until = |story: &mut Story| story.act(|core| core.cover(frame().id)).unwrap().end;
+    let before = covered_until(&mut story);
+
+    story.hear(A, moved(1));
+    for _ in 0..2 {
+        story.wait(1100);
+        story.hear(B, ToClient::Renewed { nonce: u64::MAX, lease: LEASE });
+        assert_eq!(covered_until(&mut story), before);
+    }
+    let asked = story.requests();
+    assert!(asked.iter().any(|(to, it)| *to == B && matches!(it.op, Op::Acquire { .. })));
+}
