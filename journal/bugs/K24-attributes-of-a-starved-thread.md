@@ -17,6 +17,19 @@ Take any TTL *t* > 0 in the answer to a lookup of a file that the kernel does no
 
 A TTL of zero would make every `stat` a request, and every step of every path too, since [long names](../long-names.md) rest on their directory's attributes.
 
+## What a TTL of zero costs
+We built it, as one condition in `Ledger::promise_attrs`. These are the best of four warm runs over six packages of Python's library, with one debug build, on a busy machine.
+
+| | Today | TTL of zero |
+|---|---:|---:|
+| 2,000 calls of `stat` from Python, five names deep | 15 ms | 186 ms |
+| `git status` | 22 ms | 71 ms |
+| `ls -lR` | 14 ms | 72 ms |
+| `tar` | 28 ms | 120 ms |
+| Python's imports, compiled each time | 447 ms | 526 ms |
+
+No program failed. It was not kept: every step of every path becomes a request, and the test suite has not been run with it.
+
 ## Why notices from the deputy are no fix
 [A review](../review-of-the-rules.md#the-proofs) proposed to give a TTL only to an answer that repeats what the kernel has, and to have the deputy send notices when the lease lapses.
 We played a perfect deputy by hand on Linux 7.3: with the mount frozen and the thread starved, a script wrote the notice to the mount's connection.

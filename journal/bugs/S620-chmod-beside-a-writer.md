@@ -17,3 +17,6 @@ The first look at a file after another mount's `chmod` takes about two more requ
 
 ## Tests
 The cases in `security/busy_files.py`. Both failed before.
+
+## S667
+An independent test of the fix of W483 found the same with no writer: beside links and renames of the file, or new names in the directory. The notices of that fix had made it more frequent. `show_mode` mends it too, and both of the finder's cases pass.

@@ -43,3 +43,6 @@ Linux has one refusal that we control: it will not remount for writing on a read
 But `remount,ro,sync_close` still succeeded, and an honest `remount,rw` failed. So we left that.
 
 The cases are in `mounts/options.py`.
+
+A writable mount does get the remount's sync, but `fuse_reconfigure` drops its result. A tracer could change the call's result afterwards, when Linux has already applied flags such as `ro`. The call would then fail and yet be made, so we did not build that.
+`remount_without_a_helper_succeeds_and_changes_nothing` is expected to fail.

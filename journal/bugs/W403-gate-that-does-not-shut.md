@@ -15,7 +15,12 @@ Two other ways were considered, and not built:
 - Clearing the ignore mask takes a path, and the deputy has none.
 
 ## What is left
-Two more ways to pin that mark follow from the same reasoning. Neither has been seen or tried. A read may wait in another program's group of the highest class. Or it may meet the ignore mark in the instant between its creation and its mask, and then be held.
+A read that waits in another program's group of the highest class pins that mark too. `gate_stays_open_beside_a_read_that_waits_for_another_program` shows it, and is expected to fail.
+By our reading a read may also meet the ignore mark between its creation and its mask, and then be held.
+
+Two fixes were worked out, and neither was built:
+- To shut the gate by adding a mark needs a path. The deputy has only the side door, which waits for every sync, and so for the frozen mount.
+- A waiting read pins only one of a mount's marks, so a second group for the mount's gate would withstand one such program. Each read at a shut gate would be judged twice, and Linux's default of 128 groups would allow 42 mounts in place of 64. This is the one to try.
 
 ## Tests
 The cases `gate_of_a_frozen_mount_stays_open_beside_a_waiting_read` and `gate_of_a_cut_off_mount_stays_open_beside_a_waiting_read`.

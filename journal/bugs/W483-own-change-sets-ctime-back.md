@@ -13,5 +13,9 @@ A change of names follows the rule of `setattr` and `write`: the kernel forgets 
 ## Cost
 One notice for each of those inodes. While a change waits, paths through its directory ask the mount.
 
+## What is left
+With the fix, the file's case failed once in a run of the whole suite on an overloaded machine, by 7.8 ms. That was not traced, and seven other runs passed.
+Our guess: Linux marks attributes valid before it stores their times, and a cached `stat` takes no lock. If so, only a timeout of zero ends it, as for [K24](K24-attributes-of-a-starved-thread.md).
+
 ## Tests
-The cases `own_links_and_renames_set_a_files_ctime_back` and `own_changes_leave_a_directorys_old_times`. Without the fix both showed a step back of over a millisecond.
+The case `kernel_keeps_a_files_times_through_its_own_unlink`. The races `own_links_and_renames_set_a_files_ctime_back` and `own_changes_leave_a_directorys_old_times` both failed within seconds without the fix, and may still fail.

@@ -76,3 +76,5 @@ The case still failed once in seven runs, and is expected to fail. By our readin
 - **Behind a lock.** If A's own rename or change has the lock that the move needs, and waits for B's, then one of them must go on without the other.
 
 NFS and CephFS leave `getcwd` wrong until somebody walks to the new name. Paths, `..` and descriptors are right throughout.
+
+To see what dropping the name first would do, we ran `make`, `git status` and `rsync` in a local directory where `getcwd` gives `ENOENT`. All three failed or complained at once. Today they wait for their mount, and then go on.

@@ -1,9 +1,10 @@
 """What a kernel shows of open files while a mount is silent, and afterwards."""
 import ctypes, mmap, os, time
-from harness import background, case, error_of, libc, put
+from harness import background, case, error_of, get, libc, put
 from helpers.constants import PAGE
 from helpers.files import by_sendfile
 from helpers.links import cut_off, frozen
+from helpers.processes import wait_until
 from helpers.shards import extra_mount
 from helpers.stores import within
 
@@ -54,3 +55,24 @@ def writer_that_was_silent_never_hears_of_a_new_reader(c):
     # The kernel touches the page for us, so that SIGBUS becomes an error.
     if libc.write(os.memfd_create("copy"), ctypes.c_long(page), 1) != 1:
         return "a mapping on B missed a write that had returned on a healthy A"
+
+
+@case(bug="W403", fails="sometimes")
+def gate_stays_open_beside_a_read_that_waits_for_another_program(c):
+    """That program's fanotify group is of the highest class, as one for hierarchical storage is. Linux may ask it before ours or after."""
+    PRE_CONTENT, MARK_ADD, ACCESS_PERM = 8, 1, 0x20000
+    for m in range(2, 8):
+        group = libc.fanotify_init(PRE_CONTENT | 1, os.O_RDONLY)
+        a, b = f"{c.a}/{m}", extra_mount(c, m, group=4200 + m) + f"/{m}"
+        os.mkdir(a), put(a + "/archived", b"."), put(a + "/frame", b"")
+        archived, frame = os.open(b + "/archived", os.O_RDONLY), os.open(b + "/frame", os.O_RDONLY)
+        by_sendfile(frame, 0, 6)
+        assert libc.fanotify_mark(group, MARK_ADD, ctypes.c_uint64(ACCESS_PERM), archived, None) == 0
+        reader = background(error_of, os.read, archived, 1)
+        assert wait_until(lambda: b"fanotify" in get(f"/proc/{reader.native_id}/stack"))
+        with frozen(c, f"mount-{m}"):
+            put(a + "/frame", b"synced")
+            sent = within(0.5, by_sendfile, frame, 0, 6)
+        os.close(group)
+        if sent == b"":
+            return f"sendfile on mount {m} found a file empty that had been synced with 6 bytes"

@@ -209,3 +209,9 @@ def path_that_climbs_from_a_link_names_another_directory(c):
     said = subprocess.run([BATON, "where", "--json", c.a + "/here/../0/shot"], capture_output=True)
     if said.returncode or json.loads(said.stdout)["server"] != "server-1":
         return f"`baton where` answered for another directory than Linux reaches by that path: {said.stdout + said.stderr}"
+
+
+@case("--servers", "1", "--mounts", "1", bug="W108", fails="sometimes")
+def remount_without_a_helper_succeeds_and_changes_nothing(c):
+    if run("mount", "--internal-only", "-o", "remount,credential=/absent", c.a) == 0:
+        return "a remount with a credential that does not exist succeeded"
