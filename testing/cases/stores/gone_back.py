@@ -99,6 +99,17 @@ def older_copy_takes_the_place_of_its_original(c):
     assert first_of(c, "first", SERVES)
 
 
+@case(*NO_CLUSTER, bug="L670")
+def new_machine_is_first_on_a_copy_in_its_originals_place(c):
+    store = backed_up(c)
+    sync_a_file(c, "first"), stop(c, "first")
+    os.rename(store, store + "-newest"), os.rename(store + "-copy", store), machine(c, "new")
+    assert first_of(c, "new", SERVES), "nothing tells this one"
+    machine(c, "first")
+    if first_of(c, "first", b"joined the cluster"):
+        return "a server has ignored its note, since another had served the copy"
+
+
 @case(*NO_CLUSTER, bug="L710")
 def idle_store_goes_back_under_its_server(c):
     """Only heartbeats are lost, but no successor gets past the gap."""

@@ -42,6 +42,37 @@ impl Note {
     }
 }
 
+/// The first form of a note, which still counts at an upgrade: the last record that a server had appended to each log.
+pub struct PlainNote {
+    pub path: PathBuf,
+    pub records: Vec<(ShardId, u64)>,
+}
+
+impl PlainNote {
+    pub fn read(
+        dir: &Path,
+        identity: &Identity,
+        server: &str,
+    ) -> anyhow::Result<Option<PlainNote>> {
+        let place = xxh3_64(&encode(&(Some(site(identity)), server)));
+        let path = dir.join(format!("{:016x}-{place:016x}", identity.id));
+        if !path.exists() {
+            return Ok(None);
+        }
+        let note = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let last = |(shard, end): (u16, &[u8; 8])| {
+            Some((ShardId(shard), u64::from_le_bytes(*end).checked_sub(1)?))
+        };
+        let records = Vec::from_iter((0..ShardId::LIMIT).zip(note.as_chunks().0).filter_map(last));
+        Ok((!records.is_empty()).then_some(PlainNote { path, records }))
+    }
+}
+
+/// The number of a disk may change at a restart.
+fn site(identity: &Identity) -> &str {
+    identity.sites.metadata.split(Sites::DISK).next().unwrap_or_default()
+}
+
 pub struct Folder {
     dir: PathBuf,
     /// The file system, the site, the URL and the server, which together name our file.
@@ -50,9 +81,7 @@ pub struct Folder {
 
 impl Folder {
     pub fn new(dir: &Path, identity: &Identity, url: &str, server: &str) -> Folder {
-        // The number of a disk may change at a restart.
-        let site = identity.sites.metadata.split(Sites::DISK).next().unwrap_or_default();
-        let [site, url, server] = [site, url, server].map(|it| xxh3_64(&encode(&it)));
+        let [site, url, server] = [site(identity), url, server].map(|it| xxh3_64(&encode(&it)));
         Folder {
             dir: dir.into(),
             ours: [identity.id, site, url, server].map(|it| format!("{it:016x}")),
@@ -141,4 +170,19 @@ fn write(file: &File, slot: usize, mark: (ShardId, Mark)) -> io::Result<()> {
     let sealed = seal(SEAL, &mark);
     assert!(sealed.len() < SLOT);
     file.write_all_at(&[&[sealed.len() as u8], &sealed[..]].concat(), (slot * SLOT) as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_note_of_the_first_form_is_found_by_its_own_server() {
+        let (dir, identity) = (tempfile::tempdir().unwrap(), Identity::default());
+        let name = format!("0000000000000000-{:016x}", xxh3_64(b"\x01\x00\x01a"));
+        fs::write(dir.path().join(name), [0_u64, 8].map(u64::to_le_bytes).concat()).unwrap();
+        let read =
+            |server| PlainNote::read(dir.path(), &identity, server).unwrap().map(|it| it.records);
+        assert_eq!([read("a"), read("b")], [Some(vec![(ShardId(1), 7)]), None]);
+    }
 }

@@ -6,9 +6,9 @@ use anyhow::bail;
 use baton_shard::{Claim, record_key};
 use baton_store::StoreError;
 
-use super::HighWater;
 use super::comparison::{Comparison, Verdict};
-use super::notes::{Folder, Note};
+use super::notes::{Folder, Note, PlainNote};
+use super::{HighWater, stranded};
 use crate::{FileSystem, Roster, objects};
 
 pub const UNVOUCHED: &str = "this machine has no note of how far the store's logs have come, so it \
@@ -19,6 +19,7 @@ pub struct Evidence {
     url: String,
     folder: Folder,
     notes: Vec<Note>,
+    plain: Option<PlainNote>,
 }
 
 impl Evidence {
@@ -31,14 +32,15 @@ impl Evidence {
         let folder = Folder::new(dir, &file_system.identity, url, server);
         let mut notes = folder.read()?;
         // A whole copy at a new site is a file system of its own, unless it has taken its original's place.
-        let is_new = file_system.has_moved_whole() && notes.iter().all(|it| !it.has_our_site);
+        let is_new = !notes.iter().any(|it| it.has_our_site && it.has_our_name);
         let was_ours = |it: &Note| it.has_our_url && it.has_our_name && !it.is_its_server_running();
         notes.retain(|it| it.has_our_site || is_new && was_ours(it));
-        Ok(Evidence { url: url.into(), folder, notes })
+        let plain = PlainNote::read(dir, &file_system.identity, server)?.filter(|_| is_new);
+        Ok(Evidence { url: url.into(), folder, notes, plain })
     }
 
     pub fn has_a_note(&self) -> bool {
-        !self.notes.is_empty()
+        !self.notes.is_empty() || self.plain.is_some()
     }
 
     /// Whether nobody else need vouch for the store. Nobody can have a note of one that has not been served since
@@ -75,6 +77,13 @@ impl Evidence {
                     Ok(_) => {
                         lacks.push((record_key(shard, mark.position - 1), note.path.display()))
                     }
+                }
+            }
+        }
+        if let Some(PlainNote { path, records }) = &self.plain {
+            for &(shard, position) in records {
+                if stranded::lacks(store, shard, position).await? {
+                    lacks.push((record_key(shard, position), path.display()));
                 }
             }
         }

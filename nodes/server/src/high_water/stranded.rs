@@ -41,7 +41,11 @@ pub async fn refuse_stranded_records(store: &dyn Store, url: &str) -> anyhow::Re
 
 /// Whether the record is missing, and not because it has been trimmed. A log that is damaged, or that we may
 /// not read, is left to its shard, which will not serve it.
-async fn lacks(store: &dyn Store, shard: ShardId, position: u64) -> anyhow::Result<bool> {
+pub(super) async fn lacks(
+    store: &dyn Store,
+    shard: ShardId,
+    position: u64,
+) -> anyhow::Result<bool> {
     let look = async {
         // In this order, since a claim tells of a checkpoint before the records behind that are deleted.
         let is_there = ownership::has(store, &record_key(shard, position)).await?;
