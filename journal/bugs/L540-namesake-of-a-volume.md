@@ -1,6 +1,6 @@
 # L540: `snapshot delete` acted on another cluster than its path led to
 
-**Found by** an independent test of the operator's tools. An audit of every command that takes a path found the other ways.
+**Found by** an independent test of the operator's tools, and again by a later one (L641). An audit of every command that takes a path found the other ways.
 
 **How it showed.** In the top of a trial cluster's mount, `baton snapshot delete moana/.snapshot/final` deleted the snapshot of the cluster in `BATON_CLUSTER`. `volume set` did likewise.
 - A mount point called `moana` that showed the volume `test` stood for `moana`.
@@ -13,7 +13,7 @@
 **Fix.** `Object::find_volume` follows a name as a path too, and refuses if the meanings differ. The commands then go by the id. `--cluster` must be that of the mount. A command that changes something refuses a read-only mount,
 a path that exists outside the mounts, and a path through an ordinary directory called `.snapshot`.
 
-**What it costs.** Such paths must be written `baton:/PATH`. That includes `volume create /moana` on a machine that has a directory `/moana`, where `moana` does too.
+**What it costs.** Such paths must be written `baton:/PATH`. A volume's name, such as `/moana`, stays a name beside a local directory of that name.
 
 **What remains.** `volume remove` compares the id and then goes by the name, so it can remove an empty volume that was made anew in between.
 

@@ -1,6 +1,6 @@
 # L730: `import --replace` replaced files of its own source
 
-**Found by** an audit of the commands that overwrite anything.
+**Found by** an audit of the commands that overwrite anything, and by an independent test of the operator's tools (L647).
 
 **How it showed.** `import /film/show/delivery /show --replace` copied `delivery/delivery/frame` over `delivery/frame`.
 

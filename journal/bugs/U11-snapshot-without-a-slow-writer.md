@@ -8,7 +8,7 @@
 
 **Fix.** The timer is gone. A snapshot waits for a writer as a reader does, and fails at the request's own deadline. A writer that expires meanwhile is counted in `unflushed`, by the record of its loss.
 
-**What it costs.** A dead mount with shown writes delays a snapshot, and moves in its volume, by up to a write lease in place of half of one. A writer that always takes longer makes a schedule fail, which `status` shows.
+**What it costs.** A dead mount with shown writes delays a snapshot by up to a write lease in place of half of one. A writer that always takes longer makes a schedule fail, which `status` shows.
 
 **What remains.** As the manual says, a silent writer that readers do not wait for, or one whose writes the store refuses, is only counted.
 

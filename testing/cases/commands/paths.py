@@ -141,3 +141,10 @@ def local_disk_is_in_a_renamed_tree(c):
 @case("--servers", "1", bug="L470")
 def read_only_bind_mount_is_moved_into_the_tree(c):
     return removal_after_a_move(c, ["-o", "bind,ro", c.a + "/current/cache"], "/trash/v1", "/trash")
+
+
+@case("--servers", "1", bug="L470", fails="sometimes")
+def rm_is_repeated_after_its_lookup_has_detached_a_mount(c):
+    assert not removal_after_a_move(c, ["-t", "tmpfs", "none"], "/trash/v1", "/trash")
+    command(c, "rm", c.a + "/trash")
+    return lost(c.b + "/trash/v1/cache/frame")

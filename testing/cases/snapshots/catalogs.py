@@ -1,7 +1,7 @@
 """What the list of a volume's snapshots says, and whether those on it can be read."""
-import os, resource, signal, time
-from harness import case, child, get, put
-from helpers.commands import begin, must
+import glob, os, resource, signal, time
+from harness import case, child, error_of, get, put
+from helpers.commands import begin, beside, command, must
 from helpers.stores import frame, shown, within
 
 
@@ -70,3 +70,21 @@ def mtime_of_the_list_of_snapshots_goes_back(c):
     must(c, "snapshot", "delete", "show@night")
     if os.stat(c.a + "/show/.snapshot").st_mtime_ns < before:
         return "deleting the newest snapshot has taken the mtime of .snapshot back"
+
+
+@case("--servers", "2", "--mounts", "0", bug="P650", fails="sometimes")
+def snapshot_after_a_log_has_lost_many(c):
+    must(c, "volume", "create", "/v"), must(c, "import", beside(c, "empty"), "/v/shot"), must(c, "pin", "/v/shot", "--to", "server-1")
+    must(c, "snapshot", "create", "v@kept")
+    record = max(glob.glob(c.dir + "/store/log/0/0*"))
+    for number in range(60):
+        must(c, "snapshot", "create", f"v@{number}")
+    c.signal("server-0", signal.SIGKILL), c.signal("server-1", signal.SIGKILL), error_of(os.unlink, record)
+    status, words = command(c, "adopt", c.dir + "/store", "--discard-newer", "--in-place", "--accept-incomplete")
+    if "of two times" in words:
+        # A checkpoint has come after the gap.
+        return None
+    assert status == 0, words
+    must(c, "up", c.dir)
+    status, words = command(c, "snapshot", "create", "v@after")
+    return words if status else None
