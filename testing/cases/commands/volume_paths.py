@@ -76,3 +76,25 @@ def local_directory_has_a_namesake_in_the_cluster(c):
         return "rm of a local directory has removed its namesake"
     must(c, "rm", "baton:" + local)
     assert not os.path.exists(namesake)
+
+
+@case("--servers", "1", "--mounts", "0", bug="L673")
+def relative_path_of_a_local_snapshot_has_a_namesake(c):
+    make_volume(c, "moana"), beside(c, "filer/moana/.snapshot/final")
+    command(c, "snapshot", "delete", "moana/.snapshot/final", cwd=os.path.dirname(c.dir) + "/filer")
+    return lost(c, "moana")
+
+
+@case("--servers", "1", "--mounts", "1", bug="L674")
+def typed_cluster_is_also_that_of_the_environment(c):
+    with trial_cluster(c) as (_, trial):
+        put(frame := trial + "/frame", b"pixels")
+        command(c, "rm", frame, "--cluster", c.dir)
+        return None if os.path.exists(frame) else "the other cluster's file is gone"
+
+
+@case("--servers", "1", "--mounts", "0", bug="P672")
+def volume_is_named_in_a_directory_that_cannot_be_searched(c):
+    make_volume(c, "moana"), os.chmod(shut := beside(c, "shut"), 0)
+    status, words = command(c, "snapshot", "list", "moana", cwd=shut, prefix=["setpriv", "--bounding-set=-dac_override,-dac_read_search", "--inh-caps=-all"])
+    return words if status else None

@@ -19,7 +19,7 @@ pub async fn run(Args { target, bench }: Args) -> anyhow::Result<()> {
     let cluster = match &target.cluster {
         Some(cluster) => Some(baton_bench::Cluster {
             dialer: target.connect().await?,
-            directory: Some(PathBuf::from(cluster)).filter(|path| path.is_dir()),
+            directory: Some(PathBuf::from(&cluster.text)).filter(|path| path.is_dir()),
         }),
         None => None,
     };

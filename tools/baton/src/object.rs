@@ -5,6 +5,8 @@
 //! gives for the path.
 
 use std::ffi::{OsStr, OsString};
+use std::fs;
+use std::io::ErrorKind::{NotFound, PermissionDenied};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -254,8 +256,7 @@ impl Object {
 /// Whoever types the path of something on another file system may well mean that, and not its namesake.
 pub async fn check_that_it_is_not_local(typed: &str) -> Result<()> {
     let path = PathBuf::from(typed);
-    let is_local =
-        move || Ok(path.has_root() && path.parent().is_some() && path.symlink_metadata().is_ok());
+    let is_local = move || Ok(path.parent().is_some() && path.symlink_metadata().is_ok());
     ensure!(
         !by_linux(is_local).await?,
         "{typed} is on this machine, but in no batonfs mount; {INSIST}"
@@ -266,7 +267,12 @@ pub async fn check_that_it_is_not_local(typed: &str) -> Result<()> {
 /// Whether a single name is a mount point, a link into a mount, or in a mount's top directory.
 fn may_lead_to_a_top(path: &Path) -> Result<bool> {
     match Landing::of(path) {
-        Err(_) if path.try_exists().is_ok_and(|exists| !exists) => Ok(false),
+        Err(_)
+            if fs::metadata(path)
+                .is_err_and(|it| matches!(it.kind(), NotFound | PermissionDenied)) =>
+        {
+            Ok(false)
+        }
         landing => Ok(landing?.is_some_and(|it| {
             it.names.is_empty() || it.is_behind_a_link || matches!(it.identity, Identity::Top(_))
         })),

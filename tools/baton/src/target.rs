@@ -1,5 +1,6 @@
 //! The cluster that a command works on, and the servers that it names.
 
+use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -7,26 +8,59 @@ use anyhow::{Context, bail};
 use baton_net::admin::{Request, ServerStatus};
 use baton_net::security::{self, Credential};
 use baton_net::{Dialer, Server};
+use clap::builder::TypedValueParser;
+use clap::parser::ValueSource;
+use clap::{Arg, Command};
 
 use crate::input;
 use crate::local::{ADMIN, Local};
 
-const VARIABLE: &str = "BATON_CLUSTER";
-
 #[derive(clap::Args)]
 pub struct Target {
     /// A directory made by `baton up`, or the HOST:PORT of one or more servers
-    #[arg(long, env = VARIABLE, value_name = "DIR|ADDRESS", value_parser = cluster)]
-    pub cluster: Option<String>,
+    #[arg(long, env = "BATON_CLUSTER", value_name = "DIR|ADDRESS", value_parser = ClusterParser)]
+    pub cluster: Option<Cluster>,
     /// A file from `baton credential issue`. Servers off loopback want one
     #[arg(long, env = security::VARIABLE, value_name = "FILE")]
     pub credential: Option<PathBuf>,
 }
 
+#[derive(Clone)]
+pub struct Cluster {
+    pub text: String,
+    source: ValueSource,
+}
+
+#[derive(Clone)]
+struct ClusterParser;
+
+impl TypedValueParser for ClusterParser {
+    type Value = Cluster;
+
+    fn parse_ref(
+        &self,
+        command: &Command,
+        arg: Option<&Arg>,
+        text: &OsStr,
+    ) -> clap::error::Result<Cluster> {
+        self.parse_ref_(command, arg, text, ValueSource::CommandLine)
+    }
+
+    fn parse_ref_(
+        &self,
+        command: &Command,
+        arg: Option<&Arg>,
+        text: &OsStr,
+        source: ValueSource,
+    ) -> clap::error::Result<Cluster> {
+        Ok(Cluster { text: cluster.parse_ref(command, arg, text)?, source })
+    }
+}
+
 impl Target {
     /// The addresses of some of its servers.
     pub fn seeds(&self) -> anyhow::Result<Vec<String>> {
-        let Some(cluster) = &self.cluster else {
+        let Some(Cluster { text: cluster, .. }) = &self.cluster else {
             bail!("which cluster? Give --cluster DIR or --cluster HOST:PORT, or set BATON_CLUSTER");
         };
         if is_directory(cluster) {
@@ -35,14 +69,14 @@ impl Target {
         input::addresses(cluster)
     }
 
-    /// Whether the command line names another cluster than the environment does.
+    /// Whether the command line names it, and not only the environment.
     pub fn is_typed(&self) -> bool {
-        self.cluster != std::env::var(VARIABLE).ok()
+        self.cluster.as_ref().is_some_and(|it| it.source == ValueSource::CommandLine)
     }
 
     /// The one that was given, or else the one that `baton up --tls` made.
     pub fn credential(&self) -> Option<PathBuf> {
-        let local = || Local::find(self.cluster.as_ref()?.as_ref()).ok()??.credential(ADMIN);
+        let local = || Local::find(self.cluster.as_ref()?.text.as_ref()).ok()??.credential(ADMIN);
         self.credential.clone().or_else(local)
     }
 
