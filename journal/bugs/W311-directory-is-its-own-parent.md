@@ -9,5 +9,10 @@ The listing took the parent's number from the nodes that the kernel has, and fel
 ## Fix
 The mount asks for such a parent's attributes, which can cost a request. Nor does it take the root's node id for an inode number any more, which it is not if a subdirectory is mounted.
 
+At first it asked for the root's attributes each time, so a listing of a top-level directory waited for the root's shard. An independent test of the fix found that. The mount now uses what it last told the kernel.
+
+## What is left
+That test also found that `.snapshot` lists itself as `..`. It has no test.
+
 ## Test
 The case `moved_directory_lists_itself_as_its_parent`.

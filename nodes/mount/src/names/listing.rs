@@ -121,9 +121,9 @@ impl Names {
         let Some(parent) = inode.parent.filter(|_| dir != root) else {
             return Ok((inode.ino, inode.ino));
         };
-        let known = self.caches.ledger().node(parent).filter(|it| *it != NodeId::ROOT);
+        let known = self.caches.ledger().remains(parent);
         Ok(match known {
-            Some(node) => (inode.ino, node.ino()),
+            Some(known) => (inode.ino, known.ino),
             None => (inode.ino, self.client.getattr(parent).await?.value.ino),
         })
     }
