@@ -75,3 +75,7 @@ The fix of W221 made `SEEK_HOLE` commit, which H201's case caught only in the fu
 
 `sync_misses_stores` failed in both full runs, with its writer expired. The case freezes that writer while an emulated machine reads 16 files, and its ten rounds have taken 133 to 235 s when they passed. So we take it that a freeze outlasted the write lease of 20 s.
 The case now has a lease of 120 s, and the same assertion. We did not time the freezes themselves.
+
+## A fixed wait after an expiry
+Under Linux 6.1, a case of L9 failed in its set-up: an `open` or its `flock` gave `EIO`, 3.8 s after the mount had learned of its expiry. The harness had slept for 2 s, and the guest had stood still meanwhile.
+By the code, a call counts as old until the mount has taken its names back, so we take it that this was not done yet. The mount now logs when it is. `expire` keeps its sleeps, and also waits for that line and for the server's line of the expiry.

@@ -177,13 +177,27 @@ class Cluster:
     def signal(self, name, which):
         os.kill(self.pid(name), which)
 
-    def expire(self, meanwhile=lambda: None):
-        """Freezes mount A past a write lease of 6 s, and wakes it."""
+    def times_logged(self, names, words):
+        return sum(get(path).count(words.encode()) for path in glob.glob(f"{self.dir}/log/{names}.log"))
+
+    def expire(self, meanwhile=lambda: None, has_claims=True):
+        """Freezes mount A past a write lease of 6 s, and wakes it. With claims, it has expired and carried on when this returns."""
+        def next_line(names, words):
+            before = self.times_logged(names, words)
+
+            def wait():
+                end = time.time() + 60
+                while has_claims and self.times_logged(names, words) == before:
+                    assert time.time() < end, f"{names} has not logged that {words}"
+                    time.sleep(0.05)
+            return wait
+
         self.signal("mount-0", signal.SIGSTOP)
+        await_expiry, await_recovery = next_line("server-*", "a write lease expired"), next_line("mount-0", "new calls work again")
         meanwhile()
-        time.sleep(9)
+        time.sleep(9), await_expiry()
         self.signal("mount-0", signal.SIGCONT)
-        time.sleep(2)
+        time.sleep(2), await_recovery()
 
     def prepare_users_mount(self):
         """Returns what starts a mount as a user, and its path. The user gets a device and a binary of their own, since the machine's may be only for root."""

@@ -285,6 +285,6 @@ def a_mount_with_no_claim_expires(c):
     other = os.open(c.a + "/old", os.O_WRONLY)
     os.fsync(os.open(c.a + "/empty", os.O_WRONLY | os.O_CREAT))
     time.sleep(3)
-    c.expire()
+    c.expire(has_claims=False)
     if error := error_of(os.write, other, b"y") or error_of(os.fsync, other):
         return f"after a pause, a write to another file failed with {error}, because the mount had an empty new file open"

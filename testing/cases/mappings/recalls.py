@@ -198,7 +198,7 @@ def mount_that_has_only_loaded_from_a_mapping_expires(c):
     fd = os.open(c.a + "/f", os.O_RDWR)
     pages = mmap.mmap(fd, PAGE)
     assert pages[:1] == b"0"
-    c.expire(lambda: (os.pwrite(theirs := os.open(c.b + "/f", os.O_WRONLY), b"1", 0), os.fsync(theirs)))
+    c.expire(lambda: (os.pwrite(theirs := os.open(c.b + "/f", os.O_WRONLY), b"1", 0), os.fsync(theirs)), has_claims=False)
     if error := error_of(os.pwrite, fd, b"2", 1):
         return f"a mount that had written and locked nothing was frozen, and its next write gave {error}"
 

@@ -82,6 +82,7 @@ impl Arrivals {
         assert!(before <= generation.0, "a stamp has gone back");
         self.take_back_names().await;
         *caught_up = generation;
+        tracing::info!("new calls work again after the expiry");
     }
 
     /// Pages are left to the next sweep. Dropping one can wait for a request that is waiting for us.
