@@ -6,7 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::queues::{Queues, Span, steps_of};
-use super::{Case, OpenBug, Verdict, pages};
+use super::{Case, OpenBug, Verdict, lookups, pages};
 use crate::history::{Call, Client, Effect, Fault, File, NEVER, Op, Reply, SECOND, Through, Time};
 use crate::promise::Promise;
 
@@ -45,13 +45,9 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
         let end = op.end.min(killed[&op.client()]).min(last_moment).max(begin);
         let took = (end - begin).saturating_sub(2 * case.history.clock_error);
         // Too short to have waited for anybody's lease, and too many to ask about.
-        let silent = took > SECOND / 2 && {
-            let mut rivals = case.history.clients.values().filter(|it| it.number != op.client());
-            rivals.any(|rival| {
-                let mut silences = hold_outs(case, rival.number, begin, end);
-                silences.any(|silence| waits_for(case, op, rival, silence))
-            })
-        };
+        let silent = took > SECOND / 2
+            && (meets_a_silent_rival(case, op, (begin, end))
+                || lookups::hold_up(case, op, (begin, end)));
         let steps = steps_of(op, (begin, end), case.history);
         // A wait for a silent writer is that writer's cost, which is known: its write lease.
         if op.end != NEVER && !silent {
@@ -133,6 +129,13 @@ impl fmt::Display for Wait {
         let [took, bound, u] = [took, bound, unreachable].map(|time| time as f64 / SECOND as f64);
         write!(out, "took {took:.2} s; its bound is {bound:.2} s (U = {u:.2} s, k = {k}, w = {w})")
     }
+}
+
+pub(super) fn meets_a_silent_rival(case: &Case, op: &Op, (from, to): Span) -> bool {
+    let mut rivals = case.history.clients.values().filter(|it| it.number != op.client());
+    rivals.any(|rival| {
+        hold_outs(case, rival.number, from, to).any(|silence| waits_for(case, op, rival, silence))
+    })
 }
 
 /// Whether the call needs a right that the rival may have had when it fell silent.

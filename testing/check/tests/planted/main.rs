@@ -494,6 +494,25 @@ fn a_reader_waits_for_a_silent_writer_only_if_that_may_have_writes_in_its_buffer
 }
 
 #[test]
+fn a_path_waits_for_a_silent_writer_only_behind_its_mounts_first_lookup_on_its_way() {
+    const BELOW: File = File::Cells(1, None);
+    let beside = |is_first: bool, who, call, ends| {
+        let mut story = Story::new().and(BOB, 0, Open(BELOW), Done);
+        if !is_first {
+            story = story.and(ANN, 10, Open(BELOW), Done).and(ANN, 50, Close(BELOW), Done);
+        }
+        story.long(ANN, 150, 20_000, Open(BELOW), Done);
+        story.long(who, 200, ends, call, Done);
+        story.under(Effect::Killed(BOB), 100, 100)
+    };
+    beside(true, ANN, ReadAsset(1), 20_000).shows_only(OpenBug::H488);
+    beside(true, ANN, ReadAsset(1), 30_000).breaks(Promise::NoHang);
+    beside(true, ANN, ReadAsset(2), 20_000).breaks(Promise::NoHang);
+    beside(true, CAT, ReadAsset(1), 20_000).breaks(Promise::NoHang);
+    beside(false, ANN, ReadAsset(1), 20_000).breaks(Promise::NoHang);
+}
+
+#[test]
 fn a_syncfs_waits_for_a_silent_writer_only_behind_a_page_that_its_mount_is_fetching() {
     let beside = |call| {
         let mut story = Story::new().and(BOB, 0, Open(CELLS), Done).and(ANN, 0, Open(CELLS), Done);
