@@ -21,4 +21,5 @@ We first guessed that a takeover began the dead writer's lease again. The waits 
 ## Tests
 The case `first_lookup_of_a_silent_writers_file_keeps_its_directory_locked` is expected to fail.
 
-The judge reports such calls under this bug's name, and they fail no run (`judge/lookups.rs`). That holds only on the same mount, while its first call on the file waits for a silent writer, and for a path below that directory or a rename between directories. They must keep the bound of a call that waits for that writer.
+The judge reports such calls under this bug's name, and they fail no run (`judge/lookups.rs`). That holds only on the same mount, while its first call on the file waits for a silent writer's buffered writes, and for a path below that directory or a rename between directories. They must keep the bound of a call that waits for that writer.
+A first form of the rule took any file that the silent mount had ever opened for writing. It excused a stall of all changes, which seems to have had another cause.

@@ -35,7 +35,7 @@ impl<'h> FirstLookups<'h> {
     }
 }
 
-/// Whether in this span the call may have been behind such a lookup, which a silent writer held up.
+/// Whether in this span the call may have been behind such a lookup, which a silent writer's buffer held up.
 pub fn hold_up(case: &Case, op: &Op, (from, to): Span) -> bool {
     case.condemns != Some(OpenBug::H488)
         && case.first_lookups.0.iter().any(|(lookup, locked)| {
@@ -43,6 +43,11 @@ pub fn hold_up(case: &Case, op: &Op, (from, to): Span) -> bool {
             lookup.client() == op.client()
                 && together.0 < together.1
                 && Footprint::of(op, case.history).waits_for(locked)
-                && timing::meets_a_silent_rival(case, lookup, together)
+                && timing::meets_a_silent_rival(
+                    case,
+                    lookup,
+                    together,
+                    timing::looks_at_buffered_writes,
+                )
         })
 }

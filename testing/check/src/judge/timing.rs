@@ -46,7 +46,7 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
         let took = (end - begin).saturating_sub(2 * case.history.clock_error);
         // Too short to have waited for anybody's lease, and too many to ask about.
         let silent = took > SECOND / 2
-            && (meets_a_silent_rival(case, op, (begin, end))
+            && (meets_a_silent_rival(case, op, (begin, end), waits_for)
                 || lookups::hold_up(case, op, (begin, end)));
         let steps = steps_of(op, (begin, end), case.history);
         // A wait for a silent writer is that writer's cost, which is known: its write lease.
@@ -131,10 +131,15 @@ impl fmt::Display for Wait {
     }
 }
 
-pub(super) fn meets_a_silent_rival(case: &Case, op: &Op, (from, to): Span) -> bool {
+pub(super) fn meets_a_silent_rival(
+    case: &Case,
+    op: &Op,
+    (from, to): Span,
+    needs: fn(&Case, &Op, &Client, &Fault) -> bool,
+) -> bool {
     let mut rivals = case.history.clients.values().filter(|it| it.number != op.client());
     rivals.any(|rival| {
-        hold_outs(case, rival.number, from, to).any(|silence| waits_for(case, op, rival, silence))
+        hold_outs(case, rival.number, from, to).any(|silence| needs(case, op, rival, silence))
     })
 }
 
@@ -173,10 +178,16 @@ fn waits_for(case: &Case, op: &Op, rival: &Client, silence: &Fault) -> bool {
 
 /// Whether the call looks at a file that the rival, a mount, had written just before it fell silent, and had
 /// not committed by a sync or a `stat`. One that is cut off can go on writing for a read lease.
-fn looks_at_buffered_writes(case: &Case, op: &Op, rival: &Client, silence: &Fault) -> bool {
+pub(super) fn looks_at_buffered_writes(
+    case: &Case,
+    op: &Op,
+    rival: &Client,
+    silence: &Fault,
+) -> bool {
     use Call::*;
     let file = match op.call {
         Read(file, _) | Peek(file, _) | Tail(file, _) | Stat(file) => Some(file),
+        Open(file) | TruncatePath(file) | Misfire(file) => Some(file),
         Probe(name) | Fetch(name) | Grip(name) | Reread(name) => Some(File::Frame(name.0)),
         _ => None,
     };

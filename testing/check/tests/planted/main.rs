@@ -496,8 +496,11 @@ fn a_reader_waits_for_a_silent_writer_only_if_that_may_have_writes_in_its_buffer
 #[test]
 fn a_path_waits_for_a_silent_writer_only_behind_its_mounts_first_lookup_on_its_way() {
     const BELOW: File = File::Cells(1, None);
-    let beside = |is_first: bool, who, call, ends| {
+    let beside = |[is_first, is_buffered]: [bool; 2], who, call, ends| {
         let mut story = Story::new().and(BOB, 0, Open(BELOW), Done);
+        if is_buffered {
+            story = story.and(BOB, 70, Write(BELOW, 0..1), Done);
+        }
         if !is_first {
             story = story.and(ANN, 10, Open(BELOW), Done).and(ANN, 50, Close(BELOW), Done);
         }
@@ -505,11 +508,12 @@ fn a_path_waits_for_a_silent_writer_only_behind_its_mounts_first_lookup_on_its_w
         story.long(who, 200, ends, call, Done);
         story.under(Effect::Killed(BOB), 100, 100)
     };
-    beside(true, ANN, ReadAsset(1), 20_000).shows_only(OpenBug::H488);
-    beside(true, ANN, ReadAsset(1), 30_000).breaks(Promise::NoHang);
-    beside(true, ANN, ReadAsset(2), 20_000).breaks(Promise::NoHang);
-    beside(true, CAT, ReadAsset(1), 20_000).breaks(Promise::NoHang);
-    beside(false, ANN, ReadAsset(1), 20_000).breaks(Promise::NoHang);
+    beside([true, true], ANN, ReadAsset(1), 20_000).shows_only(OpenBug::H488);
+    beside([true, true], ANN, ReadAsset(1), 30_000).breaks(Promise::NoHang);
+    beside([true, true], ANN, ReadAsset(2), 20_000).breaks(Promise::NoHang);
+    beside([true, true], CAT, ReadAsset(1), 20_000).breaks(Promise::NoHang);
+    beside([true, false], ANN, ReadAsset(1), 20_000).breaks(Promise::NoHang);
+    beside([false, true], ANN, ReadAsset(1), 20_000).breaks(Promise::NoHang);
 }
 
 #[test]
