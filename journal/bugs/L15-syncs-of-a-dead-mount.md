@@ -40,3 +40,15 @@ and SQLite's WAL mode would stop working, which is promised too. We chose agains
   the kernel's own write-back looks to the mount like a `syncfs`, and Linux keeps its error for the next caller (K43). Call it again.
   Once the mount has died or been detached, only one of several callers at the same time is sure
   to be told. If the mount's small process `fuse-heir` is killed with it, only the first call after that fails (L15). A process that waits in it, or in `sync`, cannot be killed (K43).
+
+## Writing through
+An earlier attempt, which was not kept, wrote every `write` through on those kernels. Writes were 70 to 130 times slower, and we have not measured that again. It would make the mount unfit for renders on the kernels that Debian ships,
+to guard a program that has ignored one failed `syncfs`, after two processes were killed.
+
+We looked for something cheaper, and built none of these.
+
+| Idea | Why not |
+|---|---|
+| More heirs, or one outside the mount's control group | It makes the fault rarer, and the answer no truer |
+| Syncing at `close` | It covers no open file. `-o sync_close` does it |
+| A device that fails by itself | Its errors are reported once too, and nothing dirties the next page |

@@ -86,7 +86,7 @@ Of the two histories above we now choose the one that keeps synced data, so `exp
 
 - A register has its mount's generation, and each entry that of its lock, so one write marks them all as lost.
 - A frozen mount writes nothing. So a mount with locks *vouches* for them a second at a time, and only while it is not in doubt. If that has run out and the caller counts on one of its locks, the neighbour asks the file's shard,
-  by the request behind `F_GETLK`. We had overlooked that one when we said that the wire has no message. If the lock stands the call goes on, and if not it fails. If the shard names another's shared lock, the call waits.
+  by the request behind `F_GETLK`. We had overlooked that one when we said that the wire has no message. If the lock stands the call goes on, and if not it fails. If the shard cannot tell, the call fails after 3 s. [The first version](H660-doubt-of-valid-locks.md) got much of this wrong.
 - Descriptors of the neighbour outlast the loss, so there each `write` is checked too ([L604](L604-descriptor-on-the-next-mount.md)).
 
 To fail as soon as the vouching ends would have failed calls during every outage of the servers. To wait for the first mount would have hung them for as long as it is frozen.
@@ -96,7 +96,7 @@ The registers have a new layout. A mount treats a predecessor with the other lay
 
 **What is left.**
 - A store into a mapping of the other mount has no caller: `holder_of_a_lost_lock_stores_through_a_mount_at_another_path` is expected to fail.
-- A call that was let in while its lock stood, and waits on the other mount until after the loss. An eviction can also end a frozen mount's lock within the second that it had vouched for.
+- A call that was let in while its lock stood, and waits on the other mount until after the loss. An eviction can also end a lock that its mount still vouches for ([L668](L668-eviction-unheard-of.md)).
 - At another path, a [suspect](L9-lost-locks.md#suspects) is stopped only if it shows that it was adopted: its parent is `init`, or its session is neither its own nor its parent's. Otherwise a healthy mount would refuse the lock's next holder,
   which is mostly a new child of the same scheduler. `orphan_under_a_subreaper_goes_through_a_mount_at_another_path` is expected to fail.
 

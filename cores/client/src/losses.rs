@@ -33,6 +33,8 @@ pub(crate) struct Losses {
     pieces: usize,
     /// A loss that no `syncfs` has reported yet, even if it has been repaired since.
     unreported: Option<Error>,
+    /// How many there have been.
+    count: u64,
     /// A loss for which there was no room. It may concern any file.
     overflow: Option<Error>,
     /// The files of which their shards may believe otherwise than this table says.
@@ -42,6 +44,7 @@ pub(crate) struct Losses {
 impl Losses {
     pub fn record(&mut self, id: Id, why: &Error, missing: impl IntoIterator<Item = Range<u64>>) {
         self.unreported = Some(why.clone());
+        self.count += 1;
         if self.files.len() >= FILES_MAX && !self.files.contains_key(&id) {
             self.overflow = Some(why.clone());
             return;
@@ -108,6 +111,12 @@ impl Losses {
     /// Fails if a loss has not been reported by this before, or the table has overflowed.
     pub fn report_anywhere(&mut self) -> Result<(), Error> {
         self.unreported.take().or(self.overflow.clone()).map_or(Ok(()), Err)
+    }
+
+    /// The number of the last, unless a sync of everything would succeed.
+    pub fn last(&self) -> Option<u64> {
+        (self.unreported.is_some() || self.overflow.is_some() || !self.files.is_empty())
+            .then_some(self.count)
     }
 
     pub fn has_overflowed(&self) -> Result<(), Error> {

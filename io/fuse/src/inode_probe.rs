@@ -43,6 +43,13 @@ impl InodeProbe {
         sys::open_node(&self.open_root()?, handle, OFlags::PATH).map(Visited)
     }
 
+    /// An unmount fails while the result lasts. `None` if the mount is not in its place. This sends no request.
+    pub fn keep_busy(&self) -> Option<OwnedFd> {
+        let there =
+            rustix::fs::open(&self.mountpoint, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
+        there.ok().filter(|it| device_of(it, "") == Ok(self.device))
+    }
+
     /// Reaches a directory by its path, which leaves its name as it is.
     pub fn walk_to(&self, dir: NodeId, path: &Path) -> Result<Visited, Errno> {
         let flags = OFlags::DIRECTORY | OFlags::PATH | OFlags::CLOEXEC;

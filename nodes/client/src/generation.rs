@@ -49,6 +49,11 @@ impl Client {
         self.driver().with(|core| core.is_in_doubt())
     }
 
+    /// The number of its last loss, from 1, unless all are acknowledged, or mended and reported.
+    pub fn last_loss(&self) -> Option<u64> {
+        self.driver().with(|core| core.last_loss())
+    }
+
     /// The generation, and for how long it may have been over without the client's knowing.
     pub fn standing(&self) -> (Generation, Option<Duration>) {
         self.driver().with(|core| (core.generation(), core.lease_lapsed_for()))

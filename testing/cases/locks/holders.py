@@ -57,6 +57,16 @@ def flock_outlives_its_close(c):
         return f"{refused} of 1000 times, flock was refused after the holder's last close had returned"
 
 
+@case("--servers", "1", *IN_MEMORY, small="1G", bug="P304")
+def too_many_record_locks_give_efbig(c):
+    fd = os.open(c.a + "/table", os.O_RDWR | os.O_CREAT)
+    for record in range(4096):
+        fcntl.lockf(fd, fcntl.LOCK_EX, 3, 4 * record)
+    if (errors := [error_of(fcntl.lockf, fd, how, 1, at) for how, at in [(fcntl.LOCK_EX, 20_000), (fcntl.LOCK_UN, 1)]]) != ["ENOLCK"] * 2:
+        return f"with 4,096 locks on a file, one more and an unlock that would split one gave {errors}"
+    fcntl.lockf(fd, fcntl.LOCK_UN, 3, 0), fcntl.lockf(fd, fcntl.LOCK_EX, 1, 20_000)
+
+
 @case(bug="K36", fails="always")
 def lock_on_a_directory_has_two_holders(c):
     os.mkdir(c.a + "/shot")

@@ -9,7 +9,7 @@ def range_lock(fd, command, mode):
         return errno.errorcode[ctypes.get_errno()]
 
 
-@case(bug="W602", fails="sometimes")
+@case(bug="W602")
 def interrupted_downgrade_gives_the_write_lock_away(c):
     def read(outcome):
         outcome.append(range_lock(b, fcntl.F_OFD_SETLKW, fcntl.F_RDLCK))

@@ -1,7 +1,7 @@
 """A lock that is lost on one mount, and changes through another of the same machine."""
-import fcntl, os, signal, time
-from harness import MNT_DETACH, case, get, libc, put
-from helpers.locks import Worker, lose_a_lock, mount_again
+import fcntl, json, os, signal, subprocess, time
+from harness import BATON, MNT_DETACH, background, case, get, libc, put
+from helpers.locks import LONG_LEASES, Worker, lose_a_lock, mount_again
 
 THREE_MOUNTS = ("--servers", "1", "--mounts", "3", "--write-lease", "6s")
 
@@ -119,3 +119,34 @@ def descriptor_on_the_next_mount_outlasts_the_old_mounts_lock(c):
     succeed_it(c, signal.SIGTERM, old)
     if loser.tries("os.write(fd, b'A'); os.fsync(fd)") != "EIO" or get(c.b + "/job") != b"B":
         return "a detached mount was stopped, and a descriptor of the next overwrote what the lock's next holder had synced"
+
+
+@case(*THREE_MOUNTS, bug="H660")
+def one_lost_lock_puts_the_later_locks_of_its_mount_in_doubt(c):
+    readers, loser = [Worker(c), Worker(c)], lose_a_lock(c)
+    [it.does("fcntl.flock(os.open(path + '.shared', os.O_RDONLY | os.O_CREAT), fcntl.LOCK_SH)") for it in readers]
+    listed = json.loads(subprocess.check_output([BATON, "losses", c.b, "--json"]))["locks"]
+    if [it["processes"] for it in listed] != [[loser.pid]]:
+        return f"one process had lost a lock, and another mount listed {listed}"
+    loser.does("fcntl.flock(os.open(path, os.O_RDONLY), fcntl.LOCK_EX)")
+    if (errors := [it.tries(f"put({job(c)}, b'A')") for it in (*readers, loser)]) != ["None"] * 3:
+        return f"two holders of a shared lock, and a process that had taken its lost lock anew, got {errors} on another mount"
+
+
+@case(*THREE_MOUNTS, bug="L663")
+def weaker_lock_on_another_mount_passes_for_that_of_a_frozen_one(c):
+    loser = holder_of_a_lock(c)
+    succeed_it(c, signal.SIGSTOP)
+    loser.does(f"fcntl.flock(os.open({c.b + '/queue'!r}, os.O_RDONLY), fcntl.LOCK_SH)")
+    if loser.tries(f"put({job(c)}, b'A')") != "EIO":
+        return "a process had lost an exclusive lock on a frozen mount, and went on once it had a shared one on another"
+
+
+@case("--servers", "1", *LONG_LEASES, bug="L668", fails="sometimes")
+def holder_goes_through_another_mount_before_its_own_hears_of_its_eviction(c):
+    loser = holder_of_a_lock(c, "time.sleep(0.1)")
+    c.signal("mount-0", signal.SIGSTOP)
+    background(c.baton, "evict", "mount-0"), succeed_it(c, signal.SIGSTOP)
+    loser.tries(f"put({job(c)}, b'A')")
+    if get(c.b + "/job") != b"B":
+        return "a frozen mount was evicted, and through another a lock's holder overwrote what the next had synced"

@@ -27,7 +27,7 @@ def mount_killed_with_its_watchdog_hangs_its_callers(c):
         return "20 s after its mount was killed, a stat has neither failed nor returned"
 
 
-@case(*SHORT_LEASE, bug="K40", fails="always")
+@case(*SHORT_LEASE, bug="K40")
 def umount_succeeds_after_a_loss(c):
     """The file is written in a child, so that no close in this process waits for the frozen mount."""
     put(c.a + "/f", b"")

@@ -38,6 +38,11 @@ impl Core {
         self.session.losses.report_anywhere()
     }
 
+    /// The number of the last loss, from 1, unless all are acknowledged, or mended and reported.
+    pub fn last_loss(&self) -> Option<u64> {
+        self.session.losses.last()
+    }
+
     /// The incomplete files that follow `after`, in order.
     pub fn incomplete_files(&self, after: Option<Id>) -> impl Iterator<Item = Id> {
         self.session.losses.after(after)

@@ -120,13 +120,22 @@ pub async fn bytes_written_by(thread: u32, ino: u64) -> Option<Range<u64>> {
     Some(start..start.saturating_add(len))
 }
 
-/// Whether the thread is known to be asking for a lock that will be its process's own. It is `None` while
-/// the thread runs, since a lock that has been granted must not wait for that.
-pub fn locks_as_a_process(thread: u32) -> Option<bool> {
-    Some(parse_call(thread, &processes::call_of(thread)?).is_some_and(|it| {
-        let command = it.arguments[1] as i32;
-        it.number == libc::SYS_fcntl && matches!(command, libc::F_SETLK | libc::F_SETLKW)
-    }))
+/// Whose a lock is.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Locker {
+    Process,
+    Description,
+    Unknown,
+}
+
+/// For whom the thread asks for a lock of a range.
+pub async fn locker(thread: u32) -> Locker {
+    let call = system_call(thread).await.filter(|it| it.number == libc::SYS_fcntl);
+    match call.map(|it| it.arguments[1] as i32) {
+        Some(libc::F_SETLK | libc::F_SETLKW) => Locker::Process,
+        Some(libc::F_OFD_SETLK | libc::F_OFD_SETLKW) => Locker::Description,
+        _ => Locker::Unknown,
+    }
 }
 
 /// Whether the thread is known to be in a `chdir`, which locks nothing.

@@ -173,6 +173,19 @@ pub fn all() -> impl Iterator<Item = u32> {
     numbers("/proc")
 }
 
+/// A process and all of its descendants.
+pub fn family_of(eldest: u32) -> Vec<u32> {
+    let parent_of = |process| entry(&read_about(process, "status")?, "PPid")?.parse::<u32>().ok();
+    let mut children = FxHashMap::<Option<u32>, Vec<u32>>::default();
+    all().for_each(|it| children.entry(parent_of(it)).or_default().push(it));
+    let (mut family, mut next) = (Vec::new(), vec![eldest]);
+    while let Some(process) = next.pop() {
+        next.extend(children.remove(&Some(process)).into_iter().flatten());
+        family.push(process);
+    }
+    family
+}
+
 /// Whether this file is the program of some process.
 pub fn any_runs(device: (u32, u32), node: NodeId) -> bool {
     let program = |process| baton_fuse::node_at(format!("/proc/{process}/exe").as_ref(), device);

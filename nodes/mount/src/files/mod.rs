@@ -26,6 +26,7 @@ mod cached_writes;
 mod catch_up;
 mod deadlines;
 mod erasures;
+mod lingering;
 mod long_appends;
 mod mappings;
 mod offsets;

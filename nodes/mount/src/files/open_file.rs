@@ -7,6 +7,7 @@ use baton_fuse::{Errno, NodeId};
 use baton_protocol::Tick;
 use parking_lot::Mutex;
 
+use super::lingering::Lingering;
 use super::mappings::Mappable;
 use super::offsets::TrueOffset;
 use crate::convert::Result;
@@ -17,6 +18,7 @@ pub struct OpenFile {
     pub file: File,
     pub node: NodeId,
     pub is_direct: bool,
+    pub lingering: Lingering,
     /// Set until the kernel is known to have taken in the answer that created this handle.
     pub(super) creation: Mutex<Option<Creation>>,
     /// Those with which it was opened.
@@ -47,6 +49,7 @@ impl OpenFile {
             file,
             node,
             is_direct: false,
+            lingering: Lingering::default(),
             mappable: None,
             creation: Mutex::default(),
             flags,

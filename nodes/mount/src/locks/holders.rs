@@ -6,7 +6,7 @@ use std::sync::Arc;
 use baton_client::{Client, Generation};
 use baton_fuse::{HandleId, NodeId};
 use baton_net::clock::tick as now;
-use baton_protocol::{Id, Leases, Lock, LockKind, Tick};
+use baton_protocol::{Id, Leases, Lock, LockKind, LockMode, Tick};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
@@ -20,7 +20,6 @@ use crate::caller::processes::Moment;
 struct Granted {
     entry: Entry,
     ranges: Spans,
-    owner: u64,
     /// The one through which it last locked.
     handle: HandleId,
     slot: Slot,
@@ -35,6 +34,7 @@ pub struct Holders {
 
 struct State {
     generation: Generation,
+    grants: u64,
     /// Both by inode number.
     held: FxHashMap<u64, Vec<Granted>>,
     lost: FxHashMap<u64, Vec<Granted>>,
@@ -48,8 +48,15 @@ impl Holders {
     pub fn new(place: Place) -> Holders {
         let (device, (held, lost, copy_of_lost)) = (place.device, Default::default());
         let (generation, register) = (Generation(0), Register::new(place));
-        let state =
-            State { generation, held, lost, copy_of_lost, copy_is_outdated: true, register };
+        let state = State {
+            generation,
+            grants: 0,
+            held,
+            lost,
+            copy_of_lost,
+            copy_is_outdated: true,
+            register,
+        };
         Holders { device, state: Mutex::new(state), granted: Notify::new() }
     }
 
@@ -70,11 +77,7 @@ impl Holders {
     /// Returns whether there is any lock.
     fn vouch_once(&self, until: Tick) -> bool {
         let State { held, lost, register, .. } = &mut *self.state.lock();
-        register.vouch(match (held.is_empty(), lost.is_empty()) {
-            (true, true) => Standing::FOR_EVER,
-            (false, true) => until,
-            (_, false) => Tick(0),
-        });
+        register.vouch(if held.is_empty() { Standing::FOR_EVER } else { until }, !lost.is_empty());
         !held.is_empty() || !lost.is_empty()
     }
 
@@ -108,12 +111,17 @@ impl Holders {
         let (since, slot) = before.map(|it| (it.entry.since, it.slot)).unzip();
         let mut ranges = before.map_or(Spans::default(), |it| it.ranges.clone());
         ranges.apply(lock);
+        let bytes = ranges.hull().expect("it is no unlock");
+        state.grants += 1;
         let entry = Entry {
             node,
             id: Some(id),
             kind: lock.kind,
             is_private,
-            bytes: ranges.hull().expect("it is no unlock"),
+            bytes,
+            is_whole: ranges.cover(&bytes.into()),
+            owner: lock.owner,
+            grant: state.grants,
             process: lock.pid,
             since: since.unwrap_or_else(Moment::now),
             generation,
@@ -122,7 +130,7 @@ impl Holders {
         let slot = state.register.enter(slot, &entry)?;
         let all = files.entry(id.serial()).or_default();
         all.retain(|it| !it.is_of(lock));
-        all.push(Granted { entry, ranges, owner: lock.owner, handle, slot });
+        all.push(Granted { entry, ranges, handle, slot });
         self.granted.notify_one();
         Ok(())
     }
@@ -131,7 +139,7 @@ impl Holders {
     pub(super) fn unlocked(&self, id: Id, lock: Lock) {
         self.retain(id, |held| {
             if held.is_of(lock) {
-                held.ranges.apply(lock);
+                held.ranges.apply(Lock { mode: LockMode::Unlock, ..lock });
             }
             !held.ranges.is_empty()
         });
@@ -139,7 +147,7 @@ impl Holders {
 
     /// `is_ended` is given each kind of lock with its owner, and the handle through which it was taken.
     pub(super) fn closed(&self, id: Id, is_ended: impl Fn(LockKind, u64, HandleId) -> bool) {
-        self.retain(id, |held| !is_ended(held.entry.kind, held.owner, held.handle));
+        self.retain(id, |held| !is_ended(held.entry.kind, held.entry.owner, held.handle));
     }
 
     fn retain(&self, id: Id, mut stays: impl FnMut(&mut Granted) -> bool) {
@@ -191,13 +199,13 @@ impl Holders {
 
 impl Granted {
     fn is_of(&self, lock: Lock) -> bool {
-        (self.entry.kind, self.owner) == (lock.kind, lock.owner)
+        (self.entry.kind, self.entry.owner) == (lock.kind, lock.owner)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use baton_protocol::{Ino, LockMode};
+    use baton_protocol::Ino;
 
     use super::*;
 
@@ -216,8 +224,9 @@ mod tests {
         assert!(!holders.has_lost(Of::All));
 
         holders.expired(Generation(1));
-        let shown =
-            |it: &Granted| (it.owner, it.handle, it.ranges.hull().map(|it| it.first..=it.last));
+        let shown = |it: &Granted| {
+            (it.entry.owner, it.handle, it.ranges.hull().map(|it| it.first..=it.last))
+        };
         let lost = Vec::from_iter(holders.state.lock().lost.values().flatten().map(shown));
         assert_eq!(lost, [(2, HandleId(1), Some(5..=9))]);
         holders.unlocked(id, lock(2, 5, 9));

@@ -9,24 +9,28 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_client::{Access, Error};
+use baton_client::{Access, Client, Error};
 use baton_fuse::{Caller, Errno, NodeId, Operation};
+use baton_net::clock::tick as now;
 use baton_protocol::{Error as Refusal, Id, Lock, LockMode};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use rustc_hash::FxHashSet;
+use tokio::time::sleep;
 
 use super::Locks;
 use super::holders::Holders;
 use super::neighbours::Neighbours;
 use super::register::Entry;
 use super::reliance::{Asker, Held, LostLocks, Of, Suspects};
-use crate::caller::processes::{self, Moment};
+use crate::caller::processes;
 use crate::convert::Result;
 use crate::files::access;
 use crate::threads::Pool;
 
 /// While the servers cannot say whether another mount's lock stands.
 const ASK_EVERY: Duration = Duration::from_millis(100);
+/// After so long, such a lock counts as lost.
+const PATIENCE: Duration = Duration::from_secs(3);
 const QUESTIONS_AT_ONCE: usize = 64;
 
 /// The locks on which a caller may be counting.
@@ -88,47 +92,61 @@ impl Locks {
 
     /// The file of a lost lock on which the caller may be counting.
     async fn lost_under(&self, caller: Caller, of: Of) -> Result<Option<NodeId>> {
+        let (mut gone, mut give_up) = (Vec::new(), None);
         loop {
             let all = self.lost_locks();
             let reliance = Pool::Looks.run(move || all.reliance_of(caller, of)).await;
             let doubtful = match reliance.map_err(|_| Errno::IO)? {
                 Reliance::Lost(node) => return Ok(Some(node)),
-                Reliance::Doubtful(entries) => stream::iter(entries),
+                Reliance::Doubtful(entries) => entries,
             };
-            let asked =
-                doubtful.map(|it| async move { Result::Ok((it.node, self.stands(&it).await?)) });
-            let answers: Vec<_> = asked.buffer_unordered(QUESTIONS_AT_ONCE).try_collect().await?;
-            let lost = answers.iter().find(|it| it.1 == Some(false));
-            if lost.is_some() || answers.iter().all(|it| it.1.is_some()) {
-                return Ok(lost.map(|it| it.0));
+            // One that was given up while we asked has left its register by now.
+            if let Some(lost) = doubtful.iter().find(|it| gone.contains(*it)) {
+                return Ok(Some(lost.node));
             }
-            tokio::time::sleep(ASK_EVERY).await;
+            let ask = |it| async move { Result::Ok((stands(&self.client, &it).await?, it)) };
+            let asked = stream::iter(doubtful).map(ask).buffer_unordered(QUESTIONS_AT_ONCE);
+            let mut answers: Vec<_> = asked.try_collect().await?;
+            answers.retain(|it| it.0 != Some(true));
+            if answers.is_empty() {
+                return Ok(None);
+            }
+            let is_late = *give_up.get_or_insert(now() + PATIENCE) <= now();
+            gone =
+                answers.into_iter().filter(|it| it.0.is_some() || is_late).map(|it| it.1).collect();
+            if gone.is_empty() {
+                sleep(ASK_EVERY).await;
+            }
         }
     }
 
-    /// Asks the file's shard about another mount's lock. It names only one holder, so it cannot always tell.
-    async fn stands(&self, entry: &Entry) -> Result<Option<bool>> {
-        let (first, last) = (entry.bytes.first, entry.bytes.last);
-        let all =
-            Lock { kind: entry.kind, mode: LockMode::Exclusive, owner: 0, pid: 0, first, last };
-        let excludes_it = |it: Lock| it.mode == all.mode && it.first <= first && last <= it.last;
-        Ok(match self.client.open(entry.id.ok_or(Errno::IO)?, Access::Read).test_lock(all).await {
-            Ok(Some(held)) if held.pid == entry.process => Some(true),
-            Ok(Some(held)) => excludes_it(held).then_some(false),
-            Ok(None) | Err(Error::Refused(Refusal::Stale | Refusal::NotFound)) => Some(false),
-            Err(Error::Refused(Refusal::NoAccess)) => None,
-            Err(why) => return Err(why.into()),
-        })
-    }
-
     pub fn lost_locks(&self) -> AllLostLocks {
-        AllLostLocks { holders: self.holders.clone(), neighbours: self.neighbours.clone() }
+        let (holders, neighbours) = (self.holders.clone(), self.neighbours.clone());
+        AllLostLocks { client: self.client.clone(), holders, neighbours }
     }
+}
+
+/// Asks the file's shard about another mount's lock. It names only one holder, so it cannot always tell.
+async fn stands(client: &Client, entry: &Entry) -> Result<Option<bool>> {
+    let (first, last) = (entry.bytes.first, entry.bytes.last);
+    let all = Lock { kind: entry.kind, mode: LockMode::Exclusive, owner: 0, pid: 0, first, last };
+    let excludes_it = |it: Lock| {
+        it.mode == all.mode && (entry.is_whole || it.first <= first && last <= it.last)
+            || entry.is_whole && entry.bytes.is_exclusive
+    };
+    Ok(match client.open(entry.id.ok_or(Errno::IO)?, Access::Read).test_lock(all).await {
+        Ok(Some(held)) if held.owner == entry.owner => Some(true),
+        Ok(Some(held)) => excludes_it(held).then_some(false),
+        Ok(None) | Err(Error::Refused(Refusal::Stale | Refusal::NotFound)) => Some(false),
+        Err(Error::Refused(Refusal::NoAccess)) => None,
+        Err(why) => return Err(why.into()),
+    })
 }
 
 /// Those that stop changes on a mount: its own, and its neighbours'.
 #[derive(Clone)]
 pub struct AllLostLocks {
+    client: Client,
     holders: Arc<Holders>,
     neighbours: Arc<Neighbours>,
 }
@@ -140,60 +158,93 @@ pub struct LostLock {
     /// Those that may hold it.
     pub processes: Vec<u32>,
     pub is_acknowledged: bool,
-    key: (NodeId, Moment),
+    entry: Entry,
 }
 
 impl AllLostLocks {
     fn reliance_of(&self, caller: Caller, of: Of) -> io::Result<Reliance> {
-        let successors = |lost: &Held| self.holders.successors(lost);
+        let mut neighbours = Vec::new();
+        for neighbour in self.neighbours.all().iter() {
+            neighbours.extend(neighbour.unvouched()?.map(|it| (neighbour.clone(), it)));
+        }
+        let successors = |lost: &Held| {
+            let theirs =
+                neighbours.iter().filter(|it| it.1.current_stand).flat_map(|it| &it.1.current);
+            theirs.flat_map(|it| it.successors(lost)).chain(self.holders.successors(lost)).collect()
+        };
         let asker = Asker { lineage: &processes::lineage(caller.thread), successors: &successors };
         if let Some(held) = self.holders.lost().relied_on(&asker, of, Suspects::All).first() {
             return Ok(Reliance::Lost(held.entry.node));
         }
         let mut doubtful = Vec::new();
-        for neighbour in self.neighbours.all().iter() {
-            let Some(theirs) = neighbour.unvouched()? else { continue };
+        for (neighbour, theirs) in &neighbours {
             let suspects = if neighbour.has_our_path { Suspects::All } else { Suspects::Adopted };
             // Our descriptors outlast its locks.
             let of = if matches!(of, Of::Only(_)) && !neighbour.precedes_us { Of::All } else { of };
-            if let Some(held) = theirs.lost.relied_on(&asker, of, suspects).first() {
+            // Once its device is another mount's, so are the descriptors that we find.
+            if let Some(held) = theirs.lost.relied_on(&asker, of, suspects).first()
+                && !neighbour.is_replaced()
+            {
                 return Ok(Reliance::Lost(held.entry.node));
             }
-            let held = theirs.doubtful.iter().flat_map(|it| it.relied_on(&asker, of, suspects));
+            let held = theirs
+                .current
+                .iter()
+                .filter(|_| !theirs.current_stand)
+                .flat_map(|it| it.relied_on(&asker, of, suspects));
             doubtful.extend(held.map(|it| it.entry.clone()));
         }
         Ok(Reliance::Doubtful(doubtful))
     }
 
-    /// Those of a mount that is frozen or cut off are among them, since they stop changes once they have passed on.
-    fn by_mount(&self) -> Vec<Arc<LostLocks>> {
-        let neighbours = self.neighbours.all();
-        let theirs = neighbours.iter().filter_map(|it| it.unvouched().ok()?);
-        let theirs = theirs.flat_map(|it| [Some(it.lost), it.doubtful]).flatten();
-        theirs.chain([self.holders.lost()]).collect()
+    /// Visits each mount's lost locks, and those for which it does not vouch, which are not certain to be lost.
+    fn by_mount<T>(&self, visit: impl Fn(&LostLocks, bool) -> T) -> Vec<T> {
+        let mut all = vec![visit(&self.holders.lost(), true)];
+        for neighbour in self.neighbours.all().iter() {
+            let Ok(Some(theirs)) = neighbour.unvouched() else { continue };
+            let doubtful = theirs.current.filter(|_| !theirs.current_stand);
+            let found = [Some(visit(&theirs.lost, true)), doubtful.map(|it| visit(&it, false))];
+            all.extend(found.into_iter().flatten().filter(|_| !neighbour.is_replaced()));
+        }
+        all
     }
 
     pub async fn list(&self) -> Vec<LostLock> {
-        let describe = |(held, processes): (&Held, _)| LostLock {
-            id: held.entry.id,
-            processes,
-            is_acknowledged: held.is_acknowledged(),
-            key: (held.entry.node, held.entry.since),
+        let describe = |locks: &LostLocks, is_certain| {
+            Vec::from_iter(locks.with_holders().into_iter().map(|(held, processes)| {
+                let (entry, is_acknowledged) = (held.entry.clone(), held.is_acknowledged());
+                (LostLock { id: entry.id, processes, is_acknowledged, entry }, is_certain)
+            }))
         };
-        let this = self.clone();
-        let list =
-            move || this.by_mount().iter().flat_map(|it| it.with_holders()).map(describe).collect();
-        Pool::Looks.run(list).await
+        // A healthy mount vouches for a new lock in a moment.
+        let give_up = now() + PATIENCE;
+        let (lost, doubtful): (Vec<_>, Vec<_>) = loop {
+            let (this, is_late) = (self.clone(), give_up <= now());
+            let all = Pool::Looks.run(move || this.by_mount(describe)).await;
+            if is_late || all.iter().flatten().all(|it| it.1) {
+                break all.into_iter().flatten().partition(|it| it.1);
+            }
+            sleep(ASK_EVERY).await;
+        };
+        let ask = |(lock, _): (LostLock, bool)| async move {
+            matches!(stands(&self.client, &lock.entry).await, Ok(None | Some(false)))
+                .then_some(lock)
+        };
+        let asked = stream::iter(doubtful).map(ask).buffer_unordered(QUESTIONS_AT_ONCE);
+        let gone: Vec<_> = asked.take_until(sleep(PATIENCE)).collect().await;
+        lost.into_iter().map(|it| it.0).chain(gone.into_iter().flatten()).collect()
     }
 
     /// From now on these stop only their holders, and the children that those still have.
     pub async fn acknowledge(&self, locks: &[LostLock]) {
-        let (this, keys) = (self.clone(), FxHashSet::from_iter(locks.iter().map(|it| it.key)));
+        let key = |it: &Entry| (it.node, it.owner, it.grant);
+        let (this, keys) =
+            (self.clone(), FxHashSet::from_iter(locks.iter().map(|it| key(&it.entry))));
         let acknowledge = move || {
-            let is_meant = |it: &Entry| keys.contains(&(it.node, it.since));
-            for lost in this.by_mount() {
-                lost.all().filter(|it| is_meant(&it.entry)).for_each(Held::acknowledge);
-            }
+            let is_meant = |it: &Entry| keys.contains(&key(it));
+            this.by_mount(|lost, _| {
+                lost.all().filter(|it| is_meant(&it.entry)).for_each(Held::acknowledge)
+            });
             this.holders.note_acknowledged(is_meant);
             this.neighbours.all().iter().for_each(|it| it.note_acknowledged(is_meant));
         };

@@ -13,14 +13,16 @@ use std::sync::Arc;
 use baton_client::Client;
 use baton_fuse::{Caller, Errno, HandleId, LockRequest, NodeId, Queue, Session};
 use baton_protocol::{Id, Lock, LockKind, LockMode};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tokio::time::timeout;
 
 use self::holders::Holders;
 pub use self::lost::{AllLostLocks, LostLock};
 use self::neighbours::Neighbours;
 use self::register::Place;
-use crate::caller::{self, Listener};
+use crate::caller::{self, Listener, Locker};
 use crate::convert::{Failure, Result};
 use crate::files::{Files, OpenFile};
 use crate::threads::Pool;
@@ -34,8 +36,7 @@ struct Owner {
     kind: LockKind,
     owner: u64,
     handle: HandleId,
-    /// Whether it is known to be a process, and not an open file description. `None` until we have looked.
-    is_process: Option<bool>,
+    locker: Locker,
 }
 
 pub struct Locks {
@@ -73,13 +74,15 @@ impl Locks {
         waiting: Option<&Listener>,
     ) -> Result<()> {
         let open = self.files.get(request.handle)?;
-        match self.set(&open, (caller, request), waiting).await {
+        let outcome = match self.set(&open, (caller, request), waiting).await {
             Err(Failure(Errno::AGAIN)) => {
                 self.let_everybody_release(open.file.id()).await;
-                self.set(&open, (caller, request), waiting).await?
+                self.set(&open, (caller, request), waiting).await
             }
-            outcome => outcome?,
-        }
+            outcome => outcome,
+        };
+        // The shard says so of a hold with too many locks.
+        outcome.map_err(|Failure(it)| if it == Errno::FBIG { Errno::NOLCK } else { it })?;
         if request.lock.mode != LockMode::Unlock && open.uses_pages() {
             // The last holder need not have synced what it wrote.
             self.files.catch_up(open.node, open.file.id()).await;
@@ -99,9 +102,23 @@ impl Locks {
     pub async fn finish_releases(&self, id: Id) {
         if self.owners.lock().contains_key(&id) {
             self.hear_of_releases(self.files.nodes_of(id)).await;
+            if self.end_lingering_fetches(id).await {
+                self.hear_of_releases(self.files.nodes_of(id)).await;
+            }
         }
         let Some(owners) = self.owners.lock().get(&id).cloned() else { return };
         drop(owners.lock().await);
+    }
+
+    /// Returns whether any description has locks. Readahead ends at once. A single page may be what a program
+    /// is waiting for, and its fetch may be waiting for whoever asks us. Then the lock stands until it is answered.
+    async fn end_lingering_fetches(&self, id: Id) -> bool {
+        let Some(owners) = self.owners.lock().get(&id).cloned() else { return false };
+        let owners = owners.lock().await;
+        let descriptions = owners.iter().filter(|it| it.locker != Locker::Process);
+        let open = Vec::from_iter(descriptions.filter_map(|it| self.files.get(it.handle).ok()));
+        let ends = open.iter().map(|it| timeout(it.file.read_lease() / 8, it.lingering.end()));
+        !join_all(ends).await.is_empty()
     }
 
     async fn hear_of_releases(&self, nodes: Vec<NodeId>) {
@@ -124,29 +141,25 @@ impl Locks {
         // An old descriptor must not take the place of the one through which the owner has locks.
         let generation = self.client.generation();
         open.file.check_generation()?;
-        let is_process = (lock.kind == LockKind::Flock).then_some(false);
-        let owner =
-            Owner { kind: lock.kind, owner: lock.owner, handle: request.handle, is_process };
-        let mut owner = self.note(id, owner).await;
-        // A caller that gets no processor must not have its lock meanwhile.
-        while owner.is_process.is_none() {
-            caller::system_call(caller.thread).await;
-            owner.is_process = caller::locks_as_a_process(caller.thread);
-        }
+        // A caller that gets no processor must not have its lock while we wait to see its call.
+        let owner = self.owner_of(open, (caller, request)).await;
+        self.note(id, owner).await;
         let locked = match waiting {
             None => open.file.lock(lock, false).await.map_err(Failure::from),
-            Some(listener) => tokio::select! {
-                biased;
-                locked = open.file.lock(lock, true) => locked.map_err(Failure::from),
-                () = listener.until_interrupted() => Err(Errno::INTR.into()),
-            },
+            Some(listener) => {
+                let locked = open.file.lock_unless(lock, listener.until_interrupted()).await;
+                locked.map_err(|why| match Failure::from(why) {
+                    Failure(Errno::AGAIN) => Errno::INTR.into(),
+                    other => other,
+                })
+            }
         };
         if locked.is_err() && lock.kind == LockKind::Flock && lock.mode == LockMode::Exclusive {
             // A shared one has been given up for it.
             self.holders.unlocked(id, lock);
         }
         locked?;
-        let taken = (lock, owner.is_process == Some(true));
+        let taken = (lock, owner.locker == Locker::Process);
         if let Err(error) = self.holders.locked((id, open.node, request.handle), taken, generation)
         {
             tracing::warn!(%error, "a lock was refused, since it cannot be noted in /run/baton");
@@ -158,18 +171,35 @@ impl Locks {
         Ok(())
     }
 
-    /// Returns the owner with what was known of it.
-    async fn note(&self, id: Id, mut owner: Owner) -> Owner {
+    /// Linux names a description by its address, and can give that to the next before we hear of its release.
+    async fn owner_of(&self, open: &OpenFile, (caller, request): (Caller, LockRequest)) -> Owner {
+        let LockRequest { lock: Lock { kind, owner, .. }, handle, .. } = request;
+        let owners = self.owners.lock().entry(open.file.id()).or_default().clone();
+        let known =
+            owners.lock().await.iter().copied().find(|it| (it.kind, it.owner) == (kind, owner));
+        if let Some(last) =
+            known.filter(|it| it.locker == Locker::Description && it.handle != handle)
+        {
+            self.released(open, last.handle).await;
+        }
+        let locker = match known {
+            Some(known) => known.locker,
+            None if kind == LockKind::Flock => Locker::Description,
+            None => caller::locker(caller.thread).await,
+        };
+        Owner { kind, owner, handle, locker }
+    }
+
+    async fn note(&self, id: Id, owner: Owner) {
         let owners = self.owners.lock().entry(id).or_default().clone();
         let mut owners = owners.lock().await;
-        let known = owners.extract_if(.., |it| (it.kind, it.owner) == (owner.kind, owner.owner));
-        owner.is_process = owner.is_process.or(known.last().and_then(|it| it.is_process));
+        owners.retain(|it| (it.kind, it.owner) != (owner.kind, owner.owner));
         owners.push(owner);
-        owner
     }
 
     /// A process loses its `fcntl` locks when it closes any descriptor of the file.
     pub async fn closed_by(&self, open: &OpenFile, owner: u64) {
+        open.lingering.closed();
         self.holders.closed(open.file.id(), |kind, of, _| (kind, of) == (LockKind::Range, owner));
         self.unlock(open, |known| (known.kind, known.owner) == (LockKind::Range, owner)).await;
     }

@@ -47,7 +47,12 @@ impl Neighbours {
         let foreign = place.label.into_iter().flat_map(Label::in_same_place).filter(is_foreign);
         let foreign = foreign.map(|(device, label)| {
             let token = processes::memory_file_of(label.process(), &register::token_name(label));
-            Neighbour::new(device, Notes::OutOfReach(token, OnceLock::new()), true, true)
+            Neighbour::new(
+                (device, Some(label)),
+                Notes::OutOfReach(token, OnceLock::new()),
+                true,
+                true,
+            )
         });
         let all = with_new_ones(&place, &Vec::from_iter(foreign), true);
         Neighbours { place, known: Mutex::new(Known { all, ..Known::default() }) }
@@ -79,11 +84,23 @@ fn with_new_ones(place: &Place, known: &[Arc<Neighbour>], we_start: bool) -> Arc
             && let Ok(file) = File::options().read(true).write(true).open(path)
             && let Ok([has_our_path, has_our_files]) = place.compare(&file)
             && (has_our_path || has_our_files)
+            && let Ok(label) = register::label_in(&file)
+            && !is_gone(device, label)
         {
-            all.push(Neighbour::new(device, Notes::Register(file), has_our_path, we_start));
+            all.push(Neighbour::new(
+                (device, label),
+                Notes::Register(file),
+                has_our_path,
+                we_start,
+            ));
         }
     }
     all.into()
+}
+
+/// Whether the device of the mount with this label is free, or another's. Without `/sys` we cannot tell.
+fn is_gone(device: Device, label: Option<Label>) -> bool {
+    label.is_some() && Label::of(device) != label && fs::exists("/sys/dev/block").is_ok_and(|it| it)
 }
 
 pub struct Neighbour {
@@ -108,19 +125,26 @@ enum Notes {
     OutOfReach(Option<File>, OnceLock<Arc<LostLocks>>),
 }
 
-/// The locks for which their mount does not vouch.
+/// The locks of a mount that does not vouch for all of them.
 #[derive(Clone)]
 pub struct Unvouched {
     pub lost: Arc<LostLocks>,
-    /// Only the servers know whether these still stand.
-    pub doubtful: Option<Arc<LostLocks>>,
+    /// The others, unless it has ended.
+    pub current: Option<Arc<LostLocks>>,
+    /// Otherwise only the servers know whether those still stand.
+    pub current_stand: bool,
 }
 
 impl Neighbour {
-    fn new(device: Device, notes: Notes, has_our_path: bool, we_start: bool) -> Arc<Neighbour> {
+    fn new(
+        (device, label): (Device, Option<Label>),
+        notes: Notes,
+        has_our_path: bool,
+        we_start: bool,
+    ) -> Arc<Neighbour> {
         Arc::new(Neighbour {
             device,
-            label: Label::of(device),
+            label,
             precedes_us: we_start && notes.have_ended(),
             notes,
             has_our_path,
@@ -132,12 +156,15 @@ impl Neighbour {
 
     /// Whether [`Neighbour::unvouched`] is sure to find nothing. This waits for nothing.
     pub fn is_in_order(&self) -> bool {
-        let until = match &self.notes {
-            _ if self.is_over.get().is_some() => return true,
-            Notes::OutOfReach(..) => return !self.notes.have_ended(),
-            Notes::Register(file) => Standing::read(file).map_or(Tick(0), |it| it.vouched_until),
-        };
-        until == Standing::FOR_EVER || now() < until && !self.notes.have_ended()
+        match &self.notes {
+            _ if self.is_over.get().is_some() => true,
+            Notes::OutOfReach(..) => !self.notes.have_ended(),
+            Notes::Register(file) => Standing::read(file).is_ok_and(|it| {
+                let until = it.vouched_until;
+                !it.has_lost
+                    && (until == Standing::FOR_EVER || now() < until && !self.notes.have_ended())
+            }),
+        }
     }
 
     /// Whether the file was among its lost locks when we last looked.
@@ -151,6 +178,9 @@ impl Neighbour {
 
     /// This may search `/proc`, and so wait for our own answers.
     pub fn unvouched(self: &Arc<Self>) -> io::Result<Option<Unvouched>> {
+        if self.is_replaced() {
+            self.is_over.get_or_init(|| ());
+        }
         if self.is_in_order() {
             return Ok(None);
         }
@@ -159,10 +189,10 @@ impl Neighbour {
             Notes::OutOfReach(_, presumed) => {
                 let search = || processes::all().flat_map(|it| self.presumed_of(it));
                 let lost = presumed.get_or_init(|| LostLocks::new(self.device, search(), None));
-                Unvouched { lost: lost.clone(), doubtful: None }
+                Unvouched { lost: lost.clone(), current: None, current_stand: false }
             }
         };
-        if found.doubtful.is_none() {
+        if found.current.is_none() {
             let (this, lost) = (self.clone(), found.lost.clone());
             let thread = std::thread::Builder::new().name("old-locks".into());
             // Without it, changes only go on taking longer.
@@ -174,18 +204,20 @@ impl Neighbour {
     fn read(&self, register: &File) -> io::Result<Unvouched> {
         let last = &mut *self.read.lock();
         let (has_ended, standing) = (self.notes.have_ended(), Standing::read(register)?);
-        let version = (standing.version, has_ended);
+        let (version, current_stand) =
+            ((standing.version, has_ended), now() < standing.vouched_until);
         if let Some((_, found)) = last.as_ref().filter(|it| it.0 == version) {
-            return Ok(found.clone());
+            return Ok(Unvouched { current_stand, ..found.clone() });
         }
         let all = Entry::read_all(register)?.into_iter().map(|(_, entry)| Held::from(entry));
         let (lost, others): (Vec<_>, Vec<_>) =
             all.partition(|it| has_ended || it.entry.generation < standing.generation);
-        let (was_lost, was_doubtful) = last.take().map(|(_, it)| (it.lost, it.doubtful)).unzip();
+        let (was_lost, was_current) = last.take().map(|(_, it)| (it.lost, it.current)).unzip();
         let found = Unvouched {
             lost: LostLocks::new(self.device, lost, was_lost),
-            doubtful: (!has_ended)
-                .then(|| LostLocks::new(self.device, others, was_doubtful.flatten())),
+            current_stand,
+            current: (!has_ended)
+                .then(|| LostLocks::new(self.device, others, was_current.flatten())),
         };
         Ok(last.insert((version, found)).1.clone())
     }
@@ -198,6 +230,9 @@ impl Neighbour {
                 id: None,
                 kind: LockKind::Flock,
                 is_private: false,
+                is_whole: true,
+                owner: 0,
+                grant: 0,
                 bytes: Span { first: 0, last: i64::MAX as u64, is_exclusive: true },
                 process,
                 since: processes::start_of(process).unwrap_or(Moment(0)),
@@ -229,10 +264,10 @@ impl Neighbour {
     }
 
     /// Its device is free, or another mount's.
-    fn is_replaced(&self) -> bool {
+    pub fn is_replaced(&self) -> bool {
         let is_removed = |file: &File| file.metadata().is_ok_and(|it| it.nlink() == 0);
         matches!(&self.notes, Notes::Register(file) if is_removed(file))
-            || Label::of(self.device) != self.label
+            || is_gone(self.device, self.label)
     }
 }
 
@@ -261,6 +296,9 @@ mod tests {
             id: Some(Id::ROOT.file(Ino(ino))),
             kind: LockKind::Flock,
             is_private: true,
+            is_whole: false,
+            owner: 5,
+            grant: 7,
             bytes: Span { first: 2, last: 3, is_exclusive: true },
             process: 4,
             since: Moment(6),
@@ -269,12 +307,12 @@ mod tests {
         }
     }
 
-    /// The lost locks, and the doubtful ones.
+    /// The lost locks, and the others.
     fn entries(neighbour: &Neighbour) -> [Vec<Entry>; 2] {
         let Notes::Register(file) = &neighbour.notes else { panic!("it is in reach") };
-        let Unvouched { lost, doubtful } = neighbour.read(file).unwrap();
+        let Unvouched { lost, current, .. } = neighbour.read(file).unwrap();
         let list = |it: Arc<LostLocks>| it.all().map(|it| it.entry.clone()).collect();
-        [list(lost), doubtful.map_or(Vec::new(), list)]
+        [list(lost), current.map_or(Vec::new(), list)]
     }
 
     #[test]
@@ -309,7 +347,7 @@ mod tests {
         assert!(!neighbour.is_in_order());
         assert_eq!(entries(neighbour), [vec![], vec![entry(8)]]);
 
-        theirs.vouch(now() + Duration::from_secs(86_400));
+        theirs.vouch(now() + Duration::from_secs(86_400), false);
         assert!(neighbour.is_in_order());
         theirs.expired(Generation(1));
         assert!(!neighbour.is_in_order());

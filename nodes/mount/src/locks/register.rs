@@ -20,7 +20,8 @@ use crate::caller::processes::{self, Moment};
 
 /// The file begins with the [`Place`], and the [`Standing`]. Slots follow, of which a free one has only zeros.
 const MOUNTPOINT: usize = 4096;
-const STANDING: usize = MOUNTPOINT + 16;
+const LABEL: usize = MOUNTPOINT + 16;
+const STANDING: usize = LABEL + 8;
 const HEAD: usize = MOUNTPOINT + SLOT;
 const SLOT: usize = 128;
 /// Where a slot has the length of the file's id, and then its bytes.
@@ -34,7 +35,7 @@ pub struct Place {
     pub folder: PathBuf,
     pub device: Device,
     pub label: Option<Label>,
-    /// A mark of this layout and the mountpoint, padded with zeros, and then the file system and the pid namespace.
+    /// A mark of this layout and the mountpoint, padded with zeros, and then the file system, the pid namespace and the label.
     head: Vec<u8>,
 }
 
@@ -45,15 +46,16 @@ impl Place {
         let mut head =
             [b"2", real().as_deref().unwrap_or(mountpoint).as_os_str().as_bytes()].concat();
         head.resize(MOUNTPOINT, 0);
-        head.extend(encode([file_system, processes::namespace()]));
-        Place { folder: folder.into(), device, label: Label::of(device), head }
+        let label = Label::of(device);
+        head.extend(encode([file_system, processes::namespace(), label.map_or(0, |it| it.0)]));
+        Place { folder: folder.into(), device, label, head }
     }
 
     /// Whether the register is of a mount at our path, and whether it is of our file system and processes.
     pub fn compare(&self, register: &File) -> io::Result<[bool; 2]> {
-        let mut head = [0; STANDING];
+        let mut head = [0; LABEL];
         register.read_exact_at(&mut head, 0)?;
-        Ok([0..MOUNTPOINT, MOUNTPOINT..STANDING].map(|part| head[part.clone()] == self.head[part]))
+        Ok([0..MOUNTPOINT, MOUNTPOINT..LABEL].map(|part| head[part.clone()] == self.head[part]))
     }
 
     /// Whether the mount with this label keeps its register in our folder.
@@ -72,6 +74,13 @@ pub fn device_of(path: &Path) -> Option<Device> {
     Some((major.parse().ok()?, minor.parse().ok()?))
 }
 
+/// The label of the mount whose register this is.
+pub fn label_in(register: &File) -> io::Result<Option<Label>> {
+    let mut bytes = [0; 8];
+    register.read_exact_at(&mut bytes, LABEL as u64)?;
+    Ok(Some(Label(u64::from_le_bytes(bytes))).filter(|it| it.0 != 0))
+}
+
 pub fn token_name(label: Label) -> String {
     format!("baton-locks-{}", label.0)
 }
@@ -79,10 +88,12 @@ pub fn token_name(label: Label) -> String {
 /// What another mount reads before each change, to learn whether it must look at the entries.
 #[derive(Clone, Copy, PartialEq)]
 pub struct Standing {
-    /// No lock is lost before then. It is [`Standing::FOR_EVER`] only while there is none.
+    /// No lock of this generation is lost before then. It is [`Standing::FOR_EVER`] only while there is none.
     pub vouched_until: Tick,
     /// The locks of earlier ones are lost.
     pub generation: Generation,
+    /// There may be such locks.
+    pub has_lost: bool,
     /// Grows after each change of the entries or the generation.
     pub version: u64,
 }
@@ -91,14 +102,15 @@ impl Standing {
     pub const FOR_EVER: Tick = Tick(u64::MAX);
 
     pub fn read(register: &File) -> io::Result<Standing> {
-        let mut bytes = [0; 24];
+        let mut bytes = [0; 32];
         register.read_exact_at(&mut bytes, STANDING as u64)?;
-        let [until, generation, version] = decode(&bytes);
-        Ok(Standing { vouched_until: Tick(until), generation: Generation(generation), version })
+        let [has_lost, until, generation, version] = decode(&bytes);
+        let (vouched_until, generation) = (Tick(until), Generation(generation));
+        Ok(Standing { vouched_until, generation, has_lost: has_lost == 1, version })
     }
 
     fn write(self, register: &File) -> io::Result<()> {
-        let words = [self.vouched_until.0, self.generation.0, self.version];
+        let words = [self.has_lost.into(), self.vouched_until.0, self.generation.0, self.version];
         register.write_all_at(&encode(words), STANDING as u64)
     }
 }
@@ -117,6 +129,12 @@ pub struct Entry {
     pub is_private: bool,
     /// From the first that it has locked to the last.
     pub bytes: Span,
+    /// It has all of those, in that mode.
+    pub is_whole: bool,
+    /// Linux scrambles it with a key of each mount's own, so no other mount has the same.
+    pub owner: u64,
+    /// Counts the locks that its mount has granted.
+    pub grant: u64,
     /// Of whoever last took a lock.
     pub process: u32,
     /// When it took its first.
@@ -129,17 +147,23 @@ pub struct Entry {
 impl Entry {
     fn write(&self, register: &File, slot: Slot) -> io::Result<()> {
         let (is_flock, id) = (self.kind == LockKind::Flock, self.id.unwrap_or_default());
+        let flags = [
+            is_flock,
+            self.is_private,
+            self.bytes.is_exclusive,
+            self.is_whole,
+            self.is_acknowledged,
+        ];
         let mut bytes = encode([
             self.node.0,
-            is_flock.into(),
-            self.is_private.into(),
+            flags.into_iter().rfold(0, |bits, it| bits << 1 | u64::from(it)),
             self.bytes.first,
             self.bytes.last,
-            self.bytes.is_exclusive.into(),
+            self.owner,
+            self.grant,
             self.process.into(),
             self.since.0,
             self.generation.0,
-            self.is_acknowledged.into(),
         ]);
         bytes.resize(ID, 0);
         bytes.push(id.as_bytes().len() as u8);
@@ -149,18 +173,22 @@ impl Entry {
     }
 
     fn decode(slot: &[u8; SLOT]) -> Option<Entry> {
-        let [node, is_flock, is_private, first, last, is_exclusive, rest @ ..] = decode::<10>(slot);
-        let [process, since, generation, is_acknowledged] = rest;
+        let [node, flags, first, last, owner, grant, process, since, generation] = decode(slot);
+        let [is_flock, is_private, is_exclusive, is_whole, is_acknowledged] =
+            std::array::from_fn(|bit| flags >> bit & 1 == 1);
         (node != 0).then(|| Entry {
             node: NodeId(node),
             id: slot[ID + 1..].get(..slot[ID].into()).and_then(Id::from_bytes),
-            kind: if is_flock == 1 { LockKind::Flock } else { LockKind::Range },
-            is_private: is_private == 1,
-            bytes: Span { first, last, is_exclusive: is_exclusive == 1 },
+            kind: if is_flock { LockKind::Flock } else { LockKind::Range },
+            is_private,
+            is_whole,
+            owner,
+            grant,
+            bytes: Span { first, last, is_exclusive },
             process: process as u32,
             since: Moment(since),
             generation: Generation(generation),
-            is_acknowledged: is_acknowledged == 1,
+            is_acknowledged,
         })
     }
 
@@ -189,7 +217,8 @@ pub fn acknowledge_in(register: &File, is_meant: impl Fn(&Entry) -> bool) -> io:
 
 /// The same. Nobody has any of its locked files open.
 pub fn clear(register: &File) -> io::Result<()> {
-    Standing { vouched_until: Standing::FOR_EVER, ..Standing::read(register)? }.write(register)?;
+    Standing { vouched_until: Standing::FOR_EVER, has_lost: false, ..Standing::read(register)? }
+        .write(register)?;
     register.set_len(HEAD as u64)
 }
 
@@ -216,8 +245,12 @@ pub struct Register {
 impl Register {
     pub fn new(place: Place) -> Register {
         let _ = fs::remove_file(place.path(place.device, "locks"));
-        let standing =
-            Standing { vouched_until: Standing::FOR_EVER, generation: Generation(0), version: 0 };
+        let standing = Standing {
+            vouched_until: Standing::FOR_EVER,
+            generation: Generation(0),
+            has_lost: false,
+            version: 0,
+        };
         let mut register =
             Register { place, file: None, standing, slots: 0, free: Vec::new(), token: None };
         // Without these, the next mount can only refuse too much.
@@ -244,9 +277,8 @@ impl Register {
     pub fn enter(&mut self, slot: Option<Slot>, entry: &Entry) -> io::Result<Slot> {
         let used = slot.or(self.free.last().copied()).unwrap_or(Slot(self.slots));
         entry.write(self.file()?, used)?;
-        if self.standing.vouched_until == Standing::FOR_EVER
-            || entry.generation != self.standing.generation
-        {
+        self.standing.has_lost |= entry.generation != self.standing.generation;
+        if self.standing.vouched_until == Standing::FOR_EVER {
             self.standing.vouched_until = Tick(0);
         }
         self.announce_change()?;
@@ -263,17 +295,16 @@ impl Register {
     }
 
     /// If this cannot be written, what we last vouched for runs out.
-    pub fn vouch(&mut self, until: Tick) {
-        if std::mem::replace(&mut self.standing.vouched_until, until) != until {
+    pub fn vouch(&mut self, vouched_until: Tick, has_lost: bool) {
+        let standing = Standing { vouched_until, has_lost, ..self.standing };
+        if std::mem::replace(&mut self.standing, standing) != standing {
             let _ = self.file.as_ref().map(|it| self.standing.write(it));
         }
     }
 
     pub fn expired(&mut self, generation: Generation) {
         self.standing.generation = generation;
-        if !self.is_empty() {
-            self.standing.vouched_until = Tick(0);
-        }
+        self.standing.has_lost = !self.is_empty();
         let _ = self.announce_change();
     }
 

@@ -5,8 +5,8 @@
 //! So every child of a holder's ancestor that is newer than the lock is a *suspect*, with all of its descendants.
 //! No other process can descend from a holder.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use baton_protocol::Id;
 use parking_lot::Mutex;
@@ -74,9 +74,9 @@ pub struct LostLocks {
     since: Moment,
     /// The processes that took those which are not their own.
     takers: FxHashSet<u32>,
-    /// As of the last search. A descriptor is only handed down, and a process only loses ancestors, so this can
-    /// come to show too many suspects and never too few.
-    openers: Mutex<Option<Arc<Openers>>>,
+    /// Those among the descendants of a process, or of all, as of the last search. A descriptor is only handed down,
+    /// and a process only loses ancestors, so this can come to show too many suspects and never too few.
+    openers: Mutex<FxHashMap<Option<u32>, Arc<OnceLock<Openers>>>>,
 }
 
 /// For each file's inode number, the lineages of the processes that may hold its locks.
@@ -99,14 +99,14 @@ impl LostLocks {
         all: impl IntoIterator<Item = Held>,
         before: Option<Arc<LostLocks>>,
     ) -> Arc<LostLocks> {
-        let mut openers = before.as_ref().and_then(|it| it.openers.lock().clone());
+        let mut openers = before.as_ref().map(|it| it.openers.lock().clone()).unwrap_or_default();
         let (mut files, mut since) = (FxHashMap::<u64, Vec<Held>>::default(), Moment(u64::MAX));
         for held in all {
             let mut known = before.iter().flat_map(|it| it.files.get(&held.ino())).flatten();
             match known.find(|it| it.entry == held.entry) {
                 Some(known) if known.is_acknowledged() => held.acknowledge(),
                 Some(_) => {}
-                None => openers = None,
+                None => openers.clear(),
             }
             since = since.min(held.entry.since);
             files.entry(held.ino()).or_default().push(held);
@@ -118,6 +118,13 @@ impl LostLocks {
 
     pub fn all(&self) -> impl Iterator<Item = &Held> {
         self.files.values().flatten()
+    }
+
+    /// The processes that hold all of `lost` by one of these, if these stand.
+    pub fn successors(&self, lost: &Held) -> impl Iterator<Item = u32> {
+        let all = self.files.get(&lost.ino()).into_iter().flatten();
+        let alike = all.filter(|it| it.entry.is_whole && it.entry.kind == lost.entry.kind);
+        alike.filter(|it| it.ranges.cover(&lost.ranges)).map(|it| it.entry.process)
     }
 
     pub fn has_any(&self, of: Of) -> bool {
@@ -179,8 +186,7 @@ impl LostLocks {
         if lineage[0].started < self.since {
             return None;
         }
-        let (mut openers, mut is_fresh) = (self.openers.lock().clone(), false);
-        let mut tables = Tables::default();
+        let (mut tables, mut renewed) = (Tables::default(), FxHashSet::default());
         self.all_of(of).filter(|it| !it.is_acknowledged()).find(|held| {
             let newer = lineage.iter().take_while(|it| held.entry.since <= it.started).count();
             let links = lineage.windows(2).take(newer).filter(|link| {
@@ -188,42 +194,42 @@ impl LostLocks {
                     || link[0].seems_adopted_by(&link[1])
             });
             let adopters = Vec::from_iter(links.map(|link| &link[1]));
-            if adopters.is_empty() {
-                return false;
-            }
+            let Some(eldest) = adopters.last().map(|it| Some(it.id)) else { return false };
             let anew = successors(held);
             if lineage[..newer].iter().any(|it| anew.contains(&it.id)) {
                 return false;
             }
             loop {
-                is_fresh |= openers.is_none();
-                let all = openers.get_or_insert_with(|| self.search());
-                let holders = Vec::from_iter(held.holders_among(all));
-                if holders.iter().any(|it| anew.contains(&it[0].id)) {
-                    return false;
-                }
+                let known = self.openers.lock().entry(eldest).or_default().clone();
                 let is_kin = |holder: &&[Process]| {
                     holder.iter().any(|it| adopters.iter().any(|adopter| adopter.is(it)))
                 };
-                let kin = Vec::from_iter(holders.into_iter().filter(is_kin));
+                let holders = held.holders_among(known.get_or_init(|| self.search(eldest)));
+                let kin =
+                    Vec::from_iter(holders.filter(is_kin).filter(|it| !anew.contains(&it[0].id)));
+                // One that has closed the file may have handed it down first.
                 if kin.is_empty()
-                    || is_fresh
                     || kin.iter().any(|it| self.has(it[0].id, held, &mut tables))
+                    || !renewed.insert(eldest)
                 {
                     return !kin.is_empty();
                 }
-                openers = None;
+                self.openers.lock().remove(&eldest);
             }
         })
     }
 
-    /// Looks at the descriptors of all processes, unless each lock is its taker's own.
-    fn search(&self) -> Arc<Openers> {
+    /// Looks at the descriptors of a process and its descendants, or of all, unless each lock is its taker's own.
+    fn search(&self, eldest: Option<u32>) -> Openers {
         let (mut openers, mut seen) = (Openers::default(), FxHashSet::default());
         // The second pass finds the child of one that forked and ended during the first.
         let passes = if self.all().all(|it| it.entry.is_private) { 0 } else { 2 };
         let takers = self.all().map(|it| it.entry.process);
-        for process in takers.chain((0..passes).flat_map(|_| processes::all())) {
+        for process in
+            takers.chain((0..passes).flat_map(|_| {
+                eldest.map_or_else(|| processes::all().collect(), processes::family_of)
+            }))
+        {
             let open = seen.insert(process).then(|| self.files_of(process, process));
             let Some(open) = open.flatten() else { continue };
             let held = self.of_files_in(&open).filter(|it| self.is_in(&open, it) != Some(false));
@@ -238,24 +244,32 @@ impl LostLocks {
                     .for_each(|it| openers.entry(it).or_default().push(lineage.clone()));
             }
         }
-        self.openers.lock().insert(Arc::new(openers)).clone()
+        openers
     }
 
     /// Each that is still open, with the processes that may hold it.
     pub fn with_holders(&self) -> Vec<(&Held, Vec<u32>)> {
-        let openers = self.search();
+        let openers = self.search(None);
         let holders = |held: &Held| Vec::from_iter(held.holders_among(&openers).map(|it| it[0].id));
         let all = self.all().map(|held| (held, holders(held)));
         all.filter(|(_, holders)| !holders.is_empty()).collect()
     }
 
     pub fn is_any_open(&self) -> bool {
-        let (known, mut tables) =
-            (self.openers.lock().clone().unwrap_or_default(), Tables::default());
-        let mut is_still_open = |held: &Held| {
-            held.holders_among(&known).any(|it| self.has(it[0].id, held, &mut tables))
+        let is_any_in = |known: &Openers| {
+            let mut tables = Tables::default();
+            self.all().any(|held| {
+                held.holders_among(known).any(|it| self.has(it[0].id, held, &mut tables))
+            })
         };
-        self.all().any(&mut is_still_open) || !self.with_holders().is_empty()
+        let known = self.openers.lock().get(&None).cloned();
+        if known.is_some_and(|it| it.get().is_some_and(is_any_in)) {
+            return true;
+        }
+        let found = self.search(None);
+        let is_any = self.all().any(|it| it.holders_among(&found).next().is_some());
+        self.openers.lock().insert(None, Arc::new(found.into()));
+        is_any
     }
 
     fn files_of(&self, process: u32, thread: u32) -> Option<Open> {

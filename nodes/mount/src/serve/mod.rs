@@ -9,6 +9,7 @@ mod dispatch;
 mod outsiders;
 mod patience;
 mod snapshots;
+mod untold_losses;
 mod upper_cache;
 
 use std::ops::{
@@ -29,6 +30,7 @@ use tracing::{Instrument, trace};
 
 use self::answer::Answer;
 use self::patience::Wait;
+use self::untold_losses::UntoldLosses;
 use self::upper_cache::KernelCache;
 use crate::caller::{Listener, Signals};
 use crate::convert::{Failure, Result};
@@ -58,6 +60,7 @@ pub struct FileSystem {
     abilities: Abilities,
     squash: Option<Squash>,
     snapshots: SnapshotTree,
+    untold_losses: UntoldLosses,
 }
 
 impl FileSystem {
@@ -80,6 +83,7 @@ impl FileSystem {
             signals: Arc::default(),
             fetches: Fetches::watch(session.kernel.clone()),
             handle_table,
+            untold_losses: UntoldLosses::default(),
             waits: Arc::default(),
             leases,
             abilities: session.abilities,
@@ -102,7 +106,8 @@ impl FileSystem {
         let places = self.names.watch_places(self.leases.read);
         let deadlines = self.files.keep_deadlines();
         let vouching = self.locks.holders.vouch(&self.client, self.leases);
-        tokio::join!(sweep, deadlines, vouching, owners, places, self.client.log_losses());
+        let busy = self.untold_losses.keep_busy(&self.client, &self.caches.inode_probe);
+        tokio::join!(sweep, deadlines, vouching, busy, owners, places, self.client.log_losses());
     }
 
     /// Answers the kernel's requests until the file system is unmounted. Several threads may serve at once.
@@ -155,7 +160,14 @@ impl FileSystem {
             return reply.error(Errno::STALE);
         };
         let wait = Wait::of(&operation);
-        let is_fetch = matches!(operation, Operation::Fetch { .. });
+        let (fetched_through, reads_ahead) = match operation {
+            // Only readahead asks for several pages. After an error, the kernel asks for the one that it needs.
+            Operation::Fetch { handle, size, .. } => {
+                (Some(handle), size as usize > baton_fuse::page_size())
+            }
+            _ => (None, false),
+        };
+        let is_fetch = fetched_through.is_some();
         let cached_write = match &operation {
             Operation::Write(piece) if piece.is_cached => Some(piece.bytes()),
             _ => None,
@@ -179,8 +191,14 @@ impl FileSystem {
             return self.finish(&context, answer, reply);
         }
         let (this, listener, arrived) = (self.clone(), listener.unwrap_or_else(listen), now());
+        let open = fetched_through
+            .filter(|_| in_a_snapshot.is_none())
+            .and_then(|it| self.files.get(it).ok());
+        let mut unanswered = open.map(|it| it.lingering.fetch_waits());
         let waiting = async move {
             let _fetch = fetch;
+            let given_up =
+                unanswered.as_mut().filter(|_| reads_ahead).map(|it| it.until_given_up());
             tokio::select! {
                 biased;
                 answer = &mut answer => {
@@ -189,6 +207,7 @@ impl FileSystem {
                     return this.waits.record(now() - arrived);
                 }
                 () = this.run_out_of_patience(wait, caller.thread, &listener) => {}
+                Some(()) = OptionFuture::from(given_up) => {}
             }
             if is_fetch {
                 // The reply unlocks its pages, so drops must no longer go around them.
@@ -284,6 +303,7 @@ impl FileSystem {
             };
             return self.expiry.review(admitted, answer.map(Answer::Changed)).await;
         }
+        let is_a_sync = operation == Operation::SyncFs;
         let rewritten = self.rewritten_by(node, &operation);
         let who = match &self.squash {
             Some(squash) => squash.admit(node, caller, &operation).await?,
@@ -291,6 +311,9 @@ impl FileSystem {
         };
         let answer =
             Client::acting_as(who, pin!(self.answer(context, caller, operation, listener))).await;
+        if is_a_sync && answer.is_err() {
+            self.untold_losses.sync_has_failed(&self.client, caller).await;
+        }
         OptionFuture::from(rewritten.map(|node| self.files.show_to_twins(node))).await;
         self.expiry.review(admitted, answer).await
     }

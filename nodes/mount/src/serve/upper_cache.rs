@@ -61,6 +61,7 @@ impl UpperCache for KernelCache {
         self.with(|it| {
             it.locks.holders.expired(generation);
             it.arrivals.expired(generation);
+            it.untold_losses.look_again();
         });
     }
 

@@ -162,8 +162,10 @@ impl Cluster<'_> {
         let client = self.occupants.lock().expect("no panics")[&seat].number;
         let (stamp, name) = (Stamp::new(client, Stamp::UNMOUNT), self.client_process(seat));
         self.notes.write(&Line::Begin(stamp, 0, now(), Call::SyncAll));
+        // One that knows of a loss keeps itself busy.
+        let or_else = if may_lack_writes { r#" || umount -icl "$0""# } else { "" };
         shell(&format!(
-            "timeout {} sh -c '{UMOUNT}' '{}'",
+            "timeout {} sh -c '{UMOUNT}{or_else}' '{}'",
             PATIENCE.as_secs(),
             self.mountpoint(seat).display()
         ))?;

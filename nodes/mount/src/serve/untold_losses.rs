@@ -1,0 +1,54 @@
+//! Keeps the mount busy while it has lost a write that no `syncfs` has reported.
+//!
+//! Linux throws away our answer to an unmount's sync, so `EBUSY` is the only way for `umount(2)` not to succeed.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use baton_client::Client;
+use baton_fuse::{Caller, InodeProbe};
+use tokio::sync::Notify;
+use tokio::time::timeout;
+
+use crate::caller;
+use crate::threads::Pool;
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct UntoldLosses {
+    /// The number of the last loss that had happened when a `syncfs` failed.
+    told: AtomicU64,
+    changed: Notify,
+}
+
+impl UntoldLosses {
+    /// Never returns.
+    pub async fn keep_busy(&self, client: &Client, mount: &InodeProbe) {
+        let mut _top = None;
+        loop {
+            _ = timeout(LOOK_EVERY, self.changed.notified()).await;
+            _top = if client.last_loss() > Some(self.told.load(Relaxed)) {
+                // We find it anew each time, since a mount that has been detached must be able to end.
+                let mount = mount.clone();
+                Pool::Requests.run(move || mount.keep_busy()).await
+            } else {
+                None
+            };
+        }
+    }
+
+    pub fn look_again(&self) {
+        self.changed.notify_one();
+    }
+
+    /// `sync` sends the same request, and tells nobody.
+    pub async fn sync_has_failed(&self, client: &Client, caller: Caller) {
+        if let Some(loss) = client.last_loss()
+            && caller::system_call(caller.thread).await.is_none_or(|it| it.number != libc::SYS_sync)
+        {
+            self.told.fetch_max(loss, Relaxed);
+            self.look_again();
+        }
+    }
+}

@@ -1,0 +1,47 @@
+"""Locks whose file is closed while Linux reads ahead."""
+import fcntl, glob, os, struct
+from harness import case, error_of, put
+from helpers.locks import LONG_LEASES
+from stores.slow import hold_up
+
+SIZE = 1 << 20
+
+
+def textures_that_cannot_be_read(c, count):
+    """Returns descriptors of mount B."""
+    for name in range(count):
+        put(f"{c.b}/{name}", os.urandom(SIZE))
+    assert [hold_up(it) for it in glob.glob(c.dir + "/store/data/**", recursive=True) if os.path.isfile(it)]
+    return [os.open(f"{c.b}/{name}", os.O_WRONLY) for name in range(count)]
+
+
+def read_ahead_and_close(fd):
+    os.posix_fadvise(fd, 0, SIZE, os.POSIX_FADV_WILLNEED), os.close(fd)
+
+
+@case(*LONG_LEASES, bug="H306")
+def flock_outlives_the_close_of_a_reader(c):
+    theirs = textures_that_cannot_be_read(c, 2)[0]
+    for name, next_one in enumerate([theirs, os.open(c.a + "/1", os.O_RDONLY)]):
+        fcntl.flock(ours := os.open(f"{c.a}/{name}", os.O_RDONLY), fcntl.LOCK_SH)
+        read_ahead_and_close(ours)
+        if error_of(fcntl.flock, next_one, fcntl.LOCK_EX | fcntl.LOCK_NB):
+            return "flock was refused after the holder's last close had returned"
+
+
+@case(*LONG_LEASES, bug="H306")
+def lock_of_a_closed_description_passes_to_the_next(c):
+    """On one core, Linux mostly gives the next description the address of the last."""
+    def lock(fd, mode, at):
+        fcntl.fcntl(fd, fcntl.F_OFD_SETLK, struct.pack("hhqqi4x", mode, 0, at, 10, 0))
+
+    theirs = textures_that_cannot_be_read(c, 6)
+    os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
+    for name in range(len(theirs)):
+        lock(first := os.open(f"{c.a}/{name}", os.O_RDONLY), fcntl.F_RDLCK, 0)
+        read_ahead_and_close(first)
+        lock(os.open(f"{c.a}/{name}", os.O_RDONLY), fcntl.F_RDLCK, 20)
+    if stuck := sum(bool(error_of(lock, fd, fcntl.F_WRLCK, 0)) for fd in theirs):
+        return f"in {stuck} files, a range is still locked after the last close of the description that locked it"
+    if not all(error_of(lock, fd, fcntl.F_WRLCK, 20) for fd in theirs):
+        return "the next description's lock went with the last one's"

@@ -1,0 +1,42 @@
+"""Unmounts of a mount that has lost a write."""
+import os, signal
+from harness import MNT_DETACH, background, case, get, libc, put
+from helpers.processes import is_stopped, wait_until
+from mounts.mending import lose_appends
+
+LEASE = ("--servers", "1", "--write-lease", "6s")
+
+
+def unmounts(path):
+    return wait_until(lambda: libc.umount2(path.encode(), 0) == 0)
+
+
+@case(*LEASE, bug="K40")
+def mount_stays_busy_after_its_loss_is_acknowledged(c):
+    put(c.a + "/f", b""), lose_appends(c, "f")
+    assert c.baton("losses", c.a + "/f", "--acknowledge") == 0
+    if not unmounts(c.a):
+        return "a mount's only loss had been acknowledged, and it could not be unmounted"
+
+
+@case(*LEASE, bug="K40")
+def detached_mount_with_a_loss_never_ends(c):
+    put(c.a + "/f", b""), lose_appends(c, "f")
+    assert libc.umount2(c.a.encode(), MNT_DETACH) == 0
+    if not wait_until(lambda: not c.is_running("mount-0"), 120):
+        return "a mount with a loss was detached, and its process did not end"
+
+
+@case(*LEASE, bug="K40", fails="sometimes")
+def umount_succeeds_before_the_mount_knows_of_its_loss(c):
+    """The write may be stored before the mount is frozen."""
+    put(c.a + "/f", b"")
+    os.write(fd := os.open(c.a + "/f", os.O_WRONLY), b"A"), os.close(fd)
+    c.signal("mount-0", signal.SIGSTOP)
+    assert wait_until(lambda: is_stopped(c.pid("mount-0")))
+    left, results = get(c.b + "/f"), []
+    unmount = background(lambda: results.append(libc.umount2(c.a.encode(), 0)))
+    wait_until(lambda: results or f" {c.a} ".encode() not in get("/proc/self/mounts"))
+    c.signal("mount-0", signal.SIGCONT), unmount.join()
+    if (left, results) == (b"", [0]):
+        return "umount succeeded on a mount that was frozen, and had lost a write"
