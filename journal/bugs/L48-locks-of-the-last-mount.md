@@ -82,7 +82,7 @@ The cases are `holder_of_a_lock_outlives_the_container_of_its_mount` and `holder
   A dead mount hears of no `close`. So a `flock` there, or the lock of an open file description, stops each process that has its file open until that process closes it (W43).
 
 ## Neighbours
-Of the two histories above we now choose the one that keeps synced data, so `expiry_of_one_mount_fails_the_calls_of_another` is inverted. A mount reads the registers of all mounts of its file system and pid namespace, living or not.
+Of the two histories above we now choose the one that keeps synced data, so `expiry_of_one_mount_fails_the_calls_of_another` is inverted. A mount reads the registers of all mounts of its file system in its pid and time namespaces, living or not.
 
 - A register has its mount's generation, and each entry that of its lock, so one write marks them all as lost.
 - A frozen mount writes nothing. So a mount with locks *vouches* for them a second at a time, and only while it is not in doubt. If that has run out and the caller counts on one of its locks, the neighbour asks the file's shard,

@@ -94,7 +94,8 @@ An acknowledgement does not free the holder or its children: an operator who acc
 | Telling a daemon by its session or control group | A daemon need change neither. It can be a reason to refuse, as [on another mount](L48-locks-of-the-last-mount.md#neighbours), but never to allow |
 
 **Cost.** One idle holder stops the new jobs of its scheduler, the new commands of its shell and new services on that mount, until somebody ends it or acknowledges. An idle SQLite process with a log is such a holder.
-So two tests of an expiry now acknowledge the lock before they start a program, and the check's judge lets a program fail until its load has done so.
+So two tests of an expiry now acknowledge the lock before they start a program, and the check ends a SQLite process whose commit has failed, which it used to keep idle. Its judge lets programs fail until then.
+We first counted on the load's own `--acknowledge`, and the short run failed: that call has never reached its mount, which is in another network namespace.
 The first newer caller after an expiry makes the mount look at the descriptors of all descendants of its older ancestor, unless each lost lock is a process's own.
 
 **What it does not reach.** Work that the holder asks an older process to do, as with `ssh` or `at`, and a daemon that it leaves in an older pid namespace. A daemon that outlives the last descriptor goes on, as it would on a local disk.

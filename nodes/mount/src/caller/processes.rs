@@ -50,9 +50,10 @@ impl Process {
     }
 }
 
-/// The number of our pid namespace.
+/// Stands for our pid and time namespaces, outside which our ids and times mean nothing.
 pub fn namespace() -> u64 {
-    fs::metadata("/proc/self/ns/pid").map_or(0, |it| it.ino())
+    let number = |kind| fs::metadata(format!("/proc/self/ns/{kind}")).map_or(0, |it| it.ino());
+    number("pid") << 32 | number("time")
 }
 
 /// A field of a thread's `stat`, by its number in proc(5).

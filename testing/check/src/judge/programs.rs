@@ -51,15 +51,21 @@ fn is_contended(case: &Case, op: &Op, ops: &[&Op]) -> bool {
     ops.iter().any(|other| other.stamp == op.stamp) && ops.iter().any(holds)
 }
 
-/// A SQLite process with a log keeps its locks while it is idle. If it loses them, they stop the newer programs of its
-/// mount until they are acknowledged. This is when the last call began that had done so before `op`.
-fn last_acknowledgement(case: &Case, op: &Op) -> Option<Time> {
-    let acknowledges = |it: &&Op| {
-        matches!(it.call, Call::Start(Program::Wal(_)) | Call::Verify(Program::Wal(_)))
-            && it.client() == op.client()
-            && it.end < op.begin
+/// A SQLite process that has lost its locks stops the newer programs of its mount, until its next call fails and it is
+/// ended. This is the earliest that one can have lost them, if it still lives when `op` begins.
+fn locks_lost_from(case: &Case, op: &Op) -> Option<Time> {
+    let is_sqlites = |it: &&Op| {
+        use Call::{Commit, KilledCommit, Start, Verify};
+        matches!(it.call, Start(of) | Commit(of) | KilledCommit(of) | Verify(of) if !matches!(of, Program::Counter(_)))
     };
-    case.history.ops.iter().filter(acknowledges).map(|it| it.begin).max()
+    let ended =
+        case.history.ops.iter().filter(|it| it.client() == op.client() && it.end < op.begin);
+    let mut last = HashMap::<u8, Time>::new();
+    for call in ended.filter(is_sqlites) {
+        let begin = last.entry(call.actor).or_default();
+        *begin = call.begin.max(*begin);
+    }
+    last.into_values().min()
 }
 
 /// SQLite calls a database malformed when a read of it fails, so even that complaint can have a cause.
@@ -102,7 +108,7 @@ fn check_complaints<'h>(
         } else {
             started
         };
-        let since = since.min(last_acknowledgement(case, op).unwrap_or(since));
+        let since = since.min(locks_lost_from(case, op).unwrap_or(since));
         // A counter runs between its commits too.
         let running = if counts { started } else { op.begin };
         if !trouble.may_have_expired(client, since, op.end)

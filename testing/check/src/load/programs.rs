@@ -166,9 +166,9 @@ fn await_last_user(mount: &Path, program: Program) -> io::Result<()> {
     Ok(())
 }
 
-/// As an operator would, this accepts whatever writes and locks an expiry has cost the database's files.
+/// As an operator would, this accepts whatever an expiry has cost the database's files.
 fn acknowledge(options: &Options, database: &Path) -> io::Result<()> {
-    for suffix in ["", "-journal", "-wal", "-shm"] {
+    for suffix in ["", "-journal", "-wal"] {
         let file = format!("{}{suffix}", database.display());
         // It fails for a missing file or a dead mount. If a loss stays, SQLite complains.
         Command::new(&options.baton).args(["losses", &file, "--acknowledge"]).output()?;
@@ -266,9 +266,6 @@ impl Drop for Process {
 pub struct Processes {
     lane: usize,
     current: Option<Process>,
-    /// The last that failed a commit to a write-ahead log stays, idle, with its mapping from before
-    /// the fault. A counter is never idle, and a rollback journal has no mapping.
-    failed: Option<Process>,
 }
 
 impl Processes {
@@ -294,11 +291,8 @@ impl Processes {
                 let process = self.current.as_mut().expect("it was started");
                 let reply =
                     done(process.begin_commit(program, stamp).and_then(|()| process.answer()));
-                if reply != Reply::Done && matches!(program, Program::Wal(_)) {
-                    process.send("rollback;\n.print");
-                    let _ = process.answer();
-                    self.failed = self.current.take();
-                } else if reply != Reply::Done {
+                // As an operator would, we end it: a lock that it has lost would stop all newer programs.
+                if reply != Reply::Done {
                     self.current = None;
                 }
                 Ok(reply)
