@@ -22,7 +22,7 @@ def one_removed_file_in_doubt_has_every_read_ask(c):
     put(c.b + "/frame", bytes(PAGE)), put(c.b + "/removed", bytes(PAGE))
     removed = os.open(c.a + "/removed", os.O_RDONLY)
     os.unlink(c.a + "/removed")
-    c.expire(lambda: time.sleep(3))
+    c.signal("mount-0", signal.SIGSTOP), time.sleep(12), c.signal("mount-0", signal.SIGCONT)
     frame, requests = os.open(c.a + "/frame", os.O_RDONLY), lambda: int(os.getxattr(c.a, "fuse.requests"))
 
     def is_open():

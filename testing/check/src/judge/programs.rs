@@ -52,14 +52,13 @@ fn is_contended(case: &Case, op: &Op, ops: &[&Op]) -> bool {
 }
 
 /// A SQLite process that has lost its locks stops the newer programs of its mount, until its next call fails and it is
-/// ended. This is the earliest that one can have lost them, if it still lives when `op` begins.
-fn locks_lost_from(case: &Case, op: &Op) -> Option<Time> {
+/// ended. This is the earliest that one can have lost them, if it still lives `at` that time.
+fn locks_lost_from(case: &Case, client: u32, at: Time) -> Option<Time> {
     let is_sqlites = |it: &&Op| {
         use Call::{Commit, KilledCommit, Start, Verify};
         matches!(it.call, Start(of) | Commit(of) | KilledCommit(of) | Verify(of) if !matches!(of, Program::Counter(_)))
     };
-    let ended =
-        case.history.ops.iter().filter(|it| it.client() == op.client() && it.end < op.begin);
+    let ended = case.history.ops.iter().filter(|it| it.client() == client && it.end < at);
     let mut last = HashMap::<u8, Time>::new();
     for call in ended.filter(is_sqlites) {
         let begin = last.entry(call.actor).or_default();
@@ -108,7 +107,7 @@ fn check_complaints<'h>(
         } else {
             started
         };
-        let since = since.min(locks_lost_from(case, op).unwrap_or(since));
+        let since = since.min(locks_lost_from(case, client, started).unwrap_or(since));
         // A counter runs between its commits too.
         let running = if counts { started } else { op.begin };
         if !trouble.may_have_expired(client, since, op.end)
