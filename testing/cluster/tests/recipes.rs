@@ -100,6 +100,29 @@ fn a_task_that_is_reported_done_outlives_its_mount_and_one_that_may_not_fails() 
     }));
 }
 
+#[test]
+fn a_task_fails_after_an_expiry_though_its_scratch_file_is_gone_and_another_has_been_told() {
+    let cluster = studio("defaults");
+    let [with_sync, _] = blocks("Reporting a task");
+    save(&cluster, "bin/with-sync", with_sync);
+    let steps =
+        "echo pixels >tile; echo; read go; until rm -f tile; do sleep 0.1; done; echo; read go";
+    let mut task = shell(&cluster, &format!("cd /film/moana; with-sync . sh -c '{steps}'"));
+    let mut task = task.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    assert_eq!(next_line(&mut task), "");
+    let mut older = fs::File::create(cluster.mount(0).join("older")).unwrap();
+    older.write_all(b"x").unwrap();
+    cluster.baton(&["evict", "mount-0"]);
+    eventually("the mount knows", || older.write_all(b"x").is_err());
+    drop(older);
+    eventually("it works again", || !fails(&cluster, "rm -f /film/older"));
+    writeln!(task.stdin.as_ref().unwrap()).unwrap();
+    assert_eq!(next_line(&mut task), "");
+    eventually("a new task succeeds", || !fails(&cluster, "with-sync /film/moana true"));
+    writeln!(task.stdin.as_ref().unwrap()).unwrap();
+    assert!(!task.wait().unwrap().success());
+}
+
 fn next_line(child: &mut Child) -> String {
     let line = BufReader::new(child.stdout.as_mut().unwrap()).lines().next();
     line.expect("it has ended").unwrap()
