@@ -1,5 +1,6 @@
 //! All of a client but its files, which are built on this: its links, its cache and its requests.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use baton_protocol::message::Cap;
@@ -24,6 +25,8 @@ pub(crate) struct Session {
     pub links: Links,
     pub cache: Cache,
     pub losses: Losses,
+    /// The files whose last loss was that of an earlier client, and that had none of ours then.
+    pub inherited: BTreeSet<Id>,
     /// A file has found that its hold has ended. The rest of the client has yet to follow.
     pub has_expired: bool,
     /// There are so many files that their holds are renewed in batches.
@@ -42,6 +45,7 @@ impl Session {
         Session {
             turn: Turn::new(&config),
             losses: Losses::default(),
+            inherited: BTreeSet::new(),
             has_expired: false,
             has_many_files: false,
             guesses_in_flight: 0,
@@ -97,6 +101,7 @@ impl Session {
         let bytes = missing.iter().map(|it| it.end - it.start).sum();
         self.turn.stats.lost_writes += 1;
         self.turn.effects.push(Effect::Lost { file, bytes, why: why.clone() });
+        self.inherited.remove(&file);
         self.losses.record(file, why, missing);
     }
 

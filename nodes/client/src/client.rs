@@ -11,7 +11,7 @@ use crate::driver::Driver;
 use crate::generation;
 use crate::{
     Access, Attr, BlockCache, DirPage, Error, File, Host, Leased, Paths, Result, Space, Stats, Top,
-    UpperCache,
+    UpperCache, Will,
 };
 
 // What each switch that is off by default gains, and when to turn it on, stands beside its
@@ -36,6 +36,8 @@ pub struct Options {
     pub upper_cache: Option<Arc<dyn UpperCache>>,
     /// The volume that the upper cache takes for its root, if not the real one.
     pub top: Option<Top>,
+    /// For a client whose callers can outlive it.
+    pub will: Option<Arc<dyn Will>>,
 }
 
 impl Default for Options {
@@ -51,6 +53,7 @@ impl Default for Options {
             write_through: false,
             upper_cache: None,
             top: None,
+            will: None,
         }
     }
 }
@@ -286,6 +289,7 @@ impl Client {
         }
         let records = join(join_all(kept), self.record_losses());
         self.within(self.driver().host.leases().read, records).await;
+        self.revise_will(None);
         self.driver().end(true).await;
         synced.and(self.driver().with(|core| core.report_any_loss()))
     }

@@ -22,6 +22,7 @@ use tokio::sync::Notify;
 
 use self::cork::Cork;
 use crate::catch_up::Watched;
+use crate::inheritance::Estate;
 use crate::transfers::UploadQueue;
 use crate::{BlockCache, Error, Host, Options, Result, Stats, generation};
 
@@ -45,6 +46,8 @@ pub(crate) struct Driver {
     pub rights: Rights,
     /// Notified whenever a write is lost.
     pub lost: Notify,
+    /// It is locked before `state`.
+    pub estate: Mutex<Estate>,
     checks_invariants: bool,
     state: Mutex<State>,
     /// The core wants to be polled sooner than the timer is set for.
@@ -120,6 +123,7 @@ impl Driver {
             watched: Watched::default(),
             uploads: UploadQueue::default(),
             lost: Notify::new(),
+            estate: Mutex::default(),
             checks_invariants: host.checks_invariants(),
             state: Mutex::new(state),
             earlier: Notify::new(),

@@ -14,7 +14,7 @@ use futures::future::{Either, pending, select};
 use parking_lot::Mutex;
 
 use crate::read::ReadaheadState;
-use crate::{Attr, Client, Error, Leased, Result};
+use crate::{Attr, Client, Error, Leased, Result, inheritance};
 
 /// Dropping it is `close`: what is still buffered is flushed in the background.
 pub struct File {
@@ -151,10 +151,11 @@ impl File {
 
     pub(crate) async fn change(&self, write: Write) -> Result<u64> {
         let driver = self.client.driver();
-        let mtime = driver.host.wall();
+        let (mtime, reach) = (driver.host.wall(), inheritance::reach_of(&write));
         let (_, done) =
             driver.begin_change(|core, ticket| core.write(ticket, self.handle, write, mtime))?;
-        Ok(done.await?.offset)
+        let offset = done.await?.offset;
+        self.client.answer_for(self.id, reach(offset)).await.map(|()| offset)
     }
 
     /// `ftruncate`, `fchmod` and the like. Only a handle that may write can change the size.
@@ -179,7 +180,8 @@ impl File {
     /// Records that a cache above the client has dropped these bytes of the file, although their
     /// writer believes them written. The file is then incomplete, as after any lost write.
     pub fn lost(&self, bytes: Range<u64>, why: &Error) {
-        self.client.driver().with(|core| core.lost_above(self.id, bytes, why));
+        self.client.driver().with(|core| core.lost_above(self.id, bytes.clone(), why));
+        _ = self.client.enter_if_unstored(self.id, bytes);
     }
 
     /// `fsync`. Fails for as long as the file lacks a write that this client has lost, or is

@@ -52,6 +52,7 @@ impl Client {
 
     /// `syncfs`. Fails while any file lacks a lost write, and at least once after each loss.
     pub async fn sync_all(&self) -> Result<()> {
+        self.inherit(None).await?;
         let show_directories = async {
             let changed = self.driver().with(|core| core.changed_directories());
             try_join_all(changed.into_iter().map(|dir| self.let_others_catch_up(dir))).await
@@ -69,6 +70,7 @@ impl Client {
         if let Some((_, why)) = self.flush(self.dirty_files()).await.pop_first() {
             return Err(why);
         }
+        self.revise_will(None);
         let (announced, outcome) = join(self.driver().announce_all(), also).await;
         announced?;
         self.driver().with(|core| core.report_any_loss())?;
@@ -127,6 +129,7 @@ impl Client {
     /// none, it also ends the losses that the client had no room to list.
     pub fn acknowledge_losses(&self, files: &[Id]) {
         self.driver().with(|core| core.acknowledge_losses(files));
+        self.revise_will(None);
     }
 
     /// Logs each file that becomes incomplete by its path, and has the shards record it, for as long as
@@ -164,6 +167,7 @@ impl Client {
 
     /// Fails if the file is incomplete. Nobody tells us when another client removes it, so we ask.
     pub(crate) async fn check_unless_removed(&self, id: Id) -> Result<()> {
+        self.review_inherited(id).await;
         if self.driver().with(|core| core.check_complete(id)).is_ok() {
             return Ok(());
         }
@@ -190,6 +194,7 @@ impl Client {
         if !id.is_directory() {
             return Ok(());
         }
+        self.inherit(None).await?;
         // A file does not know its names, so any that is dirty may have one below the directory.
         // If that is slow, it is worth finding out meanwhile which of them do.
         let only_below = async {

@@ -18,6 +18,7 @@
 //! | `kernel` | carrying out the rules of `baton-kernel-cache` for what the kernel may keep |
 //! | `caller` | the signals that reach waiting threads, and what `/proc` adds to a request |
 //! | `options`, `file_handles` | the choices of whoever mounts, and the inodes that only a file handle still names |
+//! | `will` | the note in `/run` of the files with unstored writes, for the next mount |
 //! | `threads` | the threads for calls that may wait for our own answers |
 //! | `handles`, `convert` | the kernel's numbers for open files, and its encodings |
 
@@ -36,6 +37,7 @@ mod owners;
 mod serve;
 mod squash;
 mod threads;
+mod will;
 
 use std::io;
 use std::path::Path;
@@ -54,6 +56,7 @@ pub use crate::locks::{AllLostLocks, LostLock};
 pub use crate::options::Options;
 use crate::serve::FileSystem;
 use crate::threads::Pool;
+use crate::will::WillFile;
 
 /// Threads that read requests. None of them ever waits for the cluster.
 const READERS: usize = 4;
@@ -63,6 +66,7 @@ pub struct Mount {
     file_system: Arc<FileSystem>,
     readers: mpsc::Receiver<io::Result<()>>,
     chores: Vec<AbortHandle>,
+    will: Arc<WillFile>,
 }
 
 impl Mount {
@@ -75,7 +79,13 @@ impl Mount {
         options.kernel.name = "baton";
         let session = Arc::new(Session::mount(at, &options.kernel)?);
         let name = options.client.name.clone();
+        let top = options.client.top.as_ref().map(|it| it.id).unwrap_or_default();
+        let place = (options.file_system, top, &*session.inode_probe.mountpoint);
+        let will = Arc::new(WillFile::new("/run/baton".as_ref(), place, host.new_session().0));
+        options.client.will = Some(will.clone());
         let file_system = FileSystem::new(host.clone(), &session, options);
+        // If this fails, so do the syncs.
+        _ = file_system.client.inherit_from_the_ended();
         if let Err(error) = file_system.files.put_up_read_gate(&session) {
             _ = session.unmount();
             return Err(MountError::NoReadGate(error));
@@ -105,6 +115,7 @@ impl Mount {
             session,
             file_system,
             readers,
+            will,
             chores: reminder.into_iter().chain([sweeper]).collect(),
         })
     }
@@ -147,7 +158,9 @@ impl Mount {
         self.file_system.files.collect_all_stores().await;
         self.chores.iter().for_each(AbortHandle::abort);
         self.file_system.locks.holders.end();
-        self.file_system.client.shutdown().await
+        let outcome = self.file_system.client.shutdown().await;
+        self.will.remove_if_empty();
+        outcome
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod files;
 mod guesses;
+mod inherited;
 mod messages;
 mod stranded;
 mod syncs;

@@ -1,0 +1,99 @@
+"""What the next mount at a path does about the writes that the last has lost."""
+import os
+import signal
+
+from harness import case, error_of, get, put, run
+from helpers.constants import SHORT_LEASE
+from helpers.processes import wait_until
+
+NEW = b"n" * 100_000
+
+
+def restart(c):
+    assert wait_until(lambda: not c.is_running("mount-0"))
+    assert c.baton("up", c.dir) == 0
+
+
+def crash(c):
+    c.signal("mount-0", signal.SIGKILL)
+    restart(c)
+
+
+def lose_a_scene(c, fault=signal.SIGKILL):
+    """Its write-back can come before the fault, and then there is nothing to show."""
+    os.mkdir(c.a + "/shot")
+    put(c.a + "/shot/scene", b"old")
+    for _ in range(10):
+        mount = c.pid("mount-0")
+        with open(c.a + "/shot/new", "wb") as file:
+            file.write(NEW)
+        os.kill(mount, fault)
+        if get(c.b + "/shot/new") != NEW:
+            return
+        restart(c) if fault == signal.SIGKILL else os.kill(mount, signal.SIGCONT)
+    raise AssertionError("no write was lost")
+
+
+def vouchers(c):
+    """The commands that succeed."""
+    commands = ("sync shot/new", "sync -f .", "sync -f shot", "ln shot/new link", "mv shot done && mv done shot", "mv shot/new shot/scene")
+    return [it for it in commands if run("sh", "-c", f"cd {c.a} && {it}") == 0]
+
+
+@case(*SHORT_LEASE, bug="L600")
+def next_mount_syncs_and_publishes_a_file_that_lacks_its_writes(c):
+    lose_a_scene(c)
+    for which, start in (("second", restart), ("third", crash)):
+        start(c)
+        if wrong := vouchers(c):
+            return f"on the {which} mount these succeed: {wrong}"
+    assert get(c.b + "/shot/scene") == b"old"
+
+
+@case(*SHORT_LEASE, bug="L600")
+def replacement_of_a_frozen_mount_publishes_a_file_that_lacks_its_writes(c):
+    os.open(c.a, os.O_PATH)  # Otherwise the unmount would wait for a sync.
+    lose_a_scene(c, signal.SIGSTOP)
+    assert run("umount", "-l", "-c", c.a) == 0
+    os.rename(c.dir + "/run/mount-0.pid", c.dir + "/run/old.pid")
+    assert c.baton("up", c.dir) == 0
+    if wrong := vouchers(c):
+        return f"these succeed: {wrong}"
+
+
+def is_mended_by(c, mend):
+    lose_a_scene(c)
+    restart(c)
+    if run("sync", "-f", c.a) == 0:
+        return "the first syncfs succeeds"
+    mend()
+    if len(working := vouchers(c)) != 6:
+        return f"afterwards only these succeed: {working}"
+
+
+@case(*SHORT_LEASE, bug="L600")
+def inherited_loss_ends_when_another_mount_makes_the_file_anew(c):
+    return is_mended_by(c, lambda: put(c.b + "/shot/new", NEW))
+
+
+@case(*SHORT_LEASE, bug="L600")
+def inherited_loss_ends_when_its_bytes_are_written_again(c):
+    return is_mended_by(c, lambda: os.write(os.open(c.a + "/shot/new", os.O_WRONLY), NEW))
+
+
+@case(*SHORT_LEASE, bug="L600")
+def inherited_loss_stays_acknowledged_through_another_crash(c):
+    return is_mended_by(c, lambda: (c.baton("losses", c.a, "--acknowledge"), crash(c)))
+
+
+@case(*SHORT_LEASE, bug="L600")
+def crash_just_after_a_sync_fails_nothing_on_the_next_mount(c):
+    os.mkdir(c.a + "/shot")
+    for flags, sync in ((0, os.fsync), (os.O_SYNC, lambda _: None), (0, lambda _: run("sync", "-f", c.a))):
+        fd = os.open(c.a + "/shot/new", os.O_WRONLY | os.O_CREAT | flags)
+        os.write(fd, NEW)
+        sync(fd)
+        crash(c)
+        if len(working := vouchers(c)) != 6:
+            return f"only these succeed: {working}"
+        os.unlink(c.a + "/link")
