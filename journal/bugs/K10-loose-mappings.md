@@ -20,3 +20,7 @@ A program that got such a mapping by luck now gets `EIO`.
 
 ## Tests
 The case `o_direct_maps_a_page_that_another_has_read_and_is_not_told`. With the option, `a_counter_in_a_mapping_never_goes_back_while_the_rest_of_its_page_is_changed` can fail under Linux 6.1 on a loaded host.
+
+## Holding the page
+[A pipe that holds each page](L14-read-into-a-mapping.md#holding-the-dropped-page-tried) would also keep a store that Linux has lost. We did not try it under 6.1. By our reading it has the same flaws: the program has seen its counter go back before `msync` could mend it.
+It cannot help [L204](L204-failed-write-takes-stores.md), where the fetch overwrites the very page that the pipe holds.

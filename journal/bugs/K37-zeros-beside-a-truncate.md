@@ -20,7 +20,7 @@ That drop also passed for a sign that another mount was waiting for us, so the t
 ## What is left
 - A reader that is interrupted between finding a growing file's last page and looking at the size gets that page's padding. `filemap_read` and `filemap_splice_read` take the page, read the size and copy, with no lock and no request in between.
   A drop leaves the reader its page, and no notice can fill a page that has been dropped. The size must rise before the other mount's sync returns. So the mount cannot prevent it while a last page can be cached,
-  and `splice` and, before Linux 6.6, every file that can be mapped need that. We have never seen it, not even with 32 readers that shared one core and followed some hundreds of appends.
+  and `splice` and, before Linux 6.6, every file that can be mapped need that. We have never seen it, not even with 32 readers that shared one core and followed some hundreds of appends. `reader_that_is_interrupted_at_the_end_of_a_growing_file_gets_zeros` goes on looking, and is allowed to fail.
 - A truncate gives up waiting for other mounts after 0.25 s if another drop is waiting for it, since they may be too. Its kernel holds the write-backs until it is answered (`fuse_set_nowrite`), and so the right to buffer.
   Another mount's fetch may be waiting for that right, with a page locked that it must drop or cut to catch up.
 

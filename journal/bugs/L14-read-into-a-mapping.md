@@ -20,7 +20,7 @@ Nothing says where the buffer of io_uring is: a request has no address (`fuse_re
 And a mount hears nothing of a read on another file system. A program that stores into its mapping and reads into private memory sends exactly the requests of one that reads into the mapping, so both would have to fail.
 It cannot fail just those reads either, since [it is not told of pins, or of the kernel's own drops](../stores-in-order.md#a-read-into-a-mapping).
 
-**No fix is possible for these.** We have read the three places again.
+**No request shows these reads.** We have read the three places again.
 - `fuse_direct_io` pins the buffer before it sends the request, which carries no address.
 - A drop takes a pinned page out of its file all the same (`folio_unmap_invalidate`, formerly `invalidate_complete_folio2`), and `fuse_file_mmap` makes one with no request. So to hold our own drops back would not do.
 - An entry of a ring is the program's again once it has been submitted (`io_commit_sqring`), and old entries look like live ones. [For a write](L12-unseen-appends.md) the mount can check an entry against the bytes in the request. A read has none.
@@ -72,3 +72,16 @@ So a fix must treat all mappings that can be stored into alike. We built their r
 | The linker `gold` | Works | Works |
 
 That is worse than the bug, which stays open. We did not build a search of `/proc` for threads that are reading into the page: it would see no libaio, io_uring or device, and would take silence for proof.
+
+## Holding the dropped page, tried
+An independent test named a fix that our proof had missed: to splice each page into a pipe before it is dropped, and compare it at `msync`. We tried that from a program on a real mount, with the steps of the case above. We did not build it into the mount.
+
+| Steps | The program sees | The pipe has | The file should have |
+|---|---|---|---|
+| The page is spliced and dropped, and the read ends | zeros | the new bytes | the new bytes |
+| The same, and the program then stores zeros into its first four bytes | zeros | the new bytes | zeros there |
+
+So the bytes can be recovered, and the proof was wrong to say that nothing shows them. But it is no fix:
+- The two rows look alike to the mount, which finds stores by comparing. To mend the first undoes the store of the second.
+- The program sees old bytes after its read has returned, and works with those until its `msync`.
+- Nothing says when a pin has ended, so no page can be let go while the file is mapped. One page that was stored into and dropped 200 times left 200 pages in the pipe.

@@ -28,7 +28,7 @@ The first change in a directory waits up to a read lease for a silent mount that
 ## What is left
 A rename between shards is answered before its last part is done if that part's shard cannot write. Its names are hidden meanwhile, but that directory shows its old times.
 A request for attributes does not say whether it is for a `stat`, and to fail them all would close every path through the directory.
-U14 also names mappings that lag behind unsynced writes, which this does not touch.
+U14 also names mappings that lag behind unsynced writes, which this does not touch. `mapping_lags_behind_a_write_that_has_returned` looks for that, and is allowed to fail. It has not shown it yet, in 2,000 writes a run.
 
 ## Tests
 The cases in `names/times.py`, and the stories `a_directorys_sync_waits_for_whoever_may_show_its_old_times` and `a_rename_between_shards_hides_no_name_while_it_waits_for_a_reader_of_times`.

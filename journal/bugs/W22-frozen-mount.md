@@ -34,7 +34,7 @@ The plans now cover every file that is open for reading, four times a second. Af
 
 ## Tests
 The cases `mapping_on_a_frozen_mount_shows_replaced_bytes`, `sendfile_on_a_frozen_mount_sends_replaced_bytes` and `frozen_mount_loses_its_old_pages_and_none_of_its_stores`.
-For sizes, `sendfile_on_a_frozen_mount_misses_a_synced_append` and `reads_that_waited_for_a_frozen_mount_are_wrong`. `mapping_on_a_mount_that_is_frozen_with_its_deputy` is expected to fail.
+For sizes, `sendfile_on_a_frozen_mount_misses_a_synced_append` and `reads_that_waited_for_a_frozen_mount_are_wrong`. `mapping_on_a_mount_whose_deputy_cannot_run` is expected to fail.
 
 ## Attack
 A mount was frozen until its deputy's tasks waited at a dirty page, or at one that was being fetched. It was then killed, told to stop, unmounted by force, or killed with all of its processes.

@@ -59,3 +59,11 @@ Where Linux [loses a ring's position](../ring-positions.md#what-is-left), that n
 5. **The race cannot be prevented,** as [L12](L12-unseen-appends.md#why-the-last-case-stays) shows.
 
 A `sendfile` that misses an append which has not returned breaks no promise: a read must see the writes that have returned.
+
+## The freezer, tried
+Point 2 is wrong: a frozen control group also stops a thread there, even a traced one. Under an emulated Linux 6.18 we moved a traced process into one while its append waited, let the mount answer, set the offset and moved it back. The program read the offset that we had set.
+
+But another of its threads got `EINTR` from `epoll_wait`, with no signal. The process is also out of its own control group meanwhile, and so out of its limits and its scheduler's sight, and would stay frozen if the mount died. And a ring's worker posts its completion without passing that stop, by our reading.
+We judge that worse than a wrong offset under a debugger, and did not build it. We did not run the refusal again, which point 4 has counted.
+
+`offset_after_such_an_append_by_a_traced_thread` is expected to fail.

@@ -48,6 +48,17 @@ def synchronous_write_through_the_page_cache_that_fails_is_made_later(c):
     return synchronous_write_that_fails_is_made_later(c)
 
 
+@case(*IN_MEMORY, *RING_PAGES, small="200M", bug="U16", fails="sometimes")
+def synchronous_write_through_the_page_cache_that_fails_beside_a_reader_is_made_later(c):
+    os.write(fd := os.open(c.a + "/f", os.O_RDWR | os.O_CREAT | os.O_SYNC), b"o" * MIB)
+    os.open(c.a + "/f", os.O_RDONLY)
+    c.fill()
+    error = error_of(os.pwrite, fd, b"n" * MIB, 0)
+    c.free(), error_of(os.fsync, fd)
+    if error and get(c.b + "/f") != b"o" * MIB:
+        return f"a write gave {error}, and was made once the store had room"
+
+
 @case("--servers", "1", *RING_PAGES, bug="L204")
 def synchronous_write_that_fails_discards_stores(c):
     """The quota refuses it only after Linux has copied it over them."""

@@ -84,3 +84,19 @@ def own_links_and_renames_set_a_files_ctime_back(c):
 def own_changes_leave_a_directorys_old_times(c):
     os.mkdir(out := c.a + "/out")
     return times_that_go_back(c, out, [lambda: os.mkdir(out + "/take"), lambda: os.rmdir(out + "/take")])
+
+
+@case(bug="W608", fails="sometimes")
+def touch_that_waited_through_a_takeover_takes_mtime_back(c):
+    put(c.a + "/f", b"x")
+    os.utime(fd := os.open(c.b + "/f", os.O_RDONLY))
+    c.signal("server-0", signal.SIGSTOP)
+    toucher = background(os.utime, fd)
+    time.sleep(0.2)
+    c.signal("mount-1", signal.SIGSTOP)
+    put(c.a + "/f", b"new")
+    shown = os.stat(c.a + "/f").st_mtime_ns
+    c.signal("mount-1", signal.SIGCONT)
+    toucher.join()
+    if (later := os.stat(c.a + "/f").st_mtime_ns) < shown:
+        return f"the mtime of a synced write went back by {(shown - later) / 1e9:.2f} s"

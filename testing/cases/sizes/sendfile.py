@@ -1,5 +1,5 @@
 """Reads that Linux answers from the size that it has, beside appends on other mounts."""
-import ctypes, mmap, os, signal, time
+import ctypes, mmap, os, signal, threading, time
 from harness import background, case, child, error_of, get, libc, put
 from helpers.constants import IN_MEMORY, PAGE
 from helpers.files import WAYS, append, by_sendfile, copy_by_sendfile, opened_on_a, read_by_sendfile, short_reads
@@ -89,6 +89,20 @@ def offset_after_an_append(c):
 def offset_after_an_append_that_began_before_its_mount_had_heard(c):
     fd = opened_on_a(c, os.O_WRONLY | os.O_APPEND)
     behind_a_frozen_mount(c, lambda it: os.pwrite(it, b"B" * 100, 100), lambda: os.write(fd, b"A" * 100))
+    if (offset := os.lseek(fd, 0, os.SEEK_CUR)) != 300:
+        return f"an append that ended at 300 left the offset at {offset}"
+
+
+@case(bug="W4", fails="sometimes")
+def offset_after_such_an_append_by_a_traced_thread(c):
+    def append():
+        PTRACE_SEIZE, thread, (is_traced, says) = 0x4206, threading.get_native_id(), os.pipe()
+        child(lambda: (os.write(says, b"%d" % libc.ptrace(PTRACE_SEIZE, thread, None, None)), signal.pause()))
+        assert os.read(is_traced, 2) == b"0", "the thread cannot be traced"
+        return os.write(fd, b"A" * 100)
+
+    fd = opened_on_a(c, os.O_WRONLY | os.O_APPEND)
+    behind_a_frozen_mount(c, lambda it: os.pwrite(it, b"B" * 100, 100), append)
     if (offset := os.lseek(fd, 0, os.SEEK_CUR)) != 300:
         return f"an append that ended at 300 left the offset at {offset}"
 

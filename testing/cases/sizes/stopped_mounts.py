@@ -47,6 +47,34 @@ def mapping_on_a_mount_that_is_frozen_with_its_deputy(c):
     return read_on_a_frozen_mount(c, lambda fd: (lambda pages=mmap.mmap(fd, PAGE, prot=mmap.PROT_READ): pages[:]), True)
 
 
+@case(*SHORT_LEASE, bug="W22", fails="sometimes")
+def mapping_on_a_mount_whose_deputy_cannot_run(c):
+    """A tracer stands for the pause of their container, since no signal ends its stop."""
+    PTRACE_SEIZE, PTRACE_INTERRUPT = 0x4206, 0x4207
+    put(c.b + "/f", b"o" * PAGE)
+    pages = mmap.mmap(os.open(c.a + "/f", os.O_RDONLY), PAGE, prot=mmap.PROT_READ)
+    mount, (wait, go), (is_paused, says) = c.pid("mount-0"), os.pipe(), os.pipe()
+    deputies = lambda: subprocess.run(["pgrep", "-P", str(mount), "-x", "fuse-deputy"], capture_output=True).stdout.split()
+    assert wait_until(deputies)
+    deputy = int(deputies()[0])
+
+    def pause():
+        os.kill(mount, signal.SIGSTOP)
+        os.write(says, bytes([not any(libc.ptrace(it, deputy, None, None) for it in (PTRACE_SEIZE, PTRACE_INTERRUPT))]))
+        os.read(wait, 1), time.sleep(3), os.kill(mount, signal.SIGCONT)
+
+    time.sleep(5)  # The writer gives up its right to buffer.
+    assert pages[:1] == b"o"
+    pauser = child(pause)
+    assert os.read(is_paused, 1) == b"\1", "the deputy cannot be traced"
+    os.write(writer := os.open(c.b + "/f", os.O_WRONLY), b"n" * PAGE), os.fsync(writer)
+    os.write(go, b"x")
+    seen = pages[:1]
+    os.waitpid(pauser, 0)
+    if seen != b"n":
+        return "after another mount's fsync had returned, a mapping on a paused mount showed the bytes that it had replaced"
+
+
 @case(*SHORT_LEASE, bug="W22")
 def sendfile_on_a_frozen_mount_misses_a_synced_append(c):
     put(c.b + "/f", b"o" * PAGE)
