@@ -2,7 +2,7 @@
 import os
 import signal
 
-from harness import case, error_of, get, put, run
+from harness import case, get, put, run
 from helpers.constants import SHORT_LEASE
 from helpers.processes import wait_until
 
