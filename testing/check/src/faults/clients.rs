@@ -61,6 +61,9 @@ impl Cluster<'_> {
     fn mount(&self, seat: Seat, client: &str) -> Result<()> {
         let mountpoint = self.mountpoint(seat);
         fs::create_dir_all(&mountpoint)?;
+        // A seat's programs end with its mount, as in a restart of its machine, which empties `/run`.
+        let wills = format!("grep -lsz ' {}$' /run/baton/*.writes", mountpoint.display());
+        shell(&format!("rm -f $({wills})"))?;
         // Its mount reaches us by propagation.
         let contained = ["--pid", "--mount-proc", "--propagation=unchanged"];
         let namespaces = if self.is_contained(seat) { &contained[..] } else { &[] };
