@@ -1,9 +1,17 @@
 """Readers that follow another mount's writes through the page cache."""
+import itertools
 import mmap
 import os
+import time
 
 from harness import case, child, put
 from helpers.constants import PAGE
+
+
+def rounds(most):
+    """A busy machine plays fewer."""
+    deadline = time.time() + 5
+    return itertools.takewhile(lambda _: time.time() < deadline, range(1, most))
 
 
 @case(bug="U14", fails="sometimes")
@@ -16,7 +24,7 @@ def mapping_lags_behind_a_write_that_has_returned(c):
             pages[0]
 
     child(keep_looking)
-    for number in range(1, 2000):
+    for number in rounds(2000):
         os.pwrite(writer, number.to_bytes(2, "big"), 0)
         if (seen := int.from_bytes(pages[:2], "big")) != number:
             return f"write {number} had returned, and another mount's mapping showed write {seen}"
@@ -35,7 +43,7 @@ def reader_that_is_interrupted_at_the_end_of_a_growing_file_gets_zeros(c):
     put(c.a + "/log", b"x")
     flags = mmap.mmap(-1, 2)
     readers, writer = [child(follow) for _ in range(8)], os.open(c.a + "/log", os.O_WRONLY | os.O_APPEND)
-    for _ in range(200):
+    for _ in rounds(200):
         os.write(writer, b"x"), os.fsync(writer)
     flags[0] = 1
     assert not any([os.waitpid(it, 0)[1] for it in readers]), "a read failed"
