@@ -32,3 +32,5 @@ A mount that cannot write there commits each write before it returns. A remount 
 ## Tests
 The cases in `mounts/inheritance.py`, and the unit test in `will.rs`.
 The two fault checks judge each life of a mount by itself. They now remove its will before the next, as a reboot would, so their judges concede nothing new, and they do not cover inheritance.
+
+`inherited_loss_stays_acknowledged_through_another_crash` failed once in 13 runs on an overloaded machine. It had not checked that `baton losses` succeeded, and now waits for that before the crash. We have not confirmed that this was the cause.

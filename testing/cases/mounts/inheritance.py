@@ -5,6 +5,7 @@ import signal
 from harness import case, get, put, run
 from helpers.constants import SHORT_LEASE
 from helpers.processes import wait_until
+from helpers.stores import said
 
 NEW = b"n" * 100_000
 
@@ -83,7 +84,12 @@ def inherited_loss_ends_when_its_bytes_are_written_again(c):
 
 @case(*SHORT_LEASE, bug="L600")
 def inherited_loss_stays_acknowledged_through_another_crash(c):
-    return is_mended_by(c, lambda: (c.baton("losses", c.a, "--acknowledge"), crash(c)))
+    def acknowledge_and_crash():
+        # The command gives up on a mount that is slow, or does not listen yet.
+        assert wait_until(lambda: "No write is lost" in said(c, "losses", c.a, "--acknowledge")[1])
+        crash(c)
+
+    return is_mended_by(c, acknowledge_and_crash)
 
 
 @case(*SHORT_LEASE, bug="L600")
