@@ -204,6 +204,7 @@ impl Server {
         // They may be starting too, as after a power cut, and must not wait for our answer meanwhile.
         let compared = tokio::select! {
             compared = ask_the_others => Arc::new(compared?),
+            why = guarded.disowned() => return Err(why),
             never = baton_net::waiting::say_so(&listener) => match never {},
         };
         let store: Arc<dyn Store> = compared.clone();

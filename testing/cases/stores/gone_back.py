@@ -163,3 +163,78 @@ def server_that_has_only_heard_of_a_log_remembers_it(c):
     machine(c, "second")
     if first_of(c, "second", SERVES, REFUSES) == SERVES:
         return "a server serves a log that it has heard go further"
+
+
+def move(store, old):
+    """A whole copy takes its place."""
+    os.rename(store, store + old), copy(store + old, store)
+
+
+def await_own_terms(c, sites):
+    """Until `first` has noted a term of its own at so many sites. That is the third slot."""
+    while sum(any(get(it)[256:384]) for it in glob.glob(c.dir + "/disk-first/*")) < sites:
+        time.sleep(0.05)
+
+
+def served_and_moved(c):
+    store = formatted(c)
+    machine(c, "first"), await_own_terms(c, 1), stop(c, "first")
+    move(store, "-old")
+    return store
+
+
+@case(*NO_CLUSTER, bug="H677")
+def store_is_moved_after_a_rehearsal(c):
+    store = served_and_moved(c)
+    machine(c, "first"), await_own_terms(c, 2), stop(c, "first")
+    os.rename(store, store + "-trial"), os.rename(store + "-old", store)
+    sync_a_file(c, "first"), stop(c, "first")
+    move(store, "-old")
+    at = machine(c, "first")
+    if first_of(c, "first", SERVES, REFUSES) != SERVES:
+        return "the newest store is refused by the note of a rehearsal"
+    assert get(mount(c, "node", at) + "/frame") == b"synced"
+
+
+@case(*NO_CLUSTER, bug="L675", fails="always")
+def store_from_before_a_move_comes_back(c):
+    store = served_and_moved(c)
+    sync_a_file(c, "first"), await_own_terms(c, 2), stop(c, "first")
+    os.rename(store, store + "-newest"), os.rename(store + "-old", store), machine(c, "first")
+    if first_of(c, "first", SERVES, REFUSES) == SERVES:
+        return "a server with all its notes serves the store that it has moved away from"
+
+
+@case(*NO_CLUSTER, bug="L676")
+def backup_from_before_an_adoption_is_put_back(c):
+    store = backed_up(c)
+    assert run(BATON, "adopt", store, "--discard-newer", "--in-place", seconds=120) == 0
+    sync_a_file(c, "first"), stop(c, "first")
+    put_back(store), machine(c, "first")
+    if first_of(c, "first", SERVES, b"is from before an adoption") != b"is from before an adoption":
+        return "a server with all its notes does not refuse an earlier generation"
+    assert run(BATON, "adopt", store, "--discard-newer", "--in-place", seconds=120) == 0
+    machine(c, "first")
+    assert first_of(c, "first", SERVES)
+
+
+@case(*NO_CLUSTER, bug="L676", fails="always")
+def backup_from_before_an_adoption_in_a_new_folder(c):
+    store = backed_up(c)
+    assert run(BATON, "adopt", store, "--discard-newer", "--in-place", seconds=120) == 0
+    sync_a_file(c, "first"), stop(c, "first")
+    os.rename(store, store + "-newest"), os.rename(store + "-copy", store), machine(c, "first")
+    if first_of(c, "first", SERVES, REFUSES) == SERVES:
+        return "a server with all its notes serves an earlier generation at its usual URL"
+
+
+@case(*NO_CLUSTER, bug="H678")
+def store_is_adopted_under_a_server_that_waits(c):
+    store = backed_up(c)
+    machine(c, "first", disk="empty")
+    assert first_of(c, "first", WAITS)
+    assert run(BATON, "adopt", store, "--discard-newer", "--in-place", seconds=120) == 0
+    if within(90, os.waitid, os.P_PID, c.pid("first"), os.WEXITED | os.WNOWAIT) == "a hang":
+        return "a server neither serves nor ends after the adoption that it has asked for"
+    assert first_of(c, "first", b"start it again")
+    sync_a_file(c, "first", disk="empty")

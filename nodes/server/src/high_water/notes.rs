@@ -110,6 +110,20 @@ impl Folder {
         Ok(notes)
     }
 
+    /// From now on the note counts only at its own site. It gets a URL that nobody has.
+    pub fn part_from_url(&self, note: &Note) -> io::Result<()> {
+        let name = note.path.file_name().unwrap_or_default().to_string_lossy();
+        let (site, [id, _, _, server]) = (name.split('-').nth(1).unwrap_or_default(), &self.ours);
+        let url = fastrand::u64(..);
+        fs::rename(&note.path, self.dir.join(format!("{id}-{site}-{url:016x}-{server}")))
+    }
+
+    /// An empty file, which says that this server has seen that id replaced by an adoption at our site.
+    pub fn tombstone(&self, id: u64) -> PathBuf {
+        let [_, site, _, server] = &self.ours;
+        self.dir.join(format!("{id:016x}-{site}-{server}.adopted"))
+    }
+
     /// The note exists when this returns, so that a server which is killed at once can start again.
     pub fn begin_writing(&self) -> Writer {
         let path = self.dir.join(self.ours.join("-"));

@@ -1,8 +1,9 @@
 //! What a server that starts can tell of its store from the notes on its machine.
 
+use std::fs::File;
 use std::path::Path;
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use baton_shard::{Claim, record_key};
 use baton_store::StoreError;
 
@@ -20,6 +21,9 @@ pub struct Evidence {
     folder: Folder,
     notes: Vec<Note>,
     plain: Option<PlainNote>,
+    /// Those of other stores that this server has had at this URL, and has left for this one.
+    left: Vec<Note>,
+    earlier_ids: Vec<u64>,
 }
 
 impl Evidence {
@@ -30,13 +34,20 @@ impl Evidence {
         server: &str,
     ) -> anyhow::Result<Evidence> {
         let folder = Folder::new(dir, &file_system.identity, url, server);
-        let mut notes = folder.read()?;
+        let notes = folder.read()?;
         // A whole copy at a new site is a file system of its own, unless it has taken its original's place.
         let is_new = !notes.iter().any(|it| it.has_our_site && it.has_our_name);
         let was_ours = |it: &Note| it.has_our_url && it.has_our_name && !it.is_its_server_running();
-        notes.retain(|it| it.has_our_site || is_new && was_ours(it));
+        let (notes, mut left): (Vec<_>, Vec<_>) =
+            notes.into_iter().partition(|it| it.has_our_site || is_new && was_ours(it));
+        // Only a note of a term of our own can refuse an older copy in their stead.
+        let mut own =
+            notes.iter().filter(|it| it.has_our_site && it.has_our_url && it.has_our_name);
+        let has_served = own.any(|it| it.marks.iter().any(|(_, mark)| mark.fence.is_some()));
+        left.retain(|it| has_served && was_ours(it));
         let plain = PlainNote::read(dir, &file_system.identity, server)?.filter(|_| is_new);
-        Ok(Evidence { url: url.into(), folder, notes, plain })
+        let earlier_ids = file_system.superblock.earlier.clone();
+        Ok(Evidence { url: url.into(), folder, notes, plain, left, earlier_ids })
     }
 
     pub fn has_a_note(&self) -> bool {
@@ -68,6 +79,15 @@ impl Evidence {
     /// Fails if the store lacks what this very server has stored. Any other mark stops only its own shard, once
     /// the server runs. A log that we may not read is left to its shard too.
     pub async fn refuse_an_older_store(&self, file_system: &FileSystem) -> anyhow::Result<()> {
+        let tombstone = self.folder.tombstone(file_system.identity.id);
+        ensure!(
+            !tombstone.exists(),
+            "{} is from before an adoption, which this server has seen there and noted in {}. Check \
+             this machine's CEPH_CONF, AWS_ENDPOINT or disks or, to give up all that is newer, run \
+             `baton adopt`. If that adoption was only a drill on a copy, delete that note",
+            self.url,
+            tombstone.display()
+        );
         let (store, mut lacks) = (&*file_system.store, Vec::new());
         for note in self.notes.iter().filter(|it| it.has_our_name) {
             for &(shard, mark) in note.marks.iter().filter(|(_, it)| it.fence.is_some()) {
@@ -104,6 +124,13 @@ impl Evidence {
 
     /// From now on this machine has a note, and so vouches for the store.
     pub fn accept(&self) -> HighWater {
-        self.high_water().noting_with(self.folder.begin_writing())
+        let writer = self.folder.begin_writing();
+        let bury = |id: &u64| File::create(self.folder.tombstone(*id)).map(drop);
+        let buried = self.earlier_ids.iter().try_for_each(bury);
+        let parted = self.left.iter().try_for_each(|it| self.folder.part_from_url(it));
+        if let Err(why) = buried.and(parted) {
+            tracing::warn!("cannot note in --state-dir which stores this one has replaced: {why}");
+        }
+        self.high_water().noting_with(writer)
     }
 }
