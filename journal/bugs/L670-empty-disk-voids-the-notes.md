@@ -9,6 +9,8 @@ Notes of another site counted only while the superblock named another site, and 
 ## Fix
 A server goes by its note of the same URL until it has one of this site itself. It then refuses, and [stops the others](L711-server-that-knew-better.md).
 
+At first that held for a copy of the metadata alone too. Its servers then ended, where they should stay up and serve no shard. The test `a_copy_of_the_metadata_is_never_served_against_the_originals_blocks_until_it_is_adopted` showed it.
+
 ## Cost
 A server that has served an unadopted copy under production's URL and name, and then joins production with that disk, stops production's shards.
 

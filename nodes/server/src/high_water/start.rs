@@ -37,9 +37,12 @@ impl Evidence {
         let notes = folder.read()?;
         // A whole copy at a new site is a file system of its own, unless it has taken its original's place.
         let is_new = !notes.iter().any(|it| it.has_our_site && it.has_our_name);
+        // No shard runs on half a copy, and each says why.
+        let has_taken_over =
+            file_system.has_moved_whole() || is_new && file_system.copied_metadata().is_none();
         let was_ours = |it: &Note| it.has_our_url && it.has_our_name && !it.is_its_server_running();
         let (notes, mut left): (Vec<_>, Vec<_>) =
-            notes.into_iter().partition(|it| it.has_our_site || is_new && was_ours(it));
+            notes.into_iter().partition(|it| it.has_our_site || has_taken_over && was_ours(it));
         // Only a note of a term of our own can refuse an older copy in their stead.
         let mut own =
             notes.iter().filter(|it| it.has_our_site && it.has_our_url && it.has_our_name);
