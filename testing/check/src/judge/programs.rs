@@ -107,7 +107,10 @@ fn check_complaints<'h>(
         } else {
             started
         };
-        let since = since.min(locks_lost_from(case, client, started).unwrap_or(since));
+        // Another process's lost lock only refuses changes, so it explains no damage.
+        let is_damage = ["malformed", "half there"].iter().any(|it| words.contains(it));
+        let stopped = locks_lost_from(case, client, started).filter(|_| !is_damage);
+        let since = since.min(stopped.unwrap_or(since));
         // A counter runs between its commits too.
         let running = if counts { started } else { op.begin };
         if !trouble.may_have_expired(client, since, op.end)
