@@ -9,10 +9,10 @@ We found it by reading. Our documents had it as a limit. A mount expires while o
 The mount [gives each open file a new inode](../old-nodes.md), to keep what began before the expiry apart from what comes after. A bind mount and a file handle lead to an inode without its name, and so to the old one.
 
 ## Fix
-Only a part. A file is not opened for reading and writing through one inode while another has such a descriptor from after the expiry. The call gets `ESTALE`, and the file's names are turned to that other inode, so Linux's second try by name succeeds.
-By a bind mount or a file handle the error stands. `two_inodes_of_one_file_are_both_mapped_for_writing` failed before.
+None. Bind the file's directory instead.
 
-Two such opens at the same instant can both pass, and a read-only mapping of the other inode still misses unsynced stores. To refuse that too would fail every reader of a bound file, since nothing says at an `open` whether it will be mapped. Bind the file's directory instead.
+We built the refusal of an open for reading and writing through one inode while the other was so open, and turned the file's names to that other inode so that a second try by name succeeded. An independent test of it showed that this was worse, and we undid it.
+Two descriptors that were both opened by name then had different inodes, and one gave old bytes after 45 of 3,000 syncs (W680). A bound file gave `ESTALE` with nothing mapped (P681).
 
 ## Tests
 The cases `bind_mount_of_a_file_leads_to_its_old_inode` and `file_handle_leads_to_an_old_inode` are expected to fail. They show the mappings, and not the changes that can fail.

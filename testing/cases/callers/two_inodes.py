@@ -1,7 +1,6 @@
 """A mount that has expired, and still has a descriptor from before, so that its kernel has two inodes for one file."""
 import ctypes, mmap, os, struct, time
 from harness import CLONE_NEWNS, case, child, error_of, libc, put, run
-from helpers.processes import wait_until
 
 
 @case(bug="W23")
@@ -49,8 +48,10 @@ def size_goes_back_during_a_change_of_a_file_that_nobody_reads(c):
             return f"another mount showed {first} bytes, and then the one that was lengthening the file showed {second}"
 
 
-def descriptor_from_before_an_expiry(c, path):
-    old = os.open(path, os.O_WRONLY)
+def differs_from_its_name_after_an_expiry(c, keep):
+    """`keep` is given the path before the expiry, and returns another way to open the file."""
+    put(path := c.a + "/f", b"o" * 4096)
+    reopen, old = keep(path), os.open(path, os.O_WRONLY)
     os.write(old, b"o")
     assert c.baton("evict", "mount-0") == 0
     deadline = time.time() + 30
@@ -60,14 +61,6 @@ def descriptor_from_before_an_expiry(c, path):
     while error_of(put, path, b"o" * 4096):
         assert time.time() < deadline, "the mount has not recovered"
         time.sleep(0.1)
-    return old
-
-
-def differs_from_its_name_after_an_expiry(c, keep):
-    """`keep` is given the path before the expiry, and returns another way to open the file."""
-    put(path := c.a + "/f", b"o" * 4096)
-    reopen = keep(path)
-    descriptor_from_before_an_expiry(c, path)
     by_name, other = mmap.mmap(os.open(path, os.O_RDWR), 4096), []
     if error := error_of(lambda: other.append(mmap.mmap(reopen(), 4096, prot=mmap.PROT_READ))):
         return f"opening and mapping it gave {error}"
@@ -107,18 +100,3 @@ def file_handle_leads_to_an_old_inode(c):
 
     if wrong := differs_from_its_name_after_an_expiry(c, take_a_handle):
         return f"a file was opened by a handle from before an expiry, and {wrong}"
-
-
-@case("--servers", "1", "--mounts", "1", bug="K41")
-def two_inodes_of_one_file_are_both_mapped_for_writing(c):
-    """A name always works. The way by the old inode may fail while the other is mapped."""
-    put(path := c.a + "/f", b"o" * 4096)
-    other_way = f"/proc/self/fd/{os.open(path, os.O_PATH)}"
-    error_of(os.close, descriptor_from_before_an_expiry(c, path))
-    opened = []
-    assert wait_until(lambda: not error_of(lambda: opened.append(os.open(other_way, os.O_RDWR))))
-    first, by_name = mmap.mmap(opened[0], 4096), mmap.mmap(os.open(path, os.O_RDWR), 4096)
-    assert first[:1] == by_name[:1] == b"o"
-    by_name[:1] = b"n"
-    if first[:1] != b"n":
-        return "two new shared mappings of one file, on one mount, do not show each other's stores"

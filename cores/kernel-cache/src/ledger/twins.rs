@@ -108,13 +108,6 @@ impl Ledger {
         self.is_old(node) && self.users(node).is_some_and(|users| users.has_stores)
     }
 
-    /// Has the file's names lead to this twin from now on.
-    pub fn prefer(&mut self, twin: NodeId) {
-        if self.nodes.contains_key(&twin) {
-            self.list_twin(twin, true);
-        }
-    }
-
     /// Whether the node's attributes can change without the kernel's seeing it.
     pub(super) fn is_old_or_twin(&self, node: NodeId) -> bool {
         self.is_old(node) || self.twins.get(&node.ino()).is_some_and(|all| all.len() > 1)

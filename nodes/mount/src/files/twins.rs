@@ -29,20 +29,6 @@ impl Files {
         }
     }
 
-    /// For a descriptor that could be mapped for writing. Twins share no memory, so only one may have such.
-    /// After `ESTALE` the kernel looks the name up again, and finds that one. A bind mount or a file handle cannot.
-    pub fn refuse_to_map_beside_a_twin(&self, node: NodeId, flags: i32) -> Result<()> {
-        if flags & libc::O_ACCMODE != libc::O_RDWR || self.caches.ledger().is_old(node) {
-            return Ok(());
-        }
-        let twins = self.caches.ledger().twins_of(node);
-        let Some(mappable) = twins.into_iter().find(|it| self.borrows_pages(*it)) else {
-            return Ok(());
-        };
-        self.caches.ledger().prefer(mappable);
-        Err(Errno::STALE.into())
-    }
-
     /// For `fsync`, before which the kernel writes back the mappings of `node` alone.
     pub(super) async fn collect_stores_of_twins(&self, node: NodeId) -> Result<()> {
         let twins = self.caches.ledger().twins_of(node);

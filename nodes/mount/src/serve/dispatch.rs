@@ -144,7 +144,6 @@ impl FileSystem {
 
             Open { flags } => {
                 files.until_created(node, caller.thread).await;
-                files.refuse_to_map_beside_a_twin(node, flags)?;
                 files.open(node, id, flags).await.map(Answer::File)
             }
             Read { handle, offset, size, flags } => {
