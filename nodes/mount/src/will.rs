@@ -150,7 +150,7 @@ mod tests {
         let mount = |number, file_system, at: &str| {
             WillFile::new(folder.path(), (file_system, Id::ROOT, at.as_ref()), number)
         };
-        let [stored, file] = [2, u64::MAX].map(|ino| Id::ROOT.file(Ino(ino)));
+        let [stored, file] = [2, u64::MAX >> 3].map(|ino| Id::ROOT.file(Ino(ino)));
         let first = mount(0, 7, "/shows");
         first.enter(stored, 0..1).unwrap();
         first.enter(file, 3..4).unwrap();
