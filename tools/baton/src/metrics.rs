@@ -93,7 +93,7 @@ impl Endpoint {
             Some(file) => Password::read(file)?.protect(open),
             None if watching.metrics_open => open,
             None => {
-                tracing::warn!("{SHUT}");
+                tracing::info!("{SHUT}");
                 Router::new().route("/metrics", get((StatusCode::FORBIDDEN, SHUT)))
             }
         };
