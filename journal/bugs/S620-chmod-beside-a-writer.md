@@ -8,7 +8,7 @@ Linux ignores attributes that a write or a notice has overtaken, and then checks
 
 ## Fix
 No request for attributes is answered with a new mode until the mount has seen that the kernel has it (`show_mode`). Meanwhile each write first lets the mode in, for up to 50 ms, so that writes cannot overtake every answer.
-If the kernel ignores a hundred answers, the call gets `ESTALE`.
+At first the call got `ESTALE` if the kernel ignored a hundred answers. That was [P683](P683-estale-beside-a-size-change.md).
 
 To judge `open` in the mount would have left the false refusals, `access` and `execve`.
 

@@ -8,7 +8,7 @@ use baton_fuse::{Caller, Errno, NodeId, apart};
 use baton_kernel_cache::{Ledger, RequestContext};
 use baton_protocol::Inode;
 use rustix::fs::Statx;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{Caches, LOCK_PATIENCE, UNKNOWN_HOLDER_PATIENCE};
 use crate::convert::Result;
@@ -16,6 +16,8 @@ use crate::threads::Pool;
 
 /// Each fails only if something else touches the inode at that very time.
 const ATTEMPTS: usize = 100;
+/// Between two rounds of attempts.
+const PAUSE: Duration = Duration::from_millis(5);
 
 fn rules(it: &Statx) -> (u16, u32, u32) {
     (it.stx_mode & 0o7777, it.stx_uid, it.stx_gid)
@@ -33,16 +35,19 @@ impl Caches {
 
     /// For before these attributes answer a check of permissions. If a write or a notice overtakes
     /// that answer, the kernel judges the call by the mode that it had.
+    ///
+    /// It ignores every answer while a call may be changing the size, so this waits for that call. Such a call has
+    /// the inode's lock and asks for no attributes, so it is not our caller, nor waiting for one that has the lock.
     pub async fn show_mode(self: &Arc<Self>, node: NodeId, inode: &Inode) -> Result<()> {
         let wanted = (inode.mode, inode.uid, inode.gid);
         while !Ledger::is_stand_in(node) && self.ledger().may_lack_mode(node, inode) {
             // A call that has brought the mode may go on to wait for a page.
-            let shown = self.have_it_ask(node, move |it| rules(it) == wanted);
-            if let Ok(shown) = timeout(UNKNOWN_HOLDER_PATIENCE, shown).await {
-                shown?;
+            let shown = self.listens(node, move |it| rules(it) == wanted);
+            if timeout(UNKNOWN_HOLDER_PATIENCE, shown).await.unwrap_or(Ok(false))? {
                 self.let_mode_in(node).await;
                 break;
             }
+            sleep(PAUSE).await;
         }
         Ok(())
     }
@@ -112,23 +117,33 @@ impl Caches {
         false
     }
 
-    /// Ends once what the kernel believes `will_do`, or is the mode, the owner and the links of our last answer.
+    /// Fails unless the kernel [listens](Self::listens).
     async fn have_it_ask(
         self: &Arc<Self>,
         node: NodeId,
         will_do: impl Fn(&Statx) -> bool + Send + Sync + 'static,
     ) -> Result<()> {
+        if self.listens(node, will_do).await? { Ok(()) } else { Err(Errno::STALE.into()) }
+    }
+
+    /// Has the kernel ask until what it believes `will_do`, or is the mode, the owner and the links of our last
+    /// answer. Returns false if it has ignored every answer.
+    async fn listens(
+        self: &Arc<Self>,
+        node: NodeId,
+        will_do: impl Fn(&Statx) -> bool + Send + Sync + 'static,
+    ) -> Result<bool> {
         let (caches, gist) = (self.clone(), |it: Statx| (rules(&it), it.stx_nlink));
         let ask = move || {
             let (inode, mut answer) = (caches.inode_probe.visit(node)?, None);
             for _ in 0..ATTEMPTS {
                 let believed = inode.believed()?;
                 if answer == Some(gist(believed)) || will_do(&believed) {
-                    return Ok(());
+                    return Ok(true);
                 }
                 answer = Some(gist(caches.own_call(node, || inode.ask())?));
             }
-            Err(Errno::STALE.into())
+            Ok(false)
         };
         Pool::Requests.run(|| apart(ask)).await
     }
