@@ -53,3 +53,5 @@ Sixteen new or changed cases were each played twice on a crowded machine, and no
 | `lose_a_scene` with `SIGSTOP` | Its second try writes just after `SIGCONT`, and may get `EIO` | Wait until the mount carries on |
 | `directory_is_moved_while_a_frozen_rm_has_unanswered_requests` | `stop_once` asserts that `rm` has not ended | Return nothing then |
 | `snapshot_after_a_log_has_lost_many` | It deletes a record beside checkpoints, and asserts that `adopt` has one of two outcomes | Return nothing for any refusal |
+
+The last four set-ups have since been changed, and no verdict. The frozen `rm` is repeated until it is stopped midway, as are two like it. The snapshot case waits for a record to delete, and for its servers to end; it still accepts only one kind of refusal. `stopped_in_a_large_file` still asserts that its import of 300 MiB has not ended.

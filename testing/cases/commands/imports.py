@@ -1,7 +1,7 @@
 """However an import is interrupted, repeated or raced, each name has a whole file, and nobody's work is lost."""
 import glob, json, os, shutil, signal, time
 from harness import case, get, put, run
-from helpers.commands import begin, beside, command, content, end_of, must, stop_once
+from helpers.commands import begin, beside, command, content, end_of, must, stop_once, stopped_midway
 
 SHORT_LEASE = ("--servers", "1", "--write-lease", "6s")
 MIB = 1 << 20
@@ -16,7 +16,7 @@ def stopped_in_a_large_file(c, source, *options):
     """An import of which the store has a few blocks."""
     blocks = lambda: sum(len(files) for _, _, files in os.walk(c.dir + "/store/data"))
     before, running = blocks(), begin(c, "import", source, "/show", *options)
-    stop_once(running, lambda: blocks() > before + 10)
+    assert stop_once(running, lambda: blocks() > before + 10), "it has ended too soon"
     return running
 
 
@@ -138,9 +138,12 @@ def directory_is_moved_away_while_its_files_are_replaced(c):
     os.mkdir((source := beside(c, "source")) + "/current")
     fill = lambda word: [put(f"{source}/current/{n}", word) for n in range(800)]
     old = lambda top: sum(get(f"{c.b}{top}/{n}") == b"old" for n in range(800))
-    fill(b"old"), must(c, "import", source, "/show"), fill(b"newer")
-    running = begin(c, "import", source, "/show", "--replace", "--jobs", "1")
-    stop_once(running, lambda: old("/show/current") < 800)
+
+    def start():
+        fill(b"old"), must(c, "import", source, "/show", "--replace"), fill(b"newer")
+        return begin(c, "import", source, "/show", "--replace", "--jobs", "1")
+
+    running = stopped_midway(start, lambda: old("/show/current"), 800, 10)
     os.rename(c.b + "/show/current", c.b + "/archive")
     assert (before := old("/archive")) > 2
     running.send_signal(signal.SIGCONT)

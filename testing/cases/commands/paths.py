@@ -1,7 +1,7 @@
 """A command acts on the very object that its path leads to, or refuses."""
 import json, os, signal, time
 from harness import BATON, case, get, put, run
-from helpers.commands import begin, beside, command, content, end_of, must, stop_once
+from helpers.commands import begin, beside, command, content, end_of, must, stopped_midway
 from helpers.stores import mount, servers
 
 CONTAINER = ["unshare", "--mount", "sh", "-ec", 'mount -t tmpfs none /run; exec "$@"', "-"]
@@ -10,6 +10,12 @@ CONTAINER = ["unshare", "--mount", "sh", "-ec", 'mount -t tmpfs none /run; exec 
 def save(path):
     os.makedirs(os.path.dirname(path), exist_ok=True)
     put(path, b"pixels")
+
+
+def left_in_trash(c):
+    """Nothing, once the removal has taken the directory too."""
+    status, words = command(c, "du", "/trash/rescued", "--json")
+    return 0 if status else json.loads(words)["files"]
 
 
 def lost(*paths):
@@ -92,10 +98,9 @@ def directory_is_moved_away_while_rm_is_in_it(c):
     source = beside(c, "source")
     for shot in range(300):
         save(f"{source}/rescued/shots/{shot}/frame")
-    must(c, "import", source, "/trash")
-    removal = begin(c, "rm", "/trash", "--jobs", "1")
+    start = lambda: (must(c, "import", source, "/trash"), begin(c, "rm", "/trash", "--jobs", "1"))[-1]
     left = lambda top: json.loads(must(c, "du", top + "/rescued", "--json"))["files"]
-    stop_once(removal, lambda: left("/trash") < 300)
+    removal = stopped_midway(start, lambda: left_in_trash(c), 300, 10)
     os.rename(c.b + "/trash/rescued", c.b + "/rescued")
     before = left("")
     assert before > 2
@@ -111,10 +116,13 @@ def directory_is_moved_while_a_frozen_rm_has_unanswered_requests(c):
     source = beside(c, "source")
     for frame in range(6000):
         save(f"{source}/rescued/shots/{frame % 3}/{frame}")
-    must(c, "import", source, "/trash"), must(c, "pin", "/trash/rescued/shots", "--to", "server-1")
+
+    def start():
+        must(c, "import", source, "/trash"), must(c, "pin", "/trash/rescued/shots", "--to", "server-1")
+        return begin(c, "rm", "/trash", "--jobs", "4")
+
     left = lambda top: json.loads(must(c, "du", top + "/rescued", "--json"))["files"]
-    removal = begin(c, "rm", "/trash", "--jobs", "4")
-    stop_once(removal, lambda: left("/trash") < 6000)
+    removal = stopped_midway(start, lambda: left_in_trash(c), 6000, 3000)
     c.signal("server-1", signal.SIGKILL), removal.send_signal(signal.SIGCONT), time.sleep(0.02), removal.send_signal(signal.SIGSTOP)
     os.rename(c.b + "/trash/rescued", c.b + "/rescued")
     before = left("")

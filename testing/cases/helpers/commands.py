@@ -25,15 +25,27 @@ def must(c, *arguments, **how):
 
 
 def stop_once(process, condition):
-    """Lets the process run a moment at a time, and leaves it stopped once the condition holds."""
+    """Lets the process run a moment at a time, and leaves it stopped once the condition holds. False if it has ended first."""
     while True:
         process.send_signal(signal.SIGSTOP)
-        assert process.poll() is None, "it has ended too soon"
+        if process.poll() is not None:
+            return False
         time.sleep(0.01)
         if condition():
-            return
+            return True
         process.send_signal(signal.SIGCONT)
         time.sleep(0.002)
+
+
+def stopped_midway(start, left, most, least):
+    """What `start` begins, stopped with fewer than `most` things left and more than `least`. A run that gets too far is finished and repeated."""
+    for _ in range(10):
+        if stop_once(process := start(), lambda: left() < most) and left() > least:
+            return process
+        process.send_signal(signal.SIGCONT)
+        status, words = end_of(process)
+        assert status == 0, words
+    raise AssertionError("it has always got too far")
 
 
 def beside(c, name):

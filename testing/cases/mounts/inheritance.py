@@ -24,14 +24,20 @@ def lose_a_scene(c, fault=signal.SIGKILL):
     """Its write-back can come before the fault, and then there is nothing to show."""
     os.mkdir(c.a + "/shot")
     put(c.a + "/shot/scene", b"old")
+    expiries = lambda: c.times_logged("server-*", "a write lease expired")
+    recoveries = lambda: c.times_logged("mount-0", "new calls work again")
     for _ in range(10):
-        mount = c.pid("mount-0")
+        mount, expired, recovered = c.pid("mount-0"), expiries(), recoveries()
         with open(c.a + "/shot/new", "wb") as file:
             file.write(NEW)
         os.kill(mount, fault)
         if get(c.b + "/shot/new") != NEW:
             return
-        restart(c) if fault == signal.SIGKILL else os.kill(mount, signal.SIGCONT)
+        if fault == signal.SIGKILL:
+            restart(c)
+        else:
+            os.kill(mount, signal.SIGCONT)
+            assert expiries() == expired or wait_until(lambda: recoveries() > recovered, 60), "the mount has not carried on"
     raise AssertionError("no write was lost")
 
 

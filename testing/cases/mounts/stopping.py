@@ -5,6 +5,7 @@ from helpers.constants import IN_MEMORY, MNT_FORCE, SHORT_LEASE
 from helpers.files import mapping
 from helpers.processes import ends, wait_until
 from helpers.stores import frame, shown, up, within
+from mounts.mending import lose_appends
 
 
 @case("--servers", "1", bug="H23", kernel="6.1")
@@ -29,13 +30,8 @@ def mount_killed_with_its_watchdog_hangs_its_callers(c):
 
 @case(*SHORT_LEASE, bug="K40")
 def umount_succeeds_after_a_loss(c):
-    """The file is written in a child, so that no close in this process waits for the frozen mount."""
-    put(c.a + "/f", b"")
-    (wait, go) = os.pipe()
-    writer = child(lambda: (os.write(os.open(c.a + "/f", os.O_WRONLY), b"x" * 1000), os.write(go, b"x"), time.sleep(100)))
-    os.read(wait, 1)
-    c.expire(lambda: put(c.b + "/f", b"the successor's"))
-    os.kill(writer, signal.SIGKILL), os.waitpid(writer, 0)
+    put(c.a + "/f", b""), lose_appends(c, "f")
+    put(c.b + "/f", b"the successor's")
     assert any(b"lost" in line for line in get(c.dir + "/log/mount-0.log").splitlines()), "no write was lost"
     for _ in range(50):
         if libc.umount2(c.a.encode(), 0) == 0:

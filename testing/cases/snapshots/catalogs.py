@@ -2,6 +2,7 @@
 import glob, os, resource, signal, time
 from harness import case, child, error_of, get, put
 from helpers.commands import begin, beside, command, must
+from helpers.processes import wait_until
 from helpers.stores import frame, shown, within
 
 
@@ -75,11 +76,17 @@ def mtime_of_the_list_of_snapshots_goes_back(c):
 @case("--servers", "2", "--mounts", "0", bug="P650", fails="sometimes")
 def snapshot_after_a_log_has_lost_many(c):
     must(c, "volume", "create", "/v"), must(c, "import", beside(c, "empty"), "/v/shot"), must(c, "pin", "/v/shot", "--to", "server-1")
-    must(c, "snapshot", "create", "v@kept")
-    record = max(glob.glob(c.dir + "/store/log/0/0*"))
+    # A checkpoint may just have emptied the log.
+    for number in range(10):
+        must(c, "snapshot", "create", f"v@kept{number}")
+        if records := glob.glob(c.dir + "/store/log/0/0*"):
+            break
+    record = max(records)
     for number in range(60):
         must(c, "snapshot", "create", f"v@{number}")
-    c.signal("server-0", signal.SIGKILL), c.signal("server-1", signal.SIGKILL), error_of(os.unlink, record)
+    c.signal("server-0", signal.SIGKILL), c.signal("server-1", signal.SIGKILL)
+    assert wait_until(lambda: not c.is_running("server-0") and not c.is_running("server-1"))
+    error_of(os.unlink, record)
     status, words = command(c, "adopt", c.dir + "/store", "--discard-newer", "--in-place", "--accept-incomplete")
     if "of two times" in words:
         # A checkpoint has come after the gap.
