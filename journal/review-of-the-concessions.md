@@ -55,3 +55,7 @@ Sixteen new or changed cases were each played twice on a crowded machine, and no
 | `snapshot_after_a_log_has_lost_many` | It deletes a record beside checkpoints, and asserts that `adopt` has one of two outcomes | Return nothing for any refusal |
 
 The last four set-ups have since been changed, and no verdict. The frozen `rm` is repeated until it is stopped midway, as are two like it. The snapshot case waits for a record to delete, and for its servers to end; it still accepts only one kind of refusal. `stopped_in_a_large_file` still asserts that its import of 300 MiB has not ended.
+
+## What was done about it
+A lost lock no longer excuses a malformed database or half a transaction. D43 no longer allows a lag, and docs/testing.md says what the fault runs miss.
+The other ways to narrow `programs.rs` and `lookups.rs`, their planted histories, and the demand for a report after a lazy unmount are not built.
