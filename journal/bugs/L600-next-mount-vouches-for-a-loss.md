@@ -34,3 +34,5 @@ The cases in `mounts/inheritance.py`, and the unit test in `will.rs`.
 The two fault checks judge each life of a mount by itself. They now remove its will before the next, as a reboot would, so their judges concede nothing new, and they do not cover inheritance.
 
 `inherited_loss_stays_acknowledged_through_another_crash` failed once in 13 runs on an overloaded machine. It had not checked that `baton losses` succeeded, and now waits for that before the crash. We have not confirmed that this was the cause.
+
+In one of 120 runs of these cases, the set-up took a killed mount for running for 30 s. The harness would have said so of another node's thread that had been given the same number, and now rules that out. We have not shown that this was the cause.

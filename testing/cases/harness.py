@@ -170,7 +170,9 @@ class Cluster:
 
     def is_running(self, name):
         try:
-            return os.path.dirname(self.dir).encode() in get(f"/proc/{self.pid(name)}/cmdline")
+            # A thread of another node can be given a dead one's number.
+            is_process = f"\nTgid:\t{(pid := self.pid(name))}\n".encode() in get(f"/proc/{pid}/status")
+            return is_process and os.path.dirname(self.dir).encode() in get(f"/proc/{pid}/cmdline")
         except OSError:
             return False
 
