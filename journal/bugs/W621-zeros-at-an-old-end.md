@@ -23,3 +23,5 @@ A starved `chmod` can hold another mount's sync up for a read lease. If it is st
 
 ## Tests
 The cases in `sizes/padding.py`. Both failed before.
+
+W622 is still open. Its case passed 20 times after the fix, and then failed twice in 20 beside 40 other clusters. We have not traced that, and the case is expected to fail at times.

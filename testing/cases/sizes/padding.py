@@ -41,7 +41,7 @@ def followers_on_the_writers_mount_read_zeros(c):
     return zeros_in_growing_logs(c, c.a, niceness=0)
 
 
-@case(bug="W622", busy=True)
+@case(bug="W622", busy=True, fails="sometimes")
 def chmod_beside_another_mounts_appends_shows_zeros(c):
     return zeros_in_growing_logs(c, c.b, niceness=19)
 
