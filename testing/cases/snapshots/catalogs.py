@@ -73,7 +73,7 @@ def mtime_of_the_list_of_snapshots_goes_back(c):
         return "deleting the newest snapshot has taken the mtime of .snapshot back"
 
 
-@case("--servers", "2", "--mounts", "0", bug="P650", fails="sometimes")
+@case("--servers", "2", "--mounts", "0", bug="P650")
 def snapshot_after_a_log_has_lost_many(c):
     must(c, "volume", "create", "/v"), must(c, "import", beside(c, "empty"), "/v/shot"), must(c, "pin", "/v/shot", "--to", "server-1")
     # A checkpoint may just have emptied the log.

@@ -44,7 +44,7 @@ pub enum SnapshotMessage {
         ticket: Ticket,
         eras: Eras,
     },
-    /// The answer to each of those.
+    /// The answer to each of those. A failure names the last era that the shard has passed, if that is later.
     Ready(Era, Readiness),
     /// The eras as the stored catalog has them.
     Notice(Ticket, Eras),

@@ -21,6 +21,8 @@ pub struct Leader {
     resting: BTreeMap<Id, (Tick, Duration)>,
     /// Since when the schedule has been waiting for a snapshot.
     due: BTreeMap<Id, Tick>,
+    /// The last era that a shard has passed, if the catalog lacks it, as after an incomplete copy was adopted.
+    passed: BTreeMap<Id, Era>,
 }
 
 struct Attempt {
@@ -113,7 +115,7 @@ impl Leader {
         let is_resting = self.resting.get(&volume).is_some_and(|(until, _)| cx.now() < *until);
         if !self.attempts.contains_key(&volume) && !is_resting {
             let catalog = catalog_of(cx, volume);
-            let era = catalog.drawn.next();
+            let era = catalog.drawn.max(self.passed.remove(&volume).unwrap_or_default()).next();
             let mut eras = catalog.eras_before(era.next());
             eras.kept.insert(era);
             cx.log(Catalog { drawn: era, ..catalog }.edit(volume));
@@ -124,7 +126,12 @@ impl Leader {
     }
 
     pub(super) fn hear(&mut self, (from, volume): (ShardId, Id), era: Era, new: Readiness) {
-        if let Some(attempt) = self.attempts.get_mut(&volume).filter(|it| it.era == era)
+        let Some(attempt) = self.attempts.get_mut(&volume) else { return };
+        let is_ahead = new.stage == Stage::Failed && attempt.era < era && era.next() < Era::LAST;
+        if is_ahead {
+            self.passed.entry(volume).and_modify(|it| *it = era.max(*it)).or_insert(era);
+        }
+        if (attempt.era == era || is_ahead)
             && attempt.answers.get(&from).is_none_or(|old| old.ticket < new.ticket)
         {
             attempt.answers.insert(from, new);

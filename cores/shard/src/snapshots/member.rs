@@ -194,7 +194,10 @@ impl Member {
             if let Some((ticket, _)) = part.told.filter(|_| is_due) {
                 let (regions, unflushed) = (regions_in(cx, volume), part.unflushed);
                 let readiness = Readiness { ticket, stage, regions, unflushed };
-                post.send(cx, part.leader, volume, SnapshotMessage::Ready(part.era, readiness));
+                let eras = cx.state.own.snapshots.eras.get(&volume);
+                let later = eras.filter(|it| stage == Stage::Failed && it.current > part.era);
+                let era = later.map_or(part.era, |it| Era(it.current.0 - 1));
+                post.send(cx, part.leader, volume, SnapshotMessage::Ready(era, readiness));
             }
         }
     }
