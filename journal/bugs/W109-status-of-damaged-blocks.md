@@ -15,11 +15,14 @@ Once it has read all that had failed, from the store and not from a gateway's ca
 A block that no program read again still stayed listed for an hour. We had turned down having each mount look, since 4,000 of them would. But no server can: it has not the block's hash.
 So a mount now reads one doubted stripe of each block that it has reported, after a quarter of the time since then, and at least once a minute.
 
+The block of a removed file also stayed listed. At each look the mount now asks for the file too, and withdraws its report if the file is gone and its volume has no snapshot.
+That the block has left the store would not do as a sign: a block that the store has lost looks the same.
+
 ## What is left
-`status` says what mounts have met in the last hour. A block stays listed for that hour if its file is removed, or if the mounts that met it have gone. One that nobody reads is never listed. `baton fsck --deep` gives the present state.
+`status` says what mounts have met in the last hour. A block stays listed for that hour if its file is removed from a volume that has snapshots, which may need the block. It also stays if the mounts that met it have gone: a report has no hash by which a server could look, and to drop it with its mount would hide the damage that has just ended a job. One that nobody reads is never listed. `baton fsck --deep` gives the present state.
 
 ## Cost
-Up to 33 reports for each new link of a client that has met damage, and some 80 reads of one stripe for each of up to 32 blocks that stay damaged.
+Up to 33 reports for each new link of a client that has met damage, and some 80 reads of one stripe and of the file's attributes for each of up to 32 blocks that stay damaged.
 
 ## Tests
-The cases of W109 in `testing/cases/stores/damage.py`.
+The cases of W109 in `testing/cases/stores/damage.py`. `status_names_a_block_that_was_mended_after_its_reader_had_gone` is expected to fail.

@@ -1,6 +1,7 @@
 """Blocks and records that cannot be read."""
 import glob, os, subprocess, time
 from harness import BATON, case, error_of, get, put, run
+from helpers.commands import must
 from helpers.stores import frame, mount, said, serve, stop, up, within
 
 
@@ -62,6 +63,35 @@ def status_names_a_mended_block_that_nobody_has_read_since(c):
     for block, content in blocks.items():
         put(block, content)
     if not comes_to_name(c, blocks, 0, 90):
+        return "a block has been put back, and status still calls it damaged"
+
+
+@case("--servers", "1", bug="W109")
+def status_names_a_damaged_block_of_a_removed_file(c):
+    assert comes_to_name(c, blocks := read_damaged_blocks(c, "f"), 1, 60)
+    os.unlink(c.a + "/f")
+    if not comes_to_name(c, blocks, 0, 90):
+        return "a file has been removed, and status still calls its block damaged"
+
+
+@case("--servers", "1", bug="W109")
+def status_forgets_a_damaged_block_that_only_a_snapshot_has(c):
+    must(c, "volume", "create", "/v"), put(c.a + "/v/f", frame("f")), must(c, "snapshot", "create", "v@night")
+    [block] = glob.glob(c.dir + "/store/data/*/*.*.*.*+")
+    put(block, bytes(len(get(block))))
+    assert error_of(get, c.b + "/v/f") == "EIO" and comes_to_name(c, [block], 1, 60)
+    os.unlink(c.a + "/v/f")
+    if comes_to_name(c, [block], 0, 8):
+        return "a snapshot has a damaged block, and status no longer names it"
+
+
+@case("--servers", "1", bug="W109", fails="always")
+def status_names_a_block_that_was_mended_after_its_reader_had_gone(c):
+    assert comes_to_name(c, blocks := read_damaged_blocks(c, "f"), 1, 60)
+    stop(c, "mount-1")
+    for block, content in blocks.items():
+        put(block, content)
+    if not comes_to_name(c, blocks, 0, 10):
         return "a block has been put back, and status still calls it damaged"
 
 

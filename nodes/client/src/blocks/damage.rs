@@ -1,4 +1,4 @@
-//! Remembers the reads of blocks that have failed, to notice when such a block has been mended.
+//! Remembers the reads of blocks that have failed, to notice when such a block has been mended or is needed no more.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use baton_net::problems::Report;
 use baton_protocol::store::{StoreOp, StoreReply};
-use baton_protocol::{BlockId, Id, block};
+use baton_protocol::{BlockId, Error as Refusal, Id, Op, Outcome, block};
 use lru::LruCache;
 use parking_lot::Mutex;
 
 use super::Block;
+use crate::Error;
 use crate::driver::Driver;
 
 const BLOCKS_MAX: usize = 1024;
@@ -75,11 +76,25 @@ impl Driver {
                 let age = driver.host.now() - began;
                 if age > WATCHED_FOR || !driver.is_still_damaged(file, id).await {
                     break;
+                } else if driver.is_gone_for_good(file).await {
+                    driver.host.report(Report::of_mending(&id.key(file)));
+                    break;
                 }
                 pause = driver.host.sleep(gap(age));
             }
             damage.watched.lock().retain(|it| *it != (file, id));
         }));
+    }
+
+    /// The file has been removed, and its volume has no snapshot that might have it.
+    async fn is_gone_for_good(self: &Arc<Self>, file: Id) -> bool {
+        let attr = self.ask(Op::GetAttr { id: file, whole: false }).await;
+        if !matches!(attr, Err(Error::Refused(Refusal::Stale))) {
+            return false;
+        }
+        let Some(volume) = file.volume() else { return true };
+        let listed = self.ask(Op::Snapshots { volume }).await.map(|it| it.outcome);
+        matches!(listed, Ok(Outcome::Snapshots { snapshots, .. }) if snapshots.is_empty())
     }
 
     /// Reads the stripes that are in doubt, up to the first that is bad.
