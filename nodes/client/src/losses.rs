@@ -165,16 +165,20 @@ impl Client {
         }
     }
 
+    async fn has_no_name(&self, id: Id) -> bool {
+        match self.peek(id).await {
+            Ok(attr) => attr.value.nlink == 0,
+            Err(error) => matches!(error, Error::Refused(Refusal::Stale | Refusal::NotFound)),
+        }
+    }
+
     /// Fails if the file is incomplete. Nobody tells us when another client removes it, so we ask.
     pub(crate) async fn check_unless_removed(&self, id: Id) -> Result<()> {
         self.review_inherited(id).await;
         if self.driver().with(|core| core.check_complete(id)).is_ok() {
             return Ok(());
         }
-        let is_gone = match self.peek(id).await {
-            Ok(attr) => attr.value.nlink == 0,
-            Err(error) => matches!(error, Error::Refused(Refusal::Stale | Refusal::NotFound)),
-        };
+        let is_gone = self.has_no_name(id).await;
         self.driver().with(|core| {
             if is_gone {
                 core.forget_loss(id);
@@ -241,9 +245,17 @@ impl Client {
         Ok(below)
     }
 
-    /// Those of `files` that a search of bounded length finds below the directory.
+    /// Those of `files` that a search of bounded length finds below the directory, and those that were
+    /// created there and have no name anywhere.
     pub async fn found_below(&self, top: Id, files: &BTreeSet<Id>) -> Result<BTreeSet<Id>> {
-        Ok(self.search(top, true, files).await?.0.into_keys().collect())
+        let mut found = BTreeSet::from_iter(self.search(top, true, files).await?.0.into_keys());
+        let mut known = BTreeMap::from([(Id::ROOT, false), (top, true)]);
+        for file in files - &found {
+            if self.has_no_name(file).await && self.is_at_or_below(file.home(), &mut known).await? {
+                found.insert(file);
+            }
+        }
+        Ok(found)
     }
 
     /// Climbs from `dir` to the first directory whose answer is `known`, and adds those on the way.
