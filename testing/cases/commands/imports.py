@@ -215,3 +215,33 @@ def verified_files_of_a_killed_import_stay_doubtful(c):
     must(c, "import", source, "/show", "--checksum")
     if doubtful := begin(c, "losses", c.a).communicate()[0].count("\ndoubtful"):
         return f"{doubtful} verified files are doubtful"
+
+
+@case("--servers", "1", bug="L840")
+def import_strips_the_attributes_of_a_directory_that_was_there(c):
+    source, names = beside(c, "source"), ("", "approved", "closed", "owned")
+    for name in names[1:]:
+        os.mkdir(f"{source}/{name}")
+    must(c, "import", source, "/show")
+    os.setxattr(c.a + "/show", "user.client", b"x"), os.setxattr(c.a + "/show/approved", "user.approved", b"yes")
+    os.chmod(c.a + "/show/closed", 0o700), os.chown(c.a + "/show/owned", 1000, 1000)
+    state = lambda: [((it := os.stat(f"{c.b}/show/{name}")).st_mode, it.st_uid, os.listxattr(f"{c.b}/show/{name}")) for name in names]
+    before, _ = state(), put(source + "/closed/frame", b"new")
+    status, words = command(c, "import", source, "/show")
+    if state() != before or not status or not all(name in words for name in names):
+        return f"the directories went from {before} to {state()}, and it ended with {status}: {words}"
+    assert get(c.b + "/show/closed/frame") == b"new"
+    must(c, "import", source, "/show", "--replace")
+    assert state() == [(os.stat(f"{source}/{name}").st_mode, 0, []) for name in names]
+
+
+@case("--servers", "1", bug="L840")
+def import_into_a_new_volume_is_refused_for_its_mode(c):
+    source = beside(c, "source")
+    os.chown(source, 1000, 1000), os.chmod(source, 0o2770), os.mkdir(source + "/shot"), must(c, "volume", "create", "/show")
+    for name in ("first", "second"):
+        put(f"{source}/shot/{name}", b"x")
+        status, words = command(c, "import", source, "/show")
+        if status:
+            return words
+    assert all(os.stat(c.b + "/show")[it] == os.stat(source)[it] for it in (0, 4, 5, 8))

@@ -132,6 +132,7 @@ async fn copy_tree(
     let import =
         Arc::new(Import::new(place, args.rules.clone(), args.jobs.clone(), first.0.clone()).await?);
     import.counts.lock().directories = place.object.entry.is_none().into();
+    import.begin().await?;
     args.jobs.run(&import, first).await?;
     import.end().await.map(|()| import)
 }

@@ -133,10 +133,19 @@ impl Attrs {
 
     /// The same, and the copy has the same owner, mode and extended attributes.
     pub fn matches(&self, copy: &Inode) -> bool {
-        let NewInode { mode, uid, gid, ref xattrs, .. } = self.new;
         self.looks_like(copy)
-            && (mode, uid, gid, xattrs.len()) == (copy.mode, copy.uid, copy.gid, copy.xattrs.len())
-            && xattrs.iter().all(|it| copy.xattrs.contains(it))
+            && self.has_ownership_of(copy)
+            && self.new.xattrs.len() == copy.xattrs.len()
+            && self.has_all_xattrs_of(copy)
+    }
+
+    /// That includes the mode.
+    pub fn has_ownership_of(&self, copy: &Inode) -> bool {
+        (self.new.mode, self.new.uid, self.new.gid) == (copy.mode, copy.uid, copy.gid)
+    }
+
+    pub fn has_all_xattrs_of(&self, copy: &Inode) -> bool {
+        copy.xattrs.iter().all(|it| self.new.xattrs.contains(it))
     }
 }
 

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use baton_client::{Access, Client, Error};
 use baton_protocol::bulk::{DATA_MAX, Found, NAMES_MAX, WholeFile};
 use baton_protocol::snapshot::check_new_name;
-use baton_protocol::{Entry, Error as Refusal, Extent, Kind, Name};
+use baton_protocol::{Entry, Error as Refusal, Extent, Kind, Name, NameHash};
 use parking_lot::Mutex;
 use serde::Serialize;
 
@@ -34,6 +34,7 @@ const LISTED_AT_ONCE: usize = 4 * NAMES_MAX;
 const TURNS: u64 = 4093;
 /// How often a name is looked at, if others keep changing it.
 const ATTEMPTS: usize = 8;
+const DIRECTORY_DIFFERS: &str = "the directory that is there already keeps its own mode, owner and attributes; --replace replaces them";
 
 #[derive(Clone, clap::Args)]
 pub struct Rules {
@@ -202,6 +203,22 @@ impl Import {
             slack,
             turns,
         })
+    }
+
+    /// An empty top with no attributes of its own, such as a new volume, becomes as if we had made it. That
+    /// comes first, since after an interruption it is no longer empty.
+    pub async fn begin(&self) -> Result<()> {
+        let Dir { attrs, copy, .. } = &*self.top;
+        let old = self.client.stat(copy.id).await?.value;
+        if attrs.has_ownership_of(&old) || !attrs.has_all_xattrs_of(&old) {
+            return Ok(());
+        }
+        let first = self.client.readdir(copy.id, NameHash(0)).await?;
+        if first.names.is_empty() && !first.more {
+            // If the credential may not, the top is reported when it is finished.
+            drop(self.copier.give_attrs(copy.id, &old, attrs).await);
+        }
+        Ok(())
     }
 
     /// The top is finished last, since it has the lock on the hard links.
@@ -384,9 +401,10 @@ impl Import {
         }
         let old = self.client.stat(copy.id).await?.value;
         if attrs.matches(&old) {
-            Ok(())
-        } else {
-            self.copier.give_attrs(copy.id, &old, attrs).await
+            return Ok(());
         }
+        let is_only_unfinished = attrs.has_ownership_of(&old) && attrs.has_all_xattrs_of(&old);
+        ensure!(is_only_unfinished || self.rules.replace, DIRECTORY_DIFFERS);
+        self.copier.give_attrs(copy.id, &old, attrs).await
     }
 }
