@@ -156,3 +156,13 @@ def rm_is_repeated_after_its_lookup_has_detached_a_mount(c):
     assert not removal_after_a_move(c, ["-t", "tmpfs", "none"], "/trash/v1", "/trash")
     command(c, "rm", c.a + "/trash")
     return lost(c.b + "/trash/v1/cache/frame")
+
+
+@case("--servers", "1", bug="P841")
+def rm_of_a_file_with_a_trailing_slash_removes_it(c):
+    os.mkdir(c.a + "/shot"), os.symlink("shot", c.a + "/current"), put(c.a + "/frame", b"x")
+    for path in (c.a + "/frame/", c.a + "/current/", "/frame/", "/current/"):
+        if command(c, "rm", path)[0] == 0:
+            return f"rm has removed {path}, which is no directory"
+    must(c, "rm", c.a + "/shot/")
+    assert sorted(os.listdir(c.b)) == ["current", "frame"]

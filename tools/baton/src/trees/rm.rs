@@ -131,6 +131,10 @@ fn first_job(place: &Place, args: &Args) -> Result<Job> {
         args.path
     );
     ensure!(
+        entry.id.is_directory() || !args.path.ends_with('/'),
+        "{path} is not a directory; to remove it, leave the slash out"
+    );
+    ensure!(
         !entry.id.is_volume() || args.whole_volume,
         "{path} is a whole volume; to remove all that is in it, add --whole-volume"
     );
