@@ -62,13 +62,13 @@ def losses_gives_no_report_while_the_servers_are_away(c):
 @case(*SHORT_LEASE, bug="P682")
 def acknowledging_a_shot_leaves_the_loss_of_its_nameless_file(c):
     os.mkdir(c.a + "/shot010"), os.mkdir(c.a + "/shot020")
-    fd = os.open(c.a + "/shot010/scratch", os.O_RDWR | os.O_CREAT)
-    os.fsync(fd), os.unlink(c.a + "/shot010/scratch")
     for _ in range(10):
-        os.write(fd, b"x" * 100_000)
+        fd = os.open(c.a + "/shot010/scratch", os.O_RDWR | os.O_CREAT)
+        os.fsync(fd), os.unlink(c.a + "/shot010/scratch"), os.write(fd, b"x" * 100_000)
         c.expire()
-        if error_of(os.fsync, fd):
+        if error_of(os.rename, c.a + "/shot010", c.a + "/done"):
             break
+        os.rename(c.a + "/done", c.a + "/shot010")
     must(c, "losses", c.a + "/shot020", "--acknowledge")
     assert error_of(os.rename, c.a + "/shot010", c.a + "/done"), "the loss has ended with another shot's"
     must(c, "losses", c.a + "/shot010", "--acknowledge")

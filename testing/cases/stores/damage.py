@@ -25,6 +25,11 @@ def comes_to_name(c, blocks, count, seconds):
     return True
 
 
+def goes_on_naming(c, blocks):
+    """One answer that lacks them may have come without the server's."""
+    return not comes_to_name(c, blocks, 0, 8) or comes_to_name(c, blocks, len(blocks), 60)
+
+
 @case("--servers", "1", bug="W109")
 def two_damaged_blocks_at_once(c):
     if not comes_to_name(c, read_damaged_blocks(c, "fg"), 2, 15):
@@ -81,7 +86,7 @@ def status_forgets_a_damaged_block_that_only_a_snapshot_has(c):
     put(block, bytes(len(get(block))))
     assert error_of(get, c.b + "/v/f") == "EIO" and comes_to_name(c, [block], 1, 60)
     os.unlink(c.a + "/v/f")
-    if comes_to_name(c, [block], 0, 8):
+    if not goes_on_naming(c, [block]):
         return "a snapshot has a damaged block, and status no longer names it"
 
 
@@ -91,7 +96,7 @@ def status_names_a_block_that_was_mended_after_its_reader_had_gone(c):
     stop(c, "mount-1")
     for block, content in blocks.items():
         put(block, content)
-    if not comes_to_name(c, blocks, 0, 10):
+    if goes_on_naming(c, blocks):
         return "a block has been put back, and status still calls it damaged"
 
 
