@@ -11,8 +11,7 @@ The mount asks for such a parent's attributes, which can cost a request. Nor doe
 
 At first it asked for the root's attributes each time, so a listing of a top-level directory waited for the root's shard. An independent test of the fix found that. The mount now uses what it last told the kernel.
 
-## What is left
-That test also found that `.snapshot` lists itself as `..`. It has no test.
+That test also found that `.snapshot` listed itself as `..`, since its node has no parent in the tree of snapshots. Its listing now takes the number from the volume's attributes, which costs a request unless they are cached.
 
-## Test
-The case `moved_directory_lists_itself_as_its_parent`.
+## Tests
+The cases `moved_directory_lists_itself_as_its_parent` and `list_of_snapshots_lists_itself_as_its_parent`.

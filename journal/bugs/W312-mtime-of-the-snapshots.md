@@ -15,5 +15,8 @@ Linux may not cache those attributes, so each path through `.snapshot` also asks
 ## What is left
 Deleting the newest snapshot takes the time back, and with none it is 1970. Only a stored time of the catalog's last change would mend that. The present time differs with each mount's clock.
 
+No function of the list can do it. Once a snapshot has been taken and deleted, the shard's answer is what it was before, so a new mount must show the time from before. That is earlier than the one in between, unless the time stands still.
+A mount that remembered its highest time would differ from a new one, which was the first symptom. A deletion could touch the volume's top directory, and `.snapshot` follow that, but the top's times would then move without a change of its own. We built neither.
+
 ## Tests
 The cases of W312 in `snapshots/catalogs.py`. `mtime_of_the_list_of_snapshots_goes_back` is expected to fail.

@@ -1,6 +1,7 @@
 """Cached names, links and listings."""
 import ctypes, os, random, signal, struct, time
 from harness import MNT_DETACH, background, busy_core, case, child, demote, error_of, get, libc, put
+from helpers.commands import must
 from helpers.constants import IN_MEMORY
 from helpers.links import frozen
 from helpers.locks import another_mount, with_notices_that_take_no_lock
@@ -186,6 +187,37 @@ def moved_directory_lists_itself_as_its_parent(c):
         lister.join()
         if listed != [os.stat(parent).st_ino]:
             return f"directory {os.fstat(fd).st_ino} lists `..` as {listed}, but its parent is {os.stat(parent).st_ino}"
+
+
+@case("--servers", "1", bug="W311")
+def list_of_snapshots_lists_itself_as_its_parent(c):
+    must(c, "volume", "create", "/show")
+    listed, parent = listed_parent(os.open(c.a + "/show/.snapshot", os.O_RDONLY)), os.stat(c.a + "/show").st_ino
+    if listed != parent:
+        return f".snapshot lists `..` as {listed}, but its parent is {parent}"
+
+
+@case("--servers", "1", bug="W222", fails="sometimes")
+def link_gives_enoent_after_a_first_link_beside_a_removal(c):
+    """The removal has reached the frozen mount when the other makes its link."""
+    for n in range(3):
+        put(first := f"{c.a}/first{n}", b"x")
+        fd = os.open(first, os.O_RDWR)
+
+        def write():
+            while True:
+                os.pwrite(fd, b"y", 0), os.pread(fd, 1, 0)
+
+        writer = child(write)
+        os.stat(c.a), os.stat(first)
+        with frozen(c, "mount-0"):
+            remover = background(os.unlink, first)
+            os.link(f"{c.b}/first{n}", f"{c.b}/second{n}")
+        remover.join()
+        failed = error_of(lambda: os.link(f"/proc/self/fd/{fd}", f"{c.a}/third{n}", src_dir_fd=fd))
+        os.kill(writer, signal.SIGKILL)
+        if failed:
+            return f"a link of a file that exists gave {failed}"
 
 
 @case(bug="W222")

@@ -92,7 +92,11 @@ impl SnapshotTree {
 
     /// Up to `most` of the names after a cookie, which is zero at the start. There are none only at the end.
     pub async fn list(&self, dir: &PastNode, after: u64, most: usize) -> Result<Vec<PastName>> {
-        let dots = [(".", dir.attr.ino, 1), ("..", dir.parent, AFTER_DOTS)];
+        let parent = match dir.is_the_list() {
+            true => self.client.peek(dir.id()).await?.value.ino,
+            false => dir.parent,
+        };
+        let dots = [(".", dir.attr.ino, 1), ("..", parent, AFTER_DOTS)];
         let dots = dots.map(|(name, ino, cookie)| PastName {
             name: name.into(),
             ino,
