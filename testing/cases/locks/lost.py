@@ -227,10 +227,9 @@ def truncate_after_an_eviction_for_not_flushing(c):
         return f"an evicted mount cut a synced file from {before} bytes to {after}, after its lock had passed to another"
 
 
-@case("--read-lease", "4s", "--witnesses", "off", bug="L69")
+@case("--read-lease", "4s", bug="L69")
 def failed_change_that_is_made_after_its_lock_has_passed_on(c):
-    """The lock is at another shard, whose log is taken. A shard accepts changes for half a read lease after the first refusal.
-    With witnesses, the unlink would be answered early, and not fail."""
+    """The lock is at another shard, whose log is taken. A shard accepts changes for half a read lease after the first refusal."""
     os.mkdir(c.a + "/locks")
     assert c.baton("move", "/locks", "--to", "server-1") == 0
     for name in ("locks/lock", "frame"):

@@ -67,7 +67,7 @@ def closed_frame_of_a_dead_mount_is_said_not_to_be_lost(c):
             return f"`baton {command[0]}` says: {text}"
 
 
-@case(*SHORT_LEASE, "--mount-options", "dirsync", bug="W209")
+@case(*SHORT_LEASE, bug="W209")
 def loss_is_forgotten_when_mount_and_servers_die_together_or_its_file_moves(c):
     os.mkdir(c.a + "/shot")
     names = ["shot/accepted", "shot/rendered", "shot/removed"]

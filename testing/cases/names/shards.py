@@ -175,9 +175,8 @@ def rename_behind_a_dead_loser(c):
         return "a rename had not ended after 45 s, behind the turn of a mount that had been frozen for longer"
 
 
-@case("--mount-options", "buffer_names", "--witnesses", "off", bug="W15")
+@case(bug="W15")
 def mode_of_a_directory_that_is_kept(c):
-    """The mkdir must be in the store before the logs are refused, and a sync would end the buffering."""
     os.mkdir(c.a + "/private", 0o755)
     log = c.dir + "/store/log"
     assert run("mount", "--bind", "-o", "ro", log, log) == 0

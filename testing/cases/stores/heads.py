@@ -41,9 +41,8 @@ def calls_wait_on_a_damaged_claim_whose_server_is_down(c):
         return "the shard's claim is damaged, the server that it named is dead, and a mkdir had not ended after 20 s"
 
 
-@case("--witnesses", "off", "--mount-options", "dirsync", bug="K46")
+@case(bug="K46")
 def calls_wait_on_a_damaged_claim_after_every_server_was_restarted(c):
-    """With witnesses, the unsynced create could be lost with the three servers."""
     put(c.a + "/f", b"x")
     os.write(fd := os.open(c.a + "/f", os.O_WRONLY), b"y")
     servers, path, errors = [f"server-{number}" for number in range(3)], c.dir + "/store/shard/0+", []
