@@ -20,6 +20,8 @@ An entry tells what was so when it was written, and older entries use older name
 | [A review of replaced tests](review-of-replaced-tests.md) | Which were as strict as before, and which were not |
 | [Storing every answer](stored-answers.md) | Why witnesses and buffered names went, and what that cost |
 | [Doubt and success](doubt-and-success.md) | Where a timer, a dropped error or silence passed for proof |
+| [A review of loosened tests](review-of-loosened-tests.md) | A verdict on each, and on the judges' standing excuses |
+| [Where the documents disagreed](contradictions.md) | How each contradiction was settled, and six limits that are bugs |
 | [The last check of each promise](last-check-of-each-promise.md) | Which promises a record under faults has covered, and which it has not |
 | [Placing writes](placing-writes.md) | Why a ring's racing write once returned its count, and what may authorise an overwrite |
 | [Kept writes](kept-writes.md) | Why a full store drops nothing, how truncates and removals overtake what is kept, and how a loss ends |

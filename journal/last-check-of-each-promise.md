@@ -21,4 +21,6 @@ Each rule that counts had condemned a planted or a real error, but for those abo
 | D12 to D14, N55, N56, N83, N85 | Gone from this build | |
 | N4 to N9 | At `11d75544`: 644 snapshots under faults | Held |
 | D16, D19, D29, D30, D44, N87, N89, N96, N98 | At `11d75544`: a record, or one probe each | Held, but for W401 to W405 and W305 |
+| D1, D4, D36, D44, N90 (`sendfile`), with moves and no fault | At `5cc7a219`: `caches/local_disk`, 164 seeds of 500 steps against a tmpfs. It condemned a build that sent no notices for pages, and one with none for attributes | Held |
+| D7 for names and attributes, on a frozen and a dead mount | At `5cc7a219`: `caches/kinds`. It condemned a build with timeouts a hundred times too long | Held |
 | All others | **Not checked** | |
