@@ -59,3 +59,14 @@ The last four set-ups have since been changed, and no verdict. The frozen `rm` i
 ## What was done about it
 A lost lock no longer excuses a malformed database or half a transaction. D43 no longer allows a lag, and docs/testing.md says what the fault runs miss.
 The other ways to narrow `programs.rs` and `lookups.rs`, their planted histories, and the demand for a report after a lazy unmount are not built.
+
+## The changes from c3f9af34 to 5cc7a219
+A second reviewer, who wrote none of them, read the changes of `testing/`, except the additions to `stores/gone_back.py`, and ran none.
+
+| Change | Verdict |
+|---|---|
+| `stopped_midway`, `lose_a_scene`, `lose_appends` in K40's case, the repeated `--acknowledge`, and P650's wait for a record | As strict. Only set-ups change |
+| `is_running` takes no thread for a node | More exact |
+| `programs.rs` excuses no damage by a lost lock | Stricter, but with no planted history. A copy that differs is still excused |
+| W622's case fails `"sometimes"` | **Looser.** It stands only as an open bug's case, and no longer guards what was fixed |
+| K41's `two_inodes_of_one_file_are_both_mapped_for_writing` is deleted | **Less is covered.** If two such mappings can still differ, it should come back as expected to fail |
