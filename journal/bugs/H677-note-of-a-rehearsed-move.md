@@ -17,6 +17,7 @@ A rename. A copy of a store that has been [served again by mistake](L675-store-f
 
 ## What is left
 A server that has served the trial, and has not started on the original since, still objects to the moved store. An objection that is already in a store stays until it is adopted.
+A server that was given a spare disk while it served the original, and its own again after the move, showed that in 20 runs of 20. No fix has been tried.
 
 ## Test
 The case `store_is_moved_after_a_rehearsal`.

@@ -39,6 +39,8 @@ One mount linked a file, and another removed that name while it read and wrote t
 Linux ignores attributes that a write overtakes. So it may never count the second name, subtract from one, and believe zero until it next takes an answer in. The fix above guarded only against subtracting twice.
 
 Before it answers the removal or replacement of such a name, the mount now looks at the kernel's count, and has it ask if that is under two. The remover has the file's lock, so no write comes in between. That costs one call of the mount's own for each such removal.
-It needs the mount to have known of several names. A first link that another mount makes during the removal can still be missed: `link_gives_enoent_after_a_first_link_beside_a_removal` shows that now and then, and is expected to fail.
+It needs the mount to have known of several names. By our reading, a first link that another mount makes during the removal can still be missed.
+We tried to show that with a mount that is frozen between the start of its removal and the other's link. With a writer from before the freeze, 13 of 20 runs failed, and we took that for the bug.
+But they gave `EIO`, each after a long wait that suggests an expiry. With a writer that begins after the link, none of 20 runs gave `ENOENT`. So the rest has no test, and no fix has been tried.
 
 Our first case had no writer, and did not fail. `link_gives_enoent_after_the_removal_of_another_mounts_link` failed within seconds without the fix.

@@ -197,29 +197,6 @@ def list_of_snapshots_lists_itself_as_its_parent(c):
         return f".snapshot lists `..` as {listed}, but its parent is {parent}"
 
 
-@case("--servers", "1", bug="W222", fails="sometimes")
-def link_gives_enoent_after_a_first_link_beside_a_removal(c):
-    """The removal has reached the frozen mount when the other makes its link."""
-    for n in range(3):
-        put(first := f"{c.a}/first{n}", b"x")
-        fd = os.open(first, os.O_RDWR)
-
-        def write():
-            while True:
-                os.pwrite(fd, b"y", 0), os.pread(fd, 1, 0)
-
-        writer = child(write)
-        os.stat(c.a), os.stat(first)
-        with frozen(c, "mount-0"):
-            remover = background(os.unlink, first)
-            os.link(f"{c.b}/first{n}", f"{c.b}/second{n}")
-        remover.join()
-        failed = error_of(lambda: os.link(f"/proc/self/fd/{fd}", f"{c.a}/third{n}", src_dir_fd=fd))
-        os.kill(writer, signal.SIGKILL)
-        if failed:
-            return f"a link of a file that exists gave {failed}"
-
-
 @case(bug="W222")
 def link_gives_enoent_after_the_removal_of_another_mounts_link(c):
     """Linux ignores the attributes that a write overtakes, so it may never count the second name."""
