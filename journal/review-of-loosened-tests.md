@@ -24,7 +24,8 @@ A model that wrote none of these changes read each, and what had become of it at
 | 7629a342 | Syncs are not counted among requests | As strict about caching: no sync fetches a name or attributes |
 | 3d15e4ca | radosgw is started twice | As strict: that is set-up, and none of our code |
 
-With the assertion of 43d2ece5 and the limits before 7b7b3b1b put back, seeds 0 to 149 of `--snapshots` passed, once. There was no time to repeat that on the final code, so both are still to be restored.
+With the assertion of 43d2ece5 and the limits before 7b7b3b1b put back, seeds 0 to 999 of `--snapshots` ran once, and neither failed. There was no time to repeat that on the final code, so both are still to be restored.
+Seed 452 fails at 5cc7a219 with or without them: the audit finds one job waiting at a shard that has no client. That is not traced.
 
 ## Standing excuses
 
