@@ -1,5 +1,5 @@
 """Servers with disks of their own, whose store goes back in time. Whoever has seen a log go further must stop the others."""
-import glob, os, signal, time
+import glob, os, re, signal, time
 from harness import BATON, case, get, put, run
 from helpers.buckets import Bucket, bucket
 from helpers.stores import address, copy, mount, put_back, start, stop, within
@@ -183,11 +183,18 @@ def served_and_moved(c):
     return store
 
 
+def call_it_a_trial(c):
+    """Does what `first` has advised in refusing its store."""
+    assert first_of(c, "first", SERVES) is None
+    os.unlink(re.search(rb", delete (\S+)", get(c.dir + "/log/first.log"))[1])
+
+
 @case(*NO_CLUSTER, bug="H677")
 def store_is_moved_after_a_rehearsal(c):
     store = served_and_moved(c)
     machine(c, "first"), await_own_terms(c, 2), stop(c, "first")
     os.rename(store, store + "-trial"), os.rename(store + "-old", store)
+    machine(c, "first"), call_it_a_trial(c)
     sync_a_file(c, "first"), stop(c, "first")
     move(store, "-old")
     at = machine(c, "first")
@@ -196,13 +203,27 @@ def store_is_moved_after_a_rehearsal(c):
     assert get(mount(c, "node", at) + "/frame") == b"synced"
 
 
-@case(*NO_CLUSTER, bug="L675", fails="always")
+@case(*NO_CLUSTER, bug="L675")
 def store_from_before_a_move_comes_back(c):
     store = served_and_moved(c)
     sync_a_file(c, "first"), await_own_terms(c, 2), stop(c, "first")
     os.rename(store, store + "-newest"), os.rename(store + "-old", store), machine(c, "first")
     if first_of(c, "first", SERVES, REFUSES) == SERVES:
         return "a server with all its notes serves the store that it has moved away from"
+
+
+@case(*NO_CLUSTER, bug="L675")
+def store_from_before_a_move_comes_back_after_a_restart_and_goes_again(c):
+    store = served_and_moved(c)
+    sync_a_file(c, "first"), await_own_terms(c, 2), stop(c, "first")
+    machine(c, "first"), first_of(c, "first", SERVES), stop(c, "first")
+    os.rename(store, store + "-newest"), os.rename(store + "-old", store), machine(c, "first", "--trust-store")
+    if first_of(c, "first", SERVES, b"is from before a move") != b"is from before a move":
+        return "a server with all its notes does not refuse the store that it has moved away from"
+    os.rename(store, store + "-old"), os.rename(store + "-newest", store)
+    at = machine(c, "first")
+    assert first_of(c, "first", SERVES)
+    assert get(mount(c, "node", at) + "/frame") == b"synced"
 
 
 @case(*NO_CLUSTER, bug="L676")
@@ -218,7 +239,7 @@ def backup_from_before_an_adoption_is_put_back(c):
     assert first_of(c, "first", SERVES)
 
 
-@case(*NO_CLUSTER, bug="L676", fails="always")
+@case(*NO_CLUSTER, bug="L676")
 def backup_from_before_an_adoption_in_a_new_folder(c):
     store = backed_up(c)
     assert run(BATON, "adopt", store, "--discard-newer", "--in-place", seconds=120) == 0
@@ -226,6 +247,26 @@ def backup_from_before_an_adoption_in_a_new_folder(c):
     os.rename(store, store + "-newest"), os.rename(store + "-copy", store), machine(c, "first")
     if first_of(c, "first", SERVES, REFUSES) == SERVES:
         return "a server with all its notes serves an earlier generation at its usual URL"
+
+
+def restore(c, store, old):
+    """The backup is adopted and served in a new folder at the usual URL."""
+    os.rename(store, store + old), copy(store + "-copy", store)
+    assert run(BATON, "adopt", store, "--discard-newer", seconds=120) == 0
+    machine(c, "first")
+    assert first_of(c, "first", SERVES)
+    stop(c, "first")
+
+
+@case(*NO_CLUSTER, bug="L676")
+def stores_that_a_restore_has_replaced_come_back(c):
+    store = backed_up(c)
+    restore(c, store, "-original"), restore(c, store, "-first-restore")
+    for leaves, comes in (("-newest", "-first-restore"), ("-first-restore", "-original")):
+        os.rename(store, store + leaves), os.rename(store + comes, store), machine(c, "first")
+        if first_of(c, "first", SERVES):
+            return f"a server with all its notes serves film{comes}, which a restore has replaced"
+    call_it_a_trial(c), sync_a_file(c, "first")
 
 
 @case(*NO_CLUSTER, bug="H678")

@@ -88,14 +88,17 @@ impl Folder {
         }
     }
 
+    fn paths(&self) -> io::Result<Vec<PathBuf>> {
+        if !self.dir.is_dir() {
+            return Ok(Vec::new());
+        }
+        fs::read_dir(&self.dir)?.map(|entry| Ok(entry?.path())).collect()
+    }
+
     pub fn read(&self) -> anyhow::Result<Vec<Note>> {
         let unreadable = |path: &Path| format!("cannot read {}", path.display());
         let mut notes = Vec::new();
-        if !self.dir.is_dir() {
-            return Ok(notes);
-        }
-        for entry in fs::read_dir(&self.dir).with_context(|| unreadable(&self.dir))? {
-            let path = entry.with_context(|| unreadable(&self.dir))?.path();
+        for path in self.paths().with_context(|| unreadable(&self.dir))? {
             let name = path.file_name().unwrap_or_default().to_string_lossy();
             let is_ours =
                 Vec::from_iter(name.split('-').zip(&self.ours).map(|(its, ours)| its == ours));
@@ -110,18 +113,22 @@ impl Folder {
         Ok(notes)
     }
 
-    /// From now on the note counts only at its own site. It gets a URL that nobody has.
-    pub fn part_from_url(&self, note: &Note) -> io::Result<()> {
-        let name = note.path.file_name().unwrap_or_default().to_string_lossy();
-        let (site, [id, _, _, server]) = (name.split('-').nth(1).unwrap_or_default(), &self.ours);
-        let url = fastrand::u64(..);
-        fs::rename(&note.path, self.dir.join(format!("{id}-{site}-{url:016x}-{server}")))
+    /// The other file systems that this server has had at our URL.
+    pub fn predecessors(&self) -> io::Result<Vec<u64>> {
+        let [our_id, _, url, server] = &self.ours;
+        let id_of = |path: &PathBuf| {
+            let name = path.file_name()?.to_str()?;
+            let (id, _site) = name.strip_suffix(&format!("-{url}-{server}"))?.split_once('-')?;
+            u64::from_str_radix(id, 16).ok().filter(|_| id != our_id)
+        };
+        Ok(self.paths()?.iter().filter_map(id_of).collect())
     }
 
-    /// An empty file, which says that this server has seen that id replaced by an adoption at our site.
-    pub fn tombstone(&self, id: u64) -> PathBuf {
-        let [_, site, _, server] = &self.ours;
-        self.dir.join(format!("{id:016x}-{site}-{server}.adopted"))
+    /// Empty files, which say that this server has seen that id replaced by an adoption at our site, or at our URL.
+    pub fn tombstones(&self, id: u64) -> [PathBuf; 2] {
+        let [_, site, url, server] = &self.ours;
+        [(site, "adopted"), (url, "replaced")]
+            .map(|(place, how)| self.dir.join(format!("{id:016x}-{place}-{server}.{how}")))
     }
 
     /// The note exists when this returns, so that a server which is killed at once can start again.

@@ -1,11 +1,13 @@
 //! What a server that starts can tell of its store from the notes on its machine.
 
 use std::fs::File;
+use std::io;
 use std::path::Path;
 
 use anyhow::{bail, ensure};
-use baton_shard::{Claim, record_key};
-use baton_store::StoreError;
+use baton_protocol::ShardId;
+use baton_shard::{Claim, Mark, record_key};
+use baton_store::{Store, StoreError};
 
 use super::comparison::{Comparison, Verdict};
 use super::notes::{Folder, Note, PlainNote};
@@ -21,8 +23,9 @@ pub struct Evidence {
     folder: Folder,
     notes: Vec<Note>,
     plain: Option<PlainNote>,
-    /// Those of other stores that this server has had at this URL, and has left for this one.
-    left: Vec<Note>,
+    /// Those of the other sites to which this URL has led this server. One may have been only a trial, so they
+    /// keep nobody else from serving this one.
+    elsewhere: Vec<Note>,
     earlier_ids: Vec<u64>,
 }
 
@@ -38,19 +41,15 @@ impl Evidence {
         // A whole copy at a new site is a file system of its own, unless it has taken its original's place.
         let is_new = !notes.iter().any(|it| it.has_our_site && it.has_our_name);
         // No shard runs on half a copy, and each says why.
-        let has_taken_over =
-            file_system.has_moved_whole() || is_new && file_system.copied_metadata().is_none();
+        let is_whole = file_system.copied_metadata().is_none();
+        let has_taken_over = file_system.has_moved_whole() || is_new && is_whole;
         let was_ours = |it: &Note| it.has_our_url && it.has_our_name && !it.is_its_server_running();
-        let (notes, mut left): (Vec<_>, Vec<_>) =
+        let (notes, mut elsewhere): (Vec<_>, Vec<_>) =
             notes.into_iter().partition(|it| it.has_our_site || has_taken_over && was_ours(it));
-        // Only a note of a term of our own can refuse an older copy in their stead.
-        let mut own =
-            notes.iter().filter(|it| it.has_our_site && it.has_our_url && it.has_our_name);
-        let has_served = own.any(|it| it.marks.iter().any(|(_, mark)| mark.fence.is_some()));
-        left.retain(|it| has_served && was_ours(it));
+        elsewhere.retain(|it| is_whole && was_ours(it));
         let plain = PlainNote::read(dir, &file_system.identity, server)?.filter(|_| is_new);
         let earlier_ids = file_system.superblock.earlier.clone();
-        Ok(Evidence { url: url.into(), folder, notes, plain, left, earlier_ids })
+        Ok(Evidence { url: url.into(), folder, notes, plain, elsewhere, earlier_ids })
     }
 
     pub fn has_a_note(&self) -> bool {
@@ -82,26 +81,11 @@ impl Evidence {
     /// Fails if the store lacks what this very server has stored. Any other mark stops only its own shard, once
     /// the server runs. A log that we may not read is left to its shard too.
     pub async fn refuse_an_older_store(&self, file_system: &FileSystem) -> anyhow::Result<()> {
-        let tombstone = self.folder.tombstone(file_system.identity.id);
-        ensure!(
-            !tombstone.exists(),
-            "{} is from before an adoption, which this server has seen there and noted in {}. Check \
-             this machine's CEPH_CONF, AWS_ENDPOINT or disks or, to give up all that is newer, run \
-             `baton adopt`. If that adoption was only a drill on a copy, delete that note",
-            self.url,
-            tombstone.display()
-        );
+        self.refuse_an_earlier_generation(file_system.identity.id)?;
         let (store, mut lacks) = (&*file_system.store, Vec::new());
         for note in self.notes.iter().filter(|it| it.has_our_name) {
-            for &(shard, mark) in note.marks.iter().filter(|(_, it)| it.fence.is_some()) {
-                match (Comparison { store, shard, mark }).verdict().await {
-                    Err(error @ StoreError::Unavailable(_)) => return Err(error.into()),
-                    Ok(Verdict::Reached) | Err(_) => {}
-                    Ok(_) => {
-                        lacks.push((record_key(shard, mark.position - 1), note.path.display()))
-                    }
-                }
-            }
+            let own = Vec::from_iter(note.marks.iter().copied().filter(|it| it.1.fence.is_some()));
+            lacks.extend(first_missing(store, &own).await?.map(|it| (it, note.path.display())));
         }
         if let Some(PlainNote { path, records }) = &self.plain {
             for &(shard, position) in records {
@@ -110,7 +94,9 @@ impl Evidence {
                 }
             }
         }
-        let Some((record, path)) = lacks.first() else { return Ok(()) };
+        let Some((record, path)) = lacks.first() else {
+            return self.refuse_an_earlier_site(store).await;
+        };
         // Servers that know less may be running, or start later.
         self.high_water().review(store, file_system.superblock.leases.read).await;
         bail!(
@@ -121,6 +107,35 @@ impl Evidence {
         )
     }
 
+    fn refuse_an_earlier_generation(&self, id: u64) -> anyhow::Result<()> {
+        let found = self.folder.tombstones(id).into_iter().filter(|it| it.exists());
+        let found = Vec::from_iter(found.map(|it| it.display().to_string()));
+        ensure!(
+            found.is_empty(),
+            "{} is from before an adoption, which this server has seen there. Check this machine's \
+             CEPH_CONF, AWS_ENDPOINT or disks or, to give up all that is newer, run `baton adopt`. \
+             If that adoption was only a drill on a copy, delete {}",
+            self.url,
+            found.join(" and ")
+        );
+        Ok(())
+    }
+
+    async fn refuse_an_earlier_site(&self, store: &dyn Store) -> anyhow::Result<()> {
+        for note in &self.elsewhere {
+            if let Some(record) = first_missing(store, &note.marks).await? {
+                bail!(
+                    "{} is from before a move: it lacks {record}, which this server has seen in \
+                     another store at that URL. Check this machine's CEPH_CONF, AWS_ENDPOINT or \
+                     disks. If that other store was only a trial, delete {}",
+                    self.url,
+                    note.path.display()
+                );
+            }
+        }
+        Ok(())
+    }
+
     fn high_water(&self) -> HighWater {
         HighWater::knowing(self.notes.iter().flat_map(|it| it.marks.iter().copied()))
     }
@@ -128,12 +143,33 @@ impl Evidence {
     /// From now on this machine has a note, and so vouches for the store.
     pub fn accept(&self) -> HighWater {
         let writer = self.folder.begin_writing();
-        let bury = |id: &u64| File::create(self.folder.tombstone(*id)).map(drop);
-        let buried = self.earlier_ids.iter().try_for_each(bury);
-        let parted = self.left.iter().try_for_each(|it| self.folder.part_from_url(it));
-        if let Err(why) = buried.and(parted) {
+        if let Err(why) = self.bury_earlier_generations() {
             tracing::warn!("cannot note in --state-dir which stores this one has replaced: {why}");
         }
         self.high_water().noting_with(writer)
     }
+
+    /// An adopted store replaces its ancestors, and whatever else was at its URL, as an earlier restore of one backup.
+    fn bury_earlier_generations(&self) -> io::Result<()> {
+        if self.earlier_ids.is_empty() {
+            return Ok(());
+        }
+        let ids = self.earlier_ids.iter().copied().chain(self.folder.predecessors()?);
+        ids.flat_map(|id| self.folder.tombstones(id)).try_for_each(|it| File::create(it).map(drop))
+    }
+}
+
+/// The key of a record that a mark tells of, and that the store lacks.
+async fn first_missing(
+    store: &dyn Store,
+    marks: &[(ShardId, Mark)],
+) -> Result<Option<String>, StoreError> {
+    for &(shard, mark) in marks {
+        match (Comparison { store, shard, mark }).verdict().await {
+            Err(error @ StoreError::Unavailable(_)) => return Err(error),
+            Ok(Verdict::Reached) | Err(_) => {}
+            Ok(_) => return Ok(Some(record_key(shard, mark.position - 1))),
+        }
+    }
+    Ok(None)
 }
