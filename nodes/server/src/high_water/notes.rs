@@ -37,9 +37,12 @@ pub struct Note {
 
 impl Note {
     pub fn is_its_server_running(&self) -> bool {
-        let lock = File::open(&self.path).map(|it| it.try_lock());
-        matches!(lock, Ok(Err(TryLockError::WouldBlock)))
+        is_locked(&self.path)
     }
+}
+
+fn is_locked(note: &Path) -> bool {
+    matches!(File::open(note).map(|it| it.try_lock()), Ok(Err(TryLockError::WouldBlock)))
 }
 
 /// The first form of a note, which still counts at an upgrade: the last record that a server had appended to each log.
@@ -113,22 +116,44 @@ impl Folder {
         Ok(notes)
     }
 
-    /// The other file systems that this server has had at our URL.
-    pub fn predecessors(&self) -> io::Result<Vec<u64>> {
-        let [our_id, _, url, server] = &self.ours;
-        let id_of = |path: &PathBuf| {
-            let name = path.file_name()?.to_str()?;
-            let (id, _site) = name.strip_suffix(&format!("-{url}-{server}"))?.split_once('-')?;
-            u64::from_str_radix(id, 16).ok().filter(|_| id != our_id)
+    /// A store that is served beside another under one URL and name has not taken its place. So what we note of
+    /// it gets a URL that nobody has.
+    pub fn apart_from_a_running_namesake(&self) -> Folder {
+        let [id, site, url, server] = &self.ours;
+        let is_a_namesakes = |path: &PathBuf| {
+            let name = path.file_name().unwrap_or_default().to_string_lossy();
+            let store = name.strip_suffix(&format!("-{url}-{server}"));
+            store.is_some_and(|it| it != format!("{id}-{site}")) && is_locked(path)
         };
-        Ok(self.paths()?.iter().filter_map(id_of).collect())
+        let mut ours = self.ours.clone();
+        if self.paths().is_ok_and(|it| it.iter().any(is_a_namesakes)) {
+            ours[2] = format!("{:016x}", xxh3_64(&encode(&(site, url))));
+        }
+        Folder { dir: self.dir.clone(), ours }
     }
 
-    /// Empty files, which say that this server has seen that id replaced by an adoption at our site, or at our URL.
+    /// Files which say that this server has seen that id replaced by an adoption: at our site, and at our URL.
     pub fn tombstones(&self, id: u64) -> [PathBuf; 2] {
         let [_, site, url, server] = &self.ours;
         [(site, "adopted"), (url, "replaced")]
             .map(|(place, how)| self.dir.join(format!("{id:016x}-{place}-{server}.{how}")))
+    }
+
+    /// An ancestor's tombstone names its last heir, so that a second restore of one backup buries the first too.
+    pub fn bury(&self, ancestor: u64) -> io::Result<()> {
+        let [our_id, ..] = &self.ours;
+        for (place, path) in self.tombstones(ancestor).iter().enumerate() {
+            let file =
+                File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+            let heir = io::read_to_string(&file)?;
+            if heir != *our_id
+                && let Ok(heir) = u64::from_str_radix(&heir, 16)
+            {
+                File::create(&self.tombstones(heir)[place])?;
+            }
+            file.write_all_at(our_id.as_bytes(), 0)?;
+        }
+        Ok(())
     }
 
     /// The note exists when this returns, so that a server which is killed at once can start again.

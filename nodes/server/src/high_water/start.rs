@@ -1,7 +1,5 @@
 //! What a server that starts can tell of its store from the notes on its machine.
 
-use std::fs::File;
-use std::io;
 use std::path::Path;
 
 use anyhow::{bail, ensure};
@@ -142,20 +140,12 @@ impl Evidence {
 
     /// From now on this machine has a note, and so vouches for the store.
     pub fn accept(&self) -> HighWater {
-        let writer = self.folder.begin_writing();
-        if let Err(why) = self.bury_earlier_generations() {
+        let folder = self.folder.apart_from_a_running_namesake();
+        let writer = folder.begin_writing();
+        if let Err(why) = self.earlier_ids.iter().try_for_each(|id| folder.bury(*id)) {
             tracing::warn!("cannot note in --state-dir which stores this one has replaced: {why}");
         }
         self.high_water().noting_with(writer)
-    }
-
-    /// An adopted store replaces its ancestors, and whatever else was at its URL, as an earlier restore of one backup.
-    fn bury_earlier_generations(&self) -> io::Result<()> {
-        if self.earlier_ids.is_empty() {
-            return Ok(());
-        }
-        let ids = self.earlier_ids.iter().copied().chain(self.folder.predecessors()?);
-        ids.flat_map(|id| self.folder.tombstones(id)).try_for_each(|it| File::create(it).map(drop))
     }
 }
 
