@@ -1,7 +1,9 @@
 //! The notes of how far a log has come.
 
+use baton_known_bugs::expect_failure;
+use baton_protocol::message::ToShard;
 use baton_protocol::{Id, Kind, Level, ShardId};
-use baton_shard::{Mark, Stop};
+use baton_shard::{Config, Mark, Shard, Stop, record_key};
 
 use crate::stage::*;
 
@@ -70,6 +72,44 @@ fn an_owner_confirms_nothing_on_a_store_that_has_gone_back() {
             assert!(stage.stops.iter().any(|(at, _)| *at == A));
         }
     }
+}
+
+#[test]
+fn an_owner_confirms_nothing_on_a_copy_that_lacks_only_the_record_that_its_note_carries() {
+    let mut stage = Stage::new();
+    stage.raise_level(A, Level::L14);
+    stage.pass(LEASES.read);
+    stage.call(Client(1), A, create(Id::ROOT, "carried", Kind::File, false)).outcome.unwrap();
+    stage.send(Client(1), A, ToShard::Goodbye);
+    stage.store.remove(&record_key(ShardId(0), stage.mark(A).position - 1)).unwrap();
+    let request = stage.ask(Client(2), A, create(Id::ROOT, "frame", Kind::File, false));
+    stage.pass(LEASES.read);
+    expect_failure("L710", "beyond a gap", || {
+        assert!(stage.reply(Client(2), A, &request).is_none(), "it is confirmed beyond a gap");
+    });
+}
+
+#[test]
+fn no_spare_note_confirms_a_change_on_a_store_that_has_gone_back() {
+    let mut stage = Stage::new();
+    let dirs = ["one", "other"].map(|it| stage.make(A, Id::ROOT, it, Kind::Directory).id);
+    let owner =
+        stage.start_with(ShardId(0), |it| Shard::new(Config { has_spare_ends: true, ..it }));
+    stage.raise_level(owner, Level::L14);
+    stage.pass(2 * LEASES.read);
+    let older = stage.store.clone();
+    for dir in dirs {
+        stage.make(owner, dir, "lost", Kind::File);
+    }
+    (stage.store, stage.is_store_slow) = (older, true);
+    let requests =
+        dirs.map(|it| stage.ask(Client(1), owner, create(it, "frame", Kind::File, false)));
+    stage.pass(LEASES.read);
+    assert!(stage.stops.iter().any(|(at, _)| *at == owner));
+    expect_failure("L710", "beyond a gap", || {
+        let is_confirmed = requests.iter().any(|it| stage.reply(Client(1), owner, it).is_some());
+        assert!(!is_confirmed, "it is confirmed beyond a gap");
+    });
 }
 
 #[test]
