@@ -622,7 +622,8 @@ pub enum Outcome {
         more: bool,
         /// The subtrees below that other shards own.
         elsewhere: Vec<Id>,
-        /// Otherwise the cluster's level is too low, and only silent writers are known.
+        /// Otherwise the cluster's level is too low, and only silent writers are known. Or the question was of
+        /// one file, whose loss may have had no room for a record.
         are_recorded: bool,
     },
     Volumes {

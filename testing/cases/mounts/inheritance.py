@@ -1,11 +1,12 @@
 """What the next mount at a path does about the writes that the last has lost."""
 import os
+import random
 import signal
 
-from harness import case, get, put, run
+from harness import case, error_of, get, put, run
 from helpers.constants import SHORT_LEASE
 from helpers.processes import wait_until
-from helpers.stores import said
+from helpers.stores import mount, said
 
 NEW = b"n" * 100_000
 
@@ -13,6 +14,12 @@ NEW = b"n" * 100_000
 def restart(c):
     assert wait_until(lambda: not c.is_running("mount-0"))
     assert c.baton("up", c.dir) == 0
+
+
+def kill(c, names):
+    for name in names:
+        c.signal(name, signal.SIGKILL)
+    assert wait_until(lambda: not any(map(c.is_running, names)))
 
 
 def crash(c):
@@ -66,6 +73,56 @@ def replacement_of_a_frozen_mount_publishes_a_file_that_lacks_its_writes(c):
     assert c.baton("up", c.dir) == 0
     if wrong := vouchers(c):
         return f"these succeed: {wrong}"
+
+
+@case(*SHORT_LEASE, bug="L600")
+def inherited_loss_outlasts_a_move_and_the_crash_of_every_server(c):
+    lose_a_scene(c)
+    assert c.baton("move", "/shot", "--to", "server-1") == 0
+    for victims in ([], ["server-1", "mount-0"], ["server-0", "server-1", "server-2", "mount-0"]):
+        kill(c, victims), restart(c)
+        if wrong := vouchers(c):
+            return f"after the crash of {victims} these succeed: {wrong}"
+    assert get(c.b + "/shot/scene") == b"old"
+
+
+def sync(path):
+    with open(path, "rb") as file:
+        os.fsync(file.fileno())
+
+
+@case(*SHORT_LEASE, bug="L600")
+def next_mount_syncs_only_whole_files_after_crashes_among_moves(c):
+    """Whichever writes each crash happens to take, a file is whole or its sync fails."""
+    os.mkdir(c.a + "/shot")
+    for number, others in enumerate(([], ["server-1"], ["server-0"], ["server-0", "server-1", "server-2"])):
+        frames = {f"/shot/{number}.{it}": random.Random(it).randbytes(10 << it % 16) for it in range(48)}
+        for at, (name, frame) in enumerate(frames.items()):
+            with open(c.a + name, "wb") as file:
+                file.write(frame)
+            if at == len(frames) // 2:
+                c.baton("move", "/shot", "--to", f"server-{number % 3}")
+        kill(c, [*others, "mount-0"]), restart(c)
+        if wrong := [name for name, frame in frames.items() if not error_of(sync, c.a + name) and get(c.b + name) != frame]:
+            return f"after a crash with {others} these are synced, and lack their writes: {wrong}"
+
+
+@case(*SHORT_LEASE, bug="L600", fails="always")
+def next_mount_at_another_path_syncs_a_file_that_lacks_its_writes(c):
+    server = next(word for word in get(f"/proc/{c.pid('mount-0')}/cmdline").decode().split("\0") if "127." in word)
+    lose_a_scene(c)
+    if not error_of(sync, mount(c, "elsewhere", server) + "/shot/new"):
+        return "a sync succeeds on the machine that has lost the file's writes"
+
+
+@case(*SHORT_LEASE, bug="L644", fails="always")
+def second_syncfs_after_an_incomplete_file_is_removed(c):
+    lose_a_scene(c)
+    restart(c)
+    os.unlink(c.a + "/shot/new")
+    assert run("sync", "-f", c.a) != 0
+    if wait_until(lambda: run("sync", "-f", c.a) == 0):
+        return "another task has taken the only error"
 
 
 def is_mended_by(c, mend):

@@ -94,8 +94,11 @@ pub fn may_concern(cx: &Context, writer @ (id, _): (Id, SessionId)) -> bool {
     let own = &cx.state.own;
     !own.holds.get(&writer).is_some_and(|it| it.buffers())
         && (own.losses.contains_key(&writer)
-            || own.losses.len() >= RECORDS_MAX
-                && id.lineage().any(|it| own.losses.contains_key(&(it, GATHERED))))
+            || own.losses.len() >= RECORDS_MAX && may_be_gathered(cx, id))
+}
+
+fn may_be_gathered(cx: &Context, file: Id) -> bool {
+    file.lineage().any(|it| cx.state.own.losses.contains_key(&(it, GATHERED)))
 }
 
 /// The edit that ends a record. A credential that is confined to some users may end only its own.
@@ -155,7 +158,8 @@ pub fn list(
     let report =
         |((id, session), (client, certainty))| LossReport { id, session, client, certainty };
     let losses = found.into_iter().take(REPORTS_PER_REPLY).map(report).collect();
-    Outcome::Losses { losses, more, elsewhere: region.holes, are_recorded: are_recorded(cx) }
+    let are_recorded = are_recorded(cx) && (root.is_directory() || !may_be_gathered(cx, root));
+    Outcome::Losses { losses, more, elsewhere: region.holes, are_recorded }
 }
 
 /// Tells the server that the session's right to buffer the file has ended.

@@ -1,6 +1,6 @@
 //! The records of what dead writers may have lost.
 
-use baton_protocol::message::Rights;
+use baton_protocol::message::{Rights, ToShard};
 use baton_protocol::*;
 
 use crate::stage::*;
@@ -57,6 +57,27 @@ fn each_of_many_files_is_listed_once_while_its_writer_is_silent_and_after_it_has
     let successor = stage.start(ShardId(1));
     stage.pass(2 * LEASES.read);
     assert_eq!(list(&mut stage, successor, shot).0, all(Certainty::Possible));
+}
+
+#[test]
+fn a_file_whose_loss_had_no_room_for_a_record_does_not_pass_for_whole() {
+    let mut stage = stage_at(Level::L13);
+    let files = open_files(&mut stage, Id::ROOT, 129);
+    let (&last, others) = files.split_last().unwrap();
+    for loser in 100..356 {
+        for &id in others {
+            let op = Op::SetLoss { id, session: SessionId(loser), is_lost: true };
+            stage.call(Client(loser), A, op).outcome.unwrap();
+        }
+        stage.send(Client(loser), A, ToShard::Goodbye);
+    }
+    stage.pass_quickly(2 * LEASES.write);
+    let acknowledge = |id, session| Op::SetLoss { id, session: SessionId(session), is_lost: false };
+    for op in [acknowledge(others[0], 100), acknowledge(Id::ROOT, 0)] {
+        assert_eq!(list(&mut stage, A, last), (vec![], vec![], false));
+        stage.call(ASKER, A, op).outcome.unwrap();
+    }
+    assert_eq!(list(&mut stage, A, last), (vec![], vec![], true));
 }
 
 #[test]
