@@ -1,6 +1,6 @@
 # K24. A starved thread extends the attributes' TTL
 
-This is fixed: attributes have a TTL of zero, and nothing else ends it.
+This stays open. Only a TTL of zero ends it.
 
 ## How it shows
 A `stat` has had its answer, and then no processor. Its mount is frozen or cut off, and another mount changes the file once the lease has run out. The thread runs at last, and the next `stat` shows the old attributes (`starved_stat_keeps_old_attributes_on_a_frozen_mount`).
@@ -28,24 +28,7 @@ We built it, as one condition in `Ledger::promise_attrs`. These are the best of 
 | `tar` | 28 ms | 120 ms |
 | Python's imports, compiled each time | 447 ms | 526 ms |
 
-No program failed. That attempt was not kept, for its cost and because the tests had not been run with it.
-
-## Fix
-The mount's answers give attributes no timeout, outside snapshots, which never change. The listings that renewed attributes in bulk are deleted.
-Every `stat`, every cached `read` and every step of a path is now a request. A user who does not own a directory also asks for its ACL: 2,000 calls of `test -d .` made 6,045 requests.
-
-We first tried the one condition in `Ledger::promise_attrs` again, and it broke another promise. `lone_mapping_shows_replaced_bytes_after_a_forced_unmount` failed in three of four runs.
-We did not trace that, but the condition also skips the books by which nodes are swept and recalled. So the ledger keeps its books, and the mount ignores the timeout that it works out. That case then passed 20 times of 20.
-The model of the kernel still takes those timeouts, and so caches more than Linux does.
-
-The open cases of [S3](S3-former-owner.md) and [W214](W214-mapping-beyond-an-old-size.md) still failed with a TTL of zero. Linux consults no timeout there.
-
-## Tests
-`starved_stat_keeps_old_attributes_on_a_frozen_mount` must now pass. Five tests counted on cached attributes.
-
-- Two in `long_names` now allow one request for each step of a path, and as few as before for the names.
-- The two cases of H207 count the requests of `sendfile`, which passes the same gate as `read` and asks for no attributes.
-- The test of the root's ACL no longer counts requests.
+No program failed. It was not kept: every step of every path becomes a request, and the test suite has not been run with it.
 
 ## Why notices from the deputy are no fix
 [A review](../review-of-the-rules.md#the-proofs) proposed to give a TTL only to an answer that repeats what the kernel has, and to have the deputy send notices when the lease lapses.

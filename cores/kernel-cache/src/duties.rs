@@ -243,6 +243,11 @@ pub async fn do_chore(driver: &impl Driver, chore: Chore) {
         Chore::Drop(dir) => drop_doubtful_names(driver, dir).await,
         Chore::Expire(dir) => expire_without_the_lock(driver, dir).await,
         Chore::RenewNames(dir) => renew_names(driver, dir).await,
+        Chore::RenewAttrs(dir) => {
+            let names = driver.with_ledger(|ledger| ledger.gate(dir).map(Gate::present_names));
+            driver.run(Errand::Renew { dir, names: names.unwrap_or_default() }).await;
+            driver.with_ledger(|ledger| ledger.renewal_mut(dir).map(std::mem::take));
+        }
         Chore::Unlink { dir, file } => {
             driver.pass_lock(dir).await;
             driver.with_ledger(|ledger| ledger.end_unlink(file));

@@ -33,6 +33,8 @@ pub enum Chore {
     Expire(NodeId),
     /// Give long timeouts to the names there that the kernel keeps asking for.
     RenewNames(NodeId),
+    /// Renew the attributes of all that has a long name there.
+    RenewAttrs(NodeId),
     /// Wait for the lock of the directory in which this file is losing a name.
     Unlink { dir: NodeId, file: Id },
     /// Wait for the lock of the directory in which a change is making this node.

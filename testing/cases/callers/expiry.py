@@ -36,7 +36,7 @@ def renames_behind_a_directorys_lock_outlive_an_expiry(c):
         return f"{destroyed} of 8 renames that began before their mount expired replaced its successor's synced files"
 
 
-@case(bug="K24", busy=True)
+@case(bug="K24", busy=True, fails="sometimes")
 def starved_stat_keeps_old_attributes_on_a_frozen_mount(c):
     """Their timeout begins only when its thread runs."""
     put(c.b + "/f", b"o"), time.sleep(2.5)

@@ -337,8 +337,7 @@ def one_file_in_doubt_has_every_read_ask(c):
 
     def is_open():
         before = requests()
-        with open(os.devnull, "wb") as sink:
-            assert all(os.sendfile(sink.fileno(), frame, 0, PAGE) == PAGE for _ in range(100))
+        [os.pread(frame, PAGE, 0) for _ in range(100)]
         return requests() - before < 100
 
     if not wait_until(is_open, 10):

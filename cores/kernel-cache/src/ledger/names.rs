@@ -240,6 +240,17 @@ impl Ledger {
         (is_due && renewal.start()).then_some(Chore::RenewNames(dir))
     }
 
+    /// Counts a request for a file's attributes, which time out with the lease even where its name
+    /// does not.
+    pub fn asked_for_attrs(&mut self, file: &RequestContext, now: Tick) -> Option<Chore> {
+        let dir = self.node(file.id.home()).filter(|dir| !self.is_contended(*dir, now))?;
+        let long_names = self.gate(dir).map(|gate| gate.long_names()).filter(|it| *it > 0)?;
+        self.live.insert(dir);
+        let renewal = self.nodes.get_mut(&dir)?.renewal.get_or_insert_default();
+        (renewal.asked_for_attrs(long_names, now) && renewal.start())
+            .then_some(Chore::RenewAttrs(dir))
+    }
+
     /// Whether the entries in a listing of the directory are likely to be cached.
     pub fn is_worth_entries(&self, dir: NodeId, now: Tick) -> bool {
         self.caches_files(dir, now) && (self.naming == Naming::Long || !self.is_contended(dir, now))

@@ -1,7 +1,5 @@
 //! What lookups and listings find, and how it enters the ledger on its way to the kernel.
 
-use std::time::Duration;
-
 use baton_client::Leased;
 use baton_fuse::{self as fuse, Listing, NodeId};
 use baton_kernel_cache::{Chore, Found, Ledger, Occasion, RequestContext, Terms};
@@ -31,9 +29,9 @@ pub fn enter(
     (occasion, found): (Occasion, &Found),
     now: Tick,
 ) -> (fuse::Entry, Option<Chore>) {
-    let Terms { node, name_timeout, chore, .. } = ledger.tell_entry(context, occasion, found, now);
-    let uncached = fuse::Entry::cached_for(Duration::ZERO, node, found.attr.value.clone());
-    (fuse::Entry { name_timeout, ..uncached }, chore)
+    let Terms { node, name_timeout, attr_timeout, chore } =
+        ledger.tell_entry(context, occasion, found, now);
+    (fuse::Entry { node, attr: found.attr.value.clone(), name_timeout, attr_timeout }, chore)
 }
 
 impl Listed {

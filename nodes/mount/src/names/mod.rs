@@ -11,8 +11,9 @@ use std::time::Duration;
 
 use baton_client::{Attr, Client, Created, Error, Leased, User};
 use baton_fuse::{Caller, Errno, NodeId};
-use baton_kernel_cache::duties::{self};
+use baton_kernel_cache::duties::{self, Driver};
 use baton_kernel_cache::{Errand::Pass, Found, RequestContext};
+use baton_net::clock::tick as now;
 use baton_protocol::{AttrChange, Entry, Error as Refusal, Id, Kind, Name, NewInode, acl};
 use tokio::time::timeout;
 
@@ -103,6 +104,9 @@ impl Names {
             }
             let has_lease = || is_leased || self.client.has_lease_on(id);
             duties::pass_gate(caches, context, has_lease).await.map_err(|_| Errno::STALE)?;
+        } else if is_leased {
+            let renewal = caches.ledger().asked_for_attrs(context, now());
+            renewal.into_iter().for_each(|chore| caches.start(chore));
         }
         Ok(if is_rooted { attr } else { Leased::uncached(attr.value) })
     }

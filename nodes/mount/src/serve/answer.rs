@@ -2,9 +2,6 @@
 //!
 //! Only here does the kernel get anything to hold on to: a node, a handle or a timeout. So an
 //! answer that nobody waits for any more can simply be dropped.
-//!
-//! Attributes get no timeout, whatever the ledger would allow. Linux starts one only when the thread that
-//! asked runs again, which may be after the lease has ended.
 
 use std::time::Duration;
 
@@ -119,22 +116,23 @@ impl FileSystem {
             Answer::Space(space) => reply.space(&space),
             Answer::Attr(Leased { value, valid_for }) => {
                 let about = (context.node, &*value);
-                caches.ledger().promise_attrs(context, about, true, valid_for, now());
-                reply.attr(&value, Duration::ZERO);
+                let timeout = caches.ledger().promise_attrs(context, about, true, valid_for, now());
+                reply.attr(&value, timeout);
             }
             Answer::Size(Leased { value, valid_for }) => {
                 let mut ledger = caches.ledger();
                 let unlinks = if value.nlink > 0 { ledger.unlinks_of(context.id) } else { 0 };
                 let valid_for = if unlinks > 0 { Duration::ZERO } else { valid_for };
                 let about = (context.node, &*value);
-                ledger.promise_attrs(context, about, true, valid_for, now());
+                let timeout = ledger.promise_attrs(context, about, true, valid_for, now());
                 drop(ledger);
                 let nlink = value.nlink.saturating_add(unlinks);
-                reply.attr(&Inode { nlink, ..Inode::clone(&value) }, Duration::ZERO);
+                reply.attr(&Inode { nlink, ..Inode::clone(&value) }, timeout);
             }
             Answer::Changed(mut attr) => {
                 let mut ledger = caches.ledger();
                 ledger.with_newest_size(context, &mut attr);
+                // The kernel believes these whatever notice came first, so they get no timeout.
                 ledger.promise_attrs(
                     context,
                     (context.node, &attr.value),

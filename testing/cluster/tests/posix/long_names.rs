@@ -29,9 +29,6 @@ fn farm(mounts: usize, lease: Duration) -> Farm {
     farm
 }
 
-/// Each step of a path asks for its directory's attributes, and the paths that are counted here take three.
-const STEPS: u64 = 3;
-
 fn requests(mount: &Path) -> u64 {
     let mut getfattr = Command::new("getfattr");
     succeed(getfattr.args(["--only-values", "-n", "fuse.requests"]).arg(mount)).parse().unwrap()
@@ -48,7 +45,7 @@ fn absent_names_and_links_outlast_many_leases_without_a_request_each() {
         sleep(AT_REST);
         let before = requests(&farm.cluster.mount(1));
         assert!(probe_all());
-        requests(&farm.cluster.mount(1)) - before < 200 * STEPS + 100
+        requests(&farm.cluster.mount(1)) - before < 100
     });
     farm.bash("touch nowhere7; test -e $THERE/link7; rm nowhere7; test ! -e $THERE/link7");
 }
@@ -276,12 +273,12 @@ fn a_name_that_many_threads_keep_using_becomes_long_again() {
     const WALKS: u64 = 500;
     let farm = farm(2, Duration::from_secs(2));
     farm.bash("mkdir $THERE/busy; ln -s nowhere $THERE/busy/link");
-    eventually("the names cost next to no requests", || {
+    eventually("the walks cost next to no requests", || {
         let before = requests(&farm.cluster.mount(1));
         in_parallel(8, |_| {
             (0..WALKS).for_each(|_| drop(fs::read_link(farm.there.join("busy/link")).unwrap()))
         });
-        requests(&farm.cluster.mount(1)) - before < 8 * WALKS * STEPS + WALKS / 10
+        requests(&farm.cluster.mount(1)) - before < WALKS / 10
     });
     assert_eq!(farm.bash("ln -sfn new busy/link; readlink $THERE/busy/link"), "new\n");
 }

@@ -218,11 +218,24 @@ fn with_a_table_on_disk_file_handles_outlive_the_mount() {
     handles_after(&farm, &table, again);
 }
 
+/// Linux never caches the ACL of a FUSE mount's own root inode, and would ask for it on every path.
 #[test]
-fn an_ordinary_user_is_bound_by_the_roots_acl() {
+fn an_ordinary_user_pays_no_request_for_the_roots_acl_and_is_still_bound_by_it() {
+    const WALKS: u64 = 2000;
     let farm = Farm::start();
     let as_user = "setpriv --reuid 60001 --regid 60001 --clear-groups";
-    farm.bash(&format!("{as_user} test -d $HERE"));
+    let requests = || -> u64 {
+        let count = farm.bash("getfattr --absolute-names --only-values -n fuse.requests $HERE/..");
+        count.trim().parse().unwrap()
+    };
+    let before = requests();
+    // Nothing but the root is walked through, and it has no name that could time out.
+    farm.bash(&format!(
+        "cd $HERE/..; {as_user} bash -c 'for _ in $(seq {WALKS}); do test -d .; done'"
+    ));
+    let made = requests() - before;
+    assert!((1..WALKS / 2).contains(&made), "{WALKS} walks made {made} requests");
+
     farm.bash("setfacl -m user:60001:--- $THERE/..");
     farm.bash(&format!("! {as_user} test -d $HERE"));
     farm.bash(&format!("setfacl -b $THERE/..; {as_user} test -d $HERE"));
