@@ -1,4 +1,5 @@
 """What the next mount at a path does about the writes that the last has lost."""
+import mmap
 import os
 import random
 import signal
@@ -113,6 +114,18 @@ def next_mount_at_another_path_syncs_a_file_that_lacks_its_writes(c):
     lose_a_scene(c)
     if not error_of(sync, mount(c, "elsewhere", server) + "/shot/new"):
         return "a sync succeeds on the machine that has lost the file's writes"
+
+
+@case(*SHORT_LEASE, bug="L800", fails="sometimes")
+def next_mount_syncs_a_file_that_lacks_its_mapped_stores(c):
+    """Linux may write the pages back before the crash."""
+    with open(c.a + "/scene", "w+b") as file:
+        file.truncate(len(NEW))
+        mapping = mmap.mmap(file.fileno(), len(NEW))
+    mapping[:] = NEW
+    crash(c)
+    if not error_of(sync, c.a + "/scene") and get(c.b + "/scene") != NEW:
+        return "a sync succeeds for a file that lacks the stores into its mapping"
 
 
 @case(*SHORT_LEASE, bug="L644", fails="always")
