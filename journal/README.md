@@ -152,4 +152,4 @@ An entry tells what was so when it was written, and older entries use older name
 | [Slow starts](slow-starts.md) | Where the time of a start under emulation went |
 | [The changes up to format 12](changes-up-to-format-12.md) | What was mended, one bug at a time |
 
-See also [what exact times of directories cost](cost-of-exact-times.md), [the review of the concessions](review-of-the-concessions.md) and [the finds whose reports are lost](lost-reports.md).
+See also [a short campaign](short-campaign.md), [what exact times of directories cost](cost-of-exact-times.md), [the review of the concessions](review-of-the-concessions.md) and [the finds whose reports are lost](lost-reports.md).

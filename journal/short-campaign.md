@@ -17,3 +17,8 @@ Our guess is that `m0` was the server that was cut off, and let leases run while
 We have not traced it, and do not know whether the system or the checker is wrong. It says:
 
     seed 9000058: Refused(Corrupt) under i09, where nothing is damaged
+
+## U892: a job that outlives its clients
+    baton-sim --snapshots --from 452 --seeds 1
+
+Another run of the same commit found this one. Its audit finds one job waiting at a shard that has no client. It is not traced.

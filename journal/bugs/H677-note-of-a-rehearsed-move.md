@@ -12,8 +12,10 @@ At a new site a server went by its notes of every site that its URL had ever led
 
 Keeping objections out of a store at a new site would have undone the fix of L670. Taking the note with the latest date would have trusted the clock.
 
+That renaming let the store from before a move be served, so [the fix of L675](L675-store-from-before-a-move.md) has replaced it. A server now refuses the original until the operator has deleted the note of the trial, and the case does so.
+
 ## Cost
-A rename. A copy of a store that has been [served again by mistake](L675-store-from-before-a-move.md) is now served as that store is.
+One step by hand after a trial that was not adopted.
 
 ## What is left
 A server that has served the trial, and has not started on the original since, still objects to the moved store. An objection that is already in a store stays until it is adopted.

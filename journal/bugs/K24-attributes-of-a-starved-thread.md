@@ -30,6 +30,12 @@ We built it, as one condition in `Ledger::promise_attrs`. These are the best of 
 
 No program failed. It was not kept: every step of every path becomes a request, and the test suite has not been run with it.
 
+## A second attempt, which was undone
+With that one condition, `lone_mapping_shows_replaced_bytes_after_a_forced_unmount` ([W90](W90-pages-of-a-dead-mount.md)) gave old bytes in three runs of four, and in none of three without it.
+We guessed that the condition skipped the books by which nodes are swept, so 36a75dcc kept the books and put the zero into the mount's answers. The whole suite passed once with that, after five tests had been changed to allow more requests.
+But that case still failed once in 24 runs, among 22 clusters on four cores, and `reads_hang_after_an_outage` left 142 calls waiting after 30 s there. That build also had an attempt at W622.
+Neither failure is traced, and the earlier code was not run under that load. We undid the fix, since old bytes are worse than old attributes. It had ended neither S3 nor W214.
+
 ## Why notices from the deputy are no fix
 [A review](../review-of-the-rules.md#the-proofs) proposed to give a TTL only to an answer that repeats what the kernel has, and to have the deputy send notices when the lease lapses.
 We played a perfect deputy by hand on Linux 7.3: with the mount frozen and the thread starved, a script wrote the notice to the mount's connection.

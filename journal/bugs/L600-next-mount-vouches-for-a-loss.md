@@ -38,3 +38,6 @@ The two fault checks judge each life of a mount by itself. They now remove its w
 In one of 120 runs of these cases, the set-up took a killed mount for running for 30 s. The harness would have said so of another node's thread that had been given the same number, and now rules that out. We have not shown that this was the cause.
 
 An independent check under faults (seed 17001) condemned seven calls for failing. Those that it printed were `syncfs` calls that gave `EIO` on the successor of a mount which was killed while the store stalled. That fits this fix, which that judge does not allow for. We have not checked each against the writes that were lost.
+
+A shard with no room for another record of a loss now says that it cannot vouch for a file, so the inherited loss stays (`a_file_whose_loss_had_no_room_for_a_record_does_not_pass_for_whole`).
+Two cases cover inheritance among moves and crashes of servers. A mount at another path has a case that is expected to fail, as have [stores into mappings](L800-mapped-stores-of-the-last-mount.md).

@@ -16,8 +16,9 @@ We thought of reading the previous record beside each append instead. On RADOS t
 An idle shard writes eight more small objects in each read lease. Where the note has no spares, a change may wait for such a write. A note that is deleted or spoilt under its owner now costs a restart of the shard.
 
 ## What is left
-By our reading, two short windows. On RADOS a spare note that the copy still has can confirm the changes of the two or three round trips before the failed swap is understood.
+Two short windows. On RADOS a spare note that the copy still has can confirm the changes of the two or three round trips before the failed swap is understood.
 And a copy that is made between a note and the append that it carries, and is put back before the next heartbeat, has the same note. Neither is served afterwards.
 
 ## Tests
 The story `an_owner_confirms_nothing_on_a_store_that_has_gone_back`, and the case `idle_store_goes_back_under_its_server`.
+Two stories in `notes.rs` show the windows that are left, and are expected to fail. No fix of them has been tried.

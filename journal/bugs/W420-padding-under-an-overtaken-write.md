@@ -16,3 +16,9 @@ Such a fetch fails with `EIO` after a second, since the call may need its page. 
 
 ## Tests
 `sendfile_gives_zeros_after_a_truncate_has_overtaken_a_write` failed before. `read_fails_after_a_truncate_has_overtaken_an_fallocate` asserts no time, and passed before too. The finder's racing loop stalled in 2 of 2 runs before, and in 0 of 2 after.
+
+## Waiting longer, tried
+`emptying_a_log_fails_its_readers_on_the_writers_mount` shows the `EIO`. In two runs of a patched build, the second that `outwait_overtaken_call` allows ran out 54 times.
+With 20 s it still ran out eight times. No call failed, but only because the load had ended by then. So the wait does not end by itself while the fetch has its page, and patience only turns the error into a stall. It was not kept.
+
+We have not tried to have every lengthening write keep other mounts' truncates out until its call has ended, as `fallocate` does.

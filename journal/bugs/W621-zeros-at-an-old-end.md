@@ -24,4 +24,13 @@ A starved `chmod` can hold another mount's sync up for a read lease. If it is st
 ## Tests
 The cases in `sizes/padding.py`. Both failed before.
 
-W622 is still open. Its case passed 20 times after the fix, and then failed twice in 20 beside 40 other clusters. We have not traced that, and the case is expected to fail at times.
+W622 is still open. Its case passed 20 times after the fix, and then failed twice in 20 beside 40 other clusters. The case is expected to fail at times.
+
+## A fifth path
+A `stat` waited for a `chmod` that had had its answer, but recorded its own greater size only afterwards. So the next `chmod` could be answered with the older size, and take that in after the notice had raised it.
+Linux then zeroes the page from there. `before_telling` now records the size first, as a catch-up does.
+
+A patched build counted the notices that raised the size ahead of such an answer: four in four runs of the case without this change, and none in four with it.
+No reader met zeros in those runs, nor in 16 runs of the earlier code on crowded cores. So we cannot say that this path caused the two failures, and no test fails without the change.
+
+By our reading one gap is left. A size that is found between a `chmod`'s last preparation and its answer goes into that answer, perhaps before the padded page is dropped.
