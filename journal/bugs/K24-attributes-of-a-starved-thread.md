@@ -36,6 +36,16 @@ We guessed that the condition skipped the books by which nodes are swept, so 36a
 But that case still failed once in 24 runs, among 22 clusters on four cores, and `reads_hang_after_an_outage` left 142 calls waiting after 30 s there. That build also had an attempt at W622.
 Neither failure is traced, and the earlier code was not run under that load. We undid the fix, since old bytes are worse than old attributes. It had ended neither S3 nor W214.
 
+Its cost, in turn with 5cc7a219, in milliseconds:
+
+| | Before | With it |
+|---|---|---|
+| The night on RADOS, p50 | 164, 174, 166 | 602, 635, 582 |
+| p99 | 373, 387, 354 | 819, 877, 746 |
+| 20,000 warm `stat`s | 61, 58, 75 | 2,611, 2,433, 2,349 |
+| 20,000 warm `pread`s | 25, 30, 25 | 591, 453, 392 |
+| A warm `git status` | 17, 18, 17 | 140, 144, 142 |
+
 ## Why notices from the deputy are no fix
 [A review](../review-of-the-rules.md#the-proofs) proposed to give a TTL only to an answer that repeats what the kernel has, and to have the deputy send notices when the lease lapses.
 We played a perfect deputy by hand on Linux 7.3: with the mount frozen and the thread starved, a script wrote the notice to the mount's connection.

@@ -28,9 +28,9 @@ W622 is still open. Its case passed 20 times after the fix, and then failed twic
 
 ## A fifth path
 A `stat` waited for a `chmod` that had had its answer, but recorded its own greater size only afterwards. So the next `chmod` could be answered with the older size, and take that in after the notice had raised it.
-Linux then zeroes the page from there. `before_telling` now records the size first, as a catch-up does.
+Linux then zeroes the page from there. We tried having `before_telling` record the size first, as a catch-up does, in a build whose attributes had no timeout.
 
 A patched build counted the notices that raised the size ahead of such an answer: four in four runs of the case without this change, and none in four with it.
-No reader met zeros in those runs, nor in 16 runs of the earlier code on crowded cores. So we cannot say that this path caused the two failures, and no test fails without the change.
+No reader met zeros in those runs, nor in 16 runs of the earlier code on crowded cores. So we cannot say that this path caused the two failures, and no test fails without the change. It was not kept.
 
 By our reading one gap is left. A size that is found between a `chmod`'s last preparation and its answer goes into that answer, perhaps before the padded page is dropped.
