@@ -49,7 +49,7 @@ impl Losses {
             self.overflow = Some(why.clone());
             return;
         }
-        self.doubt_record(id);
+        self.mark_maybe_lost(id);
         let loss = self.files.entry(id).or_insert_with(|| Loss::new(why));
         let others = self.pieces - loss.pieces();
         missing.into_iter().for_each(|it| loss.add(it, others + loss.pieces() < PIECES_MAX));
@@ -69,12 +69,12 @@ impl Losses {
     fn forget_if_complete(&mut self, id: Id) {
         if self.files.get(&id).is_some_and(Loss::is_empty) {
             self.files.remove(&id);
-            self.doubt_record(id);
+            self.mark_maybe_lost(id);
         }
     }
 
     /// The file's shard may have to be told whether it is incomplete.
-    pub fn doubt_record(&mut self, id: Id) {
+    pub fn mark_maybe_lost(&mut self, id: Id) {
         if self.unrecorded.len() < FILES_MAX {
             self.unrecorded.insert(id);
         }
@@ -95,7 +95,7 @@ impl Losses {
     pub fn acknowledge(&mut self, files: &[Id]) {
         for &id in files {
             self.forget(id);
-            self.doubt_record(id);
+            self.mark_maybe_lost(id);
         }
         if self.files.is_empty() {
             (self.unreported, self.overflow) = (None, None);

@@ -311,8 +311,8 @@ impl Pages {
         self.is_copied = true;
     }
 
-    /// Whether each doubt would slow the mount's other reads, or could make a copy begin again and again.
-    pub fn is_costly_in_doubt(&self) -> bool {
+    /// Whether each lapse would slow the mount's other reads, or could make a copy begin again and again.
+    pub fn is_costly_unverified(&self) -> bool {
         self.is_nameless || self.is_copied
     }
 

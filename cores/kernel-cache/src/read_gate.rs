@@ -1,11 +1,11 @@
 //! When reads must wait at a gate, since the kernel's size or pages may lack what another mount has written.
 //!
-//! Each file that is open for reading is **trusted** until a deadline, and **in doubt** from then on. Whoever is
+//! Each file that is open for reading is **trusted** until a deadline, and **unverified** from then on. Whoever is
 //! running must shut the **mount's gate** at the earliest deadline. That slows every read, so it opens again once
 //! each file whose reads we must see has a **gate of its own**.
 //!
 //! `copy_file_range` is cut to the kernel's size before it comes to a gate, and its thread may lose its processor
-//! in between for any time. So once a file has grown in doubt, we see its reads until it is closed, and take each
+//! in between for any time. So once a file has grown while unverified, we see its reads until it is closed, and take each
 //! thread's first to have seen the old size.
 
 use std::collections::BTreeSet;
@@ -30,11 +30,11 @@ pub struct ReadGate {
 
 #[derive(Default)]
 struct File {
-    /// `None` while it is in doubt.
+    /// `None` while it is unverified.
     trusted_until: Option<Tick>,
     /// The kernel's size was no less than this when we last heard.
     least: u64,
-    /// The least size from which it has grown in doubt, and the threads that have been answered since it last did.
+    /// The least size from which it has grown while unverified, and the threads that have been answered since it last did.
     outgrown: Option<(u64, FxHashSet<u32>)>,
     has_gate: bool,
     is_nameless: bool,
@@ -43,10 +43,10 @@ struct File {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Verdict {
     Pass,
-    /// It may have seen a size as small as `least`. If the file `is_in_doubt`, that must be set right first.
+    /// It may have seen a size as small as `least`. If the file `is_unverified`, that must be set right first.
     Hold {
         least: u64,
-        is_in_doubt: bool,
+        is_unverified: bool,
     },
 }
 
@@ -99,10 +99,10 @@ impl ReadGate {
 
     pub fn judge(&self, node: NodeId, thread: u32, now: Tick) -> Verdict {
         let Some(file) = self.files.get(&node) else { return Verdict::Pass };
-        let is_in_doubt = file.trusted_until.is_none_or(|it| it <= now);
+        let is_unverified = file.trusted_until.is_none_or(|it| it <= now);
         match file.outgrown.as_ref().filter(|(_, answered)| !answered.contains(&thread)) {
-            Some((least, _)) => Verdict::Hold { least: file.least.min(*least), is_in_doubt },
-            None if is_in_doubt => Verdict::Hold { least: file.least, is_in_doubt },
+            Some((least, _)) => Verdict::Hold { least: file.least.min(*least), is_unverified },
+            None if is_unverified => Verdict::Hold { least: file.least, is_unverified },
             None => Verdict::Pass,
         }
     }
@@ -173,7 +173,7 @@ mod tests {
         assert!(!trust(&mut gate, LOG, (10, 100), 0) && !trust(&mut gate, FRAME, (20, 7), 0));
         assert_eq!((gate.deadline(), gate.judge(LOG, 1, Tick(9))), (Some(Tick(10)), Pass));
         assert!(gate.may_open(Tick(9)) && !gate.may_open(Tick(10)));
-        assert_eq!(gate.judge(LOG, 1, Tick(10)), Hold { least: 100, is_in_doubt: true });
+        assert_eq!(gate.judge(LOG, 1, Tick(10)), Hold { least: 100, is_unverified: true });
         assert_eq!(gate.judge(FRAME, 1, Tick(10)), Pass);
         gate.close(LOG);
         gate.check_invariants();
@@ -195,12 +195,12 @@ mod tests {
         trust(&mut gate, LOG, (40, 200), 30);
         gate.answer(LOG, 1);
         trust(&mut gate, LOG, (70, 300), 60);
-        assert_eq!(gate.judge(LOG, 1, Tick(61)), Hold { least: 100, is_in_doubt: false });
+        assert_eq!(gate.judge(LOG, 1, Tick(61)), Hold { least: 100, is_unverified: false });
         gate.answer(LOG, 1);
         assert_eq!(gate.judge(LOG, 1, Tick(61)), Pass);
-        assert_eq!(gate.judge(LOG, 2, Tick(61)), Hold { least: 100, is_in_doubt: false });
+        assert_eq!(gate.judge(LOG, 2, Tick(61)), Hold { least: 100, is_unverified: false });
         assert!(!gate.may_open(Tick(61)) && !gate.give_up_gate(LOG));
-        assert_eq!(gate.judge(LOG, 1, Tick(70)), Hold { least: 300, is_in_doubt: true });
+        assert_eq!(gate.judge(LOG, 1, Tick(70)), Hold { least: 300, is_unverified: true });
     }
 
     #[test]

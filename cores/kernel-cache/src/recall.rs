@@ -12,7 +12,7 @@ pub struct Recall {
     /// With each node, for how long to wait if the kernel has yet to make its inode.
     pub attrs: FxHashMap<NodeId, Tick>,
     pub pages: Vec<NodeId>,
-    /// Directories with doubtful names. Dropping their attributes shuts their gates, so nobody but a
+    /// Directories with revoking names. Dropping their attributes shuts their gates, so nobody but a
     /// path walk has to wait while the names are dropped.
     pub gates: FxHashSet<NodeId>,
 }
@@ -27,7 +27,7 @@ impl Recall {
 /// Work that may wait for a directory's lock, and so has a task of its own.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Chore {
-    /// Drop the doubtful names in this directory.
+    /// Drop the revoking names in this directory.
     Drop(NodeId),
     /// Expire those that are long without its lock, which a slow change is holding.
     Expire(NodeId),

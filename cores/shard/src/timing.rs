@@ -380,7 +380,7 @@ impl Timing {
     }
 
     /// How often the log's anchor is written, depending on whether there have been edits since.
-    pub fn anchor_interval(self, has_edits: bool) -> Duration {
+    pub fn log_end_copy_interval(self, has_edits: bool) -> Duration {
         self.0.read / if has_edits { 8 } else { 2 }
     }
 

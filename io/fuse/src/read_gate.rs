@@ -29,7 +29,7 @@ use crate::kernel::Generation;
 use crate::probers::Probers;
 use crate::{NodeId, restart, side_process, sys};
 
-/// How often the keeper looks for reads that have been answered, and its heir whether the file system has gone.
+/// How often the keeper looks for reads that have been answered, and the side process whether the file system has gone.
 const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
 /// How often a keeper with no waiting reads looks whether it is still needed.
 const IDLE_LOOK_EVERY: Timespec = Timespec { tv_sec: 5, tv_nsec: 0 };

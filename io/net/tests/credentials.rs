@@ -1,10 +1,10 @@
-//! What a gate lets through, asked by callers that lie.
+//! What a admission check lets through, asked by callers that lie.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use baton_net::greeting::{Arrival, Purpose, Welcome};
-use baton_net::security::{Authority, Credential, Gate, Role};
+use baton_net::security::{Admission, Authority, Credential, Role};
 use baton_net::{Cluster, Connection, Dialer, Error, Server, clock};
 use baton_protocol::codec::WIRE_VERSION;
 use baton_protocol::message::Rights;
@@ -22,7 +22,7 @@ type Task = JoinHandle<Result<(), Error>>;
 /// One server, which tells each caller its rights and then echoes.
 struct Studio {
     authority: Authority,
-    gate: Arc<Gate>,
+    admission: Arc<Admission>,
     server: Server,
     /// The task of each connection, in order of arrival.
     tasks: Arc<Mutex<Vec<Task>>>,
@@ -36,15 +36,16 @@ impl Studio {
     }
 
     async fn behind(authority: Authority, own: &Credential) -> Studio {
-        let gate = Arc::new(Gate::new(own, true));
+        let admission = Arc::new(Admission::new(own, true));
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let server = Server { name: "s0".into(), shard: ShardId(0), address: address.clone() };
         let tasks = Arc::new(Mutex::new(Vec::new()));
-        let studio = Studio { authority, gate: gate.clone(), server, tasks: tasks.clone() };
+        let studio =
+            Studio { authority, admission: admission.clone(), server, tasks: tasks.clone() };
         tokio::spawn(async move {
             while let Ok((stream, _)) = listener.accept().await {
-                tasks.lock().push(tokio::spawn(serve(gate.clone(), stream, address.clone())));
+                tasks.lock().push(tokio::spawn(serve(admission.clone(), stream, address.clone())));
             }
         });
         studio
@@ -73,8 +74,8 @@ impl Studio {
     }
 }
 
-async fn serve(gate: Arc<Gate>, stream: TcpStream, address: String) -> Result<(), Error> {
-    let (connection, rights) = match gate.accept(stream).await? {
+async fn serve(admission: Arc<Admission>, stream: TcpStream, address: String) -> Result<(), Error> {
+    let (connection, rights) = match admission.accept(stream).await? {
         Arrival::Relay(relay) => return relay.run(&address).await,
         Arrival::Caller { connection, rights, .. } => (connection, rights),
     };
@@ -151,7 +152,7 @@ async fn a_missing_expired_foreign_or_revoked_credential_is_told_so() {
         (holding(&studio.issue("stolen", Role::Admin, 1)), "has been revoked"),
     ];
     studio.authority.revoke("stolen").unwrap();
-    studio.gate.review(&studio.authority, clock::wall());
+    studio.admission.review(&studio.authority, clock::wall());
     for (dialer, why) in callers {
         let refusal = studio.refusal(&dialer, Purpose::Survey).await;
         assert!(refusal.contains(why), "{refusal}");
@@ -208,7 +209,7 @@ async fn revocation_and_expiry_end_the_connections_that_are_open_and_no_others()
         connections.push(studio.call(&dialer, Purpose::Survey).await.unwrap().1);
     }
     studio.authority.revoke("stolen").unwrap();
-    studio.gate.review(&studio.authority, Timestamp(clock::wall().0 + 2 * HOUR));
+    studio.admission.review(&studio.authority, Timestamp(clock::wall().0 + 2 * HOUR));
     for (connection, lives) in connections.iter_mut().zip([false, false, true]) {
         assert_eq!(echo(connection).await.is_ok(), lives);
     }

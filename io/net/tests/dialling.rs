@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_net::greeting::{Arrival, Purpose, Welcome};
-use baton_net::security::{Authority, Gate};
+use baton_net::security::{Admission, Authority};
 use baton_net::{Cluster, Dialer, Error, Host, Link, Server};
 use baton_protocol::message::{ToClient, ToShard};
 use baton_protocol::{SessionId, ShardId};
@@ -21,7 +21,7 @@ use tokio::time::timeout;
 struct Farm {
     told: Arc<Mutex<Cluster>>,
     addresses: Vec<String>,
-    gate: Arc<Gate>,
+    admission: Arc<Admission>,
     /// The second server then keeps its connections open, and does nothing more.
     freeze: Arc<SetOnce<()>>,
     /// The next connection that asks for a link is kept open, and never answered.
@@ -40,7 +40,7 @@ impl Farm {
         let servers = (0..).zip(addresses.clone()).map(server).collect();
         let own = Authority::new(0).unwrap().for_own_use("test").unwrap();
         let farm = Farm {
-            gate: Arc::new(Gate::new(&own, false)),
+            admission: Arc::new(Admission::new(&own, false)),
             told: Arc::new(Mutex::new(Cluster { servers, ..Cluster::default() })),
             addresses,
             freeze: Arc::default(),
@@ -64,7 +64,7 @@ impl Farm {
     }
 
     async fn serve(self, me: ShardId, stream: TcpStream) -> Result<(), Error> {
-        let (mut connection, hello) = match self.gate.accept(stream).await? {
+        let (mut connection, hello) = match self.admission.accept(stream).await? {
             Arrival::Relay(relay) => {
                 let address = &self.addresses[usize::from(relay.server.0)];
                 let mut relaying = pin!(relay.run(address));
@@ -409,10 +409,10 @@ async fn a_refusal_at_the_address_of_a_host_that_is_gone_is_not_the_last_word() 
     let farm = Farm::start().await;
     let squatter = baton_net::listen("127.0.0.1:0").await.unwrap();
     farm.told.lock().servers[0].address = squatter.local_addr().unwrap().to_string();
-    let gate = farm.gate.clone();
+    let admission = farm.admission.clone();
     tokio::spawn(async move {
         while let Ok((stream, _)) = squatter.accept().await {
-            if let Ok(Arrival::Caller { mut connection, .. }) = gate.accept(stream).await {
+            if let Ok(Arrival::Caller { mut connection, .. }) = admission.accept(stream).await {
                 let _ = connection.send(&Welcome::Refused("this is a gateway".into())).await;
             }
         }

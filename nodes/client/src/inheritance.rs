@@ -1,7 +1,7 @@
 //! Losses pass from a client to the next in its place, since the programs that it served live on.
 //!
-//! A shard knows only which files a dead client had the right to buffer. So a client keeps a [`Will`] of those
-//! in which it really has unstored writes. Its heir takes them for incomplete, until it has mended them as it
+//! A shard knows only which files a dead client had the right to buffer. So a client keeps a [`DirtyRanges`] of those
+//! in which it really has unstored writes. The next mount takes them for incomplete, until it has mended them as it
 //! would its own, or their shards' records of the loss have ended.
 
 use std::collections::BTreeMap;
@@ -14,7 +14,7 @@ use baton_protocol::{Error as Refusal, Id, Op, Outcome};
 use crate::{Client, Error, Result};
 
 /// A list that outlives the client's process.
-pub trait Will: Send + Sync {
+pub trait DirtyRanges: Send + Sync {
     /// The file may lack these bytes, and no others.
     fn enter(&self, file: Id, bytes: Range<u64>) -> io::Result<()>;
 
@@ -22,11 +22,11 @@ pub trait Will: Send + Sync {
 
     /// Goes through the lists of the earlier clients in this one's place. That of a client which has ended
     /// is destroyed once `take` has returned true for all of it.
-    fn read_earlier(&self, take: &mut dyn FnMut(Bequest) -> bool) -> io::Result<()>;
+    fn read_earlier(&self, take: &mut dyn FnMut(DirtyRange) -> bool) -> io::Result<()>;
 }
 
 #[derive(Clone, Debug, PartialEq)]
-pub struct Bequest {
+pub struct DirtyRange {
     pub file: Id,
     pub bytes: Range<u64>,
     /// Otherwise its client may yet store them.
@@ -34,8 +34,8 @@ pub struct Bequest {
 }
 
 #[derive(Default)]
-pub(crate) struct Estate {
-    /// What our will says.
+pub(crate) struct ListedRanges {
+    /// What our list of dirty ranges says.
     entered: BTreeMap<Id, Range<u64>>,
     /// Nothing is inherited twice, since it may have been mended or acknowledged.
     taken: BTreeMap<Id, Range<u64>>,
@@ -62,12 +62,17 @@ fn hull(one: Range<u64>, other: Range<u64>) -> Range<u64> {
     one.start.min(other.start)..one.end.max(other.end)
 }
 
-impl Estate {
-    fn enter(&mut self, will: &dyn Will, file: Id, bytes: Range<u64>) -> io::Result<()> {
+impl ListedRanges {
+    fn enter(
+        &mut self,
+        dirty_ranges: &dyn DirtyRanges,
+        file: Id,
+        bytes: Range<u64>,
+    ) -> io::Result<()> {
         let before = self.entered.get(&file);
         let all = before.cloned().into_iter().fold(bytes, hull);
         if before != Some(&all) {
-            will.enter(file, all.clone())?;
+            dirty_ranges.enter(file, all.clone())?;
             self.entered.insert(file, all);
         }
         Ok(())
@@ -75,7 +80,7 @@ impl Estate {
 }
 
 impl Client {
-    /// Before a write returns, it is either stored or in the will.
+    /// Before a write returns, it is either stored or in the list of dirty ranges.
     pub(crate) async fn answer_for(&self, file: Id, bytes: Range<u64>) -> Result<()> {
         if self.enter_if_unstored(file, bytes).is_ok() {
             return Ok(());
@@ -85,9 +90,13 @@ impl Client {
     }
 
     pub(crate) fn enter_if_unstored(&self, file: Id, bytes: Range<u64>) -> io::Result<()> {
-        let Some(will) = &self.driver().options.will else { return Ok(()) };
-        let mut estate = self.driver().estate.lock();
-        if self.has_stored(file) { Ok(()) } else { estate.enter(&**will, file, bytes) }
+        let Some(dirty_ranges) = &self.driver().options.dirty_ranges else { return Ok(()) };
+        let mut listed_ranges = self.driver().listed_ranges.lock();
+        if self.has_stored(file) {
+            Ok(())
+        } else {
+            listed_ranges.enter(&**dirty_ranges, file, bytes)
+        }
     }
 
     fn has_stored(&self, file: Id) -> bool {
@@ -95,25 +104,28 @@ impl Client {
             == Ok(true)
     }
 
-    /// Strikes this file from the will, or any, if it lacks nothing now.
-    pub(crate) fn revise_will(&self, only: Option<Id>) {
-        let Some(will) = &self.driver().options.will else { return };
-        let mut estate = self.driver().estate.lock();
-        for file in only.map_or_else(|| estate.entered.keys().copied().collect(), |it| vec![it]) {
-            if self.has_stored(file) && estate.entered.remove(&file).is_some() {
-                will.strike(file);
+    /// Strikes this file from the list of dirty ranges, or any, if it lacks nothing now.
+    pub(crate) fn revise_dirty_ranges(&self, only: Option<Id>) {
+        let Some(dirty_ranges) = &self.driver().options.dirty_ranges else { return };
+        let mut listed_ranges = self.driver().listed_ranges.lock();
+        for file in
+            only.map_or_else(|| listed_ranges.entered.keys().copied().collect(), |it| vec![it])
+        {
+            if self.has_stored(file) && listed_ranges.entered.remove(&file).is_some() {
+                dirty_ranges.strike(file);
             }
         }
     }
 
     /// Takes over what the clients that have ended have left. Returns what the others have not stored yet.
-    pub fn inherit_from_the_ended(&self) -> Result<Vec<Bequest>> {
+    pub fn inherit_from_the_ended(&self) -> Result<Vec<DirtyRange>> {
         let mut undecided = Vec::new();
-        let mut take = |it: Bequest| {
+        let mut take = |it: DirtyRange| {
             undecided.extend((!it.has_ended).then(|| it.clone()));
             it.has_ended && self.take_over(it)
         };
-        let read = self.driver().options.will.iter().try_for_each(|it| it.read_earlier(&mut take));
+        let read =
+            self.driver().options.dirty_ranges.iter().try_for_each(|it| it.read_earlier(&mut take));
         read.map(|()| undecided).map_err(|error| {
             tracing::error!(%error, "cannot tell what the last mount in this place has lost");
             Error::Lost
@@ -122,20 +134,20 @@ impl Client {
 
     /// Returns once what earlier clients wrote to this file, or to any, is stored or counts as lost here.
     pub(crate) async fn inherit(&self, only: Option<Id>) -> Result<()> {
-        for bequest in self.inherit_from_the_ended()? {
-            if only.is_none_or(|it| it == bequest.file) && self.is_recorded(bequest.file).await? {
-                self.take_over(bequest);
+        for dirty in self.inherit_from_the_ended()? {
+            if only.is_none_or(|it| it == dirty.file) && self.is_recorded(dirty.file).await? {
+                self.take_over(dirty);
             }
         }
         Ok(())
     }
 
-    /// Returns whether our own heir would know of it.
-    fn take_over(&self, Bequest { file, bytes, .. }: Bequest) -> bool {
+    /// Returns whether the next mount would know of it.
+    fn take_over(&self, DirtyRange { file, bytes, .. }: DirtyRange) -> bool {
         let driver = self.driver();
-        if driver.estate.lock().taken.get(&file) != Some(&bytes) {
+        if driver.listed_ranges.lock().taken.get(&file) != Some(&bytes) {
             driver.with(|core| core.inherit_loss(file, bytes.clone()));
-            driver.estate.lock().taken.insert(file, bytes.clone());
+            driver.listed_ranges.lock().taken.insert(file, bytes.clone());
             driver.lost.notify_one();
         }
         self.enter_if_unstored(file, bytes).is_ok()

@@ -78,7 +78,7 @@ impl Client {
     /// Tells the shards what this client has lost or mended since the last time. What one refuses is left
     /// for the next time.
     pub async fn record_losses(&self) {
-        self.revise_will(None);
+        self.revise_dirty_ranges(None);
         let session = self.session();
         let tell = async |(id, is_incomplete)| {
             let is_lost = is_incomplete && !self.driver().with(|core| core.is_loss_inherited(id));

@@ -70,7 +70,7 @@ impl Client {
         if let Some((_, why)) = self.flush(self.dirty_files()).await.pop_first() {
             return Err(why);
         }
-        self.revise_will(None);
+        self.revise_dirty_ranges(None);
         let (announced, outcome) = join(self.driver().announce_all(), also).await;
         announced?;
         self.driver().with(|core| core.report_any_loss())?;
@@ -129,7 +129,7 @@ impl Client {
     /// none, it also ends the losses that the client had no room to list.
     pub fn acknowledge_losses(&self, files: &[Id]) {
         self.driver().with(|core| core.acknowledge_losses(files));
-        self.revise_will(None);
+        self.revise_dirty_ranges(None);
     }
 
     /// Logs each file that becomes incomplete by its path, and has the shards record it, for as long as

@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use baton_gateway::{Caller, Gateway, Limits};
 use baton_net::blocks::{Answer, BlockLink, Call, Reply, Request};
 use baton_net::greeting::{Arrival, Purpose};
-use baton_net::security::{Authority, Gate, SessionSecret};
+use baton_net::security::{Admission, Authority, SessionSecret};
 use baton_net::{Cluster, Dialer};
 use baton_protocol::{BlockId, Id, SessionId, Token};
 use baton_store::{Listing, Store, StoreError, StoreOp, StoreReply, StoreResult, Usage, Version};
@@ -67,11 +67,12 @@ impl Site {
     async fn door(&self, credential: u64) -> String {
         let listener = baton_net::listen("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
-        let gate = Gate::new(&Authority::new(0).unwrap().for_own_use("test").unwrap(), false);
+        let admission =
+            Admission::new(&Authority::new(0).unwrap().for_own_use("test").unwrap(), false);
         let gateway = self.gateway.clone();
         tokio::spawn(async move {
             while let Ok((stream, _)) = listener.accept().await {
-                if let Ok(Arrival::Caller { connection, .. }) = gate.accept(stream).await {
+                if let Ok(Arrival::Caller { connection, .. }) = admission.accept(stream).await {
                     let (gateway, caller) = (
                         gateway.clone(),
                         Caller { may_write: true, credential, scope: Default::default() },

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use baton_net::admin::{Reply, Request};
 use baton_net::problems::{Kind, Problems};
-use baton_net::security::{Authority, AuthorityError, Credential, Gate, Role};
+use baton_net::security::{Admission, Authority, AuthorityError, Credential, Role};
 use baton_net::{Dialer, clock};
 use baton_protocol::Level;
 use baton_protocol::codec::{Damaged, seal, unseal};
@@ -52,13 +52,13 @@ pub struct Security {
 }
 
 impl Security {
-    /// Returns the gate, and the credential to show other servers if they will want one.
+    /// Returns the admission check, and the credential to show other servers if they will want one.
     pub(crate) async fn establish(
         self,
         (store, problems): (&Arc<dyn Store>, &Arc<Problems>),
         name: &str,
         listening: SocketAddr,
-    ) -> anyhow::Result<(Arc<Gate>, Option<Credential>)> {
+    ) -> anyhow::Result<(Arc<Admission>, Option<Credential>)> {
         let authority = read(&**store).await?;
         let answering = authority.for_own_use(name)?;
         let own = self.credential.unwrap_or_else(|| answering.clone());
@@ -69,26 +69,30 @@ impl Security {
         if !tls && !on_loopback {
             tracing::warn!(%listening, "TLS is off: whoever reaches this port can do anything");
         }
-        let gate = Arc::new(match on_loopback && !tls {
-            true => Gate::private(&answering),
-            false => Gate::new(&answering, tls),
+        let admission = Arc::new(match on_loopback && !tls {
+            true => Admission::private(&answering),
+            false => Admission::new(&answering, tls),
         });
-        gate.review(&authority, clock::wall());
-        tokio::spawn(follow_revocations(store.clone(), gate.clone(), authority));
-        tokio::spawn(warn_of_expiries(gate.clone(), problems.clone()));
-        Ok((gate, tls.then_some(own)))
+        admission.review(&authority, clock::wall());
+        tokio::spawn(follow_revocations(store.clone(), admission.clone(), authority));
+        tokio::spawn(warn_of_expiries(admission.clone(), problems.clone()));
+        Ok((admission, tls.then_some(own)))
     }
 }
 
 /// An authority that has gone back is brought up to date, for the processes that start later.
-async fn follow_revocations(store: Arc<dyn Store>, gate: Arc<Gate>, mut known: Authority) {
+async fn follow_revocations(
+    store: Arc<dyn Store>,
+    admission: Arc<Admission>,
+    mut known: Authority,
+) {
     loop {
         tokio::time::sleep(REVIEW).await;
         let mut mended = None;
         if let Ok((mut authority, version)) = read_with_version(&*store).await {
             mended = authority.catch_up_with(&known).then_some(version);
             known = authority;
-            gate.review(&known, clock::wall());
+            admission.review(&known, clock::wall());
         }
         if let Some(version) = mended
             && objects::put(&*store, KEY, &known, Condition::Matches(version)).await.is_ok()
@@ -100,30 +104,30 @@ async fn follow_revocations(store: Arc<dyn Store>, gate: Arc<Gate>, mut known: A
 
 /// While the store does not answer for the authority, credentials still expire, and revocations come
 /// from the servers that it does answer.
-pub(crate) async fn ask_for_revocations(gate: Arc<Gate>, dialer: Dialer) {
+pub(crate) async fn ask_for_revocations(admission: Arc<Admission>, dialer: Dialer) {
     loop {
         tokio::time::sleep(REVIEW).await;
-        if gate.unreviewed_for() < REVIEW * 3 / 2 {
+        if admission.unreviewed_for() < REVIEW * 3 / 2 {
             continue;
         }
-        gate.revoke(Vec::new(), clock::wall());
+        admission.revoke(Vec::new(), clock::wall());
         let cluster = dialer.cluster();
-        let servers = cluster.servers.iter().filter(|_| gate.wants_credentials());
+        let servers = cluster.servers.iter().filter(|_| admission.wants_credentials());
         let asked = fastrand::choose_multiple(servers, SERVERS_ASKED).into_iter().map(|it| {
             tokio::time::timeout(REVIEW / 2, dialer.ask_at(&it.address, &Request::Revocations))
         });
         for answer in futures::future::join_all(Vec::from_iter(asked)).await {
             if let Ok(Ok(Reply::Revocations(serials))) = answer {
-                gate.revoke(serials, clock::wall());
+                admission.revoke(serials, clock::wall());
             }
         }
     }
 }
 
-async fn warn_of_expiries(gate: Arc<Gate>, problems: Arc<Problems>) {
+async fn warn_of_expiries(admission: Arc<Admission>, problems: Arc<Problems>) {
     loop {
         let now = clock::wall();
-        for (credential, at) in gate.expiring(now) {
+        for (credential, at) in admission.expiring(now) {
             let detail = match (at.0 - now.0) / HOUR_NS {
                 _ if at < now => "it has expired".into(),
                 0 => "it expires within an hour".into(),

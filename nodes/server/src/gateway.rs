@@ -68,7 +68,7 @@ impl GatewayProcess {
         Roster::default().enrol_gateway(&me)?;
 
         let establish = || security.clone().establish((&store, &problems), &me.name, bound);
-        let (gate, credential) = wait_for_store(establish, say).await?;
+        let (admission, credential) = wait_for_store(establish, say).await?;
         let dialer = Dialer::knowing(Cluster::of(identity, superblock.leases), &[], credential);
         let asking = dialer.clone();
         let vouched =
@@ -91,10 +91,13 @@ impl GatewayProcess {
             problems,
         });
         tokio::spawn(process.clone().follow_roster());
-        tokio::spawn(crate::credentials::ask_for_revocations(gate.clone(), process.dialer.clone()));
+        tokio::spawn(crate::credentials::ask_for_revocations(
+            admission.clone(),
+            process.dialer.clone(),
+        ));
         let admitting = process.clone();
         let admit = move |arrival, place| admitting.clone().admit(arrival, place);
-        tokio::spawn(acceptor::greet_callers(gate, listener, memory.greetings(), admit));
+        tokio::spawn(acceptor::greet_callers(admission, listener, memory.greetings(), admit));
         Ok(process)
     }
 

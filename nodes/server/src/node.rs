@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use baton_net::problems::Problems;
-use baton_net::security::Gate;
+use baton_net::security::Admission;
 use baton_net::{Cluster, Dialer};
 use baton_protocol::permission::PermitKey;
 use baton_protocol::{Level, ShardId};
@@ -31,7 +31,7 @@ pub struct Node {
     pub spare_store: Arc<dyn Store>,
     pub high_water: crate::high_water::HighWater,
     pub main: tokio::runtime::Handle,
-    pub gate: Arc<Gate>,
+    pub admission: Arc<Admission>,
     /// Also holds this server's view of the cluster.
     pub dialer: Dialer,
     pub roster: tokio::sync::watch::Sender<Roster>,

@@ -93,21 +93,21 @@ impl Reach {
         loop {
             match timeout(PROMPT, &mut op).await {
                 Ok(result @ Err(StoreError::Unavailable(_))) => {
-                    self.doubt(key);
+                    self.suspect(key);
                     return result;
                 }
                 Ok(result @ Err(StoreError::Refused(_))) if is_append => {
                     let (log, _) = key.rsplit_once('/').expect("it begins with a folder");
-                    self.doubt(&format!("{log}{LOG_PROBE}"));
+                    self.suspect(&format!("{log}{LOG_PROBE}"));
                     return result;
                 }
                 Ok(result) => return result,
-                Err(_) => self.doubt(key),
+                Err(_) => self.suspect(key),
             }
         }
     }
 
-    fn doubt(self: &Arc<Self>, key: &str) {
+    fn suspect(self: &Arc<Self>, key: &str) {
         let is_new = self.enquiry.send_if_modified(|enquiry| {
             let is_new = enquiry.is_none();
             enquiry.get_or_insert_with(|| {

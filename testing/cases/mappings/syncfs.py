@@ -35,7 +35,7 @@ def acknowledged_loss_fails_a_later_syncfs(c):
 def syncfs_after_the_death_of_a_mount_and_its_heir(c):
     """This concerns only Linux 6.1 and 6.12."""
     pid, fd = c.pid("mount-0"), os.open(c.a + "/f", os.O_WRONLY | os.O_CREAT)
-    for it in subprocess.run(["pgrep", "-P", str(pid), "fuse-heir"], capture_output=True).stdout.split():
+    for it in subprocess.run(["pgrep", "-P", str(pid), "fuse-sync-guard"], capture_output=True).stdout.split():
         os.kill(int(it), signal.SIGKILL)
     os.write(fd, b"x" * 100_000)
     os.kill(pid, signal.SIGKILL)

@@ -55,7 +55,7 @@ impl Core {
 
     /// The shard could not be told.
     pub fn loss_is_unrecorded(&mut self, id: Id) {
-        self.session.losses.doubt_record(id);
+        self.session.losses.mark_maybe_lost(id);
     }
 
     /// The files with a flush from before an expiry. Only its answer will say whether it is lost.

@@ -71,7 +71,7 @@ impl File {
         }
         session.has_expired |= self.has_lost_claim;
         if self.has_buffer() {
-            session.losses.doubt_record(self.id);
+            session.losses.mark_maybe_lost(self.id);
         }
         if self.has_unflushed() {
             self.drop_batches(session, 0, Error::Lost);

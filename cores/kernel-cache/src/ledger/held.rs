@@ -75,7 +75,7 @@ impl Ledger {
                 told.iter().flatten().find(|it| it.0 == *place).map(|it| it.1).filter(may_be);
             let gate = self.gate(place.0);
             let trusted = gate.and_then(|it| it.trusted_node(&place.1)).filter(may_be);
-            let is_doubtful = gate.is_some_and(|it| it.doubtful_nodes(&place.1).count() > 0);
+            let is_revoking = gate.is_some_and(|it| it.revoking_nodes(&place.1).count() > 0);
             // The last one may have ended in the kernel, so what is removed must bear that out.
             let is_second_try = |told: Option<NodeId>| {
                 removes.is_some_and(|it| {
@@ -86,7 +86,7 @@ impl Ledger {
                 // A second try uses no timeout. Otherwise what it was told may be of an earlier call.
                 (Some(told), _) if is_second_try(told) => Some(told),
                 (Some(told), Some(trusted)) if told != trusted => None,
-                _ => told.or(trusted).filter(|_| !is_doubtful),
+                _ => told.or(trusted).filter(|_| !is_revoking),
             };
             held.map_or(Held::Unknown, |it| it.map_or(Held::Nothing, Held::Node))
         };

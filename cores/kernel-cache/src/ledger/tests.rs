@@ -57,8 +57,8 @@ fn gate_timeout(ledger: &mut Ledger) -> Duration {
 }
 
 fn drop_names(ledger: &mut Ledger) -> Vec<Name> {
-    let (names, oldest) = ledger.with_gate(ROOT, Gate::start_drop).flatten().unwrap();
-    ledger.with_gate(ROOT, |gate| gate.end_drop(oldest));
+    let (names, oldest) = ledger.with_name_gate(ROOT, NameGate::start_drop).flatten().unwrap();
+    ledger.with_name_gate(ROOT, |gate| gate.end_drop(oldest));
     names
 }
 
@@ -188,14 +188,14 @@ fn a_revoked_long_name_shuts_its_gate_until_it_is_dropped_and_no_other_name_is()
     let recall = revoke(&mut ledger, "a");
     assert!(recall.gates.contains(&ROOT));
     assert!(gate_timeout(&mut ledger).is_zero());
-    let doubt = ledger.last_doubt;
-    let (names, oldest) = ledger.with_gate(ROOT, Gate::start_drop).flatten().unwrap();
-    assert_eq!((names, ledger.gate(ROOT).unwrap().bars(doubt)), (vec![name("a")], true));
+    let revocation = ledger.last_revocation;
+    let (names, oldest) = ledger.with_name_gate(ROOT, NameGate::start_drop).flatten().unwrap();
+    assert_eq!((names, ledger.gate(ROOT).unwrap().bars(revocation)), (vec![name("a")], true));
 
-    // A walk does not wait for a doubt that arose after it had arrived.
+    // A walk does not wait for a revocation that arose after it had arrived.
     revoke(&mut ledger, "b");
-    ledger.with_gate(ROOT, |gate| gate.end_drop(oldest));
-    assert!(!ledger.gate(ROOT).unwrap().bars(doubt));
+    ledger.with_name_gate(ROOT, |gate| gate.end_drop(oldest));
+    assert!(!ledger.gate(ROOT).unwrap().bars(revocation));
     assert!(gate_timeout(&mut ledger).is_zero());
     drop_names(&mut ledger);
     assert!(ledger.gate(ROOT).is_none() && !gate_timeout(&mut ledger).is_zero());

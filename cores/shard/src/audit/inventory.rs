@@ -9,8 +9,8 @@ use bytes::Bytes;
 
 use crate::format::{Checkpoint, Claim, Head, PageId, open};
 use crate::log::{
-    EndNote, Note, PIPELINE, Record, anchor_key, end_key, position_in_anchor, position_in_end,
-    record_key, term_in_anchor,
+    EndNote, Note, PIPELINE, Record, end_key, log_end_copy_key, position_in_end,
+    position_in_log_end, record_key, term_in_log_end,
 };
 
 #[derive(Default)]
@@ -202,8 +202,8 @@ impl Inventory {
     /// are those of a copy from before the servers were last started.
     pub fn has_outlived<'a>(&self, anchor: impl Fn(&str) -> Option<&'a [u8]>) -> bool {
         let has_outlived = |(shard, objects): (&ShardId, &ShardObjects)| {
-            let key = anchor_key(*shard);
-            let term = anchor(&key).and_then(|body| term_in_anchor(&key, body));
+            let key = log_end_copy_key(*shard);
+            let term = anchor(&key).and_then(|body| term_in_log_end(&key, body));
             objects.served_term > term.unwrap_or(0)
         };
         !self.shards.is_empty() && self.shards.iter().all(has_outlived)
@@ -215,7 +215,7 @@ impl Inventory {
         (0..ShardId::LIMIT).map(ShardId).all(|shard| {
             let position =
                 |read: fn(&str, &[u8]) -> Option<u64>, key: String| read(&key, note(&key)?);
-            let anchored = position(position_in_anchor, anchor_key(shard))
+            let anchored = position(position_in_log_end, log_end_copy_key(shard))
                 .max(position(position_in_end, end_key(shard)));
             let Some(objects) = self.shards.get(&shard) else { return anchored.is_none() };
             objects.replay().last() >= anchored.max(Some(objects.durable_below))

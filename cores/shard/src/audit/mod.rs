@@ -16,7 +16,7 @@ pub use self::inventory::Inventory;
 pub use self::leftovers::{Leftovers, Suspects};
 pub use self::levels::level_needed;
 pub use self::past::{PastValue, Version, has_past_keys};
-use crate::format::{Checkpoint, Claim, Head, PageId, StoredPage, head_anchor_key, open};
+use crate::format::{Checkpoint, Claim, Head, PageId, StoredPage, head_version_key, open};
 use crate::log::Record;
 use crate::state::State;
 
@@ -67,7 +67,7 @@ pub fn read_leaf(key: &str, object: &[u8]) -> Result<(), Damaged> {
 
 /// The keys of a directory's anchor and of its head, which must be read in that order.
 pub fn anchor_and_head(dir: Id) -> [String; 2] {
-    [head_anchor_key(dir), PageId::head(dir).key()]
+    [head_version_key(dir), PageId::head(dir).key()]
 }
 
 /// What is wrong with the head of a directory that should have one, if it is lost or older.
@@ -80,7 +80,7 @@ pub fn lack_in_head(dir: Id, [anchor, head]: [Option<&[u8]>; 2], writes: u64) ->
     }
     match head.anchored(dir, anchor)? {
         anchored if head.writes < anchored => {
-            Some(format!("it is older than {} says", head_anchor_key(dir)))
+            Some(format!("it is older than {} says", head_version_key(dir)))
         }
         _ => (head.writes < writes).then(|| head.why_older().into()),
     }

@@ -14,9 +14,9 @@ use bytes::Bytes;
 
 use crate::format::{
     Checkpoint, Claim, Head, Key, Layer, LeafId, Page, PageId, SectionHeader, StoredPage,
-    head_anchor_key,
+    head_version_key,
 };
-use crate::log::{EndNote, Note, Record, anchor_key, end_key, record_key};
+use crate::log::{EndNote, Note, Record, end_key, log_end_copy_key, record_key};
 use crate::namespace::DirAllocator;
 use crate::state::{Completion, Edit, State, Step, Table};
 
@@ -55,10 +55,10 @@ fn what_a_shard_stores_is_frozen() {
         checkpoint(1),
         checkpoint(12),
         end_key(shard),
-        anchor_key(shard),
+        log_end_copy_key(shard),
         Deposit::key(shard),
         PageId::head(deep).key(),
-        head_anchor_key(dir),
+        head_version_key(dir),
         PageId::leaf(dir, LeafId { shard, term: 17, number: 18, born: 19 }).key(),
         BlockId { session: SessionId(26), token: Token(27), number: 28 }.key(file),
     ];

@@ -109,13 +109,13 @@ impl Head {
     }
 }
 
-pub fn head_anchor_key(home: Id) -> String {
+pub fn head_version_key(home: Id) -> String {
     format!("anchor/{home}")
 }
 
 /// How often an anchor says that its head has been written, unless it is damaged.
 fn writes_in_anchor(home: Id, anchor: &[u8]) -> Option<u64> {
-    unseal(&head_anchor_key(home), anchor).ok().filter(|writes| are_counts([*writes]))
+    unseal(&head_version_key(home), anchor).ok().filter(|writes| are_counts([*writes]))
 }
 
 /// Those of a home's leaves that its head does not list, and that no write on its way can list.
@@ -149,7 +149,7 @@ pub fn format(now: Timestamp) -> [StoreOp; 2] {
     };
     let page = StoredPage::plain(&[(Key::Directory, &root.store())]);
     let key = PageId::head(Id::ROOT).key();
-    let (head, anchor) = (Head { page, ..Head::default() }, head_anchor_key(Id::ROOT));
+    let (head, anchor) = (Head { page, ..Head::default() }, head_version_key(Id::ROOT));
     [(seal(&anchor, &head.writes), anchor), (seal(&key, &head), key)]
         .map(|(body, key)| StoreOp::Put { key, body, when: Condition::Absent })
 }

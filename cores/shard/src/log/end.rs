@@ -21,7 +21,7 @@ use baton_protocol::{Level, Tick};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::anchor::{Note, end_key, unreadable};
+use super::end_copy::{Note, end_key, unreadable};
 use crate::interface::{Config, Event, Stop};
 use crate::io::{Answer, Io, LogIo, Purpose};
 use crate::state::Lsn;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use baton_protocol::codec::{seal, unseal};
 use bytes::Bytes;
 
-use super::anchor::Note;
+use super::end_copy::Note;
 use super::{PIPELINE, Record, position_in_end};
 use crate::format::open;
 use crate::interface::Mark;
@@ -40,8 +40,8 @@ impl Mark {
         both.is_some_and(|(earlier, later)| earlier < later && later + PIPELINE < self.position)
     }
 
-    /// An anchor that lets no shorter log start, unless the present one does that.
-    pub fn anchor(self, key: &str, present: Option<&[u8]>) -> Option<Bytes> {
+    /// An end copy that lets no shorter log start, unless the present one does that.
+    pub fn end_copy(self, key: &str, present: Option<&[u8]>) -> Option<Bytes> {
         let present = present.map_or(Ok(Note::default()), |it| unseal::<Note>(key, it)).ok()?;
         let reach = |note: Note| (note.term >> 32, note.position);
         (reach(present) < reach(self.note())).then(|| seal(key, &self.note()))

@@ -163,9 +163,9 @@ impl Handler<'_> {
             Wait::Page(page) => cx.io.refusal_of(|it| it.loads() == Some(page)),
             Wait::AnyPage => cx.io.refusal_of(|it| it.loads().is_some()),
             Wait::Log if cx.is_too_dirty() => cx.log_refusal().or_else(|| {
-                use Purpose::{CreateHead, WriteHead, WriteHeadAnchor, WriteLeaf};
+                use Purpose::{CreateHead, WriteHead, WriteHeadVersion, WriteLeaf};
                 cx.io.refusal_of(|it| {
-                    matches!(it, CreateHead(_) | WriteHead(_) | WriteHeadAnchor(_) | WriteLeaf(_))
+                    matches!(it, CreateHead(_) | WriteHead(_) | WriteHeadVersion(_) | WriteLeaf(_))
                 })
             }),
             Wait::Log | Wait::File(_) | Wait::Watchers(_) | Wait::Move | Wait::Revocation(_) => {

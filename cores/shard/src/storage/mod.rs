@@ -2,10 +2,10 @@
 //! dirty keys into pages, and the deletion of blocks that are no longer used.
 
 mod absence;
-mod anchors;
 mod cache;
 mod collector;
 mod damage;
+mod head_versions;
 mod write_back;
 
 pub use self::absence::{

@@ -2,11 +2,11 @@
 //!
 //! Only keys that are durable in the log are written, so a page never knows more than a successor
 //! would. A key stays dirty until its head is known to be written, and unless write-back is in a
-//! hurry, the head's anchor too. In a hurry it is the log that keeps the key until then.
+//! hurry, the head's head version too. In a hurry it is the log that keeps the key until then.
 //!
 //! A head is created empty, and filled by a second write. "Only if absent" holds again once a
 //! removed directory's head is deleted, so such a write may land at any later time, and must then
-//! bring nothing back. With its anchor that makes three writes. So from level 15 on, a shard with very many
+//! bring nothing back. With its head version that makes three writes. So from level 15 on, a shard with very many
 //! dirty directories creates a small head **whole**, in one. Such a head is believed only while its
 //! directory is known to be alive. See `journal/heads-created-whole.md`.
 
@@ -17,8 +17,8 @@ use baton_protocol::store::{Condition, Version};
 use baton_protocol::{Error, Id, Level, Region};
 
 use super::absence::{Turn, declare_dead, forget_dead};
-use super::anchors::{delete_anchor, write_anchor};
 use super::cache::Cache;
+use super::head_versions::{delete_head_version, write_head_version};
 use crate::context::Context;
 use crate::format::{Head, Key, LeafId, Page, PageId, StoredPage, cost_of, merge};
 use crate::interface::{Event, Stop};
@@ -31,7 +31,7 @@ const LEAVES_PER_TURN: usize = 16;
 /// Bounds those of all directories together.
 const PAGES_IN_FLIGHT: usize = 256;
 
-/// Write-back hurries on from no more heads than this whose anchors are not written yet.
+/// Write-back hurries on from no more heads than this whose head versions are not written yet.
 const UNANCHORED_MAX: usize = 1024;
 
 /// With more dirty directories than this, heads are created whole.
@@ -51,7 +51,7 @@ struct Job {
     new: Vec<(LeafId, StoredPage)>,
     unwritten: usize,
     old: Vec<LeafId>,
-    /// The version of the new head, once only its anchor is left to write.
+    /// The version of the new head, once only its head version is left to write.
     written: Option<Version>,
 }
 
@@ -301,7 +301,7 @@ impl WriteBack {
     pub fn head_written(&mut self, cx: &mut Context, cache: &mut Cache, home: Id, answer: Answer) {
         if let (Some(job), Answer::Won(version)) = (self.jobs.get_mut(&home), &answer) {
             job.written = Some(version.clone());
-            write_anchor(home, job.head.writes, &mut cx.io);
+            write_head_version(home, job.head.writes, &mut cx.io);
             // Changes are about to wait for write-back, which must not be slowed down then.
             let may_hurry = cx.log.unanchored().len() < UNANCHORED_MAX;
             if is_hurried(cx) && may_hurry && !cx.state.own.dirty.is_all_dirty(home) {
@@ -312,7 +312,7 @@ impl WriteBack {
         }
         let Some(job) = self.end_job(cx, cache, home) else { return };
         if let Answer::Deleted = answer {
-            delete_anchor(home, &mut cx.io);
+            delete_head_version(home, &mut cx.io);
             // The keys stay dirty until the next turn has told the birthplace.
             cache.set_head(home, Head::default(), None);
             cx.waiting.ready.push_back(Work::Maintenance(MaintenanceJob::WriteBack(home)));

@@ -38,11 +38,11 @@ fn a_level_passes_to_successors_and_importers_that_have_not_heard_of_it() {
     });
     stage.pass(3 * SECOND);
     stage.paused.push(told);
-    let heir = stage.start(ShardId(0));
+    let successor = stage.start(ShardId(0));
     stage.pass(3 * SECOND);
-    let shot = stage.make(heir, Id::ROOT, "shot", Kind::Directory);
+    let shot = stage.make(successor, Id::ROOT, "shot", Kind::Directory);
     assert!(keys_above_the_first(&stage).iter().all(|key| !key.starts_with("log/1/")));
-    stage.hand_over(shot.id, heir, B);
+    stage.hand_over(shot.id, successor, B);
     for log in ["log/0/", "log/1/"] {
         let last = stage.store.keys().rfind(|key| key.starts_with(log)).unwrap();
         assert!(keys_above_the_first(&stage).contains(&last), "{last}");

@@ -8,7 +8,7 @@
 //!
 //! `journal/sync-on-old-kernels.md` goes through the races.
 
-mod heir;
+mod sync_guard;
 mod trigger;
 
 use std::fs::File;
@@ -47,7 +47,7 @@ impl Sentinel {
         inode_probe: InodeProbe,
     ) -> Arc<Sentinel> {
         let (ask, syncs, error) = Default::default();
-        if let Err(error) = heir::start(&loop_device, backing) {
+        if let Err(error) = sync_guard::start(&loop_device, backing) {
             tracing::warn!(%error, "if this mount dies, only the first sync after that will fail");
         }
         let device = Device(loop_device);

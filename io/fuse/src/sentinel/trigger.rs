@@ -15,7 +15,7 @@ use crate::{Operation, Piece, own_file};
 pub(super) const BLOCK: usize = 4096;
 const SECOND_PAGE: u64 = own_file::SIZE / 2;
 
-/// It has a clone of the connection that serves the file, for the [heir](super::heir).
+/// It has a clone of the connection that serves the file, for the [sync guard](super::sync_guard).
 pub(crate) struct Trigger(pub(super) Receiver<Firing>, pub(super) OwnedFd);
 
 pub(super) struct Device(pub File);

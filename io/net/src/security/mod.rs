@@ -1,20 +1,20 @@
 //! Who is at the other end of a connection, and what they may do. See `docs/security.md`.
 //!
 //! A cluster's [`Authority`] issues [`Credential`]s. A caller shows one in a TLS handshake, and a
-//! server's [`Gate`] checks it then and on every later read.
+//! server's [`Admission`] checks it then and on every later read.
 
+mod admission;
 mod authority;
 mod credential;
-mod gate;
 mod keys;
 mod local;
 mod register;
 mod role;
 mod session;
 
+pub use admission::Admission;
 pub use authority::{Authority, AuthorityError, Issued};
 pub use credential::{Credential, VARIABLE};
-pub use gate::Gate;
 pub use role::Role;
 pub use session::SessionSecret;
 

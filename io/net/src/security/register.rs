@@ -1,4 +1,4 @@
-//! What a gate knows of the credentials that have been issued.
+//! What an admission check knows of the credentials that have been issued.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;

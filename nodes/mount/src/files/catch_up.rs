@@ -55,7 +55,7 @@ impl Files {
         let nodes = self.nodes_of(id);
         let needs_the_size = |node: &NodeId| {
             self.any_of(*node, OpenFile::is_writable)
-                || self.caches.pages(*node, |it| it.is_costly_in_doubt())
+                || self.caches.pages(*node, |it| it.is_costly_unverified())
         };
         if nodes.iter().any(needs_the_size) {
             return self.catch_up_all_nodes(id).await;
@@ -186,7 +186,7 @@ impl Files {
     }
 
     /// Whether the kernel's size may lack what another mount has synced.
-    pub(super) fn is_in_doubt(&self, open: &OpenFile) -> bool {
+    pub(super) fn is_unverified(&self, open: &OpenFile) -> bool {
         let until = |cover| self.caches.pages(open.node, |it| it.right_until(&cover, now()));
         self.client.cover(open.file.id()).is_some_and(|cover| until(cover) <= now())
     }

@@ -1,6 +1,6 @@
 //! The reads that come to the [gate](baton_fuse::ReadGate) while it is shut.
 //!
-//! One whose file is in doubt passes after a catch-up that has begun since it came, as `read` does after
+//! One whose file is unverified passes after a catch-up that has begun since it came, as `read` does after
 //! asking for attributes. So it needs no cover, and waits only for its own file's shard.
 
 use std::io;
@@ -41,9 +41,9 @@ impl Files {
         // Each is a thread that is waiting, so those bound them.
         let (hold, held) = mpsc::channel();
         std::thread::Builder::new().name("held-reads".into()).spawn(move || {
-            for (read, least, is_in_doubt) in held {
+            for (read, least, is_unverified) in held {
                 let Some(files) = files.upgrade() else { return };
-                runtime.spawn(files.hold(read, least, is_in_doubt));
+                runtime.spawn(files.hold(read, least, is_unverified));
             }
         })?;
         let rule = self.deadlines.rule.clone();
@@ -61,8 +61,8 @@ impl Files {
             } else if !read.is_at_files_gate && rule.may_open(now()) {
                 gates.open_mounts();
             }
-            if let Verdict::Hold { least, is_in_doubt } = verdict {
-                _ = hold.send((read, least, is_in_doubt));
+            if let Verdict::Hold { least, is_unverified } = verdict {
+                _ = hold.send((read, least, is_unverified));
             }
             verdict == Verdict::Pass
         })
@@ -80,7 +80,7 @@ impl Files {
         }
     }
 
-    async fn hold(self: Arc<Self>, read: HeldRead, least: u64, is_in_doubt: bool) {
+    async fn hold(self: Arc<Self>, read: HeldRead, least: u64, is_unverified: bool) {
         let has_died = async {
             sleep(LOOK_FOR_DEATH_EVERY).await;
             while read.thread == 0 || caller::is_dying(read.thread) == Some(false) {
@@ -88,7 +88,7 @@ impl Files {
             }
         };
         let outcome = tokio::select! {
-            outcome = self.admit(read, least, is_in_doubt) => outcome,
+            outcome = self.admit(read, least, is_unverified) => outcome,
             () = has_died => Err(Errno::IO),
         };
         self.deadlines.rule.lock().answer(read.node, read.thread);
@@ -104,10 +104,10 @@ impl Files {
         &self,
         read: HeldRead,
         least: u64,
-        is_in_doubt: bool,
+        is_unverified: bool,
     ) -> Result<Admission, Errno> {
         let HeldRead { node, thread, .. } = read;
-        if is_in_doubt
+        if is_unverified
             && let Ok(id) = self.caches.id(node)
             && let Err(Failure(error)) = self.show_latest(node, id, true).await
         {

@@ -90,7 +90,7 @@ impl Files {
             let began_at = self.caches.size(node, |size| size.newest_version());
             let pieces = open.file.read_pieces(offset, len).await?;
             // A fault passes no gate, and its thread's next may lie beyond the size that the kernel has.
-            if !has_shown_size && self.is_in_doubt(open) {
+            if !has_shown_size && self.is_unverified(open) {
                 has_shown_size = true;
                 fetching.show_size(&open.file.attr().await?.value).await?;
             }

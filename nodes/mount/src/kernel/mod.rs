@@ -172,8 +172,8 @@ impl Caches {
                 tokio::spawn(async move { duties::recall(&*caches, &recall).await });
                 patience = Duration::ZERO;
             }
-            let doubtful = self.ledger().sweep(woken_at);
-            for file in doubtful {
+            let unverified = self.ledger().sweep(woken_at);
+            for file in unverified {
                 tokio::spawn(self.clone().check_pages(client.clone(), file, patience));
             }
             // We find out early that answers have been taken in, so that a reader seldom has to.

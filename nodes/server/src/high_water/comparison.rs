@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_protocol::ShardId;
 use baton_protocol::codec::unseal;
-use baton_shard::{Claim, Mark, anchor_key, end_key, record_key};
+use baton_shard::{Claim, Mark, end_key, log_end_copy_key, record_key};
 use baton_store::{Condition, Store, StoreError, StoreOp, StoreReply, Version};
 use bytes::Bytes;
 
@@ -76,8 +76,8 @@ impl Comparison<'_> {
             }
             Ok(())
         };
-        let anchor = anchor_key(self.shard);
-        let (anchored, stopped) = tokio::join!(self.swap(&anchor, Mark::anchor), stop_its_owner);
+        let anchor = log_end_copy_key(self.shard);
+        let (anchored, stopped) = tokio::join!(self.swap(&anchor, Mark::end_copy), stop_its_owner);
         anchored.and(stopped)
     }
 

@@ -139,17 +139,17 @@ impl Folder {
             .map(|(place, how)| self.dir.join(format!("{id:016x}-{place}-{server}.{how}")))
     }
 
-    /// An ancestor's tombstone names its last heir, so that a second restore of one backup buries the first too.
-    pub fn bury(&self, ancestor: u64) -> io::Result<()> {
+    /// An ancestor's tombstone names its last successor, so that a second restore of one backup marks the first as replaced too.
+    pub fn mark_replaced(&self, ancestor: u64) -> io::Result<()> {
         let [our_id, ..] = &self.ours;
         for (place, path) in self.tombstones(ancestor).iter().enumerate() {
             let file =
                 File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-            let heir = io::read_to_string(&file)?;
-            if heir != *our_id
-                && let Ok(heir) = u64::from_str_radix(&heir, 16)
+            let successor = io::read_to_string(&file)?;
+            if successor != *our_id
+                && let Ok(successor) = u64::from_str_radix(&successor, 16)
             {
-                File::create(&self.tombstones(heir)[place])?;
+                File::create(&self.tombstones(successor)[place])?;
             }
             file.write_all_at(our_id.as_bytes(), 0)?;
         }

@@ -142,7 +142,7 @@ impl Evidence {
     pub fn accept(&self) -> HighWater {
         let folder = self.folder.apart_from_a_running_namesake();
         let writer = folder.begin_writing();
-        if let Err(why) = self.earlier_ids.iter().try_for_each(|id| folder.bury(*id)) {
+        if let Err(why) = self.earlier_ids.iter().try_for_each(|id| folder.mark_replaced(*id)) {
             tracing::warn!("cannot note in --state-dir which stores this one has replaced: {why}");
         }
         self.high_water().noting_with(writer)

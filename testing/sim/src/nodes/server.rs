@@ -164,7 +164,7 @@ impl Driver {
                 })
             }
             Effect::TryWholeStore => self
-                .ask_store(StoreOp::Get { key: baton_shard::anchor_key(from) }, |result| {
+                .ask_store(StoreOp::Get { key: baton_shard::log_end_copy_key(from) }, |result| {
                     Input::WholeStoreTried(result.map(drop).map_err(|_| NoAnswer))
                 }),
             Effect::Start { shard, succeeds, sighting, reason } => {

@@ -243,7 +243,7 @@ fn is_behind_its_anchor(key: &str) -> bool {
     let Some((shard, position)) = key.strip_prefix("log/").and_then(|it| it.split_once('/')) else {
         return true;
     };
-    let key = baton_shard::anchor_key(ShardId(shard.parse().expect("a shard")));
+    let key = baton_shard::log_end_copy_key(ShardId(shard.parse().expect("a shard")));
     let anchor = world().store.apply(Machine::Director, &StoreOp::Get { key: key.clone() });
     let Ok(StoreReply::Found { body, .. }) = anchor else { return false };
     let (anchor, ..): (u64, u64, u64) = codec::unseal(&key, &body).expect("anchors are left alone");

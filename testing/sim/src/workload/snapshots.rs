@@ -238,7 +238,7 @@ impl Album {
             let (operator, relay) = (cluster.client(), self.relay.clone());
             let (taken, pictures) = (self.taken.take().into(), self.pictures.take().into());
             let (volume, relayed) = (self.volume, None.into());
-            let heir = Album {
+            let successor = Album {
                 cluster: cluster.clone(),
                 volume,
                 operator,
@@ -247,14 +247,14 @@ impl Album {
                 relay,
                 relayed,
             };
-            let mut left = heir.list().await.expect(well);
+            let mut left = successor.list().await.expect(well);
             while !left.is_empty() {
                 let snapshot = left.swap_remove(world().dice.below(left.len() as u64) as usize);
-                heir.look_at(&heir.operator, &snapshot).await.expect(well);
-                heir.delete(&snapshot).await.expect(well);
+                successor.look_at(&successor.operator, &snapshot).await.expect(well);
+                successor.delete(&snapshot).await.expect(well);
                 sleep(world().dice.up_to(cluster.settings.leases.read / 2)).await;
             }
-            self.pictures.replace(heir.pictures.take());
+            self.pictures.replace(successor.pictures.take());
             // The heads of a removed tree go one level at a time.
             for _ in 0..40 {
                 sleep(cluster.settings.limits.dirty_age + 2 * cluster.settings.leases.read).await;

@@ -7,7 +7,7 @@ use baton_client_core::Stale;
 use baton_protocol::{Entry, Id, Kind, Name, Tick};
 
 use super::{Ledger, Node, RequestContext};
-use crate::gate::{Doubt, Gate};
+use crate::name_gate::{NameGate, Revocation};
 use crate::node_id::NodeId;
 use crate::places::Place;
 use crate::recall::Recall;
@@ -70,15 +70,15 @@ impl Node {
 }
 
 impl Ledger {
-    pub(crate) fn gate(&self, dir: NodeId) -> Option<&Gate> {
+    pub(crate) fn gate(&self, dir: NodeId) -> Option<&NameGate> {
         self.nodes.get(&dir)?.gate.as_deref()
     }
 
     /// Acts on the directory's gate, which is kept only while it has something in it.
-    pub(crate) fn with_gate<T>(
+    pub(crate) fn with_name_gate<T>(
         &mut self,
         dir: NodeId,
-        act: impl FnOnce(&mut Gate) -> T,
+        act: impl FnOnce(&mut NameGate) -> T,
     ) -> Option<T> {
         let slot = &mut self.nodes.get_mut(&dir)?.gate;
         let outcome = act(slot.get_or_insert_default());
@@ -90,7 +90,7 @@ impl Ledger {
 
     /// The request's thread is about to hear that it has removed this name.
     pub fn tell_removed(&mut self, context: &RequestContext, name: Name) {
-        self.with_gate(context.node, |gate| gate.remover = Some((context.thread, name)));
+        self.with_name_gate(context.node, |gate| gate.remover = Some((context.thread, name)));
     }
 
     pub(crate) fn renewal(&self, dir: NodeId) -> Option<&Renewal> {
@@ -101,21 +101,21 @@ impl Ledger {
         self.nodes.get_mut(&dir)?.renewal.as_deref_mut()
     }
 
-    /// Later doubts need not hold up a walk that has already arrived.
-    pub(crate) fn last_doubt(&self) -> Doubt {
-        self.last_doubt
+    /// Later revocations need not hold up a walk that has already arrived.
+    pub(crate) fn last_revocation(&self) -> Revocation {
+        self.last_revocation
     }
 
-    pub(super) fn next_doubt(&mut self) -> Doubt {
-        self.last_doubt.0 += 1;
-        self.last_doubt
+    pub(super) fn next_revocation(&mut self) -> Revocation {
+        self.last_revocation.0 += 1;
+        self.last_revocation
     }
 
     pub(super) fn recall_name(&mut self, place: &Place, recall: &mut Recall) {
-        let doubt = self.next_doubt();
+        let revocation = self.next_revocation();
         self.each(&[place.0], |node, dir| {
             let Some(gate) = &mut dir.gate else { return };
-            gate.doubt(&place.1, doubt);
+            gate.revoke(&place.1, revocation);
             dir.recall_gate(node, recall);
         });
         let named = self.gate(place.0).and_then(|gate| gate.last_node(&place.1)).flatten();
@@ -124,8 +124,8 @@ impl Ledger {
 
     /// The client has the directory's attributes, but no lease that would cover its long names.
     pub(crate) fn lacks_lease(&mut self, dir: NodeId) -> Recall {
-        let (mut recall, doubt) = (Recall::default(), self.next_doubt());
-        self.with_gate(dir, |gate| gate.doubt_long_names(doubt));
+        let (mut recall, revocation) = (Recall::default(), self.next_revocation());
+        self.with_name_gate(dir, |gate| gate.revoke_long_names(revocation));
         self.each(&[dir], |node, dir| dir.recall_gate(node, &mut recall));
         recall
     }
@@ -142,20 +142,20 @@ impl Ledger {
     /// have under another parent, or under another name that has a timeout.
     pub fn has_moved(&self, entry: Entry, here: &Place) -> bool {
         let dir = self.node_for(entry.ino);
-        let is_doubtful = |place: &Place| {
+        let is_revoking = |place: &Place| {
             place != here
-                && self.gate(place.0).is_some_and(|it| it.doubtful_nodes(&place.1).count() > 0)
+                && self.gate(place.0).is_some_and(|it| it.revoking_nodes(&place.1).count() > 0)
         };
         entry.kind == Kind::Directory
             && (self.places.has_moved(dir, here.0)
                 || self.is_trusted_elsewhere(dir, here)
-                || self.places.of(dir).iter().any(is_doubtful))
+                || self.places.of(dir).iter().any(is_revoking))
     }
 
     /// What the kernel may take the name to lead to, without asking.
     pub(super) fn believed_nodes(&self, (dir, name): &Place) -> Vec<Option<NodeId>> {
         let gate = self.gate(*dir).into_iter();
-        gate.flat_map(|it| it.trusted_node(name).into_iter().chain(it.doubtful_nodes(name)))
+        gate.flat_map(|it| it.trusted_node(name).into_iter().chain(it.revoking_nodes(name)))
             .collect()
     }
 
@@ -172,12 +172,12 @@ impl Ledger {
         change.believed = places.iter().map(|place| self.believed_nodes(place)).collect();
         self.renames.extend(<[Place; 2]>::try_from(places.clone()));
         for place in places {
-            let (doubt, occupant) = (self.next_doubt(), self.places.occupant(&place));
+            let (revocation, occupant) = (self.next_revocation(), self.places.occupant(&place));
             let real = self.stands_in_for(place.0);
-            self.with_gate(place.0, |gate| {
+            self.with_name_gate(place.0, |gate| {
                 gate.begin_change();
                 if is_carried {
-                    gate.doubt_as_promised(&place.1, occupant, doubt);
+                    gate.revoke_as_promised(&place.1, occupant, revocation);
                 }
             });
             self.each(&[place.0], |node, dir| dir.recall_gate(node, &mut recall));
@@ -196,14 +196,14 @@ impl Ledger {
 
     /// Whether the kernel has the directory locked for a change that we have yet to answer.
     pub fn is_locked_for_us(&self, dir: NodeId) -> bool {
-        self.gate(dir).is_some_and(Gate::is_changing)
+        self.gate(dir).is_some_and(NameGate::is_changing)
     }
 
     pub fn end_change(&mut self, change: Change, now: Tick) {
         let rename = self.renames.iter().position(|it| it[..] == change.places);
         rename.into_iter().for_each(|at| drop(self.renames.swap_remove(at)));
         for (dir, name) in change.places {
-            self.with_gate(dir, Gate::end_change);
+            self.with_name_gate(dir, NameGate::end_change);
             self.each(&[dir], |_, dir| dir.unrest.changed_by_us(now));
             self.id(dir).into_iter().for_each(|id| self.overtake(Stale::Name(id, name.clone())));
         }

@@ -4,7 +4,7 @@
 //! us first if the directory's attributes have timed out. That check is the **gate**.
 //!
 //! Dropping a name needs the directory's lock, and dropping attributes does not. So a name that is
-//! taken back first becomes **doubtful**, which shuts the gate: the directory's attributes are dropped
+//! taken back is first marked as **revoking**, which shuts the gate: the directory's attributes are dropped
 //! and get no new timeout, and path walks wait until the name has been dropped too.
 
 use baton_protocol::Name;
@@ -12,22 +12,22 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::node_id::NodeId;
 
-/// A place in the order in which a ledger's names became doubtful.
+/// A place in the order in which a ledger's names were revoked.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Doubt(pub(crate) u64);
+pub struct Revocation(pub(crate) u64);
 
 /// A name, and the node that it leads to, if any.
 type Lead = (Name, Option<NodeId>);
 
-/// Doubtful names that are dropped together. Even without any, the drop waits for the lock.
+/// Revoking names that are dropped together. Even without any, the drop waits for the lock.
 #[derive(Default)]
 struct Batch {
     long: FxHashMap<Name, Option<NodeId>>,
-    oldest: Doubt,
+    oldest: Revocation,
 }
 
 #[derive(Default)]
-pub struct Gate {
+pub struct NameGate {
     long: FxHashMap<Name, Option<NodeId>>,
     /// One batch is dropped at a time, while the next gathers.
     dropping: Option<Batch>,
@@ -35,14 +35,14 @@ pub struct Gate {
     /// Our own changes under way here, and how many have ended.
     changing: u32,
     changes_ended: u64,
-    /// Doubtful long names that have been expired without the lock, during one of those changes.
+    /// Revoking long names that have been expired without the lock, during one of those changes.
     expired: FxHashSet<Name>,
     is_expiring: bool,
-    /// A thread that has been told of this name's removal, if no name has become doubtful since.
+    /// A thread that has been told of this name's removal, if no name has been revoked since.
     pub remover: Option<(u32, Name)>,
 }
 
-impl Gate {
+impl NameGate {
     pub fn promise_long(&mut self, name: &Name, node: Option<NodeId>) {
         assert!(self.changing == 0, "a name was promised during a change");
         self.long.insert(name.clone(), node);
@@ -60,42 +60,47 @@ impl Gate {
         self.long.iter().filter(|it| it.1.is_some()).map(|it| it.0.clone()).collect()
     }
 
-    /// What the name has been promised to lead to, unless that promise is doubtful.
+    /// What the name has been promised to lead to, unless that promise is revoking.
     pub fn trusted_node(&self, name: &Name) -> Option<Option<NodeId>> {
         self.long.get(name).copied()
     }
 
-    pub fn doubtful_nodes(&self, name: &Name) -> impl Iterator<Item = Option<NodeId>> {
+    pub fn revoking_nodes(&self, name: &Name) -> impl Iterator<Item = Option<NodeId>> {
         self.batches().filter_map(|it| it.long.get(name)).copied()
     }
 
-    /// What the name was last promised to lead to, doubtful or not.
+    /// What the name was last promised to lead to, revoking or not.
     pub fn last_node(&self, name: &Name) -> Option<Option<NodeId>> {
-        self.trusted_node(name).or_else(|| self.doubtful_nodes(name).last())
+        self.trusted_node(name).or_else(|| self.revoking_nodes(name).last())
     }
 
-    /// Makes the name doubtful, if it is promised.
-    pub fn doubt(&mut self, name: &Name, doubt: Doubt) {
+    /// Begins to revoke the name, if it is promised.
+    pub fn revoke(&mut self, name: &Name, revocation: Revocation) {
         if self.has_long(name) {
-            self.doubt_as_promised(name, None, doubt);
+            self.revoke_as_promised(name, None, revocation);
         }
     }
 
-    /// Makes the name doubtful. Unless it has been promised, it is taken to lead to `node`.
-    pub fn doubt_as_promised(&mut self, name: &Name, node: Option<NodeId>, doubt: Doubt) {
+    /// Begins to revoke the name. Unless it has been promised, it is taken to lead to `node`.
+    pub fn revoke_as_promised(
+        &mut self,
+        name: &Name,
+        node: Option<NodeId>,
+        revocation: Revocation,
+    ) {
         let node = self.last_node(name).unwrap_or(node);
         self.long.remove(name);
-        self.shut(doubt).long.insert(name.clone(), node);
+        self.shut(revocation).long.insert(name.clone(), node);
     }
 
-    pub fn doubt_long_names(&mut self, doubt: Doubt) {
+    pub fn revoke_long_names(&mut self, revocation: Revocation) {
         if !self.long.is_empty() {
             let names = std::mem::take(&mut self.long);
-            self.shut(doubt).long.extend(names);
+            self.shut(revocation).long.extend(names);
         }
     }
 
-    fn shut(&mut self, oldest: Doubt) -> &mut Batch {
+    fn shut(&mut self, oldest: Revocation) -> &mut Batch {
         self.remover = None;
         self.waiting.get_or_insert_with(|| Batch { oldest, ..Batch::default() })
     }
@@ -116,15 +121,15 @@ impl Gate {
         self.batches().next().is_some()
     }
 
-    /// Whether the kernel may still use a name that was doubtful by `doubt`.
-    pub fn bars(&self, doubt: Doubt) -> bool {
+    /// Whether the kernel may still use a name that was revoking by `revocation`.
+    pub fn bars(&self, revocation: Revocation) -> bool {
         let mut names =
-            self.batches().filter(|it| it.oldest <= doubt).flat_map(|it| it.long.keys());
+            self.batches().filter(|it| it.oldest <= revocation).flat_map(|it| it.long.keys());
         names.any(|name| !self.expired.contains(name))
     }
 
-    /// `None` if nothing is doubtful, or if another drop is under way.
-    pub fn start_drop(&mut self) -> Option<(Vec<Name>, Doubt)> {
+    /// `None` if nothing is revoking, or if another drop is under way.
+    pub fn start_drop(&mut self) -> Option<(Vec<Name>, Revocation)> {
         if self.dropping.is_some() {
             return None;
         }
@@ -133,7 +138,7 @@ impl Gate {
         Some((batch.long.keys().cloned().collect(), batch.oldest))
     }
 
-    pub fn end_drop(&mut self, oldest: Doubt) {
+    pub fn end_drop(&mut self, oldest: Revocation) {
         self.dropping.take_if(|batch| batch.oldest == oldest);
     }
 
@@ -152,14 +157,14 @@ impl Gate {
         self.expired.clear();
     }
 
-    /// The doubtful long names, and a mark for [`Gate::end_expiry`]. `None` if somebody else is
+    /// The revoking long names, and a mark for [`NameGate::end_expiry`]. `None` if somebody else is
     /// expiring them.
     pub fn start_expiry(&mut self) -> Option<(Vec<Lead>, u64)> {
         if std::mem::replace(&mut self.is_expiring, true) {
             return None;
         }
-        let doubtful = FxHashSet::from_iter(self.batches().flat_map(|batch| batch.long.keys()));
-        let left = doubtful.into_iter().filter(|name| !self.expired.contains(*name));
+        let unverified = FxHashSet::from_iter(self.batches().flat_map(|batch| batch.long.keys()));
+        let left = unverified.into_iter().filter(|name| !self.expired.contains(*name));
         Some((
             left.map(|name| (name.clone(), self.last_node(name).flatten())).collect(),
             self.changes_ended,

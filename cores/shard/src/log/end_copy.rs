@@ -1,14 +1,14 @@
 //! A note in the data store of how far a shard's log has come.
 //!
 //! A log that has lost its end, or that has been put back from an older copy, looks whole from
-//! inside. Served like that, it would take every newer block for garbage. The anchor lives with the
+//! inside. Served like that, it would take every newer block for garbage. The end copy lives with the
 //! blocks, so it is not rolled back with the metadata, and a replay that stops short of it is refused.
 //!
 //! Only positions that are durable are written, so a late write can make it too low, but never too high.
 //!
-//! No start of a shard claims it before it has read the anchor, however long the data store takes.
+//! No start of a shard claims it before it has read the end copy, however long the data store takes.
 //!
-//! The anchor lags, and nothing waits for it. So the same note is also kept beside the log, as its
+//! The end copy lags, and nothing waits for it. So the same note is also kept beside the log, as its
 //! [end](super::end).
 
 use std::collections::VecDeque;
@@ -26,7 +26,7 @@ use crate::state::Lsn;
 pub const BEHIND: &str = "the log ends here, but it has been seen to go further: its end is lost, \
     or the metadata is an older copy. To give up all that is newer, run `baton adopt`";
 
-pub fn anchor_key(shard: ShardId) -> String {
+pub fn log_end_copy_key(shard: ShardId) -> String {
     format!("data/anchor.{shard}")
 }
 
@@ -34,16 +34,16 @@ pub fn end_key(shard: ShardId) -> String {
     format!("end/{shard}")
 }
 
-/// The term of the anchor's writer.
-pub fn term_in_anchor(key: &str, body: &[u8]) -> Option<u64> {
+/// The term of the end copy's writer.
+pub fn term_in_log_end(key: &str, body: &[u8]) -> Option<u64> {
     unseal::<Note>(key, body).ok().map(|note| note.term)
 }
 
-pub fn position_in_anchor(key: &str, body: &[u8]) -> Option<u64> {
+pub fn position_in_log_end(key: &str, body: &[u8]) -> Option<u64> {
     unseal::<Note>(key, body).ok().map(|note| note.position)
 }
 
-/// What is stored. An anchor that is missing demands nothing, and is soon written anew.
+/// What is stored. An end copy that is missing demands nothing, and is soon written anew.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Note {
     /// Replay must reach it.
@@ -77,15 +77,15 @@ pub(super) fn unreadable(key: &str, why: Damaged) -> Stop {
     stop
 }
 
-/// Keeps the anchor close behind the log. Nothing waits for its writes.
+/// Keeps the end copy close behind the log. Nothing waits for its writes.
 #[derive(Default)]
-pub struct Anchor {
+pub struct LogEndCopy {
     is_writing: bool,
     /// When the last write began, and the last edit that it covered.
     last: Option<(Tick, Lsn)>,
 }
 
-impl Anchor {
+impl LogEndCopy {
     /// All records before `position` are in the store, and they hold the edits up to `durable`.
     pub fn poll(
         &mut self,
@@ -95,15 +95,15 @@ impl Anchor {
         io: &mut Io,
     ) {
         let is_due = self.last.is_none_or(|(at, covered)| {
-            now - at >= config.timing().anchor_interval(covered < durable)
+            now - at >= config.timing().log_end_copy_interval(covered < durable)
         });
         if !is_due || self.is_writing {
             return;
         }
         (self.is_writing, self.last) = (true, Some((now, durable)));
-        let key = anchor_key(config.id);
+        let key = log_end_copy_key(config.id);
         let body = seal(&key, &Note { position, term, time: now.0 });
-        io.put(Purpose::Log(LogIo::WriteAnchor), key, body, Condition::Always);
+        io.put(Purpose::Log(LogIo::WriteLogEndCopy), key, body, Condition::Always);
     }
 
     pub fn written(&mut self) {

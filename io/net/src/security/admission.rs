@@ -29,7 +29,7 @@ const OTHER_USER: &str = "only root and the servers' own user need no credential
 const HELLO_MAX: usize = 16 << 10;
 const RELEASE_MAX: usize = 40;
 
-pub struct Gate {
+pub struct Admission {
     /// The one with which it answers.
     pub own: Credential,
     acceptor: TlsAcceptor,
@@ -55,16 +55,16 @@ struct Pass {
     withdrawn: Arc<AtomicBool>,
 }
 
-impl Gate {
-    pub fn new(own: &Credential, credential_required: bool) -> Gate {
+impl Admission {
+    pub fn new(own: &Credential, credential_required: bool) -> Admission {
         let acceptor = own.keys().acceptor.clone();
         let (own, known) = (own.clone(), Mutex::default());
-        Gate { own, acceptor, credential_required, is_private: false, known }
+        Admission { own, acceptor, credential_required, is_private: false, known }
     }
 
     /// For a listener on loopback: root and this process's user need no credential, and all others do.
-    pub fn private(own: &Credential) -> Gate {
-        Gate { is_private: true, ..Gate::new(own, false) }
+    pub fn private(own: &Credential) -> Admission {
+        Admission { is_private: true, ..Admission::new(own, false) }
     }
 
     /// Why this caller needs a credential, if it does. It needs one to be relayed too, since the next
@@ -96,7 +96,7 @@ impl Gate {
         clock::tick() - self.known.lock().reviewed
     }
 
-    /// All that it knows of, for [`Gate::revoke`] elsewhere.
+    /// All that it knows of, for [`Admission::revoke`] elsewhere.
     pub fn revocations(&self) -> Vec<u64> {
         self.known.lock().register.revoked.iter().copied().collect()
     }

@@ -9,7 +9,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use baton_client::{Bequest, Will};
+use baton_client::{DirtyRange, DirtyRanges};
 use baton_protocol::Id;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -23,7 +23,7 @@ const EXTENSION: &str = "writes";
 /// The file system, the directory of it that is mounted, and the mountpoint.
 pub type Place<'a> = (u64, Id, &'a Path);
 
-pub struct WillFile {
+pub struct DirtyRangesFile {
     path: PathBuf,
     head: Vec<u8>,
     own: Mutex<Own>,
@@ -38,9 +38,13 @@ struct Own {
     free: Vec<u64>,
 }
 
-impl WillFile {
+impl DirtyRangesFile {
     /// No other mount may have the same `number`.
-    pub fn new(folder: &Path, (file_system, top, mountpoint): Place, number: u64) -> WillFile {
+    pub fn new(
+        folder: &Path,
+        (file_system, top, mountpoint): Place,
+        number: u64,
+    ) -> DirtyRangesFile {
         let mut head = format!("{file_system:x} {top} ").into_bytes();
         head.extend(mountpoint.as_os_str().as_bytes());
         head.resize(HEAD, 0);
@@ -53,11 +57,11 @@ impl WillFile {
         let names = fs::read_dir(folder).into_iter().flatten().flatten();
         let earlier = Mutex::new(names.filter_map(|it| open(it.path())).collect());
         let path = folder.join(format!("{number:016x}.{EXTENSION}"));
-        let will = WillFile { path, head, own: Mutex::default(), earlier };
-        if let Err(error) = will.file(&mut will.own.lock()) {
+        let dirty_ranges = DirtyRangesFile { path, head, own: Mutex::default(), earlier };
+        if let Err(error) = dirty_ranges.file(&mut dirty_ranges.own.lock()) {
             tracing::warn!(%error, "no write is buffered until {} can be written", folder.display());
         }
-        will
+        dirty_ranges
     }
 
     fn file<'a>(&self, own: &'a mut Own) -> io::Result<&'a File> {
@@ -81,7 +85,7 @@ impl WillFile {
     }
 }
 
-impl Will for WillFile {
+impl DirtyRanges for DirtyRangesFile {
     fn enter(&self, file: Id, bytes: Range<u64>) -> io::Result<()> {
         let own = &mut *self.own.lock();
         let mut slot = format!("{file} {} {} ", bytes.start, bytes.end).into_bytes();
@@ -104,15 +108,15 @@ impl Will for WillFile {
         }
     }
 
-    fn read_earlier(&self, take: &mut dyn FnMut(Bequest) -> bool) -> io::Result<()> {
+    fn read_earlier(&self, take: &mut dyn FnMut(DirtyRange) -> bool) -> io::Result<()> {
         let mut earlier = self.earlier.lock();
         for at in (0..earlier.len()).rev() {
             let (path, file) = &earlier[at];
             let has_ended = file.try_lock_shared().is_ok();
             let mut slots = vec![0; (file.metadata()?.len() as usize).saturating_sub(HEAD)];
             file.read_exact_at(&mut slots, HEAD as u64)?;
-            let bequests = slots.as_chunks().0.iter().filter_map(|it| decode(it, has_ended));
-            if bequests.fold(has_ended, |is_done, it| take(it) && is_done) {
+            let dirty_ranges = slots.as_chunks().0.iter().filter_map(|it| decode(it, has_ended));
+            if dirty_ranges.fold(has_ended, |is_done, it| take(it) && is_done) {
                 let _ = fs::remove_file(path);
                 earlier.swap_remove(at);
             }
@@ -121,11 +125,11 @@ impl Will for WillFile {
     }
 }
 
-fn decode(slot: &[u8; SLOT], has_ended: bool) -> Option<Bequest> {
+fn decode(slot: &[u8; SLOT], has_ended: bool) -> Option<DirtyRange> {
     let mut words = str::from_utf8(slot).ok()?.split(' ');
     let (file, start, end) = (words.next()?, words.next()?, words.next()?);
     let bytes = start.parse().ok()?..end.parse().ok()?;
-    Some(Bequest { file: file.parse().ok()?, bytes, has_ended })
+    Some(DirtyRange { file: file.parse().ok()?, bytes, has_ended })
 }
 
 #[cfg(test)]
@@ -134,13 +138,13 @@ mod tests {
 
     use super::*;
 
-    fn read(will: &WillFile, is_taken: bool) -> Vec<Bequest> {
+    fn read(dirty_ranges: &DirtyRangesFile, is_taken: bool) -> Vec<DirtyRange> {
         let mut all = Vec::new();
         let mut take = |it| {
             all.push(it);
             is_taken
         };
-        will.read_earlier(&mut take).unwrap();
+        dirty_ranges.read_earlier(&mut take).unwrap();
         all
     }
 
@@ -148,7 +152,7 @@ mod tests {
     fn a_will_is_read_only_in_its_place_and_until_its_mount_has_ended_and_all_is_taken() {
         let folder = tempfile::tempdir().unwrap();
         let mount = |number, file_system, at: &str| {
-            WillFile::new(folder.path(), (file_system, Id::ROOT, at.as_ref()), number)
+            DirtyRangesFile::new(folder.path(), (file_system, Id::ROOT, at.as_ref()), number)
         };
         let [stored, file] = [2, u64::MAX >> 3].map(|ino| Id::ROOT.file(Ino(ino)));
         let first = mount(0, 7, "/shows");
@@ -159,7 +163,7 @@ mod tests {
         assert_eq!(read(&mount(1, 7, "/other"), true), []);
         assert_eq!(read(&mount(2, 8, "/shows"), true), []);
 
-        let left = |has_ended| [Bequest { file, bytes: 3..u64::MAX, has_ended }];
+        let left = |has_ended| [DirtyRange { file, bytes: 3..u64::MAX, has_ended }];
         let next = mount(3, 7, "/shows");
         assert_eq!(read(&next, true), left(false));
         drop(first);

@@ -1,7 +1,7 @@
 //! A tiny process that takes the sentinel's post when this one dies, so that every later sync fails.
 //!
 //! A sync fails only if it finds a page of the device that cannot be written, and each failure leaves
-//! that page clean. So the heir serves the file behind the device as we did: it dirties the next page,
+//! that page clean. So the sync guard serves the file behind the device as we did: it dirties the next page,
 //! and only then fails the write. It ends once the mount has gone.
 
 use std::fs::File;
@@ -26,7 +26,7 @@ pub(super) fn start(device: &File, backing: OwnedFd) -> io::Result<()> {
     let (parent, mut buffer) = (getpid(), vec![0; BUFFER]);
     rustix::io::ioctl_fionbio(&backing, true)?;
     let descriptors = [device.as_fd(), backing.as_fd()];
-    let heir = side_process::fork(c"fuse-heir", descriptors, |[device, backing]| {
+    let sync_guard = side_process::fork(c"fuse-sync-guard", descriptors, |[device, backing]| {
         let Ok(own) = rustix::fs::open(c"/proc/self/fd", OFlags::PATH, Mode::empty()) else {
             return;
         };
@@ -45,7 +45,7 @@ pub(super) fn start(device: &File, backing: OwnedFd) -> io::Result<()> {
         }
         while is_mounted() && fail_next_request(device, backing, &mut buffer).is_ok() {}
     })?;
-    std::thread::Builder::new().spawn(move || side_process::wait_for(heir)).map(drop)
+    std::thread::Builder::new().spawn(move || side_process::wait_for(sync_guard)).map(drop)
 }
 
 fn arm(device: BorrowedFd, after: Option<u64>) {

@@ -4,9 +4,9 @@
 //! vouches for, or once that has too many counts, in the head's birthplace, whose own head is checked
 //! in the same way. A head that has had so many writes is believed at once.
 //!
-//! Each write of a head but its creation is also followed by a write of its **anchor**, a tiny object
+//! Each write of a head but its creation is also followed by a write of its **head version**, a tiny object
 //! with the same count. Any other head is read again together with that, and is damaged if it is behind
-//! either count. An anchor that is late, lost or damaged says too little, and so never condemns a sound
+//! either count. A head version that is late, lost or damaged says too little, and so never condemns a sound
 //! head. An operator deletes it to make do with an older head, or empties it if that head never had one.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,31 +16,31 @@ use baton_protocol::store::Condition;
 use baton_protocol::{Id, Region};
 use bytes::Bytes;
 
-use crate::format::head_anchor_key;
+use crate::format::head_version_key;
 use crate::io::{Answer, Io, Purpose};
 
 /// The store has the head as of its write with this number.
-pub fn write_anchor(home: Id, writes: u64, io: &mut Io) {
-    let key = head_anchor_key(home);
+pub fn write_head_version(home: Id, writes: u64, io: &mut Io) {
+    let key = head_version_key(home);
     let body = seal(&key, &writes);
-    io.cancel(|purpose| *purpose == Purpose::WriteHeadAnchor(home));
-    io.put(Purpose::WriteHeadAnchor(home), key, body, Condition::Always);
+    io.cancel(|purpose| *purpose == Purpose::WriteHeadVersion(home));
+    io.put(Purpose::WriteHeadVersion(home), key, body, Condition::Always);
 }
 
 /// The head has been deleted.
-pub fn delete_anchor(home: Id, io: &mut Io) {
-    io.cancel(|purpose| *purpose == Purpose::WriteHeadAnchor(home));
-    io.delete(Purpose::WriteHeadAnchor(home), head_anchor_key(home));
+pub fn delete_head_version(home: Id, io: &mut Io) {
+    io.cancel(|purpose| *purpose == Purpose::WriteHeadVersion(home));
+    io.delete(Purpose::WriteHeadVersion(home), head_version_key(home));
 }
 
-/// The reads of heads and their anchors.
+/// The reads of heads and their head versions.
 #[derive(Default)]
-pub struct Anchors {
-    /// The heads that are read with their anchors, until they have been judged.
+pub struct HeadVersions {
+    /// The heads that are read with their head versions, until they have been judged.
     wanted: BTreeSet<Id>,
     /// Whichever of the two has been read, while the other has not.
     halves: BTreeMap<Id, Half>,
-    /// What the anchor said when its head was last found to be behind it.
+    /// What the head version said when its head was last found to be behind it.
     ahead: BTreeMap<Id, u64>,
 }
 
@@ -56,7 +56,7 @@ pub enum Age {
     Older,
 }
 
-impl Anchors {
+impl HeadVersions {
     /// No read of the head may be under way.
     pub fn set_wanted(&mut self, home: Id, is_wanted: bool) {
         match is_wanted {
@@ -69,12 +69,12 @@ impl Anchors {
         self.wanted.contains(&home)
     }
 
-    /// Returns the head and its anchor, if it has one, once both have been read.
+    /// Returns the head and its head version, if it has one, once both have been read.
     pub fn head_read(&mut self, home: Id, head: Answer) -> Option<(Answer, Option<Bytes>)> {
         self.join(home, Half::Head(head))
     }
 
-    /// The same as [`Anchors::head_read`].
+    /// The same as [`HeadVersions::head_read`].
     pub fn anchor_read(&mut self, home: Id, anchor: Answer) -> Option<(Answer, Option<Bytes>)> {
         let anchor = match anchor {
             Answer::Found(body, _) => Some(body),
@@ -92,7 +92,7 @@ impl Anchors {
         }
     }
 
-    /// A head is older only if it is also behind an anchor that was read before it was asked for.
+    /// A head is older only if it is also behind a head version that was read before it was asked for.
     pub fn judge(&mut self, home: Id, writes: u64, anchor: u64) -> Age {
         if writes >= anchor {
             self.ahead.remove(&home);
