@@ -16,7 +16,8 @@ impl Level {
     pub const L13: Level = Level(13);
     pub const L14: Level = Level(14);
     pub const L15: Level = Level(15);
-    pub const NEWEST: Level = Level::L15;
+    pub const L16: Level = Level(16);
+    pub const NEWEST: Level = Level::L16;
     /// Stands for the next level in tests, and no release will ever have it. Each value that is sealed
     /// with it has one more byte.
     pub const OF_TESTS: Level = Level(9999);

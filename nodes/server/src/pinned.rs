@@ -44,9 +44,8 @@ fn a_released_wire_is_frozen() {
         .root::<admin::Request>("from an operator")
         .root::<admin::Reply>("to an operator")
         .root::<problems::Report>("report");
-    // The oldest wire has only gained variants, and a flush an ending, which has a test of its own.
-    let mut changed = wire.changed_since(&format!("wire-{}", codec::OLDEST_WIRE_VERSION));
-    changed.retain(|line| !line.starts_with("struct Flush "));
+    // The oldest wire may only gain variants.
+    let changed = wire.changed_since(&format!("wire-{}", codec::OLDEST_WIRE_VERSION));
     assert!(changed.is_empty(), "{changed:#?}");
     wire.assert_pinned_once_begun(&format!("wire-{}", codec::WIRE_VERSION));
 }

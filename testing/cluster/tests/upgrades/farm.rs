@@ -41,7 +41,7 @@ impl Release {
         Release { binary: baton_testing::own_build(), switches }
     }
 
-    /// Such as `0.2.0+167a1d19 (wire 17, levels 12 to 15)`.
+    /// Such as `0.2.1+856aff51 (wire 18, levels 12 to 15)`.
     pub fn version(&self) -> String {
         succeed(self.command(&["--version"])).trim().strip_prefix("baton ").unwrap().into()
     }
