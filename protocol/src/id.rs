@@ -28,6 +28,10 @@ typed_id!(
     SessionId(u64), "{:016x}"
 );
 typed_id!(
+    /// One boot of one machine. Its programs can outlive any of its mounts, and use all of them.
+    Machine(u64), "{:016x}"
+);
+typed_id!(
     /// Numbers the requests of a session, from 1.
     Seq(u64), "{}"
 );
@@ -39,6 +43,13 @@ typed_id!(
     /// The stable `st_ino`. Never used twice.
     Ino(u64), "{}"
 );
+
+impl Machine {
+    /// Mounts that share a kernel count as different machines if they are given different names.
+    pub fn new(boot_id: &str, name: &str) -> Machine {
+        Machine(xxhash_rust::xxh3::xxh3_64(format!("{boot_id} {name}").as_bytes()))
+    }
+}
 
 impl ShardId {
     pub const LIMIT: u16 = 1024;

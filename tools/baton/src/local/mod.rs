@@ -132,6 +132,10 @@ impl Local {
             let servers = self.settings.servers.join(",");
             let mut arguments =
                 vec!["mount".into(), servers, at.clone(), "--name".into(), name.clone()];
+            // Each plays a machine. The first plays this one, along with any mount that is made by hand.
+            if number > 0 {
+                arguments.extend(["--machine".into(), name.clone()]);
+            }
             arguments.extend(self.settings.mount_options.iter().map(|list| format!("-o{list}")));
             Process::new(self, name, arguments, at)
         };

@@ -6,11 +6,14 @@ use std::time::Duration;
 
 use anyhow::Context;
 use baton_client::BlockCache;
+use baton_protocol::Machine;
 use baton_protocol::message::Rights;
 use bytesize::ByteSize;
 
 use crate::input;
 use crate::metrics::Watching;
+
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
 /// Mount the file system, and serve it until it is unmounted
 #[derive(clap::Args)]
@@ -30,6 +33,12 @@ pub struct Args {
     /// What `baton clients` calls this mount [default: HOSTNAME:MOUNTPOINT]
     #[arg(long)]
     name: Option<String>,
+    // Lets one kernel play several machines, as `baton up` does. It is off because programs can use every
+    // mount of their kernel. Turn it on only in a test cluster. See journal/records-of-losses.md.
+    /// For test clusters: count as a machine of this name, which shares no lost writes or locks with
+    /// the mounts of other names [default: all mounts of this boot are one machine]
+    #[arg(long, value_name = "NAME")]
+    machine: Option<String>,
     /// A file from `baton credential issue`. Servers off loopback want one
     #[arg(long, env = baton_net::security::VARIABLE, value_name = "FILE")]
     pub(super) credential: Option<PathBuf>,
@@ -189,7 +198,7 @@ impl Args {
     pub(super) fn fixed_terms(&self, credential: &Option<String>) -> String {
         let mut digest = DefaultHasher::new();
         (credential, self.sync, &self.log, format!("{:?}", self.watching)).hash(&mut digest);
-        [self.direct, self.keyless].hash(&mut digest);
+        ([self.direct, self.keyless], &self.machine).hash(&mut digest);
         [self.sync_close, self.dirsync].hash(&mut digest);
         (self.loose_mappings, self.ring_pages, &self.name, &self.file_handles).hash(&mut digest);
         (&self.cache_dir, self.cache_size.as_u64(), self.memory_cache.as_u64()).hash(&mut digest);
@@ -211,6 +220,9 @@ impl Args {
             let machine = rustix::system::uname();
             format!("{}:{}", machine.nodename().to_string_lossy(), mountpoint.display())
         });
+        let boot_id = std::fs::read_to_string(BOOT_ID)
+            .with_context(|| format!("mount /proc, since {BOOT_ID} cannot be read"))?;
+        let machine = Machine::new(boot_id.trim(), self.machine.as_deref().unwrap_or_default());
         let handle_table = self.file_handles.as_ref().map(|path| {
             baton_mount::HandleTable::on_disk(path).map(std::sync::Arc::new).with_context(|| {
                 format!("give another --file-handles, since {} cannot be used", path.display())
@@ -231,6 +243,7 @@ impl Args {
             },
             client: baton_client::Options {
                 name,
+                machine: Some(machine),
                 blocks: Some(blocks),
                 // A long name lasts only while the client caches it. A listed file that is in use counts four times.
                 cached_facts: (self.memory_cache.as_u64() as usize / 256).max(100_000),
