@@ -217,6 +217,13 @@ impl Connection {
         Poll::Ready(Ok(()))
     }
 
+    /// Sends what the socket takes at once, and closes.
+    fn hang_up(&mut self) {
+        self.pace = usize::MAX;
+        let _ = self.poll_flush(&mut Context::from_waker(Waker::noop()));
+        self.close();
+    }
+
     pub(crate) fn close(&mut self) {
         (self.transport, self.inbox, self.outbox) = Default::default();
         self.waker.wake_by_ref();
@@ -284,9 +291,7 @@ impl<T: Serialize> Sender<T> {
 
     /// Sends what the socket takes at once, and hangs up.
     pub fn close(&self) {
-        self.0.lock().pace = usize::MAX;
-        self.flush();
-        self.0.lock().close();
+        self.0.lock().hang_up();
     }
 
     pub(crate) fn downgrade(&self) -> Weak<Mutex<Connection>> {
@@ -295,7 +300,7 @@ impl<T: Serialize> Sender<T> {
 }
 
 /// Keep a task waiting on it: that also sends what the socket would not take at once. Dropping it
-/// closes the connection.
+/// is like [`Sender::close`], since a sender on another thread may have queued its last words.
 pub struct Receiver<T>(Arc<Mutex<Connection>>, PhantomData<fn() -> T>);
 
 impl<T: DeserializeOwned> Receiver<T> {
@@ -334,6 +339,6 @@ impl<T> Drop for Receiver<T> {
     fn drop(&mut self) {
         let mut connection = self.0.lock();
         connection.waker = Waker::noop().clone();
-        connection.close();
+        connection.hang_up();
     }
 }

@@ -28,6 +28,8 @@ struct Farm {
     swallows_a_dial: Arc<Mutex<bool>>,
     /// The connections that were made for surveys, and the surveys.
     surveys: Arc<Mutex<(u32, u32)>>,
+    /// A client has said goodbye.
+    goodbye: Arc<SetOnce<()>>,
 }
 
 impl Farm {
@@ -46,6 +48,7 @@ impl Farm {
             freeze: Arc::default(),
             swallows_a_dial: Arc::default(),
             surveys: Arc::default(),
+            goodbye: Arc::default(),
         };
         farm.host_on(0, 1);
         for (me, listener) in (0..).zip(listeners) {
@@ -99,9 +102,13 @@ impl Farm {
         }
         connection.send(&Welcome::Accepted { term }).await?;
         loop {
-            if let ToShard::Renew { nonce: nonce @ 1.. } = connection.recv().await? {
-                let lease = Duration::from_secs(term);
-                connection.send(&ToClient::Renewed { nonce, lease }).await?;
+            match connection.recv().await? {
+                ToShard::Renew { nonce: nonce @ 1.. } => {
+                    let lease = Duration::from_secs(term);
+                    connection.send(&ToClient::Renewed { nonce, lease }).await?;
+                }
+                ToShard::Goodbye => _ = self.goodbye.set(()),
+                _ => {}
             }
         }
     }
@@ -288,6 +295,17 @@ async fn a_large_backlog_does_not_close_a_link_whose_other_end_reads() {
         assert!(link.0.backlog() > before, "the link was closed");
     }
     assert_eq!(term_behind(&mut link).await, 1);
+}
+
+/// H893. Another thread can drop the receiver before the sender's thread gets to its flush.
+#[tokio::test]
+async fn what_is_queued_when_a_link_is_dropped_still_leaves() {
+    let farm = Farm::start().await;
+    let (sender, receiver) = dial(&farm.dialer().await).await;
+    sender.queue_unanswered(&ToShard::Goodbye);
+    drop(receiver);
+    sender.flush();
+    timeout(Duration::from_secs(20), farm.goodbye.wait()).await.expect("the goodbye was discarded");
 }
 
 #[tokio::test]

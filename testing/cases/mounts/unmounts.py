@@ -1,6 +1,6 @@
-"""Unmounts of a mount that has lost a write."""
-import os, signal
-from harness import MNT_DETACH, background, case, get, libc, put
+"""Unmounts, mostly of a mount that has lost a write."""
+import contextlib, os, random, signal, subprocess
+from harness import BATON, MNT_DETACH, background, case, demote, get, libc, put, threads_of, timed
 from helpers.processes import is_stopped, wait_until
 from mounts.mending import lose_appends
 
@@ -40,3 +40,20 @@ def umount_succeeds_before_the_mount_knows_of_its_loss(c):
     c.signal("mount-0", signal.SIGCONT), unmount.join()
     if (left, results) == (b"", [0]):
         return "umount succeeded on a mount that was frozen, and had lost a write"
+
+
+@case("--read-lease", "20s", "--write-lease", "200s", bug="H893")
+def lease_outlives_an_unmount(c):
+    """Half of the threads give way to the rest, so the one that drops a link can overtake the one that has queued its goodbye."""
+    put(c.a + "/f", b""), os.mkdir(path := c.dir + "/mnt/brief")
+    address = next(word for word in get(f"/proc/{c.pid('mount-0')}/cmdline").decode().split("\0") if "127." in word)
+    core = min(os.sched_getaffinity(0))
+    for n in range(30):
+        mount = subprocess.Popen([BATON, "mount", address, path], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        assert wait_until(lambda: os.path.exists(path + "/f"))
+        for thread in threads_of(mount.pid):
+            with contextlib.suppress(ProcessLookupError):
+                demote(thread, core) if random.getrandbits(1) else os.sched_setaffinity(thread, [core])
+        assert os.stat(path + "/f") and unmounts(path) and mount.wait() == 0
+        if (waited := timed(os.chmod, c.a + "/f", 0o600 + n)) > 10:
+            return f"a chmod waited {waited:.0f} s for a mount that had been unmounted"

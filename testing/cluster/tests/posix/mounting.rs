@@ -87,9 +87,7 @@ fn an_unmount_gives_its_leases_back_and_nobody_waits_them_out() {
     let unmounted = Instant::now();
     farm.bash("chmod 600 f");
     eventually("the mount ends", || farm.cluster.log("extra").contains("unmounted"));
-    baton_known_bugs::allow_failure("H893", "it waited", || {
-        assert!(unmounted.elapsed() < lease / 2, "it waited {:?}", unmounted.elapsed());
-    });
+    assert!(unmounted.elapsed() < lease / 2, "it waited {:?}", unmounted.elapsed());
 }
 
 #[test]
