@@ -68,7 +68,10 @@ pub struct Tag(pub u64);
 pub enum Output {
     /// The caller repeats it until it has an [`Answer`]. A put that seems lost is read back, and has won if
     /// its own bytes are there.
-    Store { tag: Tag, op: StoreOp },
+    Store {
+        tag: Tag,
+        op: StoreOp,
+    },
     /// The answer is not wanted. The operation may still happen.
     Cancel(Tag),
     Event(Event),

@@ -110,7 +110,7 @@ impl Inventory {
                 };
                 let record = open::<Record>(key, object).ok();
                 let term = record.as_ref().map_or(0, |it| it.term);
-                let reach = record.map(Record::reach);
+                let reach = record.as_ref().map(Record::reach);
                 let (span, durable_below) = reach.unwrap_or((1, 0));
                 let objects = self.shards.entry(shard).or_default();
                 objects.served_term = objects.served_term.max(if span == 1 { term } else { 0 });

@@ -6,20 +6,16 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_protocol::codec::{encode, unseal};
-use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::store::{Condition, Version};
 use baton_protocol::{Id, ShardId, Tick};
 
-use super::{Record, landmarks, record_key};
-use crate::format::{Checkpoint, Claim, Trimmed, open};
+use super::objects::Trimming;
+use crate::format::{Checkpoint, Claim};
 use crate::interface::{Config, Event};
 use crate::io::{Answer, Io, LogIo, Purpose};
 use crate::quarantine::{Action, Quarantine, Task};
 use crate::state::State;
 
-/// Records are deleted in waves that end at multiples of this. RADOS keeps such a stretch in a few
-/// objects, and removes each with one write if it is asked for all of its records at once.
-const WAVE: u64 = 256;
 /// A shard that has fallen quiet gives this much back to the store without waiting for more.
 const WORTH_TRIMMING: usize = 64 << 10;
 const PART_BYTES: usize = 1 << 20;
@@ -79,7 +75,6 @@ pub struct Checkpoints {
     pub claim_damage: Option<String>,
     /// Another start of the shard has the claim.
     pub is_deposed: bool,
-    fences: Vec<u64>,
     phase: Phase,
     /// Homes whose keys have stopped being dirty, although their heads' anchors are not written yet.
     /// If such a head went back, nothing but the log would still have those keys.
@@ -92,21 +87,17 @@ pub struct Checkpoints {
     checkpoint_bytes: usize,
     /// The part of the checkpoint that was waiting to be written into pages.
     checkpoint_dirty_bytes: usize,
-    trimming: Trimmed,
-    /// Whether the landmarks that this trimming makes useless have been asked for.
-    has_read_landmarks: bool,
-    deleting: usize,
-    /// When the checkpoint that is under way was begun, and when the wave of deletions was.
+    trimming: Trimming,
+    /// When the checkpoint that is under way was begun.
     checkpoint_began: Option<Tick>,
-    wave_began: Option<Tick>,
 }
 
 impl Checkpoints {
     pub fn new(claim: Claim, version: Option<Version>, fences: Vec<u64>) -> Checkpoints {
-        let trimming = claim.trimmed.clone();
+        let trimming = Trimming::new(&claim, fences);
         let claim_read_due = Some(Tick(0));
         let claim_version = version;
-        Checkpoints { claim, claim_version, claim_read_due, fences, trimming, ..Default::default() }
+        Checkpoints { claim, claim_version, claim_read_due, trimming, ..Default::default() }
     }
 
     /// A busy owner would win every race for the next position, so it looks at the claim now and
@@ -119,9 +110,7 @@ impl Checkpoints {
         config: &Config,
         io: &mut Io,
     ) {
-        if self.deleting > 0 {
-            self.wave_began.get_or_insert(now);
-        }
+        self.trimming.poll(now);
         let pause = config.timing().claim_poll();
         let pause = if stalled_for > pause { pause / 2 } else { pause };
         match self.claim_read_due {
@@ -136,15 +125,13 @@ impl Checkpoints {
 
     /// For how long the log has waited for one checkpoint, or for one wave of deletions.
     pub fn untrimmed_for(&self, now: Tick) -> Duration {
-        let began = self.checkpoint_began.iter().chain(&self.wave_began).min();
-        began.map_or(Duration::ZERO, |began| now - *began)
+        let writing = self.checkpoint_began.map_or(Duration::ZERO, |began| now - began);
+        writing.max(self.trimming.stalled_for(now))
     }
 
     /// How many of the records before `position` may still be in the store.
     pub fn untrimmed_records(&self, position: u64) -> u64 {
-        let left = &self.trimming.records;
-        let spent = left.end.saturating_sub(left.start) + self.deleting as u64;
-        position.saturating_sub(self.claim.replay_from()) + spent
+        position.saturating_sub(self.claim.replay_from()) + self.trimming.objects_left()
     }
 
     /// Returns a moment at which nobody had claimed the shard from us, if the answer shows one.
@@ -188,11 +175,8 @@ impl Checkpoints {
             || (dirty_bytes == 0 && spent >= WORTH_TRIMMING.max(self.checkpoint_bytes / 2));
         let overdue = records >= 8 * limits.log_records || self.log_bytes >= 2 * limits.dirty_bytes;
         let due = if now < self.postponed_until { overdue } else { due };
-        // Deleting can be slower than appending. A long log must not wait for that, or each replay
-        // would be longer than the last.
         let is_long = records >= limits.log_records || self.log_bytes >= limits.dirty_bytes;
-        let may_write =
-            self.trimming.records.is_empty() || is_long && self.trimming.checkpoint.is_none();
+        let may_write = self.trimming.allows_a_checkpoint(is_long);
         let task = Task::of_term(Action::Checkpoint, Id::ROOT, self.claim.term);
         if due && may_write && matches!(self.phase, Phase::Idle) && quarantine.begin(task).is_ok() {
             let encoded = encode(state);
@@ -224,27 +208,16 @@ impl Checkpoints {
             }
             (LogIo::WriteClaim, Answer::Won(version), Phase::Claiming(claim)) => {
                 (self.claim, self.claim_version) = (claim.clone(), Some(version));
-                let reached = self.trimming.records.start;
-                self.trimming = self.claim.trimmed.clone();
-                self.trimming.records.start = self.trimming.records.start.max(reached);
+                self.trimming.begin(&self.claim.trimmed);
                 (self.phase, self.checkpoint_began) = (Phase::Idle, None);
-                self.has_read_landmarks = false;
                 let (position, bytes) = (self.claim.replay_from(), self.checkpoint_bytes as u64);
                 io.report(Event::Checkpointed { position, bytes });
             }
             (LogIo::WriteClaim, ..) => self.is_deposed = true,
-            // The claim no longer lists the fences that far back, so only the record can say.
-            (LogIo::ReadLandmark(position), Answer::Found(body, _), _) => {
-                let key = record_key(config.id, position);
-                if open::<Record>(&key, &body).is_ok_and(|record| !record.is_fence()) {
-                    self.deleting += 1;
-                    io.delete(Purpose::Log(LogIo::Trim), key);
-                }
+            (LogIo::ReadLandmark(position), answer, _) => {
+                self.trimming.landmark_read(config.id, position, answer, io)
             }
-            (LogIo::Trim, ..) => {
-                self.deleting -= 1;
-                self.wave_began.take_if(|_| self.deleting == 0);
-            }
+            (LogIo::Trim, ..) => self.trimming.deleted(),
             _ => {}
         }
     }
@@ -259,18 +232,7 @@ impl Checkpoints {
             && self.claim_damage.is_none()
             && self.awaited.is_empty()
         {
-            // The claim goes on naming what is left to trim, with the wave that is under way, so
-            // that a successor finishes it.
-            let (unfinished, left) = (&self.claim.trimmed, &self.trimming.records);
-            let start = match left.is_empty() {
-                true => self.claim.replay_from(),
-                false => left.start.saturating_sub(WAVE).max(unfinished.records.start),
-            };
-            let mut fences = unfinished.fences.clone();
-            fences.retain(|position| *position >= start);
-            fences.append(&mut self.fences);
-            let trimmed =
-                Trimmed { records: start..end, fences, checkpoint: self.claim.checkpoint };
+            let trimmed = self.trimming.plan(&self.claim, end);
             let claim = Claim { checkpoint: Some(checkpoint), trimmed, ..self.claim.clone() };
             let key = Claim::key(config.id);
             let when = self.claim_version.clone().map_or(Condition::Absent, Condition::Matches);
@@ -282,38 +244,6 @@ impl Checkpoints {
             );
             self.phase = Phase::Claiming(claim);
         }
-        if !std::mem::replace(&mut self.has_read_landmarks, true) {
-            io.cancel(|it| matches!(it, Purpose::Log(LogIo::ReadLandmark(_))));
-            let records = &self.trimming.records;
-            for &spent in
-                &(&landmarks::kept_below(records.start) - &landmarks::kept_below(records.end))
-            {
-                io.get(Purpose::Log(LogIo::ReadLandmark(spent)), record_key(config.id, spent));
-            }
-        }
-        while self.deleting == 0 && !self.trimming.is_done() {
-            for key in self.trimming.next_wave(config.id) {
-                self.deleting += 1;
-                io.delete(Purpose::Log(LogIo::Trim), key);
-            }
-        }
-    }
-}
-
-impl Trimmed {
-    fn is_done(&self) -> bool {
-        self.checkpoint.is_none() && self.records.is_empty()
-    }
-
-    fn next_wave(&mut self, shard: ShardId) -> Vec<String> {
-        let checkpoint = self.checkpoint.take().into_iter().flat_map(|it| it.keys(shard));
-        let landmarks = landmarks::kept_below(self.records.end);
-        let is_kept = |position: &u64| match self.fences.contains(position) {
-            true => !is_off(Defence::FencesAreKept),
-            false => landmarks.contains(position),
-        };
-        let len = WAVE - self.records.start % WAVE;
-        let spent = self.records.by_ref().take(len as usize).filter(|position| !is_kept(position));
-        checkpoint.chain(spent.map(|position| record_key(shard, position))).collect()
+        self.trimming.advance(config.id, io);
     }
 }

@@ -9,7 +9,7 @@
 //! No start of a shard claims it before it has read the end copy, however long the data store takes.
 //!
 //! The end copy lags, and nothing waits for it. So the same note is also kept beside the log, as its
-//! [end](super::end).
+//! [end](super::objects).
 
 use std::collections::VecDeque;
 

@@ -97,7 +97,7 @@ impl Overdue {
         match canary {
             Canary::Prompt { took, delayed } => {
                 // The writer's answers wait for the log.
-                let stalled = cx.log.stalled_for(cx.now()).max(cx.log.end.stalled_for(cx.now()));
+                let stalled = cx.log.unconfirmed_for(cx.now());
                 let one_append = cx.log.append_time().max(stalled);
                 let (timing, one_block) = (cx.timing(), one_append.max(*took));
                 let scale = timing.write_lease().div_duration_f64(timing.flush_limit(one_block));

@@ -5,13 +5,14 @@ use std::ops::Range;
 use baton_protocol::codec::{seal, unseal};
 use bytes::Bytes;
 
-use super::end_copy::Note;
-use super::{PIPELINE, Record, position_in_end};
+use super::{PIPELINE, position_in_end};
 use crate::format::open;
 use crate::interface::Mark;
+use crate::log::end_copy::Note;
+use crate::log::record::Record;
 
 impl Mark {
-    pub(super) fn note(self) -> Note {
+    pub(crate) fn note(self) -> Note {
         Note { position: self.position, term: self.term, time: 0 }
     }
 

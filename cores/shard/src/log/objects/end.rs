@@ -21,9 +21,10 @@ use baton_protocol::{Level, Tick};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::end_copy::{Note, end_key, unreadable};
+use super::Tail;
 use crate::interface::{Config, Event, Stop};
 use crate::io::{Answer, Io, LogIo, Purpose};
+use crate::log::end_copy::{Note, end_key, unreadable};
 use crate::state::Lsn;
 
 /// The usual object, which is place zero, and the spares. This number is part of the format.
@@ -61,10 +62,8 @@ pub fn position_in_end(key: &str, body: &[u8]) -> Option<u64> {
 /// Keeps the note beyond every edit that is appended.
 #[derive(Default)]
 pub struct End {
-    /// The last edit that is both durable and covered. `None` until a note covers the replay.
-    pub noted: Option<Lsn>,
     /// The last edit that a stored note covers.
-    covered: Option<Lsn>,
+    pub covered: Option<Lsn>,
     places: [Place; PLACES as usize],
     /// While a shard starts: how many have yet to be read, and the furthest position in the others.
     unread: u8,
@@ -141,7 +140,8 @@ impl End {
     /// successor's or an objection, which must stay, or the store has gone back. The next replay finds out which.
     pub fn read_again(
         &mut self,
-        (number, term): (u8, u64),
+        number: u8,
+        term: u64,
         answer: Answer,
         config: &Config,
         io: &mut Io,
@@ -164,36 +164,26 @@ impl End {
         io.stop(Stop::Deposed);
     }
 
-    /// All records before `position` are in the store, and they hold the edits up to `durable`. Those
-    /// `in_flight` follow, and hold the edits up to `appended`. Somebody waits for those up to `needed`.
-    pub fn poll<'a>(
-        &mut self,
-        (now, append_time): (Tick, Duration),
-        (term, position, durable, needed): (u64, u64, Lsn, Lsn),
-        (in_flight, appended): (impl Iterator<Item = &'a Bytes> + Clone, Lsn),
-        config: &Config,
-        io: &mut Io,
-    ) {
+    pub fn poll(&mut self, now: Tick, tail: &Tail, config: &Config, io: &mut Io) {
+        let &Tail { term, position, committed, ref in_flight, appended, needed, append_time } =
+            tail;
         let room = CARRIED_BYTES_MAX.min(config.limits.record_bytes / 2);
-        let carries = appended > durable
+        let carries = appended > committed
             && io.level() >= Level::L14
-            && in_flight.clone().map(Bytes::len).sum::<usize>() <= room;
-        let covers = if carries { appended } else { durable };
+            && in_flight.iter().map(Bytes::len).sum::<usize>() <= room;
+        let covers = if carries { appended } else { committed };
         let wants_a_spare =
             config.has_spare_ends && io.level() >= Level::L14 && self.covered < Some(covers);
         for (number, place) in (0..).zip(&mut self.places) {
-            let trails = number == 0 && appended == durable && place.reach < position;
+            let trails = number == 0 && appended == committed && place.reach < position;
             if place.writing.is_none() && (place.noted < Some(covers) || trails) {
                 place.writing = Some((now, covers));
                 let key = key(config, number);
                 let note = Note { position, term, time: now.0 };
-                let carried = if carries { in_flight.clone().count() } else { 0 };
+                let carried = if carries { in_flight.len() } else { 0 };
                 place.reach = position + carried as u64;
                 let body = match carries {
-                    true => Level::L14.seal(
-                        &key,
-                        &EndNote { note, carried: in_flight.clone().cloned().collect() },
-                    ),
+                    true => Level::L14.seal(&key, &EndNote { note, carried: in_flight.clone() }),
                     false => seal(&key, &note),
                 };
                 let when = place.version.clone().map_or(Condition::Absent, Condition::Matches);
@@ -215,11 +205,6 @@ impl End {
         place.version = Some(version);
         place.noted = place.writing.take().map(|(_, covered)| covered);
         self.covered = self.covered.max(place.noted);
-    }
-
-    /// The log has the edits up to `durable`.
-    pub fn advance(&mut self, durable: Lsn) {
-        self.noted = self.covered.min(Some(durable));
     }
 
     /// A write that another has overtaken holds nothing up.
