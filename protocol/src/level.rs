@@ -17,12 +17,15 @@ impl Level {
     pub const L14: Level = Level(14);
     pub const L15: Level = Level(15);
     pub const L16: Level = Level(16);
-    pub const NEWEST: Level = Level::L16;
+    pub const L17: Level = Level(17);
+    pub const NEWEST: Level = Level::L17;
+    /// The last that needs no keepers. A cluster goes no further unless it is given some.
+    pub const WITHOUT_KEEPERS: Level = Level::L16;
     /// Stands for the next level in tests, and no release will ever have it. Each value that is sealed
     /// with it has one more byte.
     pub const OF_TESTS: Level = Level(9999);
 
-    /// The highest that this process reads, and to which its `baton upgrade` raises a cluster.
+    /// The highest that this process reads.
     ///
     /// With `BATON_TEST_LEVEL` set, that is [`Level::OF_TESTS`]. Only a build with debug assertions has
     /// this, since no release opens such a store. See journal/rolling-upgrade.md.
@@ -30,6 +33,16 @@ impl Level {
         static IS_A_TEST: LazyLock<bool> =
             LazyLock::new(|| std::env::var_os("BATON_TEST_LEVEL").is_some());
         if cfg!(debug_assertions) && *IS_A_TEST { Level::OF_TESTS } else { Level::NEWEST }
+    }
+
+    /// Whether the logs are replicated on keepers from this level on.
+    pub fn has_keepers(self) -> bool {
+        self > Level::WITHOUT_KEEPERS && self != Level::OF_TESTS
+    }
+
+    /// The highest level up to this one that needs no keepers.
+    pub fn without_keepers(self) -> Level {
+        if self.has_keepers() { Level::WITHOUT_KEEPERS } else { self }
     }
 
     /// What comes between a value and a seal of this level.

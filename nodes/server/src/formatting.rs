@@ -28,7 +28,7 @@ pub async fn format(url: &str, leases: Leases) -> anyhow::Result<Superblock> {
         is_unadopted: false,
         leases,
         has_witnesses: false,
-        level: Level::NEWEST,
+        level: Level::WITHOUT_KEEPERS,
     };
     if Superblock::find(&*store).await?.is_none() {
         refuse_if_used(&*store, url).await?;

@@ -64,7 +64,7 @@ impl Roster {
     /// A file system has a roster from its format on, so that a lost one is never taken for empty:
     /// servers would then be given each other's shards, and some shards no server.
     pub(crate) async fn found(store: &dyn Store) -> Result<(), StoreError> {
-        let roster = Roster { level: Level::NEWEST, ..Roster::default() };
+        let roster = Roster { level: Level::WITHOUT_KEEPERS, ..Roster::default() };
         objects::put(store, KEY, &roster, Condition::Absent).await
     }
 

@@ -192,7 +192,7 @@ fn after_an_error_and_on_the_next_day_a_sweep_goes_on_from_where_it_was() {
         }
         let dialer = baton_net::Dialer::connect(&cluster.addresses()).await.unwrap();
         for (seen, freed) in [(2, 20), (2, 20), (1, 10), (2, 0)] {
-            let (store, mut mark) = ((&store as _, Level::NEWEST), String::new());
+            let (store, mut mark) = ((&store as _, Level::WITHOUT_KEEPERS), String::new());
             let swept = baton_server::sweep_a_part(&dialer, store, &mut mark, 2).await.unwrap();
             assert_eq!((swept.blocks_seen, swept.bytes_freed), (seen, freed));
         }

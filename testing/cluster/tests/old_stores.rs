@@ -86,7 +86,7 @@ fn is_read_whole_before_and_after_its_upgrade(level: Level) {
         let volume = &cluster.json(&["volume", "list"])["volumes"][0];
         assert!(volume["name"] == "volume" && volume["files"].as_u64() > Some(30), "{volume}");
     }
-    if level < Level::NEWEST {
+    if level < Level::WITHOUT_KEEPERS {
         cluster.kill("server-3");
         let why = refusal(cluster.command(&["upgrade"]));
         assert!(why.contains("server-3 does not answer"), "{why}");
@@ -94,11 +94,11 @@ fn is_read_whole_before_and_after_its_upgrade(level: Level) {
         cluster.up();
         cluster.baton(&["upgrade"]);
     }
-    assert!(cluster.status().servers.iter().all(|server| server.level == Level::NEWEST));
+    assert!(cluster.status().servers.iter().all(|server| server.level == Level::WITHOUT_KEEPERS));
     assert!(cluster.baton(&["upgrade"]).contains("already"));
     assert_shows(&root, &expected);
     cluster.down();
-    assert_eq!(highest_level(&cluster), Level::NEWEST);
+    assert_eq!(highest_level(&cluster), Level::WITHOUT_KEEPERS);
     cluster.up();
     assert_shows(&root, &expected);
     cluster.baton(&["volume", "create", "/moana"]);

@@ -174,7 +174,11 @@ fn space(status: &Status) -> String {
 
 fn level(status: &Status) -> String {
     let up = status.servers.iter().filter(|server| server.up);
-    match up.map(|server| server.build.newest_level).min().filter(|it| *it > status.level) {
+    match up
+        .map(|server| server.build.newest_level.without_keepers())
+        .min()
+        .filter(|it| *it > status.level)
+    {
         Some(next) => format!("Level {}. `baton upgrade` raises it to {next}.\n", status.level),
         None => format!("Level {}.\n", status.level),
     }

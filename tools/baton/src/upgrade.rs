@@ -23,7 +23,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let (dialer, level) = (args.target.connect().await?, Level::ceiling());
+    let (dialer, level) = (args.target.connect().await?, Level::ceiling().without_keepers());
     let was = dialer.status().await?.level;
     // Once the level is in the store, a server that lags only uses it later.
     target::have_all_follow(&dialer, Request::Upgrade(level), |it| it.level >= level, SPREADING)

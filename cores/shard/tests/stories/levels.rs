@@ -33,7 +33,7 @@ fn a_level_passes_to_successors_and_importers_that_have_not_heard_of_it() {
     stage.paused.push(A);
     let told = stage.start_with(ShardId(0), |config| {
         let mut shard = Shard::new(config);
-        shard.raise_level(Level::NEWEST);
+        shard.raise_level(Level::WITHOUT_KEEPERS);
         shard
     });
     stage.pass(3 * SECOND);

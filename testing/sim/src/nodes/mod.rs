@@ -93,7 +93,7 @@ impl Settings {
     pub fn level_at(&self, server: usize) -> Level {
         let delay = if self.upgraded_at.is_zero() { 0 } else { 1000 * server as u64 };
         let since = now().saturating_sub(ms(delay)).checked_sub(self.upgraded_at);
-        let steps = 0..u32::from(Level::NEWEST.0 - Level::FIRST.0);
+        let steps = 0..u32::from(Level::WITHOUT_KEEPERS.0 - Level::FIRST.0);
         let taken = steps.filter(|step| since >= Some(self.level_lasts * *step)).count();
         Level(Level::FIRST.0 + taken as u16)
     }
