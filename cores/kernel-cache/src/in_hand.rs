@@ -19,8 +19,6 @@ pub struct Turn(u64);
 pub enum Transit {
     /// Its pages are locked, and have no bytes yet.
     Fetch,
-    /// A write through the page cache, whose last page may be locked.
-    Write,
     WriteBack,
 }
 
@@ -123,9 +121,9 @@ impl InHand {
         reading.for_each(|fetch| fetch.stage = Stage::Void);
     }
 
-    /// All of the file but the pages that these kinds of request have locked.
-    pub fn around(&self, kinds: &[Transit]) -> Vec<Range<u64>> {
-        let locked = self.requests.iter().filter(|it| kinds.contains(&it.transit));
+    /// All of the file but the pages that fetches have locked.
+    pub fn around_fetches(&self) -> Vec<Range<u64>> {
+        let locked = self.requests.iter().filter(|it| it.transit == Transit::Fetch);
         let mut locked = Vec::from_iter(locked.map(|it| it.bytes.clone()));
         locked.sort_unstable_by_key(|bytes| bytes.start);
         let (mut free, mut from) = (Vec::new(), 0);
@@ -136,18 +134,11 @@ impl InHand {
         free.push(from..u64::MAX);
         free
     }
-
-    /// Whether a fetch or a write-back has a page from this byte on.
-    pub fn has_locked_beyond(&self, from: u64) -> bool {
-        self.requests.iter().any(|it| it.transit != Transit::Write && it.bytes.end > from)
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    const FETCHES: &[Transit] = &[Transit::Fetch];
 
     #[test]
     fn a_fetch_that_a_drop_has_gone_around_is_not_answered_with_what_it_has_read() {
@@ -157,11 +148,11 @@ mod tests {
         let began = in_hand.now();
         let later = in_hand.arrived(Transit::Fetch, 0..4096);
         in_hand.void(began);
-        assert_eq!(in_hand.around(FETCHES), [const { 8192..u64::MAX }]);
+        assert_eq!(in_hand.around_fetches(), [const { 8192..u64::MAX }]);
 
         assert!(in_hand.begin_reading(later) && in_hand.end_reading(later));
         assert!(!in_hand.end_reading(fetch));
-        assert_eq!(in_hand.around(FETCHES), [0..4096, 8192..u64::MAX]);
+        assert_eq!(in_hand.around_fetches(), [0..4096, 8192..u64::MAX]);
         assert!(in_hand.begin_reading(fetch) && in_hand.end_reading(fetch));
     }
 
@@ -193,6 +184,6 @@ mod tests {
         let mut in_hand = InHand::default();
         let [_, again] = [(); 2].map(|()| in_hand.arrived(Transit::Fetch, 0..4096));
         assert!(in_hand.begin_reading(again) && in_hand.end_reading(again));
-        assert_eq!(in_hand.around(FETCHES), [const { 0..u64::MAX }]);
+        assert_eq!(in_hand.around_fetches(), [const { 0..u64::MAX }]);
     }
 }

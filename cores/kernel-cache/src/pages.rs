@@ -7,7 +7,6 @@ use std::ops::{Range, RangeInclusive};
 
 use baton_protocol::{Inode, Tick};
 
-use crate::fills::{Fill, Fills};
 use crate::in_hand::{InHand, Transit};
 use crate::size::Size;
 
@@ -37,9 +36,9 @@ pub struct Pages {
     pub in_hand: InHand,
     /// No cached page is older than this. `None` if some may hold bytes of no version at all.
     version: Option<u64>,
-    fills: Fills,
-    /// Some handle has been opened whose writes go through the page cache.
-    takes_writes: bool,
+    /// Counts the requests that have filled pages, and how many of those came before a drop of all pages.
+    fills: u64,
+    dropped_fills: u64,
     /// When the last write-back arrived.
     written_back_at: Option<Tick>,
     /// Counts our writes that the pages have not followed.
@@ -83,7 +82,7 @@ pub struct Standing {
 /// How things stood when a drop was begun.
 #[derive(Default)]
 pub struct Dropping {
-    fills: Fill,
+    fills: u64,
     missed_writes: u64,
 }
 
@@ -119,10 +118,9 @@ impl Pages {
         self.handles += 1;
     }
 
-    /// A request has arrived after which the kernel will keep these pages. Those of a write are the ones that
-    /// it covers whole. Any other was filled before, or else stays without bytes, and is locked until we answer.
-    pub fn will_fill(&mut self, bytes: Range<u64>) {
-        self.fills.add(bytes);
+    /// A request has arrived after which the kernel will keep some page.
+    pub fn will_fill(&mut self) {
+        self.fills += 1;
     }
 
     pub fn start(&mut self, work: Busy) {
@@ -145,20 +143,6 @@ impl Pages {
         self.written_back_at >= Some(since)
     }
 
-    pub fn expect_writes(&mut self) {
-        self.takes_writes = true;
-    }
-
-    pub fn takes_writes(&self) -> bool {
-        self.takes_writes
-    }
-
-    /// The parts of these bytes that a drop must cover. It would wait at a page that a write has locked,
-    /// and that write may be waiting for the mount that waits for the drop.
-    pub fn worth_dropping(&self, bytes: Range<u64>) -> Vec<Range<u64>> {
-        if self.takes_writes { self.fills.within(&bytes) } else { vec![bytes] }
-    }
-
     /// Meanwhile the kernel takes in no smaller size, but for the one in the truncate's answer.
     pub fn is_being_truncated(&self) -> bool {
         self.has(Busy::Truncate)
@@ -173,11 +157,11 @@ impl Pages {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.fills.is_empty()
+        self.fills == self.dropped_fills
     }
 
     pub fn was_ever_filled(&self) -> bool {
-        self.fills.were_any()
+        self.fills > 0
     }
 
     pub fn is_stale(&self, inode: &Inode) -> bool {
@@ -373,13 +357,13 @@ impl Pages {
     }
 
     pub fn start_drop(&self) -> Dropping {
-        Dropping { fills: self.fills.last(), missed_writes: self.missed_writes }
+        Dropping { fills: self.fills, missed_writes: self.missed_writes }
     }
 
     /// `version` was current before the drop began, so whatever was read since is no older. But a
     /// write that is still buffered changes no version, and may have spoilt a page behind the drop.
     pub fn end_drop(&mut self, dropping: Dropping, version: Option<u64>) {
-        self.fills.dropped(dropping.fills);
+        self.dropped_fills = self.dropped_fills.max(dropping.fills);
         self.written &= !self.is_empty();
         let is_unspoilt = dropping.missed_writes == self.missed_writes;
         self.version = version.filter(|_| is_unspoilt).or(self.version);
@@ -397,7 +381,7 @@ mod tests {
     #[test]
     fn pages_survive_a_revocation_that_left_the_bytes_alone() {
         let mut pages = Pages::new(&version(1));
-        pages.fills.add(0..4096);
+        pages.will_fill();
         assert!(!pages.revoked());
         assert!(!pages.is_stale(&version(1)) && pages.is_stale(&version(2)));
     }
@@ -405,7 +389,7 @@ mod tests {
     #[test]
     fn a_write_that_was_lost_with_its_lease_does_not_linger_in_the_pages() {
         let mut pages = Pages::new(&version(1));
-        pages.fills.add(0..4096);
+        pages.will_fill();
         pages.wrote(true);
         pages.revoked();
         assert!(pages.is_stale(&version(1)));
@@ -415,7 +399,7 @@ mod tests {
     fn a_drop_does_not_vouch_for_a_page_that_a_write_has_spoilt_behind_it() {
         let mut pages = Pages::new(&version(1));
         let dropping = pages.start_drop();
-        pages.fills.add(0..4096);
+        pages.will_fill();
         pages.wrote(false);
         pages.end_drop(dropping, Some(1));
         assert!(pages.is_stale(&version(1)));
@@ -437,7 +421,7 @@ mod tests {
     fn attributes_need_only_one_drop_around_a_fetch_that_waits_for_them() {
         let (mut pages, longer) = (Pages::new(&version(1)), Inode { size: 100, ..version(2) });
         pages.opened();
-        pages.fills.add(0..4096);
+        pages.will_fill();
         assert!(pages.would_show_padding(&longer));
         pages.unpadded(pages.start_drop(), &longer);
         assert!(!pages.would_show_padding(&longer) && pages.is_stale(&longer));
@@ -462,9 +446,9 @@ mod tests {
     #[test]
     fn a_page_read_during_a_drop_still_counts() {
         let mut pages = Pages::new(&version(1));
-        pages.fills.add(0..4096);
+        pages.will_fill();
         let dropping = pages.start_drop();
-        pages.fills.add(0..4096);
+        pages.will_fill();
         pages.end_drop(dropping, Some(2));
         assert!(!pages.is_stale(&version(2)) && pages.is_stale(&version(3)));
     }

@@ -81,7 +81,7 @@ impl World {
         self.wait_for_write_back(index);
         if !self.cached.contains_key(&index) {
             let (page, began) = (self.file[index as usize], self.originals.now());
-            self.originals.end_fetch((NODE, began), bytes_of(index), &page, 0);
+            self.originals.end_fetch((NODE, began), bytes_of(index), &page);
             self.cached.insert(index, (page, false));
         }
         let (page, is_dirty) = self.cached.get_mut(&index).unwrap();

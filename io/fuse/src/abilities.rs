@@ -20,12 +20,7 @@ pub enum LostPositions {
 pub struct Abilities {
     /// A file that was opened as `direct` can be mapped with `MAP_SHARED`.
     pub maps_direct_files: bool,
-    /// It cannot, and no write through the page cache is safe beside a mapping that can be stored into.
-    /// So the files that could be mapped for writing are to be opened as `direct` all the same.
-    pub refuses_stores: bool,
     pub lost_positions: LostPositions,
-    /// Writes may go through the page cache, so the kernel is to ask for the file's capabilities before each.
-    pub announces_writes: bool,
     /// `Notice::Name` spares the working directories and mount points below the name.
     pub expires_names: bool,
 }

@@ -30,10 +30,6 @@ pub struct MountOptions {
     pub no_symfollow: bool,
     /// Every write is as if its file had been opened with `O_SYNC`.
     pub sync: bool,
-    /// Let files be mapped for writing even where their stores are not safe.
-    pub loose_mappings: bool,
-    /// Take it, without a trial, that io_uring loses its position in every handle that is `direct`.
-    pub ring_pages: bool,
     pub generation: crate::Generation,
 }
 

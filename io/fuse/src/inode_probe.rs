@@ -78,19 +78,6 @@ impl InodeProbe {
         starts.iter().try_for_each(|at| rustix::io::pread(&file, &mut *buffer, *at).map(drop))
     }
 
-    /// Whether the page of this byte has stores whose write-back has not ended. It waits for no lock.
-    #[allow(unsafe_code)]
-    pub fn is_dirty(&self, file: NodeId, byte: u64) -> Result<bool, Errno> {
-        const CACHESTAT: libc::c_long = 451;
-        let (file, range, mut counts) = (self.open_unheard(file)?, [byte, 1], [0u64; 5]);
-        // SAFETY: the arrays are laid out as `struct cachestat_range` and `struct cachestat`.
-        if unsafe { libc::syscall(CACHESTAT, file.as_raw_fd(), &range, &mut counts, 0) } < 0 {
-            return Err(Errno::from_io_error(&std::io::Error::last_os_error()).unwrap_or(Errno::IO));
-        }
-        let [_cached, dirty, being_written, ..] = counts;
-        Ok(dirty + being_written > 0)
-    }
-
     /// Its requests are answered without the cluster.
     fn open_unheard(&self, file: NodeId) -> Result<OwnedFd, Errno> {
         let root = self.open_attached_root().map_or_else(|| self.open_root(), Ok)?;

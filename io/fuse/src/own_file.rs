@@ -62,7 +62,7 @@ pub(crate) fn in_a_file_system_of_its_own(
 
 fn serve(device: OwnedFd, mut admit: impl FnMut(&Operation) -> Result<(), Errno>) {
     let kernel = Kernel::new(device, NodeId::ROOT, Default::default());
-    if shake_hands(&kernel, |_| false).is_err() {
+    if shake_hands(&kernel).is_err() {
         return;
     }
     let mut buffer = vec![0; BUFFER];

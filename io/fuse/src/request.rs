@@ -39,8 +39,6 @@ pub struct Piece {
     pub data: Bytes,
     /// The descriptor's flags now, which `fcntl` may have changed.
     pub flags: i32,
-    /// The kernel has just copied the bytes into its pages. Otherwise those know nothing of them.
-    pub is_cached: bool,
     pub drop_setid: bool,
 }
 
@@ -307,7 +305,6 @@ impl Operation {
         const GETATTR_FH: u32 = 1 << 0;
         const READ_LOCKOWNER: u32 = 1 << 1;
         const WRITE_CACHE: u32 = 1 << 0;
-        const WRITE_LOCKOWNER: u32 = 1 << 1;
         const WRITE_KILL_SUIDGID: u32 = 1 << 2;
         const SETXATTR_ACL_KILL_SGID: u32 = 1 << 0;
 
@@ -369,7 +366,6 @@ impl Operation {
                     caller: header.caller,
                     handle,
                     offset,
-                    is_cached: how & WRITE_LOCKOWNER == 0,
                     drop_setid: how & WRITE_KILL_SUIDGID != 0,
                     flags: f.skip(8)?.u32()? as i32,
                     data: f.skip(4)?.bytes(size)?,

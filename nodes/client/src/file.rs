@@ -54,11 +54,6 @@ impl File {
         self.client.getattr_for_reading(self.id).await
     }
 
-    /// Whether no other client can be changing the file.
-    pub fn is_sole_writer(&self) -> bool {
-        self.client.driver().with(|core| core.is_sole_writer(self.id))
-    }
-
     /// Whether its shard has said that another client may have the file open.
     pub fn is_watched(&self) -> bool {
         self.client.driver().with(|core| core.is_watched(self.id))

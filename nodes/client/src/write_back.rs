@@ -82,14 +82,6 @@ impl File {
         self.client.driver().with(|core| core.check_room_for_stores())
     }
 
-    /// Has the store tried again if the file has kept writes, and fails as a further write would.
-    pub async fn retry_kept_writes(&self) -> Result<()> {
-        if self.client.driver().with(|core| core.is_kept(self.id)) {
-            self.client.commit(self.id).await?;
-        }
-        self.check_room_for_stores()
-    }
-
     /// As [`Client::prepare_to_map`], for pages that the upper cache has already. This does not wait
     /// for a take-back. If one [is under way](File::is_taking_pages_back) it may have missed them, and
     /// the caller must drop them itself before it lets go of the result.

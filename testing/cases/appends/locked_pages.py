@@ -1,10 +1,9 @@
-"""Writes through the page cache, whose last page the kernel keeps locked until they are answered."""
+"""Writes that must not wait for a locked page."""
 import os, time
 from harness import background, case, get, put
-from helpers.rings import RING_PAGES
 
 
-@case("--read-lease", "60s", "--write-lease", "600s", *RING_PAGES, bug="L201")
+@case("--read-lease", "60s", "--write-lease", "600s", bug="L201")
 def writes_of_two_mounts_wait_for_each_others_pages(c):
     """Each waits until the other mount has caught up. If that waited for its page, both would wait for a lease."""
     def write(fd, size, first):
@@ -21,7 +20,7 @@ def writes_of_two_mounts_wait_for_each_others_pages(c):
                 return f"writes of {size} bytes are missing"
 
 
-@case("--servers", "1", *RING_PAGES, bug="H208")
+@case("--servers", "1", bug="H208")
 def fetch_waits_for_a_writer_that_has_ended(c):
     """It cannot pass the inode's lock, whose holder is an append or another write that waits for its page."""
     def read():

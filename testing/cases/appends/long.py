@@ -1,40 +1,9 @@
 """Appends that Linux sends in several pieces."""
-import ctypes, glob, mmap, os, resource, select, signal, time
-from harness import background, case, child, error_of, get, libc, put, run
-from helpers.constants import IN_MEMORY, LOOSE_MAPPINGS, PAGE
+import ctypes, mmap, os, resource, signal, time
+from harness import background, case, child, error_of, get, libc, put
+from helpers.constants import IN_MEMORY, PAGE
 from helpers.files import address_of, appends_beside_short_ones
-from helpers.mounts import another_mount, with_late_notices
-from helpers.processes import wait_until_held_up
-from helpers.rings import RING_PAGES
-
-
-@case("--servers", "1", "--mounts", "3", *RING_PAGES, bug="K11")
-def mapping_goes_back_during_a_write_through_the_page_cache(c):
-    """The write has filled its first page, and waits for the rest of its buffer, which a frozen mount has. Another mount's write has that first page dropped meanwhile."""
-    put(c.b + "/f", b"o" * 2 * PAGE), put(c.b + "/buffer", b"n" * 2 * PAGE)
-    fd, (hear, say), (wait, go) = os.open(c.a + "/f", os.O_RDWR), os.pipe(), os.pipe()
-
-    def write():
-        buffer = mmap.mmap(os.open(c.dir + "/mnt/2/buffer", os.O_RDONLY), 2 * PAGE, access=mmap.ACCESS_COPY)
-        buffer.madvise(mmap.MADV_RANDOM)
-        buffer[0] = ord("n")  # The first page is now its own.
-        os.write(say, b"x"), os.read(wait, 1)
-        assert os.pwrite(fd, buffer, 0) == 2 * PAGE
-
-    writer, pages = child(write), mmap.mmap(fd, PAGE)
-    assert pages[:1] == b"o"
-    os.read(hear, 1), c.signal("mount-2", signal.SIGSTOP)
-    while run("grep", "-q", "^State:.[^T]", *glob.glob(f"/proc/{c.pid('mount-2')}/task/*/status")) == 0:
-        time.sleep(0.01)
-    os.write(go, b"x"), wait_until_held_up(writer, lambda stack: "fuse_perform_write" in stack and "filemap_fault" in stack)
-    first = pages[:1]
-    os.pwrite(theirs := os.open(c.b + "/f", os.O_WRONLY), b"o", 200), os.fsync(theirs)
-    reader = child(lambda: os.write(say, pages[:1]))
-    select.select([hear], [], [], 2)  # It may wait for the write.
-    c.signal("mount-2", signal.SIGCONT)
-    assert (first, os.waitpid(writer, 0)[1], os.waitpid(reader, 0)[1]) == (b"n", 0, 0)
-    if os.read(hear, 1) != b"n":
-        return "a mapping showed the bytes of a write, and then the old ones again"
+from helpers.mounts import another_mount
 
 
 @case("--store", "{small}/store", small="1G", bug="W11")
@@ -150,33 +119,6 @@ def append_that_linux_cuts_short_writes_no_more(c):
             os.fsync(fd)
             if (grown := os.stat(c.b + "/log").st_size - before) != count:
                 return f"an append {append.__name__.replace('_', ' ')} returned {count}, and wrote {grown} bytes"
-
-
-@case("--store", "{small}/store", small="200M", *LOOSE_MAPPINGS, bug="K11", kernel="6.1")
-def failed_write_stays_in_its_pages_or_takes_their_stores(c):
-    """Before Linux 6.6 the kernel fetches those pages again. The file has kept stores, so the write fails."""
-    size = 64 * PAGE
-    put(c.a + "/f", b"0" * size)
-    theirs, fd = os.open(c.b + "/f", os.O_WRONLY), os.open(c.a + "/f", os.O_RDWR)
-    os.pwrite(theirs, b"0", 0), os.pwrite(fd, b"0", 0), os.fsync(fd)
-    pages = mmap.mmap(fd, size)
-    assert pages[:] == b"0" * size
-    c.fill()
-    pages[:] = b"k" * size
-    assert error_of(pages.flush), "msync succeeded on a full store"
-    pages[:] = b"0" * size
-    pages[0] = pages[size - 1] = ord("S")
-
-    def write():
-        return error_of(os.pwrite, fd, b"w" * (size - 2), 1), pages[:], os.pread(fd, size, 0)
-
-    error, shown, _ = with_late_notices(c, 3, write)
-    assert error, "the write succeeded on a full store"
-    if shown != (stored := b"S" + b"0" * (size - 2) + b"S"):
-        return f"a write failed with {error}, and the mapping then began with {shown[:3]}"
-    c.free(), pages.flush()
-    if get(c.b + "/f") != stored:
-        return f"a write failed with {error}, and the file has not just the stores beside it"
 
 
 @case(*IN_MEMORY, small="1G", bug="W11")

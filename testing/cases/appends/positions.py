@@ -1,13 +1,27 @@
 """io_uring and the position of a descriptor. Every ring here is made after its file has been opened."""
-import ctypes, errno, fcntl, itertools, mmap, os, struct, subprocess
+import ctypes, errno, fcntl, itertools, mmap, os, re, struct, subprocess
 from harness import case, get, libc, put
 from helpers.constants import PAGE
 from helpers.files import address_of
 from helpers.mounts import another_mount
-from helpers.rings import AT_THE_POSITION, RING_PAGES, RWF_NOAPPEND, WRITEV, ring_read, ring_write, submit
+from helpers.processes import forbid_call
+from helpers.rings import AT_THE_POSITION, RWF_NOAPPEND, WRITEV, ring_read, ring_write, submit
 
 FRAMES = [letter * PAGE for letter in (b"a", b"b", b"c")]
 REFUSED = -errno.EOPNOTSUPP
+
+
+def may_be_refused(flags):
+    """Whether this kernel may lose a ring's position in a descriptor with these flags."""
+    release = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
+    return bool(flags & os.O_ACCMODE) and release < (7, 3) and (release >= (6, 13) or bool(flags & os.O_DIRECT))
+
+
+def is_refused(c, fd, place, how):
+    """Both kinds of call fail, and change nothing."""
+    before, reads = get(c.b + "/f"), fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_RDWR
+    results = [ring_write(fd, [FRAMES[0]], place(0), **how)] + ([ring_read(fd, PAGE, place(0), **how)] if reads and before else [])
+    return set(results) == {REFUSED} and get(c.b + "/f") == before and os.lseek(fd, 0, os.SEEK_CUR) == 0
 
 
 def writes(c, fd, place, how):
@@ -40,14 +54,10 @@ def every_call_of_a_ring_keeps_its_place(c):
     for (story, data, mode), direct, at_the_position, by_a_worker in itertools.product(stories, (0, os.O_DIRECT), (False, True), (False, True)):
         put(c.b + "/f", data)
         fd = os.open(c.a + "/f", mode | direct)
-        if not story(c, fd, (lambda _: AT_THE_POSITION) if at_the_position else int, {"by_a_worker": by_a_worker}):
+        call = (c, fd, (lambda _: AT_THE_POSITION) if at_the_position else int, {"by_a_worker": by_a_worker})
+        if not (story(*call) or may_be_refused(mode | direct) and get(c.b + "/f") == data and is_refused(*call)):
             return f"{story.__name__} failed or went wrong, with the flags {mode | direct:#o}, {at_the_position=} and {by_a_worker=}"
         os.close(fd)
-
-
-@case(*RING_PAGES, bug="W201")
-def every_call_of_a_ring_keeps_its_place_in_the_page_cache(c):
-    return every_call_of_a_ring_keeps_its_place(c)
 
 
 @case("--servers", "1", bug="L201", kernel="6.1")
@@ -60,9 +70,8 @@ def every_call_of_a_ring_keeps_its_place_on_linux_6_12(c):
     return every_call_of_a_ring_keeps_its_place(c) or calls_that_would_lose_their_place_fail(c, os.O_DIRECT)
 
 
-@case(*RING_PAGES, bug="L201")
 def calls_that_would_lose_their_place_fail(c, direct=0):
-    """A descriptor that was opened to append bypasses the page cache on every kernel."""
+    """An append needs no position, so it alone is made."""
     put(c.a + "/log", b"")
     fd = os.open(c.a + "/log", os.O_RDWR | os.O_APPEND | direct)
     if [ring_write(fd, [frame], AT_THE_POSITION) for frame in FRAMES] != [PAGE] * 3:
@@ -75,16 +84,10 @@ def calls_that_would_lose_their_place_fail(c, direct=0):
         return "the file has not just the appends"
 
 
-def forbid_io_uring():
-    """A filter of seccomp, which gives `EPERM` for `io_uring_setup`."""
-    steps = [(0x20, 0, 0, 0), (0x15, 0, 1, 425), (6, 0, 0, 0x50000 | errno.EPERM), (6, 0, 0, 0x7fff0000)]
-    program = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *it) for it in steps))
-    assert libc.prctl(22, 2, struct.pack("HP", len(steps), ctypes.addressof(program))) == 0
-
-
 @case(bug="L201")
 def mount_that_cannot_try_a_ring_trusts_none(c):
-    fd = os.open(another_mount(c, preexec_fn=forbid_io_uring) + "/f", os.O_RDWR | os.O_CREAT)
+    IO_URING_SETUP = 425
+    fd = os.open(another_mount(c, preexec_fn=lambda: forbid_call(IO_URING_SETUP)) + "/f", os.O_RDWR | os.O_CREAT)
     if os.write(fd, b"plain") != 5 or (results := [ring_write(fd, [b"x"], AT_THE_POSITION), ring_read(fd, 5, 0)]) != [REFUSED] * 2:
         return f"a write and a read gave {results}"
 
@@ -103,19 +106,16 @@ const fs = require('fs'), data = Buffer.from(Array.from({length: 3000000}, (_, a
 
 @case(bug="L201")
 def node_and_fio_work(c):
-    """Node.js also writes to a file that it has inherited."""
-    subprocess.run(["node", "-e", NODE], cwd=c.a, env=os.environ | {"UV_USE_IO_URING": "1"}, stdout=os.open(c.a + "/out", os.O_WRONLY | os.O_CREAT), check=True)
+    """Node.js also writes to a file that it has inherited. They use io_uring wherever the kernel keeps its position."""
+    subprocess.run(["node", "-e", NODE], cwd=c.a, env=os.environ | ({} if may_be_refused(os.O_RDWR) else {"UV_USE_IO_URING": "1"}), stdout=os.open(c.a + "/out", os.O_WRONLY | os.O_CREAT), check=True)
     if wrong := [name for name in ("frame", "out", "log") if get(f"{c.b}/{name}") != (bytes(range(251)) * 11953)[:3_000_000]]:
         return f"Node.js left wrong bytes in {wrong}"
     for engine, direct, order in itertools.product(("io_uring", "libaio"), (0, 1), ("write", "randrw")):
+        if engine == "io_uring" and may_be_refused(os.O_RDWR | direct * os.O_DIRECT):
+            continue
         job = f"--name={engine}-{direct}-{order} --ioengine={engine} --direct={direct} --rw={order} --size=1m --bsrange=4k-64k --iodepth=8 --verify=crc32c"
         if (ran := subprocess.run(["fio", *job.split()], cwd=c.a, capture_output=True, text=True)).returncode:
             return f"fio {job}: {ran.stderr}"
-
-
-@case(*RING_PAGES, bug="L201")
-def node_and_fio_work_in_the_page_cache(c):
-    return node_and_fio_work(c)
 
 
 @case("--servers", "1", bug="L201", kernel="6.18")

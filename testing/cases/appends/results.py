@@ -5,7 +5,7 @@ from helpers.constants import IN_MEMORY, PAGE
 from helpers.files import address_of
 from helpers.mounts import behind_a_frozen_mount
 from helpers.processes import has_ended, wait_until, wait_until_held_up
-from helpers.rings import RING_PAGES, RWF_NOAPPEND, ring_write
+from helpers.rings import RWF_NOAPPEND, ring_write
 
 MIB = 1 << 20
 
@@ -30,11 +30,6 @@ def append_of_a_changing_buffer_is_made_twice(c):
         os.fsync(fd)
         if (size := os.stat(f"{c.b}/{name}").st_size) != written:
             return f"ten appends by {name} returned {written} bytes in all, but the file has {size}"
-
-
-@case(*IN_MEMORY, *RING_PAGES, small="1G", bug="W301")
-def append_of_a_changing_buffer_through_the_page_cache_is_made_twice(c):
-    return append_of_a_changing_buffer_is_made_twice(c)
 
 
 @case("--servers", "1", bug="W301", fails="sometimes")

@@ -4,7 +4,7 @@ from harness import case, error_of, get, libc, put, run, uring
 from helpers.constants import PAGE
 from helpers.files import appends_that_are_left, opened_on_a
 from helpers.mounts import behind_a_frozen_mount, with_late_notices
-from helpers.rings import RING_PAGES, RWF_NOAPPEND, ring_write, submit
+from helpers.rings import RWF_NOAPPEND, ring_write, submit
 
 
 def append_by_io_uring(fd, data):
@@ -160,11 +160,6 @@ def submitted_writes_land_right_before_their_mount_has_heard(c):
         if (count := behind_a_frozen_mount(c, change, write)) != 100 or get(c.b + "/f") != wanted:
             return f"{how} returned {count}, and failed or did not land where it should"
         os.close(fd)
-
-
-@case(*RING_PAGES, bug="L12")
-def submitted_writes_land_right_through_the_page_cache(c):
-    return submitted_writes_land_right_before_their_mount_has_heard(c)
 
 
 @case(bug="L12")

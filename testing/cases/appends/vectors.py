@@ -2,7 +2,7 @@
 import errno, os
 from harness import background, case, get, put
 from helpers.constants import IN_MEMORY
-from helpers.rings import AT_THE_POSITION, RING_PAGES, ring_write
+from helpers.rings import AT_THE_POSITION, ring_write
 
 
 def torn_records(c, flags, append, rounds=150):
@@ -25,11 +25,6 @@ def torn_records(c, flags, append, rounds=150):
 @case(*IN_MEMORY, small="1G", bug="W211")
 def small_rwf_append_of_a_sole_writer_is_torn(c):
     return torn_records(c, 0, lambda fd, buffers: os.pwritev(fd, buffers, 0, os.RWF_APPEND))
-
-
-@case(*IN_MEMORY, *RING_PAGES, small="1G", bug="W211")
-def small_rwf_append_through_the_page_cache_is_torn(c):
-    return torn_records(c, 0, lambda fd, buffers: os.pwritev(fd, buffers, 0, os.RWF_APPEND), 30)
 
 
 @case(*IN_MEMORY, small="1G", bug="W11")

@@ -3,7 +3,6 @@ import ctypes, errno, mmap, os
 from harness import case, error_of, get, libc, put
 from helpers.constants import IN_MEMORY, SHORT_LEASE
 from helpers.processes import wait_until
-from helpers.rings import RING_PAGES
 
 MIB = 1 << 20
 
@@ -43,13 +42,8 @@ def synchronous_write_that_fails_is_made_later(c):
             return f"{name} failed, and was made once the store had room"
 
 
-@case(*IN_MEMORY, *RING_PAGES, small="200M", bug="U16")
-def synchronous_write_through_the_page_cache_that_fails_is_made_later(c):
-    return synchronous_write_that_fails_is_made_later(c)
-
-
-@case(*IN_MEMORY, *RING_PAGES, small="200M", bug="U16", fails="sometimes")
-def synchronous_write_through_the_page_cache_that_fails_beside_a_reader_is_made_later(c):
+@case(*IN_MEMORY, small="200M", bug="U16", kernel="6.18")
+def synchronous_write_that_fails_beside_a_reader_is_made_later(c):
     os.write(fd := os.open(c.a + "/f", os.O_RDWR | os.O_CREAT | os.O_SYNC), b"o" * MIB)
     os.open(c.a + "/f", os.O_RDONLY)
     c.fill()
@@ -59,9 +53,8 @@ def synchronous_write_through_the_page_cache_that_fails_beside_a_reader_is_made_
         return f"a write gave {error}, and was made once the store had room"
 
 
-@case("--servers", "1", *RING_PAGES, bug="L204")
+@case("--servers", "1", bug="L204")
 def synchronous_write_that_fails_discards_stores(c):
-    """The quota refuses it only after Linux has copied it over them."""
     assert c.baton("volume", "create", "/show", "--quota", "64KiB") == 0
     os.ftruncate(fd := os.open(c.a + "/show/f", os.O_RDWR | os.O_CREAT | os.O_SYNC), MIB)
     (pages := mmap.mmap(fd, MIB))[:5] = b"store"
@@ -71,8 +64,8 @@ def synchronous_write_that_fails_discards_stores(c):
         return f"after a write that failed, the mapping begins with {pages[:6]}, or the file with something else"
 
 
-@case(*IN_MEMORY, *RING_PAGES, small="1G", bug="P301")
-def writes_through_the_page_cache_pass_the_quota_without_bound(c):
+@case(*IN_MEMORY, small="1G", bug="P301")
+def writes_into_a_hole_pass_the_quota_without_bound(c):
     assert c.baton("volume", "create", "/show", "--quota", "5MiB") == 0
     os.ftruncate(fd := os.open(c.a + "/show/cache", os.O_RDWR | os.O_CREAT), 100 * MIB)
     errors = [error_of(os.pwrite, fd, b"x" * MIB, n * MIB) for n in range(100)]

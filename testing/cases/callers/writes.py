@@ -1,7 +1,7 @@
 """Writes whose right place depends on what the mount sees of their caller."""
-import ctypes, errno, fcntl, itertools, os, random, signal, threading, time
+import ctypes, errno, itertools, os, random, signal, threading, time
 from harness import background, case, child, error_of, get, libc, put
-from helpers.constants import LOOSE_MAPPINGS, PAGE
+from helpers.constants import PAGE
 from helpers.files import appends_beside_short_ones, appends_that_are_left, opened_on_a
 from helpers.mounts import another_mount, behind_a_frozen_mount
 from helpers.starving import crowded_core, feed, starved_in
@@ -189,18 +189,3 @@ def long_appends_on_a_new_mount_keep_others_out(c):
         return "another mount's bytes are inside an append"
     if set(counts) != {size}:
         return f"an append of {size} bytes ended after {min(counts)}"
-
-
-@case("--servers", "1", *LOOSE_MAPPINGS, bug="K11", kernel="6.1")
-def short_append_through_the_page_cache_is_torn(c):
-    """Before Linux 6.6 the kernel cuts it after its first page. Mount B appends single bytes all the while."""
-    put(c.b + "/log", b"")
-    ours = os.open(c.a + "/log", os.O_RDWR)
-    fcntl.fcntl(ours, fcntl.F_SETFL, os.O_APPEND)
-    theirs, record = os.open(c.b + "/log", os.O_WRONLY | os.O_APPEND), b"a" * 6000
-    other, end = child(lambda: [os.write(theirs, b"b") for _ in range(1 << 20)]), time.time() + 5
-    while time.time() < end:
-        os.write(ours, record)
-    os.kill(other, signal.SIGKILL)
-    if b"a" in get(c.b + "/log").replace(record, b""):
-        return "one call appended 6000 bytes, and another mount's bytes are inside them"

@@ -7,4 +7,3 @@ SHORT_LEASE = ("--write-lease", "6s")
 CLONE_NEWNET = 0x40000000
 IN_MEMORY = ("--store", "{small}/store")
 # Without it, a mount on Linux before 6.6 lets no file be mapped for writing.
-LOOSE_MAPPINGS = ("--mount-options", "loose_mappings")

@@ -1,6 +1,6 @@
 """Pausing processes, and waiting for them."""
-import contextlib, os, signal, time
-from harness import child, get, put, run, threads_of
+import contextlib, ctypes, errno, os, signal, struct, time
+from harness import child, get, libc, put, run, threads_of
 
 
 def pauser(c, seconds, *names):
@@ -60,3 +60,10 @@ def ends(pid, seconds):
             return False
         time.sleep(0.02)
     return True
+
+
+def forbid_call(number):
+    """A filter of seccomp, which gives `EPERM` for that system call."""
+    steps = [(0x20, 0, 0, 0), (0x15, 0, 1, number), (6, 0, 0, 0x50000 | errno.EPERM), (6, 0, 0, 0x7fff0000)]
+    program = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *it) for it in steps))
+    assert libc.prctl(22, 2, struct.pack("HP", len(steps), ctypes.addressof(program))) == 0

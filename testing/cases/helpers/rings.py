@@ -6,8 +6,6 @@ from helpers.files import address_of
 
 AT_THE_POSITION, RWF_NOAPPEND = 2**64 - 1, 0x20
 READV, WRITEV = 1, 2
-# The flags with which any kernel gets the handles that Linux 6.18 does.
-RING_PAGES = ("--mount-options", "ring_pages")
 
 
 def submit(opcode, *fields, by_a_worker=False):

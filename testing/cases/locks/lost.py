@@ -1,7 +1,7 @@
 """Processes that have lost a lock, and the changes that they still have under way."""
 import fcntl, mmap, os, signal, struct, subprocess, time
 from harness import background, case, child, error_of, get, libc, put, run
-from helpers.constants import LOOSE_MAPPINGS, SHORT_LEASE
+from helpers.constants import SHORT_LEASE
 from helpers.locks import LONG_LEASES, Worker, another_writer, changes_behind_a_reader, lock_files, lose_a_lock
 from helpers.processes import wait_until
 from helpers.shards import directory, extra_mount
@@ -106,9 +106,8 @@ def holder_of_a_lost_lock_stores_beside_its_successors_mapping(c):
         return f"a process had closed the file whose lock it had lost, and got {error} when it opened it again"
 
 
-@case("--write-lease", "6s", *LOOSE_MAPPINGS, bug="L9", kernel="6.1")
+@case("--write-lease", "6s", bug="L9")
 def holder_of_a_lost_lock_writes_into_a_page_with_stores(c):
-    """Before Linux 6.6 its bytes are in the page by the time that the mount refuses them."""
     loser, successor = loser_and_successor(c)
     loser.does("fd = os.open(path, os.O_WRONLY)")
     successor.does("page = mmap.mmap(fd, 8192); page[0] = ord('S')")

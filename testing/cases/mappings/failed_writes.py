@@ -1,8 +1,7 @@
-"""Writes through the page cache that fail, over a mapping's stores."""
-import errno, mmap, os, signal
-from harness import case, child, error_of, get, put
-from helpers.constants import LOOSE_MAPPINGS, PAGE
-from helpers.rings import RING_PAGES
+"""Writes that fail, over a mapping's stores."""
+import errno, mmap, os
+from harness import case, error_of, get, put
+from helpers.constants import PAGE
 
 SMALL_STORE = ("--store", "{small}/store")
 
@@ -47,27 +46,13 @@ def writes_over_stores_on_a_full_store(c, faults):
         os.pwrite(fd, b"again", 0)
 
 
-@case(*SMALL_STORE, *RING_PAGES, small="200M", bug="L204")
+@case(*SMALL_STORE, small="200M", bug="L204")
 def failed_write_discards_stores(c):
     return writes_over_stores_on_a_full_store(c, [])
 
 
-@case(*SMALL_STORE, *LOOSE_MAPPINGS, small="200M", bug="L204", kernel="6.1")
-def failed_write_discards_stores_into_a_loose_mapping(c):
-    return writes_over_stores_on_a_full_store(c, [])
-
-
-@case(*SMALL_STORE, *RING_PAGES, small="200M", bug="H25", fails="sometimes")
+@case(*SMALL_STORE, small="200M", bug="H25", fails="sometimes")
 def mapping_loses_its_pages_while_the_log_is_refused(c):
     assert not (verdict := writes_over_stores_on_a_full_store(c, faults := [])), verdict
     if faults:
         return f"{len(faults)} touches of a mapping would have got SIGBUS"
-
-
-@case("--servers", "1", bug="K10", kernel="6.1")
-def o_direct_gets_a_loose_mapping_without_the_option(c):
-    put(c.a + "/f", b"o" * PAGE)
-    fd = os.open(c.a + "/f", os.O_RDWR | os.O_DIRECT)
-    if os.WTERMSIG(os.waitpid(child(lambda: mmap.mmap(fd, PAGE).write(b"s")), 0)[1]) != signal.SIGBUS:
-        return "a store into a shared mapping was not refused"
-    assert mmap.mmap(fd, PAGE, access=mmap.ACCESS_READ)[:1] == b"o"

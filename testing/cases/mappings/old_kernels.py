@@ -1,15 +1,16 @@
 """Shared mappings on a kernel that cannot map a handle which bypasses the page cache."""
 import mmap, os
 from harness import case, error_of, get, put, sql
-from helpers.constants import LOOSE_MAPPINGS, PAGE
+from helpers.constants import PAGE
 
 
-@case("--servers", "1", bug="K10", kernel="6.1")
+@case("--servers", "1", "--mount-options", "loose_mappings,ring_pages", bug="K10", kernel="6.1")
 def only_mappings_that_could_be_stored_into_are_refused(c):
+    """No option and no flag lets one through."""
     put(c.b + "/f", b"o" * PAGE)
-    reader, writer = (os.open(c.a + "/f", mode) for mode in (os.O_RDONLY, os.O_RDWR))
+    reader, writer, direct = (os.open(c.a + "/f", mode) for mode in (os.O_RDONLY, os.O_RDWR, os.O_RDWR | os.O_DIRECT))
     # The second could be made writable later.
-    if (errors := [error_of(mmap.mmap, writer, PAGE, mmap.MAP_SHARED, access) for access in (mmap.PROT_WRITE, mmap.PROT_READ)]) != ["ENODEV"] * 2:
+    if (errors := [error_of(mmap.mmap, fd, PAGE, mmap.MAP_SHARED, access) for fd in (writer, direct) for access in (mmap.PROT_WRITE, mmap.PROT_READ)]) != ["ENODEV"] * 4:
         return f"shared mappings of a descriptor that can write gave {errors}"
     shared, private = mmap.mmap(reader, PAGE, access=mmap.ACCESS_READ), mmap.mmap(writer, PAGE, access=mmap.ACCESS_COPY)
     private[0] = ord("p")
@@ -21,13 +22,3 @@ def only_mappings_that_could_be_stored_into_are_refused(c):
         said, has_succeeded = sql(f"{c.a}/{name}", settings + "create table t(x); insert into t values(42); select x from t")
         if not (has_succeeded and said.endswith("42")):
             return f"SQLite with a {name} said {said}"
-
-
-@case("--servers", "1", *LOOSE_MAPPINGS, bug="K10", kernel="6.1")
-def loose_mappings_can_be_stored_into(c):
-    put(c.b + "/f", b"o" * PAGE)
-    pages = mmap.mmap(os.open(c.a + "/f", os.O_RDWR), PAGE)
-    pages[0] = ord("n")
-    pages.flush()
-    if get(c.b + "/f")[:2] != b"no":
-        return "a store that was synced is not in the file"

@@ -6,7 +6,7 @@ from helpers.files import mapped, send
 from helpers.lab import wait_for
 
 
-@case("--mount-options", "loose_mappings", bug="H55")
+@case(bug="H55")
 def write_beside_a_mount_that_maps_and_truncates(c):
     def store():
         pages = mmap.mmap(os.open(c.a + "/f", os.O_RDWR), 32 << 12)
@@ -30,7 +30,7 @@ def write_beside_a_mount_that_maps_and_truncates(c):
         return f"with no fault, {slow} writes of one byte each waited for a timer of two seconds"
 
 
-@case("--mount-options", "loose_mappings", bug="H55", busy=True, fails="sometimes")
+@case(bug="H55", busy=True, fails="sometimes")
 def write_beside_a_truncate_that_gets_no_processor(c):
     """Its thread has had its answer, and still has the file's lock. So would it on any mount before Linux 6.16."""
     def cut():
@@ -104,7 +104,7 @@ def commits(c):
 
 
 @case(bug="H24")
-def pages_with_many_stores_share_their_commits(c, only=""):
+def pages_with_many_stores_share_their_commits(c):
     size = 256 * PAGE
     put(c.a + "/f", bytes(size + 1))
     pages, ours, theirs = mapped(c.a + "/f", size), os.open(c.a + "/f", os.O_WRONLY), os.open(c.b + "/f", os.O_RDWR)
@@ -116,7 +116,7 @@ def pages_with_many_stores_share_their_commits(c, only=""):
         "an fsync": lambda: os.fsync(ours),
         "a new mapping": lambda: (mmap.mmap(pages_file := os.open(c.a + "/f", os.O_RDWR), size), os.fsync(pages_file)),
     }
-    for value, (way, call) in enumerate((it for it in ways.items() if it[0].startswith(only)), 1):
+    for value, (way, call) in enumerate(ways.items(), 1):
         pages[::64] = bytes([value]) * (size // 64)
         os.pwrite(ours, b"x", size)  # Its answer says that the file is open elsewhere.
         before = commits(c)
@@ -124,11 +124,6 @@ def pages_with_many_stores_share_their_commits(c, only=""):
         if (made := commits(c) - before) > 64:
             return f"{way} waited for {made} commits of 256 pages that had been stored into"
         assert os.pread(theirs, size, 0) == pages[:]
-
-
-@case("--mount-options", "loose_mappings", bug="H24")
-def pages_that_a_mount_without_a_loop_device_takes_back_share_their_commits(c):
-    return pages_with_many_stores_share_their_commits(c, ("another mount's write", "another mount's mapping"))
 
 
 @case("--write-lease", "12s", bug="H25", fails="sometimes")

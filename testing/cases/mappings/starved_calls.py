@@ -1,7 +1,7 @@
 """Stores into mappings behind a chmod, an fsync, a punch or a copy that gets no processor."""
 import ctypes, mmap, os, random, signal, subprocess, time
 from harness import background, case, child, demote, error_of, get, libc, put, timed
-from helpers.constants import LOOSE_MAPPINGS, MS_SYNC, PAGE, SHORT_LEASE
+from helpers.constants import MS_SYNC, PAGE, SHORT_LEASE
 from helpers.containers import Container
 from helpers.files import by_sendfile, mapped, size_without_sync
 from helpers.processes import pauser, soon
@@ -36,7 +36,7 @@ def starved_chmod_loses_stores_before_msync(c):
     return stores_behind_a_starved_call(c, "chmod", lambda fd: os.fchmod(fd, 0o664))
 
 
-@case(*LOOSE_MAPPINGS, bug="L70", kernel="6.1", busy=True)
+@case(bug="L70", kernel="6.12", busy=True)
 def starved_fsync_loses_the_stores_that_it_holds_back(c, seconds=4, open_ours=None):
     """Before Linux 6.16 it holds write-backs back while it waits for earlier ones, and their pages count as clean."""
     def sync():
@@ -67,7 +67,7 @@ def starved_fsync_loses_the_stores_that_it_holds_back(c, seconds=4, open_ours=No
         return f"with no fault, a store was lost behind a starved fsync, and the next gave {error}"
 
 
-@case(*SHORT_LEASE, *LOOSE_MAPPINGS, bug="L70", kernel="6.1", busy=True)
+@case(*SHORT_LEASE, bug="L70", kernel="6.12", busy=True)
 def fsync_that_is_starved_for_half_a_write_lease_loses_stores(c):
     return starved_fsync_loses_the_stores_that_it_holds_back(c, 5)
 

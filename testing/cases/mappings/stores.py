@@ -1,7 +1,7 @@
 """Stores into shared mappings, beside other mounts' writes."""
-import ctypes, errno, fcntl, glob, mmap, os, random, resource, select, signal, struct, threading, time
+import ctypes, errno, mmap, os, random, resource, select, signal, struct, threading, time
 from harness import background, case, child, error_of, get, libc, put
-from helpers.constants import IN_MEMORY, LOOSE_MAPPINGS, MS_SYNC, PAGE, SHORT_LEASE
+from helpers.constants import IN_MEMORY, MS_SYNC, PAGE, SHORT_LEASE
 from helpers.files import address_of, mapped, send
 from helpers.processes import pauser
 from helpers.shards import freeze_a_reader
@@ -131,33 +131,6 @@ def take_back_that_outlasts_a_write_lease(c):
     slowing.join()
     if error_of(pages.flush) or get(c.b + "/f")[::PAGE] != b"A" * (size // PAGE - 1) + b"B":
         return "a mount that was slow to write its mapping back has lost stores, or undone a synced write"
-
-
-@case("--write-lease", "120s", *LOOSE_MAPPINGS, bug="L1", kernel="6.1")
-def fetch_of_a_killed_caller_hides_a_dirty_page(c):
-    """Before Linux 6.6, a write fills the page while the mount is still fetching it for nobody. A lease on the file's block makes that slow."""
-    put(c.b + "/f", os.urandom(3 << 20))
-    fd, (wait, go) = os.open(c.a + "/f", os.O_RDWR), os.pipe()
-    pages = mmap.mmap(fd, PAGE, offset=(at := 2 << 20))
-    pages.madvise(mmap.MADV_RANDOM)
-    loader = child(lambda: (os.read(wait, 1), pages[0]))
-    os.pwrite(fd, b"a", 0), os.pwrite(theirs := os.open(c.b + "/f", os.O_WRONLY), b"b", 0)
-    signal.signal(signal.SIGIO, signal.SIG_IGN)
-    blocks = [os.open(it, os.O_RDONLY) for it in glob.glob(c.dir + "/store/**", recursive=True) if os.path.isfile(it) and os.path.getsize(it) >= 1 << 20]
-    for block in blocks:
-        fcntl.fcntl(block, fcntl.F_SETLEASE, fcntl.F_WRLCK)
-    os.write(go, b"!"), time.sleep(1), os.kill(loader, signal.SIGKILL)
-    assert os.WIFSIGNALED(os.waitpid(loader, 0)[1]), "the fetch was not slow"
-    # The first write drops the page again, since a fetch has come before it.
-    os.pwrite(fd, bytes(PAGE), at)
-    for _ in range(8):
-        os.pwrite(fd, bytes(PAGE), at)
-        pages[0] = 1
-        os.pwrite(theirs, b"B", at), os.fsync(theirs)
-        pages.flush()
-        if os.pread(reader := os.open(c.b + "/f", os.O_RDWR), 1, at) != b"B":
-            return "a store has undone another mount's later synced write"
-        os.close(reader)
 
 
 @case(bug="L1")
@@ -302,7 +275,7 @@ def msync_of_a_part_of_a_file_that_has_grown(c):
             return f"after a {way}, msync of the first page returned 0, and a store into the second was lost with the mount"
 
 
-@case("--servers", "1", "--mounts", "3", *LOOSE_MAPPINGS, bug="L32", kernel="6.1")
+@case("--servers", "1", "--mounts", "3", bug="L32")
 def killed_write_takes_a_later_store_with_it(c):
     """The write has been made, and is waiting for a frozen mount to catch up."""
     for name in "abc":
@@ -346,27 +319,6 @@ def read_sees_its_own_mounts_store_beside_syncfs(c):
         time.sleep(random.choice([0, random.random() / 200]))
         if os.pread(random.choice(readers), size, 100) != stored:
             return "a read missed a store that had ended on its own mount"
-
-
-@case(*IN_MEMORY, small="1G", *LOOSE_MAPPINGS, bug="L3", kernel="6.1")
-def a_write_overwrites_bytes_beyond_its_end(c):
-    """Fails under Linux 6.1. A page of the buffer is reclaimed while the write waits for a read-ahead."""
-    put(c.a + "/f", b"S" * 12288)
-    fd, zeros = os.open(c.a + "/f", os.O_RDWR), mmap.mmap(-1, 8192)
-    buffer = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(zeros)) + 3000)
-    os.pwrite(fd, b"S", 0), os.fsync(fd), os.pwrite(fd, b"S", 0)
-    os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_DONTNEED)
-    c.signal("mount-0", signal.SIGSTOP)
-    time.sleep(0.1)
-    os.posix_fadvise(fd, 4096, 4096, os.POSIX_FADV_WILLNEED)
-    writer = background(libc.pwrite, fd, buffer, ctypes.c_size_t(4096), ctypes.c_long(4096))
-    time.sleep(0.3)
-    zeros.madvise(mmap.MADV_DONTNEED, 4096, 4096)  # The memory is shared, so it keeps its bytes.
-    c.signal("mount-0", signal.SIGCONT)
-    writer.join()
-    os.fsync(fd)
-    if harmed := 4096 - get(c.b + "/f")[8192:].count(b"S"):
-        return f"a pwrite of the second page has overwritten {harmed} synced bytes of the third"
 
 
 def store_in_a_child(paths):

@@ -1,7 +1,7 @@
 """What syncfs and fsync cover, and which losses they report."""
 import contextlib, fcntl, mmap, os, signal, subprocess, time
 from harness import busy_core, case, child, error_of, get, libc, put, threads_of
-from helpers.constants import IN_MEMORY, LOOSE_MAPPINGS, SHORT_LEASE
+from helpers.constants import IN_MEMORY, SHORT_LEASE
 from helpers.files import mapping
 
 
@@ -61,7 +61,7 @@ def syncfs_misses_stores(c):
 
 
 # The writer is frozen for as long as an emulated machine takes to read every file, and must not expire meanwhile.
-@case(*IN_MEMORY, "--write-lease", "120s", small="1G", *LOOSE_MAPPINGS, bug="L2", kernel="6.1")
+@case(*IN_MEMORY, "--write-lease", "120s", small="1G", bug="L2", kernel="6.12")
 def sync_misses_stores(c):
     """`sync` waits for every mount of its machine, frozen ones too, so this needs a machine of its own."""
     assert os.environ.get("TMPDIR") == "/scratch", "this case runs only under scripts/in-kernel"
@@ -78,7 +78,7 @@ def sync_misses_stores(c):
         time.sleep(1)
 
 
-@case(*IN_MEMORY, small="1G", *LOOSE_MAPPINGS, bug="H2", kernel="6.1", busy=True)
+@case(*IN_MEMORY, small="1G", bug="H2", kernel="6.1", busy=True)
 def syncfs_aborts_the_mount(c):
     """Fails under Linux 6.1 and 6.12. The mount shares a core with a render, and its workers have the lower priority."""
     def write(n):

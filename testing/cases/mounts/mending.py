@@ -2,7 +2,7 @@
 import fcntl, os, sqlite3
 from harness import case, error_of, get, put, run
 from helpers.constants import SHORT_LEASE
-from helpers.rings import RING_PAGES, ring_write
+from helpers.rings import ring_write
 
 UMOUNT_HELPER = os.path.join(os.path.dirname(__file__), "../../../packaging/umount.baton")
 HEADER, LOST, RECORD = b"clean\n", b"this is lost\n", b"a new record\n"
@@ -44,11 +44,6 @@ def lose_appends(c, *names):
 
 @case(*SHORT_LEASE, bug="L309")
 def short_appends_hide_a_lost_write(c):
-    return appends_mend(c)
-
-
-@case(*SHORT_LEASE, *RING_PAGES, bug="L309")
-def short_appends_through_the_page_cache_hide_a_lost_write(c):
     return appends_mend(c)
 
 

@@ -212,11 +212,6 @@ def end_that_a_read_has_shown_goes_back(c):
     return end_that_is_read_goes_back(c, os.O_WRONLY | os.O_APPEND)
 
 
-@case("--mount-options", "ring_pages", bug="W221")
-def end_that_a_read_has_found_in_the_page_cache_goes_back(c):
-    return end_that_is_read_goes_back(c, os.O_RDWR)
-
-
 SLOW_CLOCK = """#define _GNU_SOURCE
 #include <dlfcn.h>
 #include <time.h>

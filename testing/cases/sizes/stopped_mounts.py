@@ -288,7 +288,7 @@ def frozen_mount_keeps_old_pages_behind_many_fetches(c):
         return f"after another mount's fsync had returned, a frozen mount still had the old page of {left} of {len(mappings)} files"
 
 
-@case("--servers", "1", "--mounts", "1", bug="W90", kernel="6.1")
+@case("--servers", "1", "--mounts", "1", bug="W90", kernel="6.12")
 def killed_first_process_of_a_container_hangs_its_callers(c):
     """Its watchdog is killed a moment later, with the pid namespace. The mount has dirty pages then."""
     def store():
@@ -302,7 +302,7 @@ def killed_first_process_of_a_container_hangs_its_callers(c):
     names, (has_stored, says) = [f"/{n}" for n in range(30)], os.pipe()
     for name in names:
         put(c.a + name, b"o" * 65536)
-    container = Container(c, options=("-o", "loose_mappings"))
+    container = Container(c)
     c.a = f"/proc/self/fd/{os.open(container.path, os.O_PATH)}"
     container.start(store), os.read(has_stored, 1)
     os.kill(container.pid, signal.SIGKILL)

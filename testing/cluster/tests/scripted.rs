@@ -9,7 +9,7 @@ const PLAY: &str = "testing/cases/play";
 const OTHERS: [(&str, &[&str]); 4] = [
     ("black_box::self_test", &["scripts/check-black-box", "--self-test"]),
     ("kernels::fuse::linux_6_1", &["scripts/test-kernels", "short-fuse"]),
-    ("kernels::mounts::linux_6_1", &["scripts/test-kernels", "short-mounts"]),
+    ("kernels::mounts::linux_6_12", &["scripts/test-kernels", "short-mounts"]),
     ("kernels::rings::linux_6_18", &["scripts/test-kernels", "short-rings"]),
 ];
 

@@ -132,11 +132,6 @@ impl Core {
         self.files.can_have_others_wait(&self.session, id)
     }
 
-    /// Whether the store has refused writes to the file that have returned.
-    pub fn is_kept(&self, id: Id) -> bool {
-        self.files.is_kept(id)
-    }
-
     /// Fails if the upper cache may have no more pages that can be stored into, because so many
     /// stores are being kept. The write-backs of those that it has are always accepted.
     pub fn check_room_for_stores(&self) -> Result<(), Error> {

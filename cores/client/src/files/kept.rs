@@ -90,10 +90,6 @@ impl Files {
         why.cloned().map_or(Ok(()), Err)
     }
 
-    pub fn is_kept(&self, id: Id) -> bool {
-        self.files.get(&id).is_some_and(File::is_kept)
-    }
-
     pub fn kept(&self) -> impl Iterator<Item = Unstored> {
         self.files.values().filter(|file| file.is_dirty()).filter_map(|file| {
             let (why, bytes) =

@@ -238,7 +238,7 @@ mod tests {
         for node in [old, new] {
             assert!(timeout(&mut ledger, node).is_zero());
             ledger.opened(node);
-            ledger.pages(node).unwrap().will_fill(0..4096);
+            ledger.pages(node).unwrap().will_fill();
         }
         let recall = ledger.revoke(vec![Stale::Inode(file().id)], NOW);
         assert!(recall.pages.contains(&old) && recall.pages.contains(&new));

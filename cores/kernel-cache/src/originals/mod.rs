@@ -16,7 +16,7 @@ use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 
-use self::page::{Difference, Original, PAGE, indices, pieces};
+use self::page::{Original, PAGE, indices, pieces};
 use crate::node_id::NodeId;
 
 /// In pages. A fetch may have to wait for the write-back of this many.
@@ -46,8 +46,6 @@ pub struct Originals {
 struct File {
     /// The open handles through which it could be mapped for writing.
     handles: u32,
-    /// The pages that the kernel had before the first of those was opened are gone.
-    is_covered: bool,
     /// By the index of their page.
     originals: BTreeMap<u64, Original>,
     /// Oldest first. A page that has been fetched twice counts twice.
@@ -58,9 +56,6 @@ struct File {
     /// The pages that it has shed lie within these. What it has added to the budget goes when it is closed.
     shed: Option<Range<u64>>,
     allowance: u64,
-    has_lost_originals: bool,
-    /// What has been fetched since the last write through the page cache, and by which one thread.
-    lately_fetched: Option<(Range<u64>, Option<u32>)>,
     /// When the last write began and ended, and its bytes.
     last_overwritten: (Range<Serial>, Range<u64>),
 }
@@ -104,19 +99,6 @@ impl Fetch {
 }
 
 impl File {
-    fn note_fetch(&mut self, bytes: Range<u64>, thread: u32) {
-        let thread = (thread != 0).then_some(thread);
-        self.lately_fetched = Some(match self.lately_fetched.take() {
-            Some((old, by)) => (hull(&old, &bytes), by.filter(|_| by == thread)),
-            None => (bytes, thread),
-        });
-    }
-
-    fn may_have_missed(&self, bytes: &Range<u64>, thread: u32) -> bool {
-        let lately = self.lately_fetched.as_ref();
-        lately.is_some_and(|(fetched, by)| overlap(fetched, bytes) && *by != Some(thread))
-    }
-
     fn has_pages_of(&self, fetch: &Fetch) -> bool {
         self.originals.range(fetch.pages.clone()).any(|(_, it)| it.fetched() == fetch.serial)
     }
@@ -130,17 +112,9 @@ impl Originals {
         Originals { budget, spare, ..Originals::default() }
     }
 
-    /// A handle has been opened for reading and writing. Returns whether all of the file's pages
-    /// have originals. If not, they must be dropped before it is mapped.
-    pub fn opened(&mut self, node: NodeId) -> bool {
-        let file = self.files.entry(node).or_default();
-        file.handles += 1;
-        file.is_covered
-    }
-
-    /// The pages that the kernel had when the file was opened are gone.
-    pub fn covered(&mut self, node: NodeId) {
-        self.files.get_mut(&node).expect("the file is open").is_covered = true;
+    /// A handle has been opened for reading and writing.
+    pub fn opened(&mut self, node: NodeId) {
+        self.files.entry(node).or_default().handles += 1;
     }
 
     /// The kernel releases a handle only when what was stored through it has been written back.
@@ -171,28 +145,14 @@ impl Originals {
         self.last
     }
 
-    /// The kernel has asked for these pages. The result belongs to [`Originals::end_fetch`].
-    pub fn begin_fetch(&mut self, node: NodeId, bytes: Range<u64>, thread: u32) -> Serial {
-        self.files.get_mut(&node).into_iter().for_each(|it| it.note_fetch(bytes.clone(), thread));
-        self.now()
-    }
-
-    /// The kernel is about to get `data`, and will fill the rest of `bytes` with zeros. If the
-    /// caller has died meanwhile and the kernel has asked again, the later fetch counts.
-    pub fn end_fetch(
-        &mut self,
-        (node, began): (NodeId, Serial),
-        bytes: Range<u64>,
-        data: &[u8],
-        thread: u32,
-    ) {
+    /// The kernel is about to get `data`, and will fill the rest of `bytes` with zeros. Its request
+    /// `began` then. If the caller has died meanwhile and the kernel has asked again, the later fetch counts.
+    pub fn end_fetch(&mut self, (node, began): (NodeId, Serial), bytes: Range<u64>, data: &[u8]) {
         let Some(file) = self.files.get_mut(&node) else { return };
-        file.note_fetch(bytes.clone(), thread);
         let (pages, mut contents) = (indices(&bytes), data.chunks(PAGE as usize));
         for index in pages.clone() {
             let content = contents.next().unwrap_or_default();
-            let is_replaced = |it: &Original| it.fetched() < began || it.is_in_doubt();
-            if file.originals.get(&index).is_none_or(is_replaced) {
+            if file.originals.get(&index).is_none_or(|it| it.fetched() < began) {
                 file.originals.insert(index, Original::new(began, content));
             }
         }
@@ -202,49 +162,10 @@ impl Originals {
             (self.spare, self.budget) = (self.spare - more, self.budget + more);
             file.allowance += more;
         }
-        self.charge(node, Fetch { serial: began, pages });
-    }
-
-    fn charge(&mut self, node: NodeId, fetch: Fetch) {
-        let file = self.files.get_mut(&node).expect("only an open file has originals");
+        let fetch = Fetch { serial: began, pages };
         file.cached_pages += fetch.len();
         self.cached_pages += fetch.len();
         file.cached.push_back(fetch);
-    }
-
-    /// A write through the page cache has put these bytes into the kernel's pages. It needs no
-    /// fetch for a page that it fills. If the pages [may have missed it](Originals::may_have_missed),
-    /// it replaces whatever is stored into its bytes, and they must be dropped before it returns.
-    pub fn copied_in(&mut self, (node, thread): (NodeId, u32), offset: u64, data: &[u8]) {
-        let serial = self.now();
-        let Some(file) = self.files.get_mut(&node) else { return };
-        let may_have_missed = file.may_have_missed(&(offset..offset + data.len() as u64), thread);
-        for (index, within, piece) in pieces(offset, data) {
-            if piece.len() as u64 == PAGE {
-                let old = file.originals.get(&index).filter(|_| may_have_missed);
-                let original = Original::new(serial, old.map_or(piece, Original::bytes));
-                file.originals.insert(index, original);
-            }
-            match file.originals.get_mut(&index) {
-                Some(original) if may_have_missed => original.set_unless_missed(within, piece),
-                Some(original) => original.set(within, piece),
-                None => {}
-            }
-        }
-        let pages = offset.div_ceil(PAGE)..(offset + data.len() as u64) / PAGE;
-        if !pages.is_empty() {
-            self.charge(node, Fetch { serial, pages });
-        }
-    }
-
-    /// A write through the page cache is about to be answered. Returns whether the kernel's pages
-    /// may lack it: they are unlocked before we hear of it, so another thread can drop them and
-    /// fetch the old bytes again. The inode's lock puts the last such write before this one.
-    pub fn may_have_missed(&mut self, node: NodeId, bytes: &Range<u64>, thread: u32) -> bool {
-        let Some(file) = self.files.get_mut(&node) else { return false };
-        let may_have_missed = file.may_have_missed(bytes, thread);
-        file.lately_fetched = None;
-        may_have_missed
     }
 
     /// A write that `began` then has replaced these bytes, and with them whatever is stored there
@@ -261,13 +182,6 @@ impl Originals {
         file.last_overwritten = (began..now, bytes);
     }
 
-    /// The write is returning although its pages have not been dropped, so all stores count again.
-    /// If a byte then comes back with the value that the write replaced, it is [`Stores::unknown`].
-    pub fn not_dropped(&mut self, node: NodeId, bytes: &Range<u64>) {
-        let Some(file) = self.files.get_mut(&node) else { return };
-        file.originals.range_mut(indices(bytes)).for_each(|(_, original)| original.void(0..0));
-    }
-
     /// Cuts the file into stretches of `len` bytes, and returns the starts of those that have originals.
     pub fn stretches(&self, node: NodeId, len: u64) -> Vec<u64> {
         let pages = self.files.get(&node).into_iter().flat_map(|file| file.originals.keys());
@@ -280,21 +194,13 @@ impl Originals {
     pub fn written_back(&mut self, node: NodeId, offset: u64, pages: &[u8]) -> Stores {
         let mut stores = Stores { found: self.now(), ..Stores::default() };
         let mut file = self.files.get_mut(&node);
-        let is_exact = file.as_ref().is_some_and(|file| !file.has_lost_originals);
         for (index, within, piece) in pieces(offset, pages) {
             let start = index * PAGE + within as u64;
-            let whole = start..start + piece.len() as u64;
             match file.as_mut().and_then(|file| file.originals.get_mut(&index)) {
-                Some(original) => original.take_stores(within, piece, |run, difference| {
-                    let runs = match difference {
-                        Difference::Stored => &mut stores.runs,
-                        Difference::Unexplained => &mut stores.unknown,
-                    };
-                    extend(runs, start + run.start as u64..start + run.end as u64)
+                Some(original) => original.take_stores(within, piece, |run| {
+                    extend(&mut stores.runs, start + run.start as u64..start + run.end as u64)
                 }),
-                // It was filled by a write through the page cache, of which we have yet to hear.
-                None if is_exact => extend(&mut stores.runs, whole),
-                None => extend(&mut stores.unknown, whole),
+                None => extend(&mut stores.unknown, start..start + piece.len() as u64),
             }
         }
         stores
@@ -378,9 +284,9 @@ impl Originals {
             let (node, fetch) = self.dropped.pop_front().expect("the count is that of the queue");
             self.dropped_pages -= fetch.len();
             if let Some(file) = self.files.get_mut(&node) {
-                let gone =
-                    file.originals.extract_if(fetch.pages, |_, it| it.fetched() == fetch.serial);
-                file.has_lost_originals |= gone.count() > 0;
+                file.originals
+                    .extract_if(fetch.pages, |_, it| it.fetched() == fetch.serial)
+                    .for_each(drop);
             }
         }
     }

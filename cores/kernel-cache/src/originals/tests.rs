@@ -4,7 +4,6 @@ use super::*;
 
 const NODE: NodeId = NodeId(2);
 const OTHER: NodeId = NodeId(3);
-const THREAD: u32 = 7;
 
 fn opened(pages: u64) -> Originals {
     let mut originals = Originals::new(pages * PAGE, pages * PAGE);
@@ -17,8 +16,8 @@ fn page(index: u64) -> Range<u64> {
 }
 
 fn fetch(originals: &mut Originals, node: NodeId, index: u64, content: &[u8]) {
-    let began = originals.begin_fetch(node, page(index), THREAD);
-    originals.end_fetch((node, began), page(index), content, THREAD);
+    let began = originals.now();
+    originals.end_fetch((node, began), page(index), content);
     originals.check_invariants();
 }
 
@@ -64,56 +63,10 @@ fn a_store_over_bytes_that_were_fetched_while_their_write_was_under_way_is_kept(
 #[test]
 fn a_fetch_whose_caller_has_died_does_not_replace_a_later_one() {
     let mut originals = opened(16);
-    let abandoned = originals.begin_fetch(NODE, page(0), THREAD);
+    let abandoned = originals.now();
     fetch(&mut originals, NODE, 0, b"new");
-    originals.end_fetch((NODE, abandoned), page(0), b"old", THREAD);
+    originals.end_fetch((NODE, abandoned), page(0), b"old");
     assert_eq!(runs(&mut originals, b"new"), []);
-}
-
-#[test]
-fn a_write_through_the_pages_is_no_store_and_can_be_missed_only_by_another_threads_fetch() {
-    for (writer, may_have_missed) in [(THREAD, false), (THREAD + 1, true), (0, true)] {
-        let mut originals = opened(16);
-        fetch(&mut originals, NODE, 0, b"oooo");
-        originals.copied_in((NODE, writer), 1, b"ww");
-        assert_eq!(originals.may_have_missed(NODE, &(1..3), writer), may_have_missed);
-        assert!(!originals.may_have_missed(NODE, &(1..3), writer));
-        originals.not_dropped(NODE, &(1..3));
-        let stores = originals.written_back(NODE, 0, b"owoo");
-        let expected = if may_have_missed { (vec![], vec![2..3]) } else { (vec![2..3], vec![]) };
-        assert_eq!((stores.runs, stores.unknown), expected);
-    }
-}
-
-#[test]
-fn a_page_that_may_have_missed_a_write_never_undoes_it_however_slow_its_drop() {
-    for len in [2, PAGE] {
-        let written_back = |is_slow: bool, page: &[u8]| {
-            let mut originals = opened(16);
-            fetch(&mut originals, NODE, 0, b"oo");
-            originals.copied_in((NODE, THREAD + 1), 0, &vec![b'w'; len as usize]);
-            assert!(originals.may_have_missed(NODE, &(0..len), THREAD + 1));
-            if is_slow {
-                originals.not_dropped(NODE, &(0..len));
-            }
-            let stores = originals.written_back(NODE, 0, page);
-            (stores.runs, stores.unknown)
-        };
-        assert_eq!(written_back(false, b"oA"), (vec![], vec![]));
-        assert_eq!(written_back(true, b"wA"), (vec![1..2], vec![]));
-        assert_eq!(written_back(true, b"oA"), (vec![1..2], vec![0..1]));
-    }
-}
-
-#[test]
-fn a_fetch_that_is_under_way_when_a_write_arrives_is_what_its_page_holds() {
-    let mut originals = opened(16);
-    let began = originals.begin_fetch(NODE, page(0), THREAD);
-    originals.copied_in((NODE, THREAD + 1), 0, &[b'w'; PAGE as usize]);
-    originals.end_fetch((NODE, began), page(0), b"oo", THREAD);
-    originals.not_dropped(NODE, &page(0));
-    originals.check_invariants();
-    assert_eq!(runs(&mut originals, b"oA"), [1..2]);
 }
 
 #[test]
@@ -183,8 +136,8 @@ fn every_page_that_has_an_original_lies_in_one_of_the_stretches() {
     let (mut originals, node) = (Originals::new(1 << 20, 1 << 20), NodeId(2));
     originals.opened(node);
     for bytes in [0..2 * PAGE, 41 * PAGE..42 * PAGE] {
-        let fetch = originals.begin_fetch(node, bytes.clone(), 1);
-        originals.end_fetch((node, fetch), bytes, b"00", 1);
+        let fetch = originals.now();
+        originals.end_fetch((node, fetch), bytes, b"00");
     }
     assert_eq!(originals.stretches(node, 4 * PAGE), [0, 40 * PAGE]);
     originals.check_invariants();

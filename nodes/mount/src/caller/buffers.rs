@@ -129,7 +129,7 @@ impl IoCall {
 }
 
 /// The descriptor's offset, if it leads to a file with this number.
-pub fn position(thread: u32, descriptor: i32, ino: u64) -> Option<u64> {
+fn position(thread: u32, descriptor: i32, ino: u64) -> Option<u64> {
     let info = fs::read_to_string(format!("/proc/{thread}/fdinfo/{descriptor}")).ok()?;
     let field = |name| info.lines().find_map(|it| it.strip_prefix(name)?.trim().parse().ok());
     field("pos:").filter(|_| field("ino:") == Some(ino))

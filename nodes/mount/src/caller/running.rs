@@ -9,7 +9,7 @@ use super::processes::{field, read_about};
 /// Innermost function first. `None` if the thread has run while we looked, or we may not look.
 ///
 /// It blocks, and can wait for an `execve` of that thread.
-pub(super) fn stack(thread: u32) -> Option<String> {
+fn stack(thread: u32) -> Option<String> {
     const PROCESSOR: usize = 39;
     let look = || {
         let first = read_about(thread, "stack").filter(|it| !it.is_empty())?;

@@ -15,15 +15,15 @@ use super::buffers::{IoCall, SUBMITTED_MAX, words_at};
 use super::{SystemCall, WRITES, memory, processes, stacks, system_call};
 use crate::threads::Pool;
 
-/// For a look into a caller's memory, which may be a mapping of the very page that its write has locked.
+/// For a look into a caller's memory, which may be a mapping of a file that does not answer.
 const MEMORY_PATIENCE: Duration = Duration::from_secs(10);
 /// A request has room for so many pages. No two of a vector's buffers share one.
 const PAGES_IN_A_REQUEST: usize = 256;
 const BYTES_IN_A_REQUEST: usize = 1 << 20;
 
-/// Whether Linux may have cut any call here. The page cache can cut one anywhere.
+/// Whether Linux may have cut any call here.
 pub fn may_be_cut(piece: &Piece) -> bool {
-    piece.is_cached || piece.data.len() >= PAGES_IN_A_REQUEST
+    piece.data.len() >= PAGES_IN_A_REQUEST
 }
 
 /// A thread that is waiting for our answer to a piece of its write.
@@ -125,8 +125,7 @@ impl Writer {
             _ => len,
         };
         let pages_at_most = len / page_size() + 2 * buffers.min(len);
-        may_be_cut(piece)
-            && (piece.is_cached || pages_at_most >= PAGES_IN_A_REQUEST || len == BYTES_IN_A_REQUEST)
+        may_be_cut(piece) && (pages_at_most >= PAGES_IN_A_REQUEST || len == BYTES_IN_A_REQUEST)
     }
 }
 

@@ -149,16 +149,13 @@ impl Files {
     }
 
     /// A fetch may be waiting for the right to buffer, with its pages locked, while the mount that has the
-    /// right waits for us to catch up. So may a write, for that mount to catch up. The kernel takes a size in
-    /// before it waits for such a page. Returns only if there was one, and all else has been set right.
+    /// right waits for us to catch up. The kernel takes a size in before it waits for such a page.
+    /// Returns only if there was one, and all else has been set right.
     async fn show_around_fetches(&self, (node, id): (NodeId, Id), inode: &Inode, passes_any: bool) {
         let is_held_up = || {
             let passes_fetches =
                 passes_any || self.borrows_pages(node) && self.client.lent_until(id).is_none();
-            self.caches.pages(node, |it| {
-                let has_write = it.takes_writes() && it.has_transfers() && !it.has_fetches();
-                it.has(Busy::Notice) && (has_write || passes_fetches && it.has_fetches())
-            })
+            passes_fetches && self.caches.pages(node, |it| it.has(Busy::Notice) && it.has_fetches())
         };
         sleep(FETCH_LOOK_EVERY).await;
         while !(is_held_up() && self.caches.needs_no_cut(node, inode).await) {

@@ -14,11 +14,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, RwLock};
-use tokio::time::timeout;
 
-use super::Piece;
 use crate::convert::Result;
-use crate::kernel::{Caches, LOCK_PATIENCE};
+use crate::kernel::Caches;
 use crate::threads::{Pool, until};
 
 /// What originals get before any page has been needed again. A quarter of it is how far fetches may
@@ -44,24 +42,16 @@ struct Locks {
 }
 
 /// While this lasts, a file's pages have originals. Each handle that can read and write has one.
+///
+/// Older pages need none, since the kernel drops them when such a handle is mapped.
 pub struct Mappable {
     mappings: Arc<Mappings>,
     node: NodeId,
-    /// The kernel may have had pages before that.
-    has_older_pages: bool,
 }
 
 impl Mappable {
     pub fn for_twin(&self, node: NodeId) -> Mappable {
         self.mappings.open(node)
-    }
-
-    pub async fn drop_older_pages(&self) {
-        let Mappings { caches, originals, .. } = &*self.mappings;
-        if self.has_older_pages && !caches.pages(self.node, |pages| pages.is_empty()) {
-            caches.drop_pages(self.node, None).await;
-        }
-        originals.lock().covered(self.node);
     }
 }
 
@@ -82,8 +72,8 @@ impl Mappings {
     }
 
     pub fn open(self: &Arc<Self>, node: NodeId) -> Mappable {
-        let has_older_pages = !self.originals.lock().opened(node);
-        Mappable { mappings: self.clone(), node, has_older_pages }
+        self.originals.lock().opened(node);
+        Mappable { mappings: self.clone(), node }
     }
 
     pub fn may_be_stored_into(&self, node: NodeId) -> bool {
@@ -113,22 +103,18 @@ impl Mappings {
     /// What it returns must be given the bytes before the kernel is.
     pub async fn begin_fetch(
         self: &Arc<Self>,
-        (node, thread): (NodeId, u32),
+        node: NodeId,
         bytes: Range<u64>,
     ) -> impl FnOnce(&[Bytes]) {
-        let began = self.originals.lock().begin_fetch(node, bytes.clone(), thread);
-        self.until_there_is_room(node, &bytes).await;
+        let began = self.originals.lock().now();
+        until(&self.shedding, || self.originals.lock().has_room(node, &bytes)).await;
         move |data| {
             if self.may_be_stored_into(node) {
                 let data = data.concat();
-                self.originals.lock().end_fetch((node, began), bytes, &data, thread);
+                self.originals.lock().end_fetch((node, began), bytes, &data);
                 self.shed();
             }
         }
-    }
-
-    async fn until_there_is_room(&self, node: NodeId, bytes: &Range<u64>) {
-        until(&self.shedding, || self.originals.lock().has_room(node, bytes)).await
     }
 
     fn shed(self: &Arc<Self>) {
@@ -184,36 +170,6 @@ impl Mappings {
             self.caches.drop_from(Pool::Pages, node, vec![changed.clone()]).await;
         }
         Ok(changed)
-    }
-
-    /// Makes a write whose bytes the kernel has already put into its pages, as it does before Linux 6.6.
-    pub async fn write_through<T>(
-        self: &Arc<Self>,
-        (node, file): (NodeId, &File),
-        piece: &Piece,
-        write: impl Future<Output = Result<T>>,
-    ) -> Result<T> {
-        let (bytes, thread) = (piece.bytes(), piece.caller.thread);
-        self.originals.lock().copied_in((node, thread), piece.offset, &piece.data);
-        self.shed();
-        // Room may be waiting for a fetch, and that for this write or for a take-back of its last page.
-        while timeout(LOCK_PATIENCE, self.until_there_is_room(node, &bytes)).await.is_err()
-            && !file.is_taking_pages_back()
-            && !self.caches.pages(node, |pages| pages.has_fetches())
-        {}
-        let locks = self.locks(node);
-        let turn = locks.turn.write().await;
-        let outcome = write.await;
-        self.caches.pages(node, |pages| pages.wrote(outcome.is_ok()));
-        let may_have_missed = self.originals.lock().may_have_missed(node, &bytes, thread);
-        drop(turn);
-        // After a failure the kernel would fetch the pages again, over the stores that they hold.
-        let must_drop = may_have_missed || outcome.is_err();
-        if must_drop && !self.caches.drop_under_a_write(node, bytes.clone()).await {
-            self.originals.lock().not_dropped(node, &bytes);
-            self.caches.pages(node, |pages| pages.wrote(false));
-        }
-        outcome
     }
 
     /// Writes what was stored into these pages, and leaves their other bytes as the file has them.

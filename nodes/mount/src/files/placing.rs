@@ -11,7 +11,6 @@ use std::sync::Arc;
 
 use baton_client::{Error, Tenure};
 use baton_fuse::Errno;
-use baton_kernel_cache::duties::Driver;
 use baton_protocol::FLUSH_INLINE_MAX;
 use bytes::Bytes;
 use futures::future::OptionFuture;
@@ -57,10 +56,6 @@ impl Plan {
         self.may_go_on = end < landed.end || end == landed.end && failure.is_some();
         *rest = self.may_go_on.then_some(Rest { landed: end..landed.end, failure });
         Some(Ok(landed.start..end.min(landed.end)))
-    }
-
-    pub fn is_at_its_offset(&self) -> bool {
-        self.place == Place::Offset
     }
 }
 
@@ -207,17 +202,8 @@ impl Files {
             return Ok(());
         }
         let has_grown = piece.offset < inode.size;
-        // While a write through its pages lengthens the file, the kernel takes in no size.
-        let must_end_first = piece.is_cached && !has_grown;
-        let correcting = tokio::spawn(async move {
-            if must_end_first {
-                Driver::pass_lock(&*caches, node).await;
-            }
-            caches.prepare_to_read(node, &inode).await
-        });
-        if !must_end_first {
-            _ = timeout(CORRECTION_PATIENCE, correcting).await;
-        }
+        let correcting = tokio::spawn(async move { caches.prepare_to_read(node, &inode).await });
+        _ = timeout(CORRECTION_PATIENCE, correcting).await;
         let may_succeed = self.caches.size(node, |believed| believed.refuse_write(piece.offset));
         // Only a smaller size can be kept from the kernel for good.
         Err(if may_succeed || has_grown { Errno::INTR } else { Errno::AGAIN }.into())

@@ -29,8 +29,7 @@ impl Files {
         self.mappings.with_stores()
     }
 
-    /// The kernel has written back the pages that the call names. After a write with `O_SYNC`, and for
-    /// `msync`, those need not be all.
+    /// The kernel has written back the pages that the call names. For `msync`, those need not be all.
     pub async fn fsync(&self, open: &OpenFile, caller: Caller) -> Result<()> {
         let (node, size) = (open.node, self.caches.size(open.node, |size| size.at_most()));
         if self.has_stores(node) && !caller::syncs_all_of(caller.thread, node.ino().0, size).await {
@@ -42,15 +41,11 @@ impl Files {
 
     /// As `fsync`, for a caller that has the file's lock.
     pub(super) async fn sync_with_stores(&self, open: &OpenFile) -> Result<()> {
-        self.collect_stores_under_lock(open.node).await;
+        if self.has_stores(open.node) {
+            self.caches.drop_around_fetches(open.node, ALL_PAGES).await;
+        }
         self.collect_stores_of_twins(open.node).await?;
         Ok(open.file.sync().await?)
-    }
-
-    pub(super) async fn collect_stores_under_lock(&self, node: NodeId) {
-        if self.has_stores(node) {
-            self.caches.drop_around_fetches(node, ALL_PAGES).await;
-        }
     }
 
     pub(super) fn has_stores(&self, node: NodeId) -> bool {

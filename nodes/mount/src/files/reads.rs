@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use baton_client::Attr;
-use baton_fuse::{Caller, Errno, HandleId, NodeId, page_size};
+use baton_fuse::{Caller, Errno, HandleId, NodeId};
 use baton_kernel_cache::{Pages, Transit};
 use baton_protocol::Inode;
 use bytes::Bytes;
@@ -55,25 +55,12 @@ impl Files {
     }
 
     /// Reads what the kernel will keep as pages.
-    pub async fn fetch(
-        &self,
-        open: &OpenFile,
-        offset: u64,
-        len: usize,
-        caller: Caller,
-    ) -> Result<Vec<Bytes>> {
+    pub async fn fetch(&self, open: &OpenFile, offset: u64, len: usize) -> Result<Vec<Bytes>> {
         let (node, asked) = (open.node, offset..offset + len as u64);
-        if len > page_size() && self.may_hold_up_a_write(open, caller).await {
-            // Only readahead asks for several pages. The kernel unlocks them, and asks for the one it needs.
-            return Err(Errno::AGAIN.into());
-        }
-        self.refuse_loose_mapping(node, caller, len > page_size()).await?;
-        let turn = self.caches.transfer((node, Transit::Fetch), asked.clone(), asked.clone());
+        let turn = self.caches.transfer((node, Transit::Fetch), asked.clone());
         let (mut fetching, mut has_shown_size) =
             (Fetching::start(&self.caches, node, asked.clone()), false);
-        self.follow_cached_writes((node, caller), &asked, true).await?;
-        self.refuse_to_fill_over_stores(node, asked.clone()).await?;
-        let keep_originals = self.mappings.begin_fetch((node, caller.thread), asked.clone()).await;
+        let keep_originals = self.mappings.begin_fetch(node, asked.clone()).await;
         loop {
             // Whichever handle fetches a page, a mapping of another can store into it.
             if self.borrows_pages(node) {
@@ -113,17 +100,6 @@ impl Files {
                 return Ok(pieces);
             }
         }
-    }
-
-    /// Before Linux 6.6 a `write` faults its buffer in, locks its own page, and starts again if the buffer
-    /// has gone. Two mounts that write a file from each other's mappings would each lock the other's
-    /// page by such a fault, until their own pages had been taken back, and so again and again.
-    async fn may_hold_up_a_write(&self, open: &OpenFile, caller: Caller) -> bool {
-        !self.abilities.maps_direct_files
-            && self.borrows_pages(open.node)
-            && (!open.file.is_sole_writer() || open.file.is_taking_pages_back())
-            // A thread need not sleep for its readahead.
-            && timeout(LOCK_PATIENCE, caller::writes(caller.thread)).await == Ok(true)
     }
 
     /// The kernel is about to get these bytes, which are no older than this data version. Returns
@@ -170,7 +146,7 @@ impl Files {
         }
     }
 
-    /// Reads past the page cache. Before Linux 6.6 the kernel does not write the mappings back first.
+    /// Reads past the page cache.
     ///
     /// The kernel has pinned the caller's buffer. If that is a mapping of one of our files, its pages
     /// may be dropped before they are filled. So we store the bytes there too, as the caller could.
@@ -181,17 +157,12 @@ impl Files {
         (caller, flags): (Caller, i32),
     ) -> Result<Vec<Bytes>> {
         self.refuse_if_position_is_lost(open, caller.thread, flags).await?;
-        self.follow_cached_writes((open.node, caller), &(offset..offset + len as u64), false)
-            .await?;
         let mut mapped = self.mappings.ever_mapped();
         if !mapped.is_empty() && stacks::works_for_a_ring(caller.thread).await {
             self.rule_out_buffer_in(std::mem::take(&mut mapped), caller.thread).await?;
         }
         let mapped = Vec::from_iter(mapped.iter().map(|it| it.ino().0));
         let reader = (!mapped.is_empty()).then(|| Reader::of(caller.thread));
-        if open.is_direct && !self.abilities.maps_direct_files {
-            self.follow_stores(open.node).await;
-        }
         let pieces = open.file.read_pieces(offset, len).await?;
         // `sendfile` and its like end at the kernel's size, which lacks a write that has yet to return.
         let end = offset + pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();

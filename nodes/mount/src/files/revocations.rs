@@ -113,14 +113,13 @@ impl Revocations {
     async fn drop_pages(&self, node: NodeId, says_has_stores: oneshot::Sender<()>) {
         let (caches, mut says_has_stores) = (&self.caches, Some(says_has_stores));
         let free = |waited: Duration| {
-            // Nothing shows whether a write has its page locked, or a truncate is holding one back.
+            // Nothing shows whether a truncate is holding a write-back back.
             let is_stuck = waited >= LOCK_PATIENCE;
             let has_stores = caches.pages(node, |it| {
                 is_stuck && it.is_being_truncated() || it.in_hand.has(Transit::WriteBack)
             });
             drop(says_has_stores.take_if(|_| has_stores && !waited.is_zero()));
-            let kinds = [Transit::Fetch, Transit::Write];
-            caches.around(node, if is_stuck { &kinds } else { &kinds[..1] }, &ALL_PAGES)
+            caches.around_fetches(node, &ALL_PAGES)
         };
         let drop = |ranges| async move {
             caches.drop_from(Pool::Pages, node, ranges).await;

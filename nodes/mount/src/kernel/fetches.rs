@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use baton_fuse::{ALL_PAGES, Errno, NodeId, page_size};
-use baton_kernel_cache::{Busy, Late, Pages, Transit, Turn};
+use baton_kernel_cache::{Busy, Late, Pages, Turn};
 use baton_protocol::Inode;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
@@ -221,7 +221,7 @@ impl Caches {
     /// Drops the pages, if there are any, but for those that fetches have yet to fill.
     pub async fn drop_any_around_fetches(self: &Arc<Self>, pool: Pool, node: NodeId) {
         if self.pages(node, |pages| !pages.is_empty() || pages.has_fetches()) {
-            let free = |_| self.around(node, &[Transit::Fetch], &ALL_PAGES);
+            let free = |_| self.around_fetches(node, &ALL_PAGES);
             drop_around(free, |ranges| self.drop_from(pool, node, ranges)).await
         }
     }
@@ -229,14 +229,13 @@ impl Caches {
     /// The same for these pages, and waits for their write-backs. Whatever a take-back may be waiting for must
     /// drop pages in this way, since a fetch may be waiting for that take-back, and a pool's threads for the fetch.
     pub async fn drop_around_fetches(self: &Arc<Self>, node: NodeId, pages: Range<u64>) {
-        let free = |_| self.around(node, &[Transit::Fetch], &pages);
+        let free = |_| self.around_fetches(node, &pages);
         drop_around(free, |ranges| self.drop_from(Pool::Own, node, ranges)).await;
         self.until_written_back(Pool::Own, node).await
     }
 
-    /// Drops the pages of a write through the page cache that is still in hand. If the kernel has no copy
-    /// of the last, it keeps that locked until we answer. Returns false if the drop is waiting there.
-    pub async fn drop_under_a_write(self: &Arc<Self>, node: NodeId, bytes: Range<u64>) -> bool {
+    /// Drops these pages for a write that is in hand, and has the fetches of them read again.
+    pub async fn drop_under_a_write(self: &Arc<Self>, node: NodeId, bytes: Range<u64>) {
         let page = page_size() as u64;
         let last = bytes.end.saturating_sub(1) / page * page;
         self.overtake_fetches(node, &bytes);
@@ -246,9 +245,9 @@ impl Caches {
         self.drop_page_or_wait_at_it((node, last), || true).await
     }
 
-    /// These bytes, less the pages that these kinds of request have locked.
-    pub fn around(&self, node: NodeId, kinds: &[Transit], bytes: &Range<u64>) -> Vec<Range<u64>> {
-        let free = self.pages(node, |pages| pages.in_hand.around(kinds)).into_iter();
+    /// These bytes, less the pages that fetches have locked.
+    pub fn around_fetches(&self, node: NodeId, bytes: &Range<u64>) -> Vec<Range<u64>> {
+        let free = self.pages(node, |pages| pages.in_hand.around_fetches()).into_iter();
         let free = free.map(|it| it.start.max(bytes.start)..it.end.min(bytes.end));
         free.filter(|it| !it.is_empty()).collect()
     }

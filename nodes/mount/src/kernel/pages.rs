@@ -42,39 +42,21 @@ impl Caches {
         scopeguard::guard((), move |()| self.pages(node, |pages| pages.end(work)))
     }
 
-    /// The same for a request that `fills` some pages, and has some `locked`.
+    /// The same for a request that has these pages locked.
     pub fn transfer(
         &self,
         (node, transit): (NodeId, Transit),
-        fills: Range<u64>,
         locked: Range<u64>,
     ) -> impl Deref<Target = Turn> {
         let busy = self.busy(node, Busy::Transfer);
         let turn = self.pages(node, |pages| {
-            pages.will_fill(fills);
+            pages.will_fill();
             pages.in_hand.arrived(transit, locked)
         });
         scopeguard::guard(turn, move |turn| {
             self.pages(node, |pages| pages.in_hand.answered(turn));
             drop(busy)
         })
-    }
-
-    /// Drops these pages, and the attributes. `prelude` runs on the thread that may then wait for a page.
-    fn send_drop(
-        &self,
-        node: NodeId,
-        bytes: Range<u64>,
-        prelude: impl Fn() + Clone + Send + 'static,
-    ) {
-        let parts = self.ledger().pages(node).map(|it| it.worth_dropping(bytes.clone()));
-        let parts = parts.unwrap_or(vec![bytes]);
-        if parts.is_empty() {
-            self.kernel.notify(Notice::Attributes(node));
-        }
-        for part in parts {
-            self.kernel.notify_after(Notice::Pages(node, part), prelude.clone());
-        }
     }
 
     /// Sends notices that may wait for one of the node's pages. They go on if the future is dropped.
@@ -100,7 +82,7 @@ impl Caches {
 
     fn send_drops(&self, node: NodeId, ranges: Vec<Range<u64>>, version: Option<u64>) {
         let of_all = (ranges == [ALL_PAGES]).then(|| self.pages(node, |it| it.start_drop()));
-        ranges.into_iter().for_each(|range| self.send_drop(node, range, || {}));
+        ranges.into_iter().for_each(|range| _ = self.kernel.notify(Notice::Pages(node, range)));
         of_all.into_iter().for_each(|it| self.pages(node, |pages| pages.end_drop(it, version)));
     }
 
@@ -171,24 +153,25 @@ impl Caches {
         self.notify_from(pool, node, move |it| it.send_drops(node, ranges, None)).await
     }
 
-    /// Drops the page of this byte, for a request whose own answer that `may_need`. Returns false if the
+    /// Drops the page of this byte, for a request whose own answer that `may_need`. It also returns if the
     /// drop has reached the page and sleeps there, with the page's lock or in line for it. It then goes on.
     pub async fn drop_page_or_wait_at_it(
         self: &Arc<Self>,
         (node, at): (NodeId, u64),
         may_need: impl Fn() -> bool,
-    ) -> bool {
+    ) {
         let (caches, sender) = (self.clone(), Arc::new(OnceLock::new()));
         let its_sender = sender.clone();
         let introduce = move || _ = its_sender.set(this_thread());
         // A pool's threads may all be waiting for that answer.
-        let mut is_done = Pool::Own.run(move || caches.send_drop(node, at..at + 1, introduce));
+        let mut is_done = Pool::Own.run(move || {
+            _ = caches.kernel.notify_after(Notice::Pages(node, at..at + 1), introduce)
+        });
         while timeout(LOCK_PATIENCE, &mut is_done).await.is_err() {
             if may_need() && sender.get().and_then(|it| activity(*it)) == Some(Activity::HeldUp) {
-                return false;
+                return;
             }
         }
-        true
     }
 
     /// Waits for the write-backs that an old kernel is holding back for a truncate, an `fsync` or a

@@ -175,10 +175,7 @@ impl Caches {
         if self.pages(node, |pages| pages.is_stale(inode)) {
             self.drop_pages(node, Some(inode.data_version)).await;
         }
-        // A write may have the last page locked.
-        let is_done = self.pages(node, |it| it.takes_writes())
-            && self.lengthen_past_fetches(node, inode).await;
-        if !is_done && self.size(node, |size| size.may_seem_shorter_than(inode.size)) {
+        if self.size(node, |size| size.may_seem_shorter_than(inode.size)) {
             let wanted = (inode.data_version, inode.size);
             self.notify_from(Pool::Pages, node, move |it| it.lengthen(node, wanted)).await;
         }

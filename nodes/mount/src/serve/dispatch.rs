@@ -6,26 +6,16 @@ use baton_protocol::permission::Need;
 use baton_protocol::{Kind, NewInode};
 
 use super::answer::Answer;
-use super::{FileSystem, announcements, outsiders};
+use super::{FileSystem, outsiders};
 use crate::caller::Listener;
 use crate::convert::{self, Failure, Result, name};
-use crate::kernel::LOCK_PATIENCE;
 use crate::owners::{Namer, for_user};
 use crate::squash::Squash;
 
 impl FileSystem {
-    /// This answer raises the kernel's size, so it follows any cut that is not waiting for its pages.
-    async fn wrote(
-        &self,
-        (node, is_cached): (NodeId, bool),
-        end: u64,
-        count: Option<usize>,
-    ) -> Answer {
-        let cut = self.caches.until_cut(node, end);
-        match is_cached {
-            true => _ = tokio::time::timeout(LOCK_PATIENCE, cut).await,
-            false => cut.await,
-        }
+    /// This answer raises the kernel's size, so it follows any cut.
+    async fn wrote(&self, node: NodeId, end: u64, count: Option<usize>) -> Answer {
+        self.caches.until_cut(node, end).await;
         Answer::Wrote { node, end, count }
     }
 
@@ -117,10 +107,7 @@ impl FileSystem {
                 }
                 Ok(if is_for_the_size { Answer::Size(attr) } else { Answer::Attr(attr) })
             }
-            SetAttr(mut change) => {
-                change.drop_setid |= self.abilities.announces_writes
-                    && !id.is_directory()
-                    && announcements::drops_setid(&change, caller);
+            SetAttr(change) => {
                 Box::pin(files.setattr((node, id), caller, change)).await.map(Answer::Changed)
             }
             ReadLink => Ok(Answer::Pieces(vec![client.getattr(id).await?.value.target.clone()])),
@@ -152,7 +139,7 @@ impl FileSystem {
             }
             Fetch { handle, offset, size } => {
                 let open = files.get(handle)?;
-                files.fetch(&open, offset, size as usize, caller).await.map(Answer::Pieces)
+                files.fetch(&open, offset, size as usize).await.map(Answer::Pieces)
             }
             WriteBack(pages) => {
                 files.write_back(&*files.get(pages.handle)?, (pages.offset, &pages.data)).await?;
@@ -161,12 +148,12 @@ impl FileSystem {
             Write(piece) => {
                 let count = Box::pin(files.write(&*files.get(piece.handle)?, &piece)).await?;
                 let end = piece.offset + count as u64;
-                Ok(self.wrote((node, piece.is_cached), end, Some(count)).await)
+                Ok(self.wrote(node, end, Some(count)).await)
             }
             Fallocate { handle, offset, length, mode } => {
                 files.fallocate(&*files.get(handle)?, caller, offset, length, mode).await?;
                 Ok(match mode & libc::FALLOC_FL_KEEP_SIZE {
-                    0 => self.wrote((node, false), offset + length, None).await,
+                    0 => self.wrote(node, offset + length, None).await,
                     _ => Answer::Done,
                 })
             }
@@ -178,7 +165,7 @@ impl FileSystem {
                 let copy = files.copy_range((&from, from_offset), (&to, to_offset), length, caller);
                 Ok(match copy.await? {
                     0 => Answer::Count(0),
-                    it => self.wrote((to.node, false), to_offset + it as u64, Some(it)).await,
+                    it => self.wrote(to.node, to_offset + it as u64, Some(it)).await,
                 })
             }
             Fsync { handle } => done(files.fsync(&*files.get(handle)?, caller).await),

@@ -314,7 +314,7 @@ fn mounts_that_fill_pages_from_each_others_mappings_while_they_store_all_get_on(
 
 #[test]
 fn the_stores_into_one_page_are_seen_together() {
-    let farm = Farm::with_mount_options("loose_mappings");
+    let farm = Farm::start();
     let [ours, theirs] = shared(&farm, 2 * PAGE);
     let mapping = Mapping::of(&ours, PAGE);
     for round in 1..=size(30) as u8 {

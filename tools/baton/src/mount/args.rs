@@ -94,6 +94,12 @@ pub struct Args {
     /// Changes nothing: names are always long where the kernel allows it
     #[arg(long, hide = true)]
     long_names: bool,
+    /// Changes nothing: no write goes through the page cache
+    #[arg(long, hide = true)]
+    loose_mappings: bool,
+    /// Changes nothing: no write goes through the page cache
+    #[arg(long, hide = true)]
+    ring_pages: bool,
     // Guards against changes by mistake. It is off because jobs write. Turn it on for a machine
     // that only reads. It is mount(8)'s usual option: nothing was measured, and it has no journal
     // entry.
@@ -130,20 +136,6 @@ pub struct Args {
     /// Make every write wait until it is durable, as O_SYNC does
     #[arg(long)]
     sync: bool,
-    // Lets programs that map files for writing, such as SQLite in WAL mode, run before Linux 6.6. It is
-    // off because such a mapping can show old bytes during a `write`, and before 6.2 the kernel can lose
-    // a store. Turn it on only for those programs. See journal/bugs/K11-writes-through-the-page-cache.md.
-    /// Before Linux 6.6, still let files be mapped for writing. A mapping can then show old bytes
-    /// during a write, and before 6.2 Linux itself can lose a store
-    #[arg(long)]
-    loose_mappings: bool,
-    // Lets io_uring work where it would get EOPNOTSUPP, because the mount could not try it. It is off
-    // because it slows large and shared writes, and a mount that can try chooses by itself. Turn it on
-    // if the mount's log says so, and its programs use io_uring. See journal/ring-positions.md.
-    /// Send all writes but appends through the page cache, as io_uring needs on some kernels since 6.13.
-    /// Only a mount that may not use io_uring itself has to be told
-    #[arg(long)]
-    ring_pages: bool,
     /// How long to keep trying if no server answers, such as 0s, 10min or forever. The `_netdev` of a
     /// line in fstab means forever, so that a machine which starts before its servers still mounts
     #[arg(long, env = "BATON_WAIT", value_name = "TIME", value_parser = input::time_or_forever, default_value = "5s")]
@@ -200,7 +192,7 @@ impl Args {
         (credential, self.sync, &self.log, format!("{:?}", self.watching)).hash(&mut digest);
         ([self.direct, self.keyless], &self.machine).hash(&mut digest);
         [self.sync_close, self.dirsync].hash(&mut digest);
-        (self.loose_mappings, self.ring_pages, &self.name, &self.file_handles).hash(&mut digest);
+        (&self.name, &self.file_handles).hash(&mut digest);
         (&self.cache_dir, self.cache_size.as_u64(), self.memory_cache.as_u64()).hash(&mut digest);
         format!("{:016x}", digest.finish())
     }
@@ -237,8 +229,6 @@ impl Args {
                 no_exec: self.noexec,
                 no_symfollow: self.nosymfollow,
                 sync: self.sync,
-                loose_mappings: self.loose_mappings,
-                ring_pages: self.ring_pages,
                 ..Default::default()
             },
             client: baton_client::Options {

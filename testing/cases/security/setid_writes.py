@@ -1,11 +1,10 @@
-"""Writes through the page cache, of which Linux does not say whether their caller is privileged."""
+"""The bits that a write takes from its file."""
 import os
 from harness import case, child, put
-from helpers.rings import RING_PAGES
 
 
-@case("--servers", "1", *RING_PAGES, bug="W216")
-def cached_write_keeps_a_setuid_bit_that_another_mount_has_set(c):
+@case("--servers", "1", bug="W216")
+def write_keeps_a_setuid_bit_that_another_mount_has_set(c):
     put(c.a + "/f", b"old")
     fd = os.open(c.a + "/f", os.O_WRONLY)
     os.chmod(c.b + "/f", 0o6777)
