@@ -1,5 +1,7 @@
 # Writes through the page cache (L204, K11)
 
+All of this has been [deleted](direct-writes.md).
+
 ## The problem
 On the kernels that [lose io_uring's position](ring-positions.md), and with `-o loose_mappings`, Linux copies a write into its pages before it sends it. [The check](check-of-the-rules.md) found two consequences.
 

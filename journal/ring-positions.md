@@ -1,5 +1,7 @@
 # io_uring and the position of a descriptor (L201, W201)
 
+The choice below has been [reversed](direct-writes.md): rings are refused where their position would be lost.
+
 ## The problem
 Three writes by io_uring at offset -1 and an `fsync` succeeded, and only the last was in the file. A read of 30 bytes from a file of 10 gave the file three times. Node.js lost most of what it wrote.
 

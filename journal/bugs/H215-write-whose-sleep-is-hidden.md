@@ -1,5 +1,7 @@
 # H215: a read and a write of one page stand still for a minute
 
+[No write goes through the page cache](../direct-writes.md) any more, which ends all of this. The rest of this entry is from before that.
+
 ## The symptom
 On one build of Linux 6.18, a task of the night waited 60 s in a write to its log. On the farm, which runs that build, calls stalled for 60 or 120 s, and some then got `EIO`. Nothing was lost.
 

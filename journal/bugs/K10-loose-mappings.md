@@ -1,6 +1,6 @@
 # K10. Before Linux 6.2, a store into a shared mapping can be lost
 
-Without options this is now an error. With `-o loose_mappings` it is open.
+This is fixed. [No write goes through the page cache](../direct-writes.md) any more, and before Linux 6.6 no file can be mapped for writing. The rest of this entry is from before that.
 
 ## How it showed
 A counter in a mapping went back under Linux 6.1, [on ext4 too](../mapped-pages.md#a-store-that-linux-61-loses). So a mount refuses such mappings there. An independent reading of our documents found the gap:

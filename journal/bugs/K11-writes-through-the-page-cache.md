@@ -1,6 +1,8 @@
 # K11. Before Linux 6.6, a write through the page cache had three races
 
-This is fixed. The last part, old bytes during a write, has [its own entry](../cached-writes.md). K10, in which [Linux 6.1 itself loses a store](../mapped-pages.md#a-store-that-linux-61-loses), on ext4 too, is open.
+[No write goes through the page cache](../direct-writes.md) any more, which ends all of this. The rest of this entry is from before that.
+
+The last part, old bytes during a write, has [its own entry](../cached-writes.md). K10, in which [Linux 6.1 itself loses a store](../mapped-pages.md#a-store-that-linux-61-loses), on ext4 too, is open.
 
 ## How it showed
 We found it by reading, and our documents had it as a limit. Under Linux 6.1, on a mount with a pid namespace of its own, appends of 6,000 bytes through a descriptor that had got `O_APPEND` from `fcntl` had another mount's bytes inside them.

@@ -1,5 +1,7 @@
 # L204. A write that failed discarded stores into a mapping
 
+[No write goes through the page cache](../direct-writes.md) any more, which ends all of this. The rest of this entry is from before that.
+
 This is fixed. It came with [the fix of L201](../ring-positions.md), and needed its handles, or `-o loose_mappings` before Linux 6.6.
 [The check](../check-of-the-rules.md#l204-a-failed-write-takes-stores-with-it) has the steps, which lost 19 times of 19, also under the real Linux 6.18 with default options.
 

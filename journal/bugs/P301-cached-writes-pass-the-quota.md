@@ -1,5 +1,7 @@
 # P301. Writes through the page cache passed a quota without bound
 
+[No write goes through the page cache](../direct-writes.md) any more, which ends all of this. The rest of this entry is from before that.
+
 ## How it showed
 An independent test of volumes found it. A program set a file's length and filled it with `pwrite`: 150 MiB under a quota of 5.
 

@@ -1,5 +1,7 @@
 # P423. Before Linux 6.6 a plain `read` gave `ENODEV`
 
+[No write goes through the page cache](../direct-writes.md) any more, which ends all of this. The rest of this entry is from before that.
+
 ## How it showed
 An independent test of the clients found it, in a process that had an untouched shared mapping of the file through `O_DIRECT`.
 

@@ -25,5 +25,5 @@ We judged that race less harmful than a failure that is made with no race at all
 The cases of U16 in `callers/refused` failed before. `synchronous_write_that_fails_discards_stores` guards the stores.
 
 ## What is left
-- Through the page cache, an overwrite with `O_SYNC` is still kept if another handle on its mount can read the file, and one with `RWF_SYNC` if any can. A reader may have seen it, so to undo it is [K11](K11-writes-through-the-page-cache.md), and only the handles that end K11 end this. `synchronous_write_through_the_page_cache_that_fails_beside_a_reader_is_made_later` is expected to fail.
+- Nothing of the page cache. [No write goes through the page cache](../direct-writes.md) any more, and `synchronous_write_that_fails_beside_a_reader_is_made_later` passes.
 - A change that its server had accepted when the store began to refuse the log has an unknown outcome: [L69](L69-failed-change-after-its-lock.md). We did not work on that here.
