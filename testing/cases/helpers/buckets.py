@@ -72,3 +72,20 @@ def copy_bucket(c):
     background((s3 := http.server.ThreadingHTTPServer(("127.0.0.1", 0), Copy)).serve_forever)
     put(c.dir + "/copy.env", get(c.dir + "/s3.env").rsplit(b":", 1)[0] + b":%d" % s3.server_port)
     return Copy
+
+
+def another_bucket(c, name, objects, refusal=lambda method, path: None):
+    """A bucket with an endpoint of its own, which answers 503 where `refusal` says so. Returns its URL and its endpoint."""
+    class Another(Bucket):
+        @classmethod
+        def apply(cls, method, key, headers, body):
+            return (503, {}, b"<Error><Code>SlowDown</Code></Error>") if refusal(method, key) else super().apply(method, key, headers, body)
+
+    class Server(http.server.ThreadingHTTPServer):
+        request_queue_size, handle_error = 256, lambda *_: None
+
+    Another.objects = objects
+    background((s3 := Server(("127.0.0.1", 0), Another)).serve_forever)
+    endpoint, conf = f"http://127.0.0.1:{s3.server_port}", f"{os.path.dirname(c.dir)}/{name}.env"
+    put(conf, f"AWS_ACCESS_KEY_ID=a\nAWS_SECRET_ACCESS_KEY=b\nAWS_ALLOW_HTTP=true\nAWS_ENDPOINT={endpoint}\n".encode())
+    return f"s3://b?conf={conf}", endpoint

@@ -1,5 +1,5 @@
 """Runs the operator's commands beside a case."""
-import os, signal, subprocess, time
+import os, shutil, signal, subprocess, time
 from harness import BATON, error_of, get, libc
 
 
@@ -56,3 +56,9 @@ def beside(c, name):
 
 def content(path):
     return error_of(os.stat, path) or get(path)
+
+
+def start_again_on(c, url, **how):
+    """Replaces the case's cluster by one on that store, with one server and one mount."""
+    must(c, "down", c.dir), shutil.rmtree(c.dir)
+    must(c, "up", c.dir, "--servers", "1", "--mounts", "1", "--write-lease", "4s", "--store", url, **how)

@@ -12,8 +12,11 @@ use crate::backend::SILENCE;
 const CONNECTING: Duration = Duration::from_secs(5);
 
 pub fn is_on(options: &ClientOptions, key: Key) -> bool {
-    let value = options.get_config_value(&key).unwrap_or_default().to_lowercase();
-    ["1", "true", "on", "yes", "y"].contains(&&*value)
+    means_yes(&options.get_config_value(&key).unwrap_or_default())
+}
+
+pub fn means_yes(value: &str) -> bool {
+    ["1", "true", "on", "yes", "y"].contains(&&*value.to_lowercase())
 }
 
 /// `trusted` is PEM.
