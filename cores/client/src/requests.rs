@@ -58,6 +58,8 @@ pub(crate) struct Pending {
     pub is_abandoned: bool,
     /// Its caller has gone, so it is withdrawn.
     pub is_orphaned: bool,
+    /// No shard may make it after this, and from then on it is sent withdrawn.
+    pub last_moment: Option<Tick>,
     /// It has been sent ahead of its time, because a call has come to wait behind it.
     pub is_hurried: bool,
     /// It is heavy, and has come too late.
@@ -74,6 +76,10 @@ pub(crate) struct Pending {
 }
 
 impl Pending {
+    fn is_too_late(&self, now: Tick) -> bool {
+        self.last_moment.is_some_and(|it| it <= now)
+    }
+
     pub fn went_only_by(&self, link: LinkId) -> bool {
         self.only_link == Some(link)
     }
@@ -147,6 +153,7 @@ impl Requests {
             withdrawn: None,
             is_abandoned: false,
             is_orphaned: false,
+            last_moment: None,
             is_hurried: false,
             awaits_certainty: false,
             only_link: None,
@@ -158,6 +165,11 @@ impl Requests {
         };
         self.pending.insert(self.last, pending);
         self.last
+    }
+
+    /// For a change that has been added, and not dispatched yet.
+    pub fn set_last_moment(&mut self, seq: Seq, last_moment: Option<Tick>) {
+        self.pending.get_mut(&seq).expect("it has just been added").last_moment = last_moment;
     }
 
     pub fn keep_permit(&mut self, open: (Id, Handle), permit: Permit) {
@@ -251,6 +263,9 @@ impl Requests {
                 turn.send(link, ToShard::Answered(watermark(&self.pending, seq)));
             }
             let pending = self.pending.get_mut(&seq).expect("lanes hold only what is pending");
+            if let Some(last_moment) = pending.last_moment {
+                links.limit_deadline(shard, seq, last_moment);
+            }
             if pending.op.is_guarded() {
                 links.tell_deadline(turn, shard);
             }
@@ -265,7 +280,8 @@ impl Requests {
                 pending.only_link.take_if(|only| *only != link);
             }
             let age = (turn.now - *pending.first_sent.get_or_insert(turn.now)).as_secs() as u32;
-            let is_withdrawn = pending.withdrawn.is_some() || pending.is_orphaned;
+            let is_withdrawn =
+                pending.withdrawn.is_some() || pending.is_orphaned || pending.is_too_late(turn.now);
             let age = if is_withdrawn { Request::WITHDRAWN } else { age };
             let (handled, op) = (pending.handled.clone(), pending.op.clone());
             let handles = (op.target(), Handle(0))..=(op.target(), Handle(u64::MAX));
@@ -317,6 +333,9 @@ impl Requests {
         self.pending.get(&seq)?.first_sent?;
         let left = self.leave_lane(seq);
         let pending = self.pending.remove(&seq)?;
+        if pending.last_moment.is_some() {
+            links.lift_limit(seq);
+        }
         self.by_due.remove(&(pending.due, seq));
         self.stranded.remove(&(pending.op.target(), seq));
         for cap in &pending.handled {
@@ -373,8 +392,11 @@ impl Requests {
         };
         pending.awaits_certainty = pending.op.is_heavy();
         pending.resend_at(turn, &mut self.by_due, seq, turn.now + self.read_lease / 8);
+        // Another change that is too late keeps the deadline in the past until it has been withdrawn.
+        let is_held_up = links.limit(by.shard).is_some_and(|it| it <= turn.now)
+            && !pending.is_too_late(turn.now);
         self.leave_lane(seq);
-        if !turn.write_lease.is_in_doubt(turn.now) {
+        if !turn.write_lease.is_in_doubt(turn.now) && !is_held_up {
             self.dispatch(turn, links, seq);
         }
         self.pump(turn, links, by.shard);

@@ -187,6 +187,7 @@ fn error_for(refusal: Refusal, pending: &Pending, is_void: bool) -> Error {
         _ if is_void && matches!(pending.op, Op::Flush(_)) => Error::Lost,
         _ if has_no_caller && (is_for_now || refusal == Refusal::Withdrawn) => Error::Lost,
         (_, Some(why)) if is_for_now || refusal == Refusal::Withdrawn => why.error(),
+        (Refusal::Withdrawn, None) if pending.last_moment.is_some() => Refusal::Overdue.into(),
         (Refusal::Withdrawn, None) => Error::BadAnswer,
         (Refusal::Kept { is_full }, _) => Error::of_kept_writes(is_full),
         (refusal, _) => Error::Refused(refusal),
