@@ -1,5 +1,5 @@
 """However an import is interrupted, repeated or raced, each name has a whole file, and nobody's work is lost."""
-import glob, json, os, shutil, signal, time
+import glob, json, os, shutil, signal, struct, time
 from harness import case, get, put, run
 from helpers.commands import begin, beside, command, content, end_of, must, stop_once, stopped_midway
 
@@ -245,3 +245,32 @@ def import_into_a_new_volume_is_refused_for_its_mode(c):
         if status:
             return words
     assert all(os.stat(c.b + "/show")[it] == os.stat(source)[it] for it in (0, 4, 5, 8))
+
+
+@case("--servers", "1", bug="S1205")
+def second_import_gives_back_an_acl_that_was_taken_away(c):
+    """There is no --replace. User 5001 is a vendor, whose rights an admin has ended in the copy."""
+    entries = [(1, 7, -1), (2, 5, 5001), (4, 5, -1), (16, 5, -1), (32, 0, -1)]
+    access, source = "system.posix_acl_access", beside(c, "source")
+    os.mkdir(source + "/plates"), os.setxattr(source + "/plates", access, struct.pack("I", 2) + b"".join(struct.pack("HHi", *it) for it in entries))
+    must(c, "import", source, "baton:/show"), os.removexattr(c.a + "/show/plates", access)
+    status, words = command(c, "import", source, "baton:/show")
+    if access in os.listxattr(c.b + "/show/plates"):
+        return f"the vendor may read the directory again, and import exits with {status}: {words}"
+
+
+@case("--servers", "1", "--mounts", "1", bug="P1210")
+def exclude_with_a_slash_leaves_out_files_too(c):
+    """To rsync, `cache/` means only directories of that name, and no link to one."""
+    source = beside(c, "source")
+    os.makedirs(source + "/a/cache"), os.mkdir(source + "/b"), put(source + "/b/cache", b"a scene"), os.symlink("a", source + "/cache")
+    must(c, "import", source, "baton:/show", "--exclude", "cache/")
+    if (found := [it for it in ("a/cache", "b/cache", "cache") if os.path.lexists(f"{c.a}/show/{it}")]) != ["b/cache", "cache"]:
+        return f"of a directory, a file and a link, {found} are imported"
+
+
+@case("--servers", "1", "--mounts", "1", small="8M", bug="P903")
+def import_changes_a_time_in_silence(c):
+    os.mkdir(source := c.small + "/source"), put(source + "/f", b"x"), os.utime(source + "/f", (0, 10_000_000_000))
+    if "2262" not in (words := must(c, "import", source, "baton:/show")):
+        return f"a time in 2286 has become one in 2262, and import says only: {words}"

@@ -111,7 +111,7 @@ def directory_is_moved_away_while_rm_is_in_it(c):
         return f"{before} files were moved out of the tree, and {left('')} are left: {words}"
 
 
-@case(bug="L304", fails="sometimes")
+@case(bug="L304")
 def directory_is_moved_while_a_frozen_rm_has_unanswered_requests(c):
     source = beside(c, "source")
     for frame in range(6000):

@@ -12,7 +12,7 @@ use serde::Serialize;
 
 use super::faults::{self, Faults, unless_gone};
 use super::jobs::{Jobs, Work};
-use super::place::{Place, inside};
+use super::place::{Needs, Place, inside};
 use super::seen::Seen;
 use crate::object::Purpose;
 use crate::output::{Output, bytes, table};
@@ -83,7 +83,7 @@ struct Job {
 }
 
 pub async fn run(Args { path, depth, jobs, target, output, .. }: Args) -> Result<()> {
-    let place = Place::find(&target, &path, Purpose::ReadTree, false, None).await?;
+    let place = Place::find(&target, &path, Purpose::ReadTree, Needs::default()).await?;
     place.leave(count(&place, depth, &jobs, &output).await).await
 }
 

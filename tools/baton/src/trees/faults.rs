@@ -28,6 +28,16 @@ struct Failure {
     error: String,
 }
 
+/// No lease on a directory's path has lasted until a change in it was made. Other changes would wait as long in vain.
+#[derive(Debug)]
+pub struct Unleased;
+
+impl std::fmt::Display for Unleased {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("the servers are too slow, or its path too contended, to tell that it is still in the tree")
+    }
+}
+
 impl Faults {
     /// `None` if the file has failed. An error that every other file would meet too is returned.
     pub fn judge<T>(
@@ -39,7 +49,7 @@ impl Faults {
             Ok(value) => return Ok(Some(value)),
             Err(error) => (error, path()),
         };
-        if error.downcast_ref().is_some_and(stops_everything) {
+        if error.is::<Unleased>() || error.downcast_ref().is_some_and(stops_everything) {
             bail!("stopped at {path:?}: {error:#}; mend that, and run the same command again");
         }
         let mut report = self.0.lock();

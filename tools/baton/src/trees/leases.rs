@@ -6,11 +6,6 @@ use std::time::Duration;
 use baton_net::clock;
 use baton_protocol::Tick;
 
-/// A look at some names that takes longer is begun again.
-pub const FRESH: Duration = Duration::from_secs(1);
-pub const LOOKS_MAX: usize = 8;
-pub const TOO_SLOW: &str = "the servers are too slow to tell whether it is still in the tree";
-
 /// Counts how often the client has had to forget any name.
 #[derive(Default)]
 pub struct Revocations(AtomicU64);
@@ -38,6 +33,10 @@ impl Revocations {
 }
 
 impl Lease {
+    pub fn until(self) -> Tick {
+        self.until
+    }
+
     /// Also covers a name that was `asked` for after this lease began.
     pub fn and(self, asked: Tick, valid_for: Duration) -> Lease {
         Lease { until: self.until.min(asked + valid_for), ..self }

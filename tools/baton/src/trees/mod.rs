@@ -1,5 +1,6 @@
 //! The commands that work on a whole tree, without a mount and with many requests at once.
 
+mod confinement;
 pub mod du;
 mod faults;
 pub mod import;

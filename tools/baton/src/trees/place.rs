@@ -5,11 +5,13 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
-use baton_client::{Client, Error, Options, RealHost, UpperCache};
+use baton_client::{Client, Error, Options, RealHost};
 use baton_net::{AdminClient, Dialer};
 use baton_protocol::{Entry, Error as Refusal, Id, Name};
 
+use super::confinement::Confinement;
 use super::faults::unless_gone;
+use super::under_way::Watch;
 use crate::object::{Object, Purpose};
 use crate::target::Target;
 
@@ -17,6 +19,14 @@ pub struct Place {
     pub dialer: Dialer,
     pub client: Client,
     pub object: Object,
+    watch: Arc<Watch>,
+}
+
+#[derive(Default)]
+pub struct Needs {
+    /// The client may open the data store itself.
+    pub store: bool,
+    pub confinement: bool,
 }
 
 impl Place {
@@ -25,24 +35,30 @@ impl Place {
         target: &Target,
         path: &str,
         purpose: Purpose,
-        may_open_store: bool,
-        upper_cache: Option<Arc<dyn UpperCache>>,
+        Needs { store, confinement }: Needs,
     ) -> Result<Place> {
         let (dialer, object) = Object::find(target, path, purpose).await?;
         if object.named.is_none() {
             object.existing()?;
         }
-        let host = match may_open_store {
+        let host = match store {
             true => RealHost::through(dialer.clone()).await?,
             false => RealHost::keyless(dialer.clone()),
         };
+        let watch = Arc::<Watch>::default();
         let options = Options {
             name: AdminClient::NAME.into(),
-            upper_cache,
+            upper_cache: confinement.then(|| watch.clone() as _),
             cached_facts: 200_000,
             ..Options::default()
         };
-        Ok(Place { dialer, client: Client::new(host, options), object })
+        Ok(Place { dialer, client: Client::new(host, options), object, watch })
+    }
+
+    /// Only a place whose [`Needs`] named it can make changes through it.
+    pub fn confinement(&self) -> Confinement {
+        let leases = self.dialer.cluster().leases;
+        Confinement { client: self.client.clone(), watch: self.watch.clone(), leases }
     }
 
     /// Says goodbye, so that no writer has to wait for this client's lease.

@@ -1,5 +1,5 @@
-//! A rename waits until each client has given up the name, or its read lease has ended. `rm` gives a name up only when
-//! its removals below that have ended, so that none is made after the directory has been moved away.
+//! A rename waits until each client has given up the name, or its read lease has ended. A command gives a name up only
+//! when its removals below that have ended, so that none is made after the directory has been moved away.
 
 use std::collections::BTreeSet;
 

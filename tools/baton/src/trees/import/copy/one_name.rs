@@ -53,12 +53,11 @@ impl Import {
             return Ok(entry);
         } else if is_same && (old.nlink == 1 || earlier == Some(entry)) {
             // Otherwise its other names may belong to another file by now.
-            dir.trail.check(&self.client).await?;
-            self.copier.give_attrs(entry.id, &old, attrs).await?;
+            let give = || self.copier.give_attrs(entry.id, &old, attrs);
+            self.confinement.change(&dir.trail, give).await?;
             self.counts.lock().files += 1;
             return Ok(entry);
         }
-        dir.trail.check(&self.client).await?;
         self.copy(dir, item, earlier, Some(entry)).await
     }
 
@@ -149,10 +148,12 @@ impl Import {
         let id = dir.copy.id;
         let attempt = async {
             let copy = make.await?;
-            if old.is_some() {
-                dir.trail.check(&self.client).await?;
+            let rename =
+                || async { Ok(self.staging.publish(id, (spare, copy), (name, old)).await?) };
+            match old {
+                Some(_) => self.confinement.change(&dir.trail, rename).await?,
+                None => rename().await?,
             }
-            self.staging.publish(id, (spare, copy), (name, old)).await?;
             if let Some(old) = old.filter(|_| copy.kind == Kind::Directory) {
                 remove_exactly(&self.client, (id, spare), old.id).await?;
             }
