@@ -1,7 +1,8 @@
 """`fsck` exits with 0 for what it has checked, with 1 for damage that it has proven, and otherwise with 3."""
 import glob, json, os, signal, time
-from harness import background, case, put
-from helpers.commands import command, must
+from harness import Bystander, background, case, get, put
+from helpers.buckets import another_bucket
+from helpers.commands import begin, command, must, start_again_on
 from helpers.processes import wait_until
 from helpers.stores import frame, settle_on_pages, stop, up
 
@@ -92,3 +93,50 @@ def fsck_beside_moves_and_kills(c):
         if status not in (0, 3):
             return f"fsck of a sound file system exits with {status}: {report}"
     must(c, "fsck")
+
+
+@case(bug="W1203")
+def fsck_says_that_a_corrupt_copy_of_the_logs_end_is_no_damage(c):
+    os.mkdir(c.a + "/shot"), must(c, "down", c.dir)
+    [note] = glob.glob(c.dir + "/store/data/*/anchor.1+")
+    put(note, get(note)[:-3] + b"rot")
+    starting = begin(c, "up", c.dir)
+    assert wait_until(lambda: c.times_logged("server-*", "anchor.1 is damaged") and "data/anchor.1" in command(c, "status")[1])
+    status, words = command(c, "fsck")
+    starting.kill(), starting.wait()
+    if status != 1:
+        return f"a corrupt object stops shard 1, and fsck exits with {status}: {words[-150:]}"
+
+
+@case("--servers", "1", "--mounts", "0", bug="H1209")
+def one_slow_down_ends_a_listing_and_so_fsck(c):
+    """Every other listing gets the 503 that S3 asks callers to retry."""
+    listings, is_busy = [], []
+
+    def refusal(_, path):
+        if is_busy and "list-type" in path:
+            listings.append(path)
+            return listings.count(path) % 2 == 1
+
+    start_again_on(c, another_bucket(c, "live", {}, refusal)[0])
+    os.mkdir(c.a + "/shot"), is_busy.append(True)
+    status, words = command(c, "fsck")
+    assert listings
+    if status:
+        return f"fsck exits with {status}: {words[:150]}"
+
+
+@case("--servers", "1", bug="W1211")
+def fsck_calls_a_busy_volume_sound_that_has_lost_a_file(c):
+    """The store has an older head of /v/shot, and has lost the note of its version."""
+    def settle():
+        [put(f"{c.a}/filler-{it}", b"f" * 15_000) for it in range(8)], time.sleep(15)
+
+    must(c, "volume", "create", "/v"), os.mkdir(c.a + "/v/shot"), put(c.a + "/v/shot/first", b"x"), settle()
+    head = max(glob.glob(c.dir + "/store/dir/**/*+", recursive=True), key=lambda it: len(os.path.basename(it)))
+    older = get(head)
+    put(c.a + "/v/shot/second", b"y" * 100_000), settle(), must(c, "down", c.dir)
+    put(head, older), os.unlink(head.replace("/dir/", "/anchor/")), must(c, "up", c.dir)
+    Bystander(c.b + "/v/render.log"), time.sleep(1)
+    if sound := [words for status, words in (command(c, "fsck") for _ in range(5)) if status == 0]:
+        return f"a synced file is gone, and the volume is still charged for it. {len(sound)} of 5 runs of fsck exit with 0: {sound[0][-40:]}"

@@ -24,7 +24,7 @@ use super::pages::Listed;
 use super::problem::{Fault, Place, Problem};
 use super::scope::{Counts, Scope};
 use super::sums::Sums;
-use super::volumes::Usages;
+use super::volumes::{self, Usages};
 use crate::output;
 
 /// Requests in flight: enough to hide the store's latency, too few to crowd out the farm.
@@ -183,7 +183,8 @@ impl Check {
             let unread = BTreeSet::from_iter(unread.map(|it| &it.subject));
             let doubts =
                 problems.extract_if(.., |it| !it.is_damage || unread.contains(&it.subject));
-            let doubts = Vec::from_iter(doubts.map(|it| Problem { is_damage: false, ..it }));
+            let mut doubts = Vec::from_iter(doubts.map(|it| Problem { is_damage: false, ..it }));
+            doubts.extend(volumes::unjudged(&problems, &self.standing));
             confirm(&mut problems, &self.standing);
             problems.extend(doubts);
         }

@@ -106,7 +106,10 @@ impl Problem {
 pub async fn locate(client: &mut AdminClient, problems: Vec<Problem>) -> Vec<Located> {
     let mut has_answers = true;
     let (mut located, mut paths) = (Vec::new(), BTreeMap::from([(Id::ROOT, String::new())]));
-    for Problem { fault, subject, detail, place, is_damage, .. } in problems {
+    for Problem { fault, subject, mut detail, place, is_damage, .. } in problems {
+        if fault == Fault::Usage && !is_damage {
+            detail += ", but it is being written, so its usage is not judged until it is quiet";
+        }
         let mut path = (subject == Id::ROOT.to_string()).then(|| "/".into());
         if let Some((dir, name)) = place {
             let above = match paths.remove(&dir) {
