@@ -2,6 +2,7 @@
 import ctypes, errno, glob, os, shutil, signal, struct, subprocess, time
 from harness import BATON, case, get, libc, put, run
 from helpers.buckets import Bucket, bucket, copy_bucket
+from helpers.commands import begin, command, end_of, must, start_again_on
 from helpers.constants import SHORT_LEASE
 from helpers.stores import (
     ALONE, SPLIT, WRITE_BACK, address, adopt, back_up, copy, elsewhere, frame, mount, put_back, records, replace_the_machines, serve, servers,
@@ -364,3 +365,21 @@ def backup_that_is_restored_twice_draws_the_same_inode_numbers(c):
     _, (first, second) = restore_twice(c)
     if first == second:
         return f"two files have had the inode number {first}"
+
+
+@case("--servers", "1", "--mounts", "0", bug="W1212")
+def suspended_adopt_wakes_and_ends_the_file_system_that_a_second_has_made(c):
+    root = os.path.dirname(c.dir)
+    start_again_on(c, f"{root}/meta,data={root}/data"), must(c, "down", c.dir)
+    subprocess.check_call(["cp", "-a", root + "/meta", root + "/restored"])
+    url, [owner] = f"{root}/restored,data={root}/data", glob.glob(root + "/data/**/owner+", recursive=True)
+    before, first = get(owner), begin(c, "adopt", url, "--discard-newer")
+    while get(owner) == before:
+        time.sleep(0.01)
+    time.sleep(0.5), first.send_signal(signal.SIGSTOP)
+    must(c, "adopt", url, "--discard-newer"), start_again_on(c, url), put(c.a + "/frame", b"pixels")
+    first.send_signal(signal.SIGCONT)
+    status, _ = end_of(first)
+    if status == 0 or command(c, "down", c.dir)[0] or command(c, "up", c.dir)[0]:
+        return f"the first adopt exits with {status}, and `baton up` then says: {command(c, 'up', c.dir)[1][:90]}"
+    assert get(c.a + "/frame") == b"pixels"
