@@ -8,7 +8,15 @@ use crate::Error;
 /// One step of a path: 1 to 255 bytes without `/` or NUL, and neither `.` nor `..`.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "Bytes")]
-pub struct Name(Bytes);
+pub struct Name(#[serde(serialize_with = "as_text_for_people")] Bytes);
+
+/// JSON gets a string, unless the name is not UTF-8.
+fn as_text_for_people<S: serde::Serializer>(name: &Bytes, to: S) -> Result<S::Ok, S::Error> {
+    match to.is_human_readable().then(|| str::from_utf8(name)) {
+        Some(Ok(text)) => to.serialize_str(text),
+        _ => name.serialize(to),
+    }
+}
 
 /// A name's place in its directory, and so its `readdir` cookie, whatever splits or moves.
 /// It lies in `3..2^63`. A directory refuses a second name with the same hash.

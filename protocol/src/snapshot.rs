@@ -57,14 +57,24 @@ pub struct Keep {
 }
 
 impl Keep {
-    pub const PERIODS: [(&str, u32); 4] =
-        [("minutely", 60), ("hourly", 3600), ("daily", 86_400), ("weekly", 7 * 86_400)];
+    /// The mean length of a month, which stands for the months of the calendar.
+    pub const MONTH: u32 = 2_629_746;
+    pub const PERIODS: [(&str, u32); 5] = [
+        ("minutely", 60),
+        ("hourly", 3600),
+        ("daily", 86_400),
+        ("weekly", 7 * 86_400),
+        ("monthly", Keep::MONTH),
+    ];
 
     /// The name of its snapshot for the period that includes `now`, as in `hourly-2026-03-01T140000Z`.
     pub fn name_at(self, now: Timestamp) -> Name {
         let seconds = Duration::from_nanos(now.0.max(0) as u64).as_secs();
-        let start = Duration::from_secs(seconds - seconds % u64::from(self.every.max(1)));
-        let start = humantime::format_rfc3339_seconds(UNIX_EPOCH + start);
+        let date = |it| humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(it));
+        let start = match self.every {
+            Keep::MONTH => format!("{:.7}-01T00:00:00Z", date(seconds).to_string()),
+            every => date(seconds - seconds % u64::from(every.max(1))).to_string(),
+        };
         let name = match Keep::PERIODS.iter().find(|(_, every)| *every == self.every) {
             Some((period, _)) => format!("{period}-{start}"),
             None => format!("{}s-{start}", self.every),
@@ -145,6 +155,11 @@ mod tests {
     fn a_rule_names_the_start_of_the_period() {
         let name = |every| Keep { every, count: 1 }.name_at(Timestamp(90_061 * 1_000_000_000));
         assert_eq!(name(3600).to_string(), "hourly-1970-01-02T010000Z");
+        let at = |days: i64| {
+            Keep { every: Keep::MONTH, count: 1 }.name_at(Timestamp(days * 86_400_000_000_000))
+        };
+        assert_eq!(at(58).to_string(), "monthly-1970-02-01T000000Z");
+        assert_eq!(at(59).to_string(), "monthly-1970-03-01T000000Z");
         assert_eq!(name(20).to_string(), "20s-1970-01-02T010100Z");
     }
 

@@ -107,7 +107,7 @@ fn time(text: &str, most: Duration) -> anyhow::Result<Duration> {
     Ok(time)
 }
 
-fn has_unit(text: &str, unit: &str) -> bool {
+pub fn has_unit(text: &str, unit: &str) -> bool {
     text.split(|it: char| !it.is_alphabetic()).any(|it| it == unit)
 }
 

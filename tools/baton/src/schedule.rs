@@ -25,11 +25,16 @@ pub fn parse(text: &str) -> Result<Schedule> {
 
 fn rule(text: &str) -> Result<Keep> {
     let (period, count) = text.split_once('=').context("write hourly=24,daily=14 or the like")?;
-    let named = Keep::PERIODS.iter().find(|it| it.0.eq_ignore_ascii_case(period.trim()));
-    let time = input::time_or_forever(period.trim()).ok().filter(|it| it.subsec_nanos() == 0);
+    let period = period.trim();
+    ensure!(
+        !input::has_unit(period, "m"),
+        "`{period}` is unclear; write `min` for minutes, or `monthly`"
+    );
+    let named = Keep::PERIODS.iter().find(|it| it.0.eq_ignore_ascii_case(period));
+    let time = input::time_or_forever(period).ok().filter(|it| it.subsec_nanos() == 0);
     let every = named.map(|it| it.1).or(time.and_then(|it| it.as_secs().try_into().ok()));
     let every = every.filter(|it| *it > 0).with_context(|| {
-        format!("`{period}` is not minutely, hourly, daily, weekly, or a time such as 15min or 30d")
+        format!("`{period}` is not minutely, hourly, daily, weekly, monthly, or a time such as 15min or 30d")
     })?;
     let count = count.trim().parse::<u64>().ok().filter(|it| *it > 0);
     let count = count.context("keep 1 or more of each period, or write `none` for no schedule")?;
@@ -40,7 +45,8 @@ pub fn show(Schedule(rules): &Schedule) -> String {
     let show = |&Keep { every, count }| match Keep::PERIODS.iter().find(|it| it.1 == every) {
         Some((name, _)) => format!("{name}={count}"),
         None => {
-            format!("{}={count}", humantime::format_duration(Duration::from_secs(every.into())))
+            let time = humantime::format_duration(Duration::from_secs(every.into()));
+            format!("{time} ={count}").replace("m ", "min")
         }
     };
     let rules = Vec::from_iter(rules.iter().map(show)).join(",").replace(' ', "");
@@ -56,7 +62,8 @@ mod tests {
         for (typed, shown) in [
             ("hourly=24,daily=14", "hourly=24,daily=14"),
             ("Hourly = 24, 1w=4", "hourly=24,weekly=4"),
-            ("15min=8,90m=2,30d=12", "15m=8,1h30m=2,30days=12"),
+            ("15min=8,90min=2,30d=12", "15min=8,1h30min=2,30days=12"),
+            ("Monthly=12", "monthly=12"),
             ("off", "none"),
         ] {
             assert_eq!(show(&parse(typed).unwrap()), shown);
@@ -65,7 +72,7 @@ mod tests {
         for bad in ["", "24", "hourly", "hourly=0", "daily=-1", "1M=3", "0s=1", "forever=1"] {
             assert!(parse(bad).is_err(), "{bad}");
         }
-        for bad in ["hourly=1,60min=2", "daily=99999999", "500ms=1", "monthly=3"] {
+        for bad in ["hourly=1,60min=2", "daily=99999999", "500ms=1", "1m=12"] {
             assert!(parse(bad).is_err(), "{bad}");
         }
     }
