@@ -74,3 +74,12 @@ def acknowledging_a_shot_leaves_the_loss_of_its_nameless_file(c):
     must(c, "losses", c.a + "/shot010", "--acknowledge")
     if failed := error_of(os.rename, c.a + "/shot010", c.a + "/done"):
         return f"the shot has been acknowledged, and its rename gives {failed}"
+
+
+@case("--servers", "1", "--mounts", "1", bug="W1208")
+def losses_vouches_for_a_path_that_does_not_exist(c):
+    os.mkdir(c.a + "/shot010"), put(c.a + "/shot010/frame", b"pixels"), must(c, "losses", c.a + "/shot010/frame")
+    for mistyped in (["/shot01O"], ["/shot010/frame/1"], ["/shot010/fram", "--acknowledge"]):
+        status, words = command(c, "losses", c.a + mistyped[0], *mistyped[1:])
+        if status == 0:
+            return f"for the mistyped {mistyped[0]}, losses exits with 0: {words}"

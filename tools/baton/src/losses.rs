@@ -133,6 +133,9 @@ async fn report(path: PathBuf, acknowledge: bool, output: &Output) -> anyhow::Re
         ask_about(&path, acknowledge, Subject::OthersWrites, |it: &mut File| &mut it.path).await?;
     let report = serde_json::json!({ "files": files, "others": others, "locks": locks });
     let files = Vec::from_iter(files.into_iter().chain(others));
+    if files.is_empty() && locks.is_empty() {
+        reach::check_that_it_exists(&path, PATHS_PATIENCE).await?;
+    }
     output.print(&report, || describe(&files) + &lost_locks::describe(&locks));
     Ok(())
 }

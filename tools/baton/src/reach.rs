@@ -1,9 +1,12 @@
 //! Which files the path that `baton losses` was given stands for. A file is listed by one path, and may have others.
 
 use std::collections::BTreeSet;
+use std::io::ErrorKind::{NotADirectory, NotFound};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::time::Duration;
 
+use anyhow::{Context, bail};
 use baton_client::Client;
 use baton_protocol::{Id, Kind, Name};
 
@@ -42,4 +45,18 @@ pub async fn has_a_link(client: &Client, path: &Path) -> Option<bool> {
         dir = entry.id;
     }
     Some(false)
+}
+
+/// Nothing is listed for a mistyped path either, so "no loss" is said only of one that exists.
+pub async fn check_that_it_exists(path: &Path, patience: Duration) -> anyhow::Result<()> {
+    if crate::mounts::at(path).is_some() {
+        return Ok(());
+    }
+    let found = tokio::time::timeout(patience, tokio::fs::symlink_metadata(path)).await;
+    match found.with_context(|| format!("cannot tell whether {} exists", path.display()))? {
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => {
+            bail!("there is no {}; give the mount point to list all losses", path.display())
+        }
+        _ => Ok(()),
+    }
 }
