@@ -36,7 +36,9 @@ impl SocketThreads {
 
 impl Drop for SocketThreads {
     fn drop(&mut self) {
-        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+        // No task may wait for a runtime's end, and glibc can crash if its threads are detached as they end.
+        let runtime = self.0.take();
+        std::thread::scope(|it| _ = it.spawn(|| drop(runtime)));
     }
 }
 
