@@ -1,7 +1,7 @@
 """Whom `baton evict` hits."""
 import fcntl, os, re, signal, time
 from harness import case, child, error_of
-from helpers.commands import command, must
+from helpers.commands import begin, command, end_of, must
 from helpers.stores import stop
 
 
@@ -29,10 +29,13 @@ def evict_by_name_hits_a_healthy_mount_while_a_server_is_frozen(c):
     os.read(told, 1), stop(c, "mount-0", how=signal.SIGKILL), os.kill(pid, signal.SIGKILL), os.waitpid(pid, 0), must(c, "up", c.dir)
     fcntl.flock(healthy := os.open(c.a + "/healthy", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
     c.signal("server-1", signal.SIGSTOP)
+    listing = begin(c, "clients")
     status, words = command(c, "evict", "mount-0")
+    listed = end_of(listing)[1]
     c.signal("server-1", signal.SIGCONT)
     if error := error_of(os.write, healthy, b"x") or error_of(os.fsync, healthy) or status == 0:
         return f"evict exits with {status} ('{words}'), and a write on the healthy mount gives {error}"
+    assert "may be missing" in listed, listed
 
 
 @case("--servers", "1", bug="W1207")
