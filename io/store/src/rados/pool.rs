@@ -79,6 +79,7 @@ impl Pool {
         let pointer = |text: &Option<CString>| text.as_deref().map_or(null(), CStr::as_ptr);
         let namespace = text(&url.namespace)?;
         let conf = url.conf.as_deref().map(text).transpose()?;
+        url.conf.as_deref().map(super::conf::check_environment).transpose()?;
         let user = std::env::var("CEPH_ID").ok().as_deref().map(text).transpose()?;
 
         let mut pool = Self {
