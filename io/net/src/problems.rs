@@ -173,6 +173,13 @@ pub struct Problem {
     pub advice: String,
 }
 
+impl Problem {
+    /// A client has met damage, which may be over. `/health` tells only of the present, and leaves it out.
+    pub fn is_a_past_event(&self) -> bool {
+        (self.kind, self.severity) == (Kind::Damaged, Severity::Warning)
+    }
+}
+
 impl fmt::Display for Problem {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Problem { kind, subject, detail, advice, .. } = self;
@@ -198,6 +205,15 @@ impl Report {
 
     pub fn is_of_mending(&self) -> bool {
         self.kind == Kind::Damaged && self.detail.ends_with(Report::MENDED)
+    }
+
+    /// Nobody looks at a damaged block again unless a program reads it, so its report tells of one moment.
+    pub fn dated(mut self) -> Report {
+        if !self.is_of_mending() {
+            let now = humantime::format_rfc3339_seconds(std::time::SystemTime::now());
+            self.detail = format!("met at {now} and not checked since: {}", self.detail);
+        }
+        self
     }
 
     pub fn of_store(key: &str, error: &StoreError) -> Report {
@@ -314,7 +330,7 @@ impl Problems {
             (key.2, lasts) = (OVERFLOW.into(), lasts.or(Some(OVERFLOW_LASTS)));
         }
         let earlier = all.get(&key).map(|raised| raised.problem.since);
-        let problem = Problem {
+        let mut problem = Problem {
             kind,
             severity: if witness == Witness::Us { kind.severity() } else { Severity::Warning },
             subject: key.2.clone(),
@@ -322,6 +338,9 @@ impl Problems {
             since: earlier.unwrap_or_else(clock::wall),
             advice: kind.advice().into(),
         };
+        if problem.is_a_past_event() {
+            problem.advice = "`baton fsck --deep` tells whether it is still so".into();
+        }
         match (earlier, problem.severity) {
             (Some(_), _) => {}
             (None, Severity::Error) => tracing::error!(kind = kind.name(), "{problem}"),

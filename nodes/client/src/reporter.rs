@@ -34,10 +34,11 @@ impl Reporter {
     }
 
     pub fn report(&self, report: Report) {
-        self.problems.record(&report);
         if report.kind == Kind::Damaged {
+            self.problems.record_from_client(&report.dated());
             return self.links.send_modify(|_| {});
         }
+        self.problems.record(&report);
         let (now, mut quiet_until) = (clock::tick(), self.quiet_until.lock());
         let quiet_until = quiet_until.entry(report.kind).or_default();
         if now >= *quiet_until {

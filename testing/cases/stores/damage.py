@@ -1,8 +1,8 @@
 """Blocks and records that cannot be read."""
-import glob, os, subprocess, time
+import contextlib, glob, http.client, os, re, subprocess, time
 from harness import BATON, case, error_of, get, put, run
 from helpers.commands import must
-from helpers.stores import frame, mount, said, serve, stop, up, within
+from helpers.stores import address, frame, mount, said, serve, servers, stop, up, within
 
 
 def read_damaged_blocks(c, names):
@@ -63,23 +63,6 @@ def status_misses_some_of_many_damaged_blocks(c):
 
 
 @case("--servers", "1", bug="W109")
-def status_names_a_mended_block_that_nobody_has_read_since(c):
-    assert comes_to_name(c, blocks := read_damaged_blocks(c, "f"), 1, 15)
-    for block, content in blocks.items():
-        put(block, content)
-    if not comes_to_name(c, blocks, 0, 90):
-        return "a block has been put back, and status still calls it damaged"
-
-
-@case("--servers", "1", bug="W109")
-def status_names_a_damaged_block_of_a_removed_file(c):
-    assert comes_to_name(c, blocks := read_damaged_blocks(c, "f"), 1, 60)
-    os.unlink(c.a + "/f")
-    if not comes_to_name(c, blocks, 0, 90):
-        return "a file has been removed, and status still calls its block damaged"
-
-
-@case("--servers", "1", bug="W109")
 def status_forgets_a_damaged_block_that_only_a_snapshot_has(c):
     must(c, "volume", "create", "/v"), put(c.a + "/v/f", frame("f")), must(c, "snapshot", "create", "v@night")
     [block] = glob.glob(c.dir + "/store/data/*/*.*.*.*+")
@@ -90,14 +73,21 @@ def status_forgets_a_damaged_block_that_only_a_snapshot_has(c):
         return "a snapshot has a damaged block, and status no longer names it"
 
 
-@case("--servers", "1", bug="W109", fails="always")
-def status_names_a_block_that_was_mended_after_its_reader_had_gone(c):
+@case("--servers", "1", "--mounts", "1", bug="W109")
+def status_and_health_say_that_a_block_is_damaged_which_nobody_has_checked_since(c):
+    watched = address()
+    c.b = mount(c, "reader", ",".join(servers(c)), "--metrics", watched)
     assert comes_to_name(c, blocks := read_damaged_blocks(c, "f"), 1, 60)
-    stop(c, "mount-1")
+    with contextlib.closing(http.client.HTTPConnection(watched)) as asked:
+        asked.request("GET", "/health")
+        health = asked.getresponse().read()
+    stop(c, "mount-reader")
     for block, content in blocks.items():
         put(block, content)
-    if goes_on_naming(c, blocks):
-        return "a block has been put back, and status still calls it damaged"
+    status = must(c, "status")
+    if health != b"ok\n" or not re.search(r"met at \d{4}-\S+ and not checked since", status):
+        return f"a read has failed once. /health says {health}, and after the repair status says: {status[status.find('WARNING'):][:200]}"
+    must(c, "fsck", "--deep")
 
 
 def read_what_the_disk_has_lost(c, pattern, read):

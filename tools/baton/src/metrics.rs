@@ -139,7 +139,8 @@ fn to_prometheus_text(open_metrics: &str) -> String {
 
 async fn health(State(endpoint): State<Endpoint>) -> (StatusCode, String) {
     let watched = endpoint.watched();
-    let (health, problems) = (watched.health().await, watched.problems());
+    let (health, mut problems) = (watched.health().await, watched.problems());
+    problems.retain(|problem| !problem.is_a_past_event());
     let has_errors = problems.iter().any(|problem| problem.severity == Severity::Error);
     let (code, verdict) = match health {
         Ok(()) if has_errors => (StatusCode::SERVICE_UNAVAILABLE, String::new()),
@@ -179,7 +180,7 @@ impl Metrics {
         let count = |kind| problems.iter().filter(|problem| problem.kind == kind).count() as f64;
         let counts = Kind::ALL.map(|kind| (kind.name().to_owned(), count(kind)));
         let samples = Samples::Labelled(MetricType::Gauge, "kind", counts.into());
-        self.add("problems", "Present problems, which /health describes", samples);
+        self.add("problems", "Problems, which `baton status` describes", samples);
     }
 
     fn add(&mut self, name: &str, help: &str, samples: Samples) {
