@@ -23,12 +23,12 @@ this machine has seen the new name. So is the very root of a mount of an older r
 **Removals under way.** At first, those that `rm` had asked for were still made after a move. Now it acknowledges the revocation of a name only when its removals below that name have ended, so the rename waits for them.
 In ten races on a debug build, one changed six directories after the rename had returned. With the wait none of ten did, and the slowest rename took 0.23 s.
 
-**What remains.** A rename waits for a read lease at most, and not at all for a name that is too contended to be leased. So an `rm` that is frozen or cut off still makes the removals that it had asked for, at most `--jobs` requests of 128 names.
-To refuse them, a request would have to name its ancestors, and a shard would have to hold those still that other shards own.
+**Frozen and contended.** A rename waits for a read lease at most, and not at all for a name that is too contended to be leased. So an `rm` that was frozen or cut off still made the removals that it had asked for, and so did `import --replace`.
+Each such change [carries the end of its lease](../rules-for-the-tools.md#a-removal-carries-the-lease-that-justified-it), and waits where it gets none.
 
 **A bug of the fix.** `rm` at first looked at each ancestor every time, and took over 70 s for 6,000 levels in place of 12. It now keeps one lease for a whole chain of names, which any revocation ends.
 
 **Turned down.** Asking the mount, by an extended attribute, finds a renamed directory too, but `baton caps` is needed just when the mount is stuck. The root's cached inode number is made up
 until the first `stat`, so it would have taken a volume for the root. Holding back a revocation until all of `rm`'s requests have ended makes them and the rename wait for each other.
 
-**Tests.** `testing/cases/commands/paths.py`, where `directory_is_moved_while_a_frozen_rm_has_unanswered_requests` is expected to fail, and the test in `trees/under_way.rs`.
+**Tests.** `testing/cases/commands/paths.py` and `moved_trees.py`, and the test in `trees/under_way.rs`.

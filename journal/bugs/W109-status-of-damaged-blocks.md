@@ -18,11 +18,13 @@ So a mount now reads one doubted stripe of each block that it has reported, afte
 The block of a removed file also stayed listed. At each look the mount now asks for the file too, and withdraws its report if the file is gone and its volume has no snapshot.
 That the block has left the store would not do as a sign: a block that the store has lost looks the same.
 
-## What is left
-`status` says what mounts have met in the last hour. A block stays listed for that hour if its file is removed from a volume that has snapshots, which may need the block. It also stays if the mounts that met it have gone: a report has no hash by which a server could look, and to drop it with its mount would hide the damage that has just ended a job. One that nobody reads is never listed. `baton fsck --deep` gives the present state.
+## The rechecks go
+A block still stayed listed as damaged for an hour if its mounts had gone, or if its file was removed from a volume with snapshots. Two rounds of rechecks had only narrowed that, since the list claimed a present state that nobody knew.
+So the report now claims only what is known: "met at 12:03 and not checked since". It stays out of `/health`, where one bad read had marked a whole mount as unhealthy for an hour. `baton fsck --deep` gives the present state.
+The rechecks are deleted, and with them the two cases that asked for them. A good read by a program still ends the report.
 
 ## Cost
-Up to 33 reports for each new link of a client that has met damage, and some 80 reads of one stripe and of the file's attributes for each of up to 32 blocks that stay damaged.
+Up to 33 reports for each new link of a client that has met damage. A mended block that nobody reads, or the block of a removed file, is listed as a past event for the hour, and counts in `baton_problems`.
 
 ## Tests
-The cases of W109 in `testing/cases/stores/damage.py`. `status_names_a_block_that_was_mended_after_its_reader_had_gone` is expected to fail.
+The cases of W109 in `testing/cases/stores/damage.py`.
