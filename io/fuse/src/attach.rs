@@ -1,17 +1,17 @@
-//! Mounting and unmounting.
+//! Making a mount.
 //!
 //! Only a FUSE file system that sits on a block device can hear of `sync` and `syncfs`,
 //! so we mount on a loop device that holds no data.
 
-use std::ffi::CString;
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
-use std::os::unix::fs::MetadataExt;
+use std::os::fd::{AsFd, OwnedFd};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
 use rustix::io::Errno;
-use rustix::mount::{MountFlags, UnmountFlags};
+use rustix::mount::MountAttrFlags;
+
+use crate::sys;
 
 const READ_AHEAD_KIB: &str = "4096";
 
@@ -86,60 +86,23 @@ pub(crate) fn open_device() -> Result<OwnedFd, MountError> {
     })
 }
 
-/// Clears away a mount whose daemon has died, so that starting again simply works.
-fn prepare_mountpoint(mountpoint: &Path) -> io::Result<()> {
-    // `statfs`, because the kernel would answer `stat` from its cache.
-    if rustix::fs::statfs(mountpoint).is_err_and(|error| error == Errno::NOTCONN) {
-        unmount(mountpoint)?;
-    }
-    if mountpoint.metadata()?.is_dir() { Ok(()) } else { Err(Errno::NOTDIR.into()) }
-}
-
-/// Prepares the mountpoint, and returns its path without links or `..`. Those can lead through the mount
-/// itself, and a mount that followed them would wait for its own answer.
-pub fn resolve_mountpoint(given: &Path) -> Result<PathBuf, MountError> {
-    let resolve = || {
-        prepare_mountpoint(given)?;
-        let real = given.canonicalize()?;
-        // The text of a link in `/proc` may be a path of another mount namespace.
-        let inode = |it: &Path| it.metadata().map(|it| (it.dev(), it.ino())).ok();
-        Ok(if inode(&real) == inode(given) { real } else { std::path::absolute(given)? })
-    };
-    resolve().map_err(|error| MountError::Mountpoint(given.into(), error))
-}
-
+/// Returns a mount of the hidden directory that is attached nowhere.
 pub(crate) fn mount(
     device: &OwnedFd,
     loop_device: &Path,
-    mountpoint: &Path,
     options: &MountOptions,
-) -> Result<(), Errno> {
-    let mut flags = MountFlags::NOATIME;
-    flags.set(MountFlags::RDONLY, options.read_only);
-    flags.set(MountFlags::NOSUID, !options.suid);
-    flags.set(MountFlags::NODEV, !options.dev);
-    flags.set(MountFlags::NOEXEC, options.no_exec);
-    flags.set(MountFlags::NOSYMFOLLOW, options.no_symfollow);
-    flags.set(MountFlags::SYNCHRONOUS, options.sync);
-    let data = format!(
-        "fd={},rootmode=40000,user_id={},group_id={},allow_other,default_permissions,blksize=4096",
-        device.as_raw_fd(),
-        rustix::process::getuid().as_raw(),
-        rustix::process::getgid().as_raw(),
-    );
-    let data = CString::new(data).map_err(|_| Errno::INVAL)?;
-    rustix::mount::mount(
-        loop_device,
-        mountpoint,
-        format!("fuseblk.{}", options.name),
-        flags,
-        &*data,
-    )
-}
-
-/// Takes the mount out of the namespace at once. It ends when its last open file is closed.
-pub fn unmount(mountpoint: &Path) -> io::Result<()> {
-    Ok(rustix::mount::unmount(mountpoint, UnmountFlags::DETACH)?)
+) -> Result<OwnedFd, Errno> {
+    let mut flags = MountAttrFlags::MOUNT_ATTR_NOATIME;
+    flags.set(MountAttrFlags::MOUNT_ATTR_RDONLY, options.read_only);
+    flags.set(MountAttrFlags::MOUNT_ATTR_NOSUID, !options.suid);
+    flags.set(MountAttrFlags::MOUNT_ATTR_NODEV, !options.dev);
+    flags.set(MountAttrFlags::MOUNT_ATTR_NOEXEC, options.no_exec);
+    flags.set(MountAttrFlags::MOUNT_ATTR_NOSYMFOLLOW, options.no_symfollow);
+    let mut settings = vec![("subtype", options.name), ("blksize", "4096")];
+    settings.extend([("allow_other", ""), ("default_permissions", "")]);
+    settings.extend(options.read_only.then_some(("ro", "")));
+    settings.extend(options.sync.then_some(("sync", "")));
+    sys::mount_connection(device, Some(loop_device), &settings, flags)
 }
 
 /// The major and minor number of a file system. An empty path means `dir` itself.
@@ -164,5 +127,5 @@ pub fn node_at(link: &Path, device: (u32, u32)) -> Result<Option<crate::NodeId>,
     if device_of(rustix::fs::CWD, link)? != device {
         return Ok(None);
     }
-    Ok(Some(crate::NodeId(link.into_with_c_str(crate::sys::handle_of)?.0)))
+    Ok(Some(crate::NodeId(link.into_with_c_str(sys::handle_of)?.0)))
 }

@@ -2,13 +2,13 @@
 
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use std::path::Path;
 
 use baton_protocol::{Ino, Inode};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
-use rustix::process::{getgid, getuid};
+use rustix::mount::MountAttrFlags;
 
 use crate::handshake::{BUFFER, shake_hands};
 use crate::hidden_root::{FOR_EVER, made_up};
@@ -46,13 +46,7 @@ pub(crate) fn in_a_file_system_of_its_own(
 ) -> io::Result<(File, OwnedFd)> {
     let flags = OFlags::RDWR | OFlags::CLOEXEC;
     let device = rustix::fs::open("/dev/fuse", flags, Mode::empty())?;
-    let kind = if block_device.is_some() { "fuseblk" } else { "fuse" };
-    let (fd, group) = (device.as_raw_fd().to_string(), getgid().as_raw().to_string());
-    let user = getuid().as_raw().to_string();
-    let mut options =
-        vec![("fd", &*fd), ("rootmode", "40000"), ("user_id", &user), ("group_id", &group)];
-    options.extend(block_device.and_then(Path::to_str).map(|it| ("source", it)));
-    let root = sys::mount_nowhere(kind, &options)?;
+    let root = sys::mount_connection(&device, block_device, &[], MountAttrFlags::empty())?;
     let clone = sys::clone_connection(&device)?;
     // When we are killed, closing our other descriptors can wait for this file system. So its
     // device must be closed by a thread that closes nothing else.

@@ -7,12 +7,13 @@ use std::ffi::CStr;
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 
 use rustix::fs::{CWD, FileType, MemfdFlags, Mode, OFlags};
 use rustix::io::Errno;
 use rustix::mount::{self, FsMountFlags, FsOpenFlags, MountAttrFlags, MountPropagationFlags};
+use rustix::process::{getgid, getuid};
 
 /// Whether the thread is one of this process's. It needs no `/proc`.
 pub fn is_our_thread(thread: u32) -> bool {
@@ -126,13 +127,37 @@ pub fn enter_private_namespace() -> Result<(), Errno> {
 
 /// Returns a mount that is attached nowhere, as an `O_PATH` descriptor.
 pub fn mount_nowhere(kind: &str, options: &[(&str, &str)]) -> Result<OwnedFd, Errno> {
+    mount_with(kind, options, MountAttrFlags::empty())
+}
+
+/// The same for a new FUSE file system, which is served through `device`.
+pub fn mount_connection(
+    device: &OwnedFd,
+    block_device: Option<&Path>,
+    options: &[(&str, &str)],
+    flags: MountAttrFlags,
+) -> Result<OwnedFd, Errno> {
+    let [fd, user, group] =
+        [device.as_raw_fd() as u32, getuid().as_raw(), getgid().as_raw()].map(|it| it.to_string());
+    let mut all =
+        vec![("fd", &*fd), ("rootmode", "40000"), ("user_id", &user), ("group_id", &group)];
+    all.extend(block_device.and_then(Path::to_str).map(|it| ("source", it)));
+    all.extend(options);
+    mount_with(if block_device.is_some() { "fuseblk" } else { "fuse" }, &all, flags)
+}
+
+fn mount_with(
+    kind: &str,
+    options: &[(&str, &str)],
+    flags: MountAttrFlags,
+) -> Result<OwnedFd, Errno> {
     let context = mount::fsopen(kind, FsOpenFlags::FSOPEN_CLOEXEC)?;
     options.iter().try_for_each(|&(key, value)| match value {
         "" => mount::fsconfig_set_flag(&context, key),
         _ => mount::fsconfig_set_string(&context, key, value),
     })?;
     mount::fsconfig_create(&context)?;
-    mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())
+    mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, flags)
 }
 
 /// Starts a thread whose table of descriptors is its own, and has only this one and the standard

@@ -51,7 +51,7 @@ pub(crate) fn start(
         let [switch, connection, group, files_group] = descriptors;
         while getppid() == Some(mount)
             && !has_ended(connection)
-            && !is_dumping_core(&status)
+            && !is_ending(&status)
             && !side_process::is_continued_by(mount)
         {}
         read_gate::shut(group);
@@ -73,10 +73,14 @@ pub(crate) fn start(
     })
 }
 
-/// A process that crashes waits for all of its threads to stop, and until then none of them ends.
-fn is_dumping_core(status: &CStr) -> bool {
-    const SIGN: &[u8] = b"\nCoreDumping:\t1";
-    peek(status, &mut [0; 16 << 10]).windows(SIGN.len()).any(|it| it == SIGN)
+/// Finds the deaths of which no signal tells. A process that crashes waits for all of its threads to stop, and
+/// until then none of them ends. One that was killed before we asked for the signal has closed its descriptors,
+/// and may be waiting for the answer to its own unmount.
+fn is_ending(status: &CStr) -> bool {
+    let mut text = [0; 16 << 10];
+    let status = peek(status, &mut text);
+    let shows = |sign: &[u8]| status.windows(sign.len()).any(|it| it == sign);
+    shows(b"\nCoreDumping:\t1") || shows(b"\nFDSize:\t0")
 }
 
 /// Fails the next request as the abort will, or waits a moment.

@@ -11,7 +11,8 @@ use baton_protocol::Leases;
 use baton_protocol::permission::Identities;
 use baton_server::{Evidence, FileSystem, Roster, Superblock, UNVOUCHED, credentials};
 use bytesize::ByteSize;
-use tokio::time::sleep;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
 
 use crate::credential;
 use crate::format::{LeaseArgs, WitnessArgs};
@@ -21,6 +22,8 @@ use crate::server::{TrustArgs, usual_state_dir};
 use crate::target::connect;
 
 const PATIENCE: Duration = Duration::from_secs(90);
+/// How long calls may hang on a dead mount before its watchdog counts as dead too.
+const WATCHDOG_PATIENCE: Duration = Duration::from_secs(2);
 const CREDENTIAL_LIFETIME: Duration = Duration::from_hours(24 * 3650);
 const GLANCE: Duration = Duration::from_millis(25);
 
@@ -309,23 +312,34 @@ async fn start_gateways(local: &Local) -> anyhow::Result<()> {
 async fn start_mounts(local: &Local) -> anyhow::Result<()> {
     let mut mounts = local.mounts();
     for (number, mount) in mounts.iter_mut().enumerate().filter(|(_, mount)| !mount.is_running()) {
-        local.detach(number)?;
-        fs::create_dir_all(local.mountpoint(number))?;
+        // A dead mount keeps its place until the new one takes it.
+        let at = local.mountpoint(number);
+        if !local.is_mounted(number) {
+            fs::create_dir_all(at)?;
+        } else if is_dead(&at, WATCHDOG_PATIENCE).await.is_none() {
+            local.abort(number)?;
+        }
         mount.start()?;
     }
     let deadline = Instant::now() + PATIENCE;
     for (number, mount) in mounts.iter_mut().enumerate() {
         let late = format!("{} does not work; see {}", mount.name, mount.log.display());
         progress(&format!("waiting for {}", mount.name));
-        while !local.is_mounted(number) {
+        let at = local.mountpoint(number);
+        while !local.is_mounted(number) || is_dead(&at, PATIENCE).await.context(late.clone())? {
             mount.check()?;
             ensure!(Instant::now() < deadline, late);
             sleep(GLANCE / 4).await;
         }
-        let root = tokio::time::timeout(PATIENCE, tokio::fs::metadata(local.mountpoint(number)));
-        ensure!(matches!(root.await, Ok(Ok(_))), late);
+        ensure!(matches!(timeout(PATIENCE, tokio::fs::metadata(at)).await, Ok(Ok(_))), late);
     }
     Ok(())
+}
+
+/// `None` if the mount gives no answer in time.
+async fn is_dead(mountpoint: &Path, patience: Duration) -> Option<bool> {
+    let at = mountpoint.to_owned();
+    timeout(patience, spawn_blocking(move || baton_fuse::is_dead(&at))).await.ok()?.ok()
 }
 
 fn what_to_try(local: &Local) -> String {

@@ -150,6 +150,16 @@ impl Local {
         String::from_utf8_lossy(&table).lines().any(|line| line.split(' ').nth(4) == Some(&at))
     }
 
+    /// Ends the connection of a mount that has died with its watchdog. It stays in its place.
+    pub fn abort(&self, number: usize) -> anyhow::Result<()> {
+        use rustix::fs::{Mode, OFlags, open};
+        let at = self.mountpoint(number);
+        // A forced unmount aborts first, and then finds the mount busy.
+        let _busy = open(&at, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+        _ = rustix::mount::unmount(&at, rustix::mount::UnmountFlags::FORCE);
+        Ok(())
+    }
+
     /// Clears what a mount's process left behind when it died.
     pub fn detach(&self, number: usize) -> anyhow::Result<()> {
         use rustix::mount::{UnmountFlags, unmount};

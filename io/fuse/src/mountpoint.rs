@@ -1,0 +1,113 @@
+//! Entering and leaving the path at which programs find the mount.
+//!
+//! A dead mount fails every call, while the directory below it would take writes and deny that files exist.
+//! So a dead mount is detached only when another lies beneath it, or once its successor has been unmounted.
+//! `journal/bugs/L1006-restart-uncovers-the-disk.md` has the alternatives.
+
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
+use rustix::io::Errno;
+use rustix::mount::{MoveMountFlags, UnmountFlags, move_mount};
+
+use crate::MountError;
+use crate::attach::device_of;
+
+/// Returns the directory's path without links or `..`. Those can lead through the mount itself, and a
+/// mount that followed them would wait for its own answer. A dead mount may be there.
+pub fn resolve_mountpoint(given: &Path) -> Result<PathBuf, MountError> {
+    let resolve = || {
+        let top = Top::of(given)?;
+        let real = std::fs::read_link(top.link())?;
+        // The text of a link in `/proc` may be a path of another mount namespace.
+        let is_same = Top::of(&real).and_then(|it| it.identity()) == top.identity();
+        if is_same { Ok(real) } else { std::path::absolute(given) }
+    };
+    resolve().map_err(|error| MountError::Mountpoint(given.into(), error))
+}
+
+/// Whether the path leads to a mount whose connection has ended. It waits for one that is frozen.
+pub fn is_dead(mountpoint: &Path) -> bool {
+    Top::of(mountpoint).is_ok_and(|it| it.is_dead())
+}
+
+/// Takes the mount out of the namespace at once. It ends when its last open file is closed.
+pub fn unmount(mountpoint: &Path) -> io::Result<()> {
+    Ok(rustix::mount::unmount(mountpoint, UnmountFlags::DETACH)?)
+}
+
+/// Attaches `root` in the place of any dead mount. Returns that one's device if it has to stay beneath.
+pub(crate) fn enter(root: &OwnedFd, mountpoint: &Path) -> Result<Option<(u32, u32)>, Errno> {
+    let from = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH;
+    let mut top = Top::of(mountpoint)?;
+    // An old kernel leaves such a pile, and so does a mount that is killed in this function.
+    while top.is_dead() && top.covers_its_kind() {
+        top.detach()?;
+        top = Top::of(mountpoint)?;
+    }
+    let (is_dead, how) = (top.is_dead(), from | MoveMountFlags::MOVE_MOUNT_T_SYMLINKS);
+    let beneath = how | MoveMountFlags::MOVE_MOUNT_BENEATH;
+    if is_dead && move_mount(root, "", CWD, mountpoint, beneath).is_ok() {
+        return top.detach().map(|()| None);
+    }
+    // Before Linux 6.5 a mount can only go on top, and what it covers cannot be detached.
+    move_mount(root, "", CWD, mountpoint, how)?;
+    Ok(device_of(&top.0, "").ok().filter(|_| is_dead))
+}
+
+/// Detaches the dead mount that [`enter`] had to leave, if an unmount has brought it to light.
+pub(crate) fn clear(mountpoint: &Path, dead: (u32, u32)) {
+    let top = Top::of(mountpoint).ok();
+    _ = top.filter(|it| device_of(&it.0, "") == Ok(dead) && it.is_dead()).map(|it| it.detach());
+}
+
+/// The uppermost directory at a path, as it was when we looked. Only `is_dead` sends it a request.
+struct Top(OwnedFd);
+
+#[derive(PartialEq)]
+struct Identity {
+    mount: u64,
+    inode: u64,
+}
+
+impl Top {
+    fn of(path: &Path) -> Result<Top, Errno> {
+        let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+        rustix::fs::open(path, flags, Mode::empty()).map(Top)
+    }
+
+    fn link(&self) -> String {
+        format!("/proc/thread-self/fd/{}", self.0.as_raw_fd())
+    }
+
+    fn identity(&self) -> Result<Identity, Errno> {
+        let flags = AtFlags::STATX_DONT_SYNC | AtFlags::EMPTY_PATH;
+        let stat = rustix::fs::statx(&self.0, "", flags, StatxFlags::MNT_ID | StatxFlags::INO)?;
+        Ok(Identity { mount: stat.stx_mnt_id, inode: stat.stx_ino })
+    }
+
+    fn is_dead(&self) -> bool {
+        // The kernel would answer `stat` from its cache.
+        matches!(rustix::fs::fstatfs(&self.0), Err(Errno::NOTCONN | Errno::CONNABORTED))
+    }
+
+    /// Whether its parent is a mount of the same type on the same path.
+    fn covers_its_kind(&self) -> bool {
+        let table = std::fs::read("/proc/self/mountinfo").unwrap_or_default();
+        let table = String::from_utf8_lossy(&table);
+        let row = |id: &str| {
+            let line = table.lines().find(|it| it.split(' ').next() == Some(id))?;
+            let (fields, kind) = (Vec::from_iter(line.split(' ')), line.split_once(" - ")?.1);
+            Some((*fields.get(1)?, (*fields.get(4)?, kind.split(' ').next())))
+        };
+        let own = self.identity().ok().and_then(|it| row(&it.mount.to_string()));
+        own.is_some_and(|(parent, place)| row(parent).is_some_and(|(_, it)| it == place))
+    }
+
+    /// By its descriptor, so that nothing beneath it is detached if another process has been quicker.
+    fn detach(&self) -> Result<(), Errno> {
+        rustix::mount::unmount(self.link(), UnmountFlags::DETACH)
+    }
+}
