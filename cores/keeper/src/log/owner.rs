@@ -1,0 +1,307 @@
+//! A term from its first swap on: which records are committed, and when to drain.
+//!
+//! One swap is under way at a time. It stores all records so far, and may also close the segment, open another,
+//! trim, and add or remove one keeper.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use baton_log::{Answer, Output, Progress, Tag};
+use baton_protocol::Tick;
+use baton_protocol::sabotage::{Defence, is_off};
+use baton_protocol::store::{StoreOp, Version};
+use bytes::Bytes;
+
+use super::context::Context;
+use super::drain::Drain;
+use super::segment::{Segment, choose_members};
+use super::takeover::Inherited;
+use crate::index::{Index, KEEPERS_MAX, Run, weight};
+use crate::message::{KeeperName, Life};
+use crate::notes::Seen;
+use crate::stamp::{Stamp, Writer};
+
+/// How many records may be uncommitted in a segment, and while each drain commits all that have gathered.
+const WINDOW: usize = 8;
+const WINDOW_THROUGH_THE_STORE: usize = 64;
+/// No record is taken while the index names this many runs. Checkpoints come long before that.
+const RUNS_MAX: usize = 1 << 16;
+
+pub(super) struct Owner {
+    writer: Writer,
+    /// As last stored. Until the first swap is won, it is the predecessor's.
+    pub index: Index,
+    version: Option<Version>,
+    /// The records from the index's end on, and when each was appended.
+    undrained: VecDeque<(Bytes, Tick)>,
+    pub undrained_bytes: usize,
+    pub segment: Option<Segment>,
+    /// Members that have failed, and until when no segment has them.
+    left_out: BTreeMap<KeeperName, Tick>,
+    drain: Option<Drain>,
+    /// The last swap that answers may rest on. There is none until the keepers have vouched for the first.
+    pub noted: Option<Stamp>,
+    pub is_unvouched: bool,
+    committed: u64,
+    pub need_drained: u64,
+    pub trim_below: u64,
+    /// Runs to delete once the swap that dropped them is noted. The sweep finds any that a crash leaves.
+    trimmed: Vec<(u64, Run)>,
+    pub segments: u64,
+}
+
+/// Somebody else has changed the index.
+pub(super) struct SwapLost;
+
+impl Owner {
+    pub fn new(now: Tick, inherited: Inherited, cx: &Context) -> Owner {
+        let Inherited { index, version, undrained } = inherited;
+        Owner {
+            writer: Writer {
+                term: cx.setup.term,
+                nonce: cx.setup.nonce,
+                first_swap: index.stamp.swaps + 1,
+            },
+            index,
+            version,
+            undrained_bytes: undrained.iter().map(weight).sum(),
+            undrained: undrained.into_iter().map(|record| (record, now)).collect(),
+            segment: None,
+            left_out: BTreeMap::new(),
+            drain: None,
+            noted: None,
+            is_unvouched: false,
+            committed: 0,
+            need_drained: 0,
+            trim_below: 0,
+            trimmed: Vec::new(),
+            segments: 0,
+        }
+    }
+
+    /// How many swaps this term has won.
+    pub fn swaps(&self) -> u64 {
+        self.index.stamp.swaps + 1 - self.writer.first_swap
+    }
+
+    pub fn is_ours(&self, stamp: Stamp) -> bool {
+        stamp.writer == self.writer
+    }
+
+    pub fn next_position(&self) -> u64 {
+        self.index.stamp.end + self.undrained.len() as u64
+    }
+
+    pub fn progress(&self) -> Progress {
+        Progress { committed: self.committed, drained: self.noted.map_or(0, |it| it.end) }
+    }
+
+    pub fn open_segment(&self) -> Option<&Segment> {
+        self.segment.as_ref().filter(|it| !it.has_ended)
+    }
+
+    pub fn window(&self, now: Tick, cx: &Context) -> usize {
+        let limits = cx.setup.limits;
+        let is_far_ahead = self.undrained_bytes >= limits.undrained_bytes
+            || self.undrained.front().is_some_and(|(_, at)| now - *at >= limits.undrained_time);
+        match self.open_segment() {
+            _ if is_far_ahead || self.index.runs.len() >= RUNS_MAX => 0,
+            Some(_) => WINDOW,
+            None => WINDOW_THROUGH_THE_STORE,
+        }
+    }
+
+    pub fn is_draining_by(&self, tag: Tag) -> bool {
+        self.drain.as_ref().is_some_and(|it| it.waits_for(tag))
+    }
+
+    pub fn append(&mut self, now: Tick, record: Bytes, cx: &mut Context) {
+        self.undrained_bytes += weight(&record);
+        self.undrained.push_back((record, now));
+        self.send_records(now, cx);
+    }
+
+    fn send_records(&mut self, now: Tick, cx: &mut Context) {
+        if let Some(segment) = self.segment.as_mut().filter(|it| !it.has_ended) {
+            for (record, _) in
+                self.undrained.range((segment.sent - self.index.stamp.end) as usize..)
+            {
+                segment.send(now, record, cx);
+            }
+        }
+    }
+
+    pub fn synced(&mut self, from: &KeeperName, life: Life, end: u64) {
+        if let Some(segment) = &mut self.segment {
+            segment.synced(from, life, end);
+        }
+    }
+
+    /// Ends the segment if this keeper is a member.
+    pub fn has_failed(&mut self, now: Tick, name: &KeeperName, cx: &Context) {
+        if let Some(segment) = self.segment.as_mut().filter(|it| it.has(name)) {
+            segment.has_ended = true;
+            self.left_out.insert(name.clone(), now + 2 * cx.setup.limits.repeat);
+        }
+    }
+
+    pub fn stored(
+        &mut self,
+        now: Tick,
+        tag: Tag,
+        answer: Answer,
+        cx: &mut Context,
+    ) -> Result<(), SwapLost> {
+        let Some(drain) = self.drain.take_if(|it| it.stored(tag)) else { return Ok(()) };
+        let Answer::Won(version) = answer else { return Err(SwapLost) };
+        let Drain { index, changes_segment, trimmed, look, .. } = drain;
+        let stamp = index.stamp;
+        let drained = self.undrained.drain(..(stamp.end - self.index.stamp.end) as usize);
+        self.undrained_bytes -= drained.map(|(record, _)| weight(&record)).sum::<usize>();
+        self.trimmed.extend(trimmed.into_iter().map(|run| (stamp.swaps, run)));
+        if changes_segment {
+            self.segment = index.members.clone().map(|members| Segment::new(stamp, members));
+            self.segments += u64::from(self.segment.is_some());
+        }
+        if index.keepers != self.index.keepers {
+            cx.talk_to(&index.keepers);
+        }
+        (self.index, self.version) = (index, Some(version));
+        // A member takes records only after the note.
+        cx.notes.publish(Seen { stamp, look });
+        cx.notes.poll(now);
+        self.send_records(now, cx);
+        Ok(())
+    }
+
+    /// Works out what is noted and committed.
+    pub fn advance(&mut self, cx: &mut Context, out: &mut Vec<Output>) {
+        if self.swaps() == 0 {
+            return;
+        }
+        let (keepers, latest) = (&self.index.keepers, self.index.stamp);
+        if self.noted != Some(latest) || self.is_unvouched {
+            let by_most = cx.notes.noted_by_most(keepers).filter(|it| latest.follows(*it));
+            let noted = match self.noted {
+                _ if is_off(Defence::AnswersWaitForNotes) => Some(latest),
+                None => Some(latest).filter(|it| cx.notes.have_enough_noted(keepers, *it)),
+                Some(_) if cx.notes.is_noted_by_the_few_left(keepers, latest) => Some(latest),
+                Some(_) => by_most,
+            };
+            self.noted = self.noted.into_iter().chain(noted).max_by_key(|it| it.swaps);
+            let swaps = |stamp: Option<Stamp>| stamp.map(|it| it.swaps);
+            self.is_unvouched = swaps(by_most) < swaps(self.noted);
+        }
+        let Some(noted) = self.noted else { return };
+        cx.notes.may_catch_up = true;
+        let segment = self.segment.as_ref().filter(|it| noted.follows(it.opened));
+        self.committed = self.committed.max(noted.end).max(segment.map_or(0, Segment::end));
+        for (_, run) in self.trimmed.extract_if(.., |(swap, _)| *swap <= noted.swaps) {
+            cx.store(StoreOp::Delete { key: run.key(cx.setup.shard) }, out);
+        }
+    }
+
+    /// Returns when to call it again at the latest.
+    pub fn poll(&mut self, now: Tick, cx: &mut Context, out: &mut Vec<Output>) -> Option<Tick> {
+        let limits = cx.setup.limits;
+        self.left_out.retain(|_, until| now < *until);
+        if let Some(segment) = self.open_segment() {
+            let is_late = segment.waiting_since().is_some_and(|it| now - it >= limits.late);
+            let late = segment.laggards().filter(|_| is_late);
+            let names = segment.members.iter().map(|it| &it.name);
+            let unlisted = names.filter(|name| !cx.listed.iter().any(|it| it.name == **name));
+            for name in Vec::from_iter(late.chain(unlisted).cloned()) {
+                self.has_failed(now, &name, cx);
+            }
+        }
+        // Nothing is built on the first swap before the keepers have vouched for it.
+        if self.drain.is_none() && (self.swaps() == 0 || self.noted.is_some()) {
+            self.drain = self.begin_drain(now, cx, out);
+        }
+        if let Some(drain) = &mut self.drain {
+            drain.poll(self.version.as_ref(), cx, out);
+        }
+        let late_at =
+            self.open_segment().and_then(Segment::waiting_since).map(|it| it + limits.late);
+        let drain_at =
+            self.undrained.front().map(|(_, at)| *at + limits.drain).filter(|at| now < *at);
+        late_at.into_iter().chain(drain_at).chain(self.left_out.values().copied()).min()
+    }
+
+    fn begin_drain(&mut self, now: Tick, cx: &mut Context, out: &mut Vec<Output>) -> Option<Drain> {
+        let limits = cx.setup.limits;
+        let keepers = self.next_keepers(cx);
+        let changes_segment = self.open_segment().is_none();
+        let members = match changes_segment {
+            true => choose_members(
+                now,
+                keepers.as_ref().unwrap_or(&self.index.keepers),
+                &self.left_out,
+                cx,
+            ),
+            false => self.index.members.clone(),
+        };
+        let are_records_due = self.undrained.front().is_some_and(|(_, at)| {
+            changes_segment
+                || self.need_drained > self.index.stamp.end
+                || now - *at >= limits.drain
+                || self.undrained_bytes >= limits.undrained_bytes / 2
+        });
+        let is_due = are_records_due
+            || self.swaps() == 0
+            || changes_segment && (self.segment.is_some() || members.is_some())
+            || keepers.is_some()
+            || self.index.runs.first().is_some_and(|run| run.positions.end <= self.trim_below)
+            || cx.notes.wants_a_look();
+        if !is_due {
+            return None;
+        }
+        let mut index = self.index.clone();
+        index.stamp =
+            Stamp { writer: self.writer, swaps: index.stamp.swaps + 1, end: self.next_position() };
+        index.tail.extend(self.undrained.iter().map(|(record, _)| record.clone()));
+        (index.keepers, index.members) = (keepers.unwrap_or(index.keepers), members);
+        Some(Drain::begin(index, changes_segment, self.trim_below, cx, out))
+    }
+
+    /// The set of keepers that is one step nearer to the listed ones, if it may be stored.
+    ///
+    /// Most of the one set and most of the other always share a keeper. So a store that goes back to an
+    /// earlier set is found out by that set, since it has noted a later swap before the next step was taken.
+    fn next_keepers(&self, cx: &Context) -> Option<Vec<KeeperName>> {
+        let present = &self.index.keepers;
+        if self.noted.is_none()
+            || cx.listed.is_empty()
+            || cx.listed.iter().map(|it| &it.name).eq(present)
+        {
+            return None;
+        }
+        let added =
+            cx.listed_names().find(|it| !present.contains(it) && present.len() < KEEPERS_MAX);
+        let mut next = present.clone();
+        match added {
+            Some(name) => next.push(name),
+            None => {
+                _ = next.remove(
+                    present.iter().position(|it| cx.listed_names().all(|name| name != *it))?,
+                )
+            }
+        }
+        next.sort();
+        let is_noted = |keepers| cx.notes.noted_by_most(keepers) == Some(self.index.stamp);
+        (is_noted(present) && is_noted(&next)).then_some(next)
+    }
+
+    pub fn check_invariants(&self) {
+        assert_eq!(
+            self.undrained_bytes,
+            self.undrained.iter().map(|(it, _)| weight(it)).sum::<usize>()
+        );
+        assert!(
+            self.progress().drained <= self.committed && self.committed <= self.next_position()
+        );
+        assert!(self.open_segment().is_none_or(|it| it.sent == self.next_position()));
+        if self.swaps() > 0 {
+            assert_eq!(self.segment.as_ref().map(|it| &it.members), self.index.members.as_ref());
+        }
+    }
+}
