@@ -79,6 +79,15 @@ pub(crate) struct Known {
     noted: Option<Stamp>,
 }
 
+impl Known {
+    /// No lesser rise counts, since the caller's own note may be what has made an empty disk less empty.
+    fn learn(&mut self, standing: Standing) {
+        if standing == Standing::Current {
+            self.standing = standing;
+        }
+    }
+}
+
 #[derive(Default)]
 struct Peer {
     known: Option<Known>,
@@ -120,6 +129,7 @@ pub(crate) struct Notes {
     latest: Option<Seen>,
     /// Whether the keepers have vouched for `latest`, or for a state that it has come of.
     pub may_catch_up: bool,
+    ask_again_at: Tick,
     outbox: Vec<(KeeperName, ToKeeper)>,
 }
 
@@ -130,8 +140,8 @@ fn is_most(count: usize, keepers: &[KeeperName]) -> bool {
 impl Notes {
     /// A keeper that has been silent for `late` is called only once in each `repeat`.
     pub fn new(caller: Caller, late: Duration, repeat: Duration) -> Notes {
-        let (peers, looks, outbox) = Default::default();
-        Notes { caller, late, repeat, peers, looks, latest: None, may_catch_up: false, outbox }
+        let (peers, looks, latest, may_catch_up, ask_again_at, outbox) = Default::default();
+        Notes { caller, late, repeat, peers, looks, latest, may_catch_up, ask_again_at, outbox }
     }
 
     pub fn talk_to(&mut self, names: &[KeeperName]) {
@@ -177,17 +187,15 @@ impl Notes {
         let told = match &reply {
             &Reply::Known { disk, standing, stamp } => {
                 let since = self.looks;
-                peer.known.get_or_insert(Known { life, disk, standing, since, noted: None });
+                let known = Known { life, disk, standing, since, noted: None };
+                peer.known.get_or_insert(known).learn(standing);
                 peer.awaited.take_if(|it| it.call == Call::Ask);
                 Some(stamp)
             }
             &Reply::Noted { standing, stamp } => {
                 if let Some(known) = &mut peer.known {
                     known.noted = known.noted.filter(|it| it.swaps > stamp.swaps).or(Some(stamp));
-                    // Our own note must not be what makes an empty disk count.
-                    if standing == Standing::Current {
-                        known.standing = standing;
-                    }
+                    known.learn(standing);
                 }
                 if let Some(awaited) = &mut peer.awaited {
                     (awaited.silent_since, awaited.repeats) = (now, 0);
@@ -209,6 +217,7 @@ impl Notes {
 
     /// Asks the keepers that are not known, and sends the others what they have yet to note.
     pub fn poll(&mut self, now: Tick) -> Option<Tick> {
+        let ask_again_at = self.ask_again(now);
         for (name, peer) in &mut self.peers {
             let wanted = match (&peer.known, self.latest) {
                 (None, _) => Some(Call::Ask),
@@ -244,7 +253,25 @@ impl Notes {
             }
             self.outbox.push((name.clone(), ToKeeper::Call { caller: self.caller.clone(), call }));
         }
-        self.peers.values().filter_map(|peer| Some(peer.awaited.as_ref()?.sent + self.repeat)).min()
+        let awaited = self.peers.values().filter_map(|peer| peer.awaited.as_ref());
+        awaited.map(|it| it.sent + self.repeat).chain(ask_again_at).min()
+    }
+
+    /// A caller that waits to be vouched for must learn that an operator has founded a keeper.
+    fn ask_again(&mut self, now: Tick) -> Option<Tick> {
+        if self.may_catch_up {
+            return None;
+        }
+        if self.ask_again_at <= now {
+            self.ask_again_at = now + self.repeat;
+            let is_behind =
+                |peer: &Peer| peer.known.as_ref().is_some_and(|it| it.standing < Standing::Current);
+            let behind = self.peers.iter().filter(|(_, peer)| is_behind(peer));
+            for name in Vec::from_iter(behind.map(|(name, _)| name.clone())) {
+                self.send(&name, Call::Ask);
+            }
+        }
+        Some(self.ask_again_at)
     }
 
     pub fn compare(&self, seen: Seen) -> Comparison {

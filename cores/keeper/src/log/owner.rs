@@ -275,19 +275,17 @@ impl Owner {
         {
             return None;
         }
-        let added =
-            cx.listed_names().find(|it| !present.contains(it) && present.len() < KEEPERS_MAX);
+        let stamp = Some(self.index.stamp);
+        let is_noted = |keepers: &[KeeperName]| cx.notes.noted_by_most(keepers) == stamp;
+        let absent = Vec::from_iter(cx.listed_names().filter(|it| !present.contains(it)));
         let mut next = present.clone();
-        match added {
-            Some(name) => next.push(name),
-            None => {
-                _ = next.remove(
-                    present.iter().position(|it| cx.listed_names().all(|name| name != *it))?,
-                )
-            }
+        if absent.is_empty() || present.len() == KEEPERS_MAX {
+            next.remove(present.iter().position(|it| cx.listed_names().all(|name| name != *it))?);
+        } else {
+            // One with no note would count as a lost disk.
+            next.push(absent.into_iter().find(|it| is_noted(std::slice::from_ref(it)))?);
+            next.sort();
         }
-        next.sort();
-        let is_noted = |keepers| cx.notes.noted_by_most(keepers) == Some(self.index.stamp);
         (is_noted(present) && is_noted(&next)).then_some(next)
     }
 

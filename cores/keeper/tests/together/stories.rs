@@ -1,0 +1,426 @@
+//! One course of events each. A story that guards a defence is also played without it, and must then lose an answer.
+
+use std::time::Duration;
+
+use baton_keeper::log::Wait;
+use baton_keeper::{Doubt, ToKeeper};
+use baton_log::{Event, Log};
+use baton_protocol::sabotage::{Defence, without};
+
+use crate::world::{FILE_SYSTEM, LIMITS, Node, TAKEN_BACK, World, name};
+
+/// In this world a message takes a millisecond, and so do a sync and each way to the store.
+const ROUND_TRIP_AND_SYNC: Duration = Duration::from_millis(4);
+
+fn serving(keepers: usize) -> (World, usize) {
+    let mut world = World::new(1, keepers);
+    let server = world.start_server();
+    world.run(50);
+    assert!(world.servers[&server].is_serving);
+    world.longest_wait = Duration::ZERO;
+    (world, server)
+}
+
+/// Appends a record, and waits for its answer.
+fn write(world: &mut World, server: usize) {
+    assert!(world.append(server, 40));
+    for _ in 0..500 {
+        world.step();
+        if world.servers[&server].unshown.is_empty() {
+            return;
+        }
+    }
+    panic!("no answer: {:?}", world.servers[&server].log.status());
+}
+
+fn take_over(world: &mut World) -> usize {
+    let server = world.start_server();
+    world.run(200);
+    server
+}
+
+fn restart(world: &mut World, keeper: usize) {
+    world.kill_keeper(keeper);
+    world.start_keeper(keeper);
+}
+
+fn waits(world: &World, server: usize) -> Option<Wait> {
+    world.servers[&server].log.status().waits
+}
+
+fn has_stopped_for(world: &World, server: usize, words: &str) -> bool {
+    matches!(&world.servers[&server].stopped, Some(Event::Damaged { why, .. }) if why.contains(words))
+}
+
+fn needs(defence: Defence, story: fn()) {
+    story();
+    let panic =
+        without(defence, || std::panic::catch_unwind(story)).expect_err("the defence is idle");
+    let why = panic.downcast_ref::<String>().cloned().unwrap_or_default();
+    assert!(why.contains(TAKEN_BACK), "{why}");
+}
+
+#[test]
+fn an_answer_takes_one_round_trip_and_one_sync_even_while_the_store_stalls() {
+    let (mut world, server) = serving(3);
+    world.frozen.insert(Node::Store);
+    (0..50).for_each(|_| write(&mut world, server));
+    assert_eq!(world.longest_wait, ROUND_TRIP_AND_SYNC);
+    world.run(LIMITS.undrained_time.as_millis() as u64);
+    assert!(!world.append(server, 40), "the log has run too far ahead of its drain");
+    world.frozen.clear();
+    world.run(10);
+    write(&mut world, server);
+}
+
+#[test]
+fn a_frozen_member_costs_its_lateness_and_one_drain() {
+    for (keepers, members) in [(3, 0), (4, 3)] {
+        let (mut world, server) = serving(keepers);
+        world.list(&Vec::from_iter(0..keepers));
+        world.run(50);
+        world.frozen.insert(Node::Keeper(1));
+        (0..100).for_each(|_| write(&mut world, server));
+        // A run, the swap, and its note.
+        assert!(
+            world.longest_wait <= LIMITS.late + 2 * ROUND_TRIP_AND_SYNC,
+            "{:?}",
+            world.longest_wait
+        );
+        assert_eq!(world.servers[&server].log.status().members.len(), members);
+        world.frozen.clear();
+        world.run(100);
+        assert_eq!(world.servers[&server].log.status().members.len(), 3);
+    }
+}
+
+#[test]
+fn a_full_ring_sends_a_record_through_the_store() {
+    let (mut world, server) = serving(3);
+    assert!(world.append(server, 20_000));
+    world.run(15);
+    assert!(world.servers[&server].unshown.is_empty());
+    world.servers.clear();
+    let next = take_over(&mut world);
+    assert!(world.servers[&next].is_serving);
+}
+
+#[test]
+fn without_most_keepers_an_owner_carries_on_and_a_takeover_waits() {
+    let (mut world, server) = serving(3);
+    (0..2).for_each(|it| world.kill_keeper(it));
+    (0..5).for_each(|_| write(&mut world, server));
+    assert!(world.servers[&server].log.status().is_unvouched);
+    world.start_keeper(0);
+    world.run(100);
+    assert!(!world.servers[&server].log.status().is_unvouched);
+
+    world.servers.clear();
+    world.frozen.insert(Node::Keeper(0));
+    let next = take_over(&mut world);
+    let doubt = Doubt { silent: vec![name(0), name(1)], ..Doubt::default() };
+    assert_eq!(waits(&world, next), Some(Wait::Vouching(doubt)));
+    world.frozen.clear();
+    world.run(50);
+    assert!(world.servers[&next].is_serving, "the owner had caught the restarted keeper up");
+}
+
+#[test]
+fn after_a_power_cut_it_takes_all_keepers_or_an_operator() {
+    let (mut world, server) = serving(3);
+    write(&mut world, server);
+    world.servers.clear();
+    (0..2).for_each(|it| restart(&mut world, it));
+    world.kill_keeper(2);
+    let next = take_over(&mut world);
+    let why = "too few keepers vouch for the store; no answer from k2; not caught up since a restart: k0, k1";
+    assert_eq!(waits(&world, next).unwrap().to_string(), why);
+    (0..2).for_each(|it| world.found(it));
+    world.run(100);
+    assert!(world.servers[&next].is_serving);
+}
+
+#[test]
+fn two_lost_disks_lose_nothing() {
+    let (mut world, server) = serving(3);
+    write(&mut world, server);
+    world.servers.clear();
+    (0..2).for_each(|it| world.empty_disk(it));
+    let next = take_over(&mut world);
+    assert!(matches!(waits(&world, next), Some(Wait::Vouching(doubt)) if doubt.empty.len() == 2));
+    (0..2).for_each(|it| world.found(it));
+    world.run(100);
+    assert!(world.servers[&next].is_serving);
+}
+
+#[test]
+fn founding_keepers_gives_no_record_up() {
+    let (mut world, server) = serving(3);
+    write(&mut world, server);
+    world.servers.clear();
+    for keeper in 0..3 {
+        world.empty_disk(keeper);
+        world.found(keeper);
+    }
+    let next = take_over(&mut world);
+    assert_eq!(waits(&world, next), Some(Wait::Closing { silent: Vec::new() }));
+}
+
+#[test]
+fn all_keepers_can_be_replaced_and_the_old_ones_still_refuse_an_old_store() {
+    let (mut world, server) = serving(6);
+    let backup = world.store.clone();
+    world.list(&[3, 4, 5]);
+    (0..30).for_each(|_| write(&mut world, server));
+    assert_eq!(world.index().keepers, [3, 4, 5].map(name));
+    world.servers.clear();
+    world.frozen.extend((0..3).map(Node::Keeper));
+    let next = take_over(&mut world);
+    assert!(world.servers[&next].is_serving);
+
+    world.servers.clear();
+    (world.store, world.frozen) = (backup, (3..6).map(Node::Keeper).collect());
+    let last = take_over(&mut world);
+    assert!(has_stopped_for(&world, last, "gone back"));
+}
+
+#[test]
+fn an_owner_stops_at_its_next_drain_if_the_store_goes_back() {
+    let (mut world, server) = serving(3);
+    let backup = world.store.clone();
+    write(&mut world, server);
+    world.run(50);
+    world.store = backup;
+    write(&mut world, server);
+    world.run(50);
+    assert!(has_stopped_for(&world, server, "gone back"));
+}
+
+#[test]
+fn a_missing_index_or_run_is_never_consent() {
+    for (prefix, words) in [("index/", "gone back"), ("run/", "missing")] {
+        let (mut world, server) = serving(3);
+        (0..30).for_each(|_| write(&mut world, server));
+        world.servers.clear();
+        world.run(10);
+        world.store.objects.retain(|key, _| !key.starts_with(prefix));
+        let next = take_over(&mut world);
+        assert!(has_stopped_for(&world, next, words));
+    }
+}
+
+#[test]
+fn a_checkpoint_lets_the_runs_go() {
+    let (mut world, server) = serving(3);
+    (0..50).for_each(|_| write(&mut world, server));
+    world.run(50);
+    assert!(world.store.objects.len() > 3);
+    world.checkpoint(server);
+    world.run(20);
+    assert_eq!(world.store.objects.len(), 1);
+}
+
+#[test]
+fn the_owner_of_a_replaced_file_system_stops() {
+    let (mut world, server) = serving(3);
+    for keeper in &mut world.keepers[1..] {
+        keeper.call(ToKeeper::Found { file_system: 8, replaces: Some(FILE_SYSTEM) });
+    }
+    world.append(server, 40);
+    world.run(10);
+    assert!(has_stopped_for(&world, server, "another file system"));
+    assert_eq!(world.servers[&server].unshown.len(), 1);
+}
+
+/// The successor's swap is slow, and the old owner appends meanwhile.
+fn race_with_a_successor(meanwhile: fn(&mut World)) {
+    let (mut world, old) = serving(3);
+    let next = world.start_server();
+    world.run(6);
+    world.frozen.insert(Node::Store);
+    world.run(5);
+    meanwhile(&mut world);
+    world.append(old, 40);
+    world.run(8);
+    world.frozen.clear();
+    world.run(200);
+    assert!(world.servers[&next].is_serving);
+    assert_eq!(world.servers[&old].stopped, Some(Event::Deposed));
+}
+
+#[test]
+fn a_sealed_member_commits_nothing_more() {
+    needs(Defence::SealsRefuseRecords, || race_with_a_successor(|_| {}));
+}
+
+#[test]
+fn a_restart_does_not_undo_a_seal() {
+    needs(Defence::RecordsNameALife, || {
+        race_with_a_successor(|world| (0..3).for_each(|it| restart(world, it)))
+    });
+}
+
+#[test]
+fn an_answer_through_the_store_waits_for_its_note() {
+    needs(Defence::AnswersWaitForNotes, || {
+        let (mut world, server) = serving(3);
+        let backup = world.store.clone();
+        world.cut.extend((0..3).map(|keeper| (server, keeper)));
+        world.append(server, 40);
+        world.run(30);
+        world.servers.clear();
+        world.store = backup;
+        take_over(&mut world);
+    });
+}
+
+/// Keepers 0 and 1 note an answer that keeper 2 misses. Then the store goes back, and keeper 0 forgets.
+fn go_back_with_keeper_0(forget: fn(&mut World, Vec<u8>)) -> World {
+    let (mut world, server) = serving(3);
+    let (store, disk) = (world.store.clone(), world.keepers[0].image.clone());
+    world.cut.extend((0..3).map(|keeper| (server, keeper)));
+    world.append(server, 40);
+    world.run(5);
+    world.cut = [(server, 2)].into();
+    world.run(100);
+    assert!(world.servers[&server].unshown.is_empty());
+    world.servers.clear();
+    world.store = store;
+    forget(&mut world, disk);
+    world
+}
+
+#[test]
+fn an_old_disk_does_not_vouch_while_another_keeper_is_away() {
+    needs(Defence::RestartedKeepersDoNotVouch, || {
+        let mut world = go_back_with_keeper_0(|world, disk| world.swap_disk(0, disk));
+        world.frozen.insert(Node::Keeper(1));
+        let next = take_over(&mut world);
+        assert!(matches!(waits(&world, next), Some(Wait::Vouching(_))));
+        world.frozen.clear();
+        world.run(20);
+        assert!(has_stopped_for(&world, next, "gone back"));
+    });
+}
+
+#[test]
+fn empty_disks_do_not_vouch() {
+    needs(Defence::EmptyDisksDoNotVouch, || {
+        let mut world =
+            go_back_with_keeper_0(|world, _| (0..2).for_each(|it| world.empty_disk(it)));
+        let next = take_over(&mut world);
+        assert!(matches!(waits(&world, next), Some(Wait::Vouching(_))));
+    });
+}
+
+#[test]
+fn a_former_owner_catches_no_keeper_up() {
+    needs(Defence::CatchingUpTakesAFreshLook, || {
+        let (mut world, old) = serving(3);
+        let backup = world.store.clone();
+        world.cut.extend([(old, 1), (old + 1, 2)]);
+        let next = take_over(&mut world);
+        write(&mut world, next);
+        world.servers.remove(&next);
+        world.empty_disk(0);
+        world.frozen.insert(Node::Store);
+        let former = world.servers.get_mut(&old).unwrap();
+        former.log.link_broke(world.now, &name(0));
+        former.wake_at = Some(world.now);
+        world.run(50);
+        world.servers.clear();
+        world.frozen.clear();
+        world.run(5);
+        world.store = backup;
+        world.kill_keeper(1);
+        let last = take_over(&mut world);
+        assert!(matches!(waits(&world, last), Some(Wait::Vouching(_))));
+    });
+}
+
+#[test]
+fn a_store_that_goes_back_during_a_takeover_is_found_out() {
+    needs(Defence::KeepersRefuseForks, || {
+        let (mut world, old) = serving(3);
+        world.list(&[0, 1]);
+        world.run(100);
+        let next = world.start_server();
+        world.run(2);
+        let backup = world.store.clone();
+        world.run(2);
+        world.frozen.insert(Node::Server(next));
+        world.run(2);
+        write(&mut world, old);
+        assert!(world.servers[&old].log.progress().drained > 1);
+        world.servers.remove(&old);
+        world.store = backup;
+        world.frozen.clear();
+        world.run(100);
+        assert!(has_stopped_for(&world, next, "gone back"));
+        let last = take_over(&mut world);
+        assert!(has_stopped_for(&world, last, "gone back"));
+    });
+}
+
+#[test]
+fn a_record_waits_for_its_sync() {
+    needs(Defence::KeepersSyncFirst, || {
+        let (mut world, server) = serving(3);
+        world.stalled.extend(0..3);
+        world.append(server, 40);
+        world.run(2);
+        world.append(server, 40);
+        world.run(5);
+        world.servers.clear();
+        (0..3).for_each(|it| restart(&mut world, it));
+        world.stalled.clear();
+        let next = take_over(&mut world);
+        assert!(world.servers[&next].is_serving);
+    });
+}
+
+/// The design that answers after two syncs of three loses this record.
+#[test]
+fn a_record_waits_for_all_members() {
+    needs(Defence::AllMembersSync, || {
+        let (mut world, server) = serving(3);
+        let disk = world.keepers[0].image.clone();
+        world.cut.insert((server, 2));
+        world.append(server, 40);
+        world.run(5);
+        world.servers.clear();
+        world.swap_disk(0, disk);
+        world.found(0);
+        world.frozen.insert(Node::Keeper(1));
+        let next = take_over(&mut world);
+        assert!(world.servers[&next].is_serving);
+    });
+}
+
+/// After a power cut, the first two members to answer a successor have an old disk and an empty one.
+fn close_after_a_power_cut() {
+    let (mut world, server) = serving(3);
+    let old = world.keepers[0].image.clone();
+    write(&mut world, server);
+    world.servers.clear();
+    (0..3).for_each(|it| restart(&mut world, it));
+    world.swap_disk(0, old);
+    world.empty_disk(1);
+    (0..2).for_each(|it| world.found(it));
+    world.frozen.insert(Node::Keeper(2));
+    let next = take_over(&mut world);
+    assert_eq!(waits(&world, next), Some(Wait::Closing { silent: vec![name(2)] }));
+    world.frozen.clear();
+    world.run(100);
+    assert!(world.servers[&next].is_serving);
+}
+
+#[test]
+fn one_restarted_member_cannot_close_a_segment() {
+    needs(Defence::OneRestartedMemberCannotClose, close_after_a_power_cut);
+}
+
+#[test]
+fn an_empty_disk_is_no_second_member() {
+    needs(Defence::SegmentsNameDisks, close_after_a_power_cut);
+}
