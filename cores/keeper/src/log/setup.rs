@@ -19,7 +19,7 @@ pub struct Setup {
     pub nonce: u64,
     /// Stored objects are sealed with it.
     pub level: Level,
-    /// Where the log begins if neither the store nor a keeper knows of an index. With `None`, that is damage.
+    /// Where the log begins, if it has never been trimmed. Only then may it lack an index.
     pub first: Option<u64>,
     pub limits: Limits,
 }

@@ -101,8 +101,13 @@ impl Takeover {
                 return Ok(Step::Wait(None));
             }
         }
-        if version.is_none() {
-            index.stamp.end = cx.setup.first.ok_or_else(|| cx.damaged_index(MISSING))?;
+        match (cx.setup.first, version.is_some()) {
+            (None, false) => return Err(cx.damaged_index(MISSING)),
+            (Some(first), false) => index.stamp.end = first,
+            (Some(first), true) if first != index.positions().start => {
+                return Err(cx.damaged_index("it does not begin where the earlier records end"));
+            }
+            (_, true) => {}
         }
         if !cx.notes.have_enough_answered(&index.keepers, version.is_none()) {
             return Ok(Step::Wait(None));

@@ -142,7 +142,7 @@ impl World {
             term,
             nonce,
             level: Level::NEWEST,
-            first: Some(0),
+            first: (self.store.checkpoint == 0).then_some(0),
             limits: LIMITS,
         };
         let server = Server::start(self.now, Replicated::new(setup), term, self.store.checkpoint);
