@@ -2,6 +2,7 @@
 //! A model checks the idea, in every order of events that a small scope allows.
 
 pub mod handoff;
+pub mod keepers;
 pub mod log_end;
 pub mod snapshots;
 

@@ -4,7 +4,7 @@ use std::fmt::Debug;
 use std::process::ExitCode;
 use std::time::Instant;
 
-use baton_model::{Verdict, check, handoff, log_end, snapshots};
+use baton_model::{Verdict, check, handoff, keepers, log_end, snapshots};
 use clap::Parser;
 
 /// Visits every state of a model that the scope allows
@@ -21,6 +21,8 @@ struct Arguments {
 enum Model {
     /// Leases, capabilities and flushes across moves and takeovers
     Handoff(handoff::Scope),
+    /// A log whose end is on keepers, who also vouch for the store
+    Keepers(keepers::Scope),
     /// The note of a log's end, beside its appends
     LogEnd(log_end::Scope),
     /// Taking a snapshot during transactions, moves and takeovers
@@ -32,6 +34,7 @@ fn main() -> ExitCode {
     let began = Instant::now();
     match model {
         Model::Handoff(scope) => report(check(scope, threads), began),
+        Model::Keepers(scope) => report(check(scope, threads), began),
         Model::LogEnd(scope) => report(check(scope, threads), began),
         Model::Snapshots(scope) => report(check(scope, threads), began),
     }
