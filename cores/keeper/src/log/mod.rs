@@ -11,6 +11,7 @@
 mod closing;
 mod context;
 mod drain;
+mod members;
 mod owner;
 mod reader;
 mod segment;

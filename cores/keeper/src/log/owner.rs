@@ -3,7 +3,7 @@
 //! One swap is under way at a time. It stores all records so far, and may also close the segment, open another,
 //! trim, and add or remove one keeper.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use baton_log::{Answer, Output, Progress, Tag};
 use baton_protocol::Tick;
@@ -13,7 +13,8 @@ use bytes::Bytes;
 
 use super::context::Context;
 use super::drain::Drain;
-use super::segment::{Segment, choose_members};
+use super::members::{LeftOut, choose_members};
+use super::segment::Segment;
 use super::takeover::Inherited;
 use crate::index::{Index, KEEPERS_MAX, Run, weight};
 use crate::message::{KeeperName, Life};
@@ -35,8 +36,7 @@ pub(super) struct Owner {
     undrained: VecDeque<(Bytes, Tick)>,
     pub undrained_bytes: usize,
     pub segment: Option<Segment>,
-    /// Members that have failed, and until when no segment has them.
-    left_out: BTreeMap<KeeperName, Tick>,
+    left_out: LeftOut,
     drain: Option<Drain>,
     /// The last swap that answers may rest on. There is none until the keepers have vouched for the first.
     pub noted: Option<Stamp>,
@@ -66,7 +66,7 @@ impl Owner {
             undrained_bytes: undrained.iter().map(weight).sum(),
             undrained: undrained.into_iter().map(|record| (record, now)).collect(),
             segment: None,
-            left_out: BTreeMap::new(),
+            left_out: LeftOut::default(),
             drain: None,
             noted: None,
             is_unvouched: false,
@@ -140,7 +140,7 @@ impl Owner {
     pub fn has_failed(&mut self, now: Tick, name: &KeeperName, cx: &Context) {
         if let Some(segment) = self.segment.as_mut().filter(|it| it.has(name)) {
             segment.has_ended = true;
-            self.left_out.insert(name.clone(), now + 2 * cx.setup.limits.repeat);
+            self.left_out.add(now, name, cx.setup.limits);
         }
     }
 
@@ -203,7 +203,7 @@ impl Owner {
     /// Returns when to call it again at the latest.
     pub fn poll(&mut self, now: Tick, cx: &mut Context, out: &mut Vec<Output>) -> Option<Tick> {
         let limits = cx.setup.limits;
-        self.left_out.retain(|_, until| now < *until);
+        self.left_out.forgive(now, limits);
         if let Some(segment) = self.open_segment() {
             let is_late = segment.waiting_since().is_some_and(|it| now - it >= limits.late);
             let late = segment.laggards().filter(|_| is_late);
@@ -224,7 +224,7 @@ impl Owner {
             self.open_segment().and_then(Segment::waiting_since).map(|it| it + limits.late);
         let drain_at =
             self.undrained.front().map(|(_, at)| *at + limits.drain).filter(|at| now < *at);
-        late_at.into_iter().chain(drain_at).chain(self.left_out.values().copied()).min()
+        late_at.into_iter().chain(drain_at).chain(self.left_out.next_return(now)).min()
     }
 
     fn begin_drain(&mut self, now: Tick, cx: &mut Context, out: &mut Vec<Output>) -> Option<Drain> {

@@ -3,7 +3,7 @@
 //! No record is sent twice. Whatever goes wrong ends the segment, and the drain that closes it commits
 //! all that was sent.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use baton_protocol::Tick;
 use baton_protocol::sabotage::{Defence, is_off};
@@ -78,29 +78,4 @@ impl Segment {
             .filter(move |(_, end)| *end == least)
             .map(|(it, _)| &it.name)
     }
-}
-
-/// Three of these keepers that answer in time, on three machines, and that are not left out until later.
-pub(super) fn choose_members(
-    now: Tick,
-    keepers: &[KeeperName],
-    left_out: &BTreeMap<KeeperName, Tick>,
-    cx: &Context,
-) -> Option<[Member; MEMBERS]> {
-    // Shards begin at different keepers, to spread the load over more than three.
-    let first = usize::from(cx.setup.shard.0).checked_rem(cx.listed.len())?;
-    let (mut members, mut machines) = (Vec::new(), Vec::new());
-    for listed in cx.listed[first..].iter().chain(&cx.listed[..first]) {
-        let name = &listed.name;
-        if members.len() < MEMBERS
-            && keepers.contains(name)
-            && !left_out.contains_key(name)
-            && !machines.contains(&&listed.machine)
-            && let Some(known) = cx.notes.prompt(now, name)
-        {
-            members.push(Member { name: name.clone(), disk: known.disk, life: known.life });
-            machines.push(&listed.machine);
-        }
-    }
-    members.try_into().ok()
 }

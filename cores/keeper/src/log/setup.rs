@@ -28,7 +28,7 @@ pub struct Setup {
 pub struct Limits {
     /// A member that has not answered for a record after this long is replaced.
     pub late: Duration,
-    /// Calls that have no answer are repeated after this long. A replaced member is left out for twice that.
+    /// Calls that have no answer are repeated after this long.
     pub repeat: Duration,
     /// A record that nothing waits for is drained after this long.
     pub drain: Duration,

@@ -95,6 +95,21 @@ fn a_frozen_member_costs_its_lateness_and_one_drain() {
 }
 
 #[test]
+fn a_member_that_keeps_failing_is_tried_ever_more_seldom() {
+    let (mut world, server) = serving(3);
+    let mut segments_in_a_second = || {
+        let before = world.servers[&server].log.status().segments;
+        for _ in 0..50 {
+            assert!(world.append(server, 20_000), "no ring has room for it");
+            world.run(20);
+        }
+        world.servers[&server].log.status().segments - before
+    };
+    assert!(segments_in_a_second() >= 5);
+    assert!(segments_in_a_second() <= 2);
+}
+
+#[test]
 fn a_full_ring_sends_a_record_through_the_store() {
     let (mut world, server) = serving(3);
     assert!(world.append(server, 20_000));
