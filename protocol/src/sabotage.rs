@@ -54,6 +54,7 @@ defences! {
     RestartedKeepersDoNotVouch,
     EmptyDisksDoNotVouch,
     CatchingUpTakesAFreshLook,
+    NothingOvertakesTheDrain,
     SnapshotsFlushWriters,
     SnapshotsAwaitTransactions,
     SnapshotsCoverTheVolume,

@@ -30,6 +30,7 @@ impl Rig {
         let (id, host, leases) = (ShardId(0), String::new(), Leases::default());
         let shard = Shard::new(Config {
             permit_key: baton_protocol::permission::PermitKey::derived_from(b""),
+            file_system: 0,
             is_copy: false,
             marks: Vec::new(),
             has_spare_ends: false,

@@ -11,6 +11,7 @@
 
 use std::time::Duration;
 
+use baton_keeper::{FromKeeper, KeeperName, ToKeeper};
 use baton_protocol::codec::{Damaged, Newer};
 use baton_protocol::message::{Rights, ToClient, ToShard};
 use baton_protocol::permission::PermitKey;
@@ -26,6 +27,8 @@ use crate::timing::Timing;
 #[derive(Clone, Debug)]
 pub struct Config {
     pub id: ShardId,
+    /// The id of the file system, by which keepers know it.
+    pub file_system: u64,
     /// The name of the server that runs it, for its [`Claim`].
     pub host: String,
     /// Different for every start of every shard.
@@ -223,6 +226,12 @@ pub enum Input {
         from: ShardId,
         message: PeerMessage,
     },
+    Keeper {
+        from: KeeperName,
+        message: FromKeeper,
+    },
+    /// What was on its way to or from that keeper may be lost.
+    KeeperUnlinked(KeeperName),
     /// The result of a store operation. It comes exactly once for each [`Effect::Store`], if only
     /// to say that it timed out.
     Stored {
@@ -276,6 +285,11 @@ pub enum Effect {
     Peer {
         to: ShardId,
         message: PeerMessage,
+    },
+    /// It may be lost too. Each keeper should get its messages in order, or commits go through the store.
+    Keeper {
+        to: KeeperName,
+        message: ToKeeper,
     },
     Store {
         ticket: Ticket,

@@ -60,7 +60,7 @@ impl Resignation {
                     *self = Resignation::Logged(cx.log.latest);
                 }
             }
-            Resignation::Logged(lsn) if lsn <= cx.log.durable => cx.io.stop(Stop::Resigned),
+            Resignation::Logged(lsn) if cx.log.await_durable(lsn) => cx.io.stop(Stop::Resigned),
             _ => {}
         }
     }

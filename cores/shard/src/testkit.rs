@@ -29,6 +29,7 @@ pub fn context() -> Context {
     let (host, limits) = (String::new(), Limits::default());
     let config = Config {
         permit_key: baton_protocol::permission::PermitKey::derived_from(b""),
+        file_system: 0,
         is_copy: false,
         marks: Vec::new(),
         has_spare_ends: false,

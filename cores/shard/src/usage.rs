@@ -187,7 +187,7 @@ impl Accounts {
 
     fn publish_own_table(&mut self, cx: &Context) {
         self.note_own_table(cx);
-        while let Some((table, _)) = self.unstored.pop_front_if(|it| it.1 <= cx.log.durable) {
+        while let Some((table, _)) = self.unstored.pop_front_if(|it| it.1 <= cx.log.committed) {
             if table.revision > self.table.revision {
                 (self.table, self.tell_at) = (table, Tick(0));
             }

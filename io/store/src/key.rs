@@ -28,6 +28,11 @@ pub fn is_log(key: &str) -> bool {
     key.starts_with("log/")
 }
 
+/// The index of a log that keepers commit, or a run of its records.
+pub fn is_replicated_log(key: &str) -> bool {
+    key.starts_with("index/") || key.starts_with("run/")
+}
+
 /// The note of a log's end.
 pub fn is_end(key: &str) -> bool {
     key.starts_with("end/")
@@ -35,7 +40,8 @@ pub fn is_end(key: &str) -> bool {
 
 /// So no swap can race with its deletion.
 pub fn is_never_swapped(key: &str) -> bool {
-    is_block(key) || ["log/", "leaf/", "snap/", "anchor/"].iter().any(|it| key.starts_with(it))
+    is_block(key)
+        || ["log/", "run/", "leaf/", "snap/", "anchor/"].iter().any(|it| key.starts_with(it))
 }
 
 /// The log that the key is a record of: `log/3` for `log/3/17`.

@@ -94,8 +94,8 @@ impl Lanes {
             _ if key.starts_with(key::PROBES) => &self.probes,
             _ if key::is_block(key) && trims => &self.garbage,
             _ if key::is_block(key) => &self.blocks,
-            _ if key::is_log(key) && trims => &self.trims,
-            _ if key::is_log(key) || key::is_end(key) => &self.log,
+            _ if (key::is_log(key) || key::is_replicated_log(key)) && trims => &self.trims,
+            _ if key::is_log(key) || key::is_replicated_log(key) || key::is_end(key) => &self.log,
             // Takeovers turn on these, and must not mistake a long write-back for an outage.
             _ if ["pulse/", "shard/", "tail/"].iter().any(|it| key.starts_with(it)) => &self.log,
             _ if matches!(op, StoreOp::Get { .. }) => &self.pages,

@@ -88,7 +88,8 @@ impl Reach {
             return execute(op).await;
         }
         let key = &op.key().to_owned();
-        let is_append = matches!(op, StoreOp::Put { .. }) && key.starts_with("log/");
+        let is_of_a_log = ["log/", "index/", "run/"].iter().any(|it| key.starts_with(it));
+        let is_append = matches!(op, StoreOp::Put { .. }) && is_of_a_log;
         let mut op = pin!(execute(op));
         loop {
             match timeout(PROMPT, &mut op).await {
@@ -97,8 +98,8 @@ impl Reach {
                     return result;
                 }
                 Ok(result @ Err(StoreError::Refused(_))) if is_append => {
-                    let (log, _) = key.rsplit_once('/').expect("it begins with a folder");
-                    self.suspect(&format!("{log}{LOG_PROBE}"));
+                    let shard = key.split('/').nth(1).expect("it begins with a folder");
+                    self.suspect(&format!("log/{shard}{LOG_PROBE}"));
                     return result;
                 }
                 Ok(result) => return result,

@@ -56,6 +56,7 @@ impl Rig {
             let (host, nonce) = (format!("server-{id}"), life);
             let config = Config {
                 permit_key: baton_protocol::permission::PermitKey::derived_from(b""),
+                file_system: 0,
                 is_copy: false,
                 marks: Vec::new(),
                 has_spare_ends: false,
@@ -217,7 +218,7 @@ impl Rig {
                 self.inputs.push_back((id, Input::Stored { ticket, result }));
             }
             Effect::Stop(_) => self.shards[id] = None,
-            Effect::Close(_) | Effect::Report(_) => {}
+            Effect::Close(_) | Effect::Keeper { .. } | Effect::Report(_) => {}
         }
     }
 }

@@ -3,13 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use baton_keeper::Index;
+use baton_keeper::index::Run;
 use baton_protocol::codec::seal;
-use baton_protocol::{Id, ShardId};
+use baton_protocol::{Id, Level, ShardId};
 use bytes::Bytes;
 
 use crate::format::{Checkpoint, Claim, Head, PageId, open};
 use crate::log::{
-    EndNote, Note, PIPELINE, Record, end_key, log_end_copy_key, position_in_end,
+    EndNote, Note, PIPELINE, Record, end_key, is_last_object, log_end_copy_key, position_in_end,
     position_in_log_end, record_key, term_in_log_end,
 };
 
@@ -34,13 +36,57 @@ struct ShardObjects {
     noted_end: Option<u64>,
     /// The records that those carry, by term and position.
     carried: BTreeMap<(u64, u64), Bytes>,
+    /// The positions after the records that say that the log goes on with keepers.
+    after_last_objects: BTreeSet<u64>,
+    /// Replay starts in the replicated log.
+    is_past_objects: bool,
+    /// That log's index, with its level, unless it is missing or corrupt.
+    index: Option<(Index, Level)>,
+    has_index: bool,
 }
 
 impl ShardObjects {
-    /// The positions that replay reads. The last is the first that is missing.
+    /// The positions of the objects that replay reads. The last is the first that is missing, or where it goes
+    /// on in the replicated log.
     fn replay(&self) -> impl Iterator<Item = u64> {
-        let next = |at: &u64| self.records.get(at).copied().filter(|next| next > at);
+        let next = |at: &u64| {
+            let is_an_object = !self.is_past_objects && !self.after_last_objects.contains(at);
+            self.records.get(at).copied().filter(|next| is_an_object && next > at)
+        };
         std::iter::successors(self.replay_from, next)
+    }
+
+    /// The first position that replay reads in the replicated log, if it gets there.
+    fn replicated_from(&self) -> Option<u64> {
+        self.replay()
+            .last()
+            .filter(|at| self.is_past_objects || self.after_last_objects.contains(at))
+    }
+
+    /// Where replay ends.
+    fn end(&self) -> Option<u64> {
+        let index = self.index.as_ref().filter(|_| self.replicated_from().is_some());
+        index.map(|(index, _)| index.stamp.end).or(self.replay().last())
+    }
+
+    /// The keys of the runs that replay reads. It is an error if the index does not lead on from the objects
+    /// or the claim. There is none until the keepers have vouched for the log, unless it `is_known` to have one.
+    fn runs(&self, shard: ShardId, is_known: bool) -> Result<Vec<String>, String> {
+        match (self.replicated_from(), &self.index) {
+            (Some(from), Some((index, _))) => {
+                let Range { start, end } = index.positions();
+                let fits = from <= end && (start == from || start < from && self.is_past_objects);
+                let needed = index.runs.iter().filter(|run| from < run.positions.end);
+                fits.then(|| needed.map(|run| run.key(shard)).collect()).ok_or(Index::key(shard))
+            }
+            (Some(_), None) if !self.has_index && (is_known || self.is_past_objects) => {
+                Err(Index::key(shard))
+            }
+            (None, Some(_)) => {
+                self.replay().last().map_or(Ok(Vec::new()), |at| Err(record_key(shard, at)))
+            }
+            _ => Ok(Vec::new()),
+        }
     }
 
     fn term_at_the_end(&self) -> Option<u64> {
@@ -49,7 +95,9 @@ impl ShardObjects {
 
     /// The first position that replay needs and does not find.
     fn gap(&self) -> Option<u64> {
-        self.replay().last().filter(|end| *end < self.durable_below)
+        self.replay()
+            .last()
+            .filter(|end| *end < self.durable_below && self.replicated_from().is_none())
     }
 }
 
@@ -76,8 +124,9 @@ impl Padding {
 pub struct Inventory {
     present: BTreeSet<String>,
     needed: BTreeSet<String>,
-    /// Heads, and notes of ends.
+    /// Heads, indexes, and notes of ends.
     corrupt: BTreeSet<String>,
+    corrupt_runs: BTreeSet<String>,
     shards: BTreeMap<ShardId, ShardObjects>,
 }
 
@@ -100,6 +149,9 @@ impl Inventory {
                 objects.has_claim = true;
                 objects.claimed_term = claim.as_ref().map_or(0, |it| it.term);
                 objects.replay_from = claim.as_ref().map(Claim::replay_from);
+                objects.is_past_objects =
+                    claim.as_ref().is_some_and(|it| it.objects_end().is_some())
+                        && level_of(key, object) > Level::WITHOUT_KEEPERS;
                 let checkpoint = claim.and_then(|it| it.checkpoint);
                 objects.checkpoint_term = checkpoint.map(|it| it.term);
                 self.needed.extend(checkpoint.into_iter().flat_map(|it| it.keys(shard)));
@@ -117,7 +169,27 @@ impl Inventory {
                 objects.corrupt.extend(reach.is_none().then_some(at));
                 objects.records.insert(at, at.saturating_add(span));
                 objects.terms.insert(at, term);
+                objects
+                    .after_last_objects
+                    .extend(is_last_object(key, object).then_some(at.saturating_add(span)));
                 objects.durable_below = objects.durable_below.max(durable_below);
+            }
+            (Some("index"), _, Ok(shard)) => {
+                let (objects, index) =
+                    (self.shards.entry(shard).or_default(), Index::open(shard, object).ok());
+                self.corrupt.extend(index.is_none().then(|| key.into()));
+                // The first term of a generation is that of `baton adopt`, which serves nothing.
+                let term =
+                    index.as_ref().map(|it| it.stamp.writer.term).filter(|it| *it as u32 > 0);
+                objects.served_term = objects.served_term.max(term.unwrap_or(0));
+                (objects.has_index, objects.index) =
+                    (true, index.map(|it| (it, level_of(key, object))));
+            }
+            (Some("run"), ..) => {
+                let is_corrupt =
+                    Run::of_key(key).is_some_and(|(shard, run)| run.open(shard, object).is_err());
+                self.corrupt_runs.extend(is_corrupt.then(|| key.into()));
+                self.present.insert(key.into());
             }
             _ => _ = self.present.insert(key.into()),
         }
@@ -150,7 +222,7 @@ impl Inventory {
     /// Adds the records that only the notes of the ends have, and returns them. They may have been confirmed.
     pub fn complete_logs(&mut self) -> Vec<(String, Bytes)> {
         let next = |(shard, objects): (&ShardId, &mut ShardObjects)| {
-            let end = objects.replay().last()?;
+            let end = objects.replay().last().filter(|_| objects.replicated_from().is_none())?;
             let record = objects.carried.remove(&(objects.term_at_the_end()?, end))?;
             Some((record_key(*shard, end), record))
         };
@@ -175,6 +247,18 @@ impl Inventory {
                 lost.insert(Claim::key(shard));
                 continue;
             };
+            let corrupt = objects.replay().filter(|at| objects.corrupt.contains(at));
+            lost.extend(corrupt.map(|at| record_key(shard, at)));
+            match objects.runs(shard, have_served.contains(&shard)) {
+                Ok(runs) => lost.extend(
+                    runs.into_iter()
+                        .filter(|it| !self.present.contains(it) || self.corrupt_runs.contains(it)),
+                ),
+                Err(key) => _ = lost.insert(key),
+            }
+            if objects.replicated_from().is_some() {
+                continue;
+            }
             // An owner notes the end as soon as it has started, and only that shows a log to be whole.
             let is_current = |term: u64| term > generation << 32;
             let has_started = have_served.contains(&shard) || is_current(objects.served_term);
@@ -184,8 +268,7 @@ impl Inventory {
             // Nothing beyond the note had been confirmed, so the records there may be of a later time.
             let is_short = end < objects.noted_end.unwrap_or(objects.durable_below)
                 || objects.records.is_empty() && (end > 0 || have_served.contains(&shard));
-            let corrupt = objects.replay().filter(|at| objects.corrupt.contains(at));
-            lost.extend(corrupt.chain(is_short.then_some(end)).map(|at| record_key(shard, at)));
+            lost.extend(is_short.then(|| record_key(shard, end)));
         }
         lost
     }
@@ -218,7 +301,7 @@ impl Inventory {
             let anchored = position(position_in_log_end, log_end_copy_key(shard))
                 .max(position(position_in_end, end_key(shard)));
             let Some(objects) = self.shards.get(&shard) else { return anchored.is_none() };
-            objects.replay().last() >= anchored.max(Some(objects.durable_below))
+            objects.end() >= anchored.max(Some(objects.durable_below))
         })
     }
 
@@ -249,7 +332,10 @@ impl Inventory {
     pub fn padding(&self) -> Vec<Padding> {
         let pad = |(&shard, objects): (&ShardId, &ShardObjects)| {
             let is_damaged = objects.replay().any(|at| objects.corrupt.contains(&at));
-            let end = objects.replay().last().filter(|_| !is_damaged)?;
+            let end = objects
+                .replay()
+                .last()
+                .filter(|_| !is_damaged && objects.replicated_from().is_none())?;
             let (last, _) = objects.records.range(end..).next_back()?;
             // The appends that were under way with the last may still land.
             let positions = end..last.saturating_add(PIPELINE);
@@ -260,6 +346,15 @@ impl Inventory {
         self.shards.iter().filter_map(pad).collect()
     }
 
+    /// The indexes as the next generation begins with them. They give up whatever only keepers have.
+    pub fn adopted_indexes(&self, generation: u64) -> Vec<(String, Bytes)> {
+        let adopted = |(&shard, objects): (&ShardId, &ShardObjects)| {
+            let (index, level) = objects.index.clone()?;
+            Some((Index::key(shard), index.adopted(generation << 32).seal(shard, level)))
+        };
+        self.shards.iter().filter_map(adopted).collect()
+    }
+
     /// Of each log, only the first missing record is given.
     pub fn missing(&self) -> Vec<String> {
         let mut missing: Vec<_> = self.needed.difference(&self.present).cloned().collect();
@@ -268,7 +363,18 @@ impl Inventory {
                 missing.push(Claim::key(shard));
             }
             missing.extend(objects.gap().map(|position| record_key(shard, position)));
+            match objects.runs(shard, false) {
+                Ok(runs) => {
+                    missing.extend(runs.into_iter().filter(|it| !self.present.contains(it)))
+                }
+                Err(key) if !missing.contains(&key) => missing.push(key),
+                Err(_) => {}
+            }
         }
         missing
     }
+}
+
+fn level_of(key: &str, object: &[u8]) -> Level {
+    Level::FIRST.passed_by(key, object).unwrap_or_default()
 }

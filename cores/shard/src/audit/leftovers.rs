@@ -1,4 +1,4 @@
-//! Leaves and checkpoints that a crash or a move has left behind: written for a swap that lost,
+//! Leaves, checkpoints and runs that a crash or a move has left behind: written for a swap that lost,
 //! or replaced by one whose writer did not live to delete them.
 //!
 //! Age proves nothing. Each is judged by the one object that could list it, which must be read
@@ -7,6 +7,8 @@
 
 use std::collections::BTreeMap;
 
+use baton_keeper::Index;
+use baton_keeper::index::Run;
 use baton_protocol::codec::Damaged;
 use baton_protocol::{Id, ShardId};
 
@@ -17,9 +19,10 @@ use crate::log::spent_checkpoints;
 enum Owner {
     Home(Id),
     Shard(ShardId),
+    Log(ShardId),
 }
 
-/// Leaves and the anchor of one directory, or checkpoints of one shard.
+/// Leaves and the anchor of one directory, checkpoints of one shard, or runs of one log.
 pub struct Suspects {
     owner: Owner,
     keys: Vec<String>,
@@ -33,13 +36,14 @@ pub enum Leftovers {
 }
 
 impl Suspects {
-    pub const PREFIXES: [&str; 3] = ["anchor/", "leaf/", "snap/"];
+    pub const PREFIXES: [&str; 4] = ["anchor/", "leaf/", "run/", "snap/"];
 
     pub fn among(keys: impl IntoIterator<Item = String>) -> Vec<Suspects> {
         let owner_of = |key: &str| match key.split_once('/')? {
             ("anchor", home) => home.parse().ok().map(Owner::Home),
             ("leaf", rest) => rest.split_once('.')?.0.parse().ok().map(Owner::Home),
             ("snap", rest) => Some(Owner::Shard(ShardId(rest.split_once('/')?.0.parse().ok()?))),
+            ("run", _) => Run::of_key(key).map(|(shard, _)| Owner::Log(shard)),
             _ => None,
         };
         let mut by_owner = BTreeMap::<Owner, Vec<String>>::new();
@@ -51,11 +55,12 @@ impl Suspects {
         by_owner.into_iter().map(|(owner, keys)| Suspects { owner, keys }).collect()
     }
 
-    /// The key of their head or their claim.
+    /// The key of their head, their claim or their index.
     pub fn judge(&self) -> String {
         match self.owner {
             Owner::Home(home) => PageId::head(home).key(),
             Owner::Shard(shard) => Claim::key(shard),
+            Owner::Log(shard) => Index::key(shard),
         }
     }
 
@@ -70,7 +75,13 @@ impl Suspects {
             (Owner::Shard(shard), Some(claim)) => {
                 Leftovers::Certain(spent_checkpoints(shard, &open(&key, claim)?, self.keys))
             }
-            (Owner::Shard(_), None) => Leftovers::Certain(Vec::new()),
+            (Owner::Log(shard), Some(index)) => {
+                let index = Index::open(shard, index)?;
+                Leftovers::Certain(
+                    self.keys.into_iter().filter(|key| index.has_spent(shard, key)).collect(),
+                )
+            }
+            (Owner::Shard(_) | Owner::Log(_), None) => Leftovers::Certain(Vec::new()),
         })
     }
 }

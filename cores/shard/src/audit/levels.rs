@@ -3,7 +3,7 @@
 use baton_protocol::Level;
 use baton_protocol::codec::Damaged;
 
-use super::LOG_PROBE;
+use super::{LOG_PROBE, replicated_records};
 use crate::format::{Checkpoint, Head, StoredPage, open};
 use crate::log::Record;
 use crate::state::{Edit, State, SubtreeState, Table};
@@ -16,6 +16,10 @@ pub fn level_needed(key: &str, object: &[u8]) -> Result<Level, Damaged> {
         Some("leaf") => of_page(open(key, object)?),
         Some("log") if !key.ends_with(LOG_PROBE) => {
             open::<Record>(key, object)?.edits.iter().map(of_edit).max()
+        }
+        Some("index" | "run") => {
+            let records = replicated_records(key, object)?;
+            records.iter().flat_map(|it| &it.edits).map(of_edit).chain([Level::L17]).max()
         }
         Some("snap") if !Checkpoint::is_part(key) => {
             let State { own, outbox, .. } = &open(key, object)?;

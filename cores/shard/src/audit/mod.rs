@@ -8,6 +8,8 @@ mod past;
 #[cfg(test)]
 mod pinned;
 
+use baton_keeper::Index;
+use baton_keeper::index::Run;
 use baton_protocol::codec::{Damaged, unseal_bytes};
 use baton_protocol::{Id, Ino};
 
@@ -17,11 +19,11 @@ pub use self::leftovers::{Leftovers, Suspects};
 pub use self::levels::level_needed;
 pub use self::past::{PastValue, Version, has_past_keys};
 use crate::format::{Checkpoint, Claim, Head, PageId, StoredPage, head_version_key, open};
-use crate::log::Record;
+use crate::log::{Record, record_key};
 use crate::state::State;
 
 /// Every key that a shard writes begins with one of these.
-pub const PREFIXES: [&str; 5] = ["dir/", "leaf/", "log/", "snap/", "shard/"];
+pub const PREFIXES: [&str; 7] = ["dir/", "leaf/", "log/", "snap/", "shard/", "index/", "run/"];
 pub const PAGE_PREFIXES: [&str; 2] = ["dir/", "leaf/"];
 
 /// Ends the key of an empty object, with which a server tries whether it may write a log.
@@ -36,6 +38,7 @@ pub fn inodes_in(key: &str, object: &[u8]) -> Result<Vec<(Id, Ino)>, Damaged> {
         "leaf" => open::<StoredPage>(key, object)?,
         "log" if key.ends_with(LOG_PROBE) => StoredPage::default(),
         "log" => open::<Record>(key, object).map(|_| StoredPage::default())?,
+        "index" | "run" => replicated_records(key, object).map(|_| StoredPage::default())?,
         "snap" if Checkpoint::is_part(key) => {
             unseal_bytes(key, object).map(|_| StoredPage::default())?
         }
@@ -46,6 +49,22 @@ pub fn inodes_in(key: &str, object: &[u8]) -> Result<Vec<(Id, Ino)>, Damaged> {
     page.entries()?.try_for_each(|entry| contents.add(home.ok_or(Damaged::Malformed)?, entry))?;
     let files = contents.files.iter().map(|file| (file.id, Ino(file.id.serial())));
     Ok(home.zip(contents.directory.map(|inode| inode.ino)).into_iter().chain(files).collect())
+}
+
+/// The records in an index or in a run.
+fn replicated_records(key: &str, object: &[u8]) -> Result<Vec<Record>, Damaged> {
+    let (shard, first, bodies) = match Run::of_key(key) {
+        Some((shard, run)) => (shard, run.positions.start, run.open(shard, object)?),
+        None => {
+            let shard = Index::shard_of_key(key).ok_or(Damaged::Malformed)?;
+            let index = Index::open(shard, object)?;
+            (shard, index.tail_start(), index.tail)
+        }
+    };
+    (first..)
+        .zip(bodies)
+        .map(|(position, body)| open(&record_key(shard, position), &body))
+        .collect()
 }
 
 pub fn home_of_page(key: &str) -> Option<Id> {

@@ -23,7 +23,7 @@ use crate::budget::Budget;
 use crate::format::Key;
 use crate::interface::{Config, Event, Limits};
 use crate::io::{Answer, Io, LogIo, Purpose, StoreRefusal};
-use crate::log::{Log, Recovered, Recovery};
+use crate::log::{Log, News, Recovered, Recovery};
 use crate::quarantine::{Quarantine, Task};
 use crate::state::{Edit, Lsn, ServiceTime, State};
 use crate::timing::Timing;
@@ -169,7 +169,7 @@ impl Context {
         }
         let is_recovering = self.log.term == 0;
         self.io.refusal_of(|purpose| match purpose {
-            Purpose::Log(what) if what.holds_up_changes() => true,
+            Purpose::Log(what) if self.log.holds_up_changes(self.now.tick, what) => true,
             Purpose::Log(_) => is_recovering,
             _ => false,
         })
@@ -178,7 +178,7 @@ impl Context {
     /// Whether the store has said no to the last try of an append, however briefly.
     pub fn is_append_refused(&self) -> bool {
         self.io.has_just_refused(
-            |purpose| matches!(purpose, Purpose::Log(it) if it.holds_up_changes()),
+            |purpose| matches!(purpose, Purpose::Log(it) if self.log.holds_up_changes(self.now.tick, it)),
         )
     }
 
@@ -390,11 +390,19 @@ impl Context {
         if self.waiting.has(Wait::Log) {
             self.need_store(self.log.latest);
         }
+        // Only what is durable can be written back.
+        if self.writable_bytes() > self.config.limits.dirty_bytes / 2 {
+            self.log.await_durable(self.log.latest);
+        }
         self.log.0.poll(self.now.tick, &self.config, (&self.state, &self.quarantine), &mut self.io);
     }
 
     pub fn log_answered(&mut self, what: LogIo, answer: Answer) {
         self.log.0.answered(self.now.tick, (what, answer), &self.config, &mut self.io);
+    }
+
+    pub fn log_heard(&mut self, news: News) {
+        self.log.0.hear(self.now.tick, news, &self.config, &mut self.io);
     }
 
     /// Another server may be about to take the shard, so leases are kept short for a moment.

@@ -60,7 +60,7 @@ impl Context {
     /// The exports that are not known to be stored, so that their bundles have not left.
     pub fn unstored_exports(&self) -> impl Iterator<Item = &ExportedState> {
         let undos = self.unstored.undos.iter().take_while(|_| !self.state.outbox.is_empty());
-        let unstored = undos.filter(|(lsn, _)| *lsn > self.log.durable);
+        let unstored = undos.filter(|(lsn, _)| *lsn > self.log.committed);
         unstored.filter_map(|(_, undo)| undo.exported(&self.state))
     }
 
@@ -71,12 +71,12 @@ impl Context {
 
     /// Whether the stored state lacks such a change of what one of `caps` covers.
     pub fn lacks_change_under_lock(&self, caps: RangeInclusive<Cap>) -> bool {
-        self.unstored.under_locks.range(caps).any(|(_, lsn)| *lsn > self.log.durable)
+        self.unstored.under_locks.range(caps).any(|(_, lsn)| *lsn > self.log.committed)
     }
 
     /// Makes or drops the stored state. Returns the regions whose pages it no longer needs.
     pub fn review_stored_state(&mut self) -> Vec<Region> {
-        let through = self.log.durable;
+        let through = self.log.committed;
         let before = self.unstored.undos.len();
         while self.unstored.undos.pop_front_if(|(lsn, _)| *lsn <= through).is_some() {}
         if self.unstored.undos.len() < before {

@@ -29,6 +29,12 @@ impl Claim {
     pub fn replay_from(&self) -> u64 {
         self.checkpoint.map_or(0, |checkpoint| checkpoint.position)
     }
+
+    /// Where the log's objects end, if replay starts beyond them, in the replicated log. Until then a claim
+    /// trims all objects that its checkpoint covers.
+    pub fn objects_end(&self) -> Option<u64> {
+        Some(self.trimmed.records.end).filter(|end| *end < self.replay_from())
+    }
 }
 
 impl Stored for Claim {

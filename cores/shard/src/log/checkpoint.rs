@@ -88,6 +88,10 @@ pub struct Checkpoints {
     /// The part of the checkpoint that was waiting to be written into pages.
     checkpoint_dirty_bytes: usize,
     trimming: Trimming,
+    /// Where the log's objects end, once it goes on with keepers.
+    pub objects_end: Option<u64>,
+    /// The position below which the replicated log has last been told that the claim needs no record.
+    told_covered: u64,
     /// When the checkpoint that is under way was begun.
     checkpoint_began: Option<Tick>,
 }
@@ -193,6 +197,12 @@ impl Checkpoints {
         }
     }
 
+    /// The position below which the stored claim needs no record, if that is news.
+    pub fn take_covered(&mut self) -> Option<u64> {
+        let covered = self.claim.replay_from();
+        (std::mem::replace(&mut self.told_covered, covered) < covered).then_some(covered)
+    }
+
     pub fn anchored(&mut self, home: Id) {
         self.unanchored.remove(&home);
         self.awaited.remove(&home);
@@ -232,7 +242,8 @@ impl Checkpoints {
             && self.claim_damage.is_none()
             && self.awaited.is_empty()
         {
-            let trimmed = self.trimming.plan(&self.claim, end);
+            let trimmed =
+                self.trimming.plan(&self.claim, self.objects_end.map_or(end, |it| it.min(end)));
             let claim = Claim { checkpoint: Some(checkpoint), trimmed, ..self.claim.clone() };
             let key = Claim::key(config.id);
             let when = self.claim_version.clone().map_or(Condition::Absent, Condition::Matches);

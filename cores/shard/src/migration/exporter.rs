@@ -311,7 +311,7 @@ impl Exporter {
         for (&to, export) in &mut self.moves {
             let Some((number, whole)) = cx.state.outbox.get(&to).cloned() else { continue };
             if let Export::Committed(commit) = export
-                && commit.lsn <= cx.log.durable
+                && cx.log.await_durable(commit.lsn)
             {
                 let moved = (MoveId { exporter: cx.config.id, number }, &whole.region, to);
                 let writers = whole.subtree.holds.keys().map(|(_, session)| *session);

@@ -178,11 +178,13 @@ impl Importer {
 
     /// Acknowledges the chunks and bundles that the log has caught up with.
     pub fn acknowledge(&mut self, cx: &mut Context, routing: &mut Routing) {
-        let durable = cx.log.durable;
-        for (exporter, (cursor, _)) in self.chunk_acks.extract_if(.., |_, it| it.1 <= durable) {
+        let log = &cx.log;
+        for (exporter, (cursor, _)) in
+            self.chunk_acks.extract_if(.., |_, it| log.await_durable(it.1))
+        {
             cx.io.tell(exporter, Message::PrecopyAck(cursor));
         }
-        for (exporter, _) in self.bundle_acks.extract_if(.., |_, lsn| *lsn <= durable) {
+        for (exporter, _) in self.bundle_acks.extract_if(.., |_, lsn| log.await_durable(*lsn)) {
             let (number, owns) = (cx.state.imported[&exporter], routing.subtrees(cx));
             cx.io.tell(exporter, Message::Imported { number, owns });
         }

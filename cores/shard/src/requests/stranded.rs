@@ -31,7 +31,7 @@ impl Handler<'_> {
         if self.cx.owns(admitted.request.op.target()) {
             let answer = self.read(admitted);
             match self.response_to(answer) {
-                Ok(response) if response.after <= self.cx.log.durable => return Ok(response),
+                Ok(response) if response.after <= self.cx.log.committed => return Ok(response),
                 Ok(_) | Err(Wait::File(_) | Wait::Watchers(_)) => {}
                 Err(wait) => return Err(wait.into()),
             }
@@ -69,7 +69,7 @@ impl Handler<'_> {
         {
             return Err(Wait::Claim.into());
         }
-        Ok(Response { after: response.after.min(self.cx.log.durable), ..response })
+        Ok(Response { after: response.after.min(self.cx.log.committed), ..response })
     }
 
     fn read_stored(&mut self, admitted: &Admitted) -> Result<Response, Halt> {

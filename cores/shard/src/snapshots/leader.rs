@@ -197,7 +197,7 @@ impl Attempt {
             self.answers.iter().filter(move |(_, it)| it.stage == stage && !it.regions.is_empty())
         };
         let next = match &mut self.step {
-            Step::Drawing(lsn) => (*lsn <= cx.log.durable).then_some(Step::Flushing),
+            Step::Drawing(lsn) => cx.log.await_durable(*lsn).then_some(Step::Flushing),
             Step::Flushing => cover(volume, owners(Stage::Flushed)).then_some(Step::Draining),
             Step::Draining | Step::Freezing if owners(Stage::Failed).next().is_some() => {
                 return false;

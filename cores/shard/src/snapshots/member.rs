@@ -262,7 +262,7 @@ impl Part {
                 Step::Draining if is_settled(cx, volume) => return Stage::Drained,
                 Step::Frozen if is_settled(cx, volume) => return Stage::Still,
                 Step::Flushed | Step::Draining | Step::Frozen => return Stage::Flushed,
-                Step::Ended(lsn) if *lsn <= cx.log.durable => return Stage::Ended,
+                Step::Ended(lsn) if cx.log.await_durable(*lsn) => return Stage::Ended,
                 Step::Ended(_) => return Stage::Ending,
                 Step::Failed => {
                     thaw(cx, volume);

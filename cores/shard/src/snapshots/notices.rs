@@ -52,7 +52,8 @@ impl Notices {
             }
         }
         for (&volume, Notice { ticket, eras, after, is_sent, noted_by }) in &mut self.own {
-            let is_stored = *after <= cx.log.durable || is_off(Defence::DeletionsWaitForTheStore);
+            let is_stored =
+                cx.log.await_durable(*after) || is_off(Defence::DeletionsWaitForTheStore);
             if !is_stored || std::mem::replace(is_sent, true) {
                 continue;
             }
@@ -62,8 +63,9 @@ impl Notices {
                 }
             }
         }
-        let durable = cx.log.durable;
-        for (volume, (leader, ticket, _)) in self.taken.extract_if(.., |_, it| it.2 <= durable) {
+        let log = &cx.log;
+        let noted = Vec::from_iter(self.taken.extract_if(.., |_, it| log.await_durable(it.2)));
+        for (volume, (leader, ticket, _)) in noted {
             post.send(cx, leader, volume, SnapshotMessage::Noted(ticket));
         }
     }

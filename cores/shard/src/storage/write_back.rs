@@ -77,7 +77,7 @@ impl WriteBack {
         if own_bytes >= limit / 16 && self.vacancies(cx) > 0 {
             cx.waiting.start_jobs([MaintenanceJob::WriteBack(home)].into_iter());
         }
-        let is_log_behind = cx.log.latest.0 - cx.log.durable.0 > BULK_EDITS_UNLOGGED
+        let is_log_behind = cx.log.latest.0 - cx.log.committed.0 > BULK_EDITS_UNLOGGED
             || cx.log.has_a_full_record(&cx.config);
         let waited = cx.served().since(self.bulk_admitted);
         if (is_crowded || is_log_behind) && waited < cx.timing().bulk_wait() {

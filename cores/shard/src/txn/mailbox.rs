@@ -41,7 +41,7 @@ impl Mailbox {
 
     /// The next outgoing message that no longer depends on anything that might be lost.
     pub fn next_outgoing(&mut self, cx: &Context) -> Option<(Id, TxnMessage)> {
-        let (_, to, message) = self.outgoing.pop_front_if(|it| it.0 <= cx.log.durable)?;
+        let (_, to, message) = self.outgoing.pop_front_if(|it| cx.log.await_durable(it.0))?;
         Some((to, message))
     }
 

@@ -293,7 +293,7 @@ impl Callbacks {
             if !cx.owns(id) || cx.now() - it.since < cx.timing().announcement_patience() {
                 return true;
             }
-            let is_stored = it.last.1 <= cx.log.durable;
+            let is_stored = it.last.1 <= cx.log.committed;
             due.extend((!std::mem::replace(&mut it.is_asked, true) || is_stored).then_some(id));
             !is_stored
         });

@@ -126,8 +126,8 @@ impl Evictions {
 
     /// Reports the evictions that are durable now.
     pub fn answer(&mut self, cx: &mut Context) {
-        let (unanswered, durable) = (&mut self.unanswered, cx.log.durable);
-        while let Some((_, answer)) = unanswered.pop_front_if(|(lsn, _)| *lsn <= durable) {
+        while let Some((_, answer)) = self.unanswered.pop_front_if(|it| cx.log.await_durable(it.0))
+        {
             cx.io.report(answer);
         }
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_protocol::ShardId;
 use baton_protocol::codec::unseal;
-use baton_shard::{Claim, Mark, end_key, log_end_copy_key, record_key};
+use baton_shard::{Claim, Index, Mark, end_key, log_end_copy_key, record_key};
 use baton_store::{Condition, Store, StoreError, StoreOp, StoreReply, Version};
 use bytes::Bytes;
 
@@ -55,7 +55,9 @@ impl Comparison<'_> {
         // No shard starts on a claim that is corrupt.
         let is_trimmed =
             claim.is_some_and(|it| it.is_none_or(|it| it.replay_from() >= mark.position));
-        Ok(if is_trimmed { Verdict::Reached } else { verdict })
+        // The keepers vouch for a log that has an index, and its last records are no objects.
+        let is_replicated = !is_trimmed && self.read(&Index::key(shard)).await?.is_some();
+        Ok(if is_trimmed || is_replicated { Verdict::Reached } else { verdict })
     }
 
     /// Keeps everybody from serving a log that has not reached the mark. One that is merely short can still be

@@ -96,8 +96,14 @@ impl HighWater {
         }
     }
 
-    pub async fn watch(&self, store: &dyn Store, read_lease: Duration) {
-        loop {
+    /// Ends once keepers vouch for the store. The marks then stand still, and tell only against a copy from before that.
+    pub async fn watch(
+        &self,
+        store: &dyn Store,
+        read_lease: Duration,
+        has_keepers: impl Fn() -> bool,
+    ) {
+        while !has_keepers() {
             self.review(store, read_lease).await;
             tokio::time::sleep(LOOK_GAP).await;
         }

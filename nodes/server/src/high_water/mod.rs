@@ -1,4 +1,4 @@
-//! Keeps a store that has gone back in time from being served.
+//! Keeps a store that has gone back in time from being served, at the levels that have no keepers.
 //!
 //! An older copy of a whole store looks from inside like one whose servers have merely stopped. So every server
 //! keeps a **mark** of how far it has seen each log come, in memory and on its own disk. There are two rules:

@@ -140,7 +140,7 @@ impl Facts<'_> {
     /// What nobody waits for must not make its reply wait for the log, or show an edit that could be lost.
     fn is_stored(&self, dir: Id) -> bool {
         let cx = self.cx;
-        cx.state.own.dirty.homes.get(&dir).is_none_or(|it| it.latest <= cx.log.durable)
+        cx.state.own.dirty.homes.get(&dir).is_none_or(|it| it.latest <= cx.log.committed)
             && cx.log_refusal().is_none()
             && self.view.own.buffering(dir).is_none()
     }

@@ -44,6 +44,11 @@ impl Record {
     }
 }
 
+/// Whether the log goes on with keepers after this record.
+pub fn is_last_object(key: &str, record: &[u8]) -> bool {
+    Level::WITHOUT_KEEPERS.passed_by(key, record).is_some_and(Level::has_keepers)
+}
+
 /// How far the owner has come with its log.
 pub struct Tail {
     pub term: u64,
@@ -117,18 +122,12 @@ impl ObjectLog {
         self.end.poll(now, tail, config, io);
     }
 
-    pub fn note_written(&mut self, place: u8, answer: Answer, config: &Config, io: &mut Io) {
-        self.end.written(place, answer, config, io);
-    }
-
-    pub fn note_read(
-        &mut self,
-        place: u8,
-        term: u64,
-        answer: Answer,
-        config: &Config,
-        io: &mut Io,
-    ) {
-        self.end.read_again(place, term, answer, config, io);
+    /// The store has answered a write of the note of the end, or a read that followed a lost one.
+    pub fn noted(&mut self, what: LogIo, answer: Answer, term: u64, config: &Config, io: &mut Io) {
+        match what {
+            LogIo::WriteEnd(place) => self.end.written(place, answer, config, io),
+            LogIo::ReadEnd(place) => self.end.read_again(place, term, answer, config, io),
+            _ => unreachable!("{what:?} is about no note"),
+        }
     }
 }

@@ -1,0 +1,67 @@
+//! How far the store lags behind what has been committed.
+//!
+//! A record is **committed** once no successor can miss it, and a client may then be shown its edits. It is
+//! **durable** once it has been drained to the store. Pages, claims, deletions and other shards depend only on
+//! what is durable, so the store alone is always a whole file system. Without keepers the two are the same.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use baton_protocol::Tick;
+
+use crate::state::Lsn;
+
+/// The end of a group commit.
+#[derive(Clone, Copy)]
+pub struct Reached {
+    /// The position after its last record.
+    pub position: u64,
+    pub lsn: Lsn,
+    pub epoch: u64,
+}
+
+#[derive(Default)]
+pub struct Drain {
+    /// The groups that are committed and not durable. The log takes no appends when the store is far behind.
+    groups: VecDeque<Reached>,
+    /// Something waits for the edits up to this one to be durable.
+    needed: Cell<Lsn>,
+    /// Since when the drain has been hurried, and for which edit.
+    hurried: Option<(Tick, Lsn)>,
+    /// How long that has lately taken.
+    pub latency: Duration,
+}
+
+impl Drain {
+    pub fn taking(latency: Duration) -> Drain {
+        Drain { latency, ..Drain::default() }
+    }
+
+    pub fn need(&self, lsn: Lsn) {
+        self.needed.set(self.needed.get().max(lsn));
+    }
+
+    /// Whether something waits for more than is `durable`.
+    pub fn is_needed(&mut self, now: Tick, durable: Lsn) -> bool {
+        let needed = self.needed.get();
+        if needed > durable {
+            self.hurried.get_or_insert((now, needed));
+        }
+        needed > durable
+    }
+
+    pub fn committed(&mut self, group: Reached) {
+        self.groups.push_back(group);
+    }
+
+    /// The store has the records below `position`. Returns the last group that this makes durable.
+    pub fn drained(&mut self, now: Tick, position: u64) -> Option<Reached> {
+        let last =
+            std::iter::from_fn(|| self.groups.pop_front_if(|it| it.position <= position)).last()?;
+        if let Some((since, _)) = self.hurried.take_if(|(_, lsn)| *lsn <= last.lsn) {
+            self.latency = super::smoothed(self.latency, now - since);
+        }
+        Some(last)
+    }
+}
