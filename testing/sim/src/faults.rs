@@ -7,9 +7,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use baton_protocol::message::ToShard;
-use baton_protocol::store::StoreOp;
+use baton_protocol::store::{Condition, StoreOp};
 use baton_protocol::{Eviction, ShardId, Timestamp, Token};
-use baton_shard::Input;
+use baton_shard::{Input, Inventory};
 
 use crate::history::{NEVER, Victim};
 use crate::nodes::{Actor, Cluster, Running, session_of};
@@ -94,6 +94,31 @@ impl Cluster {
     pub fn pause_server(&self, number: usize) -> Fault {
         let pid = self.server(number).map(|server| server.pid).inspect(|pid| pid.pause());
         self.lose_server("fault: server paused", move || pid.into_iter().for_each(Pid::resume))
+    }
+
+    /// Ends every process, loses the keepers' disks, and starts again from the store as `baton adopt` would.
+    pub fn give_up_undrained_records(&self) {
+        let undrained = self
+            .running()
+            .iter()
+            .filter_map(|it| it.replication())
+            .map(|it| it.undrained_records)
+            .sum();
+        world().trace.add("keepers: records given up", undrained);
+        world().end_all_but_the_caller();
+        self.clear_tripwires();
+        self.keepers.iter().for_each(|it| it.empty_disk());
+        self.generation.set(self.generation.get() + 1);
+        let (store, mut inventory) = (&world().store, Inventory::default());
+        for (key, _) in store.list("index/") {
+            inventory.add(&key, &store.peek(&key).expect("it is listed"));
+        }
+        for (key, body) in inventory.adopted_indexes(self.generation.get()) {
+            store
+                .apply(Machine::Director, &StoreOp::Put { key, body, when: Condition::Always })
+                .expect("there is room");
+        }
+        self.found();
     }
 
     pub fn kill_client(&self, actor: &Actor) {

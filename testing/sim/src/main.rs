@@ -55,6 +55,9 @@ struct Arguments {
     /// Raise the level step by step in mid-run, and check that no object holds more than its seal says.
     #[arg(long, conflicts_with_all = ["unpacks", "digest", "damage", "gateways", "squashed", "slow_store", "strained", "volumes", "trees", "snapshots"])]
     levels: bool,
+    /// Replicate the logs on keepers, which have faults of their own. The seeds take most other modes in turn.
+    #[arg(long, conflicts_with_all = ["unpacks", "digest", "damage", "gateways", "squashed", "slow_store", "strained", "volumes", "trees", "snapshots", "levels"])]
+    keepers: bool,
 }
 
 async fn workload(arguments: Arguments) {
@@ -63,6 +66,7 @@ async fn workload(arguments: Arguments) {
         (true, _) => workload::damage::run().await,
         (_, true) if arguments.snapshots => workload::run_with_snapshots_through_gateways().await,
         (_, true) => workload::run_through_gateways().await,
+        _ if arguments.keepers => workload::run_with_keepers().await,
         _ if arguments.levels => workload::run_through_the_levels().await,
         _ if arguments.trees => workload::run_with_trees().await,
         _ if arguments.snapshots => workload::run_with_snapshots().await,
@@ -143,6 +147,8 @@ fn campaign(arguments: &Arguments) -> bool {
             " --strained"
         } else if arguments.snapshots {
             " --snapshots"
+        } else if arguments.keepers {
+            " --keepers"
         } else if arguments.levels {
             " --levels"
         } else if arguments.trees {

@@ -3,6 +3,7 @@
 mod actor;
 mod gateway;
 mod host;
+mod keeper;
 mod kernel;
 mod link;
 mod packs;
@@ -16,12 +17,14 @@ use std::time::Duration;
 
 pub use actor::{Actor, Opened, cell_of, name};
 use baton_client::{BlockCache, Options};
+use baton_keeper::log::Listed;
 use baton_protocol::message::{Rights, ToShard};
 use baton_protocol::permission::Identities;
 use baton_protocol::{Id, Leases, Level, ShardId, Timestamp};
 use baton_shard::{Effect, Event, Input, Limits};
 pub use gateway::Gateways;
 pub use host::session_of;
+pub use keeper::Keeper;
 pub use rogue::Rogue;
 pub use server::Server;
 pub use shard::Running;
@@ -32,6 +35,9 @@ use crate::world::{DRIFT_MAX, Machine, Pid, ms, now, sleep, world};
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub servers: usize,
+    /// Without any, the cluster stops at the last level that needs none.
+    pub keepers: usize,
+    pub ring_bytes: usize,
     pub leases: Leases,
     pub limits: Limits,
     /// The longest that a shard leaves an input waiting.
@@ -68,6 +74,8 @@ impl Default for Settings {
         let Options { cached_facts, dirty_bytes, .. } = Options::default();
         Settings {
             servers: 3,
+            keepers: 0,
+            ring_bytes: 256 << 10,
             leases: Leases::default(),
             limits: Limits::default(),
             busy: Duration::from_micros(50),
@@ -93,7 +101,8 @@ impl Settings {
     pub fn level_at(&self, server: usize) -> Level {
         let delay = if self.upgraded_at.is_zero() { 0 } else { 1000 * server as u64 };
         let since = now().saturating_sub(ms(delay)).checked_sub(self.upgraded_at);
-        let steps = 0..u32::from(Level::WITHOUT_KEEPERS.0 - Level::FIRST.0);
+        let last = if self.keepers > 0 { Level::NEWEST } else { Level::WITHOUT_KEEPERS };
+        let steps = 0..u32::from(last.0 - Level::FIRST.0);
         let taken = steps.filter(|step| since >= Some(self.level_lasts * *step)).count();
         Level(Level::FIRST.0 + taken as u16)
     }
@@ -119,6 +128,13 @@ pub struct Shared {
     pub settings: Settings,
     pub history: RefCell<History>,
     pub events: RefCell<Vec<(Duration, ShardId, Event)>>,
+    pub keepers: Vec<Rc<Keeper>>,
+    /// Those that the roster names.
+    pub listed: RefCell<Vec<Listed>>,
+    /// How often the file system has been adopted.
+    pub generation: Cell<u64>,
+    /// The workload has been laid out, which takes no faults.
+    pub has_begun_faults: Cell<bool>,
     servers: RefCell<Vec<Option<Server>>>,
     running: RefCell<Vec<Rc<Running>>>,
     /// The links of shards that stopped while they were cut off, whose clients have not seen them close.
@@ -150,7 +166,13 @@ impl Cluster {
         for write in baton_shard::format(Timestamp(0)) {
             world().store.apply(Machine::Director, &write).expect("an empty store");
         }
+        let keepers =
+            Vec::from_iter((0..settings.keepers).map(|it| Keeper::new(it, settings.ring_bytes)));
         let cluster = Cluster(Rc::new(Shared {
+            listed: RefCell::new(keepers.iter().map(|it| it.listed()).collect()),
+            keepers,
+            generation: Cell::default(),
+            has_begun_faults: Cell::default(),
             history: RefCell::new(History { leases: settings.leases, ..History::default() }),
             events: RefCell::default(),
             servers: RefCell::new(vec![None; settings.servers]),
@@ -163,8 +185,21 @@ impl Cluster {
             serial: Cell::new(1),
             settings,
         }));
-        (0..cluster.settings.servers).for_each(|server| cluster.revive(server));
+        cluster.found();
         cluster
+    }
+
+    /// Starts keepers that know nothing and the servers, as after `baton format` or `baton adopt`.
+    pub fn found(&self) {
+        for keeper in &self.keepers {
+            keeper.revive();
+            keeper.found(self.file_system());
+        }
+        (0..self.settings.servers).for_each(|server| self.revive(server));
+    }
+
+    pub fn file_system(&self) -> u64 {
+        1 + self.generation.get()
     }
 
     /// Never zero, and never the same twice.

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use baton_keeper::{KeeperName, ToKeeper};
 use baton_protocol::store::StoreOp;
 use baton_protocol::{Contact, Level, ShardId};
 use baton_shard::{Config, Effect, Event, Input, LinkId, Shard, Status, Stop};
@@ -12,6 +13,7 @@ use futures::StreamExt;
 use futures::channel::mpsc;
 
 use super::Cluster;
+use super::keeper::Connection;
 use super::link::LinkEnd;
 use crate::trace;
 use crate::world::{Machine, Net, Pid, Room, Store, Traffic, now, sleep, within, world};
@@ -27,6 +29,7 @@ pub struct Running {
     pub(super) links: RefCell<BTreeMap<LinkId, LinkEnd>>,
     /// Every client has heard of its successor.
     pub(super) is_shunned: Cell<bool>,
+    keepers: RefCell<BTreeMap<usize, Connection>>,
     core: RefCell<Shard>,
     /// How many more steps go by before its invariants are checked again.
     unchecked_steps: Cell<u64>,
@@ -64,6 +67,7 @@ impl Running {
             inbox,
             links: RefCell::default(),
             is_shunned: Cell::new(false),
+            keepers: RefCell::default(),
             core: core.into(),
             unchecked_steps: Cell::new(0),
         });
@@ -84,6 +88,10 @@ impl Running {
         self.core.borrow().status(self.pid.now())
     }
 
+    pub fn replication(&self) -> Option<baton_keeper::log::Status> {
+        self.core.borrow().replication()
+    }
+
     async fn drive(&self, cluster: &Cluster, mut inputs: mpsc::UnboundedReceiver<Input>) -> Stop {
         let (mut effects, mut next) = (Vec::new(), None);
         let (mut spins, mut next_canary) = (0, now());
@@ -91,6 +99,7 @@ impl Running {
             let is_full = world().store.room.get() == Room::OnlyToDelete;
             self.core.borrow_mut().set_room(if is_full { 0 } else { u64::MAX });
             self.core.borrow_mut().raise_level(cluster.settings.level_at(self.server));
+            self.core.borrow_mut().set_keepers(cluster.listed.borrow().clone());
             let waiting = std::iter::from_fn(|| inputs.try_recv().ok());
             for input in next.take().into_iter().chain(waiting) {
                 self.step(input, &mut effects);
@@ -177,6 +186,7 @@ impl Running {
                     Net::datagram(machine, there, verdict.clone(), deliver);
                 }
             }
+            Effect::Keeper { to, message } => self.tell_keeper(cluster, &to, message),
             Effect::Store { ticket, op } => {
                 if let StoreOp::Put { key, body, .. } = &op {
                     let level = cluster.settings.level_at(0).passed_by(key, body);
@@ -206,6 +216,9 @@ impl Running {
                         world().trace.count("shard: parts of checkpoints");
                     }
                 }
+                if matches!(&op, StoreOp::Put { key, .. } if key.starts_with("run/")) {
+                    world().trace.count("keepers: runs stored");
+                }
                 let (result, inbox) = (Store::execute(self.pid, op), self.inbox.clone());
                 self.pid.detach(async move {
                     drop(inbox.unbounded_send(Input::Stored { ticket, result: result.await }));
@@ -226,6 +239,17 @@ impl Running {
             }
         }
         None
+    }
+
+    fn tell_keeper(&self, cluster: &Cluster, name: &KeeperName, message: ToKeeper) {
+        let keeper = cluster.keepers.iter().find(|it| it.name() == *name).expect("it was listed");
+        trace!(self.pid.machine(), "s{} -> {name} {message:?}", self.id);
+        let mut connections = self.keepers.borrow_mut();
+        let open = connections.remove(&keeper.number).filter(Connection::is_open);
+        if let Some(connection) = open.or_else(|| keeper.connect(self.pid, &self.inbox)) {
+            connection.send(Traffic::Keeper { from: self.id, to: keeper.number }, message);
+            connections.insert(keeper.number, connection);
+        }
     }
 
     fn report(&self, cluster: &Cluster, event: Event) {

@@ -145,7 +145,7 @@ impl Chase {
                 Traffic::Down { .. } => down,
                 Traffic::Up { .. } => up,
                 Traffic::Peer { .. } => peer,
-                Traffic::Store { .. } | Traffic::Stored { .. } => 0.0,
+                Traffic::Keeper { .. } | Traffic::Store { .. } | Traffic::Stored { .. } => 0.0,
             };
             if !world.dice.chance(share) {
                 return Verdict::Pass;

@@ -4,6 +4,7 @@ mod chase;
 pub mod damage;
 mod farm;
 mod gateways;
+mod keepers;
 mod slow_store;
 pub mod snapshots;
 mod volumes;
@@ -46,6 +47,8 @@ fn settings(unpacks: bool) -> Settings {
     let cell = dice.weighted(&[(8, 40), (3000, 4), (25_000, 1)]);
     Settings {
         servers: dice.weighted(&[(1, 1), (2, 4), (3, 10), (4, 2), (5, 1)]),
+        keepers: 0,
+        ring_bytes: [64 << 10, 256 << 10][world().seed as usize / 7 % 2],
         leases: dice.pick(&[
             Leases::default(),
             Leases { read: secs(2), write: secs(9) },
@@ -144,20 +147,52 @@ enum Mode {
     Levels,
 }
 
+/// The logs are replicated, in some runs only from their middle on. The seeds take most other modes in turn.
+///
+/// Some runs end when all processes and all keepers' disks are lost at once. Answers go with them, but the
+/// store alone must be a whole file system.
+pub async fn run_with_keepers() {
+    use Mode::*;
+    let modes = [
+        Plain, Snapshots, Plain, Levels, Strained, Volumes, Snapshots, Trees, Gateways, SlowStore,
+        Plain,
+    ];
+    let (seed, dice) = (world().seed, &world().dice);
+    let mode = modes[seed as usize % modes.len()];
+    // The audit would need gateways, or meet the mapped file that only a whole run empties.
+    let is_abandoned = mode != Gateways && seed % 7 != 3 && dice.chance(0.2);
+    let keepers = dice.weighted(&[(3, 6), (4, 1), (5, 2)]);
+    carry_out(Run { unpacks: seed % 4 >= 2 || mode == Trees, mode, keepers, is_abandoned }).await;
+}
+
 async fn run_with(unpacks: bool, mode: Mode) {
+    carry_out(Run { unpacks, mode, keepers: 0, is_abandoned: false }).await;
+}
+
+struct Run {
+    unpacks: bool,
+    mode: Mode,
+    keepers: usize,
+    is_abandoned: bool,
+}
+
+async fn carry_out(Run { unpacks, mode, keepers, is_abandoned }: Run) {
     let world = world();
     let is_strained = mode == Mode::Strained || mode == Mode::Snapshots && world.seed % 24 < 4;
     world.limit_steps(STEPS_MAX);
     let (dice, squashed) =
         (&world.dice, mode == Mode::Squashed || is_strained && world.seed % 8 >= 4);
-    let mut settings = Settings { squashed, is_strained, ..settings(unpacks) };
+    let mut settings = Settings { squashed, is_strained, keepers, ..settings(unpacks) };
+    if keepers > 0 && (is_abandoned || settings.upgraded_at == Duration::MAX) {
+        settings.upgraded_at = Duration::ZERO;
+    }
     if is_strained && squashed && dice.chance(0.5) {
         settings.limits = Limits { waiting_bytes: 32 << 10, records: 400, ..settings.limits };
     }
     settings.copies_trees = mode == Mode::Trees || mode == Mode::Snapshots && world.seed % 8 >= 6;
     if matches!(mode, Mode::Volumes | Mode::Snapshots | Mode::SnapshotsThroughGateways) {
         settings.upgraded_at = Duration::ZERO;
-    } else if mode == Mode::Levels {
+    } else if mode == Mode::Levels && !is_abandoned {
         settings.copies_trees = unpacks;
         settings.upgraded_at = ms(1) + dice.up_to(secs(5));
         settings.level_lasts = dice.spread(ms(300), secs(5));
@@ -166,7 +201,10 @@ async fn run_with(unpacks: bool, mode: Mode) {
     world.store.weather.set(fair_weather());
     world.store.etags.set(dice.chance(0.3));
 
-    let is_chase = dice.chance(0.3) && !unpacks && matches!(mode, Mode::Plain | Mode::Squashed);
+    let is_chase = dice.chance(0.3)
+        && !unpacks
+        && !is_abandoned
+        && matches!(mode, Mode::Plain | Mode::Squashed);
     let cluster = Cluster::start(if is_chase { chase::adapt(settings) } else { settings });
     let (net, store) = (world.net.weather.get(), world.store.weather.get());
     trace!(Machine::Director, "{:?}, network {net:?}, store {store:?}", cluster.settings);
@@ -190,6 +228,15 @@ async fn run_with(unpacks: bool, mode: Mode) {
             (_, Mode::Volumes) => volumes::run(&cluster).await,
             (_, Mode::Snapshots) => album = Some(snapshots::run(&cluster).await),
             _ => farm::run(&cluster).await,
+        }
+    };
+    if is_abandoned {
+        return keepers::abandon_in_the_middle_of(&cluster, workload).await;
+    }
+    let workload = async {
+        match keepers {
+            0 => workload.await,
+            _ => keepers::around(&cluster, workload).await,
         }
     };
     within(PATIENCE, workload).await.unwrap_or_else(|| audit::hung(&cluster));

@@ -23,7 +23,7 @@ use futures::FutureExt;
 pub use net::{Inlet, Net, Weather};
 pub use process::{DRIFT_MAX, Machine, Pid, Task};
 pub use rules::{Gate, Rule, Rules, Traffic, Verdict};
-pub use store::{Refusing, Room, Store};
+pub use store::{Refusing, Room, Store, is_of_log};
 pub use trace::{Counts, Trace};
 
 pub struct World {
@@ -41,6 +41,15 @@ impl World {
     /// Makes a flood of messages a failure, where it would otherwise only make the run endless.
     pub fn limit_steps(&self, steps: u64) {
         self.executor.steps_left.set(Some(steps));
+    }
+
+    /// Kills every process, ends every task but the calling one, and lifts all faults. The stored objects stay.
+    pub fn end_all_but_the_caller(&self) {
+        Pid::kill_all_but_the_director();
+        // The destructors of the first may have spawned more.
+        (0..2).for_each(|_| self.executor.drop_tasks(|_| true));
+        self.net.heal();
+        self.store.heal();
     }
 }
 

@@ -79,6 +79,12 @@ impl Net {
         world().rules.stir();
     }
 
+    pub(super) fn heal(&self) {
+        self.weather.set(Net::default().weather.get());
+        self.cuts.take();
+        self.lags.take();
+    }
+
     /// Delays all that the machine sends or is sent.
     pub fn set_lag(&self, machine: Machine, lag: Duration) {
         self.lags.borrow_mut().insert(machine, lag);

@@ -24,6 +24,7 @@ pub enum Machine {
     Server(usize),
     Client(usize),
     Gateway(usize),
+    Keeper(usize),
 }
 
 impl Machine {
@@ -41,6 +42,7 @@ impl fmt::Debug for Machine {
             Machine::Store => f.write_str("store"),
             Machine::Server(number) => write!(f, "m{number}"),
             Machine::Client(number) => write!(f, "c{number}"),
+            Machine::Keeper(number) => write!(f, "k{number}"),
             Machine::Gateway(number) => write!(f, "g{number}"),
         }
     }
@@ -165,6 +167,10 @@ impl Pid {
         self.with(|process| process.alive = false);
         world().executor.drop_tasks(|owner| owner == self);
         world().rules.stir();
+    }
+
+    pub(super) fn kill_all_but_the_director() {
+        world().processes.borrow_mut()[1..].iter_mut().for_each(|process| process.alive = false);
     }
 
     pub(super) fn kill_all() {

@@ -19,6 +19,7 @@ pub enum Traffic<'a> {
     Up { client: usize, shard: ShardId, message: &'a ToShard },
     Down { client: usize, shard: ShardId, message: &'a ToClient },
     Peer { from: ShardId, to: ShardId },
+    Keeper { from: ShardId, to: usize },
     Store { by: Machine, op: &'a StoreOp },
     Stored { by: Machine, op: &'a StoreOp, result: &'a StoreResult },
 }

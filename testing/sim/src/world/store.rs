@@ -186,12 +186,19 @@ impl Store {
         }
     }
 
+    pub(super) fn heal(&self) {
+        self.weather.set(Store::default().weather.get());
+        self.room.set(Room::Plenty);
+        self.refusing.take();
+        self.stalled_until.take();
+    }
+
     fn refuses(&self, op: &StoreOp) -> bool {
         self.refusing.get().is_some_and(|refusing| match refusing {
             Refusing::Blocks => op.key().starts_with("data/"),
             Refusing::Writes => matches!(op, StoreOp::Put { .. } | StoreOp::Delete { .. }),
             Refusing::Log(shard) => {
-                matches!(op, StoreOp::Put { key, .. } if key.starts_with(&format!("log/{shard}/")))
+                matches!(op, StoreOp::Put { key, .. } if is_of_log(key, Some(shard)))
             }
             Refusing::Everything => true,
         })
@@ -302,6 +309,11 @@ impl Store {
         self.damaged.borrow().contains_key(key)
     }
 
+    /// At once, and without a trace.
+    pub fn peek(&self, key: &str) -> Option<Bytes> {
+        self.objects.borrow().get(key).map(|(body, _)| body.clone())
+    }
+
     /// Each key with its object's size.
     pub fn list(&self, prefix: &str) -> Vec<(String, usize)> {
         let objects = self.objects.borrow();
@@ -309,6 +321,13 @@ impl Store {
             objects.range(prefix.to_string()..).take_while(|(key, _)| key.starts_with(prefix));
         listed.map(|(key, (body, _))| (key.clone(), body.len())).collect()
     }
+}
+
+/// Whether the object holds records of that shard's log, or of any.
+pub fn is_of_log(key: &str, shard: Option<ShardId>) -> bool {
+    let mut words = key.split('/');
+    matches!(words.next(), Some("log" | "index" | "run"))
+        && shard.is_none_or(|it| words.next() == Some(&it.to_string()))
 }
 
 fn describe(op: &StoreOp) -> String {

@@ -284,7 +284,7 @@ fn a_writer_or_the_collector_dies_at_every_step_of_a_collection() {
                             Machine::Client(client)
                         }
                         Traffic::Store { by, .. } | Traffic::Stored { by, .. } => by,
-                        Traffic::Peer { .. } => return,
+                        Traffic::Peer { .. } | Traffic::Keeper { .. } => return,
                     };
                     steps += u32::from(by == target.machine());
                     if by == target.machine() && steps == step + 1 {

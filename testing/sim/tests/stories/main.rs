@@ -15,6 +15,7 @@ mod gateways;
 mod guesses;
 mod hedges;
 mod hostile;
+mod keepers;
 mod kept;
 mod levels;
 mod pages;

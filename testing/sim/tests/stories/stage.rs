@@ -74,7 +74,7 @@ pub fn tell(story: impl AsyncFnOnce(Stage) + Clone + 'static) {
 }
 
 impl Stage {
-    async fn set(settings: Settings) -> Stage {
+    pub async fn set(settings: Settings) -> Stage {
         let cluster = Cluster::start(settings);
         let (founder, operator) = (cluster.client(), cluster.client());
         sleep(secs(1)).await;

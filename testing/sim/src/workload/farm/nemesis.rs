@@ -15,7 +15,8 @@ use crate::faults::{Fault, both_ways};
 use crate::history::Victim;
 use crate::nodes::{Actor, Cluster};
 use crate::world::{
-    Gate, Machine, Pid, Refusing, Room, Rule, Traffic, Weather, ms, now, secs, sleep, within, world,
+    Gate, Machine, Pid, Refusing, Room, Rule, Traffic, Weather, is_of_log, ms, now, secs, sleep,
+    within, world,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -113,6 +114,7 @@ pub async fn run(farm: &Rc<Farm>, until: Duration) {
     if settings.is_strained {
         kinds.extend([StallLog, StallPages, ThinLink].map(|kind| (kind, dice.among(2..12) as _)));
     }
+    farm.cluster.has_begun_faults.set(true);
     let overheard = Rc::new(RefCell::new(Vec::new()));
     let (farm, cluster) = (farm.clone(), farm.cluster.clone());
     let nemesis = Rc::new(Nemesis {
@@ -155,7 +157,9 @@ fn is_delicate(effect: &Effect) -> bool {
         Effect::Store { op: StoreOp::Put { key, .. }, .. } => !key.starts_with("log/"),
         Effect::Store { op, .. } => matches!(op, StoreOp::Delete { .. }),
         Effect::Peer { .. } => world().dice.chance(0.3),
-        Effect::Send { .. } | Effect::Close(_) | Effect::Stop(_) => world().dice.chance(0.02),
+        Effect::Send { .. } | Effect::Keeper { .. } | Effect::Close(_) | Effect::Stop(_) => {
+            world().dice.chance(0.02)
+        }
     }
 }
 
@@ -262,8 +266,8 @@ impl Nemesis {
                 ));
             }
             Kind::StallLog => {
-                let log = format!("log/{}/", self.farm.any_shard());
-                let is_such = move |it: Traffic| matches!(it, Traffic::Store { op: StoreOp::Put { key, .. }, .. } if key.starts_with(&log));
+                let shard = Some(self.farm.any_shard());
+                let is_such = move |it: Traffic| matches!(it, Traffic::Store { op: StoreOp::Put { key, .. }, .. } if is_of_log(key, shard));
                 return Some(cluster.hold("fault: one log stalled", Victim::Store, is_such));
             }
             Kind::StallPages => {
@@ -350,7 +354,8 @@ impl Nemesis {
                         else {
                             return false;
                         };
-                        key.starts_with(prefix) && !std::mem::replace(&mut spent, true)
+                        (key.starts_with(prefix) || prefix == "log/" && is_of_log(key, None))
+                            && !std::mem::replace(&mut spent, true)
                     },
                 ));
             }
