@@ -1,4 +1,4 @@
-//! `baton fsck` passes a sound file system however busy it is, and names each kind of damage.
+//! `baton fsck` finds no damage in a sound file system however busy it is, and names each kind of damage.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -253,14 +253,27 @@ async fn a_volume_that_is_charged_wrongly_is_named_and_one_that_is_only_busy_is_
                 fs::remove_file(moana.join("scratch")).unwrap();
             }
         });
-        let found =
-            scope.spawn(|| Vec::from_iter((0..10).flat_map(|_| problems(&cluster, &[])))).join();
+        let check = |_| cluster.command(&["fsck", "--json"]).output().unwrap();
+        let found = scope.spawn(move || Vec::from_iter((0..10).map(check))).join();
         done.store(true, Relaxed);
         found.unwrap()
     });
-    assert_eq!(found, [""; 0]);
+    // Its writer may keep its usage from being judged, and nothing else.
+    for output in found {
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!(report["problems"], serde_json::json!([]));
+        match &report["unchecked"].as_array().unwrap()[..] {
+            [] => assert!(output.status.success() && report["sound"] == true, "{report}"),
+            [only] => {
+                assert_eq!([&only["fault"], &only["path"]], ["usage", "/moana"]);
+                assert_eq!(output.status.code(), Some(3));
+            }
+            _ => panic!("{report}"),
+        }
+    }
 
     fs::write(moana.join("frame"), vec![7; 100_000]).unwrap();
+    assert_eq!(problems(&cluster, &[]), [].into());
     cluster.down();
     let store = &*baton_store::open(cluster.dir().join("store").to_str().unwrap()).await.unwrap();
     // The bytes of a sum follow its volume, in an edit and in a checkpoint alike.
