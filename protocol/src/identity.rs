@@ -16,6 +16,11 @@ impl Sites {
     /// Begins the part of a site that a restart of the machine may change.
     pub const DISK: &str = " of disk ";
 
+    /// The site of the metadata, without that part.
+    pub fn lasting_metadata(&self) -> &str {
+        self.metadata.split(Self::DISK).next().unwrap_or_default()
+    }
+
     /// Whether the metadata, and whether the data, is elsewhere than it was at some earlier time.
     pub fn moved_since(&self, earlier: &Sites) -> [bool; 2] {
         let differ = |a: &str, b: &str| a.split(Self::DISK).next() != b.split(Self::DISK).next();

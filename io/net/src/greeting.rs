@@ -18,7 +18,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 pub use crate::relay::Relay;
-use crate::security::{Credential, SessionSecret, explain};
+use crate::security::{ANY_SERVER, Credential, SessionSecret, explain};
 use crate::transport::Socket;
 use crate::{Build, Cluster, Connection, Error, wire};
 
@@ -96,6 +96,8 @@ pub enum Purpose {
     Probe(u64),
     /// The same for the metadata store, from another server.
     MetadataProbe(u64),
+    /// Calls to a keeper, and its replies. Servers refuse it. See [`crate::keepers`].
+    Keeper,
 }
 
 impl Purpose {
@@ -138,6 +140,17 @@ pub(crate) async fn call(
     credential: Option<&Credential>,
     hello: &Hello,
 ) -> Result<(Connection, Welcome), Error> {
+    call_named(stream, beyond, credential, ANY_SERVER, hello).await
+}
+
+/// The same, for whoever has a certificate with this name.
+pub(crate) async fn call_named(
+    stream: TcpStream,
+    beyond: Option<ShardId>,
+    credential: Option<&Credential>,
+    name: &str,
+    hello: &Hello,
+) -> Result<(Connection, Welcome), Error> {
     let mut socket = Socket::dialled(stream)?;
     Preamble { secure: credential.is_some(), wire: wire::newest(), beyond, is_relayed: false }
         .send(&mut socket)
@@ -148,7 +161,7 @@ pub(crate) async fn call(
     }
     let keys = credential.map(Credential::keys);
     let mut connection = Connection::new(match &keys {
-        Some(keys) => keys.connect(socket).await.map_err(explain)?,
+        Some(keys) => keys.connect(socket, name).await.map_err(explain)?,
         None => Box::new(socket),
     });
     connection.peer.wire = wire;

@@ -1,9 +1,11 @@
-//! The servers, the gateways, and the operators' standing orders: one object in the store.
+//! The servers, the gateways, the keepers, and the operators' standing orders: one object in the store.
 
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use baton_keeper::log::Listed;
 use baton_net::admin::{Order, Orders};
+use baton_net::keepers::Keeper;
 use baton_net::{Gateway, Server};
 use baton_protocol::codec::{Damaged, unseal};
 use baton_protocol::{Level, ShardId};
@@ -32,6 +34,16 @@ pub struct Roster {
     /// Set while that level is only being tried. It is stored after the other fields.
     #[serde(skip)]
     pub(crate) trial: Option<Trial>,
+    /// In order of name. Only a level that has keepers stores them, after the other fields.
+    #[serde(skip)]
+    pub keepers: Vec<Keeper>,
+}
+
+/// From level 17 on, a list of these follows the roster's fields. A later level appends variants.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Extra {
+    Trial(Trial),
+    Keeper(Keeper),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +56,11 @@ pub(crate) struct Trial {
 
 impl Object for Roster {
     fn seal(&self, key: &str) -> Bytes {
+        if self.level.has_keepers() {
+            let keepers = self.keepers.iter().cloned().map(Extra::Keeper);
+            let extras = Vec::from_iter(keepers.chain(self.trial.map(Extra::Trial)));
+            return self.level.seal(key, &(self, extras));
+        }
         match self.trial {
             Some(trial) => self.level.seal(key, &(self, trial)),
             None => self.level.seal(key, self),
@@ -51,11 +68,21 @@ impl Object for Roster {
     }
 
     fn open(key: &str, object: &[u8]) -> Result<Roster, Damaged> {
+        let level = Level::FIRST.passed_by(key, object).unwrap_or_default();
+        if level.has_keepers() {
+            let (mut roster, extras): (Roster, Vec<Extra>) = unseal(key, object)?;
+            for extra in extras {
+                match extra {
+                    Extra::Trial(trial) => roster.trial = Some(trial),
+                    Extra::Keeper(keeper) => roster.keepers.push(keeper),
+                }
+            }
+            return Ok(Roster { level, ..roster });
+        }
         let (roster, trial) = match unseal(key, object) {
             Ok((roster, trial)) => (roster, Some(trial)),
             Err(_) => (unseal(key, object)?, None),
         };
-        let level = Level::FIRST.passed_by(key, object).unwrap_or_default();
         Ok(Roster { level, trial, ..roster })
     }
 }
@@ -106,6 +133,11 @@ impl Roster {
     pub fn vacant(&self) -> Vec<ShardId> {
         let is_vacant = |shard: &ShardId| self.servers.iter().all(|it| it.shard != *shard);
         self.orders.drained.iter().copied().filter(is_vacant).collect()
+    }
+
+    /// The keepers that logs are to use.
+    pub fn listed_keepers(&self) -> Vec<Listed> {
+        self.keepers.iter().filter_map(Keeper::listed).collect()
     }
 
     pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {

@@ -12,6 +12,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
+use super::authority::UNLISTED;
 use super::register::Register;
 use super::role::Holder;
 use super::{Authority, Credential, Role, local};
@@ -24,6 +25,8 @@ const MISSING: &str = "this cluster wants a credential; get one from `baton cred
                        and name its file in --credential or BATON_CREDENTIAL";
 const OTHER_USER: &str = "only root and the servers' own user need no credential; get one from \
                           `baton credential issue`, and name its file in --credential or BATON_CREDENTIAL";
+/// A keeper cannot know whether an issued credential has been revoked.
+const ISSUED: &str = "this is a keeper, which admits only servers and `baton keepers`";
 
 /// The most that a caller may send before it has been judged.
 const HELLO_MAX: usize = 16 << 10;
@@ -153,6 +156,9 @@ impl Admission {
         connection.peer =
             Peer { wire, release: release.collect(), credential: shown, expects_no_witnesses };
         let rights = holder.and_then(|holder| match holder {
+            Some(holder) if self.own.role() == Role::Keeper && holder.serial != UNLISTED => {
+                Err(Error::Refused(ISSUED.into()))
+            }
             Some(holder) => {
                 let credential = self.first_credential(&holder, &hello)?;
                 Ok(Rights { credential, ..permit(&holder, &hello)? })
@@ -249,6 +255,7 @@ fn permit(holder: &Holder, hello: &Hello) -> Result<Rights, Error> {
         | Purpose::MetadataProbe(_)
         | Purpose::Blocks
         | Purpose::Report
+        | Purpose::Keeper
         | Purpose::Admin => Ok(rights),
     }
 }

@@ -4,18 +4,18 @@ use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
 
 use baton_protocol::permission::{Identities, Ids, PermitKey};
-use baton_protocol::{Scope, Timestamp};
+use baton_protocol::{Identity, Scope, Timestamp};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose,
 };
 use serde::{Deserialize, Serialize};
 
-use super::role::{ANY_SERVER, Holder, SECOND};
+use super::role::{ANY_SERVER, Holder, SECOND, keeper_dns_name};
 use super::{Credential, Role};
 
-/// The serial of the credentials that servers make for themselves. They are never written down.
-const UNLISTED: u64 = 0;
+/// The serial of the credentials that answer callers: those of keepers, and those that servers make for themselves.
+pub(super) const UNLISTED: u64 = 0;
 const RENEWED_RANGES_MAX: usize = 64;
 
 /// Kept with the metadata. Whoever can read that is trusted with everything already.
@@ -90,7 +90,8 @@ impl Authority {
             scope: scope.clone(),
         };
         let (identities, renews) = (new.identities.clone(), self.renewed_by(&new));
-        let pem = self.sign(name, Holder { role, serial, expires, identities, scope, renews })?;
+        let pem =
+            self.sign(name, Holder { role, serial, expires, identities, scope, renews }, None)?;
         self.issued.push(new);
         Ok(pem)
     }
@@ -105,16 +106,14 @@ impl Authority {
 
     /// A credential for a server that has read this authority, to last as long as its process.
     pub fn for_own_use(&self, server: &str) -> Result<Credential, AuthorityError> {
-        let (expires, identities) = (Timestamp(i64::MAX), Identities::all_but_root());
-        let holder = Holder {
-            role: Role::Server,
-            serial: UNLISTED,
-            expires,
-            identities,
-            scope: Scope::Everything,
-            renews: Ids::default(),
-        };
-        Ok(Credential::from_pem(&self.sign(server, holder)?).expect("we have just made it"))
+        let pem = self.sign(server, unlisted(Role::Server), Some(ANY_SERVER))?;
+        Ok(Credential::from_pem(&pem).expect("we have just made it"))
+    }
+
+    /// A credential, as PEM, with which to answer as this keeper of this store. It never expires, and is
+    /// of no use once the roster lacks the name.
+    pub fn for_keeper(&self, name: &str, identity: &Identity) -> Result<String, AuthorityError> {
+        Ok(self.sign(name, unlisted(Role::Keeper), Some(&keeper_dns_name(name, identity)))?)
     }
 
     /// Revokes every credential with this name, or the one with this serial. Returns how many.
@@ -161,21 +160,39 @@ impl Authority {
         self
     }
 
-    fn sign(&self, name: &str, holder: Holder) -> Result<String, rcgen::Error> {
+    fn sign(
+        &self,
+        name: &str,
+        holder: Holder,
+        answers_as: Option<&str>,
+    ) -> Result<String, rcgen::Error> {
         let mut parameters = CertificateParams::new(holder.dns_names())?;
         parameters.distinguished_name = common_name(name);
         let seconds = u64::try_from(holder.expires.0 / SECOND).unwrap_or(0);
         parameters.not_after = (UNIX_EPOCH + Duration::from_secs(seconds)).into();
-        parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
+        if holder.role != Role::Keeper {
+            parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
+        }
         // Callers cannot know of revocations, so nothing that can be revoked may answer them.
-        if holder.serial == UNLISTED {
+        if let Some(name) = answers_as.filter(|_| holder.serial == UNLISTED) {
             parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
-            parameters.subject_alt_names.push(rcgen::SanType::DnsName(ANY_SERVER.try_into()?));
+            parameters.subject_alt_names.push(rcgen::SanType::DnsName(name.try_into()?));
         }
         let issuer = Issuer::new(own_parameters(self.cluster), KeyPair::from_pem(&self.key)?);
         let key = new_key()?;
         let certificate = parameters.signed_by(&key, &issuer)?;
         Ok([certificate.pem(), self.certificate.clone(), key.serialize_pem()].concat())
+    }
+}
+
+fn unlisted(role: Role) -> Holder {
+    Holder {
+        role,
+        serial: UNLISTED,
+        expires: Timestamp(i64::MAX),
+        identities: Identities::all_but_root(),
+        scope: Scope::Everything,
+        renews: Ids::default(),
     }
 }
 

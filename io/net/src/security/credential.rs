@@ -13,6 +13,7 @@ use tokio::time::sleep;
 
 use super::Role;
 use super::keys::Keys;
+use super::role::keeper_dns_suffix;
 use crate::Error;
 
 /// Names the file that [`Credential::from_environment`] reads.
@@ -66,6 +67,13 @@ impl Credential {
 
     pub fn role(&self) -> Role {
         self.keys().holder.role
+    }
+
+    /// Whether it was issued to the keeper of this name, of whichever store.
+    pub fn is_of_keeper(&self, name: &str) -> bool {
+        let (keys, suffix) = (self.keys(), keeper_dns_suffix(name));
+        webpki::EndEntityCert::try_from(&keys.own)
+            .is_ok_and(|own| own.valid_dns_names().any(|it| it.ends_with(&suffix)))
     }
 
     pub fn rights(&self) -> Rights {

@@ -19,3 +19,4 @@ pub use role::Role;
 pub use session::SessionSecret;
 
 pub(crate) use keys::explain;
+pub(crate) use role::{ANY_SERVER, keeper_dns_name};

@@ -3,15 +3,31 @@
 use std::fmt;
 use std::str::FromStr;
 
+use aws_lc_rs::digest::{SHA256, digest};
 use baton_protocol::message::Rights;
 use baton_protocol::permission::{Identities, Ids};
-use baton_protocol::{Scope, Timestamp};
+use baton_protocol::{Identity, Scope, Timestamp};
 use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 
 /// Every server's certificate has this name too. Any server may run any shard, so there is nothing
 /// to gain by telling them apart, and a certificate need not know its server's address.
 pub const ANY_SERVER: &str = "server.batonfs";
+
+/// The name by which a keeper's certificate answers. Only the servers of this very store ask for it.
+pub fn keeper_dns_name(keeper: &str, identity: &Identity) -> String {
+    let store = format!("{:016x} {}", identity.id, identity.sites.lasting_metadata());
+    format!("{}.{}", label(&store), keeper_dns_suffix(keeper))
+}
+
+pub(super) fn keeper_dns_suffix(keeper: &str) -> String {
+    format!("{}.keeper.batonfs", label(keeper))
+}
+
+fn label(text: &str) -> String {
+    let hash = digest(&SHA256, text.as_bytes());
+    format!("{:032x}", u128::from_be_bytes(*hash.as_ref().first_chunk().expect("it has 32 bytes")))
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Role {
@@ -21,10 +37,13 @@ pub enum Role {
     /// Like `ReadWrite`, but not as root, and perhaps only as some users and groups.
     RootSquashed,
     ReadOnly,
+    /// It answers as one keeper, and can call nobody. The authority lists none of these, so this is never stored.
+    Keeper,
 }
 
-const NAMES: [(Role, &str); 5] = [
+const NAMES: [(Role, &str); 6] = [
     (Role::Server, "server"),
+    (Role::Keeper, "keeper"),
     (Role::Admin, "admin"),
     (Role::ReadWrite, "read-write"),
     (Role::RootSquashed, "root-squashed"),
@@ -70,7 +89,7 @@ impl Holder {
             Role::Server | Role::Admin => Rights::ALL,
             Role::ReadWrite => Rights { admin: false, ..Rights::ALL },
             Role::RootSquashed => Rights::confined_to(self.identities.clone()),
-            Role::ReadOnly => Rights::READ_ONLY,
+            Role::ReadOnly | Role::Keeper => Rights::READ_ONLY,
         };
         Rights { scope: self.scope.clone(), ..rights }
     }

@@ -1,0 +1,132 @@
+//! How keepers are reached, and what operators are told of them.
+//!
+//! Every connection to a keeper has mutual TLS. A keeper cannot read the store, so it cannot know of revocations,
+//! and admits only the credentials that those who can read the store make for their own use. A keeper's credential
+//! has its name, its file system and the site of its metadata. So the servers of a copy, which has the same
+//! authority and the same addresses, do not take the original's keepers for theirs.
+
+use std::time::Duration;
+
+use baton_keeper::log::{Listed, Status as Replication};
+use baton_keeper::message::KeeperStatus as Contents;
+use baton_keeper::{FromKeeper, ToKeeper};
+use baton_protocol::message::MESSAGE_MAX;
+use baton_protocol::{Identity, ShardId};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::admin::{Reply, Request};
+use crate::greeting::{self, About, Hello, Purpose, Welcome};
+use crate::latency::Latencies;
+use crate::security::{Credential, keeper_dns_name};
+use crate::{Build, Connection, Error, Receiver, Sender, names};
+
+/// The longest record, and what is sent with it.
+pub const KEEPER_MESSAGE_MAX: usize = 2 * MESSAGE_MAX;
+/// Less than an operator waits for the server that asks on its behalf.
+const REPORT: Duration = Duration::from_secs(1);
+
+/// A keeper as the roster has it. It is stored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Keeper {
+    pub name: String,
+    /// Empty if it has not been added since `baton adopt`.
+    pub address: String,
+    pub machine: String,
+    /// It is being removed. Logs give it up, and need it until they have.
+    pub is_leaving: bool,
+}
+
+impl Keeper {
+    pub fn listed(&self) -> Option<Listed> {
+        let Keeper { name, machine, is_leaving, .. } = self;
+        (!is_leaving).then(|| Listed { name: name.as_str().into(), machine: machine.clone() })
+    }
+}
+
+/// What a running keeper tells of itself.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KeeperStatus {
+    pub machine: String,
+    pub build: Build,
+    pub pid: u32,
+    pub uptime_s: f64,
+    pub cpu_s: f64,
+    pub memory_bytes: u64,
+    pub links: u64,
+    /// It found its ring damaged when it started, and began anew.
+    pub was_damaged: bool,
+    pub contents: Contents,
+    /// Of writing one batch and syncing it.
+    pub sync_latency: Latencies,
+    /// How long the sync that is under way has taken.
+    pub stalled_ms: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KeeperReport {
+    pub keeper: Keeper,
+    /// Exactly one of these two is there.
+    pub status: Option<KeeperStatus>,
+    pub failure: Option<String>,
+}
+
+/// How one shard's log stands with the keepers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LogReport {
+    pub shard: ShardId,
+    pub server: String,
+    pub replication: Replication,
+}
+
+/// `credential` is from [`crate::security::Authority::for_own_use`]. The keeper can make this wait, so give it a deadline.
+pub async fn call(
+    keeper: &Keeper,
+    identity: &Identity,
+    credential: &Credential,
+) -> Result<(Sender<ToKeeper>, Receiver<FromKeeper>), Error> {
+    Ok(greet(keeper, identity, credential, Purpose::Keeper).await?.split())
+}
+
+/// Asks them all at once.
+pub async fn survey(
+    keepers: &[Keeper],
+    identity: &Identity,
+    credential: &Credential,
+) -> Vec<KeeperReport> {
+    let ask = async |keeper: &Keeper| {
+        let mut connection = greet(keeper, identity, credential, Purpose::Admin).await?;
+        connection.send(&Request::Status).await?;
+        match connection.recv().await? {
+            Reply::KeeperStatus(status) => Ok(*status),
+            _ => Err(Error::Junk),
+        }
+    };
+    let report = async |keeper: &Keeper| {
+        let answer = timeout(REPORT, ask(keeper)).await.unwrap_or(Err(Error::Silent));
+        let failure = answer.as_ref().err().map(Error::to_string);
+        KeeperReport { keeper: keeper.clone(), status: answer.ok(), failure }
+    };
+    join_all(keepers.iter().map(report)).await
+}
+
+async fn greet(
+    keeper: &Keeper,
+    identity: &Identity,
+    credential: &Credential,
+    purpose: Purpose,
+) -> Result<Connection, Error> {
+    if keeper.address.is_empty() {
+        return Err(Error::Refused(
+            "it has no address; give it one with `baton keepers add`".into(),
+        ));
+    }
+    let stream = names::connect(&keeper.address).await?;
+    let hello = Hello { cluster: None, purpose, secret: None, about: About::default() };
+    let name = keeper_dns_name(&keeper.name, identity);
+    match greeting::call_named(stream, None, Some(credential), &name, &hello).await? {
+        (connection, Welcome::Accepted { .. }) => Ok(connection.limit(KEEPER_MESSAGE_MAX)),
+        _ => Err(Error::Junk),
+    }
+}
