@@ -64,12 +64,43 @@ pub struct KeeperStatus {
     pub stalled_ms: f64,
 }
 
+impl KeeperStatus {
+    /// Says so if its disk hangs.
+    pub fn stall(&self) -> Option<String> {
+        let seconds = self.stalled_ms / 1e3;
+        (seconds > 1.0).then(|| format!("it has waited {seconds:.0} s for its disk"))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct KeeperReport {
     pub keeper: Keeper,
     /// Exactly one of these two is there.
     pub status: Option<KeeperStatus>,
     pub failure: Option<String>,
+}
+
+impl KeeperReport {
+    /// Why it takes no records, if it does not.
+    pub fn fault(&self) -> Option<String> {
+        self.failure.clone().or_else(|| self.status.as_ref()?.stall())
+    }
+
+    /// In a few words, for a table.
+    pub fn state(&self) -> String {
+        let mut words = vec![self.fault().map_or("up".into(), |why| format!("DOWN: {why}"))];
+        if let Some(KeeperStatus { contents, was_damaged, .. }) = &self.status {
+            let notes = [
+                (contents.file_system.is_none(), "empty"),
+                (contents.subjects_behind > 0, "catching up"),
+                (*was_damaged, "FOUND ITS RING DAMAGED"),
+            ];
+            words
+                .extend(notes.iter().filter(|(is_so, _)| *is_so).map(|(_, note)| note.to_string()));
+        }
+        words.extend(self.keeper.is_leaving.then(|| "leaving".into()));
+        words.join(", ")
+    }
 }
 
 /// How one shard's log stands with the keepers.

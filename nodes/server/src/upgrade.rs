@@ -11,6 +11,7 @@
 use anyhow::{Context, anyhow, ensure};
 use baton_net::Dialer;
 use baton_net::admin::{Reply, Request};
+use baton_net::keepers::Keeper;
 use baton_protocol::Level;
 use baton_store::{Condition, Store};
 use futures::future::join_all;
@@ -19,9 +20,19 @@ use crate::roster::Trial;
 use crate::{Roster, Superblock, objects};
 
 pub async fn run(store: &dyn Store, dialer: &Dialer, level: Level) -> anyhow::Result<()> {
+    run_with_keepers(store, dialer, level, &[]).await
+}
+
+/// The `keepers` enter the roster along with the first level that has any. They must have been founded.
+pub async fn run_with_keepers(
+    store: &dyn Store,
+    dialer: &Dialer,
+    level: Level,
+    keepers: &[Keeper],
+) -> anyhow::Result<()> {
     let newest = Level::ceiling();
     ensure!(level <= newest, "a server reads levels only up to {newest}; give it this release");
-    raise(store, level, |roster| all_can_read(dialer, roster, level)).await
+    raise(store, level, keepers, |roster| all_can_read(dialer, roster, level)).await
 }
 
 /// Has the servers of release 0.2.0, now or after a rollback, stop answering ahead of the store.
@@ -37,6 +48,7 @@ pub async fn retire_witnesses(store: &dyn Store) -> anyhow::Result<()> {
 async fn raise<F: Future<Output = anyhow::Result<()>>>(
     store: &dyn Store,
     level: Level,
+    keepers: &[Keeper],
     all_can_read: impl Fn(Roster) -> F,
 ) -> anyhow::Result<()> {
     let roster = Roster::read(store).await?;
@@ -48,6 +60,13 @@ async fn raise<F: Future<Output = anyhow::Result<()>>>(
         let number = fastrand::u64(..);
         let begin = |roster: &mut Roster| {
             let from = roster.trial.map_or(roster.level, |trial| trial.from);
+            if !from.has_keepers() {
+                roster.keepers = keepers.to_vec();
+            }
+            ensure!(
+                !level.has_keepers() || !roster.keepers.is_empty(),
+                "level {level} needs keepers; use `baton keepers add`"
+            );
             (roster.level, roster.trial) = (level.max(from), Some(Trial { from, number }));
             Ok(())
         };
@@ -132,7 +151,7 @@ mod tests {
             ensure!(roster.servers.is_empty(), "too old");
             Ok(())
         };
-        assert_eq!(raise(store, Level::L13, ask).await.unwrap_err().to_string(), "too old");
+        assert_eq!(raise(store, Level::L13, &[], ask).await.unwrap_err().to_string(), "too old");
         assert_eq!(levels(store).await, [12, 12]);
         assert_eq!(Roster::read(store).await.unwrap().trial, None);
     }
@@ -143,13 +162,15 @@ mod tests {
         let store = &*store_of_level_12(&dir).await;
         let ask = |roster: Roster| async move {
             if roster.trial.is_some() {
-                raise(store, Level::L13, |_| async { Err(anyhow!("too old")) }).await.unwrap_err();
+                raise(store, Level::L13, &[], |_| async { Err(anyhow!("too old")) })
+                    .await
+                    .unwrap_err();
             }
             Ok(())
         };
-        raise(store, Level::L13, ask).await.unwrap_err();
+        raise(store, Level::L13, &[], ask).await.unwrap_err();
         assert_eq!(levels(store).await, [12, 12]);
-        raise(store, Level::L13, |_| async { Ok(()) }).await.unwrap();
+        raise(store, Level::L13, &[], |_| async { Ok(()) }).await.unwrap();
         assert_eq!(levels(store).await, [13, 13]);
     }
 }

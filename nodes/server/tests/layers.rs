@@ -9,12 +9,12 @@ fn imports_run_one_way() {
         "process", "memory", "greetings", "clocks", "store", "objects",
         // The file system's own objects, and whether this store is the right one.
         "roster", "quarantine", "credentials", "superblock", "ownership", "formatting",
-        "guard", "high_water", "namesakes", "adoption", "upgrade",
+        "guard", "high_water", "namesakes", "adoption", "upgrade", "keeper_orders",
         // What shards need.
         "node", "news", "peers", "reach", "history", "room", "host",
         // Upkeep and membership.
         "patrol", "sweep", "settlement", "balance", "gossip", "failover",
-        "parts", "acceptor", "gateway", "pinned",
+        "parts", "acceptor", "gateway", "keeper", "pinned",
     ];
     Sources::read(env!("CARGO_MANIFEST_DIR")).assert_layers(&lowest_first);
 }

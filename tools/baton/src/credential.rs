@@ -39,7 +39,8 @@ enum Verb {
         store: StoreArg,
         /// What to revoke it by. Use a name again to renew its credential
         name: String,
-        /// read-only, root-squashed, read-write, admin or server
+        /// read-only, root-squashed, read-write, admin, server, or keeper, which is for the keeper of
+        /// that name, and is neither listed nor revoked and never expires
         #[arg(long)]
         role: Role,
         /// The users that a root-squashed credential may act as, such as 1000-1999,65534 [default: all but root]
@@ -76,15 +77,19 @@ enum Verb {
 }
 
 #[derive(clap::Args)]
-struct StoreArg {
+pub struct StoreArg {
     /// The file system's store, or a directory made by `baton up`
     url: String,
 }
 
 impl StoreArg {
-    async fn open(self) -> anyhow::Result<Arc<dyn Store>> {
+    pub fn url(self) -> String {
         let local = Local::find(Path::new(&self.url)).ok().flatten();
-        FileSystem::open_even_if_damaged(&local.map_or(self.url, |local| local.store())).await
+        local.map_or(self.url, |local| local.store())
+    }
+
+    async fn open(self) -> anyhow::Result<Arc<dyn Store>> {
+        FileSystem::open_even_if_damaged(&self.url()).await
     }
 }
 
@@ -92,7 +97,7 @@ pub async fn run(Args { verb }: Args) -> anyhow::Result<()> {
     match verb {
         Verb::Issue { store, name, role, users, groups, volumes, valid_for, output } => {
             ensure!(
-                volumes.is_empty() || !matches!(role, Role::Admin | Role::Server),
+                volumes.is_empty() || !matches!(role, Role::Admin | Role::Server | Role::Keeper),
                 "--volumes cannot bind the role {role}; choose read-write, root-squashed or read-only"
             );
             ensure!(
@@ -100,10 +105,14 @@ pub async fn run(Args { verb }: Args) -> anyhow::Result<()> {
                 "--users and --groups bind only a credential with --role root-squashed"
             );
             let [users, groups] = [users, groups].map(|it| it.unwrap_or_else(Ids::all_but_root));
-            let store = store.open().await?;
-            let role = (role, Identities { users, groups }, scope_of(&*store, &volumes).await?);
             let file = output.unwrap_or_else(|| format!("{name}.pem").into());
-            issue(&*store, &name, role, valid_for, &file).await?;
+            if role == Role::Keeper {
+                issue_to_keeper(&FileSystem::open(&store.url()).await?, &name, &file).await?;
+            } else {
+                let store = store.open().await?;
+                let role = (role, Identities { users, groups }, scope_of(&*store, &volumes).await?);
+                issue(&*store, &name, role, valid_for, &file).await?;
+            }
             say!("Wrote {0}. Keep it secret, and use it with --credential {0}", file.display());
         }
         Verb::Revoke { store, name } => {
@@ -170,8 +179,7 @@ pub async fn issue(
     let lifetime = i64::try_from(valid_for.as_nanos()).unwrap_or(i64::MAX);
     let expires = Timestamp(clock::wall().0.saturating_add(lifetime));
     // First, so that no credential is issued that could not be written down.
-    let mut file = (File::options().write(true).create_new(true).mode(0o600).open(path))
-        .with_context(|| format!("cannot create {}; choose another --output", path.display()))?;
+    let mut file = create(path)?;
     let pem = credentials::update(store, |authority| {
         authority.issue(name, (role, identities.clone(), scope.clone()), expires)
     })
@@ -179,6 +187,24 @@ pub async fn issue(
     let pem = pem.inspect_err(|_| drop(fs::remove_file(path)))?;
     write!(file, "batonfs credential: {name}, {role}, until {}\n{pem}", date(expires))?;
     Ok(file.sync_all()?)
+}
+
+pub async fn issue_to_keeper(
+    file_system: &FileSystem,
+    name: &str,
+    path: &Path,
+) -> anyhow::Result<()> {
+    let FileSystem { store, identity, .. } = file_system;
+    let pem =
+        credentials::read(&**store).await?.for_keeper(&crate::input::keeper(name)?, identity)?;
+    let mut file = create(path)?;
+    write!(file, "batonfs credential: {name}, {}, of {identity}\n{pem}", Role::Keeper)?;
+    Ok(file.sync_all()?)
+}
+
+fn create(path: &Path) -> anyhow::Result<File> {
+    (File::options().write(true).create_new(true).mode(0o600).open(path))
+        .with_context(|| format!("cannot create {}; choose another --output", path.display()))
 }
 
 /// Without the `volumes` that there are, it shows their ids.

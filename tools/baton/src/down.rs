@@ -28,8 +28,17 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let local = Local::open(&args.dir)?;
     let _lock = Local::lock(&local.dir)?;
     let (servers, mounts) = (local.servers(), local.mounts());
-    let gateways = local.gateways();
-    servers.iter().chain(&gateways).chain(&mounts).for_each(|process| process.signal(Signal::CONT));
+    let (gateways, keepers) = (local.gateways(), local.keepers());
+    let all = [&servers, &gateways, &keepers, &mounts];
+    all.into_iter().flatten().for_each(|process| process.signal(Signal::CONT));
+    // A takeover may need any of them, and only a server that stops cleanly leaves all of its log in the store.
+    let is_any_running = servers.iter().chain(&mounts).any(Process::is_running);
+    if is_any_running
+        && !keepers.iter().all(Process::is_running)
+        && let Err(error) = local.start_keepers().await.flatten()
+    {
+        complain!("baton: {error:#}");
+    }
     if mounts.iter().any(Process::is_running) && !servers.iter().any(Process::is_running) {
         complain!("Starting the servers, so that the mounts can sync.");
         if let Err(error) = crate::up::start_servers(&local).await {
@@ -48,6 +57,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     progress("stopping the servers");
     stop(&gateways, STOP).await;
     stop(&servers, STOP).await;
+    stop(&keepers, STOP).await;
     progress("");
     (0..mounts.len()).try_for_each(|number| local.detach(number))?;
 

@@ -43,6 +43,16 @@ pub fn address(text: &str) -> anyhow::Result<String> {
     Ok(text.into())
 }
 
+/// The name of a keeper, or of its machine.
+pub fn keeper(text: &str) -> anyhow::Result<String> {
+    let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+    ensure!(
+        (1..=64).contains(&text.len()) && text.bytes().all(plain),
+        "{text:?} cannot name a keeper or its machine: use up to 64 letters, digits, dots and dashes"
+    );
+    Ok(text.into())
+}
+
 /// Port 0 lets Linux choose one.
 pub fn address_to_listen_at(text: &str) -> anyhow::Result<String> {
     port_of(text).map(|_| text.into())

@@ -108,13 +108,17 @@ fn last_words() {
     let _ = signal_hook::low_level::emulate_default_handler(SIGABRT);
 }
 
-pub async fn run(args: Args) -> anyhow::Result<()> {
-    // A server with a dead thread would still answer heartbeats, and nobody would take over.
+pub fn abort_at_a_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
         std::process::abort();
     }));
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    // A server with a dead thread would still answer heartbeats, and nobody would take over.
+    abort_at_a_panic();
     // A panic, a failed allocation and a stack overflow all end in this signal, on the guilty thread.
     // SAFETY: the handler only reads a thread-local without a destructor, uses atomics, and sleeps.
     #[allow(unsafe_code)]

@@ -5,10 +5,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use baton_net::admin::{ServerStatus, Status};
+use baton_net::keepers::Keeper;
 use baton_net::security::Role;
 use baton_net::{Dialer, Gateway};
-use baton_protocol::Leases;
 use baton_protocol::permission::Identities;
+use baton_protocol::{Leases, Level};
 use baton_server::{Evidence, FileSystem, Roster, Superblock, UNVOUCHED, credentials};
 use bytesize::ByteSize;
 use tokio::task::spawn_blocking;
@@ -25,6 +26,8 @@ const PATIENCE: Duration = Duration::from_secs(90);
 /// How long calls may hang on a dead mount before its watchdog counts as dead too.
 const WATCHDOG_PATIENCE: Duration = Duration::from_secs(2);
 const CREDENTIAL_LIFETIME: Duration = Duration::from_hours(24 * 3650);
+/// The fewest that a file system can have.
+const KEEPERS: usize = 3;
 const GLANCE: Duration = Duration::from_millis(25);
 
 /// Start a cluster on this machine, or whatever of it is not running
@@ -42,6 +45,12 @@ pub struct Args {
     /// How many gateways. With any, mounts never open the store [default: 0, or as many as before]
     #[arg(long, value_parser = clap::value_parser!(u16).range(..=256))]
     gateways: Option<u16>,
+    // With keepers a change waits for three local syncs and not for the store, and they catch a store that has gone
+    // back. There are none by default, because level 17 cannot be undone and they have yet to be tried on separate
+    // machines. Start three to try them. See journal/keeper-process.md.
+    /// How many keepers: none, or from 3 on. A file system that has had some always needs them [default: 0, or as many as before]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(..=16))]
+    keepers: Option<u16>,
     /// How many mounts [default: 2, or as many as before]
     #[arg(long)]
     mounts: Option<usize>,
@@ -79,16 +88,27 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         return Err(again_with_ceph_conf(conf).into());
     }
     choose_addresses(&mut local).await?;
-    prepare_store(&mut local, &args, is_new).await?;
+    let has_keepers = prepare_store(&mut local, &args, is_new).await?.has_keepers();
     local.save()?;
     local.settings.has_notes &= !args.trust.trust_store;
-    start_servers(&local).await?;
+    let keepers_started = local.start_keepers().await?;
+    if has_keepers {
+        local.list_keepers().await?;
+    }
+    let servers_started = start_servers(&local).await;
+    if servers_started.is_err() {
+        return keepers_started.and(servers_started);
+    }
     if !std::mem::replace(&mut local.settings.has_notes, true) {
         local.save()?;
     }
     start_gateways(&local).await?;
+    if !has_keepers {
+        local.list_keepers().await?;
+    }
     start_mounts(&local).await?;
     progress("");
+    keepers_started.context("all else is running")?;
     say!("{}", what_to_try(&local).trim_end());
     Ok(())
 }
@@ -125,6 +145,14 @@ fn settle(args: &Args) -> anyhow::Result<(Local, bool)> {
     while local.settings.gateways.len() < gateways {
         local.settings.gateways.push(local.free_address()?);
     }
+    let had = local.settings.keepers.len();
+    let keepers = args.keepers.map_or(had, usize::from);
+    ensure!(
+        keepers >= had,
+        "{dir} has {had} keepers; to take one out of use, run `baton keepers remove`"
+    );
+    ensure!(!(1..KEEPERS).contains(&keepers), "choose --keepers 0, or at least {KEEPERS}");
+    local.want_keepers(keepers)?;
     let mounts = args.mounts.unwrap_or(local.settings.mounts);
     if let Some(extra) = local.mounts().iter().skip(mounts).find(|mount| mount.is_running()) {
         bail!("{} is running; for fewer mounts, first run `baton down {dir}`", extra.name);
@@ -155,12 +183,14 @@ fn again_with_ceph_conf(conf: &Path) -> std::io::Error {
     again.args(std::env::args_os().skip(1)).env("CEPH_CONF", conf).exec()
 }
 
-/// A server or gateway keeps its port if it can, because the running mounts know it.
+/// A process keeps its port if it can, because the running mounts and servers know it.
 async fn choose_addresses(local: &mut Local) -> anyhow::Result<()> {
     let deadline = Instant::now() + Duration::from_secs(3);
     let mut settings = local.settings.clone();
     let addresses = settings.servers.iter_mut().chain(&mut settings.gateways);
-    for (process, address) in local.servers().iter().chain(&local.gateways()).zip(addresses) {
+    let processes = [local.servers(), local.gateways(), local.keepers()];
+    for (process, address) in processes.iter().flatten().zip(addresses.chain(&mut settings.keepers))
+    {
         while !process.is_running() && TcpListener::bind(&*address).is_err() {
             // Its last life may still be closing its sockets.
             sleep(GLANCE).await;
@@ -173,7 +203,8 @@ async fn choose_addresses(local: &mut Local) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn prepare_store(local: &mut Local, args: &Args, is_new: bool) -> anyhow::Result<()> {
+/// Returns the file system's level.
+async fn prepare_store(local: &mut Local, args: &Args, is_new: bool) -> anyhow::Result<Level> {
     let leases = &args.leases;
     let url = local.store();
     // A store that has vanished from under a cluster must not be replaced by an empty one.
@@ -181,9 +212,16 @@ async fn prepare_store(local: &mut Local, args: &Args, is_new: bool) -> anyhow::
         if is_new { baton_store::create(&url).await } else { baton_store::open(&url).await }?;
     if is_new && Superblock::find(&*store).await?.is_none() {
         baton_server::format(&url, leases.or(Leases::default())).await?;
+        // Before any server has joined, so that the logs have keepers from their first record on.
+        if !local.settings.keepers.is_empty() {
+            local.save()?;
+            local.start_keepers().await??;
+            local.list_keepers().await?;
+        }
     }
     let file_system = FileSystem::open(&url).await?;
-    let is_vouched_for = args.trust.trust_store
+    let is_vouched_for = file_system.superblock.level.has_keepers()
+        || args.trust.trust_store
         || !local.settings.has_notes
         || local.servers().iter().any(Process::is_running)
         || Evidence::read(&usual_state_dir(), &file_system, &url, "")?
@@ -201,7 +239,7 @@ async fn prepare_store(local: &mut Local, args: &Args, is_new: bool) -> anyhow::
     let probe = authority.for_own_use("up")?;
     // Another directory may have taken the store over, with the names of our servers.
     let ours = Vec::from_iter(local.servers().into_iter().zip(&local.settings.servers));
-    let mut earlier = Roster::read(&*store).await?.servers;
+    let Roster { servers: mut earlier, keepers, .. } = Roster::read(&*store).await?;
     // Only `baton forget` takes a server off a roster.
     let knows_us = earlier.iter().any(|it| ours.iter().any(|(our, _)| our.name == it.name));
     ensure!(
@@ -221,6 +259,11 @@ async fn prepare_store(local: &mut Local, args: &Args, is_new: bool) -> anyhow::
     {
         let at = others.cluster().servers.first().map(|server| server.address.clone());
         bail!("a cluster is running on {url}; use it with --cluster {}", at.unwrap_or_default());
+    }
+    // Its keepers were those of another such directory, or it has been adopted since it had any.
+    let is_vacant = |it: &Keeper| it.address.is_empty() || is_new && it.name.starts_with("keeper-");
+    if !keepers.is_empty() && keepers.iter().all(is_vacant) {
+        local.want_keepers(KEEPERS)?;
     }
     // Our servers would only wait for each other.
     ensure!(is_vouched_for || has_others, UNVOUCHED);
@@ -249,7 +292,8 @@ async fn prepare_store(local: &mut Local, args: &Args, is_new: bool) -> anyhow::
         let mut servers = local.servers().into_iter().zip(&local.settings.servers);
         servers.try_for_each(|(server, address)| roster.enrol(&server.name, address))
     };
-    Roster::update(&*store, enrol).await.map(drop)
+    Roster::update(&*store, enrol).await?;
+    Ok(superblock.level)
 }
 
 /// Returns once each server runs its own shard.
@@ -343,7 +387,7 @@ async fn is_dead(mountpoint: &Path, patience: Duration) -> Option<bool> {
 }
 
 fn what_to_try(local: &Local) -> String {
-    let Settings { servers, gateways, mounts, .. } = &local.settings;
+    let Settings { servers, gateways, keepers, mounts, .. } = &local.settings;
     let dir = local.dir.display();
     let exe = std::env::args().next().unwrap_or_else(|| "baton".into());
     let mut lines = vec![format!("export BATON_CLUSTER={dir}")];
@@ -355,9 +399,13 @@ fn what_to_try(local: &Local) -> String {
     }
     lines.extend([format!("{exe} status"), format!("{exe} down {dir}")]);
     let steps: String = lines.iter().map(|line| format!("  {line}\n")).collect();
-    let gateways = match gateways.len() {
-        0 => String::new(),
-        count => format!(" gateways: {count},"),
-    };
-    format!("Running, with servers: {},{gateways} mounts: {mounts}. Try:\n\n{steps}", servers.len())
+    let [gateways, keepers] =
+        [("gateways", gateways), ("keepers", keepers)].map(|(what, all)| match all.len() {
+            0 => String::new(),
+            count => format!(" {what}: {count},"),
+        });
+    format!(
+        "Running, with servers: {},{gateways}{keepers} mounts: {mounts}. Try:\n\n{steps}",
+        servers.len()
+    )
 }

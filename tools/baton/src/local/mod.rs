@@ -1,5 +1,6 @@
 //! A cluster on one machine, and the directory that holds it.
 
+mod keepers;
 mod process;
 
 use std::fs::{self, File};
@@ -35,6 +36,11 @@ pub struct Settings {
     pub servers: Vec<String>,
     #[serde(default)]
     pub gateways: Vec<String>,
+    #[serde(default)]
+    pub keepers: Vec<String>,
+    /// So many of them have been put on the roster.
+    #[serde(default)]
+    pub keepers_added: usize,
     pub mounts: usize,
     pub cache: Option<String>,
     #[serde(default)]
@@ -180,6 +186,7 @@ impl Local {
             let claim = SocketAddr::from_abstract_name(format!("baton up {address}"))?;
             if !self.settings.servers.contains(&address)
                 && !self.settings.gateways.contains(&address)
+                && !self.settings.keepers.contains(&address)
                 && let Ok(claim) = UnixDatagram::bind_addr(&claim)
                 && TcpListener::bind(&address).is_ok()
             {

@@ -1,4 +1,4 @@
-//! One server, gateway or mount of a local cluster. It outlives the command that starts it.
+//! One server, gateway, keeper or mount of a local cluster. It outlives the command that starts it.
 
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;

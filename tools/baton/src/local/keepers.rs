@@ -1,0 +1,132 @@
+//! The keepers of a local cluster.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use baton_server::{KeeperAt, KeeperOrders, Roster};
+
+use super::{Local, Process};
+use crate::credential::issue_to_keeper;
+use crate::output::progress;
+
+const PATIENCE: Duration = Duration::from_secs(30);
+const GLANCE: Duration = Duration::from_millis(25);
+
+impl Local {
+    pub fn keepers(&self) -> Vec<Process> {
+        let keeper = |KeeperAt { name, address }| {
+            let [dir, credential] =
+                [self.dir.join("keepers").join(&name), self.keeper_credential(&name)]
+                    .map(|path| path.to_string_lossy().into_owned());
+            // Each plays a machine.
+            let arguments = [
+                ["--credential", &credential],
+                ["--name", &name],
+                ["--listen", &address],
+                ["--dir", &dir],
+                ["--machine", &name],
+            ];
+            let arguments = ["keeper"].iter().chain(arguments.as_flattened());
+            Process::new(
+                self,
+                name.clone(),
+                arguments.map(|it| it.to_string()).collect(),
+                address.clone(),
+            )
+        };
+        self.keeper_addresses().into_iter().map(keeper).collect()
+    }
+
+    /// Chooses addresses until it has at least so many.
+    pub fn want_keepers(&mut self, count: usize) -> anyhow::Result<()> {
+        while self.settings.keepers.len() < count {
+            self.settings.keepers.push(self.free_address()?);
+        }
+        Ok(())
+    }
+
+    /// Starts those that are not running, and returns once each of these answers or has failed. The
+    /// inner error is a keeper's failure, in spite of which a file system that has its keepers can be served.
+    pub async fn start_keepers(&self) -> anyhow::Result<anyhow::Result<()>> {
+        if self.settings.keepers.is_empty() {
+            return Ok(Ok(()));
+        }
+        let (orders, mut started) = (KeeperOrders::open(&self.store()).await?, Vec::new());
+        for (mut keeper, at) in self.keepers().into_iter().zip(self.keeper_addresses()) {
+            if !keeper.is_running() {
+                // The last one is no good if the store has been moved or adopted.
+                let file = self.keeper_credential(&keeper.name);
+                let _ = fs::remove_file(&file);
+                fs::create_dir_all(file.with_file_name(""))?;
+                issue_to_keeper(&orders.file_system, &keeper.name, &file).await?;
+                keeper.start()?;
+                started.push((keeper, at));
+            }
+        }
+        let mut outcome = Ok(());
+        for (keeper, at) in started {
+            outcome = outcome.and(until_it_answers(&orders, keeper, at).await);
+        }
+        if orders.awaits_first_keepers().await? {
+            outcome?;
+            orders.refuse_an_older_store(&orders.survey_at(&self.keeper_addresses()).await)?;
+            return Ok(Ok(()));
+        }
+        Ok(outcome)
+    }
+
+    /// Adds those that the roster lacks, or has at other addresses. The first ones need all servers running,
+    /// unless the level has keepers or no server has joined yet. One that an operator has removed stays so.
+    pub async fn list_keepers(&mut self) -> anyhow::Result<()> {
+        if self.settings.keepers.is_empty() {
+            return Ok(());
+        }
+        let orders = KeeperOrders::open(&self.store()).await?;
+        let is_first = orders.awaits_first_keepers().await?;
+        let listed = Roster::read(&*orders.file_system.store).await?.keepers;
+        let is_due = |(number, ours): &(usize, KeeperAt)| {
+            is_first
+                || match listed.iter().find(|it| it.name == ours.name) {
+                    Some(keeper) => keeper.address != ours.address,
+                    None => *number >= self.settings.keepers_added,
+                }
+        };
+        let due = self.keeper_addresses().into_iter().enumerate().filter(is_due);
+        let due = Vec::from_iter(due.map(|(_, keeper)| keeper));
+        if !due.is_empty() {
+            orders.add(&due).await?;
+        }
+        self.settings.keepers_added = self.settings.keepers.len();
+        self.save()
+    }
+
+    fn keeper_addresses(&self) -> Vec<KeeperAt> {
+        let addresses = self.settings.keepers.iter().cloned().enumerate();
+        addresses
+            .map(|(number, address)| KeeperAt { name: format!("keeper-{number}"), address })
+            .collect()
+    }
+
+    /// A keeper has one even in a cluster without TLS.
+    fn keeper_credential(&self, name: &str) -> PathBuf {
+        self.dir.join(format!("credentials/{name}.pem"))
+    }
+}
+
+async fn until_it_answers(
+    orders: &KeeperOrders,
+    mut keeper: Process,
+    at: KeeperAt,
+) -> anyhow::Result<()> {
+    let deadline = Instant::now() + PATIENCE;
+    progress(&format!("waiting for {}", keeper.name));
+    while orders.survey_at(std::slice::from_ref(&at)).await[0].status.is_none() {
+        keeper.check()?;
+        let Process { name, log, .. } = &keeper;
+        ensure!(Instant::now() < deadline, "{name} does not answer; see {}", log.display());
+        tokio::time::sleep(GLANCE).await;
+    }
+    Ok(())
+}
