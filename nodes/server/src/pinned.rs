@@ -14,6 +14,7 @@ fn what_a_server_stores_is_frozen() {
         .root::<Superblock>(superblock::KEY)
         .root::<Roster>(roster::KEY)
         .root::<roster::Trial>("tail of the roster")
+        .root::<Vec<roster::Extra>>("tail of the roster from level 17")
         .root::<Authority>(credentials::KEY)
         .root::<std::collections::BTreeMap<u64, baton_protocol::Scope>>("tail of the authority")
         .root::<namesakes::Endpoints>(namesakes::KEY)
@@ -43,6 +44,8 @@ fn a_released_wire_is_frozen() {
         .root::<blocks::Answer>("from a gateway")
         .root::<admin::Request>("from an operator")
         .root::<admin::Reply>("to an operator")
+        .root::<baton_keeper::ToKeeper>("to a keeper")
+        .root::<baton_keeper::FromKeeper>("from a keeper")
         .root::<problems::Report>("report");
     // The oldest wire may only gain variants.
     let changed = wire.changed_since(&format!("wire-{}", codec::OLDEST_WIRE_VERSION));
