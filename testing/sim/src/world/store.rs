@@ -304,6 +304,18 @@ impl Store {
         }
     }
 
+    pub fn copy(&self) -> BTreeMap<String, (Bytes, Version)> {
+        self.objects.borrow().clone()
+    }
+
+    /// Puts a copy in the store's place. Whatever differs may be called damaged.
+    pub fn replace_with(&self, copy: BTreeMap<String, (Bytes, Version)>) {
+        let (before, after) = (self.objects.replace(copy), self.objects.borrow());
+        let changed =
+            before.keys().chain(after.keys()).filter(|key| before.get(*key) != after.get(*key));
+        self.damaged.borrow_mut().extend(changed.map(|key| (key.clone(), None)));
+    }
+
     /// Whoever calls any other object damaged is wrong.
     pub fn was_damaged(&self, key: &str) -> bool {
         self.damaged.borrow().contains_key(key)

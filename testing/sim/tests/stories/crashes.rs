@@ -11,7 +11,7 @@ use baton_shard::{Event, Input, Limits};
 use baton_sim::audit;
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Settings, name};
-use baton_sim::world::{Machine, Pid, Rule, Traffic, ms, secs, sleep, world};
+use baton_sim::world::{Machine, Pid, Rule, Traffic, ms, secs, sleep, sleep_until, world};
 
 use crate::stage::*;
 
@@ -53,12 +53,20 @@ fn at_every_step(
     victims: &[Option<ShardId>],
     story: impl AsyncFnOnce(Stage, Blow) + Clone + 'static,
 ) {
+    at_every_step_with(Settings { limits, ..Settings::default() }, victims, story);
+}
+
+fn at_every_step_with(
+    settings: Settings,
+    victims: &[Option<ShardId>],
+    story: impl AsyncFnOnce(Stage, Blow) + Clone + 'static,
+) {
     for (&victim, kills) in victims.iter().flat_map(|victim| [(victim, true), (victim, false)]) {
         let falls = |&step: &u64| {
             // An odd seed's audit reads everything from the store.
             let fell = [0, 1].map(|seed| {
                 let story = story.clone();
-                tell_once(seed, Settings { limits, ..Settings::default() }, async move |stage| {
+                tell_once(seed, settings.clone(), async move |stage| {
                     let blow = Blow { step, kills, victim, fell: Rc::default() };
                     story(stage, blow.clone()).await;
                     blow.fell.get()
@@ -200,6 +208,23 @@ fn a_successor_fails_at_every_step_of_a_takeover() {
         let synced = file.sync();
         let (_, synced) = futures::join!(blow.during(&stage, &[A], taking_over), synced);
         synced.unwrap();
+    });
+}
+
+#[test]
+fn an_owner_fails_at_every_step_of_going_over_to_keepers() {
+    let settings =
+        Settings { limits: eager(), keepers: 3, upgraded_at: secs(6), ..Settings::default() };
+    at_every_step_with(settings, &[None], async |stage, blow| {
+        // Each server hears of the level a second after the one before.
+        sleep_until(secs(6 + stage.server_of(A) as u64)).await;
+        let changing = async {
+            for _ in 0..2 {
+                stage.operator.chgrp(stage.file).await.unwrap();
+            }
+        };
+        blow.during(&stage, &[A], changing).await;
+        assert!(stage.cluster.host(A).replication().is_some());
     });
 }
 

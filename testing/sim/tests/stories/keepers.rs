@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use baton_protocol::store::StoreOp;
 use baton_protocol::{Kind, ShardId};
+use baton_shard::Event;
 use baton_sim::campaign::Campaign;
 use baton_sim::faults::Fault;
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Actor, Settings, name};
 use baton_sim::workload;
-use baton_sim::world::{Traffic, is_of_log, ms, now, secs, sleep};
+use baton_sim::world::{Traffic, is_of_log, ms, now, secs, sleep, world};
 
 use crate::stage::*;
 
@@ -91,6 +92,36 @@ fn a_file_system_gains_keepers_without_a_takeover_or_a_long_wait() {
         assert_eq!(host.replication(), None);
         assert!(create_for(&stage, &actor, secs(8)).await < ms(50));
         assert_eq!((host.status().term, host.replication().unwrap().members.len()), (1, 3));
+    });
+}
+
+/// No process lives through it, and no server has a note.
+#[test]
+fn a_store_that_has_gone_back_is_not_served() {
+    tell_with(with_keepers(), async |stage| {
+        let (cluster, store, older) = (&stage.cluster, &world().store, world().store.copy());
+        stage.publish().await;
+        sleep(ms(300)).await;
+        let restart_on = async |objects| {
+            let servers = Fault::all((0..3).map(|it| cluster.kill_server(it)));
+            cluster.keepers.iter().for_each(|it| it.cut_power());
+            sleep(ms(100)).await;
+            let replaced = store.copy();
+            store.replace_with(objects);
+            cluster.keepers.iter().for_each(|it| it.revive());
+            servers.heal();
+            replaced
+        };
+        let (over, newest) = (cluster.trouble(Victim::Service), restart_on(older).await);
+        cluster.events.take();
+        sleep(secs(20)).await;
+        assert_eq!(
+            cluster.count_events(|it| matches!(it, Event::Serving { .. })),
+            0,
+            "an older store is served"
+        );
+        restart_on(newest).await;
+        over();
     });
 }
 
