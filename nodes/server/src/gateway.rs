@@ -69,6 +69,14 @@ impl GatewayProcess {
 
         let establish = || security.clone().establish((&store, &problems), &me.name, bound);
         let (admission, credential) = wait_for_store(establish, say).await?;
+        let has_keepers = superblock.level.has_keepers();
+        crate::revocations::watch(
+            guarded.clone(),
+            &identity,
+            has_keepers,
+            admission.clone(),
+            problems.clone(),
+        );
         let dialer = Dialer::knowing(Cluster::of(identity, superblock.leases), &[], credential);
         let asking = dialer.clone();
         let vouched =

@@ -9,7 +9,8 @@ fn imports_run_one_way() {
         "process", "memory", "greetings", "clocks", "store", "objects",
         // The file system's own objects, and whether this store is the right one.
         "roster", "quarantine", "credentials", "superblock", "ownership", "formatting",
-        "guard", "high_water", "namesakes", "adoption", "upgrade", "keeper_orders",
+        "guard", "keeper_links", "revocations", "high_water", "namesakes", "adoption", "upgrade",
+        "keeper_orders",
         // What shards need.
         "node", "news", "peers", "reach", "history", "room", "host",
         // Upkeep and membership.

@@ -40,6 +40,8 @@ pub struct Admission {
     credential_required: bool,
     /// Such a caller must be root, or the user that this process runs as.
     is_private: bool,
+    /// The revocations that it knows of may be too few.
+    holds_credentials_back: AtomicBool,
     known: Mutex<Known>,
 }
 
@@ -62,7 +64,14 @@ impl Admission {
     pub fn new(own: &Credential, credential_required: bool) -> Admission {
         let acceptor = own.keys().acceptor.clone();
         let (own, known) = (own.clone(), Mutex::default());
-        Admission { own, acceptor, credential_required, is_private: false, known }
+        Admission {
+            own,
+            acceptor,
+            credential_required,
+            is_private: false,
+            holds_credentials_back: false.into(),
+            known,
+        }
     }
 
     /// For a listener on loopback: root and this process's user need no credential, and all others do.
@@ -115,6 +124,16 @@ impl Admission {
         });
     }
 
+    /// Meanwhile a caller whose credential could have been revoked can only ask how things stand.
+    pub fn hold_credentials_back(&self, is_held_back: bool) {
+        self.holds_credentials_back.store(is_held_back, Relaxed);
+    }
+
+    /// Zero is the serial of no credential, and of those that cannot be revoked.
+    pub fn holds_back(&self, serial: u64) -> bool {
+        serial != 0 && self.holds_credentials_back.load(Relaxed)
+    }
+
     pub fn wants_credentials(&self) -> bool {
         self.credential_required
     }
@@ -158,6 +177,13 @@ impl Admission {
         let rights = holder.and_then(|holder| match holder {
             Some(holder) if self.own.role() == Role::Keeper && holder.serial != UNLISTED => {
                 Err(Error::Refused(ISSUED.into()))
+            }
+            // The caller tries again.
+            Some(holder)
+                if self.holds_back(holder.serial)
+                    && !matches!(hello.purpose, Purpose::Survey | Purpose::Admin) =>
+            {
+                Err(Error::Closed)
             }
             Some(holder) => {
                 let credential = self.first_credential(&holder, &hello)?;

@@ -16,6 +16,8 @@ const HOT_SHOWN: usize = 16;
 pub struct Reading {
     pub shard: ShardId,
     pub status: Status,
+    /// `None` while its records are objects.
+    pub replication: Option<baton_keeper::log::Status>,
     pub busy: f64,
     pub requests_per_s: f64,
     /// Requests a second, by home directory.

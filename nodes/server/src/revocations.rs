@@ -1,0 +1,165 @@
+//! Has the keepers vouch that the store's revocations have not gone back.
+//!
+//! Keepers note how many credentials have been revoked. A process that starts admits no credential that could
+//! have been revoked until they agree with its store, and neither does one whose store has fewer than they know of.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::bail;
+use baton_keeper::KeeperName;
+use baton_keeper::voucher::{Verdict, Voucher};
+use baton_net::clock;
+use baton_net::problems::{Kind, Problems};
+use baton_net::security::{Admission, Authority, Credential};
+use baton_protocol::{Identity, Tick};
+use baton_store::Store;
+
+use crate::keeper_links::{KeeperLinks, News};
+use crate::{FileSystem, Guarded, Roster, credentials};
+
+/// How often a process looks, and for how long each look waits for the keepers.
+const REVIEW: Duration = Duration::from_secs(2);
+const WENT_BACK: &str = "it is an older copy, which lacks revocations that the keepers know of. Put the \
+    newest back or, to issue all credentials anew, run `baton adopt`";
+
+struct Vouching {
+    links: KeeperLinks,
+    voucher: Voucher,
+    keepers: Vec<KeeperName>,
+    is_vouched: bool,
+}
+
+impl Vouching {
+    fn new(identity: &Identity, credential: Credential) -> Vouching {
+        let voucher = Voucher::new(identity.id, credentials::KEY, fastrand::u64(..), Vec::new());
+        let links = KeeperLinks::new(identity.clone(), credential);
+        Vouching { links, voucher, keepers: Vec::new(), is_vouched: false }
+    }
+
+    /// Returns the serials that the store has as revoked, and what the keepers say of that.
+    async fn look(&mut self, store: &dyn Store) -> anyhow::Result<(Vec<u64>, Verdict)> {
+        self.follow(&Roster::read(store).await?);
+        let look = self.voucher.begin_look();
+        let revoked = revoked_in(&credentials::read(store).await?);
+        self.voucher.looked(look, revoked.len() as u64);
+        let verdict = self.await_verdict(clock::tick() + REVIEW).await;
+        self.is_vouched = verdict == Verdict::Vouched;
+        Ok((revoked, verdict))
+    }
+
+    /// The keepers that vouch change by one at a time, and only once they have vouched.
+    fn follow(&mut self, roster: &Roster) {
+        self.links.set_keepers(&roster.keepers);
+        let listed = Vec::from_iter(roster.listed_keepers().into_iter().map(|it| it.name));
+        let added = listed.iter().find(|it| !self.keepers.contains(it));
+        let removed = self.keepers.iter().position(|it| !listed.contains(it));
+        match (added, removed) {
+            _ if self.keepers.is_empty() => self.keepers = listed,
+            (Some(added), _) if self.is_vouched => self.keepers.push(added.clone()),
+            (None, Some(removed)) if self.is_vouched => _ = self.keepers.remove(removed),
+            _ => return,
+        }
+        self.voucher.set_keepers(self.keepers.clone());
+    }
+
+    async fn await_verdict(&mut self, until: Tick) -> Verdict {
+        loop {
+            let now = clock::tick();
+            let due = self.voucher.poll(now).map_or(until, |due| due.min(until));
+            for (to, message) in self.voucher.take_messages() {
+                self.links.send(&to, message);
+            }
+            match self.voucher.verdict() {
+                Verdict::Waiting(_) if now < until => self.hear_until(due).await,
+                verdict => return verdict,
+            }
+        }
+    }
+
+    /// Returns at the first news.
+    async fn hear_until(&mut self, until: Tick) {
+        let news = poll_fn(|cx| self.links.poll_news(cx));
+        match tokio::time::timeout(until - clock::tick(), news).await {
+            Ok(News::Heard(from, message)) => self.voucher.heard(clock::tick(), &from, message),
+            Ok(News::Unlinked(keeper)) => self.voucher.link_broke(&keeper),
+            Err(_) => {}
+        }
+    }
+
+    /// Keepers that are slower than most, or have restarted, catch up meanwhile.
+    async fn rest_until(&mut self, until: Tick) {
+        while clock::tick() < until {
+            let due = self.voucher.poll(clock::tick()).map_or(until, |due| due.min(until));
+            for (to, message) in self.voucher.take_messages() {
+                self.links.send(&to, message);
+            }
+            self.hear_until(due).await;
+        }
+    }
+}
+
+fn revoked_in(authority: &Authority) -> Vec<u64> {
+    authority.issued().iter().filter(|it| it.revoked).map(|it| it.serial).collect()
+}
+
+/// Runs for as long as the process does. If the cluster `has_keepers` already, no caller may have been admitted yet.
+pub(crate) fn watch(
+    store: Arc<Guarded>,
+    identity: &Identity,
+    has_keepers: bool,
+    admission: Arc<Admission>,
+    problems: Arc<Problems>,
+) {
+    let mut vouching = Vouching::new(identity, admission.own.clone());
+    admission.hold_credentials_back(has_keepers);
+    tokio::spawn(async move {
+        while !has_keepers && !store.level().has_keepers() {
+            tokio::time::sleep(REVIEW).await;
+        }
+        loop {
+            let mut next = clock::tick() + REVIEW;
+            if let Ok((revoked, verdict)) = vouching.look(&*store).await {
+                admission.revoke(revoked, clock::wall());
+                match verdict {
+                    Verdict::Vouched => admission.hold_credentials_back(false),
+                    Verdict::WentBack => {
+                        admission.hold_credentials_back(true);
+                        problems.raise_for(2 * REVIEW, Kind::Damaged, credentials::KEY, WENT_BACK);
+                    }
+                    Verdict::LookAgain => next = clock::tick() + REVIEW / 100,
+                    // The shards say why the keepers do not vouch.
+                    Verdict::Waiting(_) | Verdict::OtherFileSystem => {}
+                }
+            }
+            vouching.rest_until(next).await;
+        }
+    });
+}
+
+/// Revokes the credentials with this name or serial. Returns how many, and why the keepers have not noted
+/// that, if they should have. Servers have them note it as soon as they can.
+pub async fn revoke(url: &str, which: &str) -> anyhow::Result<(usize, Option<String>)> {
+    let store = &FileSystem::open_even_if_damaged(url).await?;
+    let update = async || credentials::update(&**store, |authority| authority.revoke(which)).await;
+    let identity = &match FileSystem::open(url).await {
+        Ok(it) if it.superblock.level.has_keepers() => it.identity,
+        _ => return Ok((update().await?, None)),
+    };
+    let credential = credentials::read(&**store).await?.for_own_use("revoke")?;
+    let mut vouching = Vouching::new(identity, credential);
+    let mut ask = async || loop {
+        match vouching.look(&**store).await?.1 {
+            Verdict::LookAgain => {}
+            Verdict::Vouched => return Ok(None),
+            Verdict::Waiting(doubt) => return Ok(Some(doubt.to_string())),
+            Verdict::OtherFileSystem => return Ok(Some("they keep another file system".into())),
+            Verdict::WentBack => bail!("the store's {} is damaged: {WENT_BACK}", credentials::KEY),
+        }
+    };
+    // A revocation on top of an older copy would hide that it is one.
+    let doubt = ask().await?;
+    let count = update().await?;
+    Ok((count, if doubt.is_some() { doubt } else { ask().await? }))
+}
