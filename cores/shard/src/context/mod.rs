@@ -175,10 +175,10 @@ impl Context {
         })
     }
 
-    /// Whether the store has said no to the last try of an append, however briefly.
+    /// Whether the store has said no to the last try of an append or a drain, however briefly.
     pub fn is_append_refused(&self) -> bool {
         self.io.has_just_refused(
-            |purpose| matches!(purpose, Purpose::Log(it) if self.log.holds_up_changes(self.now.tick, it)),
+            |purpose| matches!(purpose, Purpose::Log(it) if matches!(it, LogIo::Replicated(_)) || self.log.holds_up_changes(self.now.tick, it)),
         )
     }
 
