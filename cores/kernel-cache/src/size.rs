@@ -481,11 +481,11 @@ impl Size {
         self.late_cut.filter(|cut| cut.is_overrun && cut.at < end).map(|cut| cut.at)
     }
 
-    /// The answer to a change whose thread may be waiting for a page. If it is a truncate's, the kernel
+    /// Whether a change has had its answer, and may be waiting for a page. If it is a truncate, the kernel
     /// takes in no smaller size until then.
-    pub fn unfinished_change(&self) -> Option<Late> {
-        let is_late = self.late.as_ref().is_some_and(|it| it.sets && !it.is_beyond_proof);
-        (is_late || self.late_cut.is_some()).then_some(Late(self.late_answers))
+    pub fn has_unfinished_change(&self) -> bool {
+        self.late.as_ref().is_some_and(|it| it.sets && !it.is_beyond_proof)
+            || self.late_cut.is_some()
     }
 
     /// Whether there is a cut whose end only the inode's lock can show.

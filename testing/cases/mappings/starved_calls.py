@@ -263,6 +263,6 @@ def zero_range_beside_a_fetch_and_another_mounts_truncate(c, last_page=3 * PAGE)
     assert os.waitpid(loader, os.WNOHANG)[0] == os.waitpid(truncator, os.WNOHANG)[0] == 0, "a load or a truncate failed"
 
 
-@case(bug="H34", fails="sometimes")
+@case(bug="H34")
 def zero_range_in_the_last_page_beside_such_a_truncate(c):
     return zero_range_beside_a_fetch_and_another_mounts_truncate(c, last_page=0)

@@ -46,7 +46,7 @@ def chmod_beside_another_mounts_appends_shows_zeros(c):
     return zeros_in_growing_logs(c, c.b, niceness=19)
 
 
-@case(bug="W420", busy=True, fails="sometimes")
+@case(bug="W420", busy=True)
 def emptying_a_log_fails_its_readers_on_the_writers_mount(c):
     (complaints, complain), end = os.pipe(), time.time() + 15
 

@@ -81,8 +81,7 @@ impl Files {
         // One that has had its answer still waits for the pages of fetches.
         let is_truncating = |node| {
             self.caches.pages(node, |it| {
-                it.is_being_truncated()
-                    || it.has_fetches() && it.size().unfinished_change().is_some()
+                it.is_being_truncated() || it.has_fetches() && it.size().has_unfinished_change()
             })
         };
         sleep(LOCK_PATIENCE).await;

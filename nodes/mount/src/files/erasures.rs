@@ -5,7 +5,6 @@
 //! the call has ended once anybody else has had that lock.
 
 use std::collections::hash_map::Entry;
-use std::ops::Range;
 use std::sync::Arc;
 
 use baton_fuse::NodeId;
@@ -19,8 +18,6 @@ use crate::kernel::Caches;
 #[derive(PartialEq)]
 pub enum Eraser {
     Punch,
-    /// A punch of these bytes that may also lengthen the file. The kernel takes in no smaller size until it ends.
-    Zeroing(Range<u64>),
     Copy,
 }
 
@@ -54,12 +51,6 @@ impl Erasures {
     /// A request has arrived for which the kernel holds the inode's lock.
     pub fn heard_with_the_lock(&self, node: NodeId) {
         self.calls.lock().remove(&node);
-    }
-
-    /// Whether a call that keeps the kernel's size from coming down may have to wait for these pages.
-    pub fn is_zeroing(&self, node: NodeId, pages: &Range<u64>) -> bool {
-        let overlaps = |hole: &Range<u64>| hole.start < pages.end && pages.start < hole.end;
-        matches!(self.calls.lock().get(&node), Some((Eraser::Zeroing(hole), _)) if overlaps(hole))
     }
 
     /// Returns once no copy that has begun can throw a page away.

@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, RwLock};
 
 use crate::convert::Result;
-use crate::kernel::Caches;
+use crate::kernel::{Caches, drop_around};
 use crate::threads::{Pool, until};
 
 /// What originals get before any page has been needed again. A quarter of it is how far fetches may
@@ -167,7 +167,10 @@ impl Mappings {
         self.originals.lock().overwritten(node, changed.clone(), began);
         drop(turn);
         if has_pages {
-            self.caches.drop_from(Pool::Pages, node, vec![changed.clone()]).await;
+            // A fetch may be waiting for a smaller size, which the kernel ignores until this change has ended.
+            self.caches.overtake_fetches(node, &changed);
+            let free = |_| self.caches.around_fetches(node, &changed);
+            drop_around(free, |ranges| self.caches.drop_from(Pool::Pages, node, ranges)).await;
         }
         Ok(changed)
     }

@@ -46,7 +46,7 @@ impl TrueOffset {
                     probe.set_offset((process, thread), descriptor, node, this.end.load(SeqCst))
                 });
             };
-            on_the_way_out(thread, || _ = says.send(()), set)
+            on_the_way_out(thread, |_| _ = says.send(()), set)
         }));
         _ = is_traced.await;
     }

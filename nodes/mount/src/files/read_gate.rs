@@ -13,8 +13,7 @@ use baton_net::clock::tick as now;
 use tokio::time::sleep;
 
 use super::Files;
-use super::reads::READS;
-use crate::caller::{self, stacks};
+use crate::caller::{self, READS, TRANSFERS, stacks};
 use crate::convert::Failure;
 use crate::threads::Pool;
 
@@ -23,8 +22,6 @@ const LOOK_FOR_DEATH_EVERY: Duration = Duration::from_millis(250);
 const LOOK_FOR_SLEEP_EVERY: Duration = Duration::from_millis(1);
 /// One read waits while at most so many files get gates of their own.
 const GATES_FOR_EACH_READ: usize = 16;
-/// The calls that end with the error that they meet at a gate, and not an event.
-const TRANSFERS: [i64; 3] = [libc::SYS_sendfile, libc::SYS_splice, libc::SYS_copy_file_range];
 
 enum Admission {
     Pass,

@@ -16,9 +16,6 @@ use crate::convert::Result;
 use crate::kernel::{Fetching, LOCK_PATIENCE};
 use crate::threads::Pool;
 
-/// These take no lock.
-pub(super) const READS: [i64; 5] =
-    [libc::SYS_read, libc::SYS_pread64, libc::SYS_readv, libc::SYS_preadv, libc::SYS_preadv2];
 /// One fails if it has waited through an expiry.
 const SEEK_ATTEMPTS: usize = 10;
 
@@ -55,11 +52,17 @@ impl Files {
     }
 
     /// Reads what the kernel will keep as pages.
-    pub async fn fetch(&self, open: &OpenFile, offset: u64, len: usize) -> Result<Vec<Bytes>> {
+    pub async fn fetch(
+        &self,
+        open: &OpenFile,
+        offset: u64,
+        len: usize,
+        thread: u32,
+    ) -> Result<Vec<Bytes>> {
         let (node, asked) = (open.node, offset..offset + len as u64);
         let turn = self.caches.transfer((node, Transit::Fetch), asked.clone());
         let (mut fetching, mut has_shown_size) =
-            (Fetching::start(&self.caches, node, asked.clone()), false);
+            (Fetching::start(&self.caches, node, asked.clone(), thread), false);
         let keep_originals = self.mappings.begin_fetch(node, asked.clone()).await;
         loop {
             // Whichever handle fetches a page, a mapping of another can store into it.
@@ -90,7 +93,7 @@ impl Files {
                 }
             } else if fetching.would_show_padding(end).await? {
                 if open.file.attr().await?.value.size <= end {
-                    fetching.shorten(end, self.erasures.is_zeroing(node, &asked)).await?;
+                    fetching.shorten(end).await?;
                 }
             } else if self.prepare_for_stores(&fetching, (node, began_at), offset..end).await?
                 && fetching.settle(*turn, began_at, end)

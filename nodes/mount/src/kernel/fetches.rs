@@ -5,17 +5,19 @@
 //! that and then look at the inode. It then cuts the pages, so until it has, the size must not be raised.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use baton_fuse::{ALL_PAGES, Errno, NodeId, page_size};
-use baton_kernel_cache::{Busy, Late, Pages, Turn};
+use baton_kernel_cache::{Busy, Pages, Turn};
 use baton_protocol::Inode;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use super::size::{CUT_LOOK_EVERY, MARK_LOOK_EVERY, MARK_PATIENCE};
 use super::{Caches, LOCK_PATIENCE};
+use crate::caller;
 use crate::convert::Result;
 use crate::threads::Pool;
 
@@ -29,32 +31,53 @@ pub struct Fetching<'a> {
     caches: &'a Arc<Caches>,
     node: NodeId,
     bytes: Range<u64>,
-    began: Instant,
+    thread: u32,
     corrections: u32,
     /// The last try to shorten the file.
     shortening: Option<JoinHandle<bool>>,
-    /// The change that those tries have found unfinished, and since when.
-    behind: Option<(Late, Instant)>,
+    /// When the first of them was due.
+    shortened_since: Option<Instant>,
     /// A cut short of this takes the pages away whole, and no stores with them.
     harmless_below: u64,
 }
 
 impl<'a> Fetching<'a> {
-    pub fn start(caches: &'a Arc<Caches>, node: NodeId, bytes: Range<u64>) -> Fetching<'a> {
+    pub fn start(
+        caches: &'a Arc<Caches>,
+        node: NodeId,
+        bytes: Range<u64>,
+        thread: u32,
+    ) -> Fetching<'a> {
         Fetching {
             caches,
             node,
             bytes,
-            began: Instant::now(),
+            thread,
             corrections: 0,
             shortening: None,
-            behind: None,
+            shortened_since: None,
             harmless_below: 0,
         }
     }
 
+    /// For a fetch that has been waiting `since` then, for a call that may need its pages. Only a failure frees
+    /// those. It comes soon if they will be asked for again, and otherwise late, and only if the call `seems_stuck`.
+    async fn give_way(&self, since: Instant, seems_stuck: bool) -> Result<()> {
+        let is_readahead = self.bytes.end - self.bytes.start > page_size() as u64;
+        if since.elapsed() >= LOCK_PATIENCE
+            && (is_readahead || caller::will_ask_again(self.thread).await)
+        {
+            Err(Errno::IO.into())
+        } else if since.elapsed() > MARK_PATIENCE && seems_stuck {
+            tracing::info!(node = self.node.0, "a read may fail, since a change needs its page");
+            Err(Errno::IO.into())
+        } else {
+            Ok(())
+        }
+    }
+
     /// Fails if a cut may put zeros over these bytes while the kernel shows them, or throw stores away.
-    /// That takes a size that was raised in spite of the cut. The kernel repeats a readahead that fails.
+    /// That takes a size that was raised in spite of the cut.
     pub async fn check_cuts(&mut self, end: u64, may_be_stored_into: bool) -> Result<()> {
         let (caches, node, began) = (self.caches, self.node, Instant::now());
         self.harmless_below = if may_be_stored_into { 0 } else { self.bytes.start + 1 };
@@ -75,13 +98,8 @@ impl<'a> Fetching<'a> {
                 && caches.believed_size(node).await.is_some_and(|believed| Some(believed) <= cut)
             {
                 break;
-            } else if began.elapsed() > MARK_PATIENCE {
-                tracing::info!(
-                    node = node.0,
-                    "a read fails, since the kernel is about to cut its page"
-                );
-                return Err(Errno::IO.into());
             }
+            self.give_way(began, true).await?;
             sleep(CUT_LOOK_EVERY).await;
         }
         Ok(())
@@ -124,36 +142,28 @@ impl<'a> Fetching<'a> {
         end < self.bytes.end && self.caches.size(self.node, |size| size.may_rise_above(end))
     }
 
-    /// Waits for the end of such a call, which a truncate has overtaken. It may need these pages, and then
-    /// only a failure frees them. The kernel repeats a readahead that fails.
+    /// Waits for the end of such a call, which a truncate has overtaken.
     pub async fn outwait_overtaken_call(&self, inode: &Inode) -> Result<()> {
-        let patience = if self.is_readahead() { LOCK_PATIENCE } else { MARK_PATIENCE };
-        let ended = timeout(patience, self.caches.until_settled(self.node, inode)).await;
-        Ok(ended.or(Err(Errno::IO))?)
-    }
-
-    fn is_readahead(&self) -> bool {
-        self.bytes.end - self.bytes.start > page_size() as u64
-    }
-
-    /// Has the kernel ask for the size, and gives it a moment to come down to this one. That is in vain
-    /// if a call that `is_in_the_way` keeps the size up, and needs these pages before it can end.
-    pub async fn shorten(&mut self, end: u64, is_in_the_way: bool) -> Result<()> {
-        // The kernel unlocks the pages of a readahead that fails, and asks for the one that it needs.
-        // That one fails only once the call has had time to get in line for it.
-        if is_in_the_way && (self.is_readahead() || self.began.elapsed() > MARK_PATIENCE) {
-            return Err(Errno::IO.into());
+        let (since, mut ended) =
+            (Instant::now(), pin!(self.caches.until_settled(self.node, inode)));
+        while timeout(LOCK_PATIENCE, &mut ended).await.is_err() {
+            self.give_way(since, true).await?;
         }
+        Ok(())
+    }
+
+    /// Has the kernel ask for the size, and gives it a moment to come down to this one. That is in vain while a
+    /// truncate or an `fallocate` that has had its answer waits for these pages, since it keeps the size up until it ends.
+    pub async fn shorten(&mut self, end: u64) -> Result<()> {
         let (caches, node) = (self.caches.clone(), self.node);
         let _sizing = self.caches.busy(node, Busy::Sizing);
-        let change = caches.size(node, |size| size.unfinished_change());
-        let earlier = self.behind.filter(|(it, _)| Some(*it) == change);
-        self.behind = earlier.or_else(|| change.map(|it| (it, Instant::now())));
-        // That change may be waiting for our pages. The kernel repeats a readahead that fails.
-        if self.corrections > 1 && earlier.is_some_and(|(_, at)| at.elapsed() > MARK_PATIENCE) {
-            tracing::info!(node = node.0, "a read fails, since a truncate is waiting for its page");
-            return Err(Errno::IO.into());
-        }
+        let since = *self.shortened_since.get_or_insert_with(Instant::now);
+        self.give_way(
+            since,
+            self.corrections > 1
+                && caches.size(node, |it| it.may_be_changing() || it.has_late_cut()),
+        )
+        .await?;
         // A try that has had no answer yet is only slow. One that has may be waiting for our pages.
         let is_under_way = self.shortening.as_ref().is_some_and(|it| !it.is_finished())
             && caches.size(node, |size| size.own_cut_below(u64::MAX)).is_none();

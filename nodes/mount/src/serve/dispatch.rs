@@ -139,7 +139,7 @@ impl FileSystem {
             }
             Fetch { handle, offset, size } => {
                 let open = files.get(handle)?;
-                files.fetch(&open, offset, size as usize).await.map(Answer::Pieces)
+                files.fetch(&open, offset, size as usize, caller.thread).await.map(Answer::Pieces)
             }
             WriteBack(pages) => {
                 files.write_back(&*files.get(pages.handle)?, (pages.offset, &pages.data)).await?;
