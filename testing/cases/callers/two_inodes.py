@@ -61,16 +61,21 @@ def differs_from_its_name_after_an_expiry(c, keep):
     while error_of(put, path, b"o" * 4096):
         assert time.time() < deadline, "the mount has not recovered"
         time.sleep(0.1)
-    by_name, other = mmap.mmap(os.open(path, os.O_RDWR), 4096), []
-    if error := error_of(lambda: other.append(mmap.mmap(reopen(), 4096, prot=mmap.PROT_READ))):
-        return f"opening and mapping it gave {error}"
-    assert other[0][:1] == b"o"
-    by_name[:1] = b"n"
-    if other[0][:1] != b"n":
-        return "its new mapping does not show a store into one that was made by name"
+    # With the old descriptor and without, and both before the file is mapped by name and after.
+    for step in (lambda: None, lambda: error_of(os.close, old)):
+        step()
+        others = []
+        for _ in range(2):
+            if (error := error_of(lambda: others.append(mmap.mmap(reopen(), 4096, prot=mmap.PROT_READ)))) not in (None, "ESTALE"):
+                return f"opening and mapping it gave {error}"
+            by_name = mmap.mmap(os.open(path, os.O_RDWR), 4096)
+        shown = [it[0] for it in others]
+        by_name[0] += 1
+        if [it[0] for it in others] != [it + 1 for it in shown]:
+            return "its new mapping does not show a store into one that was made by name"
 
 
-@case("--servers", "1", "--mounts", "1", bug="K41", fails="always")
+@case("--servers", "1", "--mounts", "1", bug="K41")
 def bind_mount_of_a_file_leads_to_its_old_inode(c):
     """The bind mount is in another mount namespace, as a container's is."""
     def bind(path):
@@ -85,7 +90,7 @@ def bind_mount_of_a_file_leads_to_its_old_inode(c):
         return f"a file was bound elsewhere before an expiry, and there {wrong}"
 
 
-@case("--servers", "1", "--mounts", "1", bug="K41", fails="always")
+@case("--servers", "1", "--mounts", "1", bug="K41")
 def file_handle_leads_to_an_old_inode(c):
     def take_a_handle(path):
         handle = ctypes.create_string_buffer(struct.pack("I", 128), 136)

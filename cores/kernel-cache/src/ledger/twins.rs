@@ -8,7 +8,8 @@
 //! A directory gets a twin if its removal is lost while the kernel still has it, since Linux never takes that back.
 //!
 //! The kernel takes twins for different files, so a change through one tells it nothing about the
-//! others. They are therefore promised no attributes, and the mount drops their pages.
+//! others. They are therefore promised no attributes, and the mount drops their pages. Nor do their
+//! mappings share memory, so only the node to which the names lead can be opened.
 
 use baton_client_core::Generation;
 use baton_protocol::Ino;
@@ -51,6 +52,11 @@ impl Ledger {
         }
         // If every id is taken, the file can be read but not changed until one is free.
         NodeId::all_for(ino).find(is_usable).unwrap_or(named)
+    }
+
+    /// Whether the file's names lead to another node, so that only a bind mount, a file handle or a descriptor leads here.
+    pub fn is_superseded(&self, node: NodeId) -> bool {
+        self.is_old_or_twin(node) && self.node_for(node.ino()) != node
     }
 
     /// The other nodes of the same file. Nearly always there are none.
@@ -207,6 +213,7 @@ mod tests {
         assert!(ledger.admit(second, None));
         ledger.dismiss(first);
         assert_eq!(look_up(&mut ledger), second);
+        assert!(ledger.is_superseded(first) && !ledger.is_superseded(second));
 
         ledger.expire(Generation(2));
         assert_eq!(look_up(&mut ledger), first);

@@ -2,13 +2,20 @@
 
 use std::sync::Arc;
 
-use baton_fuse::{Errno, NodeId};
+use baton_fuse::{Caller, Errno, NodeId};
 use baton_protocol::Id;
 
 use super::Files;
 use crate::convert::Result;
 
 impl Files {
+    /// A new descriptor of such a node would not see the stores into a mapping that was made by name. After this error
+    /// the kernel follows the caller's path once more. Our own opens are for the read gate.
+    pub fn refuse_if_superseded(&self, node: NodeId, caller: Caller) -> Result<()> {
+        let is_superseded = self.caches.ledger().is_superseded(node);
+        if is_superseded && !caller.is_the_mount() { Err(Errno::STALE.into()) } else { Ok(()) }
+    }
+
     /// The file's bytes or size have been changed through `node`. Nobody revokes our own change
     /// from us, and the kernel takes the node's twins for other files.
     pub async fn show_to_twins(self: &Arc<Self>, node: NodeId) {
@@ -19,8 +26,8 @@ impl Files {
         let Ok(id) = self.caches.id(node) else { return };
         for twin in twins {
             let refresh = self.clone().refresh(twin, id);
-            // A twin that is not old may be written too, and then each would wait for the other's
-            // locked pages. Only a file handle or a bind mount leads to such a twin.
+            // A twin that is not old may be truncated too, through a bind mount, and then each would
+            // wait for the other.
             if self.caches.ledger().is_old(twin) {
                 refresh.await;
             } else {

@@ -125,14 +125,15 @@ fn an_old_reader_sees_what_is_written_afterwards_here_and_elsewhere() {
     writers[0].set_len(1).unwrap();
     assert_eq!(reader.read_at(&mut [0; SIZE], 0).unwrap(), 1);
     let reopened = format!("/proc/self/fd/{}", reader.as_raw_fd());
-    assert_eq!(fs::read(reopened).unwrap(), [20]);
+    assert_eq!(fs::read(reopened).unwrap_err().raw_os_error(), Some(libc::ESTALE));
+    assert_eq!(fs::read(&here).unwrap(), [20]);
 }
 
 #[test]
-fn file_handles_of_either_node_outlive_the_kernels_cache() {
+fn a_file_handle_of_either_node_outlives_the_kernels_cache_and_makes_the_other_stale() {
     const SCRIPT: &str = r#"
-import ctypes, os, subprocess, sys
-libc, mount, path = ctypes.CDLL(None), sys.argv[1], sys.argv[1] + "/work/f"
+import ctypes, errno, os, subprocess, sys, time
+libc, mount, path = ctypes.CDLL(None, use_errno=True), sys.argv[1], sys.argv[1] + "/work/f"
 def handle():
     made = ctypes.create_string_buffer((128).to_bytes(4, sys.byteorder), 136)
     assert libc.name_to_handle_at(-100, path.encode(), made, ctypes.byref(ctypes.c_int()), 0) == 0
@@ -142,11 +143,17 @@ print(flush=True), input()
 handles.append(handle())
 assert handles[0].raw != handles[1].raw
 os.close(old)
-subprocess.check_call(["mount", "-i", "-o", "remount", mount])
-files = [libc.open_by_handle_at(os.open(mount, os.O_RDONLY), it, os.O_RDWR) for it in handles]
-for byte, (one, other) in [(b"1", files), (b"2", files[::-1])]:
-    os.pwrite(one, byte, 0)
-    assert os.pread(other, 1, 0) == byte
+reopen = lambda it: libc.open_by_handle_at(os.open(mount, os.O_RDONLY), it, os.O_RDWR)
+for byte, (one, other) in [(b"1", handles), (b"2", handles[::-1])]:
+    # The kernel forgets both nodes once it has released their files.
+    deadline = time.time() + 60
+    while subprocess.check_call(["mount", "-i", "-o", "remount", mount]) or (file := reopen(one)) < 0:
+        assert time.time() < deadline
+    assert reopen(other) < 0 and ctypes.get_errno() == errno.ESTALE
+    os.pwrite(file, byte, 0)
+    with open(path, "rb") as by_name:
+        assert by_name.read(1) == byte
+    os.close(file)
 "#;
     let farm = farm();
     put(&farm.there.join("f"), b'0');
