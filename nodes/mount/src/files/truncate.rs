@@ -5,7 +5,7 @@ use std::sync::Arc;
 use baton_client::{Attr, Leased};
 use baton_fuse::{Caller, Errno, HandleId, NodeId, SetAttr};
 use baton_kernel_cache::{Busy, Pages};
-use baton_protocol::{Id, Inode};
+use baton_protocol::Id;
 use tokio::time::timeout;
 
 use super::Files;
@@ -30,15 +30,8 @@ impl Files {
             if asked.mtime.is_some() {
                 self.follow_stores(node).await;
             }
-            let attr = change().await?;
-            let mut to_tell = Some(Inode::clone(&attr.value));
-            while let Some(told) = to_tell {
-                self.caches.before_telling((node, caller.thread), &told).await;
-                // The answer will have the newest size that anybody has found.
-                let newest = self.caches.ledger().as_last_told(node);
-                to_tell =
-                    newest.filter(|it| it.data_version > told.data_version && it.size > told.size);
-            }
+            let mut attr = change().await?;
+            self.caches.before_setting((node, caller.thread), &mut attr).await;
             return Ok(attr);
         };
         if asked.handle.is_none() {

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use baton_client::{Client, Stale};
+use baton_client::{Attr, Client, Leased, Stale};
 use baton_fuse::{ALL_PAGES, Errno, NodeId, Notice, apart, this_thread};
 use baton_kernel_cache::{Busy, Pages, Transit, Turn};
 use baton_net::clock::tick as now;
@@ -215,6 +215,8 @@ impl Caches {
     /// The kernel pads a file's last page with zeros, and on hearing of a greater size believes the
     /// size before it drops that page. So the page must go first.
     pub async fn before_telling(self: &Arc<Self>, (node, thread): (NodeId, u32), inode: &Inode) {
+        // Changes that are answered from here on have this size, and we wait for an earlier one.
+        self.size(node, |size| size.rely_on(inode));
         while !self.outwait_late_answer(node, inode.size).await {}
         let (is_open, is_own_call) =
             self.pages(node, |pages| (pages.is_open(), pages.size().is_own_call(thread)));
@@ -225,7 +227,6 @@ impl Caches {
             (true, false) => self.drop_pages(node, Some(inode.data_version)).await,
             // A fetch may be waiting for these very attributes.
             (true, true) => {
-                self.size(node, |size| size.rely_on(inode));
                 let dropping = self.pages(node, |pages| pages.start_drop());
                 self.drop_any_around_fetches(Pool::DropsForFetches, node).await;
                 self.pages(node, |pages| pages.unpadded(dropping, inode));
@@ -239,6 +240,26 @@ impl Caches {
         // A fetch may be waiting for our own call, and the cut for that fetch.
         if self.size(node, |size| size.cut_below(inode.size)).is_some() {
             self.forget_attrs(node);
+        }
+    }
+
+    /// The same for the answer to a change, whose size the kernel takes over whatever it has heard since. So that is the
+    /// newest which anybody has found. It is fixed at a moment when the pages are ready for it, and later finders wait.
+    pub async fn before_setting(
+        self: &Arc<Self>,
+        (node, thread): (NodeId, u32),
+        attr: &mut Leased<Attr>,
+    ) {
+        let mut ready_for = Inode::clone(&attr.value);
+        loop {
+            self.before_telling((node, thread), &ready_for).await;
+            let mut ledger = self.ledger();
+            let is_greater =
+                |it: &Inode| it.data_version > ready_for.data_version && it.size > ready_for.size;
+            match ledger.as_last_told(node).filter(is_greater) {
+                Some(newest) => ready_for = newest,
+                None => return ledger.fix_size((node, thread), attr),
+            }
         }
     }
 
