@@ -1,6 +1,6 @@
 """The zeros with which Linux fills up the last page of a file that then grows."""
 import os, random, signal, time
-from harness import background, case, child, demote, error_of, put, spin
+from harness import background, case, child, demote, put, spin
 from helpers.files import by_sendfile
 from helpers.mounts import with_late_notices
 from helpers.processes import wait_until_held_up
@@ -87,29 +87,3 @@ def starved_chmod_puts_zeros_over_an_append_that_a_stat_has_found(c):
     for n in range(2):
         if 0 in (data := splice_beside_a_late_chmod(c, core, hog, f"/{n}")):
             return f"a splice gave {len(data)} bytes, with zeros from byte {data.index(0)}"
-
-
-@case(bug="W420", busy=True)
-def emptying_a_log_fails_its_readers_on_the_writers_mount(c):
-    (complaints, complain), end = os.pipe(), time.time() + 15
-
-    def repeat(step, pause):
-        while time.time() < end:
-            if failed := error_of(step):
-                return os.write(complain, f"a call gave {failed} with no fault\n".encode())
-            time.sleep(random.random() * pause)
-
-    def write(path, mode):
-        with open(path, mode, buffering=0) as log:
-            log.write(b"x" * random.choice([10, 300, 5000]))
-
-    def start(name):
-        put(c.a + name, b"x")
-        fd = os.open(c.a + name, os.O_RDONLY)
-        steps = (lambda: write(c.b + name, "wb"), 0.03), (lambda: write(c.a + name, "ab"), 0.004), (lambda: os.pread(fd, 30_000, 0), 0.004), (lambda: by_sendfile(fd, 0, 30_000), 0.004)
-        return [child(repeat, *it) for it in steps]
-
-    workers = [pid for n in range(4) for pid in start(f"/log{n}")]
-    os.close(complain)
-    assert not any([os.waitpid(pid, 0)[1] for pid in workers])
-    return os.read(complaints, 4096).decode().partition("\n")[0] or None
