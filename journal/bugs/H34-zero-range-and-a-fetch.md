@@ -1,6 +1,6 @@
 # H34. A `fallocate` that zeroes and a fetch waited for each other
 
-The wait is fixed. A read of the very page in which the file ends can still fail.
+This is fixed: the read of the very page in which the file ends is [made again](../page-retries.md). The rest of this entry is from before that.
 
 ## How it showed
 One mount zeroed a byte with `FALLOC_FL_ZERO_RANGE` and loaded from a mapping, while another kept truncating the file. The `fallocate` and the load took up to 37 s, with no fault.

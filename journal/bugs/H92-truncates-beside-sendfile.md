@@ -1,6 +1,6 @@
 # H92: truncates beside `sendfile` on several mounts stand still
 
-This is [mended in part](#two-changes-that-were-kept).
+This is [mended in part](#two-changes-that-were-kept), and its reads are [made again](../page-retries.md) where they failed.
 
 ## How it showed
 We found it while we tried to repeat a wait of two seconds that the check under faults had seen on one file. Three mounts had a file open for reading and writing, and each kept truncating it and reading it with `sendfile`.

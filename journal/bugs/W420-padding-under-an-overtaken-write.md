@@ -1,5 +1,7 @@
 # W420, W421, H422. A truncate overtook a call that lengthens the file
 
+The `EIO` that the fix brought is [gone for plain reads and mappings](../page-retries.md).
+
 ## How it showed
 An independent test of the clients found all three. A mount appended and read while another truncated. `sendfile` then gave 4,096 bytes of a file of 10 (W420), and now and then so did `read` (W421). With `fallocate`, the calls stood still for 10 to 20 s (H422).
 

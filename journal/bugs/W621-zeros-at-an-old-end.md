@@ -24,7 +24,7 @@ A starved `chmod` can hold another mount's sync up for a read lease. If it is st
 ## Tests
 The cases in `sizes/padding.py`. Both failed before.
 
-W622 is still open. Its case passed 20 times after the fix, and then failed twice in 20 beside 40 other clusters. The case is expected to fail at times.
+W622's case passed 20 times after that fix, and then failed twice in 20 beside 40 other clusters. [The fifth path](#the-fifth-path-shown) was still open.
 
 ## A fifth path
 A `stat` waited for a `chmod` that had had its answer, but recorded its own greater size only afterwards. So the next `chmod` could be answered with the older size, and take that in after the notice had raised it.
@@ -34,3 +34,11 @@ A patched build counted the notices that raised the size ahead of such an answer
 No reader met zeros in those runs, nor in 16 runs of the earlier code on crowded cores. So we cannot say that this path caused the two failures, and no test fails without the change. It was not kept.
 
 By our reading one gap is left. A size that is found between a `chmod`'s last preparation and its answer goes into that answer, perhaps before the padded page is dropped.
+
+## The fifth path, shown
+Nine runs of other loads on release 0.2.1 met no zeros, although their readers left spliced pages in pipes, their `chmod`s were starved and their mounts were paused at random. The path needs a size that only a `stat` has found while the file is still trusted.
+So `starved_chmod_puts_zeros_over_an_append_that_a_stat_has_found` freezes the appender between its commit and its announcement, holds the mount's notices back, and keeps the `chmod` from its core with a real-time thread.
+Thirty-two busy loops were not enough, since Linux lets a thread that wakes go first.
+
+`before_telling` now records its size before anything else. The gap that was left is closed too: `before_setting` fixes a change's size under the lock under which it finds nothing newer. A `link` had only prepared for its own size, and uses the same.
+The answer to `CREATE` still takes the newest size as it is sent. We cannot prove that the two old failures took this path.
