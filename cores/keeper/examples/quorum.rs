@@ -169,7 +169,8 @@ mod bench {
         writers: u16,
         freezes_at: Option<Instant>,
     ) {
-        let mut keeper = Keeper::start(&vec![0; RING_BYTES], Life(1), DiskId(1)).unwrap();
+        let (life, disk) = (Life(fastrand::u64(..)), DiskId(fastrand::u64(..)));
+        let mut keeper = Keeper::start(&vec![0; RING_BYTES], life, disk).unwrap();
         let (mut out, mut links, mut arrived) = (Vec::new(), Vec::new(), Vec::new());
         keeper.heard(Link(u64::MAX), ToKeeper::Found { file_system: 1, replaces: None }, &mut out);
         listener.set_nonblocking(true).unwrap();

@@ -21,6 +21,7 @@ const COUNT_MAX: u64 = 1 << 62;
 pub struct Index {
     pub stamp: Stamp,
     /// The keepers that vouch for this log, in order. A swap adds or removes at most one.
+    /// An adopted index names none, and its first owner names all that are listed.
     pub keepers: Vec<KeeperName>,
     /// The members of the open segment, which may have committed records from the stamp's end on.
     pub members: Option<[Member; MEMBERS]>,
@@ -84,7 +85,7 @@ impl Index {
             && self.tail.len() as u64 <= end
             && self.runs.iter().all(|run| !run.positions.is_empty())
             && ends.eq(starts.chain([self.tail_start()]).skip(1))
-            && (1..=KEEPERS_MAX).contains(&self.keepers.len())
+            && self.keepers.len() <= KEEPERS_MAX
             && self.keepers.is_sorted_by(|a, b| a < b)
             && self.members.iter().flatten().all(|it| self.keepers.contains(&it.name))
     }
@@ -103,7 +104,8 @@ impl Index {
     pub fn adopted(self, term: u64) -> Index {
         let swaps = self.stamp.swaps + 1;
         let writer = Writer { term, nonce: 0, first_swap: swaps };
-        Index { stamp: Stamp { writer, swaps, ..self.stamp }, members: None, ..self }
+        let stamp = Stamp { writer, swaps, ..self.stamp };
+        Index { stamp, keepers: Vec::new(), members: None, ..self }
     }
 
     /// Whether this is the key of one of the shard's runs that neither this index nor any later one names.

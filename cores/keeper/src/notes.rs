@@ -173,6 +173,14 @@ impl Notes {
         }
     }
 
+    /// Has all keepers note the latest state again, by which those that know of a later one say so.
+    pub fn note_again(&mut self) {
+        self.peers
+            .values_mut()
+            .filter_map(|peer| peer.known.as_mut())
+            .for_each(|it| it.noted = None);
+    }
+
     /// Takes in what a reply says of notes and lives, and returns it unless it is for somebody else.
     pub fn heard(
         &mut self,
@@ -181,7 +189,10 @@ impl Notes {
         message: FromKeeper,
     ) -> Option<(Life, Reply)> {
         let FromKeeper::Reply { caller, life, reply } = message else { return None };
-        let peer = self.peers.get_mut(from).filter(|_| caller == self.caller)?;
+        // Two names that lead to one process must not count as two keepers.
+        let has_this_life = |peer: &Peer| peer.known.as_ref().is_some_and(|it| it.life == life);
+        let is_a_twin = self.peers.iter().any(|(name, peer)| has_this_life(peer) && name != from);
+        let peer = self.peers.get_mut(from).filter(|_| caller == self.caller && !is_a_twin)?;
         peer.known.take_if(|known| known.life != life);
         peer.is_foreign = matches!(reply, Reply::Refused(Refusal::OtherFileSystem(_)));
         let told = match &reply {

@@ -9,6 +9,7 @@
 //! ... poll, and pass messages, until the verdict is not Waiting ...
 //! ```
 //!
+//! A swap must build on a state that has just been vouched for, or it could hide that the object had gone back.
 //! A voucher that lives on and is given each later look also catches restarted keepers up.
 
 use std::time::Duration;
@@ -24,8 +25,7 @@ const REPEAT: Duration = Duration::from_millis(125);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Verdict {
-    /// No count beyond the last look's had been vouched for when this voucher was made, and most keepers have
-    /// noted that count.
+    /// Since the last look began, most keepers have answered that they have its count and know of no higher one.
     Vouched,
     /// There has been no look, or a keeper knows of a count that may have come after it.
     LookAgain,
@@ -66,6 +66,7 @@ impl Voucher {
 
     /// Called before a read or a swap of the object is sent.
     pub fn begin_look(&mut self) -> Look {
+        self.notes.note_again();
         self.looks = self.notes.begin_look();
         self.looks
     }

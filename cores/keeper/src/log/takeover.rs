@@ -23,6 +23,8 @@ pub(super) struct Read {
     index: Index,
     version: Option<Version>,
     look: Look,
+    /// The store's index names no keepers, so the listed ones stand in.
+    has_no_keepers: bool,
     /// It begins once the index has been vouched for, so that a copy of a store seals nothing.
     closing: Option<Closing>,
 }
@@ -67,7 +69,9 @@ impl Takeover {
             return Err(Event::Deposed);
         }
         cx.talk_to(&index.keepers);
-        *self = Takeover::Read(Box::new(Read { index, version, look, closing: None }));
+        let has_no_keepers = index.keepers.is_empty();
+        *self =
+            Takeover::Read(Box::new(Read { index, version, look, has_no_keepers, closing: None }));
         Ok(())
     }
 
@@ -86,8 +90,8 @@ impl Takeover {
         out: &mut Vec<Output>,
     ) -> Result<Step, Event> {
         let Takeover::Read(read) = self else { return Ok(Step::Wait(None)) };
-        let Read { index, version, look, closing } = &mut **read;
-        if version.is_none() {
+        let Read { index, version, look, has_no_keepers, closing } = &mut **read;
+        if *has_no_keepers {
             index.keepers = cx.listed_names().collect();
         }
         if cx.notes.are_most_foreign(&index.keepers) {

@@ -11,13 +11,15 @@ fn voucher(world: &mut World) -> Voucher {
 
 /// The verdict on a store that has this count whenever it is read.
 fn judge(world: &mut World, voucher: &mut Voucher, count: u64) -> Verdict {
-    for _ in 0..3 {
-        let look = voucher.begin_look();
-        voucher.looked(look, count);
+    for round in 0..9 {
+        if round % 3 == 0 {
+            let look = voucher.begin_look();
+            voucher.looked(look, count);
+        }
         world.run(200);
         voucher.poll(world.now);
         for (to, message) in voucher.take_messages() {
-            let keeper = &mut world.keepers[to.0[1..].parse::<usize>().unwrap()];
+            let keeper = &mut world.keepers[to.0[1..].parse::<usize>().unwrap() % 3];
             if keeper.core.is_some() {
                 voucher.heard(world.now, &to, keeper.call(message));
             }
@@ -54,7 +56,6 @@ fn a_living_voucher_catches_emptied_keepers_up() {
     world.kill_keeper(2);
     for keeper in 0..2 {
         world.empty_disk(keeper);
-        living.link_broke(&name(keeper));
     }
     assert!(
         matches!(judge_afresh(&mut world, 4), Verdict::Waiting(doubt) if doubt.empty.len() == 2)
@@ -74,4 +75,21 @@ fn keepers_of_another_file_system_are_told_apart() {
         keeper.call(ToKeeper::Found { file_system: 8, replaces: Some(FILE_SYSTEM) });
     }
     assert_eq!(judge_afresh(&mut world, 1), Verdict::OtherFileSystem);
+}
+
+#[test]
+fn a_living_voucher_learns_of_a_change_that_the_store_has_lost_unseen() {
+    let mut world = World::new(1, 3);
+    let mut living = voucher(&mut world);
+    assert_eq!(judge(&mut world, &mut living, 5), Verdict::Vouched);
+    assert_eq!(judge_afresh(&mut world, 6), Verdict::Vouched);
+    assert_eq!(judge(&mut world, &mut living, 5), Verdict::WentBack);
+}
+
+#[test]
+fn one_keeper_under_two_names_counts_once() {
+    let mut world = World::new(1, 3);
+    world.kill_keeper(1);
+    let mut voucher = Voucher::new(FILE_SYSTEM, "revoked", 1, [0, 1, 3].map(name).into());
+    assert!(matches!(judge(&mut world, &mut voucher, 1), Verdict::Waiting(_)));
 }

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use baton_keeper::log::Wait;
-use baton_keeper::{Doubt, ToKeeper};
+use baton_keeper::{Doubt, Index, ToKeeper};
 use baton_log::{Event, Log};
+use baton_protocol::Level;
 use baton_protocol::sabotage::{Defence, without};
 
-use crate::world::{FILE_SYSTEM, LIMITS, Node, TAKEN_BACK, World, name};
+use crate::world::{FILE_SYSTEM, LIMITS, Node, SHARD, TAKEN_BACK, World, name};
 
 /// In this world a message takes a millisecond, and so do a sync and each way to the store.
 const ROUND_TRIP_AND_SYNC: Duration = Duration::from_millis(4);
@@ -197,6 +198,23 @@ fn all_keepers_can_be_replaced_and_the_old_ones_still_refuse_an_old_store() {
     (world.store, world.frozen) = (backup, (3..6).map(Node::Keeper).collect());
     let last = take_over(&mut world);
     assert!(has_stopped_for(&world, last, "gone back"));
+}
+
+#[test]
+fn an_adopted_log_needs_none_of_its_former_keepers() {
+    let (mut world, server) = serving(6);
+    write(&mut world, server);
+    world.run(50);
+    world.servers.clear();
+    let adopted = world.index().adopted(1).seal(SHARD, Level::NEWEST);
+    world.store.objects.get_mut(&Index::key(SHARD)).unwrap().0 = adopted;
+    (0..3).for_each(|it| world.kill_keeper(it));
+    world.list(&[3, 4, 5]);
+    let next = take_over(&mut world);
+    assert!(matches!(waits(&world, next), Some(Wait::Vouching(doubt)) if doubt.empty.len() == 3));
+    (3..6).for_each(|it| world.found(it));
+    world.run(100);
+    write(&mut world, next);
 }
 
 #[test]
