@@ -54,6 +54,8 @@ defences! {
     RestartedKeepersDoNotVouch,
     EmptyDisksDoNotVouch,
     CatchingUpTakesAFreshLook,
+    OnlyStoredRecordsAreSalvaged,
+    RepairsNeedTheSameKeepers,
     NothingOvertakesTheDrain,
     SnapshotsFlushWriters,
     SnapshotsAwaitTransactions,

@@ -77,10 +77,10 @@ impl Index {
     }
 
     fn is_sound(&self) -> bool {
-        let Stamp { writer, swaps, end } = self.stamp;
+        let Stamp { writer, swaps, end, keeper_changes } = self.stamp;
         let ends = self.runs.iter().map(|run| run.positions.end);
         let starts = self.runs.iter().map(|run| run.positions.start);
-        swaps.max(end) < COUNT_MAX
+        swaps.max(end).max(keeper_changes) < COUNT_MAX
             && (1..=swaps).contains(&writer.first_swap)
             && self.tail.len() as u64 <= end
             && self.runs.iter().all(|run| !run.positions.is_empty())

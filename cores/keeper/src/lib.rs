@@ -7,7 +7,7 @@
 //!
 //! | Module | What it owns |
 //! |---|---|
-//! | [`log`] | One term of one log: takeover, reading, appending and draining |
+//! | [`log`] | One term of one log: takeover, reading, appending and draining. Also an operator's repair |
 //! | [`voucher`] | Vouching for an object that is no log, such as the revocations |
 //! | `notes` | What one caller knows of the keepers, and when enough of them have vouched or noted |
 //! | [`keeper`] | One keeper, and the layout of its disk |

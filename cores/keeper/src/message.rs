@@ -83,6 +83,8 @@ pub enum Call {
     Append { writer: Writer, life: Life, position: u64, record: Bytes },
     /// Refuses this writer's records from now on, and is answered by [`Reply::Records`].
     Seal { writer: Writer, from: u64 },
+    /// The same, but the reply may begin with drained records, of any writer.
+    Salvage { writer: Writer, from: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

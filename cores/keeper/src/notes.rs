@@ -327,6 +327,17 @@ impl Notes {
         are_most(Standing::Current) || are_all && are_most(least)
     }
 
+    /// The latest stamp that these keepers have told of, once all have answered and at most one lacks its disk.
+    pub fn latest_of_all(&self, keepers: &[KeeperName]) -> Option<Stamp> {
+        let known = self.each(keepers).filter_map(|it| it.known.as_ref());
+        let with_disks = known.clone().filter(|it| it.standing >= Standing::Restarted).count();
+        let are_enough = known.count() == keepers.len()
+            && with_disks + 1 >= keepers.len()
+            && is_most(with_disks, keepers);
+        let told = self.each(keepers).filter_map(|it| Some(it.told?.stamp));
+        told.max_by_key(|it| it.swaps).filter(|_| are_enough)
+    }
+
     pub fn are_most_foreign(&self, keepers: &[KeeperName]) -> bool {
         is_most(self.each(keepers).filter(|it| it.is_foreign).count(), keepers)
     }

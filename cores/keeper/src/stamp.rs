@@ -10,6 +10,8 @@ pub struct Stamp {
     pub swaps: u64,
     /// The store has the log's records below this position.
     pub end: u64,
+    /// How many of the swaps have added or removed a keeper.
+    pub keeper_changes: u64,
 }
 
 /// One start of a shard.

@@ -3,8 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use baton_protocol::ShardId;
+use baton_protocol::sabotage::{Defence, is_off};
 use bytes::Bytes;
 
+use super::history::History;
 use super::ring::Entry;
 use crate::index::weight;
 use crate::message::Subject;
@@ -17,6 +19,7 @@ pub(super) struct Contents {
     pub subjects: BTreeMap<Subject, Kept>,
     /// The weight of all records.
     pub record_bytes: usize,
+    pub history: History,
 }
 
 #[derive(Default)]
@@ -33,6 +36,12 @@ impl Kept {
 }
 
 impl Contents {
+    pub fn replay(entries: impl IntoIterator<Item = Entry>) -> Contents {
+        let mut contents = Contents::default();
+        entries.into_iter().for_each(|entry| contents.apply(entry));
+        contents
+    }
+
     pub fn stamp(&self, subject: &Subject) -> Stamp {
         self.subjects.get(subject).map(|it| it.stamp).unwrap_or_default()
     }
@@ -43,7 +52,7 @@ impl Contents {
 
     pub fn apply(&mut self, entry: Entry) {
         match entry {
-            Entry::Snapshot { .. } => *self = Contents::default(),
+            Entry::Snapshot { .. } => {}
             Entry::FileSystem { id, is_founded } => {
                 if self.file_system != Some(id) {
                     *self = Contents::default();
@@ -51,14 +60,24 @@ impl Contents {
                 (self.file_system, self.is_founded) = (Some(id), is_founded);
             }
             Entry::Note { subject, stamp } => {
-                let kept = self.subjects.entry(subject).or_default();
+                let kept = self.subjects.entry(subject.clone()).or_default();
+                let (start, is_same_writer) = (kept.stamp.end, stamp.writer == kept.stamp.writer);
+                let stored = stamp.end.min(kept.end()).saturating_sub(start) as usize;
                 // A successor's first swap has closed the segment, and what it left out was never committed.
-                let spent = match stamp.writer == kept.stamp.writer {
-                    true => stamp.end.min(kept.end()).saturating_sub(kept.stamp.end) as usize,
-                    false => kept.records.len(),
-                };
-                self.record_bytes -=
-                    kept.records.drain(..spent).map(|it| weight(&it)).sum::<usize>();
+                let spent = if is_same_writer { stored } else { kept.records.len() };
+                // After any other swap, the store may have a later writer's records in their places.
+                let are_stored = is_same_writer
+                    || kept.stamp.swaps.checked_add(1) == Some(stamp.swaps)
+                    || is_off(Defence::OnlyStoredRecordsAreSalvaged);
+                for (record, position) in kept.records.drain(..spent).zip(start..u64::MAX) {
+                    self.record_bytes -= weight(&record);
+                    if let Subject::Log(shard) = subject
+                        && are_stored
+                        && position < stamp.end
+                    {
+                        self.history.add(shard, position, record);
+                    }
+                }
                 kept.stamp = stamp;
             }
             Entry::Record { shard, position, record } => {

@@ -7,6 +7,7 @@
 //! them all. If a write or a sync fails, the driver ends the process, since the disk's contents are then unknown.
 
 mod contents;
+mod history;
 pub mod ring;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -71,9 +72,9 @@ impl Keeper {
     /// `image` is the whole ring, or zeros for a new one. The driver syncs the file before it reads that, since
     /// an earlier life may have left a write in the kernel's cache. It draws `life` and `new_disk` at random.
     pub fn start(image: &[u8], life: Life, new_disk: DiskId) -> Result<Keeper, Unusable> {
-        let Recovered { ring, entries, condition } = Ring::recover(image, new_disk)?;
-        let mut contents = Contents::default();
-        entries.into_iter().for_each(|entry| contents.apply(entry));
+        let Recovered { ring, entries, older, condition } = Ring::recover(image, new_disk)?;
+        let history = Contents::replay(older.into_iter().chain(entries.iter().cloned())).history;
+        let contents = Contents { history, ..Contents::replay(entries) };
         Ok(Keeper {
             life,
             condition,
@@ -177,6 +178,7 @@ impl Keeper {
             false => self.unwritten.clear(),
         }
         self.contents.apply(entry);
+        self.contents.history.keep_at_most(2 * self.ring.room());
     }
 
     fn found(&mut self, id: u64, replaces: Option<u64>) {
@@ -226,11 +228,15 @@ impl Keeper {
                 self.append(shard, writer, position, record)
             }
             (Call::Seal { writer, from }, &Subject::Log(shard)) => {
-                Ok(self.seal(shard, writer, from))
+                Ok(self.seal(shard, writer, from, false))
             }
-            (Call::Append { .. } | Call::Seal { .. }, Subject::Object(_)) => {
-                Err(Refusal::OutOfTurn)
+            (Call::Salvage { writer, from }, &Subject::Log(shard)) => {
+                Ok(self.seal(shard, writer, from, true))
             }
+            (
+                Call::Append { .. } | Call::Seal { .. } | Call::Salvage { .. },
+                Subject::Object(_),
+            ) => Err(Refusal::OutOfTurn),
         }
     }
 
@@ -291,16 +297,18 @@ impl Keeper {
     }
 
     /// A seal need not be on disk, since the next life takes no record that names this one.
-    fn seal(&mut self, shard: ShardId, writer: Writer, from: u64) -> Reply {
+    fn seal(&mut self, shard: ShardId, writer: Writer, from: u64, salvages: bool) -> Reply {
         let sealed = self.sealed_terms.entry(shard).or_default();
         *sealed = writer.term.max(*sealed);
         let stamp = self.contents.stamp(&Subject::Log(shard));
         let kept = self.contents.log(shard).filter(|_| stamp.writer == writer);
-        let records = kept.filter(|it| (stamp.end..it.end()).contains(&from)).map(|kept| {
-            let rest = kept.records.range((from - stamp.end) as usize..);
-            rest.clone().take(how_many_fit(rest, REPLY_BYTES)).cloned().collect()
-        });
-        let (records, end) = (records.unwrap_or_default(), kept.map_or(0, |it| it.end()));
+        let mut rest =
+            if salvages { self.contents.history.unbroken_from(shard, from) } else { Vec::new() };
+        if let Some(kept) = kept.filter(|it| (stamp.end..it.end()).contains(&from)) {
+            rest = kept.records.range((from - stamp.end) as usize..).collect();
+        }
+        rest.truncate(how_many_fit(rest.iter().copied(), REPLY_BYTES));
+        let (records, end) = (rest.into_iter().cloned().collect(), kept.map_or(0, |it| it.end()));
         Reply::Records(Records { writer, disk: self.ring.disk, stamp, from, records, end })
     }
 }

@@ -91,7 +91,10 @@ pub(super) struct Ring {
 
 pub(super) struct Recovered {
     pub ring: Ring,
+    /// Those of the last snapshot and after it.
     pub entries: Vec<Entry>,
+    /// Those of the other half, as far as it is whole.
+    pub older: Vec<Entry>,
     pub condition: Condition,
 }
 
@@ -123,6 +126,11 @@ impl<'a> Batch<'a> {
     }
 }
 
+fn entries_of(batches: &[Batch]) -> Result<Vec<Entry>, Unusable> {
+    let decoded = batches.iter().map(|it| decode_stored::<Vec<Entry>>(it.body));
+    Ok(decoded.collect::<Result<Vec<_>, _>>().map_err(Unusable::Unreadable)?.concat())
+}
+
 impl Ring {
     pub fn recover(image: &[u8], new_disk: DiskId) -> Result<Recovered, Unusable> {
         let size = image.len();
@@ -133,6 +141,7 @@ impl Ring {
         let afresh = |next_number, condition| Recovered {
             ring: Ring { disk: new_disk, half, next_number, next: size, limit: size },
             entries: Vec::new(),
+            older: Vec::new(),
             condition,
         };
         let snapshots = [0, half].into_iter().filter_map(|at| Batch::at(image, at, |_| true));
@@ -145,20 +154,26 @@ impl Ring {
         let numbers = (0..size).step_by(BLOCK).filter_map(batch_at).map(|it| it.number);
         let last_number = numbers.fold(snapshot.number, u64::max);
 
-        let (mut next, mut next_number) = (snapshot.offset, snapshot.number);
-        let (limit, mut entries) = (next + half, Vec::new());
-        while let Some(batch) =
-            batch_at(next).filter(|it| it.number == next_number && it.end() <= limit)
-        {
-            entries.extend(decode_stored::<Vec<Entry>>(batch.body).map_err(Unusable::Unreadable)?);
-            (next, next_number) = (batch.end(), next_number + 1);
-        }
+        let half_at = |start: usize| {
+            let follower =
+                |before: &Batch| batch_at(before.end()).filter(|it| it.number == before.number + 1);
+            let batches = std::iter::successors(batch_at(start), follower);
+            Vec::from_iter(batches.take_while(|it| it.end() <= start + half))
+        };
+        let (batches, limit) = (half_at(snapshot.offset), snapshot.offset + half);
+        let entries = entries_of(&batches)?;
+        let (next, next_number) = batches.last().map_or((limit, 0), |it| (it.end(), it.number + 1));
         let has_a_gap = next_number <= last_number && !is_off(Defence::DamagedRingsCountAsEmpty);
         if has_a_gap || entries.first() != Some(&Entry::Snapshot { ring_bytes: size as u64 }) {
             return Ok(afresh(last_number + 1, Condition::Damaged));
         }
         let ring = Ring { disk, half, next_number, next, limit };
-        Ok(Recovered { ring, entries, condition: Condition::Whole })
+        Ok(Recovered {
+            ring,
+            entries,
+            older: entries_of(&half_at(limit % size))?,
+            condition: Condition::Whole,
+        })
     }
 
     /// The most that records may weigh, and likewise notes, so that a snapshot of both fits in a half.

@@ -5,7 +5,7 @@ use baton_protocol::store::StoreOp;
 
 use super::setup::{Listed, Setup};
 use crate::index::Index;
-use crate::message::KeeperName;
+use crate::message::{Caller, KeeperName, Subject};
 use crate::notes::Notes;
 
 pub(super) const WENT_BACK: &str = "the store has gone back: it has had a later state of this log. To \
@@ -23,7 +23,10 @@ pub(super) struct Context {
 }
 
 impl Context {
-    pub fn new(setup: Setup, notes: Notes) -> Context {
+    pub fn new(setup: Setup) -> Context {
+        let Setup { file_system, shard, nonce, limits, .. } = setup;
+        let caller = Caller { file_system, subject: Subject::Log(shard), nonce };
+        let notes = Notes::new(caller, limits.late, limits.repeat);
         Context { setup, listed: Vec::new(), notes, tags: 0 }
     }
 

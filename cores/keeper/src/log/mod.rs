@@ -14,6 +14,8 @@ mod drain;
 mod members;
 mod owner;
 mod reader;
+mod repair;
+mod salvage;
 mod segment;
 mod setup;
 mod takeover;
@@ -27,11 +29,11 @@ use bytes::Bytes;
 use self::context::{Context, FOREIGN, MISSING, WENT_BACK};
 use self::owner::{Owner, SwapLost};
 use self::reader::Reader;
+pub use self::repair::{Finding, Repair};
 pub use self::setup::{Limits, Listed, Setup, Status, Wait};
 use self::takeover::{Step, Takeover};
 use crate::index::{Index, KEEPERS_MAX};
-use crate::message::{Caller, FromKeeper, KeeperName, Refusal, Reply, Subject, ToKeeper};
-use crate::notes::Notes;
+use crate::message::{FromKeeper, KeeperName, Refusal, Reply, ToKeeper};
 
 pub struct Replicated {
     cx: Context,
@@ -54,9 +56,7 @@ enum Phase {
 impl Replicated {
     /// Nothing happens before the first [`Log::read`].
     pub fn new(setup: Setup) -> Replicated {
-        let Setup { file_system, shard, nonce, limits, .. } = setup;
-        let caller = Caller { file_system, subject: Subject::Log(shard), nonce };
-        let cx = Context::new(setup, Notes::new(caller, limits.late, limits.repeat));
+        let cx = Context::new(setup);
         Replicated {
             cx,
             phase: Phase::Unread,

@@ -256,8 +256,12 @@ impl Owner {
             return None;
         }
         let mut index = self.index.clone();
-        index.stamp =
-            Stamp { writer: self.writer, swaps: index.stamp.swaps + 1, end: self.next_position() };
+        index.stamp = Stamp {
+            writer: self.writer,
+            swaps: index.stamp.swaps + 1,
+            end: self.next_position(),
+            keeper_changes: index.stamp.keeper_changes + u64::from(keepers.is_some()),
+        };
         index.tail.extend(self.undrained.iter().map(|(record, _)| record.clone()));
         (index.keepers, index.members) = (keepers.unwrap_or(index.keepers), members);
         Some(Drain::begin(index, changes_segment, self.trim_below, cx, out))

@@ -1,5 +1,6 @@
 //! Random faults, as many as the keepers promise to outlast. Then all is healed, and the log must serve.
 
+use baton_keeper::log::Finding;
 use baton_log::{Event, Log};
 use baton_protocol::sabotage::{Defence, without};
 
@@ -154,10 +155,12 @@ fn run(seed: u64) {
     world.chaos = 0;
     world.servers.clear();
     world.run(100);
+    let is_repaired = matches!(world.repair(), Finding::Repaired { .. });
+    assert!(goes_back || !is_repaired);
     let last = world.start_server();
     world.run(300);
     let server = &world.servers[&last];
-    let may_wait = goes_back || disaster == Disaster::TwoLostDisks;
+    let may_wait = goes_back && !is_repaired || disaster == Disaster::TwoLostDisks;
     assert!(server.is_serving || may_wait, "{:?} {:?}", server.stopped, server.log.status());
     if server.is_serving && !goes_back {
         let index = world.index();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_keeper::log::Wait;
+use baton_keeper::log::{Finding, Wait};
 use baton_keeper::{Doubt, Index, ToKeeper};
 use baton_log::{Event, Log};
 use baton_protocol::Level;
@@ -456,4 +456,78 @@ fn one_restarted_member_cannot_close_a_segment() {
 #[test]
 fn an_empty_disk_is_no_second_member() {
     needs(Defence::SegmentsNameDisks, close_after_a_power_cut);
+}
+
+#[test]
+fn a_repair_restores_what_the_store_has_lost_and_what_was_answered_since() {
+    for restarts in [false, true] {
+        let (mut world, first) = serving(3);
+        assert_eq!(world.repair(), Finding::Sound);
+        let backup = world.store.clone();
+        write(&mut world, first);
+        world.servers.clear();
+        let second = take_over(&mut world);
+        write(&mut world, second);
+        world.run(50);
+        world.store = backup;
+        write(&mut world, second);
+        world.run(50);
+        assert!(has_stopped_for(&world, second, "gone back"));
+        world.kill_keeper(0);
+        assert!(matches!(world.repair(), Finding::Waiting(_)));
+        world.empty_disk(0);
+        (1..3).filter(|_| restarts).for_each(|it| restart(&mut world, it));
+        assert_eq!(world.repair(), Finding::Repaired { term: 3 });
+        let last = take_over(&mut world);
+        write(&mut world, last);
+    }
+}
+
+#[test]
+fn a_repair_writes_nothing_once_the_keepers_have_had_to_drop_a_record() {
+    let (mut world, server) = serving(3);
+    let backup = world.store.clone();
+    (0..500).for_each(|_| write(&mut world, server));
+    world.servers.clear();
+    world.run(10);
+    world.store = backup.clone();
+    assert_eq!(world.repair(), Finding::Impossible("no keeper has its record 1 any more".into()));
+    assert_eq!(world.store.objects, backup.objects);
+}
+
+#[test]
+fn a_repair_takes_no_record_that_a_successor_has_replaced() {
+    needs(Defence::OnlyStoredRecordsAreSalvaged, || {
+        let (mut world, first) = serving(3);
+        let backup = world.store.clone();
+        world.cut.extend([(first, 1), (first, 2), (first + 1, 0)]);
+        world.append(first, 40);
+        world.run(3);
+        world.servers.clear();
+        take_over(&mut world);
+        world.cut.clear();
+        world.run(100);
+        world.servers.clear();
+        world.store = backup;
+        let finding = world.repair();
+        take_over(&mut world);
+        assert!(matches!(finding, Finding::Impossible(_)), "the fence went through the store");
+    });
+}
+
+#[test]
+fn former_keepers_repair_nothing() {
+    needs(Defence::RepairsNeedTheSameKeepers, || {
+        let (mut world, server) = serving(6);
+        let backup = world.store.clone();
+        world.list(&[3, 4, 5]);
+        world.run(200);
+        write(&mut world, server);
+        world.servers.clear();
+        world.store = backup;
+        world.list(&[0, 1, 2]);
+        let finding = world.repair();
+        take_over(&mut world);
+        assert_eq!(finding, Finding::Impossible("the log has gone on with other keepers".into()));
+    });
 }

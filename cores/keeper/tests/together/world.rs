@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use baton_keeper::keeper::Link;
 use baton_keeper::keeper::ring::RING_BYTES_MIN;
-use baton_keeper::log::{Limits, Listed, Setup};
+use baton_keeper::log::{Finding, Limits, Listed, Repair, Setup};
 use baton_keeper::{FromKeeper, Index, KeeperName, Replicated, ToKeeper};
 use baton_log::{Answer, Log, Output, Tag};
 use baton_protocol::store::{Condition, StoreOp, Version};
@@ -133,10 +133,9 @@ impl World {
         }
     }
 
-    pub fn start_server(&mut self) -> usize {
-        (self.store.term, self.starts) = (self.store.term + 1, self.starts + 1);
+    fn setup(&mut self) -> Setup {
         let (term, nonce) = (self.store.term, self.rng.u64(..));
-        let setup = Setup {
+        Setup {
             file_system: FILE_SYSTEM,
             shard: SHARD,
             term,
@@ -144,7 +143,38 @@ impl World {
             level: Level::NEWEST,
             first: (self.store.checkpoint == 0).then_some(0),
             limits: LIMITS,
-        };
+        }
+    }
+
+    /// An operator's repair, with direct lines to the store and the keepers.
+    pub fn repair(&mut self) -> Finding {
+        let mut out = Vec::new();
+        let mut repair = Repair::begin(self.setup(), &mut out);
+        for _ in 0..100 {
+            repair.poll(self.now, &mut out);
+            for (to, message) in repair.take_messages() {
+                let keeper = &mut self.keepers[to.0[1..].parse::<usize>().unwrap()];
+                if keeper.core.is_some() {
+                    repair.heard(self.now, &to, keeper.call(message));
+                }
+            }
+            for output in std::mem::take(&mut out) {
+                let Output::Store { tag, op } = output else { panic!("{output:?}") };
+                repair.stored(self.now, tag, self.apply(op));
+            }
+            repair.poll(self.now, &mut out);
+            repair.go_ahead(self.now);
+            self.step();
+        }
+        if let Finding::Repaired { term } = repair.finding() {
+            self.store.term = self.store.term.max(term);
+        }
+        repair.finding()
+    }
+
+    pub fn start_server(&mut self) -> usize {
+        (self.store.term, self.starts) = (self.store.term + 1, self.starts + 1);
+        let (term, setup) = (self.store.term, self.setup());
         let server = Server::start(self.now, Replicated::new(setup), term, self.store.checkpoint);
         self.servers.insert(self.starts, server);
         self.list(&self.listed.clone());
