@@ -51,6 +51,7 @@ defences! {
     KeepersVouchForTheStore,
     AnswersWaitForNotes,
     KeepersRefuseForks,
+    SuccessorsNoteAFirstSwap,
     RestartedKeepersDoNotVouch,
     EmptyDisksDoNotVouch,
     CatchingUpTakesAFreshLook,

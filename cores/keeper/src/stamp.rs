@@ -33,7 +33,8 @@ impl Stamp {
     /// Whether this state is `earlier`, or can have come of it by swaps.
     ///
     /// Say that term 1 has made swaps 1 to 5, and the store goes back to swap 3. Then term 2 begins with swap 4,
-    /// and none of its states follows swap 5, however many more it makes.
+    /// and none of its states follows swap 5, however many more it makes. Those of term 3 could, so nothing
+    /// is built on a term's first swap before the keepers have noted it.
     pub fn follows(self, earlier: Stamp) -> bool {
         match self.writer == earlier.writer {
             true => self.swaps >= earlier.swaps,

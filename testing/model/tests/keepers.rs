@@ -80,6 +80,7 @@ fn without_any_one_rule_something_goes_wrong() {
             | AnswersWaitForNotes
             | SealsReturnTheNote => GOES_BACK,
             KeepersRefuseForks => Scope { no_segments: true, ..GOES_BACK },
+            SuccessorsNoteAFirstSwap => Scope { no_segments: true, successors: 2, ..GOES_BACK },
             RestartedKeepersDoNotVouch | OnlyAnOperatorFounds => RESTORED,
             EmptyDisksDoNotVouch => Scope { disks: Disks::TwoLost, ..RESTORED },
             CatchingUpTakesAFreshLook => continue,

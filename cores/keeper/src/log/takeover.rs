@@ -116,6 +116,15 @@ impl Takeover {
         if !cx.notes.have_enough_answered(&index.keepers, version.is_none()) {
             return Ok(Step::Wait(None));
         }
+        // Its writer may have died before the keepers could refuse it, and a second term on top would hide the fork.
+        let is_a_first_swap =
+            version.is_some() && index.stamp.swaps == index.stamp.writer.first_swap;
+        if is_a_first_swap && !is_off(Defence::SuccessorsNoteAFirstSwap) {
+            cx.notes.publish(Seen { stamp: index.stamp, look: *look });
+            if !cx.notes.have_enough_noted(&index.keepers, index.stamp) {
+                return Ok(Step::Wait(None));
+            }
+        }
         if let Some(members) = index.members.as_ref().filter(|_| !is_off(Defence::SuccessorsClose))
         {
             let closing = closing.get_or_insert_with(|| Closing::new(index.stamp, members.clone()));

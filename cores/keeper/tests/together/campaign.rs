@@ -126,11 +126,12 @@ fn run(seed: u64) {
     world.chaos = world.rng.choice([0, 0, 1, 5]).unwrap();
     let (pause, strikes_at) = (world.rng.u32(5..40), world.rng.u32(100..600));
     let backs_up_at = strikes_at - world.rng.u32(1..100);
-    let mut backup = back_up(&world);
+    let (mut backup, mut has_lost_a_checkpoint) = (back_up(&world), false);
     for moment in 0..800 {
         if moment == backs_up_at {
             backup = back_up(&world);
         } else if moment == strikes_at {
+            has_lost_a_checkpoint = world.store.checkpoint != backup.store.checkpoint;
             strike(&mut world, disaster, &backup);
         } else if world.rng.u32(..pause) == 0 {
             disturb(&mut world);
@@ -160,7 +161,9 @@ fn run(seed: u64) {
     let last = world.start_server();
     world.run(300);
     let server = &world.servers[&last];
-    let may_wait = goes_back && !is_repaired || disaster == Disaster::TwoLostDisks;
+    // The trimming for a checkpoint may go on in a store that has lost it.
+    let may_wait =
+        goes_back && (!is_repaired || has_lost_a_checkpoint) || disaster == Disaster::TwoLostDisks;
     assert!(server.is_serving || may_wait, "{:?} {:?}", server.stopped, server.log.status());
     if server.is_serving && !goes_back {
         let index = world.index();
@@ -193,7 +196,7 @@ fn no_answer_is_taken_back() {
 #[test]
 fn without_a_defence_some_answer_is_taken_back() {
     use Defence::*;
-    for defence in [AllMembersSync, SuccessorsClose, KeepersVouchForTheStore] {
+    for defence in [AllMembersSync, SuccessorsClose] {
         let loses = |seed: &u64| {
             without(defence, || failure(|| run(*seed))).is_some_and(|it| it.contains(TAKEN_BACK))
         };

@@ -531,3 +531,57 @@ fn former_keepers_repair_nothing() {
         assert_eq!(finding, Finding::Impossible("the log has gone on with other keepers".into()));
     });
 }
+
+#[test]
+fn a_second_successor_does_not_hide_the_fork_of_the_first() {
+    needs(Defence::SuccessorsNoteAFirstSwap, || {
+        let (mut world, old) = serving(3);
+        world.list(&[0, 1]);
+        world.run(100);
+        let backup = world.store.clone();
+        let first = old + 1;
+        // The old owner's swap is stored and then lost, and the owner sleeps on its answer.
+        world.append(old, 40);
+        world.run(2);
+        world.frozen.insert(Node::Server(old));
+        world.store = backup;
+        assert_eq!(world.start_server(), first);
+        while world.index().stamp.writer.term == 1 {
+            world.step();
+        }
+        world.servers.remove(&first);
+        let second = world.start_server();
+        world.run(4);
+        world.frozen = [Node::Server(second)].into();
+        world.run(10);
+        assert!(world.servers[&old].unshown.is_empty());
+        world.servers.remove(&old);
+        world.frozen.clear();
+        world.run(100);
+        assert!(has_stopped_for(&world, second, "gone back"));
+    });
+}
+
+/// Most keepers would accept the successor's swap, since only one has noted the one that the store has lost.
+#[test]
+fn a_member_that_has_dropped_records_does_not_close_an_older_index() {
+    needs(Defence::KeepersVouchForTheStore, || {
+        let (mut world, old) = serving(3);
+        write(&mut world, old);
+        let backup = world.store.clone();
+        world.servers.remove(&old);
+        let first = world.start_server();
+        world.run(7);
+        world.cut.extend([(first, 1), (first, 2)]);
+        world.run(40);
+        world.servers.clear();
+        world.store = backup;
+        let next = world.start_server();
+        world.run(5);
+        world.cut.extend([(next, 1), (next, 2)]);
+        world.run(2);
+        world.cut = [(next, 0)].into();
+        world.run(200);
+        assert!(has_stopped_for(&world, next, "gone back"));
+    });
+}

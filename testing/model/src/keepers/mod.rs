@@ -102,6 +102,8 @@ pub enum Rule {
     /// A member drops what a note covers, so its reply to a seal must tell of that note.
     SealsReturnTheNote,
     KeepersRefuseForks,
+    /// A successor has a predecessor's first swap noted before it builds on that.
+    SuccessorsNoteAFirstSwap,
     RestartedKeepersDoNotVouch,
     EmptyDisksDoNotVouch,
     OnlyAnOperatorFounds,

@@ -117,6 +117,13 @@ impl Server {
             || (are_all || !scope.keeps(Rule::RestartedKeepersDoNotVouch)) && are_most(least)
     }
 
+    /// The swap that keepers must note before it builds on the index that it has read. The first owner's is noted.
+    pub fn swap_to_note(&self, scope: &Scope) -> Option<u8> {
+        let Stamp { term, first_swap, swaps, .. } = self.index.stamp;
+        let is_needed = scope.needs_vouching() && scope.keeps(Rule::SuccessorsNoteAFirstSwap);
+        (is_needed && term > 1 && swaps == first_swap).then_some(swaps)
+    }
+
     pub fn is_noted(&self, scope: &Scope, keepers: u8, swap: u8) -> bool {
         !scope.needs_vouching() || self.are_most(keepers, |it| it.noted >= swap)
     }

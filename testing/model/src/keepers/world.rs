@@ -117,6 +117,9 @@ impl World {
                 Phase::Claimed => steps.push(ReadIndex(server)),
                 Phase::Read => {
                     steps.extend(with_each(Seal));
+                    if it.swap_to_note(scope).is_some() && it.is_vouched_for(scope, 0) {
+                        steps.extend(with_each(Note));
+                    }
                     let members = members.clone().filter(|it| *it == 0 || !is_last(scope, server));
                     steps.extend(members.map(|members| FirstSwap { server, members }));
                 }
@@ -306,7 +309,8 @@ impl World {
     fn first_swap(&mut self, scope: &Scope, server: usize, members: u8) -> Option<()> {
         let members = self.name(scope, server, members)?;
         let it = &mut self.servers[server];
-        let end = it.closes_at(scope).filter(|_| it.is_vouched_for(scope, 0))?;
+        let is_vouched_for = it.is_vouched_for(scope, it.swap_to_note(scope).unwrap_or(0));
+        let end = it.closes_at(scope).filter(|_| is_vouched_for)?;
         let Index { stamp, mut records, .. } = it.index;
         records[stamp.end.into()..end.into()].fill(stamp.term);
         let stamp =
