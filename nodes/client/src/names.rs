@@ -30,6 +30,21 @@ pub struct Created {
     pub attr: Leased<Attr>,
 }
 
+/// What a name led to before a removal or a rename took it away.
+#[derive(Clone, Copy, Debug)]
+pub struct Unnamed {
+    pub entry: Entry,
+    /// It is a file, and its shard has not said that this name was its last.
+    pub may_have_other_names: bool,
+}
+
+impl Unnamed {
+    fn new(entry: Entry, outcome: &Outcome) -> Unnamed {
+        let may_have_other_names = !entry.id.is_directory() && *outcome != Outcome::Removed;
+        Unnamed { entry, may_have_other_names }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RenameMode {
     Replace,
@@ -70,11 +85,11 @@ impl Turn<'_> {
         names.map(|(dir, name)| (dir, name.clone()))
     }
 
-    async fn ask(&self, rename: Rename) -> Result<()> {
+    async fn ask(&self, rename: Rename) -> Result<Outcome> {
         (self.condition)(&[Some(rename.entry), rename.replaced])?;
-        let outcome = self.client.change_names(Op::Rename(Box::new(rename))).await.map(drop);
+        let outcome = self.client.change_names(Op::Rename(Box::new(rename))).await;
         match outcome {
-            Ok(()) => self.is_kept.store(false, Relaxed),
+            Ok(_) => self.is_kept.store(false, Relaxed),
             Err(Error::Refused(Refusal::Raced)) => {
                 self.is_kept.store(true, Relaxed);
                 let wait = |(dir, name)| self.client.driver().ask(Op::AwaitTurn { dir, name });
@@ -82,7 +97,7 @@ impl Turn<'_> {
             }
             Err(_) => {}
         }
-        outcome
+        Ok(outcome?.outcome)
     }
 }
 
@@ -168,23 +183,24 @@ impl Client {
         self.remove_if((dir, name), true, &|_| Ok(())).await.map(drop)
     }
 
-    /// Either of those. Returns what the name led to.
+    /// Either of those.
     pub async fn remove_if(
         &self,
         (dir, name): (Id, &Name),
         directory: bool,
         condition: Condition<'_>,
-    ) -> Result<Entry> {
+    ) -> Result<Unnamed> {
         let attempt = || async {
             let entry = self.lookup(dir, name).await?.value.ok_or(Refusal::NotFound)?;
             check_kind(entry, directory)?;
             condition(&[Some(entry)])?;
             let unlink = Op::Unlink { dir, name: name.clone(), entry, grounds: None };
-            if self.change_names(unlink).await?.outcome != Outcome::Removed {
+            let outcome = self.change_names(unlink).await?.outcome;
+            if outcome != Outcome::Removed {
                 self.show_if_directory(entry.id).await;
             }
             drop(self.check_unless_removed(entry.id).await);
-            Ok(entry)
+            Ok(Unnamed::new(entry, &outcome))
         };
         self.unraced(attempt).await
     }
@@ -202,22 +218,23 @@ impl Client {
         self.rename_if((from_dir, from), (to_dir, to), mode, &|_| Ok(())).await.map(drop)
     }
 
-    /// The same. Returns what the two names led to before.
+    /// The same. Returns what `to` led to before.
     pub async fn rename_if(
         &self,
         from: (Id, &Name),
         to: (Id, &Name),
         mode: RenameMode,
         condition: Condition<'_>,
-    ) -> Result<(Entry, Option<Entry>)> {
+    ) -> Result<Option<Unnamed>> {
         if from.0.volume() != to.0.volume() {
             return Err(Refusal::OtherVolume.into());
         }
         let (entry, other) =
             self.as_one_call(self.rename_in_turn(from, to, mode, condition)).await?;
         let show = |it: Entry| self.show_if_directory(it.id);
-        futures::future::join(show(entry), OptionFuture::from(other.map(show))).await;
-        Ok((entry, other))
+        futures::future::join(show(entry), OptionFuture::from(other.map(|it| show(it.entry))))
+            .await;
+        Ok(other)
     }
 
     async fn rename_in_turn(
@@ -226,7 +243,7 @@ impl Client {
         (to_dir, to): (Id, &Name),
         mode: RenameMode,
         condition: Condition<'_>,
-    ) -> Result<(Entry, Option<Entry>)> {
+    ) -> Result<(Entry, Option<Unnamed>)> {
         let (is_kept, prepared) = Default::default();
         let exchanged = (mode == RenameMode::Exchange).then_some((from_dir, from));
         let turn =
@@ -246,7 +263,7 @@ impl Client {
             };
             match attempt.await {
                 Err(Error::Refused(Refusal::Raced)) => {}
-                outcome => return outcome.map(|()| (entry, None)),
+                outcome => return outcome.map(|_| (entry, None)),
             }
         }
         self.unraced(|| self.try_rename((from_dir, from), &turn, mode)).await
@@ -257,7 +274,7 @@ impl Client {
         (from_dir, from): (Id, &Name),
         turn: &Turn<'_>,
         mode: RenameMode,
-    ) -> Result<(Entry, Option<Entry>)> {
+    ) -> Result<(Entry, Option<Unnamed>)> {
         let (to_dir, to) = (turn.dir, turn.name);
         let source = async {
             let entry = self.lookup(from_dir, from).await?.value.ok_or(Refusal::NotFound)?;
@@ -285,7 +302,9 @@ impl Client {
                 Some(Err(Refusal::Raced))
             }
             Some(_) if mode == RenameMode::NoReplace => Some(Err(Refusal::Exists)),
-            Some(other) if other == entry => Some(Ok((entry, replaced))),
+            Some(other) if other == entry => {
+                Some(Ok((entry, Some(Unnamed::new(other, &Outcome::Done)))))
+            }
             _ if is_above(entry) => Some(Err(Refusal::Invalid)),
             Some(other) if is_above(other) && exchange => Some(Err(Refusal::Invalid)),
             Some(other) if is_above(other) => Some(Err(Refusal::NotEmpty)),
@@ -305,11 +324,12 @@ impl Client {
         }
         let into_sticky = replaced.is_some() && self.finds_sticky(to_dir).await?;
         let plain = Rename::plain((from_dir, from.clone()), entry, (to_dir, to.clone()));
-        turn.ask(Rename { replaced, exchange, into_sticky, ancestry, ..plain }).await?;
+        let outcome =
+            turn.ask(Rename { replaced, exchange, into_sticky, ancestry, ..plain }).await?;
         if let Some(other) = replaced {
             drop(self.check_unless_removed(other.id).await);
         }
-        Ok((entry, replaced))
+        Ok((entry, replaced.map(|it| Unnamed::new(it, &outcome))))
     }
 
     /// Makes a link, an unlink or a rename. One that spans shards does not wait for the recall of a

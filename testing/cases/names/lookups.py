@@ -217,3 +217,34 @@ def link_gives_enoent_after_the_removal_of_another_mounts_link(c):
                 return f"a link of a file that exists gave {failed}"
             os.unlink(c.a + "/h")
         os.unlink(c.a + "/g")
+
+
+def link_after_the_first_name_has_gone(c, remove):
+    """Mount A has a file's name cached, and takes it away after mount B has given the file a second. A then writes the file."""
+    def write():
+        os.read(hear, 1)
+        while True:
+            os.pwrite(fd, b"y", 0)
+
+    for n in range(10):
+        put(first := f"{c.a}/f{n}", b"x"), put(c.a + "/new", b"")
+        fd, (hear, say) = os.open(first, os.O_WRONLY), os.pipe()
+        writers = [child(write) for _ in range(3)]
+        for _ in range(200):
+            os.stat(first), time.sleep(0.001)
+        os.link(f"{c.b}/f{n}", f"{c.b}/g{n}"), remove(first)
+        os.write(say, b"..."), time.sleep(0.05)
+        if failed := error_of(os.link, f"{c.a}/g{n}", f"{c.a}/h{n}"):
+            return f"a link of a file that has a name gave {failed}"
+        for writer in writers:
+            os.kill(writer, signal.SIGKILL), os.waitpid(writer, 0)
+
+
+@case("--servers", "1", bug="W222")
+def link_gives_enoent_after_the_removal_of_the_first_name(c):
+    return link_after_the_first_name_has_gone(c, os.unlink)
+
+
+@case("--servers", "1", bug="W222")
+def link_gives_enoent_after_the_first_name_is_replaced(c):
+    return link_after_the_first_name_has_gone(c, lambda path: os.rename(c.a + "/new", path))

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use baton_client::{Error, RenameMode};
+use baton_client::{Error, RenameMode, Unnamed};
 use baton_fuse::{Caller, Errno, NodeId, Operation};
 use baton_kernel_cache::duties::{self, Driver};
 use baton_kernel_cache::{Change, Chore, Found, Held, Ledger, MustStartAgain, Place};
@@ -70,7 +70,6 @@ impl Names {
         operation: &Operation,
     ) -> Option<ChangingNames<'_>> {
         let places = changed_by(dir, operation)?;
-        let unlinked = places.last().filter(|_| may_unlink(operation)).cloned();
         let mut touched = Vec::from_iter(places.iter().map(|place| place.0));
         let (change, mut recall) = self.caches.ledger().begin_change(places, thread);
         matches!(operation, Operation::Unlink { .. }).then(|| recall.leave_drops_to_walks());
@@ -84,11 +83,8 @@ impl Names {
             _ = self.caches.ledger().attrs_changing(node);
             self.caches.forget_attrs(node);
         }
-        let mut changing = ChangingNames { names: self, change, touched, chore: None };
+        let changing = ChangingNames { names: self, change, touched, chore: None };
         self.caches.recall(recall).await;
-        if let Some(place) = unlinked.filter(|_| self.caches.ledger().has_linked_files()) {
-            changing.chore = self.begin_unlink(place).await;
-        }
         Some(changing)
     }
 
@@ -127,18 +123,17 @@ impl Names {
         Ok(false)
     }
 
-    /// If the name is one of several of a file, returns the chore that must follow its removal.
-    async fn begin_unlink(&self, (dir, name): Place) -> Option<Chore> {
-        let file = self.client.lookup(self.caches.id(dir).ok()?, &name).await.ok()?.value?.id;
-        self.caches.ledger().begin_unlink(file).then_some(Chore::Unlink { dir, file })
-    }
-
-    async fn show_other_links(&self, changing: &ChangingNames<'_>) {
-        if let (Some(Chore::Unlink { .. }), Some(&Held::Node(file))) =
-            (&changing.chore, changing.change.held.last())
-            && !Ledger::is_stand_in(file)
+    /// The kernel is about to take a link from the file whose name in `dir` is gone, and must not count down to none.
+    async fn show_other_links(&self, changing: &mut ChangingNames<'_>, dir: NodeId, gone: Unnamed) {
+        if gone.may_have_other_names
+            && let Some(&Held::Node(node)) = changing.change.held.last()
+            && !Ledger::is_stand_in(node)
         {
-            Box::pin(self.caches.show_other_links(file)).await;
+            self.caches.ledger().begin_unlink(gone.entry.id);
+            changing.chore = Some(Chore::Unlink { dir, file: gone.entry.id });
+            // An answer that is on its way may have the lowered count.
+            self.caches.forget_attrs(node);
+            Box::pin(self.caches.show_other_links(node)).await;
         }
     }
 
@@ -152,9 +147,9 @@ impl Names {
         let (name, attempts) =
             ((self.caches.id(place.0)?, &place.1), Attempts::new(changing, true));
         let removed = self.client.remove_if(name, is_directory, &|it| attempts.admit(it)).await;
-        let entry = self.unless_refused(attempts, std::slice::from_ref(&place), removed).await?;
-        self.files.note_lost_name(entry.id);
-        self.show_other_links(changing).await;
+        let gone = self.unless_refused(attempts, std::slice::from_ref(&place), removed).await?;
+        self.files.note_lost_name(gone.entry.id);
+        self.show_other_links(changing, place.0, gone).await;
         self.caches.ledger().removed(&changing.change);
         Ok(())
     }
@@ -178,9 +173,12 @@ impl Names {
         let attempts = Attempts::new(changing, mode != RenameMode::Exchange);
         let renamed =
             self.client.rename_if(names[0], names[1], mode, &|it| attempts.admit(it)).await;
-        let (_, replaced) = self.unless_refused(attempts, &places, renamed).await?;
-        replaced.iter().for_each(|it| self.files.note_lost_name(it.id));
-        self.show_other_links(changing).await;
+        if let Some(gone) = self.unless_refused(attempts, &places, renamed).await? {
+            self.files.note_lost_name(gone.entry.id);
+            if mode != RenameMode::Exchange {
+                self.show_other_links(changing, to.0, gone).await;
+            }
+        }
         let change = &changing.change;
         for source in moved.clone().filter(|source| change.carries_a_timeout(*source)) {
             let (dir, name) = names[1 - source];
@@ -229,11 +227,6 @@ impl Names {
         }
         Ok(())
     }
-}
-
-/// Whether the kernel will take a link from the file that the request's last name leads to.
-fn may_unlink(operation: &Operation) -> bool {
-    matches!(operation, Operation::Unlink { .. } | Operation::Rename { flags: 0, .. })
 }
 
 fn changed_by(dir: NodeId, operation: &Operation) -> Option<Vec<Place>> {
