@@ -272,25 +272,19 @@ mod tests {
     }
 
     #[test]
-    fn a_flush_of_wire_17_ends_before_its_assumed_size() {
-        use crate::Op;
-        use crate::message::ToShard;
-        let pinned = include_str!("../../testing/formats/pinned/wire-17.txt");
-        let hex =
-            pinned.lines().find_map(|it| it.strip_prefix("bytes to a shard with Op::Flush = "));
-        let hex = hex.unwrap();
-        let byte = |at| u8::from_str_radix(&hex[at..at + 2], 16).unwrap();
-        let old = Vec::from_iter((0..hex.len()).step_by(2).map(byte));
-
-        let Ok(ToShard::Request(mut request)) = decode(&old) else { panic!("it is no request") };
-        let Op::Flush(flush) = &mut request.op else { panic!("it is no flush") };
-        assert_eq!(flush.assumed_size.replace(300), None);
-        let new = encode(&ToShard::Request(request.clone()));
-        assert_eq!(decode(&new), Ok(ToShard::Request(request.clone())));
-        assert_eq!(decode::<ToShard>(&new[..new.len() - 1]), Err(Damaged::Malformed));
-
-        request.op.fit_to_wire(17);
-        assert_eq!(encode(&ToShard::Request(request)), old);
+    fn a_touch_arrives_as_one_only_from_wire_19_on() {
+        use crate::{AttrChange, Id, Op};
+        let change = |is_touch| Op::SetAttr {
+            id: Id::ROOT,
+            change: AttrChange { is_touch, ..AttrChange::default() },
+        };
+        for wire in [18, 19] {
+            let mut sent = change(true);
+            sent.fit_to_wire(wire);
+            let mut arrived: Op = decode(&encode(&sent)).unwrap();
+            arrived.take_off_wire();
+            assert_eq!(arrived, change(wire >= 19));
+        }
     }
 
     #[test]

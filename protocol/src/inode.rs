@@ -135,6 +135,10 @@ pub struct AttrChange {
     /// Set, or with `None` removed, in the same step: an ACL must change together with the mode.
     pub xattr: Option<(Bytes, Option<Bytes>, XattrMode)>,
     pub presumed: Presumed,
+    /// `mtime` is the time at which the change was begun, so a later mtime stays. It travels as an
+    /// [`Op::Touch`](crate::Op::Touch).
+    #[serde(skip)]
+    pub is_touch: bool,
 }
 
 /// What a client has relied on in allowing a change of attributes, or in working it out. Another may
@@ -197,7 +201,9 @@ impl AttrChange {
         inode.uid = self.uid.unwrap_or(inode.uid);
         inode.gid = self.gid.unwrap_or(inode.gid);
         inode.atime = self.atime.unwrap_or(inode.atime);
-        inode.mtime = self.mtime.unwrap_or(inode.mtime);
+        if let Some(mtime) = self.mtime {
+            inode.mtime = if self.is_touch { mtime.max(inode.mtime) } else { mtime };
+        }
     }
 }
 

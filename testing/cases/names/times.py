@@ -86,7 +86,7 @@ def own_changes_leave_a_directorys_old_times(c):
     return times_that_go_back(c, out, [lambda: os.mkdir(out + "/take"), lambda: os.rmdir(out + "/take")])
 
 
-@case(bug="W608", fails="sometimes")
+@case(bug="W608")
 def touch_that_waited_through_a_takeover_takes_mtime_back(c):
     put(c.a + "/f", b"x")
     os.utime(fd := os.open(c.b + "/f", os.O_RDONLY))
@@ -100,3 +100,12 @@ def touch_that_waited_through_a_takeover_takes_mtime_back(c):
     toucher.join()
     if (later := os.stat(c.a + "/f").st_mtime_ns) < shown:
         return f"the mtime of a synced write went back by {(shown - later) / 1e9:.2f} s"
+
+
+@case(bug="W608")
+def touch_leaves_an_mtime_in_the_future(c):
+    put(c.a + "/f", b"x"), os.utime(c.a + "/f", (0, time.time() + 3600))
+    before = time.time_ns()
+    os.utime(c.b + "/f")
+    if not before <= (shown := os.stat(c.a + "/f")).st_mtime_ns <= time.time_ns() or shown.st_atime_ns < before:
+        return f"a touch at {before} left {shown}"

@@ -32,8 +32,9 @@ impl Intake {
         cx: &mut Context,
         clients: &mut Clients,
         (link, id): (LinkId, ClientId),
-        request: Request,
+        mut request: Request,
     ) {
+        request.op.take_off_wire();
         let Some(client) = clients.sessions.get_mut(id) else { return };
         let (session, rights, target) = (client.session(), client.rights(), request.op.target());
         let heard = cx.served();
