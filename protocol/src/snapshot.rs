@@ -48,6 +48,13 @@ pub struct Snapshot {
     pub unflushed: u32,
 }
 
+/// When the list of a volume's snapshots last changed, as far as the list itself can tell. That rises with each
+/// snapshot that is taken, and with each deletion but that of the newest.
+pub fn time_of_list(snapshots: &[Snapshot]) -> Timestamp {
+    let room = SNAPSHOTS_MAX.saturating_sub(snapshots.len()) as i64;
+    Timestamp(snapshots.last().map_or(0, |it| it.taken.0.saturating_add(room)))
+}
+
 /// One rule of a schedule: a snapshot is taken in each period, and the newest `count` are kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Keep {

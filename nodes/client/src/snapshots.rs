@@ -1,7 +1,9 @@
 //! Snapshots of volumes. Only an admin's credential may take or delete them.
 
-use baton_protocol::snapshot::{Era, Past, PastRead, Schedule, Snapshot, SnapshotsReport};
-use baton_protocol::{Id, Name, Op, Outcome};
+use baton_protocol::snapshot::{
+    Era, Past, PastRead, Schedule, Snapshot, SnapshotsReport, time_of_list,
+};
+use baton_protocol::{Id, Name, Op, Outcome, Timestamp};
 
 use crate::{Client, Error, Result};
 
@@ -10,6 +12,15 @@ impl Client {
     pub async fn snapshots(&self, volume: Id) -> Result<(Vec<Snapshot>, SnapshotsReport)> {
         match self.driver().ask(Op::Snapshots { volume }).await?.outcome {
             Outcome::Snapshots { snapshots, report } => Ok((snapshots, *report)),
+            _ => Err(Error::BadAnswer),
+        }
+    }
+
+    /// When one was last taken or deleted.
+    pub async fn snapshots_changed(&self, volume: Id) -> Result<Timestamp> {
+        match self.driver().ask(Op::SnapshotsChanged { volume }).await?.outcome {
+            Outcome::Time(changed) => Ok(changed),
+            Outcome::Snapshots { snapshots, .. } => Ok(time_of_list(&snapshots)),
             _ => Err(Error::BadAnswer),
         }
     }

@@ -64,13 +64,16 @@ def access_calls_a_snapshot_writable(c):
         return "access allows a write that open refuses"
 
 
-@case("--servers", "1", bug="W312", fails="always")
+@case("--servers", "1", bug="W312")
 def mtime_of_the_list_of_snapshots_goes_back(c):
     must(c, "volume", "create", "/show"), must(c, "snapshot", "create", "show@night")
     before = os.stat(c.a + "/show/.snapshot").st_mtime_ns
     must(c, "snapshot", "delete", "show@night")
-    if os.stat(c.a + "/show/.snapshot").st_mtime_ns < before:
-        return "deleting the newest snapshot has taken the mtime of .snapshot back"
+    if (after := os.stat(c.a + "/show/.snapshot").st_mtime_ns) <= before:
+        return "deleting the newest snapshot has not raised the mtime of .snapshot"
+    must(c, "down", c.dir), must(c, "up", c.dir)
+    if os.stat(c.b + "/show/.snapshot").st_mtime_ns != after:
+        return "a restart has changed the mtime of .snapshot"
 
 
 @case("--servers", "2", "--mounts", "0", bug="P650")

@@ -6,7 +6,7 @@ use baton_protocol::codec::Damaged;
 use super::{LOG_PROBE, replicated_records};
 use crate::format::{Checkpoint, Head, StoredPage, open};
 use crate::log::Record;
-use crate::state::{Edit, State, SubtreeState, Table};
+use crate::state::{Edit, SnapshotEdit, State, SubtreeState, Table};
 
 /// It looks at edits, tables and the form of pages, but not into a part of a record or checkpoint.
 pub fn level_needed(key: &str, object: &[u8]) -> Result<Level, Damaged> {
@@ -35,6 +35,7 @@ fn of_edit(edit: &Edit) -> Level {
         Edit::Import { exported, .. } => of_subtree(&exported.subtree),
         Edit::Name(..) | Edit::Loss { .. } => Level::L13,
         Edit::Volume { .. } | Edit::Usage { .. } | Edit::Shown { .. } => Level::L14,
+        Edit::Snapshot(SnapshotEdit::CatalogWithHistory { .. }) => Level::L16,
         Edit::Snapshot(_) | Edit::PackedPuts(_) => Level::L15,
         _ => Level::FIRST,
     }
@@ -45,6 +46,7 @@ fn of_subtree(subtree: &SubtreeState) -> Level {
         Table::Losses(_) | Table::Names(_) => Level::L13,
         Table::Volumes(_) | Table::Usage(_) | Table::Shown(_) => Level::L14,
         Table::Snapshots(_) => Level::L15,
+        Table::Histories(_) => Level::L16,
     };
     subtree.tail().into_iter().map(of_table).max().unwrap_or_default()
 }

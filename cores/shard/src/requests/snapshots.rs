@@ -23,7 +23,9 @@ impl Handler<'_> {
                 return self.snapshots.take(self.cx, (volume, name), admitted);
             }
             Op::DeleteSnapshot { name, .. } if !catalog.has(name) => Err(Error::NotFound)?,
-            Op::DeleteSnapshot { name, .. } => catalog.snapshots.retain(|it| it.name != *name),
+            Op::DeleteSnapshot { name, .. } => {
+                catalog.delete(name, self.cx.io.level(), self.cx.wall())
+            }
             Op::SetSchedule { schedule, .. } if schedule.is_valid() => {
                 catalog.schedule = schedule.clone();
             }

@@ -97,7 +97,7 @@ impl Leader {
             // A short period may be due again before its snapshot is taken.
             rules.sort_by_key(|rule| rule.every);
             let mut named = rules.into_iter().map(|rule| (rule, rule.name_at(cx.wall())));
-            Some((*volume, named.rfind(|(_, name)| !catalog.has(name))?))
+            Some((*volume, named.rfind(|(_, name)| catalog.is_due(name))?))
         });
         let due = BTreeMap::from_iter(due);
         self.due.retain(|volume, _| due.contains_key(volume));
@@ -291,6 +291,7 @@ fn naming(
     let is_wanted = !catalog.is_closed
         && rule.is_none_or(|rule| catalog.schedule.0.contains(&rule))
         && !cx.state.own.intents_on(volume).any(|step| *step == state::Step::Retire);
+    catalog.note_change(cx.io.level(), cx.wall());
     rule.into_iter().for_each(|rule| make_room(&mut catalog, rule));
     let every = rule.map(|rule| rule.every);
     catalog.snapshots.push(Snapshot { name, era, taken, every, unflushed });

@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::snapshot::{Era, Schedule, Snapshot};
-use baton_protocol::{Id, Name, Region};
+use baton_protocol::snapshot::{Era, Schedule, Snapshot, time_of_list};
+use baton_protocol::{Id, Level, Name, Region, Timestamp};
 use serde::{Deserialize, Serialize};
 
 /// All that a shard must know of one volume's snapshots in order to keep them.
@@ -43,9 +43,48 @@ pub struct Catalog {
     pub schedule: Schedule,
     /// The volume is gone. The catalog stays, so that every shard comes to hear that nothing is kept.
     pub is_closed: bool,
+    /// From level 16 on. It is stored beside the rest.
+    #[serde(skip)]
+    pub history: Option<History>,
+}
+
+/// What a catalog's list of snapshots cannot tell.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    /// When a snapshot was last taken or deleted.
+    pub changed: Timestamp,
+    /// The snapshots of the schedule's current periods that were deleted by hand, and are not taken again.
+    pub deleted: Vec<Name>,
 }
 
 impl Catalog {
+    pub fn changed(&self) -> Timestamp {
+        self.history.as_ref().map_or_else(|| time_of_list(&self.snapshots), |it| it.changed)
+    }
+
+    /// The list is about to change. Returns its history, if the level has one.
+    pub fn note_change(&mut self, level: Level, now: Timestamp) -> Option<&mut History> {
+        let changed = self.changed().raised_to(now);
+        let has_history = level >= Level::L16 || self.history.is_some();
+        let history = has_history.then(|| self.history.get_or_insert_default())?;
+        history.changed = changed;
+        Some(history)
+    }
+
+    pub fn delete(&mut self, name: &Name, level: Level, now: Timestamp) {
+        let current = Vec::from_iter(self.schedule.0.iter().map(|rule| rule.name_at(now)));
+        if let Some(History { deleted, .. }) = self.note_change(level, now) {
+            deleted.retain(|it| it != name && current.contains(it));
+            deleted.extend(current.contains(name).then(|| name.clone()));
+        }
+        self.snapshots.retain(|it| it.name != *name);
+    }
+
+    /// Whether the schedule has yet to take the snapshot of a current period.
+    pub fn is_due(&self, name: &Name) -> bool {
+        !self.has(name) && self.history.as_ref().is_none_or(|it| !it.deleted.contains(name))
+    }
+
     pub fn has(&self, name: &Name) -> bool {
         self.snapshots.iter().any(|it| it.name == *name)
     }
@@ -73,6 +112,12 @@ pub enum SnapshotEdit {
         home: Id,
         keeper: Era,
         is_listed: bool,
+    },
+    /// As `Catalog`, for one that has a history.
+    CatalogWithHistory {
+        volume: Id,
+        catalog: Catalog,
+        history: History,
     },
 }
 
@@ -112,9 +157,25 @@ impl Snapshots {
         self.homes.values().map(BTreeSet::len).sum()
     }
 
+    pub(super) fn histories(&self) -> BTreeMap<Id, History> {
+        self.catalogs
+            .iter()
+            .filter_map(|(volume, it)| Some((*volume, it.history.clone()?)))
+            .collect()
+    }
+
+    pub(super) fn set_histories(&mut self, mut histories: BTreeMap<Id, History>) {
+        for (volume, catalog) in &mut self.catalogs {
+            Arc::make_mut(catalog).history = histories.remove(volume);
+        }
+    }
+
     pub(super) fn apply(&mut self, edit: SnapshotEdit) {
         match edit {
             SnapshotEdit::Catalog { volume, catalog } => _ = self.catalogs.insert(volume, catalog),
+            SnapshotEdit::CatalogWithHistory { volume, catalog, history } => {
+                self.catalogs.insert(volume, Catalog { history: Some(history), ..catalog }.into());
+            }
             SnapshotEdit::Eras { volume, eras } => {
                 let own = self.eras.entry(volume).or_default();
                 *own = own.merged(&eras);

@@ -11,6 +11,7 @@ use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::loss::Loss;
+use super::snapshots::History;
 use super::{Snapshots, SubtreeState, Sums, VolumeTable};
 
 const FIELDS: &[&str] = &[
@@ -40,6 +41,8 @@ pub enum Table {
     /// The holds that are [shown](super::Hold::is_shown).
     Shown(Vec<(Id, SessionId)>),
     Snapshots(Snapshots),
+    /// Those of the catalogs in `Snapshots`, which comes first.
+    Histories(BTreeMap<Id, History>),
 }
 
 impl SubtreeState {
@@ -53,6 +56,7 @@ impl SubtreeState {
         tail.extend((!shown.is_empty()).then_some(Table::Shown(shown)));
         let has_snapshots = *snapshots != Snapshots::default();
         tail.extend(has_snapshots.then(|| Table::Snapshots(snapshots.clone())));
+        tail.extend(Some(snapshots.histories()).filter(|it| !it.is_empty()).map(Table::Histories));
         tail
     }
 }
@@ -137,6 +141,7 @@ impl<'de> Deserialize<'de> for SubtreeState {
                             Table::Volumes(volumes) => state.volumes = volumes,
                             Table::Usage(usage) => state.usage = usage,
                             Table::Snapshots(snapshots) => state.snapshots = snapshots,
+                            Table::Histories(all) => state.snapshots.set_histories(all),
                         }
                     }
                 }

@@ -42,9 +42,10 @@ impl Undo {
                 Undo::Intent((id, call), own.intents.get(&(id, call)).cloned())
             }
             Edit::Volume { .. } => Undo::Volumes(own.volumes.clone()),
-            Edit::Snapshot(SnapshotEdit::Catalog { volume, .. }) => {
-                Undo::Catalog(volume, own.snapshots.catalogs.get(&volume).cloned())
-            }
+            Edit::Snapshot(
+                SnapshotEdit::Catalog { volume, .. }
+                | SnapshotEdit::CatalogWithHistory { volume, .. },
+            ) => Undo::Catalog(volume, own.snapshots.catalogs.get(&volume).cloned()),
             Edit::Export { to, .. } => Undo::Export(to),
             _ => return None,
         })

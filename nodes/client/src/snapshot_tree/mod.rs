@@ -12,8 +12,8 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use baton_protocol::permission::{Identities, Need};
-use baton_protocol::snapshot::{DIRECTORY, Era, SNAPSHOTS_MAX};
-use baton_protocol::{Entry, Error as Refusal, Id, Ino, Inode, Kind, Layout, Name, Timestamp};
+use baton_protocol::snapshot::{DIRECTORY, Era};
+use baton_protocol::{Entry, Error as Refusal, Id, Ino, Inode, Kind, Layout, Name};
 use lru::LruCache;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -122,15 +122,12 @@ impl SnapshotTree {
         Ok(Some(self.node(ino.0).unwrap_or(new)))
     }
 
-    /// The times of `.snapshot` follow from its names. They rise with each snapshot that is taken, and with each
-    /// deletion but that of the newest.
+    /// The times of `.snapshot` are those of the last change of its names.
     pub async fn attr(&self, node: &PastNode) -> Result<Attr> {
         if !node.is_the_list() {
             return Ok(node.attr.clone());
         }
-        let all = self.client.snapshots(node.id()).await?.0;
-        let room = SNAPSHOTS_MAX.saturating_sub(all.len()) as i64;
-        let time = Timestamp(all.last().map_or(0, |it| it.taken.0.saturating_add(room)));
+        let time = self.client.snapshots_changed(node.id()).await?;
         Ok(Inode { atime: time, mtime: time, ctime: time, ..Inode::clone(&node.attr) }.into())
     }
 
