@@ -49,6 +49,7 @@ impl Scope {
             | ReadDir { dir: id, .. }
             | AwaitBuffered { dir: id }
             | GetAttr { id, .. }
+            | Op::Stat { id, .. }
             | CatchUp { id }
             | Locate { id }
             | Volumes { id }

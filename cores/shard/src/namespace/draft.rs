@@ -254,6 +254,10 @@ impl<'a> Draft<'a> {
         doubtful.try_for_each(|&(home, key)| self.cache.page(home, key).map(drop))
     }
 
+    pub fn await_hidden_names(&self, dir: Id) -> Result<(), Halt> {
+        self.heed(dir, |cap| matches!(cap, Cap::Name(..)))
+    }
+
     /// Waits for any transaction that has declared a matching step on `id`.
     fn heed(&self, id: Id, hides: impl Fn(Cap) -> bool) -> Result<(), Halt> {
         let is_in_the_way =
@@ -294,7 +298,7 @@ impl<'a> Draft<'a> {
         after: NameHash,
         most: usize,
     ) -> Result<(Vec<(Name, Entry)>, bool), Halt> {
-        self.heed(dir, |cap| matches!(cap, Cap::Name(..)))?;
+        self.await_hidden_names(dir)?;
         self.saw(self.own.dirty.homes.get(&dir).map_or_else(Lsn::default, |dirty| dirty.latest));
         let (mut names, mut more) = (Vec::new(), false);
         self.scan(dir, Key::Name(after).next()..Key::FIRST_FILE, |_, value| {

@@ -38,7 +38,7 @@ impl Handler<'_> {
         facts.view.saw(after);
         let mut outcome = Outcome::Done;
         match &admitted.request.op {
-            Op::GetAttr { .. } => facts.inode(Id::ROOT)?,
+            Op::GetAttr { .. } | Op::Stat { .. } => facts.inode(Id::ROOT)?,
             Op::Lookup { name, .. } if open.contains(&name) => _ = facts.name(Id::ROOT, name)?,
             Op::ReadDir { after, .. } => {
                 let mut names = Vec::new();
