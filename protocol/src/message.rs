@@ -291,7 +291,7 @@ impl Request {
 /// What a shard knows of a request that it has had to drop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fate {
-    /// It has changed nothing so far, but another copy still could.
+    /// No copy on this link has changed anything so far, but another still could.
     Unmade,
     /// It has changed nothing, and this copy was withdrawn. A link delivers in order, so the change
     /// will never be made, unless it has been sent by some other link too.

@@ -41,6 +41,25 @@ impl Purpose {
     }
 }
 
+/// The copies of a request that may have had an effect, or still may.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Copies {
+    None,
+    One(LinkId),
+    Several(LinkId),
+    OnSeveralLinks,
+}
+
+impl Copies {
+    fn and_one_by(self, link: LinkId) -> Copies {
+        match self {
+            Copies::None => Copies::One(link),
+            Copies::One(it) | Copies::Several(it) if it == link => Copies::Several(link),
+            _ => Copies::OnSeveralLinks,
+        }
+    }
+}
+
 pub(crate) struct Pending {
     pub op: Op,
     pub handled: Vec<Cap>,
@@ -66,6 +85,7 @@ pub(crate) struct Pending {
     awaits_certainty: bool,
     /// The link that it went by, if there has been just one.
     only_link: Option<LinkId>,
+    copies: Copies,
     /// `None` while it rests after a redirect.
     lane: Option<ShardId>,
     due: Tick,
@@ -82,6 +102,11 @@ impl Pending {
 
     pub fn went_only_by(&self, link: LinkId) -> bool {
         self.only_link == Some(link)
+    }
+
+    /// The same, but a first copy that was redirected does not count.
+    pub fn can_arrive_only_by(&self, link: LinkId) -> bool {
+        matches!(self.copies, Copies::One(it) | Copies::Several(it) if it == link)
     }
 
     fn resend_at(
@@ -157,6 +182,7 @@ impl Requests {
             is_hurried: false,
             awaits_certainty: false,
             only_link: None,
+            copies: Copies::None,
             lane: None,
             due: Tick(0),
             timeouts: 0,
@@ -279,6 +305,7 @@ impl Requests {
                 turn.stats.resends += 1;
                 pending.only_link.take_if(|only| *only != link);
             }
+            pending.copies = pending.copies.and_one_by(link);
             let age = (turn.now - *pending.first_sent.get_or_insert(turn.now)).as_secs() as u32;
             let is_withdrawn =
                 pending.withdrawn.is_some() || pending.is_orphaned || pending.is_too_late(turn.now);
@@ -362,6 +389,9 @@ impl Requests {
             return;
         };
         turn.stats.redirects += 1;
+        if pending.copies == Copies::One(by) {
+            pending.copies = Copies::None;
+        }
         self.map.redirected(pending.op.target(), subtree, owner);
         // A renewal would find out anew what an older request about its file has found.
         let (target, is_renewal) =
@@ -424,6 +454,7 @@ impl Requests {
         let send = |(seq, pending): (&Seq, &mut Pending)| {
             if pending.first_sent.is_none() {
                 (pending.first_sent, pending.only_link) = (Some(now), Some(link));
+                pending.copies = Copies::One(link);
             }
             *seq
         };

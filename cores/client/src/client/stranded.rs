@@ -4,7 +4,8 @@
 //! The callers then get an error, and nothing else is given up:
 //!
 //! - A change that somebody is waiting for is *withdrawn*, so that it is not made long after its
-//!   caller was told that it had failed. If it may have been made already, the error says so.
+//!   caller was told that it had failed. If it may have been made already, its caller waits until the
+//!   shard can say. Only a client that the servers turn away will never hear, and its error says so.
 //! - Writes that have returned stay buffered, and their flush is sent again until it succeeds.
 
 use baton_protocol::message::{Fate, Reply};
@@ -57,9 +58,11 @@ impl Core {
             return;
         }
         let was_withdrawn = pending.withdrawn.replace(why).is_some();
-        let is_void = fate == Fate::Void && pending.went_only_by(link);
+        let is_void = fate == Fate::Void && pending.can_arrive_only_by(link);
         // Its reply was waiting for the log. Asked again, the shard answers from its stored state.
         let is_worth_repeating = pending.op.only_looks() && fate == Fate::Unknown && !was_withdrawn;
+        // Other changes take or give up the client's own claims, which it can undo.
+        let must_wait = pending.op.is_guarded() && matches!(why, StoreRefusal::Store { .. });
         if is_worth_repeating {
             session.requests.dispatch(turn, links, seq);
         } else if is_void || !pending.op.is_change() {
@@ -73,7 +76,7 @@ impl Core {
                 let Session { turn, links, requests, .. } = &mut self.session;
                 links.all().for_each(|link| requests.tell_of_voided(turn, link));
             }
-        } else if fate != Fate::Unmade {
+        } else if fate != Fate::Unmade && !must_wait {
             pending.is_abandoned = true;
             // The upper cache keeps its copy after an error, and the change may be made.
             session.cache.stale.extend(pending.told.iter().cloned());

@@ -214,7 +214,8 @@ impl Handler<'_> {
                 self.cx.unstored_exports().find(|it| it.region.contains(&id)).map(|it| &it.subtree)
             }
         };
-        let is_unmade = known.is_some_and(|known| {
+        // A stand-in, or a successor that cannot finish its takeover, has accepted nothing.
+        let is_unmade = known.map_or(self.cx.log.term == 0, |known| {
             matches!(known.progress(call, None, request.answered_below), Progress::New)
                 && !known.transactions.contains_key(&(id, call))
         });

@@ -47,7 +47,7 @@ fn a_sync_fails_while_the_log_is_refused_and_later_succeeds_with_all_its_data() 
 }
 
 #[test]
-fn changes_fail_for_good_unless_they_are_in_a_record_that_may_yet_be_stored() {
+fn changes_fail_for_good_or_wait_if_they_are_in_a_record_that_may_yet_be_stored() {
     tell(async |stage| {
         let client = stage.bystander().await;
         client.lookup(stage.shot, &name("file")).await.unwrap();
@@ -62,13 +62,14 @@ fn changes_fail_for_good_unless_they_are_in_a_record_that_may_yet_be_stored() {
             }
         });
         let full = stage.cluster.fill_store(Room::None);
-        let unknown = Error::OutcomeUnknown { is_full: true };
-        assert_eq!(failure_of(create("early".into())).await, unknown);
+        let mut early = std::pin::pin!(create("early".into()));
+        assert!(within(secs(4), &mut early).await.is_none(), "its fate is not known");
         let late = (0..2 * IN_FLIGHT_MAX).map(|it| failure_of(create(format!("late{it}"))));
         assert!(join_all(late).await.iter().all(|error| *error == Error::StoreFull));
         assert_eq!(failure_of(client.truncate(stage.file, 1)).await, Error::StoreFull);
         assert_eq!(client.stat(stage.file).await.unwrap().size, 4);
         full.heal();
+        early.await.unwrap();
         drop(recorder);
         sleep(ms(400)).await;
         // Not even a network that repeats every request can bring one of them back.
@@ -87,13 +88,15 @@ fn the_late_answer_to_a_withdrawn_write_fails_no_call_that_began_after_the_refus
             it.write(0..1).await.unwrap();
         }
         let refusal = stage.cluster.make_store_refuse(Refusing::Writes);
-        assert!(matches!(failure_of(file.write(0..1)).await, Error::OutcomeUnknown { .. }));
+        let mut withdrawn = std::pin::pin!(file.write(0..1));
+        assert!(within(secs(1), &mut withdrawn).await.is_none(), "its fate is not known");
         let cut = stage.cluster.isolate_client(&writer);
         let death = stage.cluster.kill_server(stage.server_of(A));
         refusal.heal();
         sleep(2 * READ_LEASE).await;
         cut.heal_after(ms(100));
-        file.punch(2..3).await.unwrap();
+        let (_, later) = futures::join!(withdrawn, file.punch(2..3));
+        later.unwrap();
         death.heal();
     });
 }
