@@ -44,3 +44,17 @@ We tried to show that with a mount that is frozen between the start of its remov
 But they gave `EIO`, each after a long wait that suggests an expiry. With a writer that begins after the link, none of 20 runs gave `ENOENT`. So the rest has no test, and no fix has been tried.
 
 Our first case had no writer, and did not fail. `link_gives_enoent_after_the_removal_of_another_mounts_link` failed within seconds without the fix.
+
+### The rest of W222
+An independent test of the kernel showed it: remove a cached name after another mount has linked the file, and write. 30 to 34 of 40 links gave `ENOENT`. The mount had never told the kernel of a second name, so it did not guard the count.
+
+The rule that broke is that the shard, and not the mount's memory, knows whether a name was the last. So the answer to an unlink or a replacing rename now says so, with the outcome `Removed` that the wire and the log already had.
+Any other answer, as from a transaction or an older server, makes the mount guard the count and have the kernel ask. It first sends a notice, which voids any answer with the lowered count that is on its way.
+The price is one call of the mount's own for each file that is removed or replaced across shards.
+
+We first let that replace the guard that begins ahead of a removal, with the ledger's set of linked files. `link_of_a_file_that_exists_gives_enoent` then failed on a busy machine, at its 551st link. So both stay.
+
+The test's prototype asked for the attributes after every removal, which is one more request each. A new outcome with the count would have needed a new level.
+
+Our first case for the rename passed without the fix, since Linux looks a rename's target up afresh. `link_gives_enoent_after_the_first_name_is_replaced` makes the link while the rename waits for a frozen mount.
+`link_gives_enoent_after_the_removal_of_the_first_name` is the other.

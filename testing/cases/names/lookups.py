@@ -219,20 +219,20 @@ def link_gives_enoent_after_the_removal_of_another_mounts_link(c):
         os.unlink(c.a + "/g")
 
 
-def link_after_the_first_name_has_gone(c, remove):
+def link_after_the_first_name_has_gone(c, rounds, link_and_remove):
     """Mount A has a file's name cached, and takes it away after mount B has given the file a second. A then writes the file."""
     def write():
         os.read(hear, 1)
         while True:
             os.pwrite(fd, b"y", 0)
 
-    for n in range(10):
-        put(first := f"{c.a}/f{n}", b"x"), put(c.a + "/new", b"")
+    for n in range(rounds):
+        put(first := f"{c.a}/f{n}", b"x")
         fd, (hear, say) = os.open(first, os.O_WRONLY), os.pipe()
         writers = [child(write) for _ in range(3)]
         for _ in range(200):
             os.stat(first), time.sleep(0.001)
-        os.link(f"{c.b}/f{n}", f"{c.b}/g{n}"), remove(first)
+        link_and_remove(lambda: os.link(f"{c.b}/f{n}", f"{c.b}/g{n}"), first)
         os.write(say, b"..."), time.sleep(0.05)
         if failed := error_of(os.link, f"{c.a}/g{n}", f"{c.a}/h{n}"):
             return f"a link of a file that has a name gave {failed}"
@@ -242,9 +242,17 @@ def link_after_the_first_name_has_gone(c, remove):
 
 @case("--servers", "1", bug="W222")
 def link_gives_enoent_after_the_removal_of_the_first_name(c):
-    return link_after_the_first_name_has_gone(c, os.unlink)
+    return link_after_the_first_name_has_gone(c, 10, lambda link, path: (link(), os.unlink(path)))
 
 
-@case("--servers", "1", bug="W222")
+@case("--servers", "1", "--mounts", "3", bug="W222")
 def link_gives_enoent_after_the_first_name_is_replaced(c):
-    return link_after_the_first_name_has_gone(c, lambda path: os.rename(c.a + "/new", path))
+    """A rename looks its target up afresh. So the link comes while the rename waits for a frozen mount that has seen its source."""
+    def link_and_replace(link, path):
+        put(c.a + "/staging/new", b""), os.stat(c.dir + "/mnt/2/staging/new")
+        c.signal("mount-2", signal.SIGSTOP)
+        renaming = background(os.rename, c.a + "/staging/new", path)
+        time.sleep(0.3), link(), c.signal("mount-2", signal.SIGCONT), renaming.join()
+
+    os.mkdir(c.a + "/staging")
+    return link_after_the_first_name_has_gone(c, 6, link_and_replace)

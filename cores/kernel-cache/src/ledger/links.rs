@@ -11,9 +11,22 @@ use super::Ledger;
 use crate::node_id::NodeId;
 
 impl Ledger {
-    /// The file has lost a name, and may have another. [`Ledger::end_unlink`] must follow once the kernel has
-    /// taken in our answer.
-    pub fn begin_unlink(&mut self, file: Id) {
+    /// Whether the kernel has any file that has had several names.
+    pub fn has_linked_files(&self) -> bool {
+        !self.linked.is_empty()
+    }
+
+    /// The file is about to lose a name. Returns whether it may have another, and if so
+    /// [`Ledger::end_unlink`] must follow once the kernel has taken in our answer.
+    #[must_use]
+    pub fn begin_unlink(&mut self, file: Id) -> bool {
+        let is_linked = self.linked.contains(&file);
+        self.unlinks.extend(is_linked.then_some(file));
+        is_linked
+    }
+
+    /// The same for a file that has turned out to have another name.
+    pub fn begin_late_unlink(&mut self, file: Id) {
         self.unlinks.push(file);
     }
 

@@ -406,7 +406,7 @@ fn a_directory_whose_head_is_full_takes_no_new_name_but_gives_old_ones_up() {
     let refused = stage.call_once(A, create(Id::ROOT, "more", Kind::File, false));
     assert_eq!(refused.outcome, Err(Error::NoSpace));
     let unlink = Op::Unlink { dir: Id::ROOT, name: name("0"), entry: made[0], grounds: None };
-    assert_eq!(stage.call_once(A, unlink).outcome, Ok(Outcome::Done));
+    assert_eq!(stage.call_once(A, unlink).outcome, Ok(Outcome::Removed));
 }
 
 #[test]

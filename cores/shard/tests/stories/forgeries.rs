@@ -415,7 +415,7 @@ fn removed_files_that_cannot_be_freed_yet_do_not_pile_up_without_bound() {
     stage.pass(LEASES.write + 2 * LEASES.read);
     let waiting = waiting.unwrap();
     stage.send(THIEF, A, ToShard::Request(waiting.clone()));
-    assert_eq!(stage.await_reply(THIEF, A, &waiting).0.outcome, Ok(Outcome::Done));
+    assert_eq!(stage.await_reply(THIEF, A, &waiting).0.outcome, Ok(Outcome::Removed));
     assert_eq!(stage.call_once(B, unlink(film, "far", far)).outcome, Ok(Outcome::Done));
 }
 
@@ -539,6 +539,6 @@ fn losers_that_have_gone_keep_a_name_for_one_turn_and_not_for_one_each() {
     let publish = Op::Rename(Box::new(Rename { replaced: Some(latest), ..onto_nothing }));
     let publish = stage.ask(HONEST, A, publish);
     let (reply, took) = stage.await_reply(HONEST, A, &publish);
-    assert_eq!(reply.outcome, Ok(Outcome::Done));
+    assert_eq!(reply.outcome, Ok(Outcome::Removed));
     assert!(took < LEASES.read, "{took:?}");
 }

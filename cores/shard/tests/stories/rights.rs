@@ -204,7 +204,11 @@ fn a_name_stays_if_its_user_no_longer_owns_what_the_client_relied_on() {
             (unlink(dir(5)), Ok(Outcome::Done)),
         ];
         for (op, outcome) in attempts {
-            assert_eq!(stage.call(Client(1), A, op.clone()).outcome, outcome, "{op:?}");
+            assert_eq!(
+                stage.call(Client(1), A, op.clone()).outcome.map(drop),
+                outcome.map(drop),
+                "{op:?}"
+            );
         }
     }
 }
@@ -243,7 +247,11 @@ fn a_sticky_directory_protects_others_files_on_whichever_shards_they_are() {
             (at_open, replace("ours", ours, true), Ok(Outcome::Done)),
         ];
         for (at, op, outcome) in attempts {
-            assert_eq!(stage.call(ARTIST, at, op.clone()).outcome, outcome, "{moves}: {op:?}");
+            assert_eq!(
+                stage.call(ARTIST, at, op.clone()).outcome.map(drop),
+                outcome.map(drop),
+                "{moves}: {op:?}"
+            );
         }
     }
 }

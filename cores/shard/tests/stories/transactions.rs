@@ -28,7 +28,10 @@ fn a_rename_that_lost_a_race_wins_the_next() {
     assert_eq!(stage.call(READER, A, over("slow", slow, None)).outcome, Err(Error::Raced));
 
     let rival = stage.ask(WRITER, A, over("quick", quick, Some(latest)));
-    assert_eq!(stage.call(READER, A, over("slow", slow, Some(latest))).outcome, Ok(Outcome::Done));
+    assert_eq!(
+        stage.call(READER, A, over("slow", slow, Some(latest))).outcome,
+        Ok(Outcome::Removed)
+    );
     assert_eq!(stage.reply(WRITER, A, &rival).unwrap().outcome, Err(Error::Raced));
 }
 
@@ -48,7 +51,7 @@ fn a_loser_that_gives_up_keeps_nobody_waiting() {
     assert_eq!(stage.reply(WRITER, A, &rival), None);
 
     stage.ask(READER, A, Op::Forgo { dir: root, name: name("latest") });
-    assert_eq!(stage.reply(WRITER, A, &rival).unwrap().outcome, Ok(Outcome::Done));
+    assert_eq!(stage.reply(WRITER, A, &rival).unwrap().outcome, Ok(Outcome::Removed));
 }
 
 #[test]
@@ -206,7 +209,7 @@ fn a_loser_that_comes_back_late_wins_if_nobody_else_has() {
     let (first, rename) = losers[0].clone();
     let again = Op::Rename(Box::new(Rename { replaced: Some(latest), ..rename }));
     let again = stage.ask(first, A, again);
-    assert_eq!(stage.reply(first, A, &again).map(|it| it.outcome), Some(Ok(Outcome::Done)));
+    assert_eq!(stage.reply(first, A, &again).map(|it| it.outcome), Some(Ok(Outcome::Removed)));
 }
 
 #[test]
@@ -228,5 +231,5 @@ fn a_loser_that_stays_away_loses_its_turn_however_often_the_name_changes() {
     let plain = Rename::plain((root, name("quick")), quick, (root, name("latest")));
     let rival = Op::Rename(Box::new(Rename { replaced: Some(latest), ..plain }));
     let rival = stage.ask(WRITER, A, rival);
-    assert_eq!(stage.reply(WRITER, A, &rival).map(|it| it.outcome), Some(Ok(Outcome::Done)));
+    assert_eq!(stage.reply(WRITER, A, &rival).map(|it| it.outcome), Some(Ok(Outcome::Removed)));
 }

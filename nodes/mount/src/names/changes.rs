@@ -70,6 +70,7 @@ impl Names {
         operation: &Operation,
     ) -> Option<ChangingNames<'_>> {
         let places = changed_by(dir, operation)?;
+        let unlinked = places.last().filter(|_| may_unlink(operation)).cloned();
         let mut touched = Vec::from_iter(places.iter().map(|place| place.0));
         let (change, mut recall) = self.caches.ledger().begin_change(places, thread);
         matches!(operation, Operation::Unlink { .. }).then(|| recall.leave_drops_to_walks());
@@ -83,8 +84,11 @@ impl Names {
             _ = self.caches.ledger().attrs_changing(node);
             self.caches.forget_attrs(node);
         }
-        let changing = ChangingNames { names: self, change, touched, chore: None };
+        let mut changing = ChangingNames { names: self, change, touched, chore: None };
         self.caches.recall(recall).await;
+        if let Some(place) = unlinked.filter(|_| self.caches.ledger().has_linked_files()) {
+            changing.chore = self.begin_unlink(place).await;
+        }
         Some(changing)
     }
 
@@ -123,16 +127,24 @@ impl Names {
         Ok(false)
     }
 
+    /// If the name is one of several of a file, returns the chore that must follow its removal.
+    async fn begin_unlink(&self, (dir, name): Place) -> Option<Chore> {
+        let file = self.client.lookup(self.caches.id(dir).ok()?, &name).await.ok()?.value?.id;
+        self.caches.ledger().begin_unlink(file).then_some(Chore::Unlink { dir, file })
+    }
+
     /// The kernel is about to take a link from the file whose name in `dir` is gone, and must not count down to none.
     async fn show_other_links(&self, changing: &mut ChangingNames<'_>, dir: NodeId, gone: Unnamed) {
         if gone.may_have_other_names
             && let Some(&Held::Node(node)) = changing.change.held.last()
             && !Ledger::is_stand_in(node)
         {
-            self.caches.ledger().begin_unlink(gone.entry.id);
-            changing.chore = Some(Chore::Unlink { dir, file: gone.entry.id });
-            // An answer that is on its way may have the lowered count.
-            self.caches.forget_attrs(node);
+            if changing.chore.is_none() {
+                self.caches.ledger().begin_late_unlink(gone.entry.id);
+                changing.chore = Some(Chore::Unlink { dir, file: gone.entry.id });
+                // An answer that is on its way may have the lowered count.
+                self.caches.forget_attrs(node);
+            }
             Box::pin(self.caches.show_other_links(node)).await;
         }
     }
@@ -227,6 +239,11 @@ impl Names {
         }
         Ok(())
     }
+}
+
+/// Whether the kernel will take a link from the file that the request's last name leads to.
+fn may_unlink(operation: &Operation) -> bool {
+    matches!(operation, Operation::Unlink { .. } | Operation::Rename { flags: 0, .. })
 }
 
 fn changed_by(dir: NodeId, operation: &Operation) -> Option<Vec<Place>> {
