@@ -1,6 +1,6 @@
 """A call that is refused has changed nothing, and a quota refuses what would add."""
-import ctypes, errno, mmap, os
-from harness import case, error_of, get, libc, put
+import ctypes, errno, mmap, os, time
+from harness import background, case, error_of, get, libc, put, run
 from helpers.constants import IN_MEMORY, SHORT_LEASE
 from helpers.processes import wait_until
 
@@ -23,6 +23,38 @@ def zero_range_that_fails_erases_synced_bytes(c):
     error = zero_range(os.open(c.a + "/show/cache", os.O_WRONLY), 100, 2 * MIB)
     if (left := get(c.b + "/show/cache")) != (b"x" * MIB if error else b"x" * 100 + bytes(2 * MIB)):
         return f"fallocate gave {error}, and left {left.count(b'x')} old bytes in a file of {len(left)}"
+
+
+@case("--servers", "1", "--read-lease", "4s", bug="U16")
+def change_that_fails_as_the_log_is_refused_is_made_later(c):
+    """The server accepts the early changes before it knows of the refusal. It knows that it has not made the late ones."""
+    def changes(top):
+        return {
+            "mkdir": (lambda: os.mkdir(top + "/1/new"), lambda: os.path.exists(top + "/1/new")),
+            "unlink": (lambda: os.unlink(top + "/2/f"), lambda: not os.path.exists(top + "/2/f")),
+            "rename": (lambda: os.rename(top + "/3/f", top + "/3/g"), lambda: os.path.exists(top + "/3/g")),
+            "truncate": (lambda: os.truncate(top + "/4/f", 0), lambda: get(top + "/4/f") == b""),
+        }
+
+    def start(when):
+        return [background(lambda name, call: errors.update({(when, name): error_of(call)}), name, call) for name, (call, _) in changes(f"{c.a}/{when}").items()]
+
+    for folder in (f"{c.b}/{when}/{n}" for when in ("early", "late") for n in range(1, 5)):
+        os.makedirs(folder), put(folder + "/f", b"x")
+    errors = {}
+    assert run("mount", "--bind", "-o", "ro", log := c.dir + "/store/log/0", log) == 0
+    calls = start("early")
+    assert wait_until(lambda: c.times_logged("server-0", "refuse")), "the server has not noticed"
+    time.sleep(4)
+    for call in start("late"):
+        call.join(20)
+    assert [errors.get(("late", it)) for it in changes("")] == ["EIO"] * 4, f"the late changes have not all failed: {errors}"
+    assert run("umount", "-l", log) == 0 and wait_until(lambda: not error_of(put, c.b + "/after", b"x"))
+    for call in calls:
+        call.join()
+    for (when, name), error in errors.items():
+        if (is_made := changes(f"{c.b}/{when}")[name][1]()) == bool(error):
+            return f"the {when} {name} gave {error}, and {'was' if is_made else 'was not'} made"
 
 
 @case(*IN_MEMORY, small="200M", bug="U16")

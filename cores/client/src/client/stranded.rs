@@ -5,7 +5,7 @@
 //!
 //! - A change that somebody is waiting for is *withdrawn*, so that it is not made long after its
 //!   caller was told that it had failed. If it may have been made already, its caller waits until the
-//!   shard can say. Only a client that the servers turn away will never hear, and its error says so.
+//!   shard can say, or is killed. Only a client that the servers turn away will never hear, and its error says so.
 //! - Writes that have returned stay buffered, and their flush is sent again until it succeeds.
 
 use baton_protocol::message::{Fate, Reply};
@@ -62,7 +62,9 @@ impl Core {
         // Its reply was waiting for the log. Asked again, the shard answers from its stored state.
         let is_worth_repeating = pending.op.only_looks() && fate == Fate::Unknown && !was_withdrawn;
         // Other changes take or give up the client's own claims, which it can undo.
-        let must_wait = pending.op.is_guarded() && matches!(why, StoreRefusal::Store { .. });
+        let must_wait = pending.op.is_guarded()
+            && !pending.is_orphaned
+            && matches!(why, StoreRefusal::Store { .. });
         if is_worth_repeating {
             session.requests.dispatch(turn, links, seq);
         } else if is_void || !pending.op.is_change() {

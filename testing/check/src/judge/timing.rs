@@ -103,8 +103,11 @@ impl Wait {
     pub(super) fn new(case: &Case, op: &Op, from: Time, to: Time, silent_rival: bool) -> Wait {
         let (trouble, client) = (&case.trouble, op.client());
         let took = to.saturating_sub(from + 2 * case.history.clock_error);
-        let stops =
-            |fault: &Fault| fault.effect == Effect::Outage || trouble.silences(fault, client);
+        let stops = |fault: &Fault| {
+            fault.effect == Effect::Outage
+                || trouble.silences(fault, client)
+                || may_be_undecided(case, op, fault)
+        };
         let unreachable = trouble.time_under(from, to, stops);
         let (k, w) = (trouble.during(from, to).count().max(1) as Time, Time::from(silent_rival));
         let bound = unreachable + k * trouble.allowance + w * k * trouble.write_lease;
@@ -129,6 +132,17 @@ impl fmt::Display for Wait {
         let [took, bound, u] = [took, bound, unreachable].map(|time| time as f64 / SECOND as f64);
         write!(out, "took {took:.2} s; its bound is {bound:.2} s (U = {u:.2} s, k = {k}, w = {w})")
     }
+}
+
+/// Whether the fault is a refusal by the store, and the call a change that a server may have accepted before it knew of
+/// that, or that went to two servers. Nobody can tell its outcome until the store takes the log again.
+fn may_be_undecided(case: &Case, op: &Op, refusal: &Fault) -> bool {
+    let mut faults = case.trouble.during(op.begin, op.begin);
+    refusal.refusal().is_some()
+        && !op.call.only_reads()
+        && !matches!(op.call, Call::Sync(_) | Call::SyncAll)
+        && (op.begin <= refusal.begin + case.trouble.allowance
+            || faults.any(|it| it.refusal().is_none()))
 }
 
 pub(super) fn meets_a_silent_rival(

@@ -353,10 +353,14 @@ fn a_locks_next_holder_is_not_shown_the_state_before_a_change_that_the_store_has
             old.stat(file).await.and(old.stat(anchor).await).unwrap();
             let refusing = stage.cluster.make_store_refuse(Refusing::Log(A));
             let failed = futures::join!(
-                async { old.unlink(shot, &name("doomed")).await.is_err() },
-                async { old.create(shot, &name("new"), Kind::File).await.is_err() },
-                async { old.truncate(file, 1).await.is_err() },
-                async { old.chgrp(anchor).await.is_err() },
+                async { unless_undecided(&old, old.unlink(shot, &name("doomed"))).await.is_err() },
+                async {
+                    unless_undecided(&old, old.create(shot, &name("new"), Kind::File))
+                        .await
+                        .is_err()
+                },
+                async { unless_undecided(&old, old.truncate(file, 1)).await.is_err() },
+                async { unless_undecided(&old, old.chgrp(anchor)).await.is_err() },
             );
             assert_eq!(failed, (true, true, true, true));
             if dies {
@@ -397,12 +401,13 @@ fn a_locks_next_holder_is_not_shown_a_name_whose_removal_between_shards_is_decid
         let apart = stage.cluster.hold("fault: shards apart", Victim::Service, |it| {
             matches!(it, Traffic::Peer { from: ROOT, to: A })
         });
-        let (removed, refusing) = futures::join!(old.unlink(to.0, &to.1), async {
-            sleep(ms(300)).await;
-            let refusing = stage.cluster.make_store_refuse(Refusing::Log(A));
-            apart.heal();
-            refusing
-        });
+        let (removed, refusing) =
+            futures::join!(unless_undecided(&old, old.unlink(to.0, &to.1)), async {
+                sleep(ms(300)).await;
+                let refusing = stage.cluster.make_store_refuse(Refusing::Log(A));
+                apart.heal();
+                refusing
+            });
         removed.unwrap_err();
         lock.lock(flock(&old, LockMode::Unlock), false).await.unwrap();
         let (next, _lock) = worker(&stage).await;
@@ -428,7 +433,9 @@ fn a_rename_between_shards_that_has_failed_is_not_taken_up_again_when_the_store_
             let apart = stage.cluster.hold("fault: shards apart", Victim::Service, |it| {
                 matches!(it, Traffic::Peer { from: B, to: A })
             });
-            old.rename(from, to.clone(), RenameMode::Replace).await.unwrap_err();
+            unless_undecided(&old, old.rename(from, to.clone(), RenameMode::Replace))
+                .await
+                .unwrap_err();
             lock.lock(flock(&old, LockMode::Unlock), false).await.unwrap();
             let (next, _lock) = worker(&stage).await;
             assert_eq!(next.lookup(to.0, &to.1).await, Ok(None));

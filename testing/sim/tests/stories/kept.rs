@@ -519,7 +519,10 @@ fn every_call_fails_in_time_once_the_store_has_no_room_for_the_log() {
         let (other, theirs) = stage.writer();
         let stamp = file.write(0..1).await.unwrap();
         let full = stage.cluster.fill_store(Room::None);
-        drop(in_time(other.create(stage.anchors[1], &name("early"), Kind::File)).await);
+        drop(
+            unless_undecided(&other, other.create(stage.anchors[1], &name("early"), Kind::File))
+                .await,
+        );
         drop(in_time(other.sync_all()).await);
         for _ in 0..2 {
             assert_eq!(in_time(file.sync()).await, Err(Error::StoreFull));

@@ -280,7 +280,7 @@ fn names_that_exist_are_found_beside_a_create_that_the_store_refuses() {
             .and(maker.client.wait_for_owners_log(dir).await)
             .unwrap();
         let full = stage.cluster.fill_store(Room::None);
-        maker.create(dir, &name("new"), Kind::File).await.unwrap_err();
+        unless_undecided(&maker, maker.create(dir, &name("new"), Kind::File)).await.unwrap_err();
         assert!(stage.operator.lookup(dir, &name("old")).await.unwrap().is_some());
         assert_eq!(stage.operator.lookup(dir, &name("new")).await, Ok(None));
         full.heal();
@@ -319,8 +319,8 @@ fn a_refusal_is_believed_as_soon_as_it_has_lasted_half_a_read_lease() {
         let (_writer, file) = stage.writer();
         file.write(0..1).await.and(file.sync().await).unwrap();
         let full = stage.cluster.fill_store(Room::None);
-        let took =
-            timed(failure_of(stage.operator.create(stage.shot, &name("new"), Kind::File))).await;
+        file.write(0..1).await.unwrap();
+        let took = timed(failure_of(file.sync())).await;
         assert!((READ_LEASE / 2 - ms(20)..READ_LEASE / 2 + ms(100)).contains(&took), "{took:?}");
         full.heal();
     });
@@ -403,8 +403,9 @@ fn a_rename_that_one_refused_log_stops_halfway_fails_only_what_needs_it_and_in_t
             let mut refusing =
                 (appends == 0).then(|| stage.cluster.make_store_refuse(Refusing::Log(shard)));
             let mover = stage.cluster.client();
-            let rename =
-                mover.spawn(async move |it| it.rename(from, to, RenameMode::Replace).await);
+            let rename = mover.spawn(async move |it| {
+                unless_undecided(&it, it.rename(from, to, RenameMode::Replace)).await
+            });
             if refusing.is_none() {
                 within(ms(500), gate.reached()).await;
                 refusing = Some(stage.cluster.make_store_refuse(Refusing::Log(shard)));
@@ -415,8 +416,10 @@ fn a_rename_that_one_refused_log_stops_halfway_fails_only_what_needs_it_and_in_t
 
             let looks = async {
                 for dir in [shot, there] {
-                    drop((reader.lookup(dir, &name("file")).await, reader.list(dir).await));
-                    reader.stat(dir).await.and(reader.lookup(dir, &other).await).unwrap();
+                    let (_, listed) =
+                        (reader.lookup(dir, &name("file")).await, reader.list(dir).await);
+                    assert_eq!(reader.stat(dir).await.is_ok(), listed.is_ok());
+                    reader.client.getattr(dir).await.and(reader.lookup(dir, &other).await).unwrap();
                 }
                 was_caught.set(reader.stat(stage.file).await.is_err() || was_caught.get());
                 open.read(0..4).await.unwrap();
@@ -441,7 +444,10 @@ fn the_stored_state_is_not_shown_once_a_successor_may_show_more() {
     needs_with(settings, Defence::StoredReadsConfirmTheClaim, "went back", async |stage| {
         let (reader, old) = (stage.bystander().await, Machine::Server(stage.server_of(A)));
         let full = stage.cluster.fill_store(Room::None);
-        failure_of(stage.operator.create(stage.shot, &name("new"), Kind::File)).await;
+        let maker = &stage.operator;
+        unless_undecided(maker, maker.create(stage.shot, &name("new"), Kind::File))
+            .await
+            .unwrap_err();
         let appends = Rc::new(RefCell::new(Vec::new()));
         let (record, gate) = (appends.clone(), Gate::default());
         let recorder = Rule::watch(move |traffic| match traffic {
@@ -503,7 +509,8 @@ fn a_read_whose_reply_waits_for_the_log_when_that_is_refused_is_answered_from_th
             slow.heal();
         };
         let new = name("new");
-        let create = failure_of(writer.create(stage.shot, &new, Kind::File));
+        let create =
+            failure_of(unless_undecided(&writer, writer.create(stage.shot, &new, Kind::File)));
         let (_, names, ()) = futures::join!(create, list, lapse);
         assert_eq!(names.unwrap().len(), 1);
         refusing.heal();

@@ -236,3 +236,16 @@ impl Tally {
         self.0.get()
     }
 }
+
+/// Kills the caller of a change that is still waiting once a refusal by the store is known.
+pub async fn unless_undecided<T>(actor: &Actor, change: impl Future<Output = T>) -> T {
+    let caller = baton_client::Caller::default();
+    let mut change = std::pin::pin!(baton_client::Client::called_by(Some(caller.clone()), change));
+    if let Some(outcome) = baton_sim::world::within(READ_LEASE * 3 / 4, &mut change).await {
+        return outcome;
+    }
+    actor.client.withdraw_call(&caller);
+    baton_sim::world::within(READ_LEASE / 4, change)
+        .await
+        .expect("a killed caller is still waiting")
+}

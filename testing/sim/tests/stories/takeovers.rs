@@ -134,6 +134,8 @@ fn a_data_store_that_refuses_fails_calls_on_a_shard_that_has_yet_to_be_taken_ove
     tell(async |stage| {
         let refusing = stage.cluster.make_store_refuse(Refusing::Blocks);
         let killed = stage.cluster.kill_server(stage.server_of(A));
+        // The dead server may have made what was sent to it, so such a change would wait.
+        sleep(ms(50)).await;
         let changed = within(secs(4), stage.operator.chgrp(stage.file)).await;
         assert_eq!(changed.map(|it| it.is_ok()), Some(false));
         refusing.heal();
