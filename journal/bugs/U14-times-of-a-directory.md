@@ -25,9 +25,15 @@ The first change in a directory waits up to a read lease for a silent mount that
 
 `scripts/bench night --clients 16 --seconds 15 --warm-up 3 --software-files 200`, with debug builds: 30.9 requests to servers for each task before and after, and 442 requests of the kernel before and 466 after. The machine was too busy to compare times.
 
+## Half a rename
+While the store refused the last part of a rename between shards, the old name was gone and the new name's directory showed its old times. So it did after a rename that was answered with that part stuck on a damaged page.
+A request for attributes did not say whether it was for a `stat`, and to fail them all would close every path through the directory. From wire 19 it does: `Op::Stat` waits and fails as a listing does, while a name is hidden.
+The mount sends it unless the caller is seen to check a permission. So a `stat` of such a directory costs the rest of the transaction, and holds new ones back meanwhile.
+
+We thought of marking the answer instead, as for a file whose links are changing. But the part's shard does not know after a takeover whether the rename has been answered, so it would have to mark every such answer, and older clients fail on that mark.
+The case is `directory_shows_old_times_behind_a_rename_that_the_store_has_stopped`.
+
 ## What is left
-A rename between shards is answered before its last part is done if that part's shard cannot write. Its names are hidden meanwhile, but that directory shows its old times.
-A request for attributes does not say whether it is for a `stat`, and to fail them all would close every path through the directory.
 U14 also names mappings that lag behind unsynced writes, which this does not touch. `mapping_lags_behind_a_write_that_has_returned` looks for that, and is allowed to fail. It has not shown it yet, in 2,000 writes a run.
 
 ## Tests

@@ -1,7 +1,5 @@
 # U16. A call that had failed was made later
 
-This is fixed for writes with `O_SYNC`, but for what the last section lists.
-
 ## How it showed
 An independent reading of our documents found it. On a full store, a write with `O_SYNC` gave `ENOSPC`, and was in the file once there was room. The report named `ring_pages`, but it needed no option.
 
@@ -26,4 +24,14 @@ The cases of U16 in `callers/refused` failed before. `synchronous_write_that_fai
 
 ## What is left
 - Nothing of the page cache. [No write goes through the page cache](../direct-writes.md) any more, and `synchronous_write_that_fails_beside_a_reader_is_made_later` passes.
-- A change that its server had accepted when the store began to refuse the log has an unknown outcome: [L69](L69-failed-change-after-its-lock.md). We did not work on that here.
+
+## A change whose outcome is unknown
+A change that its server had accepted when the store began to refuse the log failed, and was made when the store recovered ([L69](L69-failed-change-after-its-lock.md)). The shard cannot drop it, since a refused append may have been stored all the same.
+So only two answers are right, and neither is known. Such a change now waits until the store takes the log again, as it does when the store is silent. Its caller can be killed. The kernel keeps its directory locked on that mount meanwhile.
+
+That wait would have met far more calls than those of the first second, for two reasons:
+- A stand-in for a shard that cannot start called every fate unknown. It has accepted nothing, and now says so.
+- A client took a change for void only if it had gone by one link, so a redirect was enough for a doubt. A first copy that is redirected no longer counts.
+
+A lock still fails at once, and is taken back if it turns out to have been granted. A client that the servers turn away, as for an expired credential, can never learn the outcome, and still gets an error.
+The case is `change_that_fails_as_the_log_is_refused_is_made_later`. The judge of the bound counts a refusal as an outage for such changes, and for no other calls.
