@@ -20,6 +20,11 @@ impl Client {
         self.driver().ask(Op::Move { dir, to }).await.map(drop)
     }
 
+    /// See [`Op::AcceptOlderHead`].
+    pub async fn accept_older_head(&self, dir: Id) -> Result<()> {
+        self.driver().ask(Op::AcceptOlderHead { dir }).await.map(drop)
+    }
+
     /// What a gateway asks for.
     pub async fn pack(&self, id: PackId) -> Result<Bytes> {
         match self.driver().ask(Op::Pack(id)).await?.outcome {

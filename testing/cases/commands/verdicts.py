@@ -128,7 +128,7 @@ def one_slow_down_ends_a_listing_and_so_fsck(c):
 
 @case("--servers", "1", bug="W1211")
 def fsck_calls_a_busy_volume_sound_that_has_lost_a_file(c):
-    """The store has an older head of /v/shot, and has lost the note of its version."""
+    """The store has an older head of /v/shot, which an operator accepts."""
     def settle():
         [put(f"{c.a}/filler-{it}", b"f" * 15_000) for it in range(8)], time.sleep(15)
 
@@ -136,7 +136,7 @@ def fsck_calls_a_busy_volume_sound_that_has_lost_a_file(c):
     head = max(glob.glob(c.dir + "/store/dir/**/*+", recursive=True), key=lambda it: len(os.path.basename(it)))
     older = get(head)
     put(c.a + "/v/shot/second", b"y" * 100_000), settle(), must(c, "down", c.dir)
-    put(head, older), os.unlink(head.replace("/dir/", "/anchor/")), must(c, "up", c.dir)
+    put(head, older), must(c, "up", c.dir), must(c, "accept-older", "dir/" + os.path.basename(head)[:-1])
     Bystander(c.b + "/v/render.log"), time.sleep(1)
     if sound := [words for status, words in (command(c, "fsck") for _ in range(5)) if status == 0]:
         return f"a synced file is gone, and the volume is still charged for it. {len(sound)} of 5 runs of fsck exit with 0: {sound[0][-40:]}"

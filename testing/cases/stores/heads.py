@@ -182,30 +182,6 @@ def older_head_of_the_root(c):
         return f"an older head of the root is believed, and it lists {os.listdir(c.b)}"
 
 
-@case(*SHORT_LEASE, bug="L19")
-def head_whose_anchor_was_not_written(c):
-    """A directory in the anchor's place fails its write until the server stops, as a crash just then would. No successor makes up for that."""
-    head, anchor = c.dir + "/store/dir/i05+", c.dir + "/store/anchor/i05+"
-    os.mkdir(c.a + "/shot")
-    for name in ("one", "two"):
-        put(f"{c.a}/shot/{name}", b"x")
-        time.sleep(WRITE_BACK)
-    older = get(head)
-    os.rename(anchor, c.dir + "/anchor")
-    os.mkdir(anchor)
-    put(c.a + "/shot/three", frame("p"))
-    settle_on_pages(c)
-    assert c.baton("down", c.dir) == 0
-    os.rmdir(anchor)
-    os.rename(c.dir + "/anchor", anchor)
-    assert up(c) and get(c.b + "/shot/three") == frame("p")
-    time.sleep(WRITE_BACK)
-    assert c.baton("down", c.dir) == 0
-    put(head, older)
-    if up(c) and within(10, get, c.b + "/shot/three") == "ENOENT":
-        return f"an older head is believed, although a server had read the newer one. A synced file is gone, and fsck exits with {c.baton('fsck')}"
-
-
 @case(*SHORT_LEASE, bug="W18")
 def fsck_after_a_cached_head_is_lost(c):
     os.mkdir(c.a + "/shows")
@@ -219,21 +195,20 @@ def fsck_after_a_cached_head_is_lost(c):
 
 
 @case(*SHORT_LEASE, bug="W18")
-def fsck_after_a_cached_head_and_its_anchor_are_lost(c):
+def fsck_after_a_cached_head_is_lost_beside_an_unwritten_one(c):
     os.mkdir(c.a + "/shows")
     put(c.a + "/shows/frame", frame("p"))
     settle_on_pages(c)
     os.mkdir(c.a + "/unwritten")
     assert c.baton("fsck") == 0
-    for key in ("dir", "anchor"):
-        run("rm", f"{c.dir}/store/{key}/i05+")
+    os.unlink(c.dir + "/store/dir/i05+")
     if c.baton("fsck") == 0:
         return "fsck found all sound"
 
 
 @case(*SHORT_LEASE, "--servers", "1", "--mounts", "1", bug="W18")
-def fsck_after_a_cached_head_has_gone_back_with_its_anchor(c):
-    older = {path: get(path) for path in (c.dir + "/store/dir/i+", c.dir + "/store/anchor/i+")}
+def fsck_after_a_cached_head_has_gone_back(c):
+    older = {path: get(path) for path in [c.dir + "/store/dir/i+"]}
     put(c.a + "/frame", frame("p"))
     while any(get(path) == body for path, body in older.items()):
         time.sleep(0.2)
@@ -245,20 +220,24 @@ def fsck_after_a_cached_head_has_gone_back_with_its_anchor(c):
 
 
 @case(*SHORT_LEASE, bug="L19")
-def older_head_with_its_anchor(c):
+def older_head_with_nothing_beside_it(c):
+    """Below level 16 the store has an object with each head's count, which is lost too."""
     os.mkdir(c.a + "/shot")
     put(c.a + "/shot/one", b"x")
     time.sleep(WRITE_BACK)
     put(c.a + "/shot/two", b"x")
     settle_on_pages(c)
-    older = {path: get(path) for path in (c.dir + "/store/dir/i05+", c.dir + "/store/anchor/i05+")}
+    older = get(head := c.dir + "/store/dir/i05+")
     put(c.a + "/shot/three", frame("p"))
     settle_on_pages(c)
     assert c.baton("down", c.dir) == 0
-    for path, body in older.items():
-        put(path, body)
-    if up(c) and within(10, get, c.b + "/shot/three") == "ENOENT":
-        return "an older head is believed together with its anchor, and a synced file is gone"
+    put(head, older), run("rm", "-f", c.dir + "/store/anchor/i05+")
+    assert up(c)
+    if (left := within(10, get, c.b + "/shot/three")) != "EIO":
+        return f"an older head is believed, and a synced file gives {shown(left)}"
+    assert c.baton("accept-older", "/shot") == 2 and c.baton("accept-older", "dir/i09") == 1
+    assert c.baton("accept-older", "dir/i05") == 0 and c.baton("down", c.dir) == 0 and up(c)
+    assert sorted(os.listdir(c.b + "/shot")) == ["one", "two"]
 
 
 @case(*SHORT_LEASE, *SPLIT, "--servers", "1", bug="L19")

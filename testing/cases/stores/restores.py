@@ -46,7 +46,7 @@ def mount_that_outlives_a_restore(c):
 
 @case(*SHORT_LEASE, bug="L16")
 def making_do_with_an_older_directory(c):
-    """operations.md: "To make do with an older dir/ID, and lose what is newer, delete anchor/ID". dir/i05 is /tmp."""
+    """dir/i05 is /tmp."""
     os.mkdir(c.a + "/tmp")
     os.mkdir(c.a + "/shows")
     time.sleep(WRITE_BACK)
@@ -57,8 +57,7 @@ def making_do_with_an_older_directory(c):
     settle_on_pages(c)
     assert c.baton("down", c.dir) == 0
     put(head, older)
-    os.unlink(c.dir + "/store/anchor/i05+")
-    assert up(c)
+    assert up(c) and c.baton("accept-older", "dir/i05") == 0
     assert get(c.a + "/shows/shot/frame") == frame("p")
     if within(20, os.mkdir, c.a + "/tmp/new") is None:
         time.sleep(1)
@@ -256,7 +255,7 @@ def rename_and_copy_the_backup_on_top(c, take_backup, folder):
     end, deadline = int(os.path.basename(records(store := f"{c.dir}/{folder}")[-1])[:-1], 16), time.time() + 60
     # Replay looks 64 records past a gap, so a trim that the stop cuts short must have come further.
     given_up = [f"{store}/log/0/{at:016x}+" for at in range(end, end + 128)]
-    while any(map(os.path.exists, given_up)) or len(glob.glob(store + "/anchor/*+")) < 2:
+    while any(map(os.path.exists, given_up)) or sum(len(get(it)) > 32 for it in glob.glob(store + "/dir/*+")) < 2:
         assert time.time() < deadline, "the log is not trimmed, or the head not written"
         os.setxattr(c.a, "user.a", os.urandom(60_000))
         time.sleep(0.01)

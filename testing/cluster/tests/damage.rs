@@ -94,10 +94,9 @@ fn a_write_whose_flush_meets_damage_is_kept_until_that_is_mended() {
     fs::create_dir(here.join("shot")).unwrap();
     let log = File::create(here.join("shot/log")).unwrap();
     let name = format!("{}+", cluster.json(&["where", "/shot"])["id"].as_str().unwrap());
-    let [object, anchor] =
-        ["store/dir", "store/anchor"].map(|it| cluster.dir().join(it).join(&name));
+    let object = cluster.dir().join("store/dir").join(&name);
     // Until then the head may be the empty one, which nobody would miss.
-    eventually("it is written back", || anchor.exists());
+    eventually("it is written back", || object.metadata().is_ok_and(|it| it.len() > 32));
     let saved = fs::read(&object).unwrap();
     fs::remove_file(&object).unwrap();
     // A writer that keeps writing keeps its right to buffer, until a flush is refused. It overwrites

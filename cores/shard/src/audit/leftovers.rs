@@ -3,7 +3,7 @@
 //!
 //! Age proves nothing. Each is judged by the one object that could list it, which must be read
 //! after the suspect was seen. A missing object proves nothing either, since the store may have lost
-//! it: the leaves and the anchor of a directory without a head go only if its shard says that it is dead.
+//! it: the leaves and the head version of a directory without a head go only if its shard says that it is dead.
 
 use std::collections::BTreeMap;
 
@@ -22,7 +22,7 @@ enum Owner {
     Log(ShardId),
 }
 
-/// Leaves and the anchor of one directory, checkpoints of one shard, or runs of one log.
+/// Leaves and the head version of one directory, checkpoints of one shard, or runs of one log.
 pub struct Suspects {
     owner: Owner,
     keys: Vec<String>,

@@ -18,7 +18,7 @@ pub use self::inventory::Inventory;
 pub use self::leftovers::{Leftovers, Suspects};
 pub use self::levels::level_needed;
 pub use self::past::{PastValue, Version, has_past_keys};
-use crate::format::{Checkpoint, Claim, Head, PageId, StoredPage, head_version_key, open};
+use crate::format::{Checkpoint, Claim, Head, OLDER, PageId, StoredPage, open};
 use crate::log::{Record, record_key};
 use crate::state::State;
 
@@ -84,23 +84,17 @@ pub fn read_leaf(key: &str, object: &[u8]) -> Result<(), Damaged> {
     open::<StoredPage>(key, object).map(drop)
 }
 
-/// The keys of a directory's anchor and of its head, which must be read in that order.
-pub fn anchor_and_head(dir: Id) -> [String; 2] {
-    [head_version_key(dir), PageId::head(dir).key()]
+pub fn head_key(dir: Id) -> String {
+    PageId::head(dir).key()
 }
 
 /// What is wrong with the head of a directory that should have one, if it is lost or older.
-/// Before they were read, its shard knew of so many `writes`.
-pub fn lack_in_head(dir: Id, [anchor, head]: [Option<&[u8]>; 2], writes: u64) -> Option<String> {
+/// Before it was read, its shard knew of so many `writes`.
+pub fn lack_in_head(dir: Id, head: Option<&[u8]>, writes: u64) -> Option<String> {
     let Some(head) = head else { return Some("it is missing".into()) };
     let head = open::<Head>(&PageId::head(dir).key(), head).ok()?;
     if head.is_blank() {
         return Some("it is blank".into());
     }
-    match head.anchored(dir, anchor)? {
-        anchored if head.writes < anchored => {
-            Some(format!("it is older than {} says", head_version_key(dir)))
-        }
-        _ => (head.writes < writes).then(|| head.why_older().into()),
-    }
+    (head.writes < writes).then(|| OLDER.into())
 }

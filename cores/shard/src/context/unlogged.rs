@@ -44,11 +44,6 @@ impl Context {
         self.state.0.own.head_counts.remove(&home);
     }
 
-    /// Notes whether written keys are forgotten ahead of their anchor. A successor still has them.
-    pub fn set_anchored(&mut self, home: Id, is_anchored: bool) {
-        self.log.0.set_anchored(home, is_anchored);
-    }
-
     /// Drops the dirty keys of a home whose head has been deleted, except the evidence of that if
     /// its birthplace has yet to be told. A successor finds the home dead again.
     pub fn forget_dead(&mut self, home: Id, keeps_evidence: bool) {

@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use baton_protocol::codec::{seal, unseal};
+use baton_protocol::codec::seal;
 use baton_protocol::store::{Condition, StoreOp};
 use baton_protocol::stored::Value;
 use baton_protocol::{Id, Ino, Inode, Kind, ShardId, Timestamp};
@@ -57,12 +57,12 @@ impl PageId {
 pub struct Head {
     /// The epoch of the head's last writer. An owner with a lower epoch has been deposed.
     pub epoch: u64,
-    /// Counts the writes of the head. That makes each differ from all before it, for stores whose
+    /// Rises with each write of the head. That makes each differ from all before it, for stores whose
     /// versions are content hashes.
     pub writes: u64,
     /// Makes every attempt to create the head differ from the others, too.
     pub attempt: u64,
-    /// It has once been found without its anchor, so it may stem from an older version.
+    /// An operator has once made do with an older version, from which it stems.
     pub may_have_gone_back: bool,
     /// All the keys, unless there are leaves.
     pub page: StoredPage,
@@ -78,23 +78,9 @@ impl Head {
         self.page.bytes() == 0 && self.leaves.is_empty()
     }
 
-    /// Whether it was created with its keys, and has not been written since. It then has no anchor.
+    /// Whether it was created with its keys, and has not been written since.
     pub fn is_created_whole(&self) -> bool {
         self.writes == 0 && self.attempt > 0 && !self.is_blank()
-    }
-
-    /// What its anchor says, given the object under the anchor's key. `None` means that an operator
-    /// makes do with this head, however old it is.
-    pub fn anchored(&self, home: Id, anchor: Option<&[u8]>) -> Option<u64> {
-        anchor.map_or(self.is_created_whole().then_some(0), |it| writes_in_anchor(home, it))
-    }
-
-    /// What is wrong with it if it has had fewer writes than its shard knows of.
-    pub fn why_older(&self) -> &'static str {
-        match self.is_created_whole() {
-            true => "it is older than it has been, and from before it had an anchor",
-            false => "it is older than it has been, and so is its anchor",
-        }
     }
 
     /// The keys that belong to the leaf at this position, or to the head if it has no leaves.
@@ -109,13 +95,13 @@ impl Head {
     }
 }
 
+/// What is wrong with a head that has not reached the count which its shard knows of.
+pub const OLDER: &str =
+    "it is older than it has been; put the newer one back, or see `baton accept-older --help`";
+
+/// Only levels below 16 have this object.
 pub fn head_version_key(home: Id) -> String {
     format!("anchor/{home}")
-}
-
-/// How often an anchor says that its head has been written, unless it is damaged.
-fn writes_in_anchor(home: Id, anchor: &[u8]) -> Option<u64> {
-    unseal(&head_version_key(home), anchor).ok().filter(|writes| are_counts([*writes]))
 }
 
 /// Those of a home's leaves that its head does not list, and that no write on its way can list.
@@ -136,7 +122,7 @@ impl Stored for Head {
 }
 
 /// The writes that make an empty file system.
-pub fn format(now: Timestamp) -> [StoreOp; 2] {
+pub fn format(now: Timestamp) -> [StoreOp; 1] {
     let root = Inode {
         ino: Ino::ROOT,
         kind: Kind::Directory,
@@ -149,7 +135,6 @@ pub fn format(now: Timestamp) -> [StoreOp; 2] {
     };
     let page = StoredPage::plain(&[(Key::Directory, &root.store())]);
     let key = PageId::head(Id::ROOT).key();
-    let (head, anchor) = (Head { page, ..Head::default() }, head_version_key(Id::ROOT));
-    [(seal(&anchor, &head.writes), anchor), (seal(&key, &head), key)]
-        .map(|(body, key)| StoreOp::Put { key, body, when: Condition::Absent })
+    let body = seal(&key, &Head { page, ..Head::default() });
+    [StoreOp::Put { key, body, when: Condition::Absent }]
 }

@@ -11,7 +11,7 @@ use baton_protocol::codec::{Damaged, unseal};
 use serde::de::DeserializeOwned;
 
 pub use self::claim::{Checkpoint, Claim, Trimmed};
-pub use self::head::{Head, LeafId, PageId, format, head_version_key, spent_leaves};
+pub use self::head::{Head, LeafId, OLDER, PageId, format, head_version_key, spent_leaves};
 pub use self::page::{Key, Layer, Page, merge, overlay};
 pub use self::past::{PastCuts, Relic, Stamp};
 #[cfg(test)]

@@ -76,11 +76,6 @@ pub struct Checkpoints {
     /// Another start of the shard has the claim.
     pub is_deposed: bool,
     phase: Phase,
-    /// Homes whose keys have stopped being dirty, although their heads' anchors are not written yet.
-    /// If such a head went back, nothing but the log would still have those keys.
-    pub unanchored: BTreeSet<Id>,
-    /// Those of them whose keys the checkpoint under way lacks. It is not named before they are anchored.
-    awaited: BTreeSet<Id>,
     /// Until then a checkpoint is written only if it is long overdue.
     pub postponed_until: Tick,
     log_bytes: usize,
@@ -193,7 +188,7 @@ impl Checkpoints {
             let mut writing = Writing { checkpoint, encoded, part_bytes, sent: 0, stored: 0 };
             writing.send_parts(config.id, io);
             quarantine.end();
-            (self.phase, self.awaited) = (Phase::Writing(writing), self.unanchored.clone());
+            self.phase = Phase::Writing(writing);
         }
     }
 
@@ -201,11 +196,6 @@ impl Checkpoints {
     pub fn take_covered(&mut self) -> Option<u64> {
         let covered = self.claim.replay_from();
         (std::mem::replace(&mut self.told_covered, covered) < covered).then_some(covered)
-    }
-
-    pub fn anchored(&mut self, home: Id) {
-        self.unanchored.remove(&home);
-        self.awaited.remove(&home);
     }
 
     pub fn answered(&mut self, (what, answer): (LogIo, Answer), config: &Config, io: &mut Io) {
@@ -240,7 +230,6 @@ impl Checkpoints {
         if let Phase::Written(checkpoint @ Checkpoint { position: end, .. }) = self.phase
             && end <= coverable
             && self.claim_damage.is_none()
-            && self.awaited.is_empty()
         {
             let trimmed =
                 self.trimming.plan(&self.claim, self.objects_end.map_or(end, |it| it.min(end)));

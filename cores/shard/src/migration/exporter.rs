@@ -231,10 +231,6 @@ impl Exporter {
         if is_held_back {
             return None;
         }
-        // The importer's log would not have the keys that only ours has.
-        if cx.log.unanchored().iter().any(|home| region.contains(home)) {
-            return None;
-        }
         // A move that is committed can only roll forward, so its bundle must be sure to arrive.
         if cx.state.own.encoded_len_of(&region) > BUNDLE_REST_MAX {
             self.drop_offer(cx, dir, to);

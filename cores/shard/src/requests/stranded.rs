@@ -165,10 +165,8 @@ impl Handler<'_> {
             Wait::Page(page) => cx.io.refusal_of(|it| it.loads() == Some(page)),
             Wait::AnyPage => cx.io.refusal_of(|it| it.loads().is_some()),
             Wait::Log if cx.is_too_dirty() => cx.log_refusal().or_else(|| {
-                use Purpose::{CreateHead, WriteHead, WriteHeadVersion, WriteLeaf};
-                cx.io.refusal_of(|it| {
-                    matches!(it, CreateHead(_) | WriteHead(_) | WriteHeadVersion(_) | WriteLeaf(_))
-                })
+                use Purpose::{CreateHead, WriteHead, WriteLeaf};
+                cx.io.refusal_of(|it| matches!(it, CreateHead(_) | WriteHead(_) | WriteLeaf(_)))
             }),
             Wait::Log | Wait::File(_) | Wait::Watchers(_) | Wait::Move | Wait::Revocation(_) => {
                 cx.log_refusal()

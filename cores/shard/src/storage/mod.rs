@@ -5,7 +5,7 @@ mod absence;
 mod cache;
 mod collector;
 mod damage;
-mod head_versions;
+mod head_counts;
 mod write_back;
 
 pub use self::absence::{

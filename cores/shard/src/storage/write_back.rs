@@ -1,13 +1,12 @@
 //! Folds dirty keys into pages: new leaves first, then the head by compare-and-swap.
 //!
 //! Only keys that are durable in the log are written, so a page never knows more than a successor
-//! would. A key stays dirty until its head is known to be written, and unless write-back is in a
-//! hurry, the head's head version too. In a hurry it is the log that keeps the key until then.
+//! would. A key stays dirty until its head is known to be written.
 //!
 //! A head is created empty, and filled by a second write. "Only if absent" holds again once a
 //! removed directory's head is deleted, so such a write may land at any later time, and must then
-//! bring nothing back. With its head version that makes three writes. So from level 15 on, a shard with very many
-//! dirty directories creates a small head **whole**, in one. Such a head is believed only while its
+//! bring nothing back. From level 15 on, a shard with very many dirty directories instead creates
+//! a small head **whole**, in one write. Such a head is believed only while its
 //! directory is known to be alive. See `journal/heads-created-whole.md`.
 
 use std::collections::BTreeMap;
@@ -18,7 +17,7 @@ use baton_protocol::{Error, Id, Level, Region};
 
 use super::absence::{Turn, declare_dead, forget_dead};
 use super::cache::Cache;
-use super::head_versions::{delete_head_version, write_head_version};
+use super::head_counts::{next_count, set_head_version};
 use crate::context::Context;
 use crate::format::{Head, Key, LeafId, Page, PageId, StoredPage, cost_of, merge};
 use crate::interface::{Event, Stop};
@@ -30,9 +29,6 @@ use crate::waiting::{Halt, MaintenanceJob, Wait, Work};
 const LEAVES_PER_TURN: usize = 16;
 /// Bounds those of all directories together.
 const PAGES_IN_FLIGHT: usize = 256;
-
-/// Write-back hurries on from no more heads than this whose head versions are not written yet.
-const UNANCHORED_MAX: usize = 1024;
 
 /// With more dirty directories than this, heads are created whole.
 const MANY_HOMES: usize = 1024;
@@ -46,13 +42,21 @@ const BULK_EDITS_UNLOGGED: u64 = 8192;
 struct Job {
     head: Head,
     replaces: Option<Version>,
+    /// The count of the head that it replaces.
+    count_before: u64,
     keys: Range<Key>,
     as_of: Lsn,
     new: Vec<(LeafId, StoredPage)>,
     unwritten: usize,
     old: Vec<LeafId>,
-    /// The version of the new head, once only its head version is left to write.
-    written: Option<Version>,
+}
+
+impl Job {
+    fn replacing(cx: &Context, head: Head, version: Option<Version>) -> Job {
+        let (epoch, count_before) = (cx.log.durable_epoch, head.writes);
+        let head = Head { epoch, writes: next_count(&head, epoch), ..head };
+        Job { head, replaces: version, count_before, ..Job::default() }
+    }
 }
 
 #[derive(Default)]
@@ -181,14 +185,10 @@ impl WriteBack {
         }
 
         let mut job = Job {
-            head: Head { epoch: cx.log.durable_epoch, writes: head.writes + 1, ..head.clone() },
-            replaces: version.clone(),
             keys: keys.clone(),
             as_of,
-            new: Vec::new(),
-            unwritten: 0,
-            written: None,
             old: changed.iter().filter_map(|at| Some(head.leaves.get(*at)?.1)).collect(),
+            ..Job::replacing(cx, head.clone(), version.clone())
         };
         job.head.page = StoredPage::default();
         for (&at, page) in changed.iter().rev().zip(pages.into_iter().rev().flatten()) {
@@ -242,6 +242,32 @@ impl WriteBack {
             self.write_head_once_ready(cx, home);
         }
         Ok(Turn::Taken)
+    }
+
+    /// An operator makes do with the head that the store has, however old. It is written again with a count that
+    /// passes, and is believed only then. Returns that count.
+    pub fn accept_older_head(
+        &mut self,
+        cx: &mut Context,
+        cache: &mut Cache,
+        home: Id,
+    ) -> Result<u64, Halt> {
+        match cache.head(home) {
+            _ if self.is_writing(home) => {}
+            Ok((head, _)) if head.is_blank() => return Err(Error::NotFound.into()),
+            Ok((head, _)) => return Ok(head.writes),
+            Err(_) => {
+                let (head, version) = cache.take_older_head(home)?;
+                if head.epoch > cx.log.durable_epoch {
+                    cx.io.stop(Stop::Deposed);
+                    return Err(Wait::Log.into());
+                }
+                let head = Head { may_have_gone_back: true, ..head };
+                self.jobs.insert(home, Job::replacing(cx, head, Some(version)));
+                self.write_head_once_ready(cx, home);
+            }
+        }
+        Err(Wait::Log.into())
     }
 
     fn create_head(&mut self, cx: &mut Context, home: Id, head: Head) {
@@ -299,20 +325,14 @@ impl WriteBack {
     }
 
     pub fn head_written(&mut self, cx: &mut Context, cache: &mut Cache, home: Id, answer: Answer) {
-        if let (Some(job), Answer::Won(version)) = (self.jobs.get_mut(&home), &answer) {
-            job.written = Some(version.clone());
-            write_head_version(home, job.head.writes, &mut cx.io);
-            // Changes are about to wait for write-back, which must not be slowed down then.
-            let may_hurry = cx.log.unanchored().len() < UNANCHORED_MAX;
-            if is_hurried(cx) && may_hurry && !cx.state.own.dirty.is_all_dirty(home) {
-                cx.set_anchored(home, false);
-                self.finish(cx, cache, home);
-            }
-            return;
-        }
-        let Some(job) = self.end_job(cx, cache, home) else { return };
-        if let Answer::Deleted = answer {
-            delete_head_version(home, &mut cx.io);
+        let Some(mut job) = self.end_job(cx, cache, home) else { return };
+        if let Answer::Won(version) = answer {
+            set_head_version(home, Some(job.head.writes), &mut cx.io);
+            cx.forget_written(home, job.keys.clone(), job.as_of, job.head.writes);
+            cache.set_head(home, std::mem::take(&mut job.head), Some(version));
+            Self::replace_leaves(cx, cache, home, job);
+        } else if let Answer::Deleted = answer {
+            set_head_version(home, None, &mut cx.io);
             // The keys stay dirty until the next turn has told the birthplace.
             cache.set_head(home, Head::default(), None);
             cx.waiting.ready.push_back(Work::Maintenance(MaintenanceJob::WriteBack(home)));
@@ -320,18 +340,7 @@ impl WriteBack {
         } else {
             // The last owner's final write came late. The next turn starts from that. The new
             // leaves are left to the sweep: ours may have won unseen, and been built upon since.
-            cache.expect_writes(home, job.head.writes - 1);
-        }
-    }
-
-    /// Ends the job whose head has been written, if there is one.
-    pub fn finish(&mut self, cx: &mut Context, cache: &mut Cache, home: Id) {
-        if let Some(version) = self.jobs.get(&home).and_then(|job| job.written.clone())
-            && let Some(mut job) = self.end_job(cx, cache, home)
-        {
-            cx.forget_written(home, job.keys.clone(), job.as_of, job.head.writes);
-            cache.set_head(home, std::mem::take(&mut job.head), Some(version));
-            Self::replace_leaves(cx, cache, home, job);
+            cache.expect_writes(home, job.count_before);
         }
     }
 

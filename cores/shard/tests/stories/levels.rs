@@ -51,9 +51,7 @@ fn a_level_passes_to_successors_and_importers_that_have_not_heard_of_it() {
 
 #[test]
 fn a_newer_object_of_any_kind_stops_a_successor_and_is_left_as_it_is() {
-    for prefix in
-        ["shard/0", "log/0/", "snap/0/", "end/0", "data/anchor.0", "dir/", "anchor/", "leaf/"]
-    {
+    for prefix in ["shard/0", "log/0/", "snap/0/", "end/0", "data/anchor.0", "dir/", "leaf/"] {
         let mut stage = used();
         stage.paused.push(A);
         let (key, (object, _)) =

@@ -49,18 +49,6 @@ fn a_new_directory_is_one_small_object_but_only_from_level_15_on() {
 }
 
 #[test]
-fn a_cold_lookup_waits_for_no_anchor() {
-    for head_counts in [0, 100] {
-        let mut stage = hurried(Level::L15, head_counts);
-        let (shot, frames) = shot(&mut stage, "sh010");
-        stage.make(A, shot.id, "later", Kind::File);
-        stage.pass(3 * SECOND);
-        stage.away = Some("anchor/");
-        assert_eq!(stage.inode(A, frames[7].1.id).unwrap().ino, frames[7].1.ino);
-    }
-}
-
-#[test]
 fn a_whole_head_that_lands_late_brings_no_removed_directory_back() {
     for (at, is_restarted) in [(A, false), (A, true), (B, false), (B, true)] {
         let mut stage = hurried(Level::L15, 100);
@@ -86,7 +74,7 @@ fn a_whole_head_that_lands_late_brings_no_removed_directory_back() {
 }
 
 #[test]
-fn a_head_that_goes_back_to_before_its_anchor_is_an_error_until_that_is_emptied() {
+fn a_head_that_goes_back_to_its_creation_is_an_error_until_it_is_accepted() {
     for head_counts in [0, 100] {
         let mut stage = hurried(Level::L15, head_counts);
         let (Entry { id, .. }, frames) = shot(&mut stage, "sh010");
@@ -99,8 +87,7 @@ fn a_head_that_goes_back_to_before_its_anchor_is_an_error_until_that_is_emptied(
         let at = restart(&mut stage, A);
         assert_eq!(stage.inode(at, later), Err(Error::Corrupt));
 
-        stage.plant(anchor);
-        stage.pass(6 * SECOND);
+        stage.call_once(at, Op::AcceptOlderHead { dir: id }).outcome.unwrap();
         assert_eq!(stage.names(at, id).len(), frames.len());
     }
 }
@@ -112,7 +99,7 @@ fn a_whole_head_outlives_a_birthplace_that_has_forgotten_it() {
     let (_, frames) = shot(&mut stage, "sh010");
     stage.pass(3 * SECOND);
     stage.store.insert("dir/i".into(), older);
-    stage.store.remove("anchor/i");
+    stage.call_once(A, Op::AcceptOlderHead { dir: Id::ROOT }).outcome.unwrap();
     assert_eq!(stage.inode(A, frames[0].1.id).unwrap().nlink, 1);
 }
 

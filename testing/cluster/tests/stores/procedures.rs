@@ -420,7 +420,7 @@ fn an_older_head_and_a_lost_owner_are_repaired(stores: &Stores) {
         while objects().remove("shard/0") == claim {
             std::thread::sleep(Duration::from_millis(500));
         }
-        ["anchor/i05", "dir/i05"].map(|key| put(objects().remove_entry(key).unwrap()))
+        [put(objects().remove_entry("dir/i05").unwrap())]
     });
     let restart_after = |changes: &[StoreOp]| {
         cluster.down();
@@ -432,7 +432,8 @@ fn an_older_head_and_a_lost_owner_are_repaired(stores: &Stores) {
     assert_eq!(errno(names()), libc::EIO);
     stores.change(Production, "heads", newer);
     eventually("it is read again by itself", || names().is_ok_and(|it| it.len() == 16));
-    restart_after(&[older[1].clone(), delete("anchor/i05".into())]);
+    restart_after(&older);
+    stores.run(Production, &["accept-older", "dir/i05", "--cluster", &cluster.addresses()[0]]);
     assert_eq!(names().unwrap().len(), 8);
 
     cluster.down();

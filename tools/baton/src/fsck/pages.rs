@@ -62,7 +62,7 @@ pub async fn read_home(
     home: Id,
     problems: &mut Vec<Problem>,
 ) -> Result<(Option<u64>, Vec<String>)> {
-    let [_, key] = baton_shard::anchor_and_head(home);
+    let key = baton_shard::head_key(home);
     let Some(head) = get(store, &key).await? else { return Ok((None, Vec::new())) };
     let (writes, leaves) = unless_damaged(&key, baton_shard::read_head(home, &head), problems)?;
     let mut leaves = stream::iter(leaves).map(|key| fetch(store, key)).buffer_unordered(READS);
@@ -81,9 +81,8 @@ pub async fn read_home(
 
 /// What is wrong with a head that its shard knew to have had so many writes.
 pub async fn lack_in_head(store: &dyn Store, home: Id, writes: u64) -> Result<Option<Problem>> {
-    let [anchor, head] = baton_shard::anchor_and_head(home);
-    let objects = [get(store, &anchor).await?, get(store, &head).await?];
-    let lack = baton_shard::lack_in_head(home, objects.each_ref().map(Option::as_deref), writes);
+    let head = baton_shard::head_key(home);
+    let lack = baton_shard::lack_in_head(home, get(store, &head).await?.as_deref(), writes);
     Ok(lack.map(|why| damaged(head, why)))
 }
 
