@@ -71,3 +71,19 @@ The store has the same bytes in both, as the story asserts, and every process th
 
 ## A note on the server's disk
 The proof above assumed a server that remembers nothing. Now it [remembers](U3-store-that-went-back.md), and one that has lost its disk waits for another, or for the operator. The proof holds only for servers whose disks have all gone back with the store.
+
+## A missing object is no consent
+Deleting `anchor/ID` was how an operator made do with an older head. So a store that lost that object, and had an older head, lost a synced file in silence. An independent test of the tools showed it, and proposed what follows.
+
+A head is now always compared with the count that the log vouches for. Making do is `baton accept-older dir/ID`. The shard reads the head afresh, writes it again with a count that passes and the mark `may_have_gone_back`, logs that count, and only then believes it.
+We first meant to log the consent in a new edit and table. Writing the head again needs neither, so it works at every level, and the consent covers exactly the version that was read.
+
+With that, the object beside each head is no longer read at any level, and is not written from level 16 on. Keys no longer stay dirty for it, and no checkpoint or move waits for it. A write-back takes one write less, and a missing head one read less.
+
+**Was it sound to drop it?** Not as it stood. A successor has the count of its checkpoint, and all later keys dirty, so it rightly believes a head that has gone back no further, and writes on top of it. If the displaced head then comes back, its count may be the higher, although it lacks the successor's keys.
+The object beside the head had refused the first step, unless it went back too. Now counts leap by 65,536 with each epoch, which is more than a head is written between two checkpoints. So the successor's count is the higher. That costs about two bytes for each count.
+
+What is weaker: in a shard with over 16,384 directories, an accepted head may have forgotten the counts of the directories that were made in it. If one of those has gone back too, that goes unnoticed.
+
+The case is `older_head_with_nothing_beside_it`. The stories are `an_older_head_is_believed_only_once_an_operator_has_accepted_it` and `a_successor_builds_on_a_head_that_its_log_makes_up_for_and_refuses_the_one_that_it_has_displaced`.
+The tests of the wait for that object went with it.
