@@ -21,6 +21,7 @@ def deleted_snapshot_comes_back_with_other_contents(c):
     time.sleep(3)
     if name in os.listdir(c.a + "/v/.snapshot") and (status == 0 or get(f"{c.a}/v/.snapshot/{name}/f") != b"morning"):
         return f"'{words}' Three seconds later it is there, and its file says {get(f'{c.a}/v/.snapshot/{name}/f')}"
+    assert status == 0, words
 
 
 @case(*ALONE, bug="P1107")
