@@ -232,12 +232,14 @@ def link_after_the_first_name_has_gone(c, rounds, link_and_remove):
         writers = [child(write) for _ in range(3)]
         for _ in range(200):
             os.stat(first), time.sleep(0.001)
-        link_and_remove(lambda: os.link(f"{c.b}/f{n}", f"{c.b}/g{n}"), first)
+        link_and_remove(lambda: error_of(os.link, f"{c.b}/f{n}", f"{c.b}/g{n}"), first)
         os.write(say, b"..."), time.sleep(0.05)
-        if failed := error_of(os.link, f"{c.a}/g{n}", f"{c.a}/h{n}"):
+        # The link can lose its race with a rename.
+        if (failed := error_of(os.link, f"{c.a}/g{n}", f"{c.a}/h{n}")) and os.path.exists(f"{c.b}/g{n}"):
             return f"a link of a file that has a name gave {failed}"
         for writer in writers:
             os.kill(writer, signal.SIGKILL), os.waitpid(writer, 0)
+    assert any(name[0] == "h" for name in os.listdir(c.a)), "no file has had a second name"
 
 
 @case("--servers", "1", bug="W222")
