@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use baton_client::{Access, Error, RenameMode};
+use baton_client::{Access, Caller, Client, Error, RenameMode};
 use baton_protocol::message::{IN_FLIGHT_MAX, ToClient, ToShard};
 use baton_protocol::sabotage::Defence;
 use baton_protocol::store::StoreOp;
@@ -319,8 +319,16 @@ fn a_refusal_is_believed_as_soon_as_it_has_lasted_half_a_read_lease() {
         let (_writer, file) = stage.writer();
         file.write(0..1).await.and(file.sync().await).unwrap();
         let full = stage.cluster.fill_store(Room::None);
-        file.write(0..1).await.unwrap();
-        let took = timed(failure_of(file.sync())).await;
+        // Only a change whose caller has been killed ends before its outcome is known.
+        let (caller, new) = (Caller::default(), name("new"));
+        let create = Client::called_by(
+            Some(caller.clone()),
+            stage.operator.create(stage.shot, &new, Kind::File),
+        );
+        let (took, ()) = futures::join!(timed(failure_of(create)), async {
+            sleep(ms(100)).await;
+            stage.operator.client.withdraw_call(&caller);
+        });
         assert!((READ_LEASE / 2 - ms(20)..READ_LEASE / 2 + ms(100)).contains(&took), "{took:?}");
         full.heal();
     });
@@ -366,7 +374,10 @@ fn calls_fail_in_time_on_a_shard_that_the_store_lets_nobody_take_over() {
             failure_of(stage.cluster.client().stat(stage.file)).await;
             failure_of(writer.create(stage.shot, &name("new"), Kind::File)).await;
             let (from, to) = ((Id::ROOT, name("shot")), (Id::ROOT, name("final")));
-            failure_of(stage.operator.rename(from, to, RenameMode::Replace)).await;
+            let rename = || stage.operator.rename(from.clone(), to.clone(), RenameMode::Replace);
+            // The root's shard may not know of the refusal before the first.
+            failure_of(unless_undecided(&stage.operator, rename())).await;
+            failure_of(rename()).await;
             refusing.heal();
             death.heal();
             sleep(2 * READ_LEASE).await;
@@ -428,7 +439,7 @@ fn a_rename_that_one_refused_log_stops_halfway_fails_only_what_needs_it_and_in_t
                     (there, name("file")),
                     RenameMode::Replace,
                 );
-                again.await.unwrap_err();
+                unless_undecided(&reader, again).await.unwrap_err();
             };
             within(secs(4), looks).await.expect("the reads are still waiting");
             refusing.unwrap().heal();
