@@ -111,18 +111,25 @@ fn calls_fail_while_the_store_lets_nobody_take_over_from_a_dead_or_frozen_server
     {
         std::fs::create_dir(root.join(dir)).unwrap();
         cluster.move_to(&format!("/{dir}"), "server-1");
-        let new = root.join(dir).join("new");
-        assert!(!new.exists());
+        let [early, late] = ["early", "late"].map(|it| root.join(dir).join(it).join("new"));
+        [&early, &late].iter().for_each(|it| std::fs::create_dir(it.parent().unwrap()).unwrap());
+        assert!(!early.exists() && !late.exists());
         chattr("+i");
         strike(&cluster, "server-1");
+        // That server may have had the first call, which can then only wait.
         let call = std::thread::spawn({
-            let new = new.clone();
-            move || std::fs::create_dir(new).map_err(|it| it.raw_os_error())
+            let early = early.clone();
+            move || std::fs::create_dir(early)
         });
-        eventually("the call returns", || call.is_finished());
-        assert_eq!(call.join().unwrap(), Err(Some(libc::EIO)));
+        eventually("a stand-in answers", || {
+            std::fs::read_dir(root.join(dir))
+                .and_then(|it| it.collect::<Result<Vec<_>, _>>())
+                .is_err()
+        });
+        assert_eq!(std::fs::create_dir(&late).unwrap_err().raw_os_error(), Some(libc::EIO));
         chattr("-i");
-        eventually("the shard is taken", || std::fs::create_dir_all(&new).is_ok());
+        eventually("the shard is taken", || std::fs::create_dir(&late).is_ok());
+        assert_eq!(call.join().unwrap().is_ok(), early.exists());
         if dir == "killed" {
             cluster.up();
         }

@@ -393,10 +393,10 @@ fn a_truncate_that_would_change_nothing_fails_too_while_the_log_is_refused() {
     let file = read_write(&cluster.mount(0).join("frame"));
     file.sync_all().unwrap();
     let chattr = |flag| Command::new("chattr").arg(flag).arg(disk.path().join("log/0")).status();
+    let other = read_write(&cluster.mount(0).join("lock"));
     assert!(chattr("+i").unwrap().success());
-    eventually("it is refused", || {
-        fs::create_dir(cluster.mount(0).join(fastrand::u64(..).to_string())).is_err()
-    });
+    // Unlike a change of names, a lock fails even if the server has accepted it.
+    assert_eio(other.lock());
     assert_eio(file.set_len(0));
     assert!(chattr("-i").unwrap().success());
 }
