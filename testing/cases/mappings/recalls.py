@@ -4,6 +4,7 @@ from harness import background, busy_core, case, child, demote, error_of, get, l
 from helpers.constants import PAGE
 from helpers.files import mapped, send
 from helpers.lab import wait_for
+from helpers.stores import within
 
 
 @case(bug="H55")
@@ -211,8 +212,9 @@ def sendfile_beside_such_a_descriptor_on_a_full_store(c):
     put(c.b + "/f", b"0" * PAGE)
     reader, _ = os.open(c.a + "/f", os.O_RDONLY), os.open(c.a + "/f", os.O_RDWR)
     os.write(go, b"!")
-    while not error_of(os.mkdir, f"{c.b}/{random.random()}") or not error_of(os.chmod, c.b, random.choice([0o755, 0o775])):
-        time.sleep(0.01)
+    # The change that meets the refusal of the log waits, if its server has accepted it.
+    while not within(5, os.chmod, c.b, random.choice([0o755, 0o775])):
+        within(5, os.mkdir, f"{c.b}/{random.random()}"), time.sleep(0.01)
     time.sleep(3)
     if error := error_of(os.sendfile, os.pipe()[1], reader, 0, PAGE):
         return f"while the store refused the logs, a sendfile from a read-only descriptor gave {error}"

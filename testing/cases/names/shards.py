@@ -2,6 +2,7 @@
 import base64, hashlib, os, random, signal, socket, ssl, struct, time
 from harness import BATON, background, case, child, error_of, get, put, run
 from helpers.shards import BOUND, address, directory, extra_mount, freeze_a_reader, mount
+from helpers.stores import within
 
 
 def waited(call, patience):
@@ -181,7 +182,7 @@ def mode_of_a_directory_that_is_kept(c):
     log = c.dir + "/store/log"
     assert run("mount", "--bind", "-o", "ro", log, log) == 0
     try:
-        if error_of(os.chmod, c.a + "/private", 0o700):
+        if within(5, os.chmod, c.a + "/private", 0o700):
             return None
         time.sleep(3)
         if not error_of(os.stat, c.b + "/private") and (mode := os.stat(c.b + "/private").st_mode & 0o777) != 0o700:
