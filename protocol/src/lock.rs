@@ -28,15 +28,14 @@ pub struct Lock {
     pub last: u64,
 }
 
-/// The steps of an operator's eviction. Each is taken at every shard before the next begins.
+/// What an operator's eviction asks of every shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Eviction {
-    /// Changes nothing, and finds the newest hold that the session took before it was evicted.
+    /// Changes nothing. Wire 18 has it.
     Survey,
     /// Breaks the session's link, and ends its holds but for their locks. The time tells one order
     /// from the next.
     Order(Timestamp),
-    /// No shard will make the session's older changes now, so the locks of the holds up to this one
-    /// may pass on. A later hold may be from after the client had heard of the order.
+    /// Changes nothing either, since the other mounts of the session's machine may count on its locks.
     FreeLocks(Token),
 }

@@ -4,6 +4,9 @@
 //! holds a lock on one file changes others on the strength of it, so the client treats them as one
 //! lease: it is sure of itself only until its oldest claim could run out, and when any claim does,
 //! the whole client expires and begins a new [`Generation`].
+//!
+//! Such a program can also change files through the machine's other clients, its *neighbours*. So a client
+//! announces for how long its exclusive locks are sure to stand, and its neighbours make no change after that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -31,6 +34,11 @@ pub(crate) struct WriteLease {
     /// Those of them that carry a lock.
     locked: BTreeSet<Id>,
     evictions: BTreeSet<Timestamp>,
+    /// The earliest time that a neighbour has announced.
+    neighbours_until: Tick,
+    /// The latest that we have announced in this generation, and in earlier ones.
+    announced_until: Tick,
+    old_locks_until: Tick,
 }
 
 impl WriteLease {
@@ -45,6 +53,9 @@ impl WriteLease {
             by_age: BTreeSet::new(),
             locked: BTreeSet::new(),
             evictions: BTreeSet::new(),
+            neighbours_until: NEVER,
+            announced_until: Tick(0),
+            old_locks_until: Tick(0),
         }
     }
 
@@ -76,15 +87,48 @@ impl WriteLease {
         !self.locked.is_empty()
     }
 
-    /// No shard can have ended a claim before then, except on an operator's order.
+    /// No shard can have ended a claim before then, except by an eviction, which leaves its locks.
     pub fn sure_until(&self) -> Tick {
         self.by_age.first().map_or(NEVER, |(oldest, _)| *oldest + shorten_for_drift(self.length))
+    }
+
+    pub fn follow_neighbours(&mut self, until: Tick) {
+        self.neighbours_until = until;
+    }
+
+    /// Returns until when our locks are sure to stand. We hold to that for those that are exclusive.
+    pub fn announce(&mut self, has_exclusive: bool, now: Tick) -> Tick {
+        let until = self.sure_until().min(now + shorten_for_drift(self.length));
+        if has_exclusive {
+            self.announced_until = self.announced_until.max(until);
+        } else if now < until {
+            self.announced_until = Tick(0);
+        }
+        until
+    }
+
+    /// Until then a neighbour may make a change under an exclusive lock of an earlier generation.
+    pub fn old_locks_until(&self) -> Tick {
+        self.old_locks_until
+    }
+
+    /// No neighbour has read what earlier generations announced.
+    pub fn withdraw_old_announcements(&mut self) {
+        self.old_locks_until = Tick(0);
     }
 
     /// Whether new changes must wait. They begin to wait early, so that those already buffered
     /// have time to leave, and readers elsewhere are not left waiting for them.
     pub fn is_in_doubt(&self, now: Tick) -> bool {
+        self.doubts_own_claims(now) || self.doubts_neighbours(now)
+    }
+
+    pub fn doubts_own_claims(&self, now: Tick) -> bool {
         self.sure_until() <= now + self.length / 4
+    }
+
+    pub fn doubts_neighbours(&self, now: Tick) -> bool {
+        self.neighbours_until <= now + self.length / 4
     }
 
     /// Whether a claim that was last confirmed then would put the client in doubt.
@@ -100,7 +144,7 @@ impl WriteLease {
     /// Until when a change that is sent now may take effect. It is never far off, so that it also
     /// comes before the end of any claim that is granted while the change waits.
     pub fn deadline(&self, now: Tick) -> Tick {
-        self.sure_until().min(now + self.length / 2)
+        self.sure_until().min(self.neighbours_until).min(now + self.length / 2)
     }
 
     /// A shard has been given this deadline.
@@ -137,6 +181,8 @@ impl WriteLease {
     pub fn expire(&mut self, next: Seq) {
         (self.generation.0, self.void_below) = (self.generation.0 + 1, next);
         self.void_until = self.told_until;
+        self.old_locks_until = self.old_locks_until.max(self.announced_until);
+        self.announced_until = Tick(0);
         self.claims.clear();
         self.by_age.clear();
         self.locked.clear();

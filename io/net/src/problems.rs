@@ -55,6 +55,8 @@ pub enum Kind {
     SnapshotsFailing,
     /// The subject is a shard that has been unable to commit for longer than takeovers take.
     NoProgress,
+    /// The subject is a mount that refuses all changes, because its machine has lost an exclusive lock.
+    LostLocks,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -67,7 +69,7 @@ pub enum Severity {
 }
 
 impl Kind {
-    pub const ALL: [Kind; 13] = [
+    pub const ALL: [Kind; 14] = [
         Kind::Damaged,
         Kind::StoreFull,
         Kind::StoreRefuses,
@@ -81,11 +83,16 @@ impl Kind {
         Kind::UncachedNames,
         Kind::SnapshotsFailing,
         Kind::NoProgress,
+        Kind::LostLocks,
     ];
 
     /// The first version of the wire that has it.
     pub fn first_wire(self) -> u16 {
-        if self <= Kind::SnapshotsFailing { 17 } else { 18 }
+        match self {
+            _ if self <= Kind::SnapshotsFailing => 17,
+            Kind::NoProgress => 18,
+            _ => 19,
+        }
     }
 
     /// As in JSON, and in the label of a metric.
@@ -104,6 +111,7 @@ impl Kind {
             Kind::UncachedNames => "uncached_names",
             Kind::SnapshotsFailing => "snapshots_failing",
             Kind::NoProgress => "no_progress",
+            Kind::LostLocks => "lost_locks",
         }
     }
 
@@ -113,7 +121,7 @@ impl Kind {
                 Severity::Warning
             }
             Kind::UncachedNames | Kind::SnapshotsFailing => Severity::Warning,
-            Kind::CredentialExpires => Severity::Warning,
+            Kind::CredentialExpires | Kind::LostLocks => Severity::Warning,
             // The servers that say so are the well ones, which nothing should restart.
             Kind::NoProgress => Severity::Warning,
             _ => Severity::Error,
@@ -148,6 +156,9 @@ impl Kind {
             }
             Kind::NoProgress => {
                 "Its calls are waiting. Mend the other problems, and see its server's log"
+            }
+            Kind::LostLocks => {
+                "Have that program close the file, or end it. On a render node, mount with `kill_lock_holders`"
             }
             Kind::Newer => {
                 "Leave the object as it is, and give every server the release that wrote it"
@@ -235,6 +246,9 @@ impl Dialer {
         for server in &self.cluster().servers.clone() {
             let tell = async {
                 let mut connection = self.call(server, Purpose::Report).await?;
+                if connection.peer.wire < report.kind.first_wire() {
+                    return Ok(());
+                }
                 connection.send(&report).await?;
                 connection.recv::<()>().await
             };

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use baton_client_core::Core;
+use baton_protocol::Tick;
 use baton_protocol::sabotage::{Defence, is_off};
 
 use crate::{Client, Error, Generation, Result};
@@ -44,9 +45,28 @@ impl Client {
         BEGAN.scope(BEGAN.try_with(|began| *began).unwrap_or_else(|_| self.generation()), call)
     }
 
-    /// Whether it is not sure of its claims for another quarter of a write lease.
-    pub fn is_in_doubt(&self) -> bool {
-        self.driver().with(|core| core.is_in_doubt())
+    /// The generation, and until when its locks are sure to stand. See [`Core::announce_locks`].
+    pub fn announce_locks(&self, has_exclusive: bool) -> (Generation, Tick) {
+        self.driver().with(|core| (core.generation(), core.announce_locks(has_exclusive)))
+    }
+
+    /// No neighbour has read what was announced before `generation` began.
+    pub fn withdraw_announcements_before(&self, generation: Generation) {
+        self.driver().with(|core| {
+            if core.generation() == generation {
+                core.withdraw_old_announcements();
+            }
+        })
+    }
+
+    /// See [`Core::follow_neighbours`].
+    pub fn follow_neighbours(&self, until: Tick) {
+        self.driver().with(|core| core.follow_neighbours(until))
+    }
+
+    /// See [`Core::expire_with_a_neighbour`].
+    pub fn expire_with_a_neighbour(&self) {
+        self.driver().with(|core| core.expire_with_a_neighbour())
     }
 
     /// The number of its last loss, from 1, unless all are acknowledged, or mended and reported.

@@ -54,11 +54,11 @@ def claim(c):
     """Gives mount A something to lose, in a process of another user. Returns a function that waits for its expiry."""
     def hold():
         fd = os.open(c.a + "/claim", os.O_RDWR)
-        os.setuid(65534), fcntl.flock(fd, fcntl.LOCK_EX), os.write(locked, b"x"), time.sleep(3600)
+        os.setuid(65534), fcntl.flock(fd, fcntl.LOCK_SH), os.write(locked, b"x"), time.sleep(3600)
 
     put(c.a + "/claim", b"")
     has_locked, locked = os.pipe()
-    # The judge adopts it. Otherwise its lost lock would stop our later children, which could be its daemons.
+    # Its lock is shared, so that its loss stops no call of ours.
     os.waitpid(child(lambda: os.fork() or hold()), 0), os.read(has_locked, 1)
     return lambda: fcntl.flock(os.open(c.b + "/claim", os.O_RDWR), fcntl.LOCK_EX)
 

@@ -107,13 +107,13 @@ def changes_behind_a_reader(c, lock, end):
         return f"changes were made after their caller's lock had passed to another mount: {', '.join(made)}"
 
 
-def lock_files(c, processes, each):
+def lock_files(c, processes, each, mode=fcntl.LOCK_EX):
     """Returns once they all have their locks."""
     def hold(number):
         resource.setrlimit(resource.RLIMIT_NOFILE, (each + 100, each + 100))
         os.mkdir(f"{c.a}/{number}")
         for name in range(each):
-            fcntl.lockf(os.open(f"{c.a}/{number}/{name}", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
+            fcntl.lockf(os.open(f"{c.a}/{number}/{name}", os.O_RDWR | os.O_CREAT), mode)
         os.write(locked, b"x"), os.close(locked), time.sleep(3600)
 
     has_locked, locked = os.pipe()
@@ -123,8 +123,27 @@ def lock_files(c, processes, each):
     assert all(os.read(has_locked, 1) for _ in range(processes))
 
 
+def holder_of_a_lock(c, also="pass"):
+    put(c.b + "/queue", b""), put(c.b + "/job", b"0")
+    holder = Worker(c)
+    holder.does(f"old = os.open(path, os.O_RDWR); fcntl.flock(old, fcntl.LOCK_EX); {also}")
+    return holder
+
+
+def succeed_it(c, fault, mount=None):
+    """Sends mount A that signal. Mount B then takes the lock, and syncs the file `job`."""
+    os.kill(mount or c.pid("mount-0"), fault)
+    fcntl.flock(theirs := os.open(c.b + "/queue", os.O_RDWR), fcntl.LOCK_EX)
+    put(c.b + "/job", b"B"), os.close(theirs)
+
+
+def has_expired(c, mount):
+    """Waits until it takes new calls again."""
+    return wait_until(lambda: c.times_logged(mount, "new calls work again"))
+
+
 def lose_a_lock(c, take="fcntl.flock(old, fcntl.LOCK_EX)", check=True):
-    """The process, whose mount has carried on. Another has had the lock since, and synced the file `job`."""
+    """The process, whose mount has learnt of its expiry. Another has had the lock since, and synced the file `job`."""
     put(c.a + "/queue", b"")
     loser = Worker(c)
     loser.does("old = os.open(path, os.O_RDWR); " + take)
@@ -132,7 +151,7 @@ def lose_a_lock(c, take="fcntl.flock(old, fcntl.LOCK_EX)", check=True):
     fcntl.flock(theirs := os.open(c.b + "/queue", os.O_RDWR), fcntl.LOCK_EX), fcntl.lockf(theirs, fcntl.LOCK_EX)
     put(c.b + "/job", b"B"), os.close(theirs)
     c.signal("mount-0", signal.SIGCONT)
-    assert wait_until(lambda: not error_of(put, c.a + "/carries-on", b""))
+    assert has_expired(c, "mount-0")
     assert not check or loser.tries(f"put({c.a + '/job'!r}, b'A')") == "EIO"
     return loser
 
@@ -151,7 +170,7 @@ class Worker:
 
         self.pid = child(work)
         os.close(answers)
-        time.sleep(0.1)  # The mount dates a process by ticks.
+        time.sleep(0.1)  # An expired mount dates a process by ticks.
 
     def tries(self, line):
         os.write(self.orders, line.encode())

@@ -1,4 +1,4 @@
-"""Processes that may descend from the holder of a lost lock, and those that cannot."""
+"""Processes that may work for the holder of a lost exclusive lock, and have no descriptor of it."""
 import json, os, signal, subprocess
 from harness import BATON, case, get
 from helpers.locks import Worker, kill_and_mount_again, lose_a_lock
@@ -15,32 +15,29 @@ def overwrites(mount):
 
 
 @case(*LEASE, bug="L9")
-def lost_lock_stops_newer_processes_for_good(c):
+def lost_lock_stops_other_processes_for_good(c):
     """They go on once it is acknowledged, and its holder does not."""
-    loser, newer = lose_a_lock(c), Worker(c)
-    if (listed := locks_of(c.a)) != [{"path": c.a + "/queue", "processes": [loser.pid], "acknowledged": False}]:
+    loser, other = lose_a_lock(c), Worker(c)
+    if (listed := locks_of(c.a)) != [{"path": c.a + "/queue", "processes": [loser.pid], "acknowledged": False, "stops_everybody": True}]:
         return f"one process had lost a lock, and `baton losses` listed {listed}"
-    assert locks_of(c.a + "/job", "--acknowledge") == [] and newer.tries(overwrites(c.a)) == "EIO"
+    assert locks_of(c.a + "/job", "--acknowledge") == [] and other.tries(overwrites(c.a)) == "EIO"
     os.unlink(c.b + "/queue"), locks_of(c.a, "--acknowledge")
-    if (error := newer.tries(overwrites(c.a))) != "None":
+    if (error := other.tries(overwrites(c.a))) != "None":
         return f"a lost lock had been acknowledged, and a process without it got {error}"
     if loser.tries(overwrites(c.a)) != "EIO":
         return "a lost lock had been acknowledged, and its holder went on"
 
 
-@case(*LEASE, bug="L9")
-def lost_lock_stops_processes_that_cannot_work_for_its_holder(c):
-    shell = Worker(c)
-    loser, newer = lose_a_lock(c), Worker(c)
-    shell.does(f"os.waitpid(child(lambda: {overwrites(c.a)}), 0)")
-    if get(c.b + "/job") != b"A":
-        return "a lost lock stopped the new child of an older process that was no ancestor of its holder"
+@case(*LEASE, bug="L48")
+def older_process_works_for_the_holder_of_a_lost_lock(c):
+    """As a pool of workers does, or `at`. It goes on once the holder has the lock again, or has let go."""
+    older, loser = Worker(c), lose_a_lock(c)
     for way in ("new = os.open(path, os.O_RDONLY); fcntl.flock(new, fcntl.LOCK_EX)", "error_of(os.close, old)"):
-        if newer.tries(overwrites(c.a)) != "EIO":
-            return "a lost lock did not stop a process that could have been its holder's daemon"
+        if older.tries(overwrites(c.a)) != "EIO":
+            return "a process that was older than a lost lock overwrote what the next holder had synced"
         loser.does(way)
-        if (error := newer.tries(overwrites(c.a))) != "None":
-            return f"a newer process got {error} after the holder of the lost lock had done `{way}`"
+        if (error := older.tries(overwrites(c.a))) != "None":
+            return f"a process got {error} after the holder of the lost lock had done `{way}`"
         loser.does("fcntl.flock(new, fcntl.LOCK_UN)")
 
 
@@ -58,6 +55,18 @@ def daemon_of_the_holder_of_a_dead_mounts_lock_overwrites_its_successor(c):
 
 
 @case(*LEASE, bug="L9")
+def lock_of_a_dead_mount_is_forgotten_while_its_holders_hand_it_on(c):
+    """Each forks and ends at once, so no holder lasts as long as a look at all processes."""
+    loser, other = lose_a_lock(c), Worker(c)
+    kill_and_mount_again(c)
+    assert other.tries(overwrites(c.a)) == "EIO"
+    loser.does("if not os.fork():\n    while not os.fork(): time.sleep(0.002)\n    os._exit(0)")
+    os.kill(loser.pid, signal.SIGKILL), os.waitpid(loser.pid, 0)
+    if any(other.tries(overwrites(c.a)) != "EIO" for _ in range(20)):
+        return "the descriptor of a dead mount's lock went from child to child, and changes were let through"
+
+
+@case(*LEASE, bug="L9")
 def next_mount_forgets_that_a_lost_lock_was_acknowledged(c):
     loser, newer = lose_a_lock(c), Worker(c)
     kill_and_mount_again(c)
@@ -70,10 +79,7 @@ def next_mount_forgets_that_a_lost_lock_was_acknowledged(c):
 
 @case(*LEASE, bug="L700")
 def distant_descendant_of_the_holder_of_a_lost_lock_overwrites_its_successor(c):
-    """The lock is acknowledged, so that only the line of parents shows it."""
-    loser = lose_a_lock(c)
-    locks_of(c.a, "--acknowledge")
-    loser.does(f"""
+    lose_a_lock(c).does(f"""
 def descend(more):
     error_of(os.close, old)
     os.waitpid(child(descend, more - 1), 0) if more else {overwrites(c.a)}
@@ -83,12 +89,3 @@ os.waitpid(child(descend, 70), 0)""")
         return "a process had lost its lock, and its descendant of the 71st generation overwrote what the next holder had synced"
 
 
-@case(*LEASE, bug="L666")
-def next_holder_that_had_the_file_open_frees_the_last_ones_daemon(c):
-    waiter = Worker(c)
-    waiter.does("old = os.open(path, os.O_RDONLY | os.O_CREAT)")
-    loser = lose_a_lock(c)
-    waiter.does("fcntl.flock(os.open(path, os.O_RDONLY), fcntl.LOCK_EX)")
-    loser.has_a_daemon_try(overwrites(c.a))
-    if get(c.b + "/job") != b"B":
-        return "a process that had waited for a lost lock took it, and the last holder's daemon went on"

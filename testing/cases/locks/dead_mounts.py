@@ -30,13 +30,12 @@ def lock_of_the_last_mount(c, lock, replace, has_notes=True):
         return "a process had lost its lock with its mount, and through the next mount overwrote what the next holder had synced"
     if not has_notes:
         # Nothing then tells its descriptor from that of a holder.
-        assert reader.tries(overwrites) == "EIO"
         reader.does("error_of(os.close, old)")
-    reader.does(overwrites)
     if loser.tries("os.open(path, os.O_RDWR)") != "EIO":
         return "a process had lost its lock with its mount, and the next mount gave it a descriptor that it could map for writing"
     loser.does(f"new = os.open(path, os.O_WRONLY); fcntl.{lock}(new, fcntl.LOCK_EX); {overwrites}; os.close(new)")
     loser.does(f"error_of(os.close, old); {overwrites}")
+    reader.does(overwrites)
 
 
 def fresh_run():
@@ -79,7 +78,7 @@ def holder_of_a_lock_outlives_its_detached_mount_in_another_container(c):
         assert libc.umount2(c.a.encode(), MNT_DETACH) == 0
         fresh_run(), os.unlink(c.dir + "/run/mount-0.pid"), mount_again(c)
         # A mount that lives has lost nothing.
-        bystander.does(f"put({c.a + '/job'!r}, b'0')")
+        bystander.does(f"put({c.a + '/job'!r}, b'0'); os.close(old)")
         os.kill(old, signal.SIGTERM)
 
     return lock_of_the_last_mount(c, "lockf", replace, has_notes=False)
@@ -135,7 +134,7 @@ def opener_is_taken_for_the_holder_of_a_dead_mounts_lock(c):
     assert wait_until(lambda: get(f"/proc/{holder.pid}/syscall").startswith(b"72 "))  # fcntl
     os.close(theirs), locking.join()
     sharer.does("old = os.open(path + '.shared', os.O_RDWR)\n"
-                "os.waitpid(child(fcntl.fcntl, old, fcntl.F_OFD_SETLKW, struct.pack('hhqqq', fcntl.F_WRLCK, 0, 0, 0, 0)), 0)")
+                "os.waitpid(child(fcntl.fcntl, old, fcntl.F_OFD_SETLKW, struct.pack('hhqqq', fcntl.F_RDLCK, 0, 0, 0, 0)), 0)")
     kill_and_mount_again(c)
     makes = f"put({c.a + '/job'!r}, b'A')"
     assert holder.tries(makes) == "EIO"

@@ -27,7 +27,7 @@ def changes_outlast_the_lock_of_a_mount_that_is_evicted(c):
 @case("--servers", "1", "--write-lease", "6s", "--store", "{small}/store", small="256M", bug="H46")
 def many_lost_locks_hold_up_other_processes(c):
     put(c.a + "/f", b"")
-    lock_files(c, 1, 1500)
+    lock_files(c, 1, 1500, fcntl.LOCK_SH)
     c.signal("mount-0", signal.SIGSTOP)
     fcntl.lockf(os.open(c.b + "/0/0", os.O_RDWR), fcntl.LOCK_EX)
     c.signal("mount-0", signal.SIGCONT)
@@ -83,7 +83,7 @@ def loser_and_successor(c):
     loser, successor = Worker(c), Worker(c)
     loser.does("old = os.open(path, os.O_RDWR); fcntl.flock(old, fcntl.LOCK_EX); old_page = mmap.mmap(old, 8192)")
     c.expire(lambda: put(c.b + "/queue", b"B" * 8192))
-    successor.does("fd = os.open(path, os.O_RDWR); fcntl.flock(fd, fcntl.LOCK_EX)")
+    successor.does("fcntl.flock(os.open(path, os.O_RDONLY), fcntl.LOCK_EX); fd = os.open(path, os.O_RDWR)")
     return loser, successor
 
 
@@ -179,10 +179,9 @@ def shell_takes_a_lost_lock_anew(c):
     script = 'exec 9>"$0/lock"; flock 9; echo; read; exec 9>"$0/lock"; flock 9 && echo A >"$0/result"'
     shell = subprocess.Popen(["bash", "-c", script, c.a], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     shell.stdout.readline()
-    time.sleep(0.1)  # The mount dates a process by ticks, and the shell must be older than our own lock.
     successor_puts = another_writer(c)
     put(c.a + "/queue", b"0")
-    fcntl.flock(os.open(c.a + "/queue", os.O_RDWR), fcntl.LOCK_EX)
+    fcntl.flock(os.open(c.a + "/queue", os.O_RDWR), fcntl.LOCK_SH)
     c.expire(lambda: successor_puts("/queue", b"B"))
     shell.communicate(b"\n", timeout=60)
     if shell.returncode != 0 or get(c.b + "/result") != b"A\n":

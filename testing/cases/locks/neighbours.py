@@ -1,7 +1,10 @@
-"""A lock that is lost on one mount, and changes through another of the same machine."""
-import fcntl, json, os, signal, subprocess, time
+"""A lock that is lost on one mount, and changes through another of the same kernel.
+
+The mounts of `baton up` play different machines, so there a lost lock stops only its holder. machines.py has two mounts of one.
+"""
+import json, os, signal, subprocess, time
 from harness import BATON, MNT_DETACH, background, case, get, libc, put
-from helpers.locks import LONG_LEASES, Worker, lose_a_lock, mount_again
+from helpers.locks import LONG_LEASES, Worker, holder_of_a_lock, lose_a_lock, mount_again, succeed_it
 
 THREE_MOUNTS = ("--servers", "1", "--mounts", "3", "--write-lease", "6s")
 
@@ -9,19 +12,6 @@ THREE_MOUNTS = ("--servers", "1", "--mounts", "3", "--write-lease", "6s")
 def job(c):
     """As the third mount has it, quoted."""
     return repr(c.dir + "/mnt/2/job")
-
-
-def holder_of_a_lock(c, also="pass"):
-    put(c.b + "/queue", b""), put(c.b + "/job", b"0")
-    holder = Worker(c)
-    holder.does(f"old = os.open(path, os.O_RDWR); fcntl.flock(old, fcntl.LOCK_EX); {also}")
-    return holder
-
-
-def succeed_it(c, fault, mount=None):
-    os.kill(mount or c.pid("mount-0"), fault)
-    fcntl.flock(theirs := os.open(c.b + "/queue", os.O_RDWR), fcntl.LOCK_EX)
-    put(c.b + "/job", b"B"), os.close(theirs)
 
 
 @case(*THREE_MOUNTS, bug="L48")
@@ -67,33 +57,9 @@ def holder_of_a_stopped_mounts_lock_writes_through_another(c):
 def lock_that_stands_stops_its_holder_because_its_mount_is_frozen(c):
     holder = holder_of_a_lock(c)
     c.signal("mount-0", signal.SIGSTOP)
-    time.sleep(1)  # It has vouched for its locks for no longer.
+    time.sleep(1)
     if (error := holder.tries(f"put({job(c)}, b'A')")) != "None":
         return f"a process whose lock still stood on a frozen mount got {error} on another"
-
-
-@case(*THREE_MOUNTS, bug="L48")
-def daemon_of_the_holder_of_a_lost_lock_goes_through_a_mount_at_another_path(c):
-    lose_a_lock(c).has_a_daemon_try(f"put({job(c)}, b'A')", first="os.setsid()")
-    if get(c.b + "/job") != b"B":
-        return "a process had lost its lock, and through another mount its daemon overwrote what the next holder had synced"
-
-
-@case(*THREE_MOUNTS, bug="L48", fails="always")
-def orphan_under_a_subreaper_goes_through_a_mount_at_another_path(c):
-    """It keeps the session of the judge, which adopts it, so it looks like a child of that."""
-    lose_a_lock(c).has_a_daemon_try(f"put({job(c)}, b'A')")
-    if get(c.b + "/job") != b"B":
-        return "a process had lost its lock, and through another mount its orphan overwrote what the next holder had synced"
-
-
-@case(*THREE_MOUNTS, bug="L48", fails="always")
-def holder_of_a_lost_lock_stores_through_a_mount_at_another_path(c):
-    loser = holder_of_a_lock(c, f"fd = os.open({job(c)}, os.O_RDWR)")
-    succeed_it(c, signal.SIGKILL)
-    loser.tries("page = mmap.mmap(fd, 1); page[0] = ord('A'); page.flush()")
-    if get(c.b + "/job") != b"B":
-        return "a process had lost its lock, and its mapping on another mount overwrote what the next holder had synced"
 
 
 def replace_its_mount(c):
@@ -123,8 +89,9 @@ def descriptor_on_the_next_mount_outlasts_the_old_mounts_lock(c):
 
 @case(*THREE_MOUNTS, bug="H660")
 def one_lost_lock_puts_the_later_locks_of_its_mount_in_doubt(c):
+    put(c.b + "/queue.shared", b"")
     readers, loser = [Worker(c), Worker(c)], lose_a_lock(c)
-    [it.does("fcntl.flock(os.open(path + '.shared', os.O_RDONLY | os.O_CREAT), fcntl.LOCK_SH)") for it in readers]
+    [it.does("fcntl.flock(os.open(path + '.shared', os.O_RDONLY), fcntl.LOCK_SH)") for it in readers]
     listed = json.loads(subprocess.check_output([BATON, "losses", c.b, "--json"]))["locks"]
     if [it["processes"] for it in listed] != [[loser.pid]]:
         return f"one process had lost a lock, and another mount listed {listed}"
@@ -142,7 +109,7 @@ def weaker_lock_on_another_mount_passes_for_that_of_a_frozen_one(c):
         return "a process had lost an exclusive lock on a frozen mount, and went on once it had a shared one on another"
 
 
-@case("--servers", "1", *LONG_LEASES, bug="L668", fails="sometimes")
+@case("--servers", "1", *LONG_LEASES, bug="L668")
 def holder_goes_through_another_mount_before_its_own_hears_of_its_eviction(c):
     loser = holder_of_a_lock(c, "time.sleep(0.1)")
     c.signal("mount-0", signal.SIGSTOP)

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use baton_protocol::message::ToShard;
 use baton_protocol::store::{Condition, StoreOp};
-use baton_protocol::{Eviction, ShardId, Timestamp, Token};
+use baton_protocol::{Eviction, ShardId, Timestamp};
 use baton_shard::{Input, Inventory};
 
 use crate::history::{NEVER, Victim};
@@ -198,10 +198,11 @@ impl Cluster {
         self.history.borrow_mut().evicted.insert(actor.number);
     }
 
-    /// The last step of an eviction, for once every shard has logged the order.
-    pub fn free_locks(&self, actor: &Actor) {
-        let (session, step) = (session_of(actor.number), Eviction::FreeLocks(Token(u64::MAX)));
-        self.running().iter().for_each(|host| host.tell(Input::Evict { session, step, number: 0 }));
+    /// Another client of its machine has lost an exclusive lock, and it has been told.
+    pub fn expire_with_a_neighbour(&self, actor: &Actor) {
+        self.history.borrow_mut().evicted.insert(actor.number);
+        actor.client.expire_with_a_neighbour();
+        actor.client.follow_neighbours(baton_protocol::Tick(u64::MAX));
     }
 
     /// Stops what the first of each pair sends to the second.

@@ -95,12 +95,15 @@ fn verdict(rows: &[Row]) -> String {
     let waiting = names(&waiting);
     if let Some(first) = holding.first() {
         let what = if first.buffers { "flush" } else { "unlock" };
+        // An eviction leaves a silent client its locks.
+        let remedy =
+            first.buffers.then(|| format!("; `baton evict {}` ends it now", first.session));
         return format!(
             "Waiting: {waiting}, for {} to {what}. If that stays silent, its write lease ends in \
-             {}; `baton evict {}` ends it now.",
+             {}{}.",
             names(&holding),
             millis(first.write_lease_ms),
-            first.session
+            remedy.unwrap_or_default()
         );
     }
     match revoked.iter().filter_map(|row| row.revoking_ms).reduce(f64::max) {

@@ -7,7 +7,7 @@ use baton_protocol::{Error as Refusal, Op, Outcome, Tick};
 use super::Core;
 use crate::answer::Learned;
 use crate::error::StoreRefusal;
-use crate::files::Files;
+use crate::files::{Buffers, Files};
 use crate::links::Heard;
 use crate::requests::{Pending, Purpose};
 use crate::session::Session;
@@ -27,7 +27,7 @@ impl Core {
             if greeting.evicted.is_some_and(|ordered| turn.write_lease.is_new_eviction(ordered))
                 && !is_off(Defence::EvictionsAreAnnounced)
             {
-                self.expire();
+                self.expire(Buffers::Lost);
             }
         }
         let Session { turn, links, cache, requests, .. } = &mut self.session;

@@ -3,8 +3,11 @@
 //! One hold's end is the end of all: every file loses what it has buffered, fails the changes that
 //! wait in it, and gives up its locks and its right to write, whichever shard they are at. The locks
 //! go only once no shard can make a change that was asked for under them.
+//!
+//! A client that expires only because a neighbour has lost a lock still has its holds. Each buffered write was
+//! made while that lock stood, and no other client has seen the file without it. So those are committed as usual.
 
-use baton_protocol::{Id, Release, Tick};
+use baton_protocol::{Id, Release, Seq, Tick};
 
 use super::Files;
 use super::file::{Change, File, Job};
@@ -13,8 +16,17 @@ use super::locks::Locks;
 use crate::Error;
 use crate::session::Session;
 
+/// What an expiry does to the writes that have returned.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Buffers {
+    Lost,
+    Spared,
+}
+
 impl Files {
-    pub fn expire(&mut self, session: &mut Session) {
+    pub fn expire(&mut self, session: &mut Session, buffers: Buffers) {
+        let void_before = session.turn.write_lease.void_below();
+        session.requests.void_all(&mut session.turn, &mut session.links);
         // No file may move on before all have let go, or it could send something of the old life.
         for file in self.files.values_mut() {
             if std::mem::take(&mut file.has_lost_claim) || file.claim().is_some() {
@@ -23,7 +35,7 @@ impl Files {
                 }
             }
             self.dirty -= file.cost();
-            file.abandon(session);
+            file.abandon(session, buffers, void_before);
             self.dirty += file.cost();
         }
         for id in self.files.keys().copied().collect::<Vec<_>>() {
@@ -80,11 +92,26 @@ impl File {
         self.released(session, if has_locks { Release::Write } else { Release::Hold });
     }
 
-    fn abandon(&mut self, session: &mut Session) {
+    /// Whether we or a neighbour may still make a change under a lock from before the expiry.
+    pub fn must_keep_old_locks(&self, session: &mut Session) -> bool {
+        let turn = &mut session.turn;
+        self.has_old_exclusive_lock && !turn.reached(turn.write_lease.old_locks_until())
+            || self.has_old_locks && session.requests.may_void_changes_be_made(turn)
+    }
+
+    /// An earlier expiry has made the requests below `void_before` void.
+    fn abandon(&mut self, session: &mut Session, buffers: Buffers, void_before: Seq) {
         // Only the shard knows whether it has made a flush that is in flight.
         let in_flight =
             if let Some(Change::Flush { batches, .. }) = self.change { batches } else { 0 };
-        if self.batches.len() > in_flight || !self.buffer.is_empty() {
+        let is_spared = buffers == Buffers::Spared && self.loan.lapse.is_none();
+        self.is_flush_spared = is_spared
+            && in_flight > 0
+            && !self.may_fail_first_batch()
+            && (self.is_flush_spared || self.flush_sent >= void_before);
+        if is_spared && in_flight == 0 && self.may_fail_first_batch() {
+            self.fail_first_batch(session, &Error::Lost);
+        } else if !is_spared && (self.batches.len() > in_flight || !self.buffer.is_empty()) {
             self.drop_batches(session, in_flight, Error::Lost);
         }
         for job in std::mem::take(&mut self.jobs) {
@@ -95,9 +122,11 @@ impl File {
                 Job::Lock(None, _) => {}
             }
         }
-        let may_gain = matches!(self.change, Some(Change::Acquire { .. } | Change::Lock { .. }));
-        self.is_abandoned |= may_gain || self.grant().is_some() || !self.locks.is_empty();
+        let may_gain = matches!(self.change, Some(Change::Acquire { .. }));
+        self.is_abandoned |=
+            self.may_have_lock() || !is_spared && (may_gain || self.grant().is_some());
         self.has_old_locks |= self.may_have_lock();
+        self.has_old_exclusive_lock |= self.locks.any_is_exclusive();
         self.writers.clear();
         self.loan.lapse = None;
         (self.locks, self.last_lock) = (Locks::default(), None);

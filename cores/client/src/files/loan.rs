@@ -179,7 +179,11 @@ impl File {
         }
         if self.is_grant_in_doubt(session) {
             self.renew_if_due(session);
-        } else if !self.loan.has_pages() && may_lend && !self.may_be_cut_off() {
+        } else if !self.loan.has_pages()
+            && may_lend
+            && !self.may_be_cut_off()
+            && !session.turn.write_lease.doubts_neighbours(session.turn.now)
+        {
             match self.loan.has_given_way {
                 true => self.reconcile_next(),
                 false => self.loan.stage = Stage::Out { since: session.turn.now },

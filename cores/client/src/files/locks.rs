@@ -14,6 +14,10 @@ impl Locks {
         self.0.is_empty()
     }
 
+    pub fn any_is_exclusive(&self) -> bool {
+        self.0.iter().any(|held| held.mode == LockMode::Exclusive)
+    }
+
     /// Every `close` unlocks, and nearly always nothing.
     pub fn is_needless(&self, lock: &Lock) -> bool {
         lock.mode == LockMode::Unlock && !self.0.iter().any(|held| meet(held, lock))

@@ -31,6 +31,7 @@ use baton_protocol::{
 use bytes::Bytes;
 
 use self::buffer::Waiter;
+pub(crate) use self::expiry::Buffers;
 use self::file::{File, Job};
 pub use self::loan::Borrower;
 use self::openings::Opening;

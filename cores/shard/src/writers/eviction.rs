@@ -4,16 +4,15 @@
 //! a hold can slip through by moving from a shard that has not been told to one that has. So each says
 //! for how long none can have left it, and the operator asks again unless that covers the whole round.
 //!
-//! An evicted client may not know it yet, and other shards go on making its changes until their
-//! deadlines. So its locks stay until the client gives them up, the operator says that every shard has
-//! been told, or their write lease ends.
+//! An evicted client may not know it yet. Other shards go on making its changes until their deadlines, and
+//! the other mounts of its machine count on its locks for a write lease. So those stay until the client gives
+//! them up, or that lease ends.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use baton_protocol::{Eviction, Id, SessionId, Tick};
 
-use super::holds::unlocking;
 use crate::context::Context;
 use crate::interface::Event;
 use crate::sessions::Sessions;
@@ -77,20 +76,9 @@ impl Evictions {
             cx.io.report(Event::Evicted { number, settled_for: None, newest: None });
             return false;
         }
-        let holds = cx.state.own.holds.iter();
-        let locked = holds.filter(|((_, of), hold)| *of == session && !hold.locks.is_empty());
-        let newest = locked.clone().map(|(_, hold)| hold.token).max();
-        match step {
-            Eviction::Survey => {}
-            Eviction::Order(ordered) => {
-                cx.log(Edit::Evict(session, ordered));
-                sessions.close(cx, session);
-            }
-            Eviction::FreeLocks(newest) => {
-                let old = locked.filter(|(_, hold)| hold.is_evicted && hold.token <= newest);
-                let edits = Vec::from_iter(old.flat_map(|(key, hold)| unlocking(*key, hold)));
-                edits.into_iter().for_each(|edit| cx.log(edit));
-            }
+        if let Eviction::Order(ordered) = step {
+            cx.log(Edit::Evict(session, ordered));
+            sessions.close(cx, session);
         }
 
         let Evictions { departures, known_since, unanswered } = self;
@@ -100,7 +88,7 @@ impl Evictions {
             true => Duration::ZERO,
             false => cx.now() - *departures.get(&session).unwrap_or(known_since),
         };
-        let answer = Event::Evicted { number, settled_for: Some(settled_for), newest };
+        let answer = Event::Evicted { number, settled_for: Some(settled_for), newest: None };
         unanswered.push_back((cx.log.latest, answer));
         self.answer(cx);
         true

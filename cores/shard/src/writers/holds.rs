@@ -11,7 +11,7 @@ use crate::state::{Edit, Hold, Role};
 use crate::waiting::Halt;
 
 /// The edits that take all of a hold's locks away.
-pub(super) fn unlocking((id, session): (Id, SessionId), hold: &Hold) -> Vec<Edit> {
+fn unlocking((id, session): (Id, SessionId), hold: &Hold) -> Vec<Edit> {
     let whole = |it: &Lock| Lock { mode: LockMode::Unlock, first: 0, last: u64::MAX, ..*it };
     let mut unlocks = Vec::from_iter(hold.locks.iter().map(whole));
     unlocks.sort_by_key(|it| (it.owner, it.kind == LockKind::Flock));

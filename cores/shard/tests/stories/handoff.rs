@@ -87,34 +87,30 @@ fn a_shard_owns_up_to_a_hold_that_has_slipped_past_an_eviction() {
 }
 
 #[test]
-fn an_evicted_lock_passes_on_when_the_operator_frees_it_or_its_lease_ends_and_no_sooner() {
+fn an_evicted_lock_passes_on_when_its_lease_ends_and_no_sooner() {
     let (session, rival) = (SessionId(WRITER.0), READER);
     let (kind, mode) = (LockKind::Flock, LockMode::Exclusive);
     let lock = Lock { kind, mode, owner: 1, pid: 1, first: 0, last: u64::MAX };
-    for is_freed in [true, false] {
-        let mut stage = Stage::new();
-        let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
-        let reply = stage.call(WRITER, A, create(shot, "job", Kind::File, true));
-        let (token, id) = (Token(reply.seq.0), created(reply).id);
-        stage.call(WRITER, A, Op::Lock { id, token, lock }).outcome.unwrap();
-        let step = Eviction::Order(Default::default());
-        stage.tell(A, Input::Evict { session, step, number: 0 });
-        stage.hand_over(shot, A, B);
-        let is_free = |stage: &mut Stage| {
-            stage.pass(LEASES.read);
-            stage
-                .call(rival, B, Op::QueueForLock { id, lock, waited: Duration::ZERO })
-                .outcome
-                .is_ok()
-        };
-        assert!(!is_free(&mut stage));
+    let mut stage = Stage::new();
+    let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+    let reply = stage.call(WRITER, A, create(shot, "job", Kind::File, true));
+    let (token, id) = (Token(reply.seq.0), created(reply).id);
+    stage.call(WRITER, A, Op::Lock { id, token, lock }).outcome.unwrap();
+    let step = Eviction::Order(Default::default());
+    stage.tell(A, Input::Evict { session, step, number: 0 });
+    stage.hand_over(shot, A, B);
+    let is_free = |stage: &mut Stage| {
+        stage.pass(LEASES.read);
+        stage.call(rival, B, Op::QueueForLock { id, lock, waited: Duration::ZERO }).outcome.is_ok()
+    };
+    assert!(!is_free(&mut stage));
 
-        let step = Eviction::FreeLocks(Token(token.0 - u64::from(!is_freed)));
-        stage.tell(B, Input::Evict { session, step, number: 0 });
-        assert_eq!(is_free(&mut stage), is_freed);
-        stage.pass(LEASES.write - 2 * LEASES.read);
-        assert!(is_free(&mut stage));
-    }
+    // The command of release 0.2.1 asks for this.
+    let step = Eviction::FreeLocks(token);
+    stage.tell(B, Input::Evict { session, step, number: 0 });
+    assert!(!is_free(&mut stage));
+    stage.pass(LEASES.write - 2 * LEASES.read);
+    assert!(is_free(&mut stage));
 }
 
 #[test]

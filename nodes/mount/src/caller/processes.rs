@@ -1,4 +1,4 @@
-//! The process behind a thread, its ancestors and their descriptors, the working directories, and the threads
+//! The process behind a thread, its descriptors and descendants, the working directories, and the threads
 //! that are held up.
 
 use std::cell::Cell;
@@ -13,8 +13,6 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
 use rustix::time::{ClockId, clock_gettime};
 
-/// No chain of processes is followed further, in case ids that are used again make a circle of it.
-const ANCESTORS_MAX: usize = 1 << 15;
 /// The [`field`] that says whether a thread runs or sleeps.
 pub(super) const STATE: usize = 3;
 const STARTED: usize = 22;
@@ -28,25 +26,6 @@ impl Moment {
         let (now, ticks) =
             (clock_gettime(ClockId::Boottime), rustix::param::clock_ticks_per_second());
         Moment(now.tv_sec as u64 * ticks + now.tv_nsec as u64 * ticks / 1_000_000_000)
-    }
-}
-
-pub struct Process {
-    pub id: u32,
-    /// Its first thread may have ended, and then shows no descriptors.
-    pub thread: u32,
-    pub started: Moment,
-    session: u32,
-}
-
-impl Process {
-    pub fn is(&self, other: &Process) -> bool {
-        (self.id, self.started) == (other.id, other.started)
-    }
-
-    /// Whether its parent is `init`, or it has a session that it has neither begun nor got from that parent.
-    pub fn seems_adopted_by(&self, parent: &Process) -> bool {
-        parent.id == 1 || ![self.id, parent.session].contains(&self.session)
     }
 }
 
@@ -71,27 +50,9 @@ pub fn process_of(thread: u32) -> Option<u32> {
     entry(&read_about(thread, "status")?, "Tgid")?.parse().ok()
 }
 
-/// The thread's process, its parent, and so on. It is empty if we cannot see the thread.
-pub fn lineage(thread: u32) -> Vec<Process> {
-    const PARENT: usize = 4;
-    const SESSION: usize = 6;
-    let read = |id: u32, thread: u32| {
-        let stat = read_about(id, "stat")?;
-        let started = Moment(field(&stat, STARTED)?.parse().ok()?);
-        let number = |at| field(&stat, at)?.parse::<u32>().ok();
-        Some((Process { id, thread, started, session: number(SESSION)? }, number(PARENT)?))
-    };
-    let mut all = Vec::from_iter(process_of(thread).and_then(|id| read(id, thread)));
-    for _ in 0..ANCESTORS_MAX {
-        let Some(&(Process { id, thread, .. }, parent @ 1..)) = all.last() else { break };
-        let next = read(parent, parent).or_else(|| {
-            // The parent has just ended, so the process has been adopted.
-            all.pop();
-            read(id, thread)
-        });
-        all.extend(next);
-    }
-    all.into_iter().map(|(process, _)| process).collect()
+/// What `ps` calls the process.
+pub fn name_of(process: u32) -> String {
+    read_about(process, "comm").unwrap_or_default().trim_end().into()
 }
 
 /// A thread's descriptors, by the inode numbers of their files.
@@ -174,15 +135,15 @@ pub fn all() -> impl Iterator<Item = u32> {
     numbers("/proc")
 }
 
-/// A process and all of its descendants.
-pub fn family_of(eldest: u32) -> Vec<u32> {
+/// These processes and all of their descendants.
+pub fn with_descendants(mut next: Vec<u32>) -> FxHashSet<u32> {
     let parent_of = |process| entry(&read_about(process, "status")?, "PPid")?.parse::<u32>().ok();
     let mut children = FxHashMap::<Option<u32>, Vec<u32>>::default();
     all().for_each(|it| children.entry(parent_of(it)).or_default().push(it));
-    let (mut family, mut next) = (Vec::new(), vec![eldest]);
+    let mut family = FxHashSet::default();
     while let Some(process) = next.pop() {
         next.extend(children.remove(&Some(process)).into_iter().flatten());
-        family.push(process);
+        family.insert(process);
     }
     family
 }

@@ -2,19 +2,19 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use baton_client::{Client, Generation};
 use baton_fuse::{HandleId, NodeId};
 use baton_net::clock::tick as now;
-use baton_protocol::{Id, Leases, Lock, LockKind, LockMode, Tick};
+use baton_protocol::{Id, Lock, LockKind, LockMode};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
 use super::register::{Device, Entry, Place, Register, Slot, Standing};
-use super::reliance::{Held, LostLocks, Of};
+use super::roll::Roll;
 use super::spans::Spans;
-use crate::caller::processes::Moment;
 
 /// What one owner holds of one file, or believes that it does.
 struct Granted {
@@ -29,18 +29,21 @@ struct Granted {
 pub struct Holders {
     device: Device,
     state: Mutex<State>,
-    granted: Notify,
+    /// Held from asking the client how long its locks stand until that is written, so that no older answer follows.
+    announcing: Mutex<()>,
+    /// A lock has been granted, or the client has expired.
+    news: Notify,
 }
 
 struct State {
     generation: Generation,
-    grants: u64,
     /// Both by inode number.
     held: FxHashMap<u64, Vec<Granted>>,
     lost: FxHashMap<u64, Vec<Granted>>,
+    /// How many of `held` have an exclusive range.
+    exclusive: usize,
     /// For looks at `/proc`, which must not be made under our lock.
-    copy_of_lost: Option<Arc<LostLocks>>,
-    copy_is_outdated: bool,
+    copy_of_lost: Option<Arc<Roll>>,
     register: Register,
 }
 
@@ -48,52 +51,78 @@ impl Holders {
     pub fn new(place: Place) -> Holders {
         let (device, (held, lost, copy_of_lost)) = (place.device, Default::default());
         let (generation, register) = (Generation(0), Register::new(place));
-        let state = State {
-            generation,
-            grants: 0,
-            held,
-            lost,
-            copy_of_lost,
-            copy_is_outdated: true,
-            register,
-        };
-        Holders { device, state: Mutex::new(state), granted: Notify::new() }
+        let state = State { generation, held, lost, exclusive: 0, copy_of_lost, register };
+        let (announcing, news) = Default::default();
+        Holders { device, state: Mutex::new(state), announcing, news }
     }
 
-    /// Keeps telling the machine's other mounts that our locks stand. Never returns.
-    pub async fn vouch(&self, client: &Client, leases: Leases) {
-        // A client that is not in doubt has a quarter of its write lease left.
-        let term = (leases.write / 4).min(leases.read / 2);
+    /// Keeps the register as sure of our locks as the client is. Never returns.
+    pub(super) async fn keep_announcing(&self, client: &Client, every: Duration) {
+        let mut withdrawn_before = Generation(0);
         loop {
-            self.granted.notified().await;
-            while let until = now() + term
-                && self.vouch_once(if client.is_in_doubt() { Tick(0) } else { until })
+            self.announce(client);
+            let (standing, is_followed) = self.standing();
+            if std::mem::replace(&mut withdrawn_before, standing.generation) != standing.generation
+                && !is_followed
             {
-                tokio::time::sleep(term / 4).await;
+                client.withdraw_announcements_before(standing.generation);
+            }
+            match standing.sure_until == Standing::FOR_EVER && !standing.has_lost {
+                true => self.news.notified().await,
+                false => tokio::time::sleep(every).await,
             }
         }
     }
 
-    /// Returns whether there is any lock.
-    fn vouch_once(&self, until: Tick) -> bool {
-        let State { held, lost, register, .. } = &mut *self.state.lock();
-        register.vouch(if held.is_empty() { Standing::FOR_EVER } else { until }, !lost.is_empty());
-        !held.is_empty() || !lost.is_empty()
+    /// Writes down until when our locks stand. A program must not hear that it has one before this.
+    pub(super) fn announce(&self, client: &Client) {
+        let _turn = self.announcing.lock();
+        let (has_any, has_exclusive) = {
+            let state = self.state.lock();
+            (!state.held.is_empty(), state.exclusive > 0)
+        };
+        let (generation, until) = client.announce_locks(has_exclusive);
+        let State { lost, register, .. } = &mut *self.state.lock();
+        let before = register.standing();
+        if generation == before.generation {
+            // One that is given up after its lease has lapsed may have been lost before that.
+            let has_exclusive = has_exclusive || before.has_exclusive && until <= now();
+            let sure_until = if has_any || has_exclusive { until } else { Standing::FOR_EVER };
+            register.set(Standing {
+                has_lost: !lost.is_empty(),
+                sure_until,
+                has_exclusive,
+                ..before
+            });
+        }
     }
 
-    /// The mount is about to give up its locks, whoever may still count on them.
-    pub fn end(&self) {
+    /// What the register says, and whether another mount follows that.
+    fn standing(&self) -> (Standing, bool) {
+        let register = &self.state.lock().register;
+        (register.standing(), register.is_followed())
+    }
+
+    /// Returns once the mount may give up its locks, whoever may still count on them.
+    pub async fn end(&self, client: &Client) {
+        self.announce(client);
         self.state.lock().register.end();
+        if let (Standing { has_exclusive: true, sure_until, .. }, true) = self.standing() {
+            tracing::info!("waiting until no other mount of this machine counts on our locks");
+            tokio::time::sleep(sure_until.max(now()) - now()).await;
+        }
     }
 
     /// The client has begun `generation`.
     pub fn expired(&self, generation: Generation) {
         let state = &mut *self.state.lock();
-        (state.generation, state.copy_is_outdated) = (generation, true);
-        state.register.expired(generation);
+        let has_exclusive = std::mem::take(&mut state.exclusive) > 0;
+        (state.generation, state.copy_of_lost) = (generation, None);
+        state.register.expired(generation, has_exclusive);
         for (ino, held) in state.held.drain() {
             state.lost.entry(ino).or_default().extend(held);
         }
+        self.news.notify_one();
     }
 
     /// The lock was asked for in `generation`, and has been granted. Fails if it is the owner's first on the
@@ -105,95 +134,105 @@ impl Holders {
         generation: Generation,
     ) -> io::Result<()> {
         let state = &mut *self.state.lock();
-        state.copy_is_outdated |= generation != state.generation;
-        let files = if generation == state.generation { &mut state.held } else { &mut state.lost };
+        let is_lost = generation != state.generation;
+        state.copy_of_lost.take_if(|_| is_lost);
+        let files = if is_lost { &mut state.lost } else { &mut state.held };
         let before = files.get(&id.serial()).and_then(|all| all.iter().find(|it| it.is_of(lock)));
-        let (since, slot) = before.map(|it| (it.entry.since, it.slot)).unzip();
+        let was_exclusive = before.is_some_and(|it| it.entry.bytes.is_exclusive);
         let mut ranges = before.map_or(Spans::default(), |it| it.ranges.clone());
         ranges.apply(lock);
-        let bytes = ranges.hull().expect("it is no unlock");
-        state.grants += 1;
         let entry = Entry {
             node,
             id: Some(id),
             kind: lock.kind,
             is_private,
-            bytes,
-            is_whole: ranges.cover(&bytes.into()),
             owner: lock.owner,
-            grant: state.grants,
             process: lock.pid,
-            since: since.unwrap_or_else(Moment::now),
             generation,
             is_acknowledged: false,
+            bytes: ranges.outline().expect("it is no unlock"),
         };
-        let slot = state.register.enter(slot, &entry)?;
+        let slot = state.register.enter(before.map(|it| it.slot), &entry)?;
+        if !is_lost {
+            state.exclusive += usize::from(entry.bytes.is_exclusive);
+            state.exclusive -= usize::from(was_exclusive);
+        }
         let all = files.entry(id.serial()).or_default();
         all.retain(|it| !it.is_of(lock));
         all.push(Granted { entry, ranges, handle, slot });
-        self.granted.notify_one();
+        self.news.notify_one();
         Ok(())
     }
 
     /// The owner no longer counts on these bytes.
     pub(super) fn unlocked(&self, id: Id, lock: Lock) {
-        self.retain(id, |held| {
+        self.shrink(id, |held| {
             if held.is_of(lock) {
                 held.ranges.apply(Lock { mode: LockMode::Unlock, ..lock });
             }
-            !held.ranges.is_empty()
         });
     }
 
     /// `is_ended` is given each kind of lock with its owner, and the handle through which it was taken.
     pub(super) fn closed(&self, id: Id, is_ended: impl Fn(LockKind, u64, HandleId) -> bool) {
-        self.retain(id, |held| !is_ended(held.entry.kind, held.entry.owner, held.handle));
+        self.shrink(id, |held| {
+            if is_ended(held.entry.kind, held.entry.owner, held.handle) {
+                held.ranges = Spans::default();
+            }
+        });
     }
 
-    fn retain(&self, id: Id, mut stays: impl FnMut(&mut Granted) -> bool) {
-        let State { held, lost, register, copy_is_outdated, .. } = &mut *self.state.lock();
-        *copy_is_outdated |= lost.contains_key(&id.serial());
-        for files in [held, lost] {
+    fn shrink(&self, id: Id, shrink: impl Fn(&mut Granted)) {
+        let State { held, lost, exclusive, register, copy_of_lost, .. } = &mut *self.state.lock();
+        for (files, is_lost) in [(held, false), (lost, true)] {
             let Some(all) = files.get_mut(&id.serial()) else { continue };
-            all.extract_if(.., |it| !stays(it)).for_each(|it| register.strike(it.slot));
+            all.retain_mut(|it| {
+                shrink(it);
+                let left = it.ranges.outline();
+                if left == Some(it.entry.bytes) {
+                    return true;
+                }
+                copy_of_lost.take_if(|_| is_lost);
+                let was_exclusive = it.entry.bytes.is_exclusive && !is_lost;
+                *exclusive -= usize::from(was_exclusive && !left.is_some_and(|it| it.is_exclusive));
+                it.entry.bytes = left.unwrap_or(it.entry.bytes);
+                register.rewrite(it.slot, left.map(|_| &it.entry));
+                left.is_some()
+            });
             if all.is_empty() {
                 files.remove(&id.serial());
             }
         }
     }
 
-    pub(super) fn has_lost(&self, of: Of) -> bool {
-        of.covers_any(&self.state.lock().lost)
+    pub(super) fn has_lost(&self) -> bool {
+        !self.state.lock().lost.is_empty()
     }
 
-    pub(super) fn lost(&self) -> Arc<LostLocks> {
-        let State { lost, copy_of_lost, copy_is_outdated, .. } = &mut *self.state.lock();
-        let before = std::mem::take(copy_is_outdated).then(|| copy_of_lost.take()).flatten();
-        let all = lost.values().flatten().map(|it| Held::new(it.ranges.clone(), it.entry.clone()));
-        copy_of_lost.get_or_insert_with(|| LostLocks::new(self.device, all, before)).clone()
+    pub(super) fn lost(&self) -> Arc<Roll> {
+        let State { lost, copy_of_lost, .. } = &mut *self.state.lock();
+        let all = lost.values().flatten().map(|it| it.entry.clone());
+        copy_of_lost.get_or_insert_with(|| Roll::new(self.device, all)).clone()
     }
 
-    pub(super) fn note_acknowledged(&self, is_meant: impl Fn(&Entry) -> bool) {
-        let State { lost, register, copy_is_outdated, .. } = &mut *self.state.lock();
-        for Granted { entry, slot, .. } in
-            lost.values_mut().flatten().filter(|it| is_meant(&it.entry))
-        {
-            (entry.is_acknowledged, *copy_is_outdated) = (true, true);
-            // Otherwise other mounts only go on refusing.
-            let _ = register.enter(Some(*slot), entry);
+    pub(super) fn acknowledge(&self, is_meant: impl Fn(&Entry) -> bool) {
+        let State { lost, register, copy_of_lost, .. } = &mut *self.state.lock();
+        for it in lost.values_mut().flatten().filter(|it| is_meant(&it.entry)) {
+            (it.entry.is_acknowledged, *copy_of_lost) = (true, None);
+            register.rewrite(it.slot, Some(&it.entry));
         }
     }
 
-    /// The processes that hold all of it now.
-    pub(super) fn successors(&self, lost: &Held) -> Vec<u32> {
-        // The kind of one that is only presumed is unknown.
-        let is_alike = |it: &&Granted| it.entry.kind == lost.entry.kind || lost.entry.id.is_none();
+    /// The processes that have taken all of that lock anew, here.
+    pub(super) fn successors(&self, lost: &Entry) -> Vec<u32> {
         let state = self.state.lock();
+        let mut ours = state.lost.get(&lost.ino()).into_iter().flatten();
+        // Of another mount's we know only the outline.
+        let ours = ours.find(|it| it.entry == *lost).map(|it| it.ranges.clone());
+        let ranges = ours.unwrap_or_else(|| lost.bytes.into());
         let all = state.held.get(&lost.ino()).into_iter().flatten();
-        all.filter(is_alike)
-            .filter(|it| it.ranges.cover(&lost.ranges))
-            .map(|it| it.entry.process)
-            .collect()
+        let covering = all.filter(|it| lost.may_be_a(it.entry.kind) && it.ranges.cover(&ranges));
+        covering.map(|it| it.entry.process).collect()
     }
 }
 
@@ -205,14 +244,15 @@ impl Granted {
 
 #[cfg(test)]
 mod tests {
-    use baton_protocol::Ino;
+    use baton_protocol::{Ino, Machine};
 
     use super::*;
 
     #[test]
     fn only_what_was_held_at_the_expiry_is_lost_and_only_until_it_is_given_up() {
         let folder = tempfile::tempdir().unwrap();
-        let holders = Holders::new(Place::new(folder.path(), (0, 0), "/shows".as_ref(), 1));
+        let holders =
+            Holders::new(Place::new(folder.path(), (0, 0), "/shows".as_ref(), 1, Machine(1)));
         let (id, kind, mode) = (Id::ROOT.file(Ino(2)), LockKind::Range, LockMode::Exclusive);
         let lock = |owner, first, last| Lock { kind, mode, owner, pid: 1, first, last };
         let file = (id, NodeId(2), HandleId(1));
@@ -221,15 +261,15 @@ mod tests {
             holders.unlocked(id, lock(owner, 0, 4));
         }
         holders.unlocked(id, lock(1, 5, u64::MAX));
-        assert!(!holders.has_lost(Of::All));
+        assert!(!holders.has_lost());
 
         holders.expired(Generation(1));
-        let shown = |it: &Granted| {
-            (it.entry.owner, it.handle, it.ranges.hull().map(|it| it.first..=it.last))
-        };
+        let shown =
+            |it: &Granted| (it.entry.owner, it.handle, it.entry.bytes.first..=it.entry.bytes.last);
         let lost = Vec::from_iter(holders.state.lock().lost.values().flatten().map(shown));
-        assert_eq!(lost, [(2, HandleId(1), Some(5..=9))]);
+        assert_eq!(holders.standing().0.losses, 1);
+        assert_eq!(lost, [(2, HandleId(1), 5..=9)]);
         holders.unlocked(id, lock(2, 5, 9));
-        assert!(!holders.has_lost(Of::All));
+        assert!(!holders.has_lost());
     }
 }

@@ -1,4 +1,4 @@
-//! The machine's other mounts whose lost locks stop changes here: those of our file system, and earlier ones at our path.
+//! The other mounts whose lost locks stop changes here: those of our file system, and earlier ones at our path.
 //!
 //! Each has a [register](super::register). One in another container may have had another `/run`. If it was at our path,
 //! its device's [`Label`] shows that, and once it has ended, every file of it that is still open counts as locked.
@@ -6,37 +6,41 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::sync::{Arc, Once, OnceLock};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use baton_client::Generation;
 use baton_fuse::Label;
 use baton_net::clock::tick as now;
-use baton_protocol::{Id, LockKind, Tick};
+use baton_protocol::{LockKind, Tick};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
-use super::register::{self, Device, Entry, Place, Standing};
-use super::reliance::{Held, LostLocks, Of};
-use super::spans::Span;
-use crate::caller::processes::{self, Moment};
+use super::register::{self, Device, Entry, Place, Reach, Standing};
+use super::roll::Roll;
+use super::spans::Outline;
+use crate::caller::processes;
 
-/// How often we look whether anybody still has a file open that was locked on a mount that has ended.
-const ENDED_LOOK_EVERY: Duration = Duration::from_secs(2);
 /// Changes of a directory that are further apart give it different times: twice the longest tick of Linux.
 const GRAIN: Duration = Duration::from_millis(20);
 
 pub struct Neighbours {
     place: Place,
     known: Mutex<Known>,
+    /// One has lost an exclusive lock, so our client must expire.
+    pub loss: Notify,
 }
 
-#[derive(Default)]
 struct Known {
-    all: Arc<[Arc<Neighbour>]>,
+    all: Vec<Arc<Neighbour>>,
     /// The folder's device, size and mtime when we last listed it.
     stamp: Option<(u64, u64, i64, i64)>,
     /// A listing from before then may lack a register that has left the stamp as it was.
     settles: Option<Tick>,
+    /// What our client was last told.
+    sure_until: Tick,
+    /// It has yet to expire for a loss.
+    owes_expiry: bool,
 }
 
 impl Neighbours {
@@ -45,57 +49,84 @@ impl Neighbours {
             Some(*label) != place.label && !place.is_shared_with(*device, *label)
         };
         let foreign = place.label.into_iter().flat_map(Label::in_same_place).filter(is_foreign);
-        let foreign = foreign.map(|(device, label)| {
+        let mut all = Vec::from_iter(foreign.map(|(device, label)| {
             let token = processes::memory_file_of(label.process(), &register::token_name(label));
-            Neighbour::new(
-                (device, Some(label)),
-                Notes::OutOfReach(token, OnceLock::new()),
-                true,
-                true,
-            )
-        });
-        let all = with_new_ones(&place, &Vec::from_iter(foreign), true);
-        Neighbours { place, known: Mutex::new(Known { all, ..Known::default() }) }
+            let notes = Notes::OutOfReach { token, presumed: OnceLock::new() };
+            Neighbour::new(device, Some(label), notes, Reach::Everybody)
+        }));
+        add_new_ones(&place, &mut all);
+        // What has been lost so far concerns nothing that we have begun.
+        for neighbour in &all {
+            neighbour.memory.lock().precedes_us = neighbour.look().has_ended;
+        }
+        let known = Known {
+            all,
+            stamp: None,
+            settles: None,
+            sure_until: Standing::FOR_EVER,
+            owes_expiry: false,
+        };
+        Neighbours { place, known: Mutex::new(known), loss: Notify::new() }
     }
 
-    /// While no mount comes or goes, this takes one `stat`.
-    pub fn all(&self) -> Arc<[Arc<Neighbour>]> {
+    /// Returns those that may have lost a lock. If there is news of how long our client may make changes, it is
+    /// given to `tell`. While no mount comes or goes, this takes one `stat`, and a look at each register.
+    pub fn look(&self, tell: impl FnOnce(Tick)) -> Vec<Arc<Neighbour>> {
         let folder = fs::metadata(&self.place.folder).ok();
         let stamp = folder.map(|it| (it.dev(), it.len(), it.mtime(), it.mtime_nsec()));
         let (known, now) = (&mut *self.known.lock(), now());
         if std::mem::replace(&mut known.stamp, stamp) != stamp {
             known.settles = Some(now + GRAIN);
         }
+        let (mut sure_until, mut is_newly_lost) = (Standing::FOR_EVER, false);
         if known.settles.is_some() {
             known.settles.take_if(|it| *it <= now);
-            known.all = with_new_ones(&self.place, &known.all, false);
+            // The last word of one that has gone may be of a loss.
+            let gone = known.all.extract_if(.., |it| it.is_replaced());
+            is_newly_lost = gone.filter(|it| it.look().is_newly_lost).count() > 0;
+            add_new_ones(&self.place, &mut known.all);
         }
-        known.all.clone()
+        let mut troubled = Vec::new();
+        for neighbour in &known.all {
+            let look = neighbour.look();
+            is_newly_lost |= look.is_newly_lost;
+            sure_until = sure_until.min(look.exclusive_until);
+            troubled.extend(look.may_have_lost.then(|| neighbour.clone()));
+        }
+        if is_newly_lost && !std::mem::replace(&mut known.owes_expiry, true) {
+            self.loss.notify_one();
+        }
+        let sure_until = if known.owes_expiry { Tick(0) } else { sure_until };
+        if std::mem::replace(&mut known.sure_until, sure_until) != sure_until {
+            tell(sure_until);
+        }
+        troubled
+    }
+
+    /// `expire` answers for all losses that have been seen. Changes go on after the next look.
+    pub fn pay_for_losses(&self, expire: impl FnOnce()) {
+        let known = &mut *self.known.lock();
+        expire();
+        known.owes_expiry = false;
     }
 }
 
-fn with_new_ones(place: &Place, known: &[Arc<Neighbour>], we_start: bool) -> Arc<[Arc<Neighbour>]> {
-    let mut all = Vec::from_iter(known.iter().filter(|it| !it.is_replaced()).cloned());
+fn add_new_ones(place: &Place, all: &mut Vec<Arc<Neighbour>>) {
     for path in fs::read_dir(&place.folder).into_iter().flatten().flatten().map(|it| it.path()) {
         // A register with the number of a mount that is out of reach is that of a still earlier one.
         if let Some(device) = register::device_of(&path)
             && device != place.device
             && all.iter().all(|it| it.device != device)
             && let Ok(file) = File::options().read(true).write(true).open(path)
-            && let Ok([has_our_path, has_our_files]) = place.compare(&file)
-            && (has_our_path || has_our_files)
+            && let Ok(Some(reach)) = place.reach_of(&file)
             && let Ok(label) = register::label_in(&file)
             && !is_gone(device, label)
         {
-            all.push(Neighbour::new(
-                (device, label),
-                Notes::Register(file),
-                has_our_path,
-                we_start,
-            ));
+            // This needs no room, since it only overwrites.
+            let _ = (reach == Reach::Everybody).then(|| register::follow(&file));
+            all.push(Neighbour::new(device, label, Notes::Register(file), reach));
         }
     }
-    all.into()
 }
 
 /// Whether the device of the mount with this label is free, or another's. Without `/sys` we cannot tell.
@@ -107,177 +138,163 @@ pub struct Neighbour {
     device: Device,
     label: Option<Label>,
     notes: Notes,
-    /// It may still be running, if it was only detached.
-    pub has_our_path: bool,
-    /// It had ended when we began.
-    pub precedes_us: bool,
-    /// What its register last said, and at which version, before or after its end.
-    read: Mutex<Option<((u64, bool), Unvouched)>>,
-    is_watched: Once,
-    /// It has ended, and nobody has any of its locked files open.
-    is_over: OnceLock<()>,
+    pub reach: Reach,
+    memory: Mutex<Memory>,
+    /// What its register last said.
+    copy: Mutex<Option<Registered>>,
 }
 
-/// Either file is locked until its mount has ended.
 enum Notes {
+    /// It is locked until its mount has ended.
     Register(File),
-    /// The mount's token, and the locks that we presume.
-    OutOfReach(Option<File>, OnceLock<Arc<LostLocks>>),
+    /// So is the token. The register is our own making.
+    OutOfReach { token: Option<File>, presumed: OnceLock<io::Result<File>> },
 }
 
-/// The locks of a mount that does not vouch for all of them.
+#[derive(Default)]
+struct Memory {
+    /// It had ended when we began.
+    precedes_us: bool,
+    /// The [`Standing::losses`] that we have acted on.
+    losses: u64,
+    /// Its locks were found gone while it was silent, and this was the last time that it had announced.
+    written_off_at: Option<Tick>,
+}
+
+struct Look {
+    has_ended: bool,
+    may_have_lost: bool,
+    /// These two are of the locks whose loss would stop everybody here.
+    is_newly_lost: bool,
+    exclusive_until: Tick,
+}
+
+/// The locks in a register.
 #[derive(Clone)]
-pub struct Unvouched {
-    pub lost: Arc<LostLocks>,
-    /// The others, unless it has ended.
-    pub current: Option<Arc<LostLocks>>,
-    /// Otherwise only the servers know whether those still stand.
-    pub current_stand: bool,
+pub struct Registered {
+    pub lost: Arc<Roll>,
+    pub current: Arc<Roll>,
+    /// Until when the current ones are sure to stand.
+    pub sure_until: Tick,
+    /// Then nobody strikes a lock out when its file is closed.
+    pub is_unattended: bool,
+    version: u64,
 }
 
 impl Neighbour {
-    fn new(
-        (device, label): (Device, Option<Label>),
-        notes: Notes,
-        has_our_path: bool,
-        we_start: bool,
-    ) -> Arc<Neighbour> {
-        Arc::new(Neighbour {
-            device,
-            label,
-            precedes_us: we_start && notes.have_ended(),
-            notes,
-            has_our_path,
-            read: Mutex::default(),
-            is_watched: Once::new(),
-            is_over: OnceLock::new(),
-        })
+    fn new(device: Device, label: Option<Label>, notes: Notes, reach: Reach) -> Arc<Neighbour> {
+        let (memory, copy) = Default::default();
+        Arc::new(Neighbour { device, label, notes, reach, memory, copy })
     }
 
-    /// Whether [`Neighbour::unvouched`] is sure to find nothing. This waits for nothing.
-    pub fn is_in_order(&self) -> bool {
-        match &self.notes {
-            _ if self.is_over.get().is_some() => true,
-            Notes::OutOfReach(..) => !self.notes.have_ended(),
-            Notes::Register(file) => Standing::read(file).is_ok_and(|it| {
-                let until = it.vouched_until;
-                !it.has_lost
-                    && (until == Standing::FOR_EVER || now() < until && !self.notes.have_ended())
-            }),
-        }
+    pub fn precedes_us(&self) -> bool {
+        self.memory.lock().precedes_us
     }
 
-    /// Whether the file was among its lost locks when we last looked.
-    pub fn was_found_to_lock(&self, id: Id) -> bool {
-        let lost = match &self.notes {
-            Notes::Register(_) => self.read.lock().as_ref().map(|(_, it)| it.lost.clone()),
-            Notes::OutOfReach(_, presumed) => presumed.get().cloned(),
+    /// This waits for nothing.
+    fn look(&self) -> Look {
+        let has_ended = self.has_ended();
+        let standing = match &self.notes {
+            Notes::Register(file) => Standing::read(file),
+            Notes::OutOfReach { presumed, .. } => match presumed.get() {
+                Some(Ok(file)) => Standing::read(file),
+                _ => Ok(Standing { has_lost: has_ended, ..Standing::EMPTY }),
+            },
         };
-        lost.is_some_and(|it| it.has_any(Of::Only(id)))
+        // Each change then tries to read the entries, and fails.
+        let standing = standing.unwrap_or(Standing { has_lost: true, ..Standing::EMPTY });
+        let memory = &mut *self.memory.lock();
+        let is_over = has_ended || memory.written_off_at == Some(standing.sure_until);
+        let may_have_lost = standing.has_lost
+            || standing.sure_until <= now()
+            || is_over && standing.sure_until != Standing::FOR_EVER;
+        let left = if is_over { standing.after_their_loss() } else { standing };
+        let is_followed = self.reach == Reach::Everybody;
+        let is_out_of_reach = matches!(self.notes, Notes::OutOfReach { .. });
+        let losses = left.losses + u64::from(is_out_of_reach && has_ended);
+        Look {
+            has_ended,
+            may_have_lost,
+            is_newly_lost: std::mem::replace(&mut memory.losses, losses) < losses && is_followed,
+            exclusive_until: match is_followed && left.has_exclusive {
+                true => left.sure_until,
+                false => Standing::FOR_EVER,
+            },
+        }
     }
 
     /// This may search `/proc`, and so wait for our own answers.
-    pub fn unvouched(self: &Arc<Self>) -> io::Result<Option<Unvouched>> {
-        if self.is_replaced() {
-            self.is_over.get_or_init(|| ());
+    pub fn locks(&self) -> io::Result<Registered> {
+        let (copy, has_ended) = (&mut *self.copy.lock(), self.has_ended());
+        let register = self.register()?;
+        let Standing { sure_until, version, generation, .. } = Standing::read(register)?;
+        let is_unattended = has_ended || self.memory.lock().written_off_at == Some(sure_until);
+        let known =
+            copy.as_ref().filter(|it| (it.version, it.is_unattended) == (version, is_unattended));
+        if let Some(known) = known {
+            return Ok(Registered { sure_until, ..known.clone() });
         }
-        if self.is_in_order() {
-            return Ok(None);
-        }
-        let found = match &self.notes {
-            Notes::Register(file) => self.read(file)?,
-            Notes::OutOfReach(_, presumed) => {
-                let search = || processes::all().flat_map(|it| self.presumed_of(it));
-                let lost = presumed.get_or_init(|| LostLocks::new(self.device, search(), None));
-                Unvouched { lost: lost.clone(), current: None, current_stand: false }
-            }
-        };
-        if found.current.is_none() {
-            let (this, lost) = (self.clone(), found.lost.clone());
-            let thread = std::thread::Builder::new().name("old-locks".into());
-            // Without it, changes only go on taking longer.
-            self.is_watched.call_once(|| drop(thread.spawn(move || this.outwait(&lost))));
-        }
-        Ok(Some(found))
+        let all = Entry::read_all(register)?.into_iter().map(|(_, entry)| entry);
+        let (lost, current): (Vec<_>, Vec<_>) =
+            all.partition(|it| is_unattended || it.generation < generation);
+        let [lost, current] = [lost, current].map(|it| Roll::new(self.device, it));
+        Ok(copy.insert(Registered { lost, current, sure_until, is_unattended, version }).clone())
     }
 
-    fn read(&self, register: &File) -> io::Result<Unvouched> {
-        let last = &mut *self.read.lock();
-        let (has_ended, standing) = (self.notes.have_ended(), Standing::read(register)?);
-        let (version, current_stand) =
-            ((standing.version, has_ended), now() < standing.vouched_until);
-        if let Some((_, found)) = last.as_ref().filter(|it| it.0 == version) {
-            return Ok(Unvouched { current_stand, ..found.clone() });
+    /// As of the last [`Neighbour::locks`].
+    pub fn known_lost(&self) -> Option<Arc<Roll>> {
+        self.copy.lock().as_ref().map(|it| it.lost.clone())
+    }
+
+    fn register(&self) -> io::Result<&File> {
+        let presume = || register::in_memory(processes::all().flat_map(|it| self.presumed_of(it)));
+        match &self.notes {
+            Notes::Register(file) => Ok(file),
+            Notes::OutOfReach { presumed, .. } => {
+                presumed.get_or_init(presume).as_ref().map_err(|it| it.kind().into())
+            }
         }
-        let all = Entry::read_all(register)?.into_iter().map(|(_, entry)| Held::from(entry));
-        let (lost, others): (Vec<_>, Vec<_>) =
-            all.partition(|it| has_ended || it.entry.generation < standing.generation);
-        let (was_lost, was_current) = last.take().map(|(_, it)| (it.lost, it.current)).unzip();
-        let found = Unvouched {
-            lost: LostLocks::new(self.device, lost, was_lost),
-            current_stand,
-            current: (!has_ended)
-                .then(|| LostLocks::new(self.device, others, was_current.flatten())),
-        };
-        Ok(last.insert((version, found)).1.clone())
     }
 
     /// The most that the process can have held. No file of a dead mount can be opened anew.
-    fn presumed_of(&self, process: u32) -> impl Iterator<Item = Held> {
-        processes::files_on(self.device, process).map(move |node| {
-            Held::from(Entry {
-                node,
-                id: None,
-                kind: LockKind::Flock,
-                is_private: false,
-                is_whole: true,
-                owner: 0,
-                grant: 0,
-                bytes: Span { first: 0, last: i64::MAX as u64, is_exclusive: true },
-                process,
-                since: processes::start_of(process).unwrap_or(Moment(0)),
-                generation: Generation(0),
-                is_acknowledged: false,
-            })
+    fn presumed_of(&self, process: u32) -> impl Iterator<Item = Entry> {
+        let last = i64::MAX as u64;
+        processes::files_on(self.device, process).map(move |node| Entry {
+            node,
+            id: None,
+            kind: LockKind::Flock,
+            is_private: false,
+            bytes: Outline { first: 0, last, is_exclusive: true, is_whole: true, sample: 0 },
+            owner: 0,
+            process,
+            generation: Generation(0),
+            is_acknowledged: false,
         })
     }
 
-    fn outwait(&self, lost: &LostLocks) {
-        while !self.is_replaced() && lost.is_any_open() {
-            std::thread::sleep(ENDED_LOOK_EVERY);
-        }
-        self.is_over.get_or_init(|| ());
-        if let Notes::Register(file) = &self.notes {
-            // No later mount need look at it.
-            let _ = register::clear(file);
-        }
+    /// Its locks count as lost for as long as this is the last time that it has announced.
+    pub fn write_off(&self, sure_until: Tick) {
+        self.memory.lock().written_off_at = Some(sure_until);
     }
 
-    /// Tells the other mounts too, unless the register is still its mount's to write.
-    pub fn note_acknowledged(&self, is_meant: impl Fn(&Entry) -> bool) {
-        if let Notes::Register(file) = &self.notes
-            && self.notes.have_ended()
-        {
-            // Otherwise they only go on refusing.
-            let _ = register::acknowledge_in(file, is_meant);
-        }
+    /// Changes its register for all mounts, unless that is still its own to write. If this fails, they only go on refusing.
+    pub fn amend(&self, amend: impl FnOnce(&File) -> io::Result<()>) {
+        let _ = self.has_ended().then(|| self.register().and_then(amend));
     }
 
-    /// Its device is free, or another mount's.
+    /// Its device is free, or another mount's, so no descriptor of it is left.
     pub fn is_replaced(&self) -> bool {
         let is_removed = |file: &File| file.metadata().is_ok_and(|it| it.nlink() == 0);
         matches!(&self.notes, Notes::Register(file) if is_removed(file))
             || is_gone(self.device, self.label)
     }
-}
 
-impl Notes {
-    fn have_ended(&self) -> bool {
-        match self {
-            Notes::Register(file) | Notes::OutOfReach(Some(file), _) => {
+    fn has_ended(&self) -> bool {
+        match &self.notes {
+            Notes::Register(file) | Notes::OutOfReach { token: Some(file), .. } => {
                 file.try_lock_shared().is_ok()
             }
-            Notes::OutOfReach(None, _) => true,
+            Notes::OutOfReach { token: None, .. } => true,
         }
     }
 }
@@ -285,10 +302,12 @@ impl Notes {
 #[cfg(test)]
 mod tests {
     use baton_fuse::NodeId;
-    use baton_protocol::Ino;
+    use baton_protocol::{Id, Ino, Machine};
 
     use super::super::register::Register;
     use super::*;
+
+    const LATER: Tick = Tick(u64::MAX - 1);
 
     fn entry(ino: u64) -> Entry {
         Entry {
@@ -296,61 +315,79 @@ mod tests {
             id: Some(Id::ROOT.file(Ino(ino))),
             kind: LockKind::Flock,
             is_private: true,
-            is_whole: false,
+            bytes: Outline { first: 2, last: 4, is_exclusive: true, is_whole: false, sample: 3 },
             owner: 5,
-            grant: 7,
-            bytes: Span { first: 2, last: 3, is_exclusive: true },
-            process: 4,
-            since: Moment(6),
+            process: 6,
             generation: Generation(0),
             is_acknowledged: false,
         }
     }
 
-    /// The lost locks, and the others.
-    fn entries(neighbour: &Neighbour) -> [Vec<Entry>; 2] {
-        let Notes::Register(file) = &neighbour.notes else { panic!("it is in reach") };
-        let Unvouched { lost, current, .. } = neighbour.read(file).unwrap();
-        let list = |it: Arc<LostLocks>| it.all().map(|it| it.entry.clone()).collect();
-        [list(lost), current.map_or(Vec::new(), list)]
+    fn with_an_exclusive_lock(place: Place) -> Register {
+        let mut register = Register::new(place);
+        register.enter(None, &entry(9)).unwrap();
+        register.set(Standing { sure_until: LATER, has_exclusive: true, ..register.standing() });
+        register
+    }
+
+    /// What the client is told, before and after any expiry.
+    fn news(neighbours: &Neighbours) -> Vec<Tick> {
+        let mut told = Vec::new();
+        neighbours.look(|it| told.push(it));
+        neighbours.pay_for_losses(|| {});
+        neighbours.look(|it| told.push(it));
+        told
     }
 
     #[test]
-    fn only_a_mount_of_the_same_path_or_file_system_finds_the_locks_that_stood_when_another_ended()
-    {
+    fn the_locks_that_stood_when_a_mount_ended_stop_everybody_at_its_path_and_on_its_machine() {
         let folder = tempfile::tempdir().unwrap();
-        let place = |minor, at: &str, of| Place::new(folder.path(), (0, minor), at.as_ref(), of);
-        let found_by = |at, of| Neighbours::new(place(1, at, of)).all();
-        let mut first = Register::new(place(0, "/shows", 1));
-        let slots = [8, 9].map(|ino| first.enter(None, &entry(ino)).unwrap());
-        first.strike(slots[0]);
-        assert_eq!([found_by("/other", 2).len(), found_by("/other", 1).len()], [0, 1]);
-
-        let left = &found_by("/shows/", 2)[0];
-        assert_eq!((left.device, left.notes.have_ended()), ((0, 0), false));
+        let place = |minor, at: &str, of, on| {
+            Place::new(folder.path(), (0, minor), at.as_ref(), of, Machine(on))
+        };
+        let found_by = |at, of, on| Neighbours::new(place(1, at, of, on)).look(drop).pop();
+        let mut first = with_an_exclusive_lock(place(0, "/shows", 1, 1));
+        let slot = first.enter(None, &entry(8)).unwrap();
+        first.rewrite(slot, None);
         first.end();
-        assert_eq!(entries(left), [vec![entry(9)], vec![]]);
+        let others = [("/other", 2, 1), ("/other", 1, 2), ("/other", 1, 1), ("/shows/", 2, 2)];
+        assert_eq!(
+            others.map(|(at, of, on)| found_by(at, of, on).map(|it| it.reach)),
+            [None, Some(Reach::Holders), Some(Reach::Everybody), Some(Reach::Everybody)]
+        );
+
+        let left = found_by("/shows", 1, 1).unwrap();
+        assert_eq!(left.locks().unwrap().lost.entries(), [entry(9)]);
         assert!(!left.is_replaced());
-        Register::new(place(0, "/shows", 1));
-        assert!(found_by("/shows", 1).is_empty() && left.is_replaced());
+        Register::new(place(0, "/shows", 1, 1));
+        assert!(found_by("/shows", 1, 1).is_none() && left.is_replaced());
     }
 
     #[test]
-    fn a_later_mounts_locks_are_in_doubt_unless_it_vouches_for_them_and_lost_once_it_has_expired() {
-        let folder = tempfile::tempdir().unwrap();
-        let place = |minor, at: &str| Place::new(folder.path(), (0, minor), at.as_ref(), 1);
-        let ours = Neighbours::new(place(1, "/other"));
-        assert!(ours.all().is_empty());
-        let mut theirs = Register::new(place(0, "/shows"));
-        theirs.enter(None, &entry(8)).unwrap();
-        let neighbour = &ours.all()[0];
-        assert!(!neighbour.is_in_order());
-        assert_eq!(entries(neighbour), [vec![], vec![entry(8)]]);
-
-        theirs.vouch(now() + Duration::from_secs(86_400), false);
-        assert!(neighbour.is_in_order());
-        theirs.expired(Generation(1));
-        assert!(!neighbour.is_in_order());
-        assert_eq!(entries(neighbour), [vec![entry(8)], vec![]]);
+    fn each_loss_of_an_exclusive_lock_is_told_once_even_if_its_file_has_been_closed_since() {
+        type Loss = fn(&mut Register, &Neighbours);
+        let expires: Loss = |theirs, _| theirs.expired(Generation(1), true);
+        let ends: Loss = |theirs, _| theirs.end();
+        let is_written_off: Loss = |_, ours| ours.known.lock().all[0].write_off(LATER);
+        let is_cleared: Loss = |theirs, ours| {
+            theirs.end();
+            ours.known.lock().all[0].amend(register::clear);
+        };
+        let stories =
+            [[expires, ends], [ends, is_cleared], [is_written_off, expires], [is_cleared, ends]];
+        for [first, then] in stories {
+            let folder = tempfile::tempdir().unwrap();
+            let place =
+                |minor, at: &str| Place::new(folder.path(), (0, minor), at.as_ref(), 1, Machine(1));
+            let ours = Neighbours::new(place(1, "/other"));
+            let mut theirs = with_an_exclusive_lock(place(0, "/shows"));
+            assert!(!theirs.is_followed());
+            assert_eq!(news(&ours), [LATER]);
+            assert!(theirs.is_followed());
+            first(&mut theirs, &ours);
+            assert_eq!(news(&ours), [Tick(0), Standing::FOR_EVER]);
+            then(&mut theirs, &ours);
+            assert_eq!(news(&ours), []);
+        }
     }
 }

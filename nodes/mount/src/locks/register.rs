@@ -12,20 +12,25 @@ use std::path::{Path, PathBuf};
 
 use baton_client::Generation;
 use baton_fuse::{Label, NodeId};
-use baton_protocol::{Id, LockKind, Tick};
+use baton_protocol::{Id, LockKind, Machine, Tick};
 use rustix::fs::{MemfdFlags, memfd_create};
 
-use super::spans::Span;
-use crate::caller::processes::{self, Moment};
+use super::spans::Outline;
+use crate::caller::processes;
 
 /// The file begins with the [`Place`], and the [`Standing`]. Slots follow, of which a free one has only zeros.
 const MOUNTPOINT: usize = 4096;
 const LABEL: usize = MOUNTPOINT + 16;
 const STANDING: usize = LABEL + 8;
+const MACHINE: usize = STANDING + Standing::BYTES;
+/// The one word that other mounts write while ours lives. It is 1 once any of them follows our exclusive locks.
+const FOLLOWED: usize = MACHINE + 8;
 const HEAD: usize = MOUNTPOINT + SLOT;
 const SLOT: usize = 128;
 /// Where a slot has the length of the file's id, and then its bytes.
 const ID: usize = 96;
+/// A length that no slot has room for.
+const NO_ID: u8 = u8::MAX;
 
 pub type Device = (u32, u32);
 
@@ -35,12 +40,27 @@ pub struct Place {
     pub folder: PathBuf,
     pub device: Device,
     pub label: Option<Label>,
+    machine: Machine,
     /// A mark of this layout and the mountpoint, padded with zeros, and then the file system, the pid namespace and the label.
     head: Vec<u8>,
 }
 
+/// Whom another mount's exclusive lock stops on ours, once it is lost.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Reach {
+    Everybody,
+    /// That mount has our kernel, and plays another machine.
+    Holders,
+}
+
 impl Place {
-    pub fn new(folder: &Path, device: Device, mountpoint: &Path, file_system: u64) -> Place {
+    pub fn new(
+        folder: &Path,
+        device: Device,
+        mountpoint: &Path,
+        file_system: u64,
+        machine: Machine,
+    ) -> Place {
         // The mount itself answers nothing yet.
         let real = || Some(mountpoint.parent()?.canonicalize().ok()?.join(mountpoint.file_name()?));
         let mut head =
@@ -48,14 +68,21 @@ impl Place {
         head.resize(MOUNTPOINT, 0);
         let label = Label::of(device);
         head.extend(encode([file_system, processes::namespace(), label.map_or(0, |it| it.0)]));
-        Place { folder: folder.into(), device, label, head }
+        Place { folder: folder.into(), device, label, machine, head }
     }
 
-    /// Whether the register is of a mount at our path, and whether it is of our file system and processes.
-    pub fn compare(&self, register: &File) -> io::Result<[bool; 2]> {
-        let mut head = [0; LABEL];
+    /// `None` if the locks in that register are no concern of ours.
+    pub fn reach_of(&self, register: &File) -> io::Result<Option<Reach>> {
+        let mut head = [0; FOLLOWED];
         register.read_exact_at(&mut head, 0)?;
-        Ok([0..MOUNTPOINT, MOUNTPOINT..LABEL].map(|part| head[part.clone()] == self.head[part]))
+        let [has_our_path, has_our_files] =
+            [0..MOUNTPOINT, MOUNTPOINT..LABEL].map(|part| head[part.clone()] == self.head[part]);
+        let has_our_processes = head[MOUNTPOINT + 8..LABEL] == self.head[MOUNTPOINT + 8..LABEL];
+        let has_our_machine = decode(&head[MACHINE..]) == [self.machine.0];
+        Ok(match has_our_path && has_our_processes || has_our_files && has_our_machine {
+            true => Some(Reach::Everybody),
+            false => has_our_files.then_some(Reach::Holders),
+        })
     }
 
     /// Whether the mount with this label keeps its register in our folder.
@@ -88,29 +115,64 @@ pub fn token_name(label: Label) -> String {
 /// What another mount reads before each change, to learn whether it must look at the entries.
 #[derive(Clone, Copy, PartialEq)]
 pub struct Standing {
-    /// No lock of this generation is lost before then. It is [`Standing::FOR_EVER`] only while there is none.
-    pub vouched_until: Tick,
-    /// The locks of earlier ones are lost.
-    pub generation: Generation,
-    /// There may be such locks.
+    /// Some may be of earlier generations, and so lost.
     pub has_lost: bool,
+    /// No lock of this generation passes on before then. It is [`Standing::FOR_EVER`] only while there is none.
+    pub sure_until: Tick,
+    pub generation: Generation,
     /// Grows after each change of the entries or the generation.
     pub version: u64,
+    /// One of this generation is exclusive, or was until a time when it may have been lost.
+    pub has_exclusive: bool,
+    /// How often exclusive locks have been lost, for a reader that looks only after they are closed.
+    pub losses: u64,
 }
 
 impl Standing {
     pub const FOR_EVER: Tick = Tick(u64::MAX);
+    pub const EMPTY: Standing = Standing {
+        has_lost: false,
+        sure_until: Standing::FOR_EVER,
+        generation: Generation(0),
+        version: 0,
+        has_exclusive: false,
+        losses: 0,
+    };
+    const BYTES: usize = 48;
 
     pub fn read(register: &File) -> io::Result<Standing> {
-        let mut bytes = [0; 32];
-        register.read_exact_at(&mut bytes, STANDING as u64)?;
-        let [has_lost, until, generation, version] = decode(&bytes);
-        let (vouched_until, generation) = (Tick(until), Generation(generation));
-        Ok(Standing { vouched_until, generation, has_lost: has_lost == 1, version })
+        // Linux does not keep a read of a file from seeing half of a write.
+        let read = || {
+            let mut bytes = [0; Standing::BYTES];
+            register.read_exact_at(&mut bytes, STANDING as u64).map(|()| bytes)
+        };
+        let mut bytes = read()?;
+        while let again = read()?
+            && again != bytes
+        {
+            bytes = again;
+        }
+        let [has_lost, until, generation, version, has_exclusive, losses] = decode(&bytes);
+        Ok(Standing {
+            has_lost: has_lost == 1,
+            sure_until: Tick(until),
+            generation: Generation(generation),
+            version,
+            has_exclusive: has_exclusive == 1,
+            losses,
+        })
+    }
+
+    /// Once all locks of this generation are lost.
+    pub fn after_their_loss(self) -> Standing {
+        let losses = self.losses + u64::from(self.has_exclusive);
+        Standing { sure_until: Standing::FOR_EVER, has_exclusive: false, losses, ..self }
     }
 
     fn write(self, register: &File) -> io::Result<()> {
-        let words = [self.has_lost.into(), self.vouched_until.0, self.generation.0, self.version];
+        let Standing { has_lost, sure_until, generation, version, has_exclusive, losses } = self;
+        let words =
+            [has_lost.into(), sure_until.0, generation.0, version, has_exclusive.into(), losses];
         register.write_all_at(&encode(words), STANDING as u64)
     }
 }
@@ -127,31 +189,38 @@ pub struct Entry {
     pub kind: LockKind,
     /// It is known to belong to a process, and not to an open file description.
     pub is_private: bool,
-    /// From the first that it has locked to the last.
-    pub bytes: Span,
-    /// It has all of those, in that mode.
-    pub is_whole: bool,
+    pub bytes: Outline,
     /// Linux scrambles it with a key of each mount's own, so no other mount has the same.
     pub owner: u64,
-    /// Counts the locks that its mount has granted.
-    pub grant: u64,
     /// Of whoever last took a lock.
     pub process: u32,
-    /// When it took its first.
-    pub since: Moment,
     pub generation: Generation,
-    /// It is lost, and an operator has said that no daemon counts on it.
+    /// It is lost, and an operator has said that it need stop only its holders.
     pub is_acknowledged: bool,
 }
 
 impl Entry {
+    pub fn ino(&self) -> u64 {
+        self.node.ino().0
+    }
+
+    /// Whether its loss stops more than its holders.
+    pub fn stops_everybody(&self) -> bool {
+        self.bytes.is_exclusive && !self.is_acknowledged
+    }
+
+    /// The kind of one that is only presumed is unknown.
+    pub fn may_be_a(&self, kind: LockKind) -> bool {
+        self.kind == kind || self.id.is_none()
+    }
+
     fn write(&self, register: &File, slot: Slot) -> io::Result<()> {
         let (is_flock, id) = (self.kind == LockKind::Flock, self.id.unwrap_or_default());
         let flags = [
             is_flock,
             self.is_private,
             self.bytes.is_exclusive,
-            self.is_whole,
+            self.bytes.is_whole,
             self.is_acknowledged,
         ];
         let mut bytes = encode([
@@ -160,20 +229,20 @@ impl Entry {
             self.bytes.first,
             self.bytes.last,
             self.owner,
-            self.grant,
+            self.bytes.sample,
             self.process.into(),
-            self.since.0,
+            0,
             self.generation.0,
         ]);
         bytes.resize(ID, 0);
-        bytes.push(id.as_bytes().len() as u8);
+        bytes.push(self.id.map_or(NO_ID, |it| it.as_bytes().len() as u8));
         bytes.extend(id.as_bytes());
         bytes.resize(SLOT, 0);
         register.write_all_at(&bytes, slot.offset())
     }
 
     fn decode(slot: &[u8; SLOT]) -> Option<Entry> {
-        let [node, flags, first, last, owner, grant, process, since, generation] = decode(slot);
+        let [node, flags, first, last, owner, sample, process, _, generation] = decode(slot);
         let [is_flock, is_private, is_exclusive, is_whole, is_acknowledged] =
             std::array::from_fn(|bit| flags >> bit & 1 == 1);
         (node != 0).then(|| Entry {
@@ -181,12 +250,9 @@ impl Entry {
             id: slot[ID + 1..].get(..slot[ID].into()).and_then(Id::from_bytes),
             kind: if is_flock { LockKind::Flock } else { LockKind::Range },
             is_private,
-            is_whole,
             owner,
-            grant,
-            bytes: Span { first, last, is_exclusive },
+            bytes: Outline { first, last, is_exclusive, is_whole, sample },
             process: process as u32,
-            since: Moment(since),
             generation: Generation(generation),
             is_acknowledged,
         })
@@ -217,9 +283,21 @@ pub fn acknowledge_in(register: &File, is_meant: impl Fn(&Entry) -> bool) -> io:
 
 /// The same. Nobody has any of its locked files open.
 pub fn clear(register: &File) -> io::Result<()> {
-    Standing { vouched_until: Standing::FOR_EVER, has_lost: false, ..Standing::read(register)? }
-        .write(register)?;
-    register.set_len(HEAD as u64)
+    register.set_len(HEAD as u64)?;
+    Standing { has_lost: false, ..Standing::read(register)?.after_their_loss() }.write(register)
+}
+
+/// Has its mount keep exclusive locks for as long as it has said. This must come before the first read of that.
+pub fn follow(register: &File) -> io::Result<()> {
+    register.write_all_at(&encode([1]), FOLLOWED as u64)
+}
+
+/// One that only we have, for a mount that has ended.
+pub fn in_memory(entries: impl Iterator<Item = Entry>) -> io::Result<File> {
+    let register = File::from(memfd_create("baton-presumed-locks", MemfdFlags::CLOEXEC)?);
+    (0..).zip(entries).try_for_each(|(slot, it)| it.write(&register, Slot(slot)))?;
+    Standing { has_lost: true, ..Standing::EMPTY }.write(&register)?;
+    Ok(register)
 }
 
 fn encode<const N: usize>(words: [u64; N]) -> Vec<u8> {
@@ -245,21 +323,16 @@ pub struct Register {
 impl Register {
     pub fn new(place: Place) -> Register {
         let _ = fs::remove_file(place.path(place.device, "locks"));
-        let standing = Standing {
-            vouched_until: Standing::FOR_EVER,
-            generation: Generation(0),
-            has_lost: false,
-            version: 0,
-        };
+        let standing = Standing::EMPTY;
         let mut register =
             Register { place, file: None, standing, slots: 0, free: Vec::new(), token: None };
         // Without these, the next mount can only refuse too much.
-        let _ = register.place.label.map(|it| register.announce(it));
+        let _ = register.place.label.map(|it| register.leave_label(it));
         register
     }
 
     /// Leaves our label beside the register, which tells the next mount that it has our `/run`.
-    fn announce(&mut self, label: Label) -> io::Result<()> {
+    fn leave_label(&mut self, label: Label) -> io::Result<()> {
         let token = File::from(memfd_create(token_name(label), MemfdFlags::CLOEXEC)?);
         self.token.insert(token).lock()?;
         self.create("label")?.write_all_at(label.0.to_string().as_bytes(), 0)
@@ -277,35 +350,42 @@ impl Register {
     pub fn enter(&mut self, slot: Option<Slot>, entry: &Entry) -> io::Result<Slot> {
         let used = slot.or(self.free.last().copied()).unwrap_or(Slot(self.slots));
         entry.write(self.file()?, used)?;
-        self.standing.has_lost |= entry.generation != self.standing.generation;
-        if self.standing.vouched_until == Standing::FOR_EVER {
-            self.standing.vouched_until = Tick(0);
+        if entry.generation != self.standing.generation {
+            self.standing.has_lost = true;
+            self.standing.losses += u64::from(entry.bytes.is_exclusive);
         }
-        self.announce_change()?;
+        self.note_change()?;
         self.free.pop_if(|_| slot.is_none());
         self.slots = self.slots.max(used.0 + 1);
         Ok(used)
     }
 
-    pub fn strike(&mut self, slot: Slot) {
-        // An entry that stays can only make other mounts refuse too much.
-        let _ = self.file.as_ref().map(|it| it.write_all_at(&[0; SLOT], slot.offset()));
-        let _ = self.announce_change();
-        self.free.push(slot);
+    /// `None` frees the slot. If this fails, other mounts only refuse too much.
+    pub fn rewrite(&mut self, slot: Slot, entry: Option<&Entry>) {
+        let _ = self.file.as_ref().map(|file| match entry {
+            Some(entry) => entry.write(file, slot),
+            None => file.write_all_at(&[0; SLOT], slot.offset()),
+        });
+        let _ = self.note_change();
+        self.free.extend(entry.is_none().then_some(slot));
     }
 
-    /// If this cannot be written, what we last vouched for runs out.
-    pub fn vouch(&mut self, vouched_until: Tick, has_lost: bool) {
-        let standing = Standing { vouched_until, has_lost, ..self.standing };
+    pub fn standing(&self) -> Standing {
+        self.standing
+    }
+
+    /// This needs no room, since it only overwrites.
+    pub fn set(&mut self, standing: Standing) {
         if std::mem::replace(&mut self.standing, standing) != standing {
-            let _ = self.file.as_ref().map(|it| self.standing.write(it));
+            let _ = self.file.as_ref().map(|it| standing.write(it));
         }
     }
 
-    pub fn expired(&mut self, generation: Generation) {
-        self.standing.generation = generation;
-        self.standing.has_lost = !self.is_empty();
-        let _ = self.announce_change();
+    pub fn expired(&mut self, generation: Generation, has_exclusive: bool) {
+        self.standing.has_exclusive |= has_exclusive;
+        let has_lost = !self.is_empty();
+        self.standing = Standing { generation, has_lost, ..self.standing.after_their_loss() };
+        let _ = self.note_change();
     }
 
     pub fn end(&mut self) {
@@ -313,11 +393,18 @@ impl Register {
         self.file.iter().chain(&self.token).for_each(|it| _ = it.unlock());
     }
 
+    /// If not, no other mount counts on anything that we have written so far.
+    pub fn is_followed(&self) -> bool {
+        let mut word = [0; 8];
+        let is_set = |it: &File| it.read_at(&mut word, FOLLOWED as u64).is_err() || word != [0; 8];
+        self.file.as_ref().is_some_and(is_set)
+    }
+
     fn is_empty(&self) -> bool {
         self.slots == self.free.len() as u64
     }
 
-    fn announce_change(&mut self) -> io::Result<()> {
+    fn note_change(&mut self) -> io::Result<()> {
         self.standing.version += 1;
         self.file.as_ref().map_or(Ok(()), |it| self.standing.write(it))
     }
@@ -329,6 +416,7 @@ impl Register {
             file.lock()?;
             file.write_all_at(&self.place.head, 0)?;
             self.standing.write(&file)?;
+            file.write_all_at(&encode([self.place.machine.0, 0]), MACHINE as u64)?;
             let [new, path] = ["new", "locks"].map(|it| self.place.path(self.place.device, it));
             fs::rename(new, path)?;
             self.file = Some(file);

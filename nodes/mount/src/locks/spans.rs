@@ -3,27 +3,35 @@
 use baton_protocol::{Lock, LockMode};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Span {
-    pub first: u64,
-    pub last: u64,
-    pub is_exclusive: bool,
+struct Span {
+    first: u64,
+    last: u64,
+    is_exclusive: bool,
 }
 
 /// In order, and without overlaps.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Spans(Vec<Span>);
 
-impl From<Span> for Spans {
-    fn from(span: Span) -> Spans {
-        Spans(vec![span])
+/// The least single lock that covers them all.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Outline {
+    pub first: u64,
+    pub last: u64,
+    pub is_exclusive: bool,
+    /// All of its bytes are locked in that mode.
+    pub is_whole: bool,
+    /// One that is.
+    pub sample: u64,
+}
+
+impl From<Outline> for Spans {
+    fn from(Outline { first, last, is_exclusive, .. }: Outline) -> Spans {
+        Spans(vec![Span { first, last, is_exclusive }])
     }
 }
 
 impl Spans {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
     pub fn apply(&mut self, Lock { first, last, mode, .. }: Lock) {
         let met = self.0.partition_point(|it| it.last < first)
             ..self.0.partition_point(|it| it.first <= last);
@@ -38,10 +46,12 @@ impl Spans {
         self.0.splice(met, new.into_iter().flatten());
     }
 
-    /// The least single lock that covers them all.
-    pub fn hull(&self) -> Option<Span> {
-        let is_exclusive = self.0.iter().any(|it| it.is_exclusive);
-        Some(Span { first: self.0.first()?.first, last: self.0.last()?.last, is_exclusive })
+    pub fn outline(&self) -> Option<Outline> {
+        let (first, last) = (self.0.first()?.first, self.0.last()?.last);
+        let Span { first: sample, is_exclusive, .. } =
+            *self.0.iter().find(|it| it.is_exclusive).or(self.0.first())?;
+        let is_whole = self.cover(&Spans(vec![Span { first, last, is_exclusive }]));
+        Some(Outline { first, last, is_exclusive, is_whole, sample })
     }
 
     /// Whether these keep out everybody whom the others did.
@@ -83,7 +93,7 @@ mod tests {
         assert!(
             spans(&[(Exclusive, 0, 6), (Exclusive, 7, 9), (Shared, 20, u64::MAX)]).cover(&lost)
         );
-        assert!(Spans::from(lost.hull().unwrap()).cover(&lost));
+        assert!(Spans::from(lost.outline().unwrap()).cover(&lost));
         for flaw in [(Shared, 9, 9), (Unlock, 0, 0), (Unlock, 20, 20), (Unlock, u64::MAX, u64::MAX)]
         {
             assert!(!spans(&[(Exclusive, 0, u64::MAX), flaw]).cover(&lost), "{flaw:?}");

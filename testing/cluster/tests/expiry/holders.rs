@@ -50,7 +50,7 @@ fn a_process_that_has_lost_its_lock_changes_nothing_until_it_has_let_go_or_locke
 }
 
 #[test]
-fn a_shell_whose_lock_is_lost_changes_nothing_nor_do_its_children_but_others_do() {
+fn a_shell_whose_lock_is_lost_changes_nothing_nor_does_anybody_else_until_it_lets_go() {
     let farm = farm();
     put(&farm.there.join("queue"), b'B');
     // `flock` ends at once. The first child has the descriptor, and the second has only been started
@@ -67,12 +67,13 @@ fn a_shell_whose_lock_is_lost_changes_nothing_nor_do_its_children_but_others_do(
         let idle = read_write(&farm.here.join("idle"));
         farm.cluster.baton(&["evict", "mount-0"]);
         assert_eio(idle.set_len(1));
-        put(&farm.here.join("bystander"), b'C');
+        assert_eio(File::create(farm.here.join("bystander")));
         writeln!(shell.stdin.as_mut().unwrap()).unwrap();
         assert_eq!(said.next().unwrap(), "refused");
     }
     assert_eq!(said.next().unwrap(), "done");
     shell.wait().unwrap();
+    put(&farm.here.join("bystander"), b'C');
     assert_holds(&farm.there.join("queue"), b'B');
 }
 

@@ -65,15 +65,15 @@ fn lock(work: &Path) -> File {
     file
 }
 
-/// Another process, which holds the job's lock until this is dropped. One that has lost a lock
-/// changes nothing, and the test itself is to carry on.
+/// Another process, which holds the job's lock until this is dropped. The lock is shared, so that its
+/// loss stops only that process, and the test itself can carry on.
 struct Job(Child);
 
 impl Job {
     fn start(work: &Path) -> Job {
         let spawn = |user| {
             let mut shell = Command::new("sh");
-            let shell = shell.args(["-c", "flock 2 && echo && cat"]).uid(user);
+            let shell = shell.args(["-c", "flock --shared 2 && echo && cat"]).uid(user);
             let shell = shell.stderr(read_write(&work.join("locks/job")));
             shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()
         };
@@ -251,8 +251,6 @@ fn nothing_that_an_expired_mount_began_or_opened_changes_its_successors_files() 
     // The lost stores do not ride along with a later one in the same page.
     Mapping::of(&read_write(&path("mapped"))).store(2, b'B');
     assert_holds(&there.join("mapped/f"), b'B');
-    // A new process could be the job's daemon.
-    farm.cluster.baton(&["losses", here.join("locks/job").to_str().unwrap(), "--acknowledge"]);
     let mut shell = Command::new("sh");
     assert!(
         shell

@@ -126,7 +126,7 @@ fn an_eviction_outlives_the_server_that_took_it() {
     let [ours, theirs] = [0, 1].map(|mount| cluster.mount(mount).join("scene"));
     fs::write(&ours, "").unwrap();
     syncfs(&ours).unwrap();
-    let artist = "exec 3<$0; flock 3; echo ready; exec sleep 600";
+    let artist = "exec 3>>$0; echo draft >&3; echo ready; while sleep 0.5; do echo more >&3; done";
     let _artist = Running::until_it_speaks(shell(artist, &ours));
     let caps = cluster.json(&["caps", "/scene"]);
     let holder = caps["holders"].as_array().unwrap().iter().find(|it| it["name"] == "mount-0");
@@ -137,9 +137,10 @@ fn an_eviction_outlives_the_server_that_took_it() {
     let successor = cluster.server_of("/");
     cluster.baton(&["evict", session]);
     cluster.kill(&successor);
-    let has_locked = shell("timeout -s KILL 30 flock $0 true", &theirs).status().unwrap().success();
+    let mut write = shell("timeout -s KILL 30 sh -c 'echo final >$0; sync $0' $0", &theirs);
+    let has_written = write.status().unwrap().success();
     cluster.resume("mount-0");
-    assert!(has_locked);
+    assert!(has_written);
 }
 
 #[test]

@@ -25,7 +25,7 @@ const TOO_LATE: &str = "after its client had expired";
 const HIDDEN: &str = "misses a change that was durable";
 
 /// A new client that holds the job's lock, which is at another shard than the shot. It waits for it.
-async fn worker(stage: &Stage) -> (Actor, Opened) {
+pub async fn worker(stage: &Stage) -> (Actor, Opened) {
     let (actor, dir) = (stage.cluster.client(), stage.anchors[2]);
     drop(actor.create(dir, &name("job"), Kind::File).await);
     let job = actor.open(actor.lookup(dir, &name("job")).await.unwrap().unwrap().id, Access::Read);
@@ -45,7 +45,7 @@ fn flock(actor: &Actor, mode: LockMode) -> Lock {
 }
 
 /// Takes the lock as soon as it is free, and writes the shot's file.
-async fn succeed(stage: &Stage) {
+pub async fn succeed(stage: &Stage) {
     let _successor = worker(stage).await;
     stage.publish().await;
 }
@@ -140,12 +140,11 @@ fn an_evicted_client_hears_of_it_from_whichever_shard_it_turns_to() {
         let idle = old.open(stage.file, Access::Write);
         stage.cluster.evict(&old);
         sleep(ms(100)).await;
-        stage.cluster.free_locks(&old);
         // The shard that had its lock cannot tell it.
         let number = old.number;
         let from_b = move |it: Traffic| matches!(it, Traffic::Down { client, shard: B, .. } if client == number);
         let deaf = stage.cluster.hold("fault: replies stuck", Victim::Client(number), from_b);
-        succeed(&stage).await;
+        stage.publish().await;
         assert_eq!(idle.truncate(1).await, Err(Error::Lost), "it has been evicted");
         let new = old.open(stage.file, Access::Write);
         new.append(1).await.unwrap();

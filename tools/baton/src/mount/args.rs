@@ -85,6 +85,13 @@ pub struct Args {
     /// Make close wait until the file is durable, as fsync does
     #[arg(long)]
     sync_close: bool,
+    // A lost exclusive lock stops all changes on its machine until its holder lets go, and this ends that
+    // within a second. It is off because the holder may be an artist's program with unsaved work. Turn it
+    // on for a render node, whose scheduler runs the task again. See journal/lost-locks.md.
+    /// For render nodes: kill the programs that have lost an exclusive lock, and their children, so
+    /// that the machine can write again
+    #[arg(long)]
+    kill_lock_holders: bool,
     /// Changes nothing: no name is buffered
     #[arg(long, hide = true)]
     buffer_names: bool,
@@ -191,7 +198,7 @@ impl Args {
         let mut digest = DefaultHasher::new();
         (credential, self.sync, &self.log, format!("{:?}", self.watching)).hash(&mut digest);
         ([self.direct, self.keyless], &self.machine).hash(&mut digest);
-        [self.sync_close, self.dirsync].hash(&mut digest);
+        [self.sync_close, self.dirsync, self.kill_lock_holders].hash(&mut digest);
         (&self.name, &self.file_handles).hash(&mut digest);
         (&self.cache_dir, self.cache_size.as_u64(), self.memory_cache.as_u64()).hash(&mut digest);
         format!("{:016x}", digest.finish())
@@ -241,6 +248,7 @@ impl Args {
             },
             mapped_bytes: self.memory_cache.as_u64().max(usable_memory() / 8),
             sync_close: self.sync_close,
+            kill_lock_holders: self.kill_lock_holders,
             ..Default::default()
         })
     }
