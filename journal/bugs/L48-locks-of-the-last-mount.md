@@ -101,3 +101,7 @@ The registers have a new layout. A mount treats a predecessor with the other lay
   which is mostly a new child of the same scheduler. `orphan_under_a_subreaper_goes_through_a_mount_at_another_path` is expected to fail.
 
 The cases are those of `locks/neighbours.py`.
+
+## Since then
+What was left is ended by [one rule for lost locks](../lost-locks.md), which replaces the suspects and the vouching. The cases of `locks/machines.py` have two mounts of one machine.
+Those of `locks/neighbours.py` use the mounts of `baton up`, which play different machines, so there a lost lock stops only its holder.

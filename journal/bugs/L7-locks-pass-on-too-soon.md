@@ -24,7 +24,7 @@ The locks of a dead client that was evicted for not flushing, or by a command th
 ## Tests
 The case `truncate_after_an_eviction_for_not_flushing`. In `testing/sim/tests/stories/expiry.rs`, `a_writer_that_is_evicted_for_not_flushing_changes_nothing_once_its_lock_has_passed_on`,
 `a_renewal_that_a_deposed_owner_has_confirmed_does_not_outlast_the_hold_at_its_successor` and `an_evicted_client_keeps_its_lock_until_its_old_changes_can_no_longer_be_made`.
-In the shard's stories, `an_evicted_lock_passes_on_when_the_operator_frees_it_or_its_lease_ends_and_no_sooner`.
+In the shard's stories, `an_evicted_lock_passes_on_when_its_lease_ends_and_no_sooner`.
 
 ## Attack
 4,000 fresh seeds of the simulator passed, 500 of them with `--buffer-names`. So did the black box's loads `guard` and `locks` under evictions, expiries and faults of servers (seed 31471: 11,527 operations, 169 moves, 8 faults).

@@ -101,3 +101,6 @@ The first newer caller after an expiry makes the mount look at the descriptors o
 **What it does not reach.** Work that the holder asks an older process to do, as with `ssh` or `at`, and a daemon that it leaves in an older pid namespace. A daemon that outlives the last descriptor goes on, as it would on a local disk.
 
 The cases are `daemon_of_the_holder_of_a_lost_lock_overwrites_its_successor` and those of `locks/daemons.py`.
+
+## Since then
+Nobody's kin is searched for. By [one rule for lost locks](../lost-locks.md), a shared lock stops its holder, and an exclusive one everybody on the machine.
