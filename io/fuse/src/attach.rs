@@ -70,7 +70,7 @@ pub enum MountError {
     LacksFeatures(u32),
     #[error(
         "cannot watch reads with fanotify ({0}): the kernel needs CONFIG_FANOTIFY_ACCESS_PERMISSIONS, \
-         and each mount takes two of the groups that `sysctl fs.fanotify.max_user_groups` allows"
+         and each mount takes three of the groups that `sysctl fs.fanotify.max_user_groups` allows"
     )]
     NoReadGate(io::Error),
     #[error("the kernel broke off the FUSE handshake ({0}): see `dmesg`")]

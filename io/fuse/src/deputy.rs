@@ -97,8 +97,8 @@ impl Deputy {
     /// Something else must abort the connection if we die, since the deputy's tasks may be waiting for us.
     pub(crate) fn start(kernel: &Kernel, gates: Groups, table: Table) -> io::Result<()> {
         let mut drops = Drops::new();
-        let [gate, _] = gates.descriptors;
-        let descriptors = [sys::clone_connection(&kernel.device)?, gate];
+        let [first, second, _] = gates.descriptors;
+        let descriptors = [sys::clone_connection(&kernel.device)?, first, second];
         side_process::keep_running((c"fuse-deputy", Signal::KILL), descriptors, move |mount, it| {
             if getppid() == Some(mount) {
                 serve(table, &mut drops, it)
@@ -164,7 +164,7 @@ impl AclTimeouts {
 }
 
 /// The deputy's own work. Returns once the connection has ended.
-fn serve(table: Table, drops: &mut Drops, [connection, gate]: [BorrowedFd; 2]) {
+fn serve(table: Table, drops: &mut Drops, [connection, gate @ ..]: [BorrowedFd; 3]) {
     let alarm = Alarm::new();
     loop {
         let rest = table.rest.load(SeqCst);

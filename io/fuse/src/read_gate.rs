@@ -6,7 +6,10 @@
 //! earns. **Shutting** removes all of those at once. That takes no path, no lock and no request, so the
 //! [deputy](crate::Deputy) and the watchdog can do it too. `journal/read-gate.md` has the alternatives.
 //!
-//! An ignore mark overrides every other mark of its group. So a second group has the **gates of single files**,
+//! A read that waits for another program's group pins the mount's next mark, and a pinned ignore mark applies even
+//! after its removal. So the mount's gate has two **leaves**, each a group with such marks, and is shut if either is.
+//!
+//! An ignore mark overrides every other mark of its group. So a third group has the **gates of single files**,
 //! which are marks on their inodes, and which let the mount's gate open again while those files are in doubt.
 //!
 //! One thread, the **keeper**, takes the reads from the kernel's queue. The kernel opens each one's file for
@@ -36,22 +39,31 @@ const IDLE_LOOK_EVERY: Timespec = Timespec { tv_sec: 5, tv_nsec: 0 };
 /// The keeper has no more descriptors than this, besides those of the reads that it keeps waiting.
 const OWN_DESCRIPTORS: u64 = 8;
 
+/// The last of the groups is that of the files' gates. The others are the leaves.
+const FILES: usize = 2;
+
 /// A call that is waiting at the gate.
 #[derive(Clone, Copy, Debug)]
 pub struct HeldRead {
     pub node: NodeId,
     /// Zero if it is outside our pid namespace.
     pub thread: u32,
-    /// It may come to the mount's gate as well, before or afterwards.
-    pub is_at_files_gate: bool,
+    /// It may come to the others as well, before or afterwards.
+    group: usize,
     /// The number of a descriptor of the keeper, by which the kernel knows the call.
     name: RawFd,
 }
 
+impl HeldRead {
+    pub fn is_at_files_gate(&self) -> bool {
+        self.group == FILES
+    }
+}
+
 /// The fanotify groups, as the side processes share them.
 pub(crate) struct Groups {
-    /// That of the mount's gate, and that of the files' own.
-    pub descriptors: [OwnedFd; 2],
+    /// Those of the mount's gate, and that of the files' own.
+    pub descriptors: [OwnedFd; 3],
     /// The most reads that have ever been kept waiting at once.
     pub most_waiting: &'static AtomicU64,
 }
@@ -63,7 +75,7 @@ pub struct ReadGate {
 
 /// What the keeper can do while it has the file of a read.
 pub struct Gates<'a> {
-    groups: &'a [OwnedFd; 2],
+    groups: &'a [OwnedFd; 3],
     file: &'a OwnedFd,
     generation: Generation,
     probers: &'a Probers,
@@ -72,14 +84,14 @@ pub struct Gates<'a> {
 impl ReadGate {
     pub(crate) fn new() -> io::Result<ReadGate> {
         let most_waiting = &sys::shared_words(1)?[0];
-        let descriptors = [sys::fanotify_group()?, sys::fanotify_group()?];
+        let descriptors = [sys::fanotify_group()?, sys::fanotify_group()?, sys::fanotify_group()?];
         let groups = Groups { descriptors, most_waiting };
         Ok(ReadGate { groups, answered: Default::default() })
     }
 
     pub(crate) fn groups(&self) -> io::Result<Groups> {
-        let [mounts, files] = &self.groups.descriptors;
-        Ok(Groups { descriptors: [mounts.try_clone()?, files.try_clone()?], ..self.groups })
+        let [first, second, files] = self.groups.descriptors.each_ref().map(OwnedFd::try_clone);
+        Ok(Groups { descriptors: [first?, second?, files?], ..self.groups })
     }
 
     pub(crate) fn put_up(
@@ -96,18 +108,19 @@ impl ReadGate {
             probers.probe(None, || keep(&groups, (generation, &probers), &names, judge))
         })?;
         let how = FAN_MARK_ADD | FAN_MARK_FILESYSTEM;
-        Ok(sys::mark_reads(self.groups.descriptors[0].as_fd(), how, hidden_root.as_fd(), c".")?)
+        let mark = |leaf| sys::mark_reads(leaf, how, hidden_root.as_fd(), c".");
+        Ok(leaves(&self.groups.descriptors).into_iter().try_for_each(mark)?)
     }
 
     /// Every read that begins from now on is judged.
     pub fn shut(&self) {
-        shut(self.groups.descriptors[0].as_fd());
+        shut(leaves(&self.groups.descriptors));
     }
 
     /// Lets a waiting read pass, or fails it. Linux gives `EIO` in place of most errors, and before 6.14 `EPERM`
     /// in place of all. If its caller has been killed, this may end the mount, and so wait for our answers.
     pub fn answer(&self, read: HeldRead, outcome: Result<(), Errno>) {
-        let group = &self.groups.descriptors[usize::from(read.is_at_files_gate)];
+        let group = &self.groups.descriptors[read.group];
         answer(group.as_fd(), read.name, outcome);
         self.answered.get().inspect(|it| _ = it.send(read.name));
     }
@@ -142,13 +155,12 @@ fn keep(
             Err(TryRecvError::Disconnected) => return,
             Err(TryRecvError::Empty) => with_reads(groups.each_ref().map(AsFd::as_fd), pause),
         };
-        for group in have_reads {
+        for (number, group) in have_reads {
             let Some((mut file, thread)) = sys::take_read(group) else { continue };
-            let (name, is_at_files_gate) =
-                (file.as_raw_fd(), group.as_raw_fd() == groups[1].as_raw_fd());
+            let name = file.as_raw_fd();
             let node = link_to(&file).into_with_c_str(sys::handle_of).map(|it| NodeId(it.0));
             let gates = Gates { groups, file: &file, generation, probers };
-            match node.map(|node| judge(HeldRead { node, thread, is_at_files_gate, name }, gates)) {
+            match node.map(|node| judge(HeldRead { node, thread, group: number, name }, gates)) {
                 Ok(false) => {
                     // The number must stay in use, but the file would keep the mount busy.
                     _ = rustix::io::dup2(group, &mut file);
@@ -161,14 +173,23 @@ fn keep(
     }
 }
 
-/// Waits a moment for a read at either gate.
+/// Waits a moment for a read at any gate. Each group comes with its number.
 fn with_reads(
-    groups: [BorrowedFd<'_>; 2],
+    groups: [BorrowedFd<'_>; 3],
     pause: Timespec,
-) -> impl Iterator<Item = BorrowedFd<'_>> {
+) -> impl Iterator<Item = (usize, BorrowedFd<'_>)> {
     let mut polled = groups.map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN));
     _ = poll(&mut polled, Some(&pause));
-    groups.into_iter().zip(polled).filter(|(_, it)| !it.revents().is_empty()).map(|(it, _)| it)
+    groups
+        .into_iter()
+        .enumerate()
+        .zip(polled)
+        .filter(|(_, it)| !it.revents().is_empty())
+        .map(|(it, _)| it)
+}
+
+fn leaves([first, second, _]: &[impl AsFd; 3]) -> [BorrowedFd<'_>; 2] {
+    [first.as_fd(), second.as_fd()]
 }
 
 fn link_to(file: &OwnedFd) -> String {
@@ -178,15 +199,16 @@ fn link_to(file: &OwnedFd) -> String {
 impl Gates<'_> {
     /// Opens the gate of the read's mount. The hidden root's attributes never time out, so this sends no request.
     ///
-    /// A read that waits at a file's gate pins the mount's next mark, and a pinned ignore mark applies even after
-    /// the gate is shut. So the files' group first gets a mark there that does nothing, to be pinned in its place.
+    /// A read that waits at a file's gate would pin a leaf's mark too. So the files' group first gets a mark there
+    /// that does nothing, to be pinned in its place.
     pub fn open_mounts(&self) {
         let ignore = libc::FAN_MARK_IGNORED_MASK | libc::FAN_MARK_IGNORED_SURV_MODIFY;
-        let ([mounts, files], how) = (self.groups, FAN_MARK_ADD | FAN_MARK_MOUNT | ignore);
+        let (files, how) = (&self.groups[FILES], FAN_MARK_ADD | FAN_MARK_MOUNT | ignore);
         let hidden_root = sys::open_node(self.file, (NodeId::ROOT.0, 0), OFlags::PATH);
         _ = hidden_root.and_then(|it| {
             sys::mark(files.as_fd(), (how, libc::FAN_OPEN_EXEC), it.as_fd(), c".")?;
-            sys::mark_reads(mounts.as_fd(), how, it.as_fd(), c".")
+            let open = |leaf| sys::mark_reads(leaf, how, it.as_fd(), c".");
+            leaves(self.groups).into_iter().try_for_each(open)
         });
     }
 
@@ -208,12 +230,15 @@ impl Gates<'_> {
     }
 
     fn mark(&self, file: &OwnedFd, how: u32) -> Result<(), Errno> {
-        link_to(file).into_with_c_str(|it| sys::mark_reads(self.groups[1].as_fd(), how, CWD, it))
+        link_to(file)
+            .into_with_c_str(|it| sys::mark_reads(self.groups[FILES].as_fd(), how, CWD, it))
     }
 }
 
-pub(crate) fn shut(group: BorrowedFd) {
-    _ = sys::mark_reads(group, FAN_MARK_FLUSH | FAN_MARK_MOUNT, CWD, c".");
+pub(crate) fn shut(leaves: [BorrowedFd; 2]) {
+    for leaf in leaves {
+        _ = sys::mark_reads(leaf, FAN_MARK_FLUSH | FAN_MARK_MOUNT, CWD, c".");
+    }
 }
 
 fn answer(group: BorrowedFd, name: RawFd, outcome: Result<(), Errno>) {
@@ -229,7 +254,7 @@ fn answer(group: BorrowedFd, name: RawFd, outcome: Result<(), Errno>) {
 
 /// The connection has ended, but files may stay open. The gate lasts only as long as its group, so this leaves
 /// a process behind that fails every read until the file system has gone. It neither allocates nor locks.
-pub(crate) fn fail_all_reads(groups: [BorrowedFd; 2], most_waiting: &AtomicU64) {
+pub(crate) fn fail_all_reads(groups: [BorrowedFd; 3], most_waiting: &AtomicU64) {
     _ = side_process::fork(c"fuse-gate", groups, |groups| {
         let Ok(marks) = rustix::fs::open(c"/proc/self/fdinfo/0", OFlags::RDONLY, Mode::empty())
         else {
@@ -244,13 +269,13 @@ pub(crate) fn fail_all_reads(groups: [BorrowedFd; 2], most_waiting: &AtomicU64) 
             _ = side_process::let_go_of_all_mounts();
         }
         while is_mounted() {
-            shut(groups[0]);
+            shut(leaves(&groups));
             // Those that the keeper had taken.
             for name in 0..most_waiting.load(SeqCst) + OWN_DESCRIPTORS {
                 groups.iter().for_each(|group| answer(*group, name as RawFd, Err(Errno::IO)));
             }
             // The kernel fails a read itself if it cannot open the file.
-            for group in with_reads(groups, LOOK_EVERY) {
+            for (_, group) in with_reads(groups, LOOK_EVERY) {
                 if let Some((file, _)) = sys::take_read(group) {
                     answer(group, file.as_raw_fd(), Err(Errno::IO));
                 }

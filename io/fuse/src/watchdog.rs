@@ -34,7 +34,7 @@ const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
 pub(crate) fn start(
     kernel: &Kernel,
     (major, minor): (u32, u32),
-    Groups { descriptors: [group, files_group], most_waiting }: Groups,
+    Groups { descriptors: [group, second, files_group], most_waiting }: Groups,
     table: Table,
 ) -> io::Result<()> {
     let switch = open_abort_switch(major << 20 | minor)?;
@@ -46,15 +46,15 @@ pub(crate) fn start(
     let status = CString::new(format!("/proc/{}/status", std::process::id()))?;
     // This signal also wakes it if it has been stopped.
     let who = (c"fuse-watchdog", Signal::CONT);
-    let descriptors = [switch, connection, group, files_group];
+    let descriptors = [switch, connection, group, second, files_group];
     side_process::keep_running(who, descriptors, move |mount, descriptors| {
-        let [switch, connection, group, files_group] = descriptors;
+        let [switch, connection, group, second, files_group] = descriptors;
         while getppid() == Some(mount)
             && !has_ended(connection)
             && !is_ending(&status)
             && !side_process::is_continued_by(mount)
         {}
-        read_gate::shut(group);
+        read_gate::shut([group, second]);
         let mut files = table.files().peekable();
         let mut advance = |drops: &mut Drops| {
             refuse_a_request(connection, &mut request);
@@ -67,7 +67,7 @@ pub(crate) fn start(
             table.acls.drop_due(connection, u64::MAX);
         }
         _ = rustix::io::write(switch, b"1");
-        read_gate::fail_all_reads([group, files_group], most_waiting);
+        read_gate::fail_all_reads([group, second, files_group], most_waiting);
         table.acls.drop_due(connection, u64::MAX);
         while advance(&mut drops) || !drops.have_ended() {}
     })

@@ -57,22 +57,32 @@ def writer_that_was_silent_never_hears_of_a_new_reader(c):
         return "a mapping on B missed a write that had returned on a healthy A"
 
 
-@case(bug="W403", fails="sometimes")
-def gate_stays_open_beside_a_read_that_waits_for_another_program(c):
-    """That program's fanotify group is of the highest class, as one for hierarchical storage is. Linux may ask it before ours or after."""
+def beside_other_programs(c, mounts, programs):
+    """Each has a fanotify group of the highest class, as one for hierarchical storage is, and keeps a read waiting. Linux may ask it before ours or after."""
     PRE_CONTENT, MARK_ADD, ACCESS_PERM = 8, 1, 0x20000
-    for m in range(2, 8):
-        group = libc.fanotify_init(PRE_CONTENT | 1, os.O_RDONLY)
+    for m in range(2, 2 + mounts):
         a, b = f"{c.a}/{m}", extra_mount(c, m, group=4200 + m) + f"/{m}"
-        os.mkdir(a), put(a + "/archived", b"."), put(a + "/frame", b"")
-        archived, frame = os.open(b + "/archived", os.O_RDONLY), os.open(b + "/frame", os.O_RDONLY)
+        os.mkdir(a), [put(f"{a}/{n}", b".") for n in range(programs)], put(a + "/frame", b"")
+        groups = [libc.fanotify_init(PRE_CONTENT | 1, os.O_RDONLY) for _ in range(programs)]
+        archived, frame = [os.open(f"{b}/{n}", os.O_RDONLY) for n in range(programs)], os.open(b + "/frame", os.O_RDONLY)
         by_sendfile(frame, 0, 6)
-        assert libc.fanotify_mark(group, MARK_ADD, ctypes.c_uint64(ACCESS_PERM), archived, None) == 0
-        reader = background(error_of, os.read, archived, 1)
-        assert wait_until(lambda: b"fanotify" in get(f"/proc/{reader.native_id}/stack"))
+        for group, fd in zip(groups, archived):
+            assert libc.fanotify_mark(group, MARK_ADD, ctypes.c_uint64(ACCESS_PERM), fd, None) == 0
+            reader = background(error_of, os.read, fd, 1)
+            assert wait_until(lambda: b"fanotify" in get(f"/proc/{reader.native_id}/stack"))
         with frozen(c, f"mount-{m}"):
             put(a + "/frame", b"synced")
             sent = within(0.5, by_sendfile, frame, 0, 6)
-        os.close(group)
+        [os.close(it) for it in groups]
         if sent == b"":
             return f"sendfile on mount {m} found a file empty that had been synced with 6 bytes"
+
+
+@case(bug="W403")
+def gate_stays_open_beside_a_read_that_waits_for_another_program(c):
+    return beside_other_programs(c, mounts=6, programs=1)
+
+
+@case(bug="W403", fails="sometimes")
+def gate_stays_open_beside_reads_that_wait_for_many_programs(c):
+    return beside_other_programs(c, mounts=2, programs=16)

@@ -52,10 +52,10 @@ impl Files {
             }
             let mut rule = rule.lock();
             let verdict = rule.judge(read.node, read.thread, now());
-            if read.is_at_files_gate && rule.give_up_gate(read.node) {
+            if read.is_at_files_gate() && rule.give_up_gate(read.node) {
                 drop(rule);
                 gates.take_down_files();
-            } else if !read.is_at_files_gate && rule.may_open(now()) {
+            } else if !read.is_at_files_gate() && rule.may_open(now()) {
                 gates.open_mounts();
             }
             if let Verdict::Hold { least, is_unverified } = verdict {
