@@ -28,7 +28,7 @@ Tried on 7.3 with a script on a tmpfs, and on 6.1, 6.12, 6.18 and 7.3 by the cas
 - That open breaks a lease of `F_SETLEASE`. At first it waited 45 s for a holder that was itself at the gate, and every other read with it. Now that holder's read fails.
 - When the group's last descriptor closes, every read passes. So a dead mount leaves the process `fuse-gate`, until its file system has gone. That first leaves its mount namespace, or it would keep the file system alive itself.
 - On 7.3, and by our memory of the source from 6.17 on, `execve` no longer denies writes to a file under such a mark. pjdfstest found that after the gate had gone in, and a tmpfs shows the same. The mount now gives `ETXTBSY` itself (`files/programs.rs`). A file that is open for writing can be run.
-- Even root has only `fs.fanotify.max_user_groups` groups, 128 by default, and each mount takes two.
+- Even root has only `fs.fanotify.max_user_groups` groups, 128 by default, and each mount takes three ([W403](bugs/W403-gate-that-does-not-shut.md)).
 
 ## The rule
 `cores/kernel-cache/src/read_gate.rs` has it. Each file that is open for reading is trusted until a deadline, an eighth of a read lease before the earliest of these:

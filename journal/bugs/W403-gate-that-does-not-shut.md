@@ -14,14 +14,20 @@ Two other ways were considered, and not built:
 - A lower class for the files' group would fix the order. But only the highest class may fail a read with any error but `EPERM`.
 - Clearing the ignore mask takes a path, and the deputy has none.
 
-## What is left
-A read that waits in another program's group of the highest class pins that mark too. `gate_stays_open_beside_a_read_that_waits_for_another_program` shows it, and is expected to fail.
-By our reading a read may also meet the ignore mark between its creation and its mask, and then be held.
+## Another program's group
+A read that waits in another program's group of the highest class pins that mark too. It pins only one of a mount's marks, so the gate now has two groups, and holds reads if either has lost its mark.
+Each read at a shut gate is judged twice, which we did not time, and Linux's default of 128 groups allows 42 mounts in place of 64.
 
-Two fixes were worked out, and neither was built:
-- To shut the gate by adding a mark needs a path. The deputy has only the side door, which waits for every sync, and so for the frozen mount.
-- A waiting read pins only one of a mount's marks, so a second group for the mount's gate would withstand one such program. Each read at a shut gate would be judged twice, and Linux's default of 128 groups would allow 42 mounts in place of 64. This is the one to try.
+## What is left
+Two such programs can pin both marks, if Linux happens to ask one before our two groups and one between them. Sixteen did so in three runs of three (`gate_stays_open_beside_reads_that_wait_for_many_programs`).
+No number of groups ends that. Only adding a mark or changing a mask cannot be pinned away, and both take a path to an inode whose permissions Linux checks without asking us. We found three, and built none:
+
+| Path | Why not |
+|---|---|
+| A descriptor that is kept while files are open | On a mount of its own it keeps the file system alive, so an `umount` just after the last `close` would return before anything is flushed. On the user's mount that `umount` would fail. A recent Linux does not wait for our answer to the last release, so we cannot let go in time |
+| The side door | It waits for every sync, and a sync for the frozen mount. A healthy mount shuts its gate for every tailed log, on behalf of writers for which its own sync may be waiting |
+| The mount point | Opening it, marking it and changing to it all ask the mount for the root's attributes |
 
 ## Tests
-The cases `gate_of_a_frozen_mount_stays_open_beside_a_waiting_read` and `gate_of_a_cut_off_mount_stays_open_beside_a_waiting_read`.
+The cases `gate_of_a_frozen_mount_stays_open_beside_a_waiting_read` and `gate_of_a_cut_off_mount_stays_open_beside_a_waiting_read`, and `gate_stays_open_beside_a_read_that_waits_for_another_program`.
 The second at first let nobody dial a server during the cut. On an overloaded machine a shard was taken over meanwhile, the healthy writer could not reach its successor, and the case never ended. Now only the mount that is cut off cannot dial.
