@@ -52,6 +52,8 @@
 //!     reply to any request that has already been sent.
 //! 18. Delete no block that a flush has named, unless the shard has refused that flush under a hold that
 //!     still stood. `Error::Expired` is also the answer to a flush that was made, and is forgotten.
+//! 19. If its callers can outlive it, buffer nothing and lend no page before an [`Op::Mark`] covers that. Ask
+//!     [`Op::Marks`] before it vouches for a file, unless it caches an inode that came without [`Fact::Incomplete`].
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -450,6 +452,12 @@ pub enum Fact {
     Quota {
         volume: Id,
         nearing: Nearing,
+    },
+    /// It comes with each `Inode` of a file that lacks writes which this machine has lost, or of which
+    /// another of its mounts has lent pages. No listing has such a file. From wire 19 on.
+    Incomplete {
+        id: Id,
+        machine: crate::Machine,
     },
 }
 

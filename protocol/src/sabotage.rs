@@ -78,6 +78,9 @@ defences! {
     StoredReadsConfirmTheClaim,
     PublishingChecksForLosses,
     ReadersWaitForWhatWasShown,
+    MarksBecomeRecords,
+    StoresAreMarked,
+    InodesTellOfLosses,
 }
 
 #[cfg(not(all(feature = "sabotage", debug_assertions)))]

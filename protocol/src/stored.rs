@@ -163,6 +163,8 @@ frozen! {
         [Unused4, Unused5, Unused6, Unused7, Unused8, Unused9, Unused10, Unused11, Unused12],
         Truncated { size: u64 },
         Removed,
+        // From level 16 on.
+        Marked,
     } else {
         _ => unreachable!("only the outcome of a change is stored"),
     }

@@ -23,6 +23,10 @@ pub struct Config {
     pub write_through: bool,
     /// Somebody keeps our answers, and must be told [`Effect::Forget`](crate::Effect::Forget).
     pub has_upper_cache: bool,
+    /// For a client whose callers can outlive it. It buffers only what its shards have a mark for.
+    pub origin: Option<baton_protocol::Origin>,
+    /// When it was made.
+    pub began: baton_protocol::Tick,
 }
 
 /// One connection. A successor to a shard is always reached by another.

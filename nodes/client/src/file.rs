@@ -14,7 +14,7 @@ use futures::future::{Either, pending, select};
 use parking_lot::Mutex;
 
 use crate::read::ReadaheadState;
-use crate::{Attr, Client, Error, Leased, Result, inheritance};
+use crate::{Attr, Client, Error, Leased, Result};
 
 /// Dropping it is `close`: what is still buffered is flushed in the background.
 pub struct File {
@@ -146,11 +146,10 @@ impl File {
 
     pub(crate) async fn change(&self, write: Write) -> Result<u64> {
         let driver = self.client.driver();
-        let (mtime, reach) = (driver.host.wall(), inheritance::reach_of(&write));
+        let mtime = driver.host.wall();
         let (_, done) =
             driver.begin_change(|core, ticket| core.write(ticket, self.handle, write, mtime))?;
-        let offset = done.await?.offset;
-        self.client.answer_for(self.id, reach(offset)).await.map(|()| offset)
+        Ok(done.await?.offset)
     }
 
     /// `ftruncate`, `fchmod` and the like. Only a handle that may write can change the size.
@@ -175,15 +174,25 @@ impl File {
     /// Records that a cache above the client has dropped these bytes of the file, although their
     /// writer believes them written. The file is then incomplete, as after any lost write.
     pub fn lost(&self, bytes: Range<u64>, why: &Error) {
-        self.client.driver().with(|core| core.lost_above(self.id, bytes.clone(), why));
-        _ = self.client.enter_if_unstored(self.id, bytes);
+        self.client.driver().with(|core| core.lost_above((self.id, self.handle), bytes, why));
     }
 
-    /// `fsync`. Fails for as long as the file lacks a write that this client has lost, or is
-    /// keeping because the store refuses it.
+    /// `fsync`. Fails for as long as the file lacks a write that this client or its machine has lost,
+    /// or that it is keeping because the store refuses it.
     pub async fn sync(&self) -> Result<()> {
         let durable = self.client.make_durable(self.id).await;
-        self.client.driver().with(|core| core.report_loss(self.handle)).and(durable)
+        let reviewed = self.client.review_unless_cached(self.id).await;
+        self.client.driver().with(|core| core.report_loss(self.handle)).and(durable).and(reviewed)
+    }
+
+    /// The same, but it vouches for nothing that a log had lost before it was opened.
+    pub async fn sync_own_writes(&self) -> Result<()> {
+        let durable = self.client.make_durable(self.id).await;
+        self.client.driver().with(|core| core.report_own_loss(self.handle)).and(durable)
+    }
+
+    pub fn has_written(&self) -> bool {
+        self.client.driver().with(|core| core.has_written(self.handle))
     }
 
     /// For `close`: fails if a loss is already known, and waits for nothing.

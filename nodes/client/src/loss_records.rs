@@ -6,8 +6,8 @@ use std::pin::pin;
 use std::time::Duration;
 
 use baton_protocol::{Error as Refusal, Id, LossReport, Op, Outcome, SessionId};
-use futures::future::{Either, join_all, select};
-use futures::stream::{FuturesUnordered, StreamExt};
+use futures::future::{Either, select};
+use futures::stream::{self, FuturesUnordered, StreamExt};
 
 use crate::{Client, Error, Result};
 
@@ -78,27 +78,28 @@ impl Client {
     /// Tells the shards what this client has lost or mended since the last time. What one refuses is left
     /// for the next time.
     pub async fn record_losses(&self) {
-        self.revise_dirty_ranges(None);
         let session = self.session();
-        let tell = async |(id, is_incomplete)| {
-            let is_lost = is_incomplete && !self.driver().with(|core| core.is_loss_inherited(id));
-            let told = self.driver().ask(Op::SetLoss { id, session, is_lost });
+        let tell = async |(id, is_unmarked)| {
+            let told = async {
+                let op = match self.review(id).await? {
+                    _ if is_unmarked => Op::SetLoss { id, session, is_lost: true },
+                    true => return Ok(()),
+                    // The end of a hold that never had a mark is recorded too.
+                    false => Op::Amend { id, session, version: 0, missing: Default::default() },
+                };
+                self.driver().ask(op).await.map(drop)
+            };
             let is_settled = matches!(
                 told.await,
-                Ok(_) | Err(Error::Refused(Refusal::Stale | Refusal::ReadOnly))
+                Ok(()) | Err(Error::Refused(Refusal::Stale | Refusal::ReadOnly))
             );
             (!is_settled).then_some(id)
         };
-        loop {
-            let news = self.driver().with(|core| core.take_unrecorded_losses(TOLD_AT_ONCE));
-            let is_last = news.len() < TOLD_AT_ONCE;
-            let untold =
-                Vec::from_iter(join_all(news.into_iter().map(tell)).await.into_iter().flatten());
-            self.driver().with(|core| untold.iter().for_each(|id| core.loss_is_unrecorded(*id)));
-            if is_last || !untold.is_empty() {
-                return;
-            }
-        }
+        let news = self.driver().with(|core| core.take_unrecorded_losses());
+        let told = stream::iter(news).map(tell).buffer_unordered(TOLD_AT_ONCE);
+        let untold: Vec<Option<Id>> = told.collect().await;
+        self.driver()
+            .with(|core| untold.iter().flatten().for_each(|id| core.loss_is_unrecorded(*id)));
     }
 
     pub(crate) async fn within<T>(

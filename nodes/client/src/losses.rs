@@ -7,8 +7,7 @@ use std::pin::pin;
 
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Error as Refusal, Id, Op};
-use futures::future::try_join_all;
-use futures::future::{Either, join, join_all, select};
+use futures::future::{Either, join, join_all, join3, select, try_join, try_join_all};
 
 use crate::{Client, Error, Result};
 
@@ -39,6 +38,7 @@ impl Client {
             self.sync_directory(id).await?;
         } else {
             self.make_durable(id).await?;
+            self.review_unless_cached(id).await?;
         }
         self.driver().with(|core| core.check_complete(id))
     }
@@ -50,9 +50,22 @@ impl Client {
         self.let_others_catch_up(dir).await
     }
 
-    /// `syncfs`. Fails while any file lacks a lost write, and at least once after each loss.
+    /// `syncfs`. Fails while any file lacks a write that this client or one that it may have replaced has lost,
+    /// and at least once after it has heard of such a loss.
     pub async fn sync_all(&self) -> Result<()> {
-        self.inherit(None).await?;
+        let (inherited, stored) = join(self.inherit_losses(), self.store_and_show_all()).await;
+        stored.and(inherited)?;
+        self.check_all().await
+    }
+
+    /// The same, but it does not ask what other clients have lost.
+    pub async fn sync_own(&self) -> Result<()> {
+        self.store_and_show_all().await?;
+        self.check_all().await
+    }
+
+    /// Commits all writes, and has other clients see them. It says nothing of those that are lost.
+    pub async fn store_and_show_all(&self) -> Result<()> {
         let show_directories = async {
             let changed = self.driver().with(|core| core.changed_directories());
             try_join_all(changed.into_iter().map(|dir| self.let_others_catch_up(dir))).await
@@ -60,9 +73,10 @@ impl Client {
         self.store_all_with(show_directories).await.map(drop)
     }
 
-    /// The same, but others may go on showing the old times of directories for a read lease.
+    /// As `sync_own`, but others may go on showing the old times of directories for a read lease.
     pub(crate) async fn store_all(&self) -> Result<()> {
-        self.store_all_with(async { Ok(()) }).await
+        self.store_all_with(async { Ok(()) }).await?;
+        self.check_all().await
     }
 
     /// `also` runs while others catch up with the files, so that a silent one is waited out only once.
@@ -70,16 +84,27 @@ impl Client {
         if let Some((_, why)) = self.flush(self.dirty_files()).await.pop_first() {
             return Err(why);
         }
-        self.revise_dirty_ranges(None);
         let (announced, outcome) = join(self.driver().announce_all(), also).await;
-        announced?;
+        announced.and(outcome)
+    }
+
+    async fn check_all(&self) -> Result<()> {
         self.driver().with(|core| core.report_any_loss())?;
         let mut last = None;
-        while let Some(id) = self.driver().with(|core| core.incomplete_files(last).next()) {
+        while let Some(id) = self
+            .driver()
+            .with(|core| core.incomplete_files(last).find(|it| core.fails_sync_all(*it)))
+        {
             self.check_unless_removed(id).await?;
             last = Some(id);
         }
-        outcome
+        Ok(())
+    }
+
+    /// It changes if a write that returns from now on is lost, and may also if none is. No other client's
+    /// is the same.
+    pub fn loss_stamp(&self) -> String {
+        format!("{}.{}", self.session(), self.driver().with(|core| core.mishaps()))
     }
 
     fn dirty_files(&self) -> Vec<Id> {
@@ -129,19 +154,20 @@ impl Client {
     /// none, it also ends the losses that the client had no room to list.
     pub fn acknowledge_losses(&self, files: &[Id]) {
         self.driver().with(|core| core.acknowledge_losses(files));
-        self.revise_dirty_ranges(None);
     }
 
     /// Logs each file that becomes incomplete by its path, and has the shards record it, for as long as
     /// it is polled.
     pub async fn log_losses(&self) {
+        // A sync then need ask nobody. If this fails, the sync asks.
+        let inherit = self.inherit_losses();
         let record = async {
             loop {
                 self.driver().host.sleep(self.driver().host.leases().read / 4).await;
                 self.record_losses().await;
             }
         };
-        join(record, self.log_new_losses()).await;
+        _ = join3(inherit, record, self.log_new_losses()).await;
     }
 
     async fn log_new_losses(&self) {
@@ -157,7 +183,7 @@ impl Client {
                 tracing::error!(
                     id = %file.id,
                     bytes = file.bytes,
-                    "{} lacks a lost write, and cannot be synced or renamed until it is written \
+                    "{} lacks a lost write, and cannot be read, synced or renamed on this machine until it is written \
                      again or removed, or `baton losses` has acknowledged it",
                     file.place()
                 );
@@ -165,7 +191,7 @@ impl Client {
         }
     }
 
-    async fn has_no_name(&self, id: Id) -> bool {
+    pub(crate) async fn has_no_name(&self, id: Id) -> bool {
         match self.peek(id).await {
             Ok(attr) => attr.value.nlink == 0,
             Err(error) => matches!(error, Error::Refused(Refusal::Stale | Refusal::NotFound)),
@@ -174,7 +200,7 @@ impl Client {
 
     /// Fails if the file is incomplete. Nobody tells us when another client removes it, so we ask.
     pub(crate) async fn check_unless_removed(&self, id: Id) -> Result<()> {
-        self.review_inherited(id).await;
+        self.review_if_suspect(id).await?;
         if self.driver().with(|core| core.check_complete(id)).is_ok() {
             return Ok(());
         }
@@ -194,11 +220,11 @@ impl Client {
             return self.driver().flush_and_wait(id).await;
         }
         self.commit(id).await?;
+        self.review_unless_cached(id).await?;
         self.driver().with(|core| core.check_complete(id))?;
         if !id.is_directory() {
             return Ok(());
         }
-        self.inherit(None).await?;
         // A file does not know its names, so any that is dirty may have one below the directory.
         // If that is slow, it is worth finding out meanwhile which of them do.
         let only_below = async {
@@ -206,10 +232,17 @@ impl Client {
             let below = self.published_with(id, parent, self.dirty_files()).await?;
             Ok::<_, Error>(self.flush(below).await)
         };
-        let kept = match select(pin!(self.flush(self.dirty_files())), pin!(only_below)).await {
-            Either::Left((kept, _)) => kept,
-            Either::Right((kept, _)) => kept?,
+        let flush = async {
+            match select(pin!(self.flush(self.dirty_files())), pin!(only_below)).await {
+                Either::Left((kept, _)) => Ok(kept),
+                Either::Right((kept, _)) => kept,
+            }
         };
+        let review = async {
+            let marked = self.marks_of_other_mounts().await?.into_iter().map(|it| it.id);
+            self.review_all(self.published_with(id, parent, marked.collect()).await?).await
+        };
+        let (kept, ()) = try_join(flush, review).await?;
         let mut suspects: Vec<Id> =
             self.driver().with(|core| core.incomplete_files(None).collect());
         suspects.extend(kept.keys());

@@ -6,7 +6,7 @@ use baton_layers::Sources;
 fn imports_run_one_way() {
     #[rustfmt::skip]
     let lowest_first = [
-        "dirty_ranges", "convert", "handles", "threads", "file_handles", "options", "caller", "kernel",
+        "convert", "handles", "threads", "file_handles", "options", "caller", "kernel",
         "owners", "attrs", "squash", "files", "locks", "names", "expiry", "serve",
     ];
     Sources::read(env!("CARGO_MANIFEST_DIR")).assert_layers(&lowest_first);

@@ -1,13 +1,14 @@
-"""What the next mount at a path does about the writes that the last has lost."""
+"""What a machine's mounts do about the writes that another of them has lost."""
 import mmap
 import os
 import random
+import shutil
 import signal
 
-from harness import case, error_of, get, put, run
+from harness import case, child, error_of, get, libc, put, run
 from helpers.constants import SHORT_LEASE
 from helpers.processes import wait_until
-from helpers.stores import mount, said
+from helpers.stores import mount, said, within
 
 NEW = b"n" * 100_000
 
@@ -49,10 +50,10 @@ def lose_a_scene(c, fault=signal.SIGKILL):
     raise AssertionError("no write was lost")
 
 
-def vouchers(c):
+def vouchers(c, top=None):
     """The commands that succeed."""
     commands = ("sync shot/new", "sync -f .", "sync -f shot", "ln shot/new link", "mv shot done && mv done shot", "mv shot/new shot/scene")
-    return [it for it in commands if run("sh", "-c", f"cd {c.a} && {it}") == 0]
+    return [it for it in commands if run("sh", "-c", f"cd {top or c.a} && {it}") == 0]
 
 
 @case(*SHORT_LEASE, bug="L600")
@@ -108,15 +109,16 @@ def next_mount_syncs_only_whole_files_after_crashes_among_moves(c):
             return f"after a crash with {others} these are synced, and lack their writes: {wrong}"
 
 
-@case(*SHORT_LEASE, bug="L600", fails="always")
+@case(*SHORT_LEASE, bug="L600")
 def next_mount_at_another_path_syncs_a_file_that_lacks_its_writes(c):
     server = next(word for word in get(f"/proc/{c.pid('mount-0')}/cmdline").decode().split("\0") if "127." in word)
     lose_a_scene(c)
-    if not error_of(sync, mount(c, "elsewhere", server) + "/shot/new"):
-        return "a sync succeeds on the machine that has lost the file's writes"
+    assert run("mount", "-t", "tmpfs", "none", "/run/baton") == 0
+    if wrong := vouchers(c, mount(c, "elsewhere", server)):
+        return f"on the machine that has lost the file's writes, these succeed: {wrong}"
 
 
-@case(*SHORT_LEASE, bug="L800", fails="sometimes")
+@case(*SHORT_LEASE, bug="L800")
 def next_mount_syncs_a_file_that_lacks_its_mapped_stores(c):
     """Linux may write the pages back before the crash."""
     with open(c.a + "/scene", "w+b") as file:
@@ -128,14 +130,31 @@ def next_mount_syncs_a_file_that_lacks_its_mapped_stores(c):
         return "a sync succeeds for a file that lacks the stores into its mapping"
 
 
-@case(*SHORT_LEASE, bug="L644", fails="always")
-def second_syncfs_after_an_incomplete_file_is_removed(c):
-    lose_a_scene(c)
-    restart(c)
-    os.unlink(c.a + "/shot/new")
-    assert run("sync", "-f", c.a) != 0
-    if wait_until(lambda: run("sync", "-f", c.a) == 0):
-        return "another task has taken the only error"
+def copy_by_mapping(source, target):
+    with open(source, "r+b") as file:
+        put(target, mmap.mmap(file.fileno(), 0)[:])
+
+
+def copiers(source, target):
+    """Those that succeed. Python's own copy uses `sendfile`."""
+    commands = ("cat $0 >$1", "cp $0 $1", "cp --sparse=always $0 $1", "tail -c 1 $0", "cat <>$0")
+    working = [it for it in commands if run("sh", "-c", it, source, target) == 0]
+    return working + [it.__name__ for it in (shutil.copyfile, copy_by_mapping) if os.waitpid(child(it, source, target), 0)[1] == 0]
+
+
+@case(*SHORT_LEASE, bug="L644")
+def incomplete_file_is_copied_on_the_machine_that_has_lost_its_writes(c):
+    """One is left empty, one with only a hole, and one with its first part."""
+    names = ["/empty", "/hole", "/part"]
+    for fault in (crash, lambda c: c.expire()):
+        put(c.a + "/empty", b""), put(c.a + "/hole", b""), os.truncate(c.a + "/hole", len(NEW)), put(c.a + "/part", NEW), get(c.a + "/part")
+        fds = [os.open(c.a + name, os.O_WRONLY | os.O_APPEND) for name in names]
+        [os.write(fd, b"end") for fd in fds]
+        fault(c)
+        [error_of(os.close, fd) for fd in fds]
+        for name in (it for it in names if not get(c.b + it).endswith(b"end")):
+            if wrong := copiers(c.a + name, c.a + "/copy"):
+                return f"{name} lacks a write, and these copy it: {wrong}"
 
 
 def is_mended_by(c, mend):
@@ -179,3 +198,27 @@ def crash_just_after_a_sync_fails_nothing_on_the_next_mount(c):
         if len(working := vouchers(c)) != 6:
             return f"only these succeed: {working}"
         os.unlink(c.a + "/link")
+
+
+@case(*SHORT_LEASE, bug="L600")
+def replacement_syncs_what_a_detached_mount_has_lost_since(c):
+    """A task whose working directory is on the old mount writes on."""
+    old, top = c.pid("mount-0"), os.open(c.a, os.O_RDONLY)
+    assert run("umount", "-l", "-c", c.a) == 0
+    os.rename(c.dir + "/run/mount-0.pid", c.dir + "/run/old.pid")
+    assert c.baton("up", c.dir) == 0 and run("sync", "-f", c.a) == 0
+    os.write(os.open("new", os.O_WRONLY | os.O_CREAT, dir_fd=top), NEW)
+    os.kill(old, signal.SIGKILL)
+    if run("sync", "-f", c.a) == 0 and get(c.b + "/new") != NEW:
+        return "syncfs succeeds at the path where a write has been lost"
+
+
+@case(*SHORT_LEASE, "--servers", "1", bug="L600")
+def syncfs_of_an_idle_mount_waits_for_the_servers(c):
+    """The package's `umount` makes that call, also when a machine shuts down without its network."""
+    crash(c)
+    assert run("sync", "-f", c.a) == 0
+    top = os.open(c.a, os.O_RDONLY)
+    kill(c, ["server-0"])
+    if within(30, libc.syncfs, top) != 0:
+        return "with nothing to store, and nothing lost before it, syncfs does not succeed"

@@ -4,7 +4,7 @@ from harness import case, child, get, put
 from helpers.commands import must
 
 
-@case("--servers", "1", bug="W445", fails="sometimes")
+@case("--servers", "1", bug="W445")
 def snapshot_lacks_stores_into_a_mapping_and_counts_none(c):
     """Another process has the mapping, since a fork of this one would close the file and so flush it. Linux may write the page back at any time."""
     must(c, "volume", "create", "/v"), put(c.a + "/v/file", b"old" + bytes(4093))

@@ -2,13 +2,13 @@
 //!
 //! Files are written and read in whole [`Cell`]s, and every offset and size here counts those.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
 use baton_client::{Error, RenameMode};
-use baton_protocol::{Entry, Id, Leases, Lock, Name, Timestamp};
+use baton_protocol::{Entry, Id, Leases, Lock, Machine, Name, Timestamp};
 
 /// The end of a call that never returned, or of a fault that never healed.
 pub const NEVER: Duration = Duration::MAX;
@@ -113,6 +113,8 @@ pub struct History {
     /// never came. That breaks no promise, but it is what a user would feel.
     pub prompt: Option<Duration>,
     pub evicted: BTreeSet<usize>,
+    /// Of the clients that are mounts.
+    pub machines: BTreeMap<usize, Machine>,
     /// When the store denied requests, as opposed to being slow, silent or full.
     pub store_refused: Vec<Range<Duration>>,
     /// Whether it has ever denied reads too.
@@ -185,6 +187,12 @@ impl History {
             }
         }
         well_since.saturating_add(delay)
+    }
+
+    /// Whether they are one client, or mounts of one machine, which answer for each other's lost writes.
+    pub fn are_together(&self, one: usize, other: usize) -> bool {
+        let machine = self.machines.get(&one);
+        one == other || machine.is_some() && machine == self.machines.get(&other)
     }
 
     /// For how much of a span of time the victim was in trouble, counting overlaps twice.

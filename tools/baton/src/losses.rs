@@ -35,6 +35,7 @@ const QUESTION_BYTES_MAX: u64 = 64 << 10;
 const QUESTION_PATIENCE: Duration = Duration::from_secs(5);
 /// A silent writer holds a path up for a read lease.
 const SERVERS_PATIENCE: Duration = Duration::from_secs(5);
+const HOLDS_PATIENCE: Duration = Duration::from_secs(25);
 /// After this, the mount tells of its own losses without their paths.
 const PATHS_PATIENCE: Duration = Duration::from_secs(20);
 /// A report must come even when some servers are down.
@@ -397,6 +398,11 @@ async fn answer(
 }
 
 async fn list_own(client: &Client, below: &Path, acknowledge: bool) -> Vec<File> {
+    // A mount that has just died may be known to have lost its writes only in a write lease.
+    if acknowledge {
+        drop(timeout(HOLDS_PATIENCE, client.inherit_losses()).await);
+    }
+    drop(timeout(SERVERS_PATIENCE, client.learn_of_recorded_losses()).await);
     let search = async {
         let files = client.unstored().await;
         (Reach::of(client, below, files.iter().map(|file| file.id).collect()).await, files)
@@ -416,6 +422,7 @@ async fn list_own(client: &Client, below: &Path, acknowledge: bool) -> Vec<File>
     let accepted = BTreeSet::from_iter(accepted.map(|file| file.id));
     if acknowledge {
         client.acknowledge_losses(&Vec::from_iter(accepted.clone()));
+        drop(timeout(SERVERS_PATIENCE, client.record_losses()).await);
     }
     let lost = |id| if accepted.contains(&id) { State::Acknowledged } else { State::Lost };
     let describe = |Unstored { id, path, bytes, is_kept, why }| File {

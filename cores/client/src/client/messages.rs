@@ -122,6 +122,7 @@ impl Core {
         let pending = session.requests.answered(&mut session.turn, &mut session.links, reply.seq);
         let Some(pending) = pending else { return };
         session.quotas.learn(&reply.facts);
+        session.losses.learn(&session.config, &reply.facts);
         let facts = reply.facts.into_iter().filter_map(Learned::decode).collect::<Vec<_>>();
         let asked = pending.first_sent.expect("only what was sent is answered");
         session.links.extend_lease(link, asked, reply.lease);

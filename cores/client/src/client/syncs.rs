@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use baton_protocol::Id;
+use baton_protocol::{Id, Mark, MarkReport};
 
 use super::{Core, Moment};
-use crate::{Error, Handle, Unstored};
+use crate::{Error, Findings, Handle, Review, Unstored};
 
 impl Core {
     /// For `close`: fails if the handle's next `fsync` is already bound to.
@@ -17,6 +17,61 @@ impl Core {
     pub fn report_loss(&mut self, handle: Handle) -> Result<(), Error> {
         let id = self.files.report_loss(&self.session, handle)?;
         self.check_complete(id)
+    }
+
+    /// The same, but for a loss from before the handle was opened, if the file has only been appended to since.
+    pub fn report_own_loss(&mut self, handle: Handle) -> Result<(), Error> {
+        let id = self.files.report_loss(&self.session, handle)?;
+        if self.files.has_lost(handle) || self.session.losses.is_rewritten(id) {
+            self.check_complete(id)
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn has_written(&self, handle: Handle) -> bool {
+        self.files.has_written(handle)
+    }
+
+    /// Whether the file may lack a lost write, going by the inodes that we have been told.
+    pub fn is_suspect(&self, id: Id) -> bool {
+        self.session.losses.is_suspect(id)
+    }
+
+    /// Whether we would have been told of another mount's writes to the file, or of their loss.
+    pub fn has_usable_inode(&mut self, id: Id) -> bool {
+        let crate::session::Session { turn, links, cache, .. } = &mut self.session;
+        cache.inode(turn, links, id).is_some()
+    }
+
+    /// For a call that is about to send [`Op::Marks`](baton_protocol::Op::Marks) for one file.
+    pub fn begin_review(&self) -> Review {
+        self.session.losses.begin_review()
+    }
+
+    /// Takes in all that the shard has answered.
+    pub fn review(&mut self, id: Id, review: Review, reports: &[MarkReport]) -> Findings {
+        let is_settled = self.files.are_losses_settled(id);
+        self.session.losses.review(&self.session.config, (id, review), reports, is_settled)
+    }
+
+    /// See [`Config::succeeds`](crate::Config::succeeds).
+    pub fn succeeds(&self, mark: &Mark) -> bool {
+        self.session.config.succeeds(mark)
+    }
+
+    /// Whether a sync of everything must fail while the file is incomplete.
+    pub fn fails_sync_all(&self, id: Id) -> bool {
+        self.session.losses.fails_sync_all(id)
+    }
+
+    pub fn is_being_mended(&self, id: Id) -> bool {
+        self.session.losses.is_being_mended(id)
+    }
+
+    /// It rises whenever a write of the current generation is lost, or that generation ends.
+    pub fn mishaps(&self) -> u64 {
+        self.generation().0 + self.session.losses.without_expiry
     }
 
     pub fn may_write(&self, handle: Handle) -> bool {
@@ -48,9 +103,10 @@ impl Core {
         self.session.losses.after(after)
     }
 
-    /// Takes so many of the files of which their shards must be told whether they lack a lost write.
-    pub fn take_unrecorded_losses(&mut self, most: usize) -> Vec<(Id, bool)> {
-        self.session.losses.take_unrecorded(most)
+    /// Takes the files of which their shards must be told, each with whether it lacks a write
+    /// that no mark covered.
+    pub fn take_unrecorded_losses(&mut self) -> Vec<(Id, bool)> {
+        self.session.losses.take_unrecorded()
     }
 
     /// The shard could not be told.
@@ -90,8 +146,11 @@ impl Core {
     }
 
     /// The upper cache has dropped writes of its own, which their callers believe to be made.
-    pub fn lost_above(&mut self, id: Id, bytes: Range<u64>, why: &Error) {
-        self.session.lose(id, why, vec![bytes]);
+    pub fn lost_above(&mut self, (id, handle): (Id, Handle), bytes: Range<u64>, why: &Error) {
+        let is_current = self.files.check_generation(&self.session, handle).is_ok();
+        self.session.losses.without_expiry += u64::from(is_current);
+        let is_marked = self.files.lose_stores(&mut self.session, id);
+        self.session.lose(id, why, vec![bytes], is_marked);
     }
 
     /// A program has stored into these bytes, and a [`Write::Back`](crate::Write::Back) through the

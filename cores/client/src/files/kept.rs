@@ -102,7 +102,7 @@ impl Files {
     pub fn note_all_as_lost(&self, session: &mut Session) {
         for file in self.files.values().filter(|file| file.is_dirty()) {
             let why = file.why_kept().unwrap_or(&Error::ShutDown);
-            session.lose(file.id, why, file.missing_without(0));
+            session.lose(file.id, why, file.missing_without(0), false);
         }
     }
 

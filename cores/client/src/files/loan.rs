@@ -59,6 +59,8 @@ pub(super) struct Loan {
     /// The recalls to which the file will give way once it has its pages back.
     pub after_return: Vec<Waiter>,
     pub has_given_way: bool,
+    /// The mark for the borrowers has just been answered, so they get their pages even if a recall has come.
+    pub is_promised: bool,
     pub lapse: Option<Lapse>,
 }
 
@@ -161,9 +163,10 @@ impl File {
 
     pub fn advance_loan(&mut self, session: &mut Session) {
         let has_right = self.keeps_its_buffer() && !self.is_abandoned && !self.writers.is_empty();
-        let may_lend = has_right && !self.is_wanted_back();
+        let is_promised = std::mem::take(&mut self.loan.is_promised);
+        let may_lend = has_right && (is_promised || !self.is_wanted_back());
+        let least = session.config.leases.read / LOANS_PER_LEASE;
         if let Stage::Out { since } = self.loan.stage {
-            let least = session.config.leases.read / LOANS_PER_LEASE;
             let is_wanted = !may_lend || !self.loan.after_return.is_empty();
             if !has_right || is_wanted && session.turn.reached(since + least) {
                 self.loan.stage = Stage::Returning;
@@ -184,9 +187,13 @@ impl File {
             && !self.may_be_cut_off()
             && !session.turn.write_lease.doubts_neighbours(session.turn.now)
         {
-            match self.loan.has_given_way {
-                true => self.reconcile_next(),
-                false => self.loan.stage = Stage::Out { since: session.turn.now },
+            if self.loan.has_given_way {
+                self.reconcile_next();
+            } else if self.mark_pages(session) {
+                self.loan.stage = Stage::Out { since: session.turn.now };
+                if self.is_wanted_back() {
+                    session.turn.wake_by(session.turn.now + least);
+                }
             }
         }
         let has_writes = self.loan.borrowers.iter().any(|(_, who)| *who == Borrower::Write);

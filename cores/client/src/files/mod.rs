@@ -11,6 +11,7 @@ mod hold;
 mod kept;
 mod loan;
 mod locks;
+mod marks;
 mod openings;
 mod orphans;
 mod shown;
@@ -267,7 +268,7 @@ impl Files {
                 file.reconcile_if_overtaken(session);
                 file.flush_and_wait(session, Waiter::FlushRequest { link, nonce });
             });
-        } else {
+        } else if !self.files.get(&id).is_some_and(|file| file.marking.has_lost()) {
             session.turn.send(link, ToShard::FlushDone { id, nonce });
         }
     }

@@ -14,6 +14,8 @@ pub(super) struct Opening {
     access: Access,
     generation: Generation,
     has_written: bool,
+    /// Its file has lost a write while it was open.
+    has_lost: bool,
     fails_reads: bool,
     fail_next_write: Option<Error>,
     fail_next_sync: Option<Error>,
@@ -34,6 +36,7 @@ impl Opening {
 
     /// Writes that may have come through this handle have been dropped.
     pub fn lost(&mut self, why: &Error) {
+        self.has_lost = true;
         (self.fail_next_write, self.fail_next_sync) = (Some(why.clone()), Some(why.clone()));
     }
 
@@ -51,6 +54,7 @@ impl Files {
             access,
             generation,
             has_written: false,
+            has_lost: false,
             fails_reads: false,
             fail_next_write: None,
             fail_next_sync: None,
@@ -138,6 +142,14 @@ impl Files {
 
     pub fn check_writes(&mut self, session: &Session, handle: Handle) -> Result<(), Error> {
         self.opening(session, handle)?.1.fail_next_sync.clone().map_or(Ok(()), Err)
+    }
+
+    pub fn has_written(&self, handle: Handle) -> bool {
+        self.handles.get(&handle).is_some_and(|it| it.has_written)
+    }
+
+    pub fn has_lost(&self, handle: Handle) -> bool {
+        self.handles.get(&handle).is_some_and(|it| it.has_lost)
     }
 
     pub fn is_writer(&self, handle: Handle) -> bool {

@@ -82,6 +82,8 @@ impl Story {
             inline_bytes: 16,
             write_through: false,
             has_upper_cache: false,
+            origin: None,
+            began: Default::default(),
         };
         adjust(&mut config);
         let mut story = Story {

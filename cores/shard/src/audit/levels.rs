@@ -37,6 +37,7 @@ fn of_edit(edit: &Edit) -> Level {
         Edit::Volume { .. } | Edit::Usage { .. } | Edit::Shown { .. } => Level::L14,
         Edit::Snapshot(SnapshotEdit::CatalogWithHistory { .. }) => Level::L16,
         Edit::Snapshot(_) | Edit::PackedPuts(_) => Level::L15,
+        Edit::Mark { .. } | Edit::MarkedLoss { .. } => Level::L16,
         _ => Level::FIRST,
     }
 }
@@ -47,6 +48,7 @@ fn of_subtree(subtree: &SubtreeState) -> Level {
         Table::Volumes(_) | Table::Usage(_) | Table::Shown(_) => Level::L14,
         Table::Snapshots(_) => Level::L15,
         Table::Histories(_) => Level::L16,
+        Table::MarksOfHolds(_) | Table::MarksOfLosses(_) => Level::L16,
     };
     subtree.tail().into_iter().map(of_table).max().unwrap_or_default()
 }

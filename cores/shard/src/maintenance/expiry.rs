@@ -13,7 +13,7 @@ use crate::routing::Routing;
 use crate::state::Edit;
 use crate::storage::{Cache, WriteBack};
 use crate::waiting::{Halt, Wait};
-use crate::writers::{Callbacks, losses};
+use crate::writers::{Callbacks, losses, marks};
 
 /// Large files are freed no further while this many blocks are waiting to be deleted.
 const GARBAGE_MAX: usize = 16 << 10;
@@ -31,13 +31,15 @@ pub fn expire_hold(
         let mut draft = Draft::of(cx, cache);
         let hold = &cx.state.own.holds[&(id, session)];
         let (is_evicted, credential) = (hold.is_evicted, hold.credential);
-        let may_have_lost = hold.buffers();
+        let may_have_lost = hold.may_have_unstored();
         let next = BlockId { session, token: hold.token, number: hold.next_block };
         let may_have_written = hold.grant.is_some();
-        if may_have_lost {
+        if hold.buffers() && hold.mark.is_none() {
             let record =
                 losses::recording(cx, &clients.sessions, (id, session), (credential, false));
             draft.change.edits.extend(record);
+        }
+        if hold.buffers() {
             // Should the writer wake, losing this capability stops it buffering and makes it ask.
             draft.end(if id.is_directory() { Cap::Home(id) } else { Cap::Inode(id) });
         }
@@ -46,6 +48,7 @@ pub fn expire_hold(
         let rest = keeps_locks.then(|| hold.clone().released(Release::Write)).flatten();
         let heard = hold.heard;
         draft.set_hold(id, session, rest);
+        marks::record_if_ended(cx, &clients.sessions, &mut draft, (id, session));
         if is_evicted && cx.state.own.orphans.contains_key(&id) {
             // Its life begins again, so that a mount which goes on reading has the time to take a new hold.
             draft.change.edits.push(Edit::Orphan { id, is_orphan: true });

@@ -348,7 +348,9 @@ impl ClientSession {
     pub(super) fn withdraw_region(&mut self, region: &Region) {
         let facts = self.parked.iter().flat_map(|(_, reply)| &reply.facts);
         let homes = facts.map(|fact| match fact {
-            Fact::Inode { id, .. } | Fact::Quota { volume: id, .. } => id.home(),
+            Fact::Inode { id, .. }
+            | Fact::Incomplete { id, .. }
+            | Fact::Quota { volume: id, .. } => id.home(),
             Fact::Name { dir, .. } | Fact::Listing { dir, .. } | Fact::Pack { dir, .. } => *dir,
         });
         for home in BTreeSet::from_iter(homes.filter(|home| region.contains(home))) {

@@ -14,7 +14,7 @@ use crate::format::{Key, PastCuts, Stamp};
 use crate::peer::{Readiness, SnapshotMessage, Stage, Ticket};
 use crate::state::{Call, Edit, Eras, Lsn, Role, SnapshotEdit};
 use crate::waiting::Wait;
-use crate::writers::losses;
+use crate::writers::{losses, marks};
 
 #[derive(Default)]
 pub(super) struct Member {
@@ -94,7 +94,9 @@ impl Round {
         let mut is_over = |writer: &mut (Id, SessionId)| {
             let has_flushed =
                 callbacks.await_flush(cx, (sessions, liveness), *writer, self.arrived);
-            let is_lacking = has_flushed.is_ok_and(|it| !it || losses::may_concern(cx, *writer));
+            let is_lacking = has_flushed.is_ok_and(|it| {
+                !it || losses::may_concern(cx, *writer) || marks::has_lent_pages(cx, *writer)
+            });
             given_up += u32::from(is_lacking);
             has_flushed.is_ok()
         };

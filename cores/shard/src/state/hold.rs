@@ -1,9 +1,12 @@
 //! Holds: the logged side of a client's rights. One hold carries a session's grant to write a
 //! file, its locks on the file, and its claim that the file outlive its last name.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use baton_protocol::{Delegation, Error, FILE_SIZE_MAX, Grant, Lock, LockMode, Release, Token};
+use baton_protocol::{
+    Delegation, Error, FILE_SIZE_MAX, Grant, Lock, LockMode, Mark, Release, Token,
+};
 use serde::{Deserialize, Serialize};
 
 use super::ServiceTime;
@@ -43,6 +46,9 @@ pub struct Hold {
     /// See [`Op::Show`](baton_protocol::Op::Show). It is stored by an edit and a table of its own.
     #[serde(skip)]
     pub is_shown: bool,
+    /// See [`Op::Mark`](baton_protocol::Op::Mark). It is stored in the same way.
+    #[serde(skip)]
+    pub mark: Option<Arc<Mark>>,
 }
 
 impl Hold {
@@ -62,11 +68,27 @@ impl Hold {
             truncated_to: None,
             has_moved: false,
             is_shown: false,
+            mark: None,
         }
     }
 
     pub(super) fn without_locks(&self) -> Hold {
-        Hold { locks: Vec::new(), used_inos: self.used_inos.clone(), ..*self }
+        Hold {
+            locks: Vec::new(),
+            used_inos: self.used_inos.clone(),
+            mark: self.mark.clone(),
+            ..*self
+        }
+    }
+
+    /// Only a blank mark tells that a hold which buffers has nothing to lose.
+    pub fn may_have_unstored(&self) -> bool {
+        self.buffers() && (self.mark.is_none() || self.unstored().is_some())
+    }
+
+    /// Its mark, unless that is blank.
+    pub fn unstored(&self) -> Option<&Mark> {
+        self.mark.as_deref().filter(|it| !it.is_blank())
     }
 
     /// Where its write lease runs from, but for what it has inherited.

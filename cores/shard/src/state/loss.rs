@@ -1,5 +1,8 @@
 //! The record of a file that lacks a client's buffered changes, or may.
 
+use std::sync::Arc;
+
+use baton_protocol::Mark;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -9,4 +12,8 @@ pub struct Loss {
     pub credential: u64,
     /// The client has said so. Otherwise only its right to buffer is known to have ended.
     pub is_certain: bool,
+    /// The machine that has lost them, and the bytes that are missing. It is stored by an edit and a table
+    /// of its own.
+    #[serde(skip)]
+    pub mark: Option<Arc<Mark>>,
 }

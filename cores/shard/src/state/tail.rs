@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use baton_protocol::{Id, Ino, SessionId};
+use baton_protocol::{Id, Ino, Mark, SessionId};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -43,6 +43,9 @@ pub enum Table {
     Snapshots(Snapshots),
     /// Those of the catalogs in `Snapshots`, which comes first.
     Histories(BTreeMap<Id, History>),
+    MarksOfHolds(BTreeMap<(Id, SessionId), Arc<Mark>>),
+    /// It follows `Losses`.
+    MarksOfLosses(BTreeMap<(Id, SessionId), Arc<Mark>>),
 }
 
 impl SubtreeState {
@@ -57,7 +60,16 @@ impl SubtreeState {
         let has_snapshots = *snapshots != Snapshots::default();
         tail.extend(has_snapshots.then(|| Table::Snapshots(snapshots.clone())));
         tail.extend(Some(snapshots.histories()).filter(|it| !it.is_empty()).map(Table::Histories));
+        tail.extend(self.tables_of_marks());
         tail
+    }
+
+    pub(super) fn tables_of_marks(&self) -> Vec<Table> {
+        let held = self.holds.iter().filter_map(|(key, it)| Some((*key, it.mark.clone()?)));
+        let lost = self.losses.iter().filter_map(|(key, it)| Some((*key, it.mark.clone()?)));
+        let (held, lost) = (BTreeMap::from_iter(held), BTreeMap::from_iter(lost));
+        let held = (!held.is_empty()).then_some(Table::MarksOfHolds(held));
+        held.into_iter().chain((!lost.is_empty()).then_some(Table::MarksOfLosses(lost))).collect()
     }
 }
 
@@ -135,6 +147,16 @@ impl<'de> Deserialize<'de> for SubtreeState {
                             Table::Shown(shown) => {
                                 for key in shown {
                                     state.holds.adjust(key, |hold| hold.is_shown = true);
+                                }
+                            }
+                            Table::MarksOfHolds(marks) => {
+                                for (key, mark) in marks {
+                                    state.holds.adjust(key, |hold| hold.mark = Some(mark));
+                                }
+                            }
+                            Table::MarksOfLosses(marks) => {
+                                for (key, mark) in marks {
+                                    state.losses.entry(key).and_modify(|it| it.mark = Some(mark));
                                 }
                             }
                             Table::Names(names) => state.names = names,

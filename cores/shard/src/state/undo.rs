@@ -1,7 +1,7 @@
 //! What it takes to see the state as it was before its latest edits.
 //!
-//! Only what a read looks at can be taken back: keys, holds, backlogs, intents, volumes, catalogs and
-//! ownership.
+//! Only what a read looks at can be taken back: keys, holds, losses, backlogs, intents, volumes, catalogs
+//! and ownership.
 
 use std::sync::Arc;
 
@@ -9,8 +9,8 @@ use baton_protocol::{Id, SessionId, ShardId};
 
 use super::dirty::Entry;
 use super::{
-    Backlog, Call, Catalog, Edit, ExportedState, Hold, Intent, Lsn, ServiceTime, SnapshotEdit,
-    State, SubtreeState, VolumeTable, set,
+    Backlog, Call, Catalog, Edit, ExportedState, Hold, Intent, Loss, Lsn, ServiceTime,
+    SnapshotEdit, State, SubtreeState, VolumeTable, set,
 };
 use crate::format::Key;
 
@@ -18,6 +18,7 @@ use crate::format::Key;
 pub enum Undo {
     Put(Id, Key, Option<Entry>),
     Hold((Id, SessionId), Option<Hold>),
+    Loss((Id, SessionId), Option<Loss>),
     Backlog(Id, Option<Backlog>),
     Intent((Id, Call), Option<Intent>),
     Volumes(Arc<VolumeTable>),
@@ -34,8 +35,13 @@ impl Undo {
         let own = &state.own;
         Some(match *edit {
             Edit::Put { home, key, .. } => Undo::Put(home, key, own.dirty.get(home, key).cloned()),
-            Edit::Hold { id, session, .. } | Edit::Shown { id, session, .. } => {
+            Edit::Hold { id, session, .. }
+            | Edit::Shown { id, session, .. }
+            | Edit::Mark { id, session, .. } => {
                 Undo::Hold((id, session), own.holds.get(&(id, session)).map(Hold::without_locks))
+            }
+            Edit::Loss { id, session, .. } | Edit::MarkedLoss { id, session, .. } => {
+                Undo::Loss((id, session), own.losses.get(&(id, session)).cloned())
             }
             Edit::Backlog { file, .. } => Undo::Backlog(file, own.backlogs.get(&file).cloned()),
             Edit::Intent { id, call, .. } => {
@@ -75,6 +81,7 @@ impl State {
                     own.dirty.put(*home, *key, value.clone(), *lsn, ServiceTime::START);
                 }
                 Undo::Hold(key, hold) => _ = own.holds.set(*key, hold.clone()),
+                Undo::Loss(key, loss) => set(&mut own.losses, *key, loss.clone()),
                 Undo::Backlog(file, backlog) => set(&mut own.backlogs, *file, backlog.clone()),
                 Undo::Intent(key, intent) => set(&mut own.intents, *key, intent.clone()),
                 Undo::Volumes(table) => own.volumes = table.clone(),
@@ -101,6 +108,7 @@ impl SubtreeState {
             .keys()
             .for_each(|home| self.dirty.copy_changes(&source.dirty, *home, None));
         self.holds.extend(source.holds.iter().map(|(key, hold)| (*key, hold.without_locks())));
+        self.losses.extend(source.losses.clone());
         self.backlogs.extend(source.backlogs.clone());
         self.intents.extend(source.intents.clone());
         self.snapshots.absorb(source.snapshots.clone());

@@ -139,7 +139,10 @@ impl Callbacks {
     ) -> Result<(), Wait> {
         let writer = cx.state.own.buffering(id).filter(|(writer, _)| *writer != read.session);
         let Some((writer, hold)) = writer else { return Ok(()) };
-        let may_pass = !hold.is_shown || is_off(Defence::ReadersWaitForWhatWasShown);
+        // Only the mounts of its own machine wait for a silent writer's stores.
+        let must_wait =
+            hold.is_shown || matches!(read.request.op, baton_protocol::Op::Marks { .. });
+        let may_pass = !must_wait || is_off(Defence::ReadersWaitForWhatWasShown);
         if self.has_flushed_for(id, writer, read)
             || may_pass && liveness.is_silent(cx, sessions, id, writer)
         {

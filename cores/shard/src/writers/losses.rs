@@ -1,9 +1,9 @@
 //! The records of files whose writers have lost what they had buffered.
 //!
 //! A client that dies can tell nobody, and neither can its programs, which may have closed the file
-//! long before. So the end of a hold that may buffer is recorded, in the same change. A client that is
-//! still alive then says what it has really lost. A record lasts until its file is emptied or reaped,
-//! its client has written it again, or a person accepts it.
+//! long before. So the end of a hold that may buffer is recorded, in the same change. A mount's hold has a
+//! [mark](super::marks), which says more. A client that is still alive then says what it has really lost.
+//! A record lasts until its file is emptied or reaped, its bytes are written again, or a person accepts it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
@@ -18,8 +18,8 @@ use crate::sessions::Sessions;
 use crate::state::{Edit, Loss, Role};
 use crate::waiting::{Halt, Wait};
 
-/// Further losses are gathered in one record for each subtree.
-const RECORDS_MAX: usize = 1 << 15;
+/// Further losses without a mark are gathered in one record for each subtree.
+pub(super) const RECORDS_MAX: usize = 1 << 15;
 const GATHERED: SessionId = SessionId(0);
 const NAME_CHARACTERS_MAX: usize = 128;
 const REPORTS_PER_REPLY: usize = 256;
@@ -49,7 +49,7 @@ pub fn absent_holders(cx: &Context, sessions: &Sessions) -> Vec<ClientStatus> {
     holders.into_iter().map(status).collect()
 }
 
-fn name_of(cx: &Context, sessions: &Sessions, session: SessionId) -> String {
+pub(super) fn name_of(cx: &Context, sessions: &Sessions, session: SessionId) -> String {
     let said = sessions.of(session).map(|it| it.name()).filter(|it| !it.is_empty());
     match cx.state.own.names.get(&session).map(String::as_str).or(said) {
         Some(name) => name.chars().take(NAME_CHARACTERS_MAX).collect(),
@@ -79,14 +79,23 @@ pub fn recording(
 ) -> Option<Edit> {
     let losses = &cx.state.own.losses;
     let (id, session, loss) = if losses.len() < RECORDS_MAX || losses.contains_key(&(id, session)) {
-        (id, session, Loss { client: name_of(cx, sessions, session), credential, is_certain })
+        (
+            id,
+            session,
+            Loss { client: name_of(cx, sessions, session), credential, is_certain, mark: None },
+        )
     } else {
         let client = "more than can be listed".into();
-        let loss = Loss { client, credential: u64::MAX, is_certain: false };
+        let loss = Loss { client, credential: u64::MAX, is_certain: false, mark: None };
         (cx.state.ownership.boundary(id), GATHERED, loss)
     };
     let is_news = losses.get(&(id, session)).is_none_or(|it| is_certain && !it.is_certain);
-    (are_recorded(cx) && is_news).then_some(Edit::Loss { id, session, loss: Some(loss) })
+    (are_recorded(cx) && is_news).then(|| {
+        match losses.get(&(id, session)).and_then(|it| it.mark.clone()) {
+            Some(mark) => Edit::MarkedLoss { id, session, loss, mark },
+            None => Edit::Loss { id, session, loss: Some(loss) },
+        }
+    })
 }
 
 /// Whether the writer's right to buffer has ended, and a record says that it may have lost what it had.
@@ -101,12 +110,21 @@ fn may_be_gathered(cx: &Context, file: Id) -> bool {
     file.lineage().any(|it| cx.state.own.losses.contains_key(&(it, GATHERED)))
 }
 
-/// The edit that ends a record. A credential that is confined to some users may end only its own.
+/// The edit that ends a record.
 pub fn ending(
     cx: &Context,
     key @ (id, session): (Id, SessionId),
     rights: &Rights,
 ) -> Result<Option<Edit>, Halt> {
+    Ok(changeable(cx, key, rights)?.map(|_| Edit::Loss { id, session, loss: None }))
+}
+
+/// The record, if there is one. A credential that is confined to some users may change only its own.
+pub(super) fn changeable<'a>(
+    cx: &'a Context,
+    key @ (id, _): (Id, SessionId),
+    rights: &Rights,
+) -> Result<Option<&'a Loss>, Halt> {
     if cx.state.own.holds.get(&key).is_some_and(|it| it.is_evicted && it.buffers()) {
         // Its record is about to be made.
         return Err(Wait::File(id).into());
@@ -115,14 +133,8 @@ pub fn ending(
         Some(loss) if rights.confined_to.is_some() && loss.credential != rights.credential => {
             Err(Error::Denied.into())
         }
-        loss => Ok(loss.map(|_| Edit::Loss { id, session, loss: None })),
+        loss => Ok(loss),
     }
-}
-
-/// The edits that end all records of a file that has been emptied.
-pub fn emptying(cx: &Context, id: Id) -> impl Iterator<Item = Edit> {
-    let records = cx.state.own.losses.range((id, SessionId(0))..=(id, SessionId(u64::MAX)));
-    records.map(|(&(id, session), _)| Edit::Loss { id, session, loss: None })
 }
 
 /// See [`Op::Losses`](baton_protocol::Op::Losses). Nobody can miss what a file without a name lacks.
@@ -141,8 +153,10 @@ pub fn list(
     let is_listed = |key @ (id, _): &(Id, SessionId)| {
         Some(*key) > after && region.contains(id) && !own.orphans.contains_key(id)
     };
-    let buffers = own.holds.starting_at(Role::Buffers, first.0).map(|(key, _)| key);
-    let silent = buffers.take_while(is_below).filter(is_listed).filter(|&(id, session)| {
+    let buffers =
+        own.holds.starting_at(Role::Buffers, first.0).take_while(|(key, _)| is_below(key));
+    let buffers = buffers.filter(|(_, hold)| hold.may_have_unstored()).map(|(key, _)| key);
+    let silent = buffers.filter(is_listed).filter(|&(id, session)| {
         !sessions.is_linked(session) || liveness.seems_silent(cx, sessions, id, session)
     });
     let silent = silent.map(|key| (key, (name_of(cx, sessions, key.1), Certainty::Silent)));

@@ -9,6 +9,7 @@ mod holds;
 mod liveness;
 mod lock_queue;
 pub mod losses;
+pub mod marks;
 mod warnings;
 
 pub use self::callbacks::Callbacks;

@@ -104,3 +104,69 @@ fn no_client_can_blame_another_and_a_reader_can_end_no_record() {
     stage.call(ASKER, A, set(false)).outcome.unwrap();
     assert_eq!(list(&mut stage, A, Id::ROOT).0, []);
 }
+
+const MACHINE: Machine = Machine(7);
+
+fn mark(id: Id, token: Token) -> Op {
+    let (origin, bytes) = (Origin { machine: MACHINE, place: 0 }, std::iter::once(0..9).collect());
+    Op::Mark {
+        id,
+        token,
+        mark: Box::new(Mark { origin, since: 0, version: 1, bytes, has_pages: false }),
+    }
+}
+
+fn marked_files(stage: &mut Stage, count: usize) -> Vec<Id> {
+    let files = open_files(stage, Id::ROOT, count);
+    for &id in &files {
+        let acquire = Op::Acquire { id, token: None, write_to: Some(9), to_keep: false };
+        let Ok(Outcome::Held { token, .. }) = stage.call(WRITER, A, acquire).outcome else {
+            panic!()
+        };
+        assert_eq!(stage.call(WRITER, A, mark(id, token)).outcome, Ok(Outcome::Marked));
+    }
+    files
+}
+
+/// All pages of the files that the machine has lost.
+fn lost(stage: &mut Stage, machine: Machine) -> Vec<Id> {
+    let (mut all, mut after) = (Vec::new(), None);
+    loop {
+        let outcome = stage.call(ASKER, A, Op::Marks { id: Id::ROOT, machine, after }).outcome;
+        let Ok(Outcome::Marks { marks, more, .. }) = outcome else { panic!() };
+        after = marks.last().map(|it| (it.id, it.session));
+        all.extend(marks.iter().filter(|it| it.is_lost).map(|it| it.id));
+        if !more {
+            return all;
+        }
+    }
+}
+
+#[test]
+fn a_mark_becomes_a_record_though_there_is_no_room_for_other_records() {
+    let mut stage = stage_at(Level::L16);
+    let mut files = marked_files(&mut stage, 128);
+    for loser in 100..357 {
+        for &id in &files {
+            let op = Op::SetLoss { id, session: SessionId(loser), is_lost: true };
+            stage.call(Client(loser), A, op).outcome.unwrap();
+        }
+        stage.send(Client(loser), A, ToShard::Goodbye);
+    }
+    stage.pass_quickly(2 * LEASES.write);
+    files.sort();
+    assert_eq!(lost(&mut stage, MACHINE), files);
+    assert_eq!(lost(&mut stage, Machine(8)), []);
+}
+
+#[test]
+fn an_amendment_of_another_version_ends_no_record() {
+    let mut stage = stage_at(Level::L16);
+    let (id, session) = (marked_files(&mut stage, 1)[0], SessionId(WRITER.0));
+    stage.pass_quickly(2 * LEASES.write);
+    for (version, left) in [(0, vec![id]), (2, vec![id]), (1, vec![])] {
+        let amend = Op::Amend { id, session, version, missing: ByteRanges::default() };
+        stage.call(ASKER, A, amend).outcome.unwrap();
+        assert_eq!(lost(&mut stage, MACHINE), left);
+    }
+}

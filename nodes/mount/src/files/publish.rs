@@ -36,7 +36,7 @@ impl Files {
             return self.sync_with_stores(open).await;
         }
         self.collect_stores_of_twins(node).await?;
-        Ok(open.file.sync().await?)
+        Ok(open.sync().await?)
     }
 
     /// As `fsync`, for a caller that has the file's lock.
@@ -45,7 +45,7 @@ impl Files {
             self.caches.drop_around_fetches(open.node, ALL_PAGES).await;
         }
         self.collect_stores_of_twins(open.node).await?;
-        Ok(open.file.sync().await?)
+        Ok(open.sync().await?)
     }
 
     pub(super) fn has_stores(&self, node: NodeId) -> bool {
@@ -81,7 +81,7 @@ impl Files {
             match timeout(LOOK_FOR_REFUSALS, &mut collected).await {
                 Ok(collected) => return collected,
                 Err(_) if self.client.unstored().await.iter().any(|file| file.is_kept) => {
-                    self.client.sync_all().await?;
+                    self.client.store_and_show_all().await?;
                 }
                 Err(_) => {}
             }

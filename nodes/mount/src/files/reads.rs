@@ -28,6 +28,9 @@ impl Files {
         inode: &Inode,
     ) -> Result<()> {
         let open = self.get(handle)?;
+        if !open.is_writable() && !caller.is_the_mount() {
+            open.file.check_readable().await?;
+        }
         self.caches.size(open.node, |size| size.rely_on(inode));
         self.caches.look_for_mark(open.node).await;
         // Nobody else could pass the lock that an `lseek` has, and until then the size stays as it is.
@@ -79,6 +82,7 @@ impl Files {
             }
             let began_at = self.caches.size(node, |size| size.newest_version());
             let pieces = open.file.read_pieces(offset, len).await?;
+            open.check_fetchable().await?;
             // A fault passes no gate, and its thread's next may lie beyond the size that the kernel has.
             if !has_shown_size && self.is_unverified(open) {
                 has_shown_size = true;
@@ -167,6 +171,7 @@ impl Files {
         let mapped = Vec::from_iter(mapped.iter().map(|it| it.ino().0));
         let reader = (!mapped.is_empty()).then(|| Reader::of(caller.thread));
         let pieces = open.file.read_pieces(offset, len).await?;
+        open.file.check_readable().await?;
         // `sendfile` and its like end at the kernel's size, which lacks a write that has yet to return.
         let end = offset + pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
         if end > offset && self.caches.size(open.node, |size| size.may_seem_shorter_than(end)) {

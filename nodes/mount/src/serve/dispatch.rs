@@ -6,7 +6,7 @@ use baton_protocol::permission::Need;
 use baton_protocol::{Kind, NewInode};
 
 use super::answer::Answer;
-use super::{FileSystem, outsiders};
+use super::{FLUSHED_LOSS_STAMP, FileSystem, LOSS_STAMP, outsiders, untold_losses};
 use crate::caller::Listener;
 use crate::convert::{self, Failure, Result, name};
 use crate::owners::{Namer, for_user};
@@ -67,6 +67,7 @@ impl FileSystem {
             Create { name: it, mode, umask, flags } => {
                 let (found, open) =
                     names.create((&context, caller), name(it)?, new(mode, 0), umask, flags).await?;
+                Box::pin(files.admit_opener(&open, caller)).await?;
                 Ok(Answer::Created(found, open))
             }
             Link { name: it, target } => {
@@ -111,6 +112,15 @@ impl FileSystem {
                 Box::pin(files.setattr((node, id), caller, change)).await.map(Answer::Changed)
             }
             ReadLink => Ok(Answer::Pieces(vec![client.getattr(id).await?.value.target.clone()])),
+            GetXattr { name, size }
+                if [LOSS_STAMP, FLUSHED_LOSS_STAMP].map(str::as_bytes).contains(&&*name) =>
+            {
+                if name == FLUSHED_LOSS_STAMP {
+                    Box::pin(files.collect_stores_for_sync()).await?;
+                    Box::pin(client.store_and_show_all()).await?;
+                }
+                Ok(Answer::Xattr(client.loss_stamp().into(), size))
+            }
             GetXattr { name, size } => {
                 client.check_access(id, Need::Read).await?;
                 Ok(Answer::Xattr(attrs.get_xattr(&context, caller, &name).await?, size))
@@ -126,12 +136,14 @@ impl FileSystem {
             StatFs => attrs.statfs(id, caller).await.map(Answer::Space),
             SyncFs => {
                 files.collect_stores_for_sync().await?;
-                done(client.sync_all().await)
+                done(Box::pin(untold_losses::sync(client, caller)).await)
             }
 
             Open { flags } => {
                 files.until_created(node, caller.thread).await;
-                files.open(node, id, flags).await.map(Answer::File)
+                let open = files.open(node, id, flags).await?;
+                Box::pin(files.admit_opener(&open, caller)).await?;
+                Ok(Answer::File(open))
             }
             Read { handle, offset, size, flags } => {
                 let (open, bytes) = (files.get(handle)?, (offset, size as usize));

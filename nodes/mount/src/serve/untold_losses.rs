@@ -15,6 +15,22 @@ use crate::threads::Pool;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
+/// An extended attribute of every directory, which is not listed. See [`Client::loss_stamp`].
+pub const LOSS_STAMP: &str = "system.baton.loss_stamp";
+/// The same, once all that the mount has accepted is stored or lost.
+pub const FLUSHED_LOSS_STAMP: &str = "system.baton.flushed_loss_stamp";
+
+/// Only `syncfs` tells its caller our answer. So `sync` and an unmount need not wait for every shard to say
+/// what earlier mounts have lost.
+pub async fn sync(client: &Client, caller: Caller) -> baton_client::Result<()> {
+    match caller::system_call(caller.thread).await {
+        Some(call) if [libc::SYS_sync, libc::SYS_umount2].contains(&call.number) => {
+            client.sync_own().await
+        }
+        _ => client.sync_all().await,
+    }
+}
+
 #[derive(Default)]
 pub struct UntoldLosses {
     /// The number of the last loss that had happened when a `syncfs` failed.

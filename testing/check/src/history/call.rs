@@ -174,6 +174,13 @@ pub enum File {
     Hoard(u8),
 }
 
+impl File {
+    /// Whether it is opened with `O_APPEND`.
+    pub fn is_log(self) -> bool {
+        matches!(self, File::Log(..) | File::Scroll | File::Burst(_))
+    }
+}
+
 /// A value that one call replaces.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Key {
@@ -363,6 +370,17 @@ impl Call {
             | Call::Chmod(file)
             | Call::Punch(file)
             | Call::Sync(file) => Some(file),
+            _ => None,
+        }
+    }
+
+    /// The file whose bytes it reads or maps, if handles write that.
+    pub fn fetches(&self) -> Option<File> {
+        match *self {
+            Call::Read(file, _) | Call::Peek(file, _) | Call::Tail(file, _) | Call::Store(file) => {
+                Some(file)
+            }
+            Call::Fetch(name) | Call::Grip(name) | Call::Reread(name) => Some(File::Frame(name.0)),
             _ => None,
         }
     }

@@ -56,33 +56,45 @@ struct Concerns {
 impl Concerns {
     /// A loss is reported until the file is truncated or written again, so a sync may fail for as
     /// long as none has succeeded.
-    fn unsynced(&mut self, file: Option<File>, op: &Op) -> Time {
+    fn unsynced(&mut self, file: Option<File>, op: &Op, case: &Case) -> Time {
         let first = if file.is_some() { op.begin } else { 0 };
         let unproven = self.unsynced.entry(file).or_insert(Unproven::new(first));
         let since = unproven.at(op.begin);
         let rewrites = matches!(&op.call, Call::Write(_, slots) if *slots == (0..SLOTS));
-        if rewrites || matches!(op.call, Call::Sync(_) | Call::SyncAll | Call::Truncate(_)) {
+        let is_a_sync = matches!(op.call, Call::Sync(_) | Call::SyncAll);
+        if rewrites
+            || matches!(op.call, Call::Truncate(_))
+            || is_a_sync && case.fates.vouches_from(op) <= since
+        {
             unproven.prove(op);
         }
         since
     }
 
+    /// A mount refuses to read a file for as long as it would refuse to sync it.
+    fn unreadable(&mut self, op: &Op) -> Option<Time> {
+        let since = self.unsynced.get_mut(&Some(op.call.fetches()?))?.at(op.begin);
+        Some(self.unsynced.get_mut(&None).map_or(since, |all| since.max(all.at(op.begin))))
+    }
+
     /// `durable`: the call promises what a sync does, and so may report what one would.
-    fn since(&mut self, op: &Op, durable: bool) -> Time {
+    fn since(&mut self, op: &Op, durable: bool, case: &Case) -> Time {
         let (actor, now) = (op.actor, op.begin);
         if let Some(file) = op.call.writes() {
             if let Call::Open(_) = op.call {
                 self.opened.insert((actor, file), now);
             }
             let opened = self.opened.get(&(actor, file)).copied().unwrap_or(now);
-            let unsynced = self.unsynced(Some(file), op);
+            let unsynced = self.unsynced(Some(file), op, case);
             return if durable || op.call.is_sync() { opened.min(unsynced) } else { opened };
         }
         match op.call {
-            Call::SyncAll => return self.unsynced(None, op),
-            Call::Put(Key::Saved(_)) => return self.unsynced(Some(File::Draft(op.stamp)), op),
+            Call::SyncAll => return self.unsynced(None, op, case),
+            Call::Put(Key::Saved(_)) => {
+                return self.unsynced(Some(File::Draft(op.stamp)), op, case);
+            }
             // A frame that has been renamed once has nothing left to lose.
-            Call::Advance(frame, 1) => return self.unsynced(Some(File::Frame(frame)), op),
+            Call::Advance(frame, 1) => return self.unsynced(Some(File::Frame(frame)), op, case),
             Call::Try(Trial::Descend) => self.descended = now,
             Call::Try(Trial::Hoist) => return self.descended,
             Call::Read(file @ File::Orphan(_), _) => {
@@ -117,7 +129,10 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
         let client = op.client();
         let (concerns, durable) =
             (concerns.entry(client).or_default(), history.durable.contains_key(&op.stamp));
-        let since = concerns.since(op, durable);
+        let since = concerns.since(op, durable, case);
+        let is_a_mount = history.clients[&client].through == Through::Mount;
+        let since =
+            concerns.unreadable(op).filter(|_| is_a_mount).map_or(since, |it| it.min(since));
         let revocation = revocations.iter().find(|fault| trouble.revokes(fault, client));
         if let Some(revocation) = revocation.filter(|revocation| revocation.begin <= op.end) {
             check_revoked(case, revocation, op, verdict);
@@ -161,10 +176,7 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
                     expired_since(since) || locked_since(op, &tenures).is_some_and(expired_since)
                 }
                 // A lookup that waited through an expiry must fail so, or Linux would make it again.
-                ENOMEM => {
-                    let mount = history.clients[&client].through == Through::Mount;
-                    mount && has_path(case, op) && expired_since(op.begin)
-                }
+                ENOMEM => is_a_mount && has_path(case, op) && expired_since(op.begin),
                 ESTALE => holds_removable_file(op) && expired_since(since),
                 _ => false,
             };

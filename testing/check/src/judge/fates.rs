@@ -3,14 +3,15 @@
 //! A write is due when it returns, whatever becomes of the store. The one exception is a write whose
 //! client was in trouble before it had synced: that write is due when a sync vouches for it, and may
 //! otherwise be lost. Every sync that succeeds vouches for all that its client had written to the files
-//! that it covers, through whatever handle, and whatever errors were reported in between.
+//! that it covers, through whatever handle, and whatever errors were reported in between. Only a mount's
+//! sync of a log leaves out what may have been lost before its handle was opened.
 
 use std::collections::HashMap;
 
 use super::expiries::{Expiries, Expiry};
 use super::footprint::{changed_paths, directory};
 use super::trouble::Trouble;
-use crate::history::{Call, Effect, File, History, NEVER, Op, Stamp, Time};
+use crate::history::{Call, Effect, File, History, NEVER, Op, Stamp, Through, Time};
 use crate::promise::Promise;
 
 #[derive(Clone, Copy)]
@@ -75,6 +76,8 @@ pub struct Fates<'h> {
     fates: HashMap<Stamp, Fate<'h>>,
     /// By client, and by file unless they are of all.
     syncs: HashMap<(u32, Option<File>), Syncs<'h>>,
+    /// See [`Fates::vouches_from`].
+    horizons: HashMap<Stamp, Time>,
     /// By client, the unmount after which its process named what it had lost.
     reports: HashMap<u32, &'h Op>,
     /// When a client's own view of a file may hold writes that nobody else will ever see.
@@ -83,12 +86,42 @@ pub struct Fates<'h> {
     kept: HashMap<File, Vec<(u32, Time, Time)>>,
 }
 
+/// For each sync of a log on a mount, the time from which the mount cannot have expired before the log was opened.
+fn horizons(history: &History, trouble: &Trouble) -> HashMap<Stamp, Time> {
+    let (mut of_handles, mut of_syncs) = (HashMap::new(), HashMap::new());
+    for op in
+        history.ops.iter().filter(|it| history.clients[&it.client()].through == Through::Mount)
+    {
+        match op.call {
+            Call::Open(file) if file.is_log() && op.done() => {
+                let (mut early, mut late) = (0, op.begin);
+                while early < late {
+                    let middle = early.midpoint(late);
+                    match trouble.may_have_expired(op.client(), middle, op.end) {
+                        true => early = middle + 1,
+                        false => late = middle,
+                    }
+                }
+                of_handles.insert((op.client(), op.actor, file), late);
+            }
+            Call::Sync(file) => {
+                of_syncs.extend(
+                    of_handles.get(&(op.client(), op.actor, file)).map(|it| (op.stamp, *it)),
+                );
+            }
+            _ => {}
+        }
+    }
+    of_syncs
+}
+
 impl<'h> Fates<'h> {
     pub fn new(history: &'h History, trouble: &Trouble) -> Self {
         let reports = history.ops.iter().filter(|op| history.lacking.contains_key(&op.stamp));
         let reports = reports.map(|op| (op.client(), op)).collect();
         let (fates, syncs, private_views, kept) = Default::default();
-        let mut fates = Fates { history, fates, syncs, reports, private_views, kept };
+        let horizons = horizons(history, trouble);
+        let mut fates = Fates { history, fates, syncs, horizons, reports, private_views, kept };
         for op in history.ops.iter().filter(|op| matches!(op.call, Call::Sync(_) | Call::SyncAll)) {
             let syncs = fates.syncs.entry((op.client(), op.call.writes())).or_default();
             // A sync that the store refuses leaves the writes where they are.
@@ -120,6 +153,11 @@ impl<'h> Fates<'h> {
         fates
     }
 
+    /// The sync says nothing of the writes that began before this.
+    pub fn vouches_from(&self, sync: &Op) -> Time {
+        self.horizons.get(&sync.stamp).copied().unwrap_or(0)
+    }
+
     /// Of the syncs that cover a change, the first to return and the first to succeed. Even one that
     /// fails waits until all that it covers is committed or lost, unless the store refuses it.
     pub fn syncs_after(&self, change: &Op) -> (Option<&'h Op>, Option<&'h Op>) {
@@ -127,7 +165,9 @@ impl<'h> Fates<'h> {
             let covering =
                 [None, change.call.writes()].map(|of| self.syncs.get(&(change.client(), of)));
             let next = covering.into_iter().flatten().map(which).filter_map(|syncs| {
-                syncs.get(syncs.partition_point(|sync| sync.begin <= change.end))
+                let mut later =
+                    syncs[syncs.partition_point(|sync| sync.begin <= change.end)..].iter();
+                later.find(|sync| !sync.done() || self.vouches_from(sync) <= change.begin)
             });
             next.copied().min_by_key(|sync| sync.end)
         };

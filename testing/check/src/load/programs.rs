@@ -166,9 +166,9 @@ fn await_last_user(mount: &Path, program: Program) -> io::Result<()> {
     Ok(())
 }
 
-/// As an operator would, this accepts whatever an expiry has cost the database's files.
+/// As an operator would, this accepts whatever an expiry has cost a program's files.
 fn acknowledge(options: &Options, database: &Path) -> io::Result<()> {
-    for suffix in ["", "-journal", "-wal"] {
+    for suffix in ["", "-journal", "-wal", "-shm"] {
         let file = format!("{}{suffix}", database.display());
         // It fails for a missing file or a dead mount. If a loss stays, SQLite complains.
         Command::new(&options.baton).args(["losses", &file, "--acknowledge"]).output()?;
@@ -277,6 +277,7 @@ impl Processes {
                 let file = mount.join(path(program));
                 self.current = None;
                 let (process, request) = if let Program::Counter(_) = program {
+                    acknowledge(options, &file)?;
                     let mut command = Command::new(std::env::current_exe()?);
                     command.arg("count").arg(file).arg(self.lane.to_string());
                     (Process::start(command)?, "")
@@ -310,6 +311,7 @@ impl Processes {
                 })
             }
             Call::Verify(program @ Program::Counter(_)) => {
+                acknowledge(options, &mount.join(path(program)))?;
                 Ok(Reply::Records(counter::records(&fs::read(mount.join(path(program)))?)))
             }
             Call::Verify(program) => {

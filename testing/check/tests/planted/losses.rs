@@ -1,7 +1,7 @@
 //! Lost writes, a full store, a lost object, and calls that check their own answers.
 
 use baton_check::history::Call::*;
-use baton_check::history::Reply::{Done, Failed, Taken, Value, Wrong};
+use baton_check::history::Reply::{Done, Failed, Records, Taken, Value, Wrong};
 use baton_check::history::*;
 use baton_check::promise::Promise;
 use libc::{EIO, ENOSPC};
@@ -157,4 +157,32 @@ fn a_mount_is_heard_out_only_if_it_may_have_expired_since_its_last_syncfs() {
     assert!(!frozen(3000).may_lack_writes(ANN, 50_000));
     assert!(frozen(30_000).and(ANN, 40_000, SyncAll, Failed(EIO)).may_lack_writes(ANN, 50_000));
     assert!(!frozen(30_000).and(ANN, 40_000, SyncAll, Done).may_lack_writes(ANN, 50_000));
+}
+
+#[test]
+fn a_mount_may_refuse_to_read_only_what_it_may_have_lost() {
+    let refused = |story: Story, who, call| story.and(who, 50_000, call, Failed(EIO));
+    refused(lost(), ANN, Read(CELLS, 0)).is_lawful();
+    refused(lost(), ANN, Tail(LOG, 0)).breaks(Promise::NoFailure);
+    refused(lost(), BOB, Read(CELLS, 0)).breaks(Promise::NoFailure);
+    let stored = overwritten().0.under(Effect::Silent(ANN), 150, 30_000);
+    for sync in [SyncAll, Sync(CELLS)] {
+        let synced = stored.and(ANN, 45_000, sync, Done);
+        refused(synced, ANN, Read(CELLS, 0)).breaks(Promise::NoFailure);
+    }
+}
+
+#[test]
+fn the_sync_of_an_appender_vouches_for_all_but_what_was_lost_before_its_open() {
+    let appends = |opened| {
+        let mut story = Story::new().and(ANN, 0, Open(LOG), Done).and(ANN, 100, Append(LOG), Done);
+        story = story.under(Effect::Silent(ANN), 150, 30_000);
+        if opened {
+            story.does(ANN, 40_000, Open(LOG));
+        }
+        story.and(ANN, 41_000, Sync(LOG), Done).and(BOB, 42_000, Tail(LOG, 0), Records(vec![]))
+    };
+    appends(true).is_lawful();
+    appends(true).and(ANN, 50_000, Tail(LOG, 0), Failed(EIO)).is_lawful();
+    assert!(appends(false).verdict().0.contains(&Promise::Fresh));
 }

@@ -126,8 +126,9 @@ impl<'a> File<'a> {
         }
     }
 
-    /// A write that has been lost fails every later sync and publication by its client, unless the
-    /// client has written those cells again or cut them off, or the file has been removed.
+    /// A write that has been lost fails every later sync and publication by its client, and by the other
+    /// mounts of its machine, whose reads it fails too. That is unless one of them has written those cells again,
+    /// they have been cut off, or the file has been removed.
     fn learn_from_vouchers(&mut self, vouchers: &Vouchers) {
         let is_named = |call: &&&Call| matches!(call.told, Told::Attr(attr) if attr.nlink > 0);
         let named_until = self.calls.iter().filter(is_named).map(|it| it.start).max();
@@ -136,7 +137,9 @@ impl<'a> File<'a> {
             let Change { call: write, cells, .. } = &self.changes[index];
             let (Ask::Write { file, .. } | Ask::Append { file, .. }) = write.ask else { continue };
             let repairs = self.changes.iter().filter(|other| {
-                other.call.client == write.client
+                let is_cut = matches!(other.call.ask, Ask::Truncate { .. })
+                    && self.history.machines.contains_key(&write.client);
+                (is_cut || self.history.are_together(other.call.client, write.client))
                     && !std::ptr::eq(other.call, *write)
                     && !matches!(other.call.ask, Ask::Append { .. })
                     && other.call.end > write.start
@@ -144,8 +147,12 @@ impl<'a> File<'a> {
                     && cells.start < other.cells.end
             });
             let until = repairs.map(|it| it.call.start).fold(named_until, Duration::min);
-            let proofs = vouchers.of(file).filter(|it| {
-                it.client == write.client
+            let is_a_copy = |it: &&Call| {
+                matches!(it.ask, Ask::Read { .. }) && it.succeeded() && it.client != write.client
+            };
+            let copies = self.calls.iter().copied().filter(is_a_copy);
+            let proofs = vouchers.of(file).chain(copies).filter(|it| {
+                self.history.are_together(it.client, write.client)
                     && write.succeeded()
                     && write.end < it.start
                     && it.end < until

@@ -18,7 +18,10 @@ pub(super) fn check(history: &History) -> Verdict {
             _ if error.is_refusal_by_the_store() && needs_nothing_unstored(history, call) => {
                 (false, "the store failed a read that needed none of the changes that it refused")
             }
-            Error::Lost => (expired(), "a client that was reachable lost its write lease"),
+            Error::Lost => (
+                expired() || may_be_inherited(history, call),
+                "a client that was reachable lost its write lease",
+            ),
             Error::Refused(Refusal::Stale) if on_open_file => (
                 expired() || was_freed_with_kept_writes(history, call),
                 "an open file vanished from under a client that was reachable",
@@ -54,6 +57,34 @@ pub(super) fn check(history: &History) -> Verdict {
         }
     }
     Ok(())
+}
+
+/// Whether the call answers for a write that another mount of its machine may have lost: one that no sync of
+/// that mount has covered. A write that failed may have left its mark behind.
+fn may_be_inherited(history: &History, call: &Call) -> bool {
+    let covers = |sync: &Call, write: &Call| {
+        let is_of_it = |file| matches!(sync.ask, Ask::Sync { file: it, .. } if it == file);
+        sync.client == write.client
+            && (matches!(sync.ask, Ask::SyncAll) || write.ask.file().is_some_and(is_of_it))
+            && (write.succeeded() && sync.succeeded())
+            && (write.end < sync.start && sync.end < call.start)
+    };
+    let is_answered_for = |write: &Call| match call.ask {
+        Ask::Sync { file, .. } | Ask::Read { file, .. } | Ask::Link { file, .. } => {
+            write.ask.file() == Some(file)
+        }
+        Ask::SyncAll | Ask::Rename { .. } => true,
+        _ => false,
+    };
+    history.calls.iter().any(|write| {
+        matches!(write.ask, Ask::Write { .. } | Ask::Append { .. })
+            && write.start < call.end
+            && write.client != call.client
+            && history.are_together(write.client, call.client)
+            && is_answered_for(write)
+            && history.may_have_expired(write.client, call.end)
+            && !history.calls.iter().any(|sync| covers(sync, write))
+    })
 }
 
 /// Whether the call is a read that must go on while the store takes no writes. It need not if a shard

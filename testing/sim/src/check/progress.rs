@@ -13,15 +13,22 @@ use crate::history::{Ask, Call, History, NEVER, Victim};
 /// out, a takeover, and the longest backoff.
 const AFTERMATH: Duration = Duration::from_secs(9);
 
-pub fn bound(leases: Leases, ask: &Ask) -> Duration {
-    let other_writers = if ask.is_sync() { Duration::ZERO } else { 2 * leases.write };
+/// A sync waits for no other writer, unless that is a mount of its own machine.
+fn may_await_a_writer(history: &History, call: &Call) -> bool {
+    let mut mounts = history.machines.keys();
+    !call.ask.is_sync()
+        || mounts.any(|it| *it != call.client && history.are_together(*it, call.client))
+}
+
+fn bound(leases: Leases, may_await_a_writer: bool) -> Duration {
+    let other_writers = 2 * leases.write * u32::from(may_await_a_writer);
     AFTERMATH + stretch_for_drift(2 * leases.read + other_writers)
 }
 
 pub(super) fn check(history: &History) -> Verdict {
     let calls = || history.calls.iter().chain(&history.unknown_outcomes);
     let slow = |call: &&Call| {
-        let bound = bound(history.leases, &call.ask);
+        let bound = bound(history.leases, may_await_a_writer(history, call));
         is_bounded(call) && call.end - call.start > bound && longest_calm(history, call) > bound
     };
     if let Some(call) = calls().find(slow) {
@@ -48,7 +55,7 @@ fn passes_the_documented_bound(history: &History, call: &Call) -> bool {
     let lately = call.start.saturating_sub(per_fault);
     let faults =
         history.troubles.iter().filter(|it| it.during.start < call.end && it.during.end >= lately);
-    let other_writer = if call.ask.is_sync() { Duration::ZERO } else { history.leases.write };
+    let other_writer = history.leases.write * u32::from(may_await_a_writer(history, call));
     call.end - call.start > unserved + (per_fault + other_writer) * faults.count().max(1) as u32
 }
 

@@ -63,7 +63,10 @@ impl Actor {
         let upper_cache = kernel.clone().map(|kernel| Arc::new(kernel) as _);
         let upper_cache = upper_cache.or_else(|| options.upper_cache.clone());
         let host = SimulatedHost::start(cluster, number, pid);
-        let client = Client::new(host, Options { upper_cache, ..options });
+        let own_machine = baton_protocol::Machine(u64::MAX - number as u64);
+        let machine = upper_cache.is_some().then(|| options.machine.unwrap_or(own_machine));
+        cluster.history.borrow_mut().machines.extend(machine.map(|it| (number, it)));
+        let client = Client::new(host, Options { upper_cache, machine, ..options });
         Actor { number, pid, client, cluster: cluster.clone(), kernel }
     }
 
@@ -363,6 +366,7 @@ impl Opened {
         let (offset, len) = self.bytes(&cells);
         let call = async {
             let bytes = self.file.read(offset, len as usize).await?;
+            self.file.check_readable().await?;
             let cells = bytes.chunks(self.actor.bytes_in(1) as usize).map(cell_of);
             Ok(cells.take(self.actor.cells_in(bytes.len() as u64) as usize).collect::<Vec<_>>())
         };

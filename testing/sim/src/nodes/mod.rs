@@ -215,6 +215,11 @@ impl Cluster {
         self.client_with(drift(), |_| {})
     }
 
+    /// If it is a mount, it answers for the lost writes of the others of that machine.
+    pub fn client_on(&self, machine: baton_protocol::Machine) -> Actor {
+        self.client_with(drift(), |options| options.machine = Some(machine))
+    }
+
     pub fn client_with(&self, drift: u64, adjust: impl FnOnce(&mut Options)) -> Actor {
         let number = self.clients.replace(self.clients.get() + 1);
         let Settings { cached_facts, dirty_bytes, inline_bytes, block_cache_bytes, .. } =

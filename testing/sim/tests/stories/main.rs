@@ -18,6 +18,7 @@ mod hostile;
 mod keepers;
 mod kept;
 mod levels;
+mod marks;
 mod neighbours;
 mod pages;
 mod reclaims;

@@ -112,8 +112,11 @@ impl Farm {
     /// Starts one more client, with its programs.
     fn hire(self: &Rc<Farm>) {
         let dice = &world().dice;
+        // In these seeds the mounts share two machines.
+        let machine = baton_protocol::Machine(self.actors.borrow().len() as u64 % 2);
         let actor = match dice.chance(0.1) {
             true => self.cluster.client_with(0, |options| options.write_through = true),
+            false if world().seed % 5 < 2 => self.cluster.client_on(machine),
             false => self.cluster.client(),
         };
         for _ in 0..dice.among(1..3) {

@@ -1,8 +1,11 @@
-//! The files that lack something which this client has told its callers was written.
+//! The files that lack something which this client has told its callers was written, or another
+//! mount of its machine has.
 //!
 //! Such a file is **incomplete**. Reporting that does not end it, because nobody can tell which
 //! caller needs to know. It ends only when nothing is missing any more: the same bytes have been
 //! written again or cut off, or the file is gone. Or a person acknowledges it.
+
+mod records;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -11,6 +14,8 @@ use baton_protocol::Id;
 use baton_protocol::sabotage::{Defence, is_off};
 use rangemap::RangeSet;
 
+use self::records::Recorded;
+pub use self::records::{Findings, Review};
 use crate::{Error, Unstored};
 
 /// With this many incomplete files the client stops buffering, so that it can lose little more.
@@ -24,6 +29,15 @@ const PIECES_MAX: usize = if cfg!(test) { 1 << 10 } else { 1 << 20 };
 struct Loss {
     why: Error,
     bytes: RangeSet<u64>,
+    /// When it last grew, by [`Losses::clock`].
+    grown: u64,
+    /// Some of it is our own, or that of a mount which ours [succeeds](crate::Config::succeeds).
+    fails_sync_all: bool,
+    /// No mark covered some of it, so that a record of it need not exist.
+    is_unmarked: bool,
+    is_being_mended: bool,
+    /// It has since been changed otherwise than by appends, so it is no log.
+    is_rewritten: bool,
 }
 
 #[derive(Default)]
@@ -39,31 +53,72 @@ pub(crate) struct Losses {
     overflow: Option<Error>,
     /// The files of which their shards may believe otherwise than this table says.
     unrecorded: BTreeSet<Id>,
+    /// The shards bound these, since each stands for one of their records.
+    recorded: BTreeMap<Id, Recorded>,
+    /// Orders the news of losses and the reviews.
+    clock: u64,
+    /// How many losses no expiry accounts for.
+    pub without_expiry: u64,
 }
 
 impl Losses {
+    /// For a loss of this client's own, or of one that it [succeeds](crate::Config::succeeds).
     pub fn record(&mut self, id: Id, why: &Error, missing: impl IntoIterator<Item = Range<u64>>) {
         self.unreported = Some(why.clone());
         self.count += 1;
+        self.mark_maybe_lost(id);
+        self.add(id, why, missing);
+        self.files.entry(id).and_modify(|it| it.fails_sync_all = true);
+    }
+
+    fn add(&mut self, id: Id, why: &Error, missing: impl IntoIterator<Item = Range<u64>>) {
         if self.files.len() >= FILES_MAX && !self.files.contains_key(&id) {
             self.overflow = Some(why.clone());
             return;
         }
-        self.mark_maybe_lost(id);
+        self.clock += 1;
         let loss = self.files.entry(id).or_insert_with(|| Loss::new(why));
         let others = self.pieces - loss.pieces();
         missing.into_iter().for_each(|it| loss.add(it, others + loss.pieces() < PIECES_MAX));
+        (loss.grown, loss.is_being_mended) = (self.clock, false);
         self.pieces = others + loss.pieces();
         self.forget_if_complete(id);
     }
 
+    /// The file's shard may not know of its loss, so no review may end that.
+    pub fn note_unmarked(&mut self, id: Id) {
+        self.files.entry(id).and_modify(|it| it.is_unmarked = true);
+        self.mark_maybe_lost(id);
+    }
+
     /// `made` has been written again, and can only be lost anew by another `record`.
     pub fn repair(&mut self, id: Id, made: Range<u64>) {
+        if let Some(loss) = self.files.get_mut(&id) {
+            loss.is_being_mended |= !made.is_empty() && loss.bytes.overlaps(&made);
+            loss.is_rewritten = true;
+            self.remove(id, made);
+        }
+    }
+
+    fn remove(&mut self, id: Id, bytes: Range<u64>) {
         let Some(loss) = self.files.get_mut(&id) else { return };
         let others = self.pieces - loss.pieces();
-        loss.remove(made, self.pieces < PIECES_MAX);
+        loss.remove(bytes, self.pieces < PIECES_MAX);
         self.pieces = others + loss.pieces();
         self.forget_if_complete(id);
+    }
+
+    pub fn is_being_mended(&self, id: Id) -> bool {
+        self.files.get(&id).is_some_and(|it| it.is_being_mended)
+    }
+
+    pub fn is_rewritten(&self, id: Id) -> bool {
+        self.files.get(&id).is_some_and(|it| it.is_rewritten)
+    }
+
+    /// Whether a sync of everything must fail while the file is incomplete.
+    pub fn fails_sync_all(&self, id: Id) -> bool {
+        self.files.get(&id).is_some_and(|it| it.fails_sync_all)
     }
 
     fn forget_if_complete(&mut self, id: Id) {
@@ -80,10 +135,11 @@ impl Losses {
         }
     }
 
-    /// Takes so many of those files, each with whether it is incomplete.
-    pub fn take_unrecorded(&mut self, most: usize) -> Vec<(Id, bool)> {
-        let ids = Vec::from_iter(std::iter::from_fn(|| self.unrecorded.pop_first()).take(most));
-        ids.into_iter().map(|id| (id, self.check(id).is_err())).collect()
+    /// Takes those files, each with whether it lacks writes that no mark covered.
+    pub fn take_unrecorded(&mut self) -> Vec<(Id, bool)> {
+        let ids = std::mem::take(&mut self.unrecorded);
+        let is_unmarked = |id| self.files.get(&id).is_none_or(|it| it.is_unmarked);
+        ids.into_iter().map(|id| (id, self.check(id).is_err() && is_unmarked(id))).collect()
     }
 
     /// The file is gone.
@@ -97,7 +153,7 @@ impl Losses {
             self.forget(id);
             self.mark_maybe_lost(id);
         }
-        if self.files.is_empty() {
+        if !self.files.values().any(|it| it.fails_sync_all) {
             (self.unreported, self.overflow) = (None, None);
         }
     }
@@ -115,8 +171,10 @@ impl Losses {
 
     /// The number of the last, unless a sync of everything would succeed.
     pub fn last(&self) -> Option<u64> {
-        (self.unreported.is_some() || self.overflow.is_some() || !self.files.is_empty())
-            .then_some(self.count)
+        (self.unreported.is_some()
+            || self.overflow.is_some()
+            || self.files.values().any(|it| it.fails_sync_all))
+        .then_some(self.count)
     }
 
     pub fn has_overflowed(&self) -> Result<(), Error> {
@@ -131,7 +189,9 @@ impl Losses {
 
     pub fn list(&self) -> impl Iterator<Item = Unstored> {
         self.files.iter().map(|(id, loss)| {
-            let bytes = loss.bytes.iter().map(|it| it.end - it.start).sum();
+            // A mark that reaches to the end says nothing of how much was written.
+            let is_known = !loss.bytes.contains(&(u64::MAX - 1));
+            let bytes = loss.bytes.iter().filter(|_| is_known).map(|it| it.end - it.start).sum();
             Unstored { file: *id, bytes, is_kept: false, why: loss.why.clone() }
         })
     }
@@ -149,7 +209,15 @@ impl Losses {
 
 impl Loss {
     fn new(why: &Error) -> Loss {
-        Loss { why: why.clone(), bytes: RangeSet::new() }
+        Loss {
+            why: why.clone(),
+            bytes: RangeSet::new(),
+            grown: 0,
+            fails_sync_all: false,
+            is_unmarked: false,
+            is_being_mended: false,
+            is_rewritten: false,
+        }
     }
 
     fn pieces(&self) -> usize {

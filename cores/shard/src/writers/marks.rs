@@ -1,0 +1,164 @@
+//! Marks, and the records of losses that they turn into.
+//!
+//! A mount logs a [`Mark`] before a write returns from its buffer, and before it lends a page to a mapping.
+//! The flush that leaves nothing behind takes the bytes out again.
+//! **A marked hold that loses its buffer in any other way
+//! becomes a record, in the same change.** The record names the machine, whose mounts then refuse the file.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::sync::Arc;
+
+use baton_protocol::message::Rights;
+use baton_protocol::sabotage::{Defence, is_off};
+use baton_protocol::{ByteRanges, Error, Id, Machine, Mark, MarkReport, Outcome, SessionId};
+
+use super::losses::{self, RECORDS_MAX};
+use crate::context::Context;
+use crate::namespace::Draft;
+use crate::sessions::Sessions;
+use crate::state::{Edit, Hold, Loss, Role};
+use crate::waiting::Halt;
+
+const REPORTS_PER_REPLY: usize = 64;
+
+/// Every mark can become a record, so it is marks that are refused when there are too many records.
+/// Writes then go through. A mapping cannot do without its mark, and is refused last.
+pub fn check_room(cx: &Context, mark: &Mark) -> Result<(), Error> {
+    let most = RECORDS_MAX * if mark.has_pages { 3 } else { 2 };
+    let has_room = mark.is_blank() || cx.state.own.losses.len() < most;
+    if has_room { Ok(()) } else { Err(Error::TooManyHolds) }
+}
+
+/// Adds a record to the draft if it takes the buffer from the session's hold on `id`, and leaves that marked.
+pub fn record_if_ended(
+    cx: &Context,
+    sessions: &Sessions,
+    draft: &mut Draft,
+    key @ (id, session): (Id, SessionId),
+) {
+    let Some(hold) = cx.state.own.holds.get(&key) else { return };
+    let Some(mark) = hold.unstored() else { return };
+    let (mut is_ended, mut is_blanked) = (false, false);
+    for edit in &draft.change.edits {
+        match edit {
+            Edit::Hold { id, session, hold: new } if (*id, *session) == key => {
+                is_ended |= !new.as_ref().is_some_and(|it| it.token == hold.token && it.buffers());
+            }
+            Edit::Mark { id, session, mark } if (*id, *session) == key => {
+                is_blanked = mark.is_blank()
+            }
+            _ => {}
+        }
+    }
+    if !is_ended || is_blanked || is_off(Defence::MarksBecomeRecords) {
+        return;
+    }
+    let mut mark = Mark { bytes: lacking(draft, id, hold, mark), ..mark.clone() };
+    let earlier = cx.state.own.losses.get(&key);
+    if let Some(earlier) = earlier.and_then(|it| it.mark.as_ref()) {
+        (mark.since, mark.bytes) = (earlier.since, mark.bytes.with(earlier.bytes.iter()));
+        mark.has_pages |= earlier.has_pages;
+    }
+    if !mark.bytes.is_empty() {
+        let (client, is_certain) =
+            (losses::name_of(cx, sessions, session), earlier.is_some_and(|it| it.is_certain));
+        let loss = Loss { client, credential: hold.credential, is_certain, mark: None };
+        draft.change.edits.push(Edit::MarkedLoss { id, session, loss, mark: Arc::new(mark) });
+    }
+}
+
+/// No store lies beyond the file's end. A record must not wait for a page, so that end may be unknown.
+fn lacking(draft: &Draft, id: Id, hold: &Hold, mark: &Mark) -> ByteRanges {
+    let mapped = mark.has_pages.then(|| {
+        let size = draft.inode(id).map_or(u64::MAX, |it| it.size);
+        0..mark.bytes.iter().fold(size, |end, it| end.max(it.end))
+    });
+    mark.bytes.with(mapped).below(hold.truncated_to.unwrap_or(u64::MAX))
+}
+
+/// The edit that leaves only these bytes in a record, and ends it if that is none.
+fn narrowing((id, session): (Id, SessionId), loss: Loss, bytes: ByteRanges) -> Edit {
+    match loss.mark.as_deref().filter(|_| !bytes.is_empty()) {
+        Some(mark) => {
+            let mark = Arc::new(Mark { bytes, ..mark.clone() });
+            Edit::MarkedLoss { id, session, loss, mark }
+        }
+        None => Edit::Loss { id, session, loss: None },
+    }
+}
+
+/// The edits for a file that is cut to `size`. A record without a mark ends only if nothing is left.
+pub fn truncating(cx: &Context, id: Id, size: u64) -> impl Iterator<Item = Edit> {
+    cx.state.own.losses_of(id).filter_map(move |(session, loss)| {
+        let left = loss.mark.as_ref().map(|it| it.bytes.below(size));
+        let is_changed = size == 0 || left.as_ref() != loss.mark.as_ref().map(|it| &it.bytes);
+        is_changed.then(|| narrowing((id, session), loss.clone(), left.unwrap_or_default()))
+    })
+}
+
+/// See [`Op::Amend`](baton_protocol::Op::Amend).
+pub fn amending(
+    cx: &Context,
+    key: (Id, SessionId),
+    (version, missing): (u64, &ByteRanges),
+    (asker, rights): (SessionId, &Rights),
+) -> Result<Option<Edit>, Halt> {
+    let loss = losses::changeable(cx, key, rights)?;
+    let loss = loss.filter(|it| it.mark.as_ref().map_or(0, |it| it.version) == version);
+    Ok(loss.and_then(|loss| {
+        let left = loss.mark.as_ref().map(|it| it.bytes.within(missing.iter()));
+        let is_certain = loss.is_certain || asker == key.1;
+        let left = left.or(missing.is_empty().then(ByteRanges::default))?;
+        Some(narrowing(key, Loss { is_certain, ..loss.clone() }, left))
+    }))
+}
+
+/// Whether a mount of the machine may be buffering writes to the file.
+pub fn is_marked_by(cx: &Context, id: Id, machine: Machine) -> bool {
+    let mark = cx.state.own.buffering(id).and_then(|(_, hold)| hold.unstored());
+    mark.is_some_and(|it| it.origin.machine == machine)
+}
+
+/// Whether the writer has lent pages of the file, whose stores no request to flush reaches.
+pub fn has_lent_pages(cx: &Context, writer: (Id, SessionId)) -> bool {
+    cx.state.own.holds.get(&writer).and_then(Hold::unstored).is_some_and(|it| it.has_pages)
+}
+
+/// See [`Op::Marks`](baton_protocol::Op::Marks).
+pub fn list(
+    cx: &Context,
+    root: Id,
+    (machine, asker): (Machine, SessionId),
+    after: Option<(Id, SessionId)>,
+) -> Outcome {
+    let (own, region) = (&cx.state.own, cx.state.ownership.region(root));
+    let first = after.unwrap_or((root, SessionId(0)));
+    let is_below = |(id, _): &(Id, SessionId)| {
+        cx.budget.charge_turn(1);
+        id.is_under(&root)
+    };
+    let report = |key @ (id, session): (Id, SessionId), mark: Option<&Mark>, is_lost| {
+        // Only a descriptor leads to a file without a name.
+        let is_reached = id == root || region.contains(&id) && !own.orphans.contains_key(&id);
+        let mark =
+            mark.filter(|it| it.origin.machine == machine && is_reached && Some(key) > after);
+        Some((key, MarkReport { id, session, mark: mark?.clone(), is_lost }))
+    };
+    let holds = own.holds.starting_at(Role::Buffers, first.0).take_while(|(key, _)| is_below(key));
+    // Of one file, only the asker's own mark is left by now. It may cover writes that have been dropped.
+    let holds = holds.filter(|((_, session), _)| root.is_directory() == (*session != asker));
+    let marked = holds.filter_map(|(key, hold)| report(key, hold.unstored(), false));
+    let records = own.losses.range((Bound::Included(first), Bound::Unbounded));
+    let records = records.take_while(|(key, _)| is_below(key));
+    let lost = records.filter_map(|(key, loss)| report(*key, loss.mark.as_deref(), true));
+    let most = REPORTS_PER_REPLY + 1;
+    let mut found = BTreeMap::from_iter(marked.take(most));
+    // It must not hide the session's record of the same file.
+    let own_mark = if root.is_directory() { None } else { found.pop_first() };
+    found.extend(lost.take(most));
+    let more = found.len() > REPORTS_PER_REPLY;
+    let page = own_mark.into_iter().chain(found.into_iter().take(REPORTS_PER_REPLY));
+    let marks = page.map(|(_, report)| report).collect();
+    Outcome::Marks { marks, more, elsewhere: region.holes }
+}

@@ -1,0 +1,143 @@
+//! Asks the shards what this mount's machine has lost, since the programs that another mount served live on.
+//!
+//! A file is [reviewed](baton_client_core::Review) only if its inode has come with news of a loss, or is not cached.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::{Acquire, Release};
+
+use baton_protocol::{Id, Machine, MarkReport, Op, Outcome};
+use futures::future::join_all;
+use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
+
+use crate::{Client, Error, File, Result};
+
+const REVIEWS_AT_ONCE: usize = 64;
+
+impl Client {
+    /// All that the shards report at and below these ids. Each names the subtrees below its own, so a move
+    /// meanwhile hides none.
+    async fn marks(&self, machine: Machine, tops: &[Id]) -> Result<Vec<MarkReport>> {
+        let ask = async |id, after| (id, self.driver().ask(Op::Marks { id, machine, after }).await);
+        let mut asked = FuturesUnordered::from_iter(tops.iter().map(|top| ask(*top, None)));
+        let (mut roots, mut reports) = (BTreeSet::new(), Vec::new());
+        while let Some((root, answer)) = asked.next().await {
+            match answer?.outcome {
+                Outcome::Marks { marks, more, elsewhere } => {
+                    let last = marks.last().filter(|_| more).map(|it| (it.id, it.session));
+                    asked.extend(last.map(|last| ask(root, Some(last))));
+                    let unseen = elsewhere.into_iter().filter(|it| roots.insert(*it));
+                    asked.extend(unseen.map(|it| ask(it, None)));
+                    reports.extend(marks);
+                }
+                // Its server speaks wire 18, so the cluster's level has no marks.
+                Outcome::Losses { .. } => {}
+                _ => return Err(Error::BadAnswer),
+            }
+        }
+        Ok(reports)
+    }
+
+    /// Waits until the machine's other mounts have stored their writes to the file, or have lost them.
+    /// Fails as the store does if they are keeping them.
+    /// Returns whether the shard has a mark or a record of this session.
+    pub(crate) async fn review(&self, id: Id) -> Result<bool> {
+        let driver = self.driver();
+        let Some(machine) = driver.options.machine.filter(|_| !id.is_directory()) else {
+            return Ok(false);
+        };
+        let review = driver.with(|core| core.begin_review());
+        let reports = self.marks(machine, &[id]).await?;
+        // Its records have gone with the file, which may still be open here.
+        let is_incomplete = || driver.with(|core| core.check_complete(id)).is_err();
+        if reports.is_empty() && is_incomplete() && self.has_no_name(id).await {
+            return Ok(false);
+        }
+        let findings = driver.with(|core| core.review(id, review, &reports));
+        // A record that says too much harms no answer, and a mount that may not write cannot help that.
+        join_all(findings.amendments.into_iter().map(|op| driver.ask(op))).await;
+        if !reports.is_empty() {
+            driver.lost.notify_one();
+        }
+        Ok(findings.has_own)
+    }
+
+    /// For a caller that has just had the file's inode.
+    pub(crate) async fn review_if_suspect(&self, id: Id) -> Result<()> {
+        if self.is_suspect(id) {
+            self.review(id).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether the file may lack a lost write, going by the inodes that this client has been told.
+    pub fn is_suspect(&self, id: Id) -> bool {
+        self.driver().options.machine.is_some() && self.driver().with(|core| core.is_suspect(id))
+    }
+
+    pub(crate) async fn review_unless_cached(&self, id: Id) -> Result<()> {
+        if self.driver().options.machine.is_some()
+            && self.driver().with(|core| core.is_suspect(id) || !core.has_usable_inode(id))
+        {
+            self.review(id).await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn review_all(&self, files: BTreeSet<Id>) -> Result<()> {
+        let reviews = stream::iter(files).map(async |id| self.review(id).await.map(drop));
+        reviews.buffer_unordered(REVIEWS_AT_ONCE).try_collect().await
+    }
+
+    /// What the machine's other mounts have lost, or may yet lose, wherever this one can see.
+    pub(crate) async fn marks_of_other_mounts(&self) -> Result<Vec<MarkReport>> {
+        let Some(machine) = self.driver().options.machine else { return Ok(Vec::new()) };
+        let top = self.driver().options.top.as_ref().map(|it| [it.id]);
+        let tops = top.as_ref().map_or(self.driver().rights.scope.tops(), |it| it);
+        let mut marks = self.marks(machine, tops).await?;
+        marks.retain(|it| it.session != self.session());
+        Ok(marks)
+    }
+
+    /// From now on, what the mounts that this one may have replaced have lost counts as lost here.
+    pub async fn inherit_losses(&self) -> Result<()> {
+        let driver = self.driver();
+        if !driver.has_inherited.load(Acquire) {
+            let mut marks = self.marks_of_other_mounts().await?;
+            driver.with(|core| marks.retain(|it| core.succeeds(&it.mark)));
+            self.review_all(marks.iter().map(|it| it.id).collect()).await?;
+            // No flush covers the stores into pages that are still lent.
+            let has_lent = marks.iter().any(|it| it.mark.has_pages && !it.is_lost);
+            driver.has_inherited.store(!driver.options.shares_its_place && !has_lent, Release);
+        }
+        Ok(())
+    }
+
+    /// The same for all of the machine's mounts, but it waits for none that is silent.
+    pub async fn learn_of_recorded_losses(&self) -> Result<()> {
+        let marks = self.marks_of_other_mounts().await?;
+        self.review_all(marks.iter().filter(|it| it.is_lost).map(|it| it.id).collect()).await
+    }
+}
+
+impl File {
+    /// For a file that has just been opened for writing, so that its writes can mend what it lacks.
+    pub async fn learn_of_losses(&self) {
+        // If this fails, they only mend less.
+        _ = self.client.review_if_suspect(self.id).await;
+    }
+
+    /// Fails if this machine has lost a write to the file, so that nobody there copies it. Call it once the
+    /// inode or the bytes have been fetched.
+    pub async fn check_readable(&self) -> Result<()> {
+        if !self.client.is_suspect(self.id) {
+            return Ok(());
+        }
+        self.client.review(self.id).await?;
+        self.client.driver().with(|core| core.check_complete(self.id))
+    }
+
+    /// Whether this mount has written some of the file's lost bytes again, or cut them off.
+    pub fn is_being_mended(&self) -> bool {
+        self.client.driver().with(|core| core.is_being_mended(self.id))
+    }
+}
