@@ -32,7 +32,7 @@ fn commands() -> Vec<String> {
 fn every_command_has_an_example_and_every_report_has_json() {
     // They run until they are stopped, or do one thing and say that it is done.
     let report_nothing =
-        "up down format server gateway mount web completions unpin drain balancer credential";
+        "up down format server gateway mount run web completions unpin drain balancer credential";
     assert!(commands().len() >= 20);
     for name in commands() {
         let help = stdout(&mut command(&[&name, "--help"]));

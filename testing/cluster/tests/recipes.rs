@@ -9,6 +9,17 @@ use baton_testing::tree::describe;
 use baton_testing::{Cluster, binary, eventually};
 use serde_json::{Value, json};
 
+/// What farms that began with release 0.2.1 use in place of `baton run`.
+const WITH_SYNC: &str = r#"#!/bin/sh -e
+witness=$(mktemp -p "$1" .with-sync.XXXXXX)
+exec 3>"$witness"
+rm "$witness"
+shift
+"$@" 3<&-
+sync --file-system /dev/fd/3
+flock 3
+"#;
+
 /// The blocks of code under a heading.
 fn blocks<const N: usize>(heading: &str) -> [&'static str; N] {
     let mut sections = include_str!("../../../docs/recipes.md").split("\n## ");
@@ -59,10 +70,10 @@ fn studio(mount_options: &str) -> Cluster {
 fn a_task_that_is_reported_done_outlives_its_mount_and_one_that_may_not_fails() {
     let cluster = studio("defaults");
     run(&cluster, "mkdir /film/moana/shot010");
-    let [with_sync, acknowledge] = blocks("Reporting a task");
-    save(&cluster, "bin/with-sync", with_sync);
+    let [recipe, acknowledge] = blocks("Reporting a task");
     let task = |script: &str| {
-        format!("export shot=/film/moana/shot010; with-sync $shot sh -ec '{script}'")
+        let task = recipe.replace("kick frame.ass", &format!("sh -ec '{script}'"));
+        format!("export shot=/film/moana/shot010; {task}")
     };
     assert!(fails(&cluster, &task("false")));
 
@@ -84,7 +95,8 @@ fn a_task_that_is_reported_done_outlives_its_mount_and_one_that_may_not_fails() 
         });
         let is_lost = fails(&cluster, "grep pixels $other/moana/shot010/1.exr");
         if is_lost {
-            assert!(!is_done && fails(&cluster, &task("true")));
+            assert!(!is_done && fails(&cluster, &task("cat $shot/1.exr")));
+            run(&cluster, &task("true"));
         }
         run(&cluster, acknowledge);
         is_lost
@@ -103,8 +115,7 @@ fn a_task_that_is_reported_done_outlives_its_mount_and_one_that_may_not_fails() 
 #[test]
 fn a_task_fails_after_an_expiry_though_its_scratch_file_is_gone_and_another_has_been_told() {
     let cluster = studio("defaults");
-    let [with_sync, _] = blocks("Reporting a task");
-    save(&cluster, "bin/with-sync", with_sync);
+    save(&cluster, "bin/with-sync", WITH_SYNC);
     let steps =
         "echo pixels >tile; echo; read go; until rm -f tile; do sleep 0.1; done; echo; read go";
     let mut task = shell(&cluster, &format!("cd /film/moana; with-sync . sh -c '{steps}'"));

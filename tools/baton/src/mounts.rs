@@ -129,6 +129,10 @@ impl Table {
         self.get(id).filter(|it| it.kind.ends_with(b".baton"))
     }
 
+    pub fn all_ours(&self) -> impl Iterator<Item = &Mount> {
+        self.0.iter().filter(|it| it.kind.ends_with(b".baton"))
+    }
+
     pub fn is_proc(&self, id: u64) -> bool {
         self.get(id).is_some_and(|it| it.kind == b"proc")
     }

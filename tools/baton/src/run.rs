@@ -1,0 +1,189 @@
+//! `baton run`, which tells a scheduler whether all that a task has written is stored.
+//!
+//! It asks the mount by an extended attribute, which any user can read through any bind mount. The answer is a
+//! stamp that changes when the mount loses a write, expires or is replaced.
+
+use std::collections::BTreeSet;
+use std::ffi::OsString;
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+
+use baton_mount::{FLUSHED_LOSS_STAMP, LOSS_STAMP};
+use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
+use rustix::process::{Pid, Signal};
+use signal_hook::consts::{SIGALRM, SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2};
+use signal_hook::iterator::SignalsInfo;
+use signal_hook::iterator::exfiltrator::WithRawSiginfo;
+
+use crate::mounts::Table;
+
+/// `EX_TEMPFAIL`.
+const RUN_AGAIN: u8 = 75;
+/// These three are as for `env` and `timeout`.
+const UNUSABLE: u8 = 125;
+const CANNOT_EXECUTE: u8 = 126;
+const NOT_FOUND: u8 = 127;
+const ENDING: [i32; 4] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM];
+
+/// Run a task, and succeed only once all that it has written under a directory is stored
+#[derive(clap::Args)]
+#[command(
+    after_help = "It exits with the command's status, or with 75 if any of those writes may be lost, or the \
+mount is not working. Then run the task again. Losses from before the task began do not count. \
+125 means that DIR cannot be used, 126 that COMMAND cannot be run, and 127 that it was not found. \
+Signals are passed on to the command, and 128 + N means that signal N has ended it.
+
+Example:
+  baton run /film/moana -- kick -i shot010/frame.0042.ass"
+)]
+pub struct Args {
+    /// A directory in a batonfs mount, or one with such mounts below it
+    dir: PathBuf,
+    /// The program, and its arguments
+    #[arg(last = true, required = true, value_name = "COMMAND")]
+    command: Vec<OsString>,
+}
+
+struct Failure {
+    status: u8,
+    why: String,
+}
+
+/// A directory, and its mount's stamp from before the task.
+struct Watched {
+    path: PathBuf,
+    dir: File,
+    stamp: Vec<u8>,
+}
+
+type Signals = SignalsInfo<WithRawSiginfo>;
+
+/// Returns the status to exit with.
+pub fn run(args: Args) -> u8 {
+    supervise(args).unwrap_or_else(|Failure { status, why }| {
+        complain!("baton: {why}");
+        status
+    })
+}
+
+fn supervise(Args { dir, command }: Args) -> Result<u8, Failure> {
+    let watched = watch_all(&dir).map_err(|error| {
+        let (status, advice) = match Errno::from_io_error(&error) {
+            Some(Errno::NOTCONN | Errno::CONNABORTED | Errno::IO) => {
+                (RUN_AGAIN, "run the task again once its mount works")
+            }
+            _ => (UNUSABLE, "give a directory in a batonfs mount of release 0.3.0 or later"),
+        };
+        Failure { status, why: format!("{}: {error}; {advice}", dir.display()) }
+    })?;
+    let broken = |error: io::Error| Failure { status: UNUSABLE, why: error.to_string() };
+    let mut signals = Signals::new([SIGCHLD]).map_err(broken)?;
+    let mut child = start(&command)?;
+    let status = pass_signals_on(&mut child, &mut signals).map_err(broken)?;
+
+    // No handler runs in a thread that is waiting for a mount.
+    let signals_end = signals.handle();
+    let checker = std::thread::spawn(move || {
+        let checked = watched.iter().try_for_each(Watched::check);
+        signals_end.close();
+        checked
+    });
+    if let Some(signal) = signals.forever().find(|it| ENDING.contains(&it.si_signo)) {
+        let why = "stopped before the task's writes were known to be stored".into();
+        return Err(Failure { status: 128 + signal.si_signo as u8, why });
+    }
+    checker.join().expect("it does not panic").map(|()| status)
+}
+
+fn watch_all(dir: &Path) -> io::Result<Vec<Watched>> {
+    let dir = std::fs::canonicalize(dir)?;
+    let table = Table::read()?;
+    let points = table.all_ours().map(|it| it.point().to_owned());
+    let below = BTreeSet::from_iter(points.filter(|it| it.starts_with(&dir) && *it != dir));
+    let own = match Watched::new(dir) {
+        Err(error) if error.kind() == ErrorKind::Unsupported && !below.is_empty() => None,
+        own => Some(own),
+    };
+    own.into_iter().chain(below.into_iter().map(Watched::new)).collect()
+}
+
+fn open(path: &Path) -> io::Result<File> {
+    Ok(rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?.into())
+}
+
+fn stamp_of(dir: &File, attribute: &str) -> io::Result<Vec<u8>> {
+    let mut stamp = [0; 64];
+    match rustix::fs::fgetxattr(dir, attribute, &mut stamp) {
+        Ok(len) => Ok(stamp[..len].to_vec()),
+        Err(Errno::NODATA | Errno::OPNOTSUPP) => {
+            Err(io::Error::new(ErrorKind::Unsupported, "its file system tells of no losses"))
+        }
+        Err(error) => Err(error.into()),
+    }
+}
+
+impl Watched {
+    fn new(path: PathBuf) -> io::Result<Watched> {
+        let dir = open(&path)?;
+        Ok(Watched { stamp: stamp_of(&dir, LOSS_STAMP)?, dir, path })
+    }
+
+    fn check(&self) -> Result<(), Failure> {
+        let why = match self.stamps() {
+            Ok([flushed, _]) if flushed != self.stamp => {
+                "its mount has expired or lost a write".into()
+            }
+            Ok([_, by_path]) if by_path != self.stamp => "its mount has been replaced".into(),
+            Ok(_) => return Ok(()),
+            Err(error) => error.to_string(),
+        };
+        let path = self.path.display();
+        let why = format!("writes under {path} may be lost ({why}); run the task again");
+        Err(Failure { status: RUN_AGAIN, why })
+    }
+
+    /// That of the mount that we began on, and that of the one to which the path leads by now. The task may have
+    /// renamed or removed the directory.
+    fn stamps(&self) -> io::Result<[Vec<u8>; 2]> {
+        let flushed = stamp_of(&self.dir, FLUSHED_LOSS_STAMP)?;
+        let nearest = self.path.ancestors().find_map(|it| open(it).ok());
+        Ok([flushed, stamp_of(&nearest.ok_or(ErrorKind::NotFound)?, LOSS_STAMP)?])
+    }
+}
+
+#[allow(unsafe_code)]
+fn start(command: &[OsString]) -> Result<Child, Failure> {
+    let mut task = Command::new(&command[0]);
+    // `SIGKILL` cannot be passed on in any other way.
+    let die_with_us = || Ok(rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?);
+    // SAFETY: it makes one system call, and neither allocates nor locks.
+    unsafe { task.pre_exec(die_with_us) };
+    task.args(&command[1..]).spawn().map_err(|error| Failure {
+        status: if error.kind() == ErrorKind::NotFound { NOT_FOUND } else { CANNOT_EXECUTE },
+        why: format!("cannot run {}: {error}", command[0].display()),
+    })
+}
+
+/// Returns the child's status as a shell would have it.
+fn pass_signals_on(child: &mut Child, signals: &mut Signals) -> io::Result<u8> {
+    // Only now, so that the child goes on ignoring those that we were ignoring, as under `nohup`.
+    for signal in ENDING.into_iter().chain([SIGUSR1, SIGUSR2, SIGALRM]) {
+        signals.add_signal(signal)?;
+    }
+    loop {
+        if let Some(status) = child.try_wait()? {
+            return Ok(status.code().or(status.signal().map(|it| 128 + it)).unwrap_or(1) as u8);
+        }
+        for signal in signals.wait().filter(|it| it.si_signo != SIGCHLD) {
+            // A terminal sends these to the child too.
+            let is_typed = signal.si_code > 0 && [SIGINT, SIGQUIT].contains(&signal.si_signo);
+            if let Some(signal) = Signal::from_named_raw(signal.si_signo).filter(|_| !is_typed) {
+                _ = rustix::process::kill_process(Pid::from_child(child), signal);
+            }
+        }
+    }
+}
