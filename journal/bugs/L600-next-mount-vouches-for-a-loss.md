@@ -42,3 +42,6 @@ An independent check under faults (seed 17001) condemned seven calls for failing
 A shard with no room for another record of a loss now says that it cannot vouch for a file, so the inherited loss stays (`a_file_whose_loss_had_no_room_for_a_record_does_not_pass_for_whole`).
 Two cases cover inheritance among moves and crashes of servers. A mount at another path has a case that is expected to fail, as have [stores into mappings](L800-mapped-stores-of-the-last-mount.md).
 With seed 18401 that check condemned 217 calls. The three that it printed were `syncfs` calls that gave `EIO` after their mount had been deaf for 7 s. That is not traced either.
+
+## The second fix
+The file in `/run/baton` is gone, and [the shard records the loss for the machine](../marks.md). That covers other paths, other containers and mappings.

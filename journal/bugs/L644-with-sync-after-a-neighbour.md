@@ -16,3 +16,6 @@ A create, a removal and a lock for each task, whose directory must be writable. 
 
 ## Test
 `a_task_fails_after_an_expiry_though_its_scratch_file_is_gone_and_another_has_been_told`.
+
+## The second fix
+The fault was the copy. [No mount of the machine reads an incomplete file](../marks.md), and `baton run` takes the place of the script. Its cases are `incomplete_file_is_copied_on_the_machine_that_has_lost_its_writes` and `task_is_called_done_though_it_has_lost_a_write`.

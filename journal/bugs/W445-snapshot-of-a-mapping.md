@@ -6,9 +6,9 @@ A process stored into a shared mapping, and called no `msync`. A snapshot had th
 ## Cause
 Presumably a snapshot's recall flushes the client's buffer, but not the kernel's dirty pages. That has not been traced.
 
-## Why it is open
+## Fix
 An earlier attempt had the snapshot force the write-back of mappings. That lost data, which is worse, so it was not kept.
-Counting the files that are mapped for writing as unflushed has not been tried.
+Nobody has synced those stores, so the snapshot may lack them. It counts each file whose [mark](../marks.md) says that pages are lent, whether or not they were stored into.
 
 ## Test
-The case `snapshot_lacks_stores_into_a_mapping_and_counts_none`, which is expected to fail.
+The case `snapshot_lacks_stores_into_a_mapping_and_counts_none`.
