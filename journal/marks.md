@@ -66,6 +66,6 @@ These are counted from the code, and not timed.
 
 ## What is left
 - A file that was mapped for writing when its mount died counts as incomplete, even if it had been synced. Linux tells of no store.
-- Once a mount has written some lost bytes again or cut them off, a writable mapping may load the rest. SQLite needs that for its `-shm` file.
+- A mapping through a writable descriptor can still load an incomplete file in two cases, since a fetch does not say whether it is for a store. One is that the mount has begun to mend the file, as SQLite does with its `-shm`. The other is that the mount has itself lost stores into it. We first refused that too, and a hung task's late store then killed a healthy program's new mapping with `SIGBUS`.
 - A program that trusts `stat` and never opens the file, as `tar` does with an empty one, is told nothing.
 - A mount in another time namespace compares its start with marks by another clock. That concerns only `syncfs` at another place.

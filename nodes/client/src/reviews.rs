@@ -136,8 +136,8 @@ impl File {
         self.client.driver().with(|core| core.check_complete(self.id))
     }
 
-    /// Whether this mount has written some of the file's lost bytes again, or cut them off.
-    pub fn is_being_mended(&self) -> bool {
-        self.client.driver().with(|core| core.is_being_mended(self.id))
+    /// Whether this mount has written some of the file's lost bytes again, or cut them off, or has itself lost stores.
+    pub fn may_be_mapped(&self) -> bool {
+        self.client.driver().with(|core| core.may_be_mapped(self.id))
     }
 }

@@ -222,3 +222,16 @@ def syncfs_of_an_idle_mount_waits_for_the_servers(c):
     kill(c, ["server-0"])
     if within(30, libc.syncfs, top) != 0:
         return "with nothing to store, and nothing lost before it, syncfs does not succeed"
+
+
+@case(*SHORT_LEASE, bug="L644", fails="sometimes")
+def writable_mapping_copies_a_file_whose_stores_its_mount_has_lost(c):
+    """Linux may write the pages back before the mount is frozen."""
+    put(c.a + "/cache", bytes(len(NEW)))
+    mapping = mmap.mmap(os.open(c.a + "/cache", os.O_RDWR), len(NEW))
+    mapping[:] = NEW
+    c.expire()
+    error_of(mapping.flush)
+    if get(c.b + "/cache") != NEW and (wrong := copiers(c.a + "/cache", c.a + "/copy")):
+        assert wrong == ["copy_by_mapping"], wrong
+        return "a mapping through a descriptor that can write has loaded a file that lacks its stores"

@@ -65,8 +65,8 @@ impl Core {
         self.session.losses.fails_sync_all(id)
     }
 
-    pub fn is_being_mended(&self, id: Id) -> bool {
-        self.session.losses.is_being_mended(id)
+    pub fn may_be_mapped(&self, id: Id) -> bool {
+        self.session.losses.may_be_mapped(id)
     }
 
     /// It rises whenever a write of the current generation is lost, or that generation ends.
@@ -151,6 +151,7 @@ impl Core {
         self.session.losses.without_expiry += u64::from(is_current);
         let is_marked = self.files.lose_stores(&mut self.session, id);
         self.session.lose(id, why, vec![bytes], is_marked);
+        self.session.losses.note_mapped(id);
     }
 
     /// A program has stored into these bytes, and a [`Write::Back`](crate::Write::Back) through the

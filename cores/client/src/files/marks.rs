@@ -36,7 +36,7 @@ impl Marking {
         !self.may_lack_bytes && self.logged.as_ref().is_some_and(|it| it.bytes.covers(bytes))
     }
 
-    fn has_pages(&self) -> bool {
+    pub fn has_pages(&self) -> bool {
         self.logged.as_ref().is_some_and(|it| it.has_pages)
     }
 

@@ -35,7 +35,8 @@ struct Loss {
     fails_sync_all: bool,
     /// No mark covered some of it, so that a record of it need not exist.
     is_unmarked: bool,
-    is_being_mended: bool,
+    /// This client has begun to mend it, or has itself lost stores, which only a mapping will make again.
+    may_be_mapped: bool,
     /// It has since been changed otherwise than by appends, so it is no log.
     is_rewritten: bool,
 }
@@ -80,7 +81,7 @@ impl Losses {
         let loss = self.files.entry(id).or_insert_with(|| Loss::new(why));
         let others = self.pieces - loss.pieces();
         missing.into_iter().for_each(|it| loss.add(it, others + loss.pieces() < PIECES_MAX));
-        (loss.grown, loss.is_being_mended) = (self.clock, false);
+        (loss.grown, loss.may_be_mapped) = (self.clock, false);
         self.pieces = others + loss.pieces();
         self.forget_if_complete(id);
     }
@@ -91,10 +92,15 @@ impl Losses {
         self.mark_maybe_lost(id);
     }
 
+    /// The loss that has just been recorded was of a file with lent pages.
+    pub fn note_mapped(&mut self, id: Id) {
+        self.files.entry(id).and_modify(|it| it.may_be_mapped = true);
+    }
+
     /// `made` has been written again, and can only be lost anew by another `record`.
     pub fn repair(&mut self, id: Id, made: Range<u64>) {
         if let Some(loss) = self.files.get_mut(&id) {
-            loss.is_being_mended |= !made.is_empty() && loss.bytes.overlaps(&made);
+            loss.may_be_mapped |= !made.is_empty() && loss.bytes.overlaps(&made);
             loss.is_rewritten = true;
             self.remove(id, made);
         }
@@ -108,8 +114,8 @@ impl Losses {
         self.forget_if_complete(id);
     }
 
-    pub fn is_being_mended(&self, id: Id) -> bool {
-        self.files.get(&id).is_some_and(|it| it.is_being_mended)
+    pub fn may_be_mapped(&self, id: Id) -> bool {
+        self.files.get(&id).is_some_and(|it| it.may_be_mapped)
     }
 
     pub fn is_rewritten(&self, id: Id) -> bool {
@@ -215,7 +221,7 @@ impl Loss {
             grown: 0,
             fails_sync_all: false,
             is_unmarked: false,
-            is_being_mended: false,
+            may_be_mapped: false,
             is_rewritten: false,
         }
     }

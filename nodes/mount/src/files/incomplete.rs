@@ -27,10 +27,10 @@ impl Files {
 }
 
 impl OpenFile {
-    /// A mapping must have a page before it can store into it. So a writer gets pages once the mending has begun.
+    /// A mapping must have a page before it can store into it. So a writer gets pages if it is likely to mend the file.
     pub(super) async fn check_fetchable(&self) -> Result<()> {
         match self.file.check_readable().await {
-            Err(_) if self.is_writable() && self.file.is_being_mended() => Ok(()),
+            Err(_) if self.is_writable() && self.file.may_be_mapped() => Ok(()),
             checked => Ok(checked?),
         }
     }

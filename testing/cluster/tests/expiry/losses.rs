@@ -200,6 +200,8 @@ fn sqlite_recovers_after_a_loss(prepare_mount: fn(&Farm) -> &Path) {
 
         sql(&prepare_mount(&farm).join("db"), insert);
         let check = "pragma integrity_check; select count(*) from t where x = zeroblob(3000)";
+        // Its own machine cannot tell that another's recovery has replaced what it has lost.
+        losses((&farm.cluster, &farm.here), "", &["--acknowledge"]);
         assert_eq!(sql(&database, check), "ok\n301\n");
         assert_eq!(sql(&farm.there.join("db"), check), "ok\n301\n");
     }

@@ -239,7 +239,8 @@ fn nothing_that_an_expired_mount_began_or_opened_changes_its_successors_files() 
     let newer = Mapping::of(&read_write(&path("mapped")));
     mapping.try_store(1, b'A');
     assert_eio(mapping.sync());
-    assert_eio(newer.sync());
+    // The successor has made the file anew, so it lacks nothing.
+    newer.sync().unwrap();
     drop((mapping, newer));
     names.iter().for_each(|name| assert_holds(&there.join(name).join("f"), b'B'));
 
@@ -323,6 +324,8 @@ fn no_new_name_or_mapped_page_hides_a_lost_write() {
     fs::rename(here.join("sound"), here.join("final")).unwrap();
 
     let page = read_write(&here.join("page"));
+    assert_eq!(Mapping::of(&page).try_load(0), None);
+    page.write_all_at(b"l", 0).unwrap();
     eventually("the old descriptor is closed", || {
         Mapping::of(&page).store(100, b'A');
         fs::read(there.join("page")).unwrap()[100] == b'A'
@@ -443,7 +446,8 @@ fn a_lost_write_fails_every_sync_and_publication_until_its_file_is_rewritten_or_
     drop(files);
 
     for _ in 0..2 {
-        assert_eio(File::open(&draft).unwrap().sync_all());
+        assert_eio(File::open(&draft));
+        assert_eio(read_write(&draft).sync_all());
         assert_eio(syncfs(here));
         assert_eio(fs::rename(&draft, &scene));
         assert_eio(rustix::fs::renameat_with(CWD, &scene, CWD, &draft, RenameFlags::EXCHANGE));
