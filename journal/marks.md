@@ -49,6 +49,8 @@ Stores of an old mapping that come to light later do not change the stamp. Other
 - **An appender's sync was first excused always.** The same case rewrites a journal's header and then appends. A file that has been written in place since its loss is no log.
 - **A record that has ended does not always mean a whole file.** It also ends when a nameless file is freed, which may be open here (P682).
 - **`syncfs` first asked every shard each time.** The package's `umount` makes that call, so an idle mount could not have been unmounted without its servers. Marks from before a mount's start are finite, so it asks once. Only a predecessor that still runs can add to them, which a lock on the namespace's file tells.
+- **A write that waited for a wider mark first had the buffer sealed,** as any waiting write does. So each stream's first piece became a block and a flush of its own. A test of the cache directory noticed, since it expects one block.
+- The check's `baton losses --acknowledge` had never reached a mount, which is in another network namespace. That showed only once reads were refused.
 - By reading, and not by a test: a loan that waited for its mark would have yielded to a rival's recall each time, and two mappers would never have got a page. The answer to the mark now promises the loan.
 
 ## Costs
