@@ -72,7 +72,7 @@ def readers_miss_kept_stores(c):
     pages[:100] = b"B" * 100
     os.write(go, b"x")
     time.sleep(0.5)
-    error_of(os.mkdir, third + "/d")
+    background(error_of, os.mkdir, third + "/d").join(3)
     time.sleep(2)
     unmapping = background(libc.munmap, ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(pages))), PAGE)
     unmapping.join(6)
