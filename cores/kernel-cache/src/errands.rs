@@ -3,13 +3,27 @@
 //! The mount knows its own threads' requests by their numbers, and a call's return proves that the
 //! kernel has taken their answers in.
 
-use baton_protocol::Name;
+use baton_protocol::{Inode, Name, Timestamp};
 use rustc_hash::FxHashMap;
 
 use crate::node_id::NodeId;
 
 /// So many may be under way at once. One that expires an absent name lasts until the lock is free.
 const ERRANDS_MAX: usize = 64;
+
+/// Tells one state of a directory's attributes from another.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Version {
+    pub ctime: Timestamp,
+    pub mtime: Timestamp,
+    pub nlink: u32,
+}
+
+impl Version {
+    pub(crate) fn of(&Inode { ctime, mtime, nlink, .. }: &Inode) -> Version {
+        Version { ctime, mtime, nlink }
+    }
+}
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Errand {
@@ -26,6 +40,8 @@ pub enum Errand {
     Carry { dir: NodeId, from: NodeId, to: NodeId, name: Name },
     /// Take its lock, and let go again. Others are waiting for that, so its requests must wait for nothing.
     Pass(NodeId),
+    /// See that the kernel has stored this version of the directory's attributes, without making it ask.
+    Look(NodeId, Version),
 }
 
 #[derive(Default)]

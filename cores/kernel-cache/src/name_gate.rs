@@ -56,10 +56,6 @@ impl NameGate {
         self.long.len()
     }
 
-    pub fn present_names(&self) -> Vec<Name> {
-        self.long.iter().filter(|it| it.1.is_some()).map(|it| it.0.clone()).collect()
-    }
-
     /// What the name has been promised to lead to, unless that promise is revoking.
     pub fn trusted_node(&self, name: &Name) -> Option<Option<NodeId>> {
         self.long.get(name).copied()

@@ -1,16 +1,16 @@
 //! The work that the ledger hands to the mount.
 
 use baton_protocol::{Id, Tick};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
+use crate::errands::Version;
 use crate::node_id::NodeId;
 use crate::places::Place;
 
 /// What the kernel must forget before a revocation is acknowledged.
 #[derive(Debug, Default, PartialEq)]
 pub struct Recall {
-    /// With each node, for how long to wait if the kernel has yet to make its inode.
-    pub attrs: FxHashMap<NodeId, Tick>,
+    pub attrs: FxHashSet<NodeId>,
     pub pages: Vec<NodeId>,
     /// Directories with revoking names. Dropping their attributes shuts their gates, so nobody but a
     /// path walk has to wait while the names are dropped.
@@ -20,7 +20,7 @@ pub struct Recall {
 impl Recall {
     /// For an `unlink`. As a rule the next walk is its own thread's, which needs no drop.
     pub fn leave_drops_to_walks(&mut self) {
-        self.attrs.extend(std::mem::take(&mut self.gates).into_iter().map(|dir| (dir, Tick(0))));
+        self.attrs.extend(std::mem::take(&mut self.gates));
     }
 }
 
@@ -33,12 +33,10 @@ pub enum Chore {
     Expire(NodeId),
     /// Give long timeouts to the names there that the kernel keeps asking for.
     RenewNames(NodeId),
-    /// Renew the attributes of all that has a long name there.
-    RenewAttrs(NodeId),
+    /// Find out whether the kernel has stored this version of a directory's attributes.
+    Look(NodeId, Version),
     /// Wait for the lock of the directory in which this file is losing a name.
     Unlink { dir: NodeId, file: Id },
-    /// Wait for the lock of the directory in which a change is making this node.
-    Make { dir: NodeId, node: NodeId },
     /// Bring the kernel's copy of `dir` to this place, trying until then.
     Move { dir: NodeId, to: Place, until: Tick, mover: Mover },
 }

@@ -1,7 +1,7 @@
 //! Counts what the kernel keeps asking about in one directory, to find when a listing would be cheaper.
 //!
 //! A name that the kernel already has can be given a long timeout only by a listing, which holds the
-//! directory's lock. A listing also renews attributes in bulk. So the mount lists directories itself.
+//! directory's lock. So the mount lists directories itself.
 
 use std::time::Duration;
 
@@ -10,16 +10,13 @@ use rustc_hash::FxHashMap;
 
 /// Fewer requests than this never pay for a listing, unless one name is hot.
 const REQUESTS_AT_LEAST: usize = 16;
-/// Listing a name to renew its attributes costs about this fraction of a request for them.
-const NAMES_PER_REQUEST: usize = 32;
 const NAMES_COUNTED: usize = 256;
 const REQUESTS_COUNT_FOR: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Renewal {
-    /// Since `since`: the revalidations of each name, and the requests for files' attributes.
+    /// Since `since`: the revalidations of each name.
     names: FxHashMap<Name, u32>,
-    attrs: usize,
     since: Tick,
     pub is_running: bool,
     /// Path walks wait for the renewal until then.
@@ -30,7 +27,7 @@ impl Renewal {
     fn count_at(&mut self, now: Tick) {
         if now - self.since > REQUESTS_COUNT_FOR || self.names.len() >= NAMES_COUNTED {
             self.names.clear();
-            (self.attrs, self.since) = (0, now);
+            self.since = now;
         }
     }
 
@@ -44,13 +41,6 @@ impl Renewal {
 
     pub fn has_many_names(&self) -> bool {
         self.names.len() >= REQUESTS_AT_LEAST
-    }
-
-    /// Counts a request for the attributes of a file. Returns whether such requests have cost as much as a listing would.
-    pub fn asked_for_attrs(&mut self, long_names: usize, now: Tick) -> bool {
-        self.count_at(now);
-        self.attrs += 1;
-        self.attrs >= REQUESTS_AT_LEAST.max(long_names / NAMES_PER_REQUEST)
     }
 
     /// Returns false if one is running already.

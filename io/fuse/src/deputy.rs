@@ -1,4 +1,4 @@
-//! A tiny process that shuts the [read gate](crate::ReadGate) and drops pages and ACLs in time if this one stands still.
+//! A tiny process that shuts the [read gate](crate::ReadGate) and drops pages, attributes and ACLs in time if this one stands still.
 //!
 //! Mappings, `sendfile` and their like use cached pages and consult no timeout. So we keep a table, in memory
 //! that the **deputy** shares, of when the gate must be shut and each file's pages are due to go. While we
@@ -13,11 +13,11 @@ use rustix::process::{Signal, getppid};
 use rustix::thread::futex;
 use rustix::time::{ClockId, Timespec, clock_gettime};
 
-use crate::acls::Acls;
 use crate::drops::Drops;
 use crate::kernel::has_ended;
 use crate::read_gate::{self, Groups};
 use crate::side_process::{self, Alarm};
+use crate::timeouts::Dues;
 use crate::{Kernel, NodeId, sys, wire};
 
 /// Signs of life must come more often than this.
@@ -41,7 +41,7 @@ pub(crate) struct Table {
     shut_at: &'static AtomicU64,
     /// For how many milliseconds the deputy may sleep, since nothing is planned. It is woken when that ends.
     rest: &'static AtomicU32,
-    pub acls: Acls,
+    pub dues: Dues,
 }
 
 impl Table {
@@ -54,7 +54,7 @@ impl Table {
             shut_at: &head[2],
             rest: &sys::shared_words(1)?[0],
             entries: rest.as_chunks().0,
-            acls: Acls::new()?,
+            dues: Dues::new()?,
         })
     }
 
@@ -87,6 +87,11 @@ pub struct Post(usize);
 fn now() -> u64 {
     let now = clock_gettime(ClockId::Boottime);
     now.tv_sec as u64 * 1_000_000_000 + now.tv_nsec as u64
+}
+
+/// Notices are sent so early, since one that came after its timeout had run out would void the next timeout.
+fn next_look() -> u64 {
+    now() + LOOK_EVERY.as_nanos() as u64
 }
 
 impl Deputy {
@@ -146,18 +151,19 @@ impl Deputy {
     }
 }
 
-/// The way to have the deputy drop ACLs.
-pub struct AclTimeouts {
+/// The way to have the deputy drop attributes and ACLs.
+pub struct Timeouts {
     pub(crate) table: Table,
     pub(crate) root: NodeId,
 }
 
-impl AclTimeouts {
-    /// For before an ACL is answered. Returns whether the kernel will keep it no longer than `due`, which is in
+impl Timeouts {
+    /// For before either is answered. Returns whether the kernel will keep it no longer than `due`, which is in
     /// nanoseconds since the machine's start.
     pub fn set(&mut self, node: NodeId, due: u64) -> bool {
-        let is_set =
-            now() < due && self.table.acls.plan(wire::for_kernel(node, self.root), due, now);
+        // The notice of an entry that is due sooner may have been sent already.
+        let is_set = next_look() < due
+            && self.table.dues.plan(wire::for_kernel(node, self.root), due, next_look);
         self.table.end_rest();
         is_set
     }
@@ -166,9 +172,11 @@ impl AclTimeouts {
 /// The deputy's own work. Returns once the connection has ended.
 fn serve(table: Table, drops: &mut Drops, [connection, gate @ ..]: [BorrowedFd; 3]) {
     let alarm = Alarm::new();
+    // The last deputy may have been killed in the middle of this.
+    table.dues.send_due(connection, now());
     loop {
         let rest = table.rest.load(SeqCst);
-        let may_rest = if table.acls.is_empty() { rest } else { 0 };
+        let may_rest = if table.dues.soonest() == NEVER { rest } else { 0 };
         let pause = LOOK_EVERY.max(Duration::from_millis(may_rest.into()));
         // Whoever stops the mount may stop its children too.
         alarm.set(pause + LOOK_EVERY);
@@ -183,7 +191,9 @@ fn serve(table: Table, drops: &mut Drops, [connection, gate @ ..]: [BorrowedFd; 
         if table.shut_at.load(SeqCst) <= now {
             read_gate::shut(gate);
         }
-        table.acls.drop_due(connection, now);
+        if table.dues.soonest() <= next_look() {
+            table.dues.send_due(connection, next_look());
+        }
         drops.look();
         if table.last_sign.load(SeqCst) + SILENCE.as_nanos() as u64 > now {
             drops.forget_parts();

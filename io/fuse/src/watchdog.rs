@@ -64,11 +64,11 @@ pub(crate) fn start(
         };
         while !aborts_first && advance(&mut drops) {}
         if !aborts_first {
-            table.acls.drop_due(connection, u64::MAX);
+            table.dues.send_due(connection, u64::MAX);
         }
         _ = rustix::io::write(switch, b"1");
         read_gate::fail_all_reads([group, second, files_group], most_waiting);
-        table.acls.drop_due(connection, u64::MAX);
+        table.dues.send_due(connection, u64::MAX);
         while advance(&mut drops) || !drops.have_ended() {}
     })
 }

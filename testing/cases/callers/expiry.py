@@ -36,20 +36,6 @@ def renames_behind_a_directorys_lock_outlive_an_expiry(c):
         return f"{destroyed} of 8 renames that began before their mount expired replaced its successor's synced files"
 
 
-@case(bug="K24", busy=True, fails="sometimes")
-def starved_stat_keeps_old_attributes_on_a_frozen_mount(c):
-    """Their timeout begins only when its thread runs."""
-    put(c.b + "/f", b"o"), time.sleep(2.5)
-    core, fd, (hear, say), modes = crowded_core(), os.open(c.a + "/f", os.O_PATH), os.pipe(), []
-    os.chmod(c.b + "/f", 0o640), c.signal("mount-0", signal.SIGSTOP)
-    late = child(lambda: (os.fstat(fd), os.write(say, b"x"), time.sleep(10)))
-    time.sleep(0.1), demote(late, core), c.signal("mount-0", signal.SIGCONT), time.sleep(0.05), c.signal("mount-0", signal.SIGSTOP)
-    os.chmod(c.b + "/f", 0o600), feed(late)
-    background(os.read, hear, 1).join(1), background(lambda: modes.append(os.fstat(fd).st_mode & 0o777)).join(0.5)
-    if modes == [0o640]:
-        return "after another mount's chmod had returned, stat on a frozen mount showed the old mode"
-
-
 def claim(c):
     """Gives mount A something to lose, in a process of another user. Returns a function that waits for its expiry."""
     def hold():

@@ -27,7 +27,9 @@ def one_removed_file_in_doubt_has_every_read_ask(c):
 
     def is_open():
         before = requests()
-        [os.pread(frame, PAGE, 0) for _ in range(100)]
+        # A `read` always asks for the attributes, and `sendfile` asks only at a gate that is shut.
+        with open(os.devnull, "wb") as sink:
+            assert all(os.sendfile(sink.fileno(), frame, 0, PAGE) == PAGE for _ in range(100))
         return requests() - before < 100
 
     if wait_until(lambda: error_of(os.pread, removed, 1, 0), 10) and not wait_until(is_open, 10):

@@ -101,14 +101,14 @@ def times_that_go_back(c, watched, change):
             return os.read(complaints, 4096).decode().splitlines()[0]
 
 
-@case(bug="W483", busy=True, fails="sometimes")
+@case(bug="W483", busy=True)
 def own_links_and_renames_set_a_files_ctime_back(c):
     first, second, third = (f"{c.a}/{name}" for name in "fgh")
     put(first, b"x")
     return times_that_go_back(c, first, [lambda: os.link(first, second), lambda: os.rename(second, third), lambda: os.unlink(third)])
 
 
-@case(bug="W483", busy=True, fails="sometimes")
+@case(bug="W483", busy=True)
 def own_changes_leave_a_directorys_old_times(c):
     os.mkdir(out := c.a + "/out")
     return times_that_go_back(c, out, [lambda: os.mkdir(out + "/take"), lambda: os.rmdir(out + "/take")])

@@ -181,7 +181,6 @@ impl Ledger {
                 }
             });
             self.each(&[place.0], |node, dir| dir.recall_gate(node, &mut recall));
-            self.each(&[place.0], |_, dir| dir.last_made = None);
             // The kernel does not know that a change in a stand-in is one in the real directory too.
             if let Some(real) = real {
                 recall.attrs.extend(self.attrs_changing(real).attrs);

@@ -90,32 +90,37 @@ fn a_name_that_no_notice_could_take_back_gets_no_timeout() {
     assert!(absent(&mut ledger, "a").is_zero());
 }
 
-#[test]
-fn attributes_get_no_timeout_where_the_kernel_would_believe_them_after_a_notice() {
-    let mut ledger = ledger(Naming::Long);
-    look_up(&mut ledger, "first", file(2));
-    assert!(tell(&mut ledger, Occasion::Change, "linked", file(2)).attr_timeout.is_zero());
-    let mut has_timeout = |text| !look_up(&mut ledger, text, file(3)).attr_timeout.is_zero();
-    assert_eq!(["a", "a", "link", "link"].map(&mut has_timeout), [true, true, false, true]);
+fn attr_timeout(ledger: &mut Ledger, node: NodeId, inode: &Inode, now: Tick) -> Duration {
+    let context = ledger.begin(node, 8, now).unwrap();
+    ledger.promise_attrs(&context, (node, inode), true, LEASE, now)
 }
 
 #[test]
-fn a_new_inode_is_being_made_until_it_is_used_or_its_directory_changes_again() {
+fn only_a_directorys_attributes_get_a_timeout() {
     let mut ledger = ledger(Naming::Long);
-    let make = |ledger: &mut Ledger, ino| {
-        assert!(!tell(ledger, Occasion::Change, "made", file(ino)).attr_timeout.is_zero());
-        assert_eq!(ledger.being_made_in(NodeId(ino)), Some(ROOT));
-    };
-    make(&mut ledger, 2);
-    ledger.begin(NodeId(2), 8, NOW);
-    assert_eq!(ledger.being_made_in(NodeId(2)), None);
+    let nodes =
+        [("f", file(2)), ("d", directory(3))].map(|(text, it)| look_up(&mut ledger, text, it).node);
+    let timeouts = nodes.map(|node| attr_timeout(&mut ledger, node, &Inode::default(), NOW));
+    assert_eq!(timeouts, [Duration::ZERO, LEASE - MARGIN]);
+}
 
-    make(&mut ledger, 3);
-    look_up(&mut ledger, "link", file(3));
-    ledger.begin(NodeId(3), 8, NOW);
-    assert_eq!(ledger.being_made_in(NodeId(3)), Some(ROOT));
-    drop(ledger.begin_change(vec![(ROOT, name("next"))], 7));
-    assert_eq!(ledger.being_made_in(NodeId(3)), None);
+#[test]
+fn a_directorys_change_is_ignored_while_a_timeout_may_run_and_gets_none_until_it_is_stored() {
+    let mut ledger = ledger(Naming::Long);
+    let (new, later) = (Inode { nlink: 3, ..Inode::default() }, NOW + LEASE);
+    assert!(!gate_timeout(&mut ledger).is_zero());
+    assert!(!ledger.must_be_ignored(ROOT, &Inode::default(), NOW));
+    assert!(!ledger.must_be_ignored(ROOT, &Inode { mode: 0o700, ..new.clone() }, NOW));
+    for (now, is_ignored) in [(NOW, true), (later.earlier_by(MARGIN), true), (later, false)] {
+        assert_eq!(ledger.must_be_ignored(ROOT, &new, now), is_ignored);
+        assert!(attr_timeout(&mut ledger, ROOT, &new, now).is_zero());
+    }
+    for is_stored in [false, true] {
+        let look = (0..10).find_map(|_| ledger.asked_for_attrs(ROOT, later));
+        let Some(Chore::Look(ROOT, version)) = look else { panic!("{look:?}") };
+        ledger.has_looked(ROOT, version, is_stored);
+        assert_eq!(attr_timeout(&mut ledger, ROOT, &new, later).is_zero(), !is_stored);
+    }
 }
 
 #[test]
@@ -169,7 +174,7 @@ fn our_own_change_first_takes_back_the_names_that_it_changes() {
 fn nothing_is_left_once_promises_run_out_and_the_kernel_forgets() {
     let mut ledger = ledger(Naming::Long);
     let node = look_up(&mut ledger, "a", file(9)).node;
-    assert!(ledger.revoke_all().attrs.contains_key(&node));
+    assert!(ledger.revoke_all().attrs.contains(&node));
     drop_names(&mut ledger);
 
     ledger.sweep(NOW + LEASE + MARGIN);

@@ -235,12 +235,12 @@ mod tests {
     }
 
     #[test]
-    fn a_revocation_reaches_every_twin_and_none_is_promised_attributes() {
+    fn a_revocation_reaches_every_twin_and_none_is_promised_an_acl() {
         let (mut ledger, old) = expired();
         let new = look_up(&mut ledger);
         let timeout = |ledger: &mut Ledger, node| {
             let (context, lease) = (ledger.begin(node, 7, NOW).unwrap(), Duration::from_secs(2));
-            ledger.promise_attrs(&context, (node, &Inode::default()), true, lease, NOW)
+            ledger.acl_due(&context, lease) - NOW
         };
         for node in [old, new] {
             assert!(timeout(&mut ledger, node).is_zero());

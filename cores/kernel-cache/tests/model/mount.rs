@@ -70,9 +70,7 @@ impl Driver for Mount {
     }
 
     fn drop_attrs(&self, node: NodeId) -> bool {
-        self.0.has(AttributesAreNotDropped)
-            || kernel::drop_attributes(&self.0, node)
-            || self.0.has(NewInodesAreNotWaitedFor)
+        self.0.has(AttributesAreNotDropped) || kernel::drop_attributes(&self.0, node)
     }
 
     async fn expire_names(&self, dir: NodeId, names: Vec<Name>) {
@@ -112,7 +110,9 @@ impl Driver for Mount {
                 Errand::Expire { dir, name, .. } => {
                     caller.walk(&(dir, name)).await.is_ok() && trusts_no_name(&task)
                 }
-                Errand::Carry { .. } | Errand::Pass(_) => unreachable!("{errand:?}"),
+                Errand::Carry { .. } | Errand::Pass(_) | Errand::Look(..) => {
+                    unreachable!("{errand:?}")
+                }
                 Errand::Move { parent, name, .. } => {
                     caller.walk(&(parent, name)).await.is_ok_and(|it| it.inode.is_some())
                         && task.ledger.borrow_mut().errands().was_answered(number)
@@ -170,6 +170,13 @@ pub async fn getattr(
     }
     let (mut ledger, inode, now) = (world.ledger.borrow_mut(), Inode::default(), world.tasks.now());
     let timeout = ledger.promise_attrs(&context, (node, &inode), true, attr.valid_for, now);
+    if !timeout.is_zero() && !world.has(TheDeputyIsSilent) {
+        let deputy = world.clone();
+        world.tasks.spawn(async move {
+            deputy.tasks.sleep(timeout).await;
+            kernel::drop_attributes(&deputy, node);
+        });
+    }
     Ok(Attributes { value: attr.value, timeout })
 }
 
@@ -216,7 +223,12 @@ fn tell(
     let terms =
         mount.with_ledger(|ledger| ledger.tell_entry(context, occasion, found, mount.now()));
     terms.chore.into_iter().for_each(|chore| mount.start(chore));
-    let attributes = Attributes { value, timeout: terms.attr_timeout };
+    let timeout = if mount.0.has(EntriesGiveTimeouts) {
+        found.attr.valid_for.saturating_sub(MARGIN)
+    } else {
+        Duration::ZERO
+    };
+    let attributes = Attributes { value, timeout };
     Entry { node: Some(terms.node), name_timeout: terms.name_timeout, attributes }
 }
 
@@ -250,7 +262,7 @@ pub async fn rename(world: &Shared, thread: u32, [from, to]: [Place; 2], held: [
     if is_wrong && !world.has(RevalidationsCountAsLocked) {
         world.fail(format!("the kernel holds {held:?}, and not {:?}", change.held));
     }
-    duties::recall(&Mount(world.clone()), &recall).await;
+    duties::recall(&Mount(world.clone()), &recall);
     // The cluster never removes that directory, so the kernel must not believe that it has.
     let is_refused =
         change.held.contains(&Held::Unknown) || held[1] == Held::Node(cluster::MOVABLE);
@@ -281,7 +293,7 @@ pub async fn unlink(world: &Shared, thread: u32, place: Place) -> bool {
     let (ledger, context) = (&world.ledger, begin(world, thread, place.0));
     let (change, mut recall) = ledger.borrow_mut().begin_change(vec![place.clone()], thread);
     recall.leave_drops_to_walks();
-    duties::recall(&Mount(world.clone()), &recall).await;
+    duties::recall(&Mount(world.clone()), &recall);
     let is_made = cluster::unlink(world, place.clone()).await;
     ledger.borrow_mut().end_change(change, world.tasks.now());
     if is_made {
@@ -299,11 +311,8 @@ pub fn forget(world: &Shared, stale: Vec<Stale>, acknowledge: impl FnOnce(&World
     world.tasks.spawn_in_mount(async move {
         task.tasks.dawdle(4, ms(20)).await;
         let recall = at_once.unwrap_or_else(|| revoke(&task));
-        duties::recall(&Mount(task.clone()), &recall).await;
-        // A thread that is starved while it may be about to make an inode counts as a fault.
-        let is_starved = !recall.attrs.is_empty() && task.starved_until.get() > began;
-        let bound = if is_starved { cluster::LEASE + MARGIN } else { ACKNOWLEDGED_WITHIN };
-        if task.tasks.now() - began > bound && !task.tasks.was_frozen_since(began) {
+        duties::recall(&Mount(task.clone()), &recall);
+        if task.tasks.now() - began > ACKNOWLEDGED_WITHIN && !task.tasks.was_frozen_since(began) {
             task.fail(format!("a writer waited {:?}", task.tasks.now() - began));
         }
         acknowledge(&task);
@@ -327,7 +336,7 @@ pub async fn sweep(world: Shared) {
         let (mut ledger, now) = (world.ledger.borrow_mut(), world.tasks.now());
         if now - asleep_at > MARGIN {
             let (mount, timeouts) = (Mount(world.clone()), ledger.revoke_timeouts());
-            world.tasks.spawn_in_mount(async move { duties::recall(&mount, &timeouts).await });
+            world.tasks.spawn_in_mount(async move { duties::recall(&mount, &timeouts) });
         }
         ledger.sweep(now);
     }

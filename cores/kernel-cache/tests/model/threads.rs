@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use baton_kernel_cache::{Held, LONG_NAME_TIMEOUT, NodeId, Place};
+use baton_kernel_cache::{Held, NodeId, Place};
 use baton_protocol::Tick;
 
 use crate::cluster::{ABSENT, Key, MOVABLE};
@@ -14,8 +14,6 @@ use crate::kernel::{self, Dentry, Inode};
 use crate::mount::{self, Attributes, Entry};
 use crate::tasks::ms;
 use crate::{NAMES, Shared};
-
-const LATE_WITHIN_THE_MARGIN: Duration = Duration::from_millis(600);
 
 /// `ESTALE`.
 pub struct Stale;
@@ -51,35 +49,25 @@ impl Thread {
         slot.take().unwrap()
     }
 
-    /// A timeout that can run out by itself allows for only so much lateness, which is a stated limit.
-    /// It is less for a mount that may be frozen or cut off, and so cannot send notices.
-    async fn be_late(&self, timeouts: impl IntoIterator<Item = Duration>) {
-        let runs_out = |timeout: Duration| !timeout.is_zero() && timeout != LONG_NAME_TIMEOUT;
-        let (odds, longest) = match timeouts.into_iter().any(runs_out) {
-            _ if self.number > crate::THREADS => (3, ms(10)),
-            false => (8, ms(2000)),
-            true if self.world.has_faults => (3, ms(100)),
-            true => (6, LATE_WITHIN_THE_MARGIN),
-        };
-        let span = self.world.tasks.while_away(odds, longest);
-        if span > LATE_WITHIN_THE_MARGIN {
-            self.world.starved_until.update(|it| it.max(self.world.tasks.now() + span));
-        }
-        self.world.tasks.sleep(span).await;
+    /// A program's thread may be late by a whole lease, whatever it has been told.
+    async fn be_late(&self) {
+        let (odds, longest) =
+            if self.number > crate::THREADS { (3, ms(10)) } else { (8, ms(2000)) };
+        self.world.tasks.sleep(self.world.tasks.while_away(odds, longest)).await;
     }
 
     /// Returns whether the thread is to be late after it has made the entry's dentry, and not before.
-    async fn be_late_for(&self, entry: &Entry) -> bool {
+    async fn be_late_for_an_entry(&self) -> bool {
         let is_late_afterwards = self.world.tasks.below(2) == 0;
         if !is_late_afterwards {
-            self.be_late([entry.name_timeout, entry.attributes.timeout]).await;
+            self.be_late().await;
         }
         is_late_afterwards
     }
 
     async fn start_timeout(&self, dentry: &Dentry, entry: &Entry, is_late: bool) {
         if is_late {
-            self.be_late([entry.name_timeout]).await;
+            self.be_late().await;
         }
         dentry.until.set(self.after(entry.name_timeout));
     }
@@ -106,7 +94,7 @@ impl Thread {
         let reply =
             self.ask(async move |it, thread| mount::getattr(it, thread, node, is_walking).await);
         let reply = reply.await?;
-        self.be_late([reply.timeout]).await;
+        self.be_late().await;
         self.take_in(&inode, reply, now);
         Ok(reply.value)
     }
@@ -114,7 +102,7 @@ impl Thread {
     async fn ask_for_name(&self, place: &Place) -> (Entry, bool) {
         let place = place.clone();
         let entry = self.ask(async |it, thread| mount::lookup(it, thread, place).await).await;
-        let is_late = self.be_late_for(&entry).await;
+        let is_late = self.be_late_for_an_entry().await;
         (entry, is_late)
     }
 
@@ -187,8 +175,7 @@ impl Thread {
         kernel::lock_shared(&self.world, dir).await;
         let asked_at = tasks.now();
         let entries = self.ask(async move |it, thread| mount::list(it, thread, dir)).await;
-        let timeouts = entries.iter().flat_map(|it| [it.1.name_timeout, it.1.attributes.timeout]);
-        self.be_late(Vec::from_iter(timeouts)).await;
+        self.be_late().await;
         for (name, entry) in entries {
             let place = (dir, name);
             // The real kernel would wait for the other lookup, and be late by that long.
@@ -240,7 +227,7 @@ impl Thread {
             self.attributes(dir, false).await?;
             let unlink = async move |it: &Shared, thread| mount::unlink(it, thread, place).await;
             let is_made = self.ask(unlink).await;
-            self.be_late([]).await;
+            self.be_late().await;
             if is_made {
                 world.kernel.unhash(&removed);
             }
@@ -271,7 +258,7 @@ impl Thread {
             let rename =
                 async move |it: &Shared, thread| mount::rename(it, thread, places, held).await;
             let is_made = self.ask(rename).await;
-            self.be_late([]).await;
+            self.be_late().await;
             if is_made {
                 world.kernel.move_to(&moved, &to);
             }

@@ -38,7 +38,7 @@ impl Driver for Caches {
     }
 
     fn drop_attrs(&self, node: NodeId) -> bool {
-        self.forget_attrs(node) || self.kernel.is_unmounted()
+        self.forget_attrs(node)
     }
 
     async fn expire_names(&self, dir: NodeId, names: Vec<Name>) {

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_fuse::{Errno, NodeId, Visited, apart, this_thread};
-use baton_kernel_cache::{Errand, Place};
+use baton_kernel_cache::{Errand, Place, Version};
+use baton_protocol::Timestamp;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -56,7 +57,8 @@ impl Caches {
         let thread = this_thread();
         let visit = |dir| {
             // A file handle waits for nothing, but costs the directory its name's timeout. A path does not.
-            let walked = matches!(errand, Errand::Renew { .. }).then(|| self.walk_to(dir));
+            let walked = matches!(errand, Errand::Renew { .. } | Errand::Look(..))
+                .then(|| self.walk_to(dir));
             let visited = walked.flatten().map_or_else(|| self.inode_probe.visit(dir), Ok);
             self.ledger().errands().arrive(thread, errand.clone());
             visited
@@ -84,6 +86,14 @@ impl Caches {
                 let (from, to) = (self.inode_probe.visit(from)?, self.inode_probe.visit(to)?);
                 self.ledger().errands().arrive(thread, errand.clone());
                 from.rename_into(&to, name.as_bytes())
+            }
+            Errand::Look(dir, version) => {
+                let it = visit(dir)?.believed()?;
+                let [ctime, mtime] = [it.stx_ctime, it.stx_mtime]
+                    .map(|it| Timestamp::clamped(it.tv_sec, it.tv_nsec));
+                (Version { ctime, mtime, nlink: it.stx_nlink } == version)
+                    .then_some(())
+                    .ok_or(Errno::AGAIN)
             }
             Errand::Pass(dir) => {
                 self.ledger().errands().arrive(thread, errand.clone());

@@ -15,10 +15,10 @@ mod trial;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use baton_client::Client;
-use baton_fuse::{AclTimeouts, Errno, InodeProbe, Kernel, NodeId, Notice, Session, WriteBacks};
+use baton_client::{Attr, Client, Leased};
+use baton_fuse::{Errno, InodeProbe, Kernel, NodeId, Notice, Session, Timeouts, WriteBacks};
 use baton_kernel_cache::duties;
-use baton_kernel_cache::{Ledger, MARGIN, Recall};
+use baton_kernel_cache::{Ledger, MARGIN, Recall, RequestContext};
 use baton_net::activity::Activity;
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Inode};
@@ -56,7 +56,7 @@ pub struct Caches {
     pub inode_probe: InodeProbe,
     write_backs: Option<Arc<WriteBacks>>,
     ledger: Mutex<Ledger>,
-    acl_timeouts: Mutex<AclTimeouts>,
+    timeouts: Mutex<Timeouts>,
     /// Notified whenever a chore has got further.
     woken: Notify,
     pub trial: Trial,
@@ -77,7 +77,7 @@ impl Caches {
             inode_probe: session.inode_probe.clone(),
             write_backs: session.write_backs.clone(),
             ledger: Mutex::new(Ledger::rooted_at(root)),
-            acl_timeouts: Mutex::new(session.acl_timeouts()),
+            timeouts: Mutex::new(session.timeouts()),
             woken: Notify::new(),
             trial: Trial::default(),
             root_is_shown: OnceCell::new(),
@@ -99,36 +99,38 @@ impl Caches {
         self.kernel.notify(Notice::Attributes(node))
     }
 
-    /// Makes the kernel ignore an answer with these attributes, if it would count a removal twice.
-    pub fn keep_link_count(&self, node: NodeId, inode: &Inode) {
-        if self.ledger().would_miscount(node, inode) {
+    /// Makes the kernel ignore an answer with these attributes, if it would count a removal twice, or show
+    /// a directory's old times while it takes them in.
+    pub fn screen(&self, node: NodeId, inode: &Inode) {
+        let misleads = |it: &mut Ledger| {
+            it.would_miscount(node, inode) || it.must_be_ignored(node, inode, now())
+        };
+        if misleads(&mut self.ledger()) {
             self.forget_attrs(node);
         }
+    }
+
+    /// The timeout for an answer to a request for attributes. The deputy ends it in time, however late it starts.
+    pub fn promise_attrs(&self, context: &RequestContext, attr: &Leased<Attr>) -> Duration {
+        let (about, now) = ((context.node, &*attr.value), now());
+        let timeout = self.ledger().promise_attrs(context, about, true, attr.valid_for, now);
+        let is_safe =
+            timeout.is_zero() || self.timeouts.lock().set(context.node, (now + timeout).0);
+        if is_safe { timeout } else { Duration::ZERO }
     }
 
     /// Nobody revokes our own change from us, and others may see it before the kernel hears that
     /// it is made. So the kernel forgets the old attributes first, and asks each time while the result lasts.
     pub async fn changing(self: &Arc<Self>, node: NodeId) -> impl Sized {
-        self.begin_change(node, Ledger::attrs_changing).await
-    }
-
-    /// The same for a write.
-    pub async fn writing(self: &Arc<Self>, node: NodeId) -> impl Sized {
-        self.begin_change(node, Ledger::bytes_changing).await
-    }
-
-    async fn begin_change(
-        self: &Arc<Self>,
-        node: NodeId,
-        begin: fn(&mut Ledger, NodeId) -> Recall,
-    ) -> impl Sized {
-        let recall = begin(&mut self.ledger(), node);
-        let changing = scopeguard::guard((), move |()| self.ledger().attrs_changed(node));
-        if !recall.attrs.is_empty() {
-            self.recall(recall).await;
-            self.ledger().attrs_recalled(node);
-        }
+        let changing = self.writing(node).await;
+        self.forget_attrs(node);
         changing
+    }
+
+    /// The same for a write, which needs no notice: a file's attributes have no timeout, and its ACL stays.
+    pub async fn writing(self: &Arc<Self>, node: NodeId) -> impl Sized {
+        self.ledger().attrs_changing(node);
+        scopeguard::guard((), move |()| self.ledger().attrs_changed(node))
     }
 
     /// Returns once the kernel will no longer use what is recalled.
@@ -141,8 +143,8 @@ impl Caches {
                 && self.pages(node, |pages| !pages.has_transfers())
             {}
         });
-        // The attributes go first, since the first poll drops them.
-        futures::join!(duties::recall(&**self, &recall), pages.boxed());
+        duties::recall(&**self, &recall);
+        pages.boxed().await;
         let took = now() - began;
         if took > SLOW_RECALL {
             tracing::info!(?took, "the kernel was slow to forget");
@@ -164,12 +166,11 @@ impl Caches {
             }
             tokio::time::sleep(SWEEP_EVERY).await;
             let woken_at = now();
-            // The kernel's timeouts stand still while the machine is suspended, and start late if
-            // we are frozen just before we send one.
+            // The kernel's timeouts stand still while the machine is suspended.
             let mut patience = MARGIN;
             if woken_at - asleep_at > MARGIN {
-                let (caches, recall) = (self.clone(), self.ledger().revoke_timeouts());
-                tokio::spawn(async move { duties::recall(&*caches, &recall).await });
+                let recall = self.ledger().revoke_timeouts();
+                duties::recall(&*self, &recall);
                 patience = Duration::ZERO;
             }
             let unverified = self.ledger().sweep(woken_at);

@@ -55,7 +55,7 @@ impl<'a, 'b> Attempts<'a, 'b> {
         let verdict = names.caches.ledger().attempt(change, entries, self.removes);
         verdict
             .iter()
-            .flat_map(|it| it.attrs.keys())
+            .flat_map(|it| it.attrs.iter())
             .for_each(|it| _ = names.caches.forget_attrs(*it));
         *self.refusal.lock() = verdict.err();
         self.refusal.lock().as_ref().map_or(Ok(()), |_| Err(Refusal::Stale.into()))

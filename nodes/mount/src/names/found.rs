@@ -29,9 +29,9 @@ pub fn enter(
     (occasion, found): (Occasion, &Found),
     now: Tick,
 ) -> (fuse::Entry, Option<Chore>) {
-    let Terms { node, name_timeout, attr_timeout, chore } =
-        ledger.tell_entry(context, occasion, found, now);
-    (fuse::Entry { node, attr: found.attr.value.clone(), name_timeout, attr_timeout }, chore)
+    let Terms { node, name_timeout, chore } = ledger.tell_entry(context, occasion, found, now);
+    let (attr, attr_timeout) = (found.attr.value.clone(), Default::default());
+    (fuse::Entry { node, attr, name_timeout, attr_timeout }, chore)
 }
 
 impl Listed {

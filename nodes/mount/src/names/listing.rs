@@ -104,7 +104,7 @@ impl Names {
         let with_entries =
             with_entries && self.caches.ledger().is_worth_entries(context.node, now());
         let names = page.names[rest(&page)..].iter().take(listing.room()).map(|(name, entry)| {
-            let is_fresh = || self.caches.ledger().is_fresh(context.node, name, *entry, now());
+            let is_fresh = || self.caches.ledger().is_fresh(context.node, name);
             let found =
                 (with_entries && !is_fresh()).then(|| self.cached(dir, name, *entry)).flatten();
             (name.clone(), *entry, found)

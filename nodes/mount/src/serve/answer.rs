@@ -10,7 +10,7 @@ use baton_fuse::{self as fuse, Caller, Errno, NodeId, Opened, Reply};
 use baton_kernel_cache::duties::Driver;
 use baton_kernel_cache::{Found, Occasion, RequestContext};
 use baton_net::clock::tick as now;
-use baton_protocol::{Entry, Inode, Name};
+use baton_protocol::{Entry, Inode, Kind, Name};
 use bytes::Bytes;
 
 use super::FileSystem;
@@ -84,11 +84,20 @@ impl FileSystem {
             {
                 self.files.note_lost_name(context.id)
             }
+            Answer::Size(attr) if context.id.is_directory() => {
+                caches.screen(context.node, &attr.value)
+            }
             Answer::Attr(attr) | Answer::Nameless(_, attr) => {
-                caches.keep_link_count(context.node, &attr.value)
+                caches.screen(context.node, &attr.value)
             }
             Answer::LookedUp(LookedUp::Found(Found { attr, .. })) => {
-                caches.keep_link_count(caches.node_for(&attr.value), &attr.value)
+                caches.screen(caches.node_for(&attr.value), &attr.value)
+            }
+            Answer::Listing(listed) => {
+                let all =
+                    listed.names.iter().filter_map(|(.., found)| Some(&found.as_ref()?.attr.value));
+                all.filter(|it| it.kind == Kind::Directory)
+                    .for_each(|it| caches.screen(caches.node_for(it), it))
             }
             _ => {}
         }
@@ -114,25 +123,20 @@ impl FileSystem {
             Answer::Offset(offset) => reply.offset(offset),
             Answer::Conflict(lock) => reply.conflict(lock),
             Answer::Space(space) => reply.space(&space),
-            Answer::Attr(Leased { value, valid_for }) => {
-                let about = (context.node, &*value);
-                let timeout = caches.ledger().promise_attrs(context, about, true, valid_for, now());
-                reply.attr(&value, timeout);
-            }
-            Answer::Size(Leased { value, valid_for }) => {
-                let mut ledger = caches.ledger();
-                let unlinks = if value.nlink > 0 { ledger.unlinks_of(context.id) } else { 0 };
-                let valid_for = if unlinks > 0 { Duration::ZERO } else { valid_for };
-                let about = (context.node, &*value);
-                let timeout = ledger.promise_attrs(context, about, true, valid_for, now());
-                drop(ledger);
-                let nlink = value.nlink.saturating_add(unlinks);
-                reply.attr(&Inode { nlink, ..Inode::clone(&value) }, timeout);
+            Answer::Attr(attr) => reply.attr(&attr.value, caches.promise_attrs(context, &attr)),
+            Answer::Size(mut attr) => {
+                let unlinks =
+                    if attr.value.nlink > 0 { caches.ledger().unlinks_of(context.id) } else { 0 };
+                attr.valid_for = if unlinks > 0 { Duration::ZERO } else { attr.valid_for };
+                let nlink = attr.value.nlink.saturating_add(unlinks);
+                reply.attr(
+                    &Inode { nlink, ..Inode::clone(&attr.value) },
+                    caches.promise_attrs(context, &attr),
+                );
             }
             Answer::Changed(mut attr) => {
                 let mut ledger = caches.ledger();
                 ledger.with_newest_size(context, &mut attr);
-                // The kernel believes these whatever notice came first, so they get no timeout.
                 ledger.promise_attrs(
                     context,
                     (context.node, &attr.value),

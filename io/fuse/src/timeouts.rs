@@ -1,7 +1,8 @@
-//! Timeouts for ACLs. Linux keeps each that it is told for ever, and `getxattr` asks nothing before it shows one.
+//! The times by which the kernel must forget attributes and ACLs, whatever it was told.
 //!
-//! So each gets an entry in memory that the side processes share. The [deputy](crate::Deputy) drops it in time,
-//! whether or not we are running, and the watchdog drops all if we die. Only we fill entries, and only they free them.
+//! Linux keeps an ACL for ever, and starts the timeout of attributes only when the thread that asked runs again.
+//! So each gets an entry in memory that the side processes share. The [deputy](crate::Deputy) sends a notice in time,
+//! whether or not we are running, and the watchdog sends all if we die. Only we fill entries, and only they free them.
 
 use std::io;
 use std::os::fd::BorrowedFd;
@@ -16,25 +17,26 @@ const FREE: u64 = 0;
 
 /// Nodes have the kernel's numbers, and times are in nanoseconds since the machine's start.
 #[derive(Clone, Copy)]
-pub(crate) struct Acls {
-    /// At least as many as are not free.
-    used: &'static AtomicU64,
+pub(crate) struct Dues {
+    /// No entry is due before then, unless a pass over them is under way.
+    soonest: &'static AtomicU64,
     nodes: &'static [AtomicU64],
     dues: &'static [AtomicU64],
 }
 
-impl Acls {
-    pub fn new() -> io::Result<Acls> {
+impl Dues {
+    pub fn new() -> io::Result<Dues> {
         let (head, rest) = sys::shared_words::<AtomicU64>(1 + 2 * ENTRIES)?.split_at(1);
         let (nodes, dues) = rest.split_at(ENTRIES);
-        Ok(Acls { used: &head[0], nodes, dues })
+        Ok(Dues { soonest: &head[0], nodes, dues })
     }
 
-    pub fn is_empty(self) -> bool {
-        self.used.load(SeqCst) == 0
+    /// `u64::MAX` if there is no entry.
+    pub fn soonest(self) -> u64 {
+        self.soonest.load(SeqCst)
     }
 
-    /// Returns whether the node's ACLs will be dropped between now and `due`. One thread at a time may call it.
+    /// Returns whether the node will get its notice between now and `due`. One thread at a time may call it.
     pub fn plan(self, node: u64, due: u64, now: impl Fn() -> u64) -> bool {
         let first = (node.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> (64 - ENTRIES.ilog2())) as usize;
         let mut free = None;
@@ -44,28 +46,27 @@ impl Acls {
                 free.get_or_insert(at);
             } else if self.nodes[at].load(SeqCst) == node && now() < planned {
                 self.dues[at].fetch_min(due, SeqCst);
+                self.soonest.fetch_min(due, SeqCst);
                 return true;
             }
         }
         let Some(at) = free else { return false };
-        self.used.fetch_add(1, SeqCst);
         self.nodes[at].store(node, SeqCst);
         self.dues[at].store(due, SeqCst);
+        self.soonest.fetch_min(due, SeqCst);
         true
     }
 
-    /// Drops those that are due by then. It neither allocates nor locks.
-    pub fn drop_due(self, connection: BorrowedFd, by: u64) {
-        if self.is_empty() {
-            return;
-        }
+    /// Sends the notices that are due by then. It neither allocates nor locks.
+    pub fn send_due(self, connection: BorrowedFd, by: u64) {
+        self.soonest.store(u64::MAX, SeqCst);
         for (node, due) in self.nodes.iter().zip(self.dues) {
             let planned = due.load(SeqCst);
-            if planned != FREE && planned <= by {
+            if planned > by {
+                self.soonest.fetch_min(planned, SeqCst);
+            } else if planned != FREE {
                 _ = rustix::io::write(connection, &Kernel::notice_of_attributes(node.load(SeqCst)));
-                if due.compare_exchange(planned, FREE, SeqCst, SeqCst).is_ok() {
-                    self.used.fetch_sub(1, SeqCst);
-                }
+                _ = due.compare_exchange(planned, FREE, SeqCst, SeqCst);
             }
         }
     }
