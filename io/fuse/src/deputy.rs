@@ -9,7 +9,7 @@ use std::os::fd::BorrowedFd;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
-use rustix::process::{Signal, getppid};
+use rustix::process::{Pid, Signal, getppid, kill_process};
 use rustix::thread::futex;
 use rustix::time::{ClockId, Timespec, clock_gettime};
 
@@ -42,6 +42,8 @@ pub(crate) struct Table {
     /// For how many milliseconds the deputy may sleep, since nothing is planned. It is woken when that ends.
     rest: &'static AtomicU32,
     pub dues: Dues,
+    /// Its process id, while it waits for the mount to end.
+    pub watchdog: &'static AtomicU32,
 }
 
 impl Table {
@@ -55,6 +57,7 @@ impl Table {
             rest: &sys::shared_words(1)?[0],
             entries: rest.as_chunks().0,
             dues: Dues::new()?,
+            watchdog: &sys::shared_words(1)?[0],
         })
     }
 
@@ -185,6 +188,9 @@ fn serve(table: Table, drops: &mut Drops, [connection, gate @ ..]: [BorrowedFd; 
         // Every request would wake whoever waits on the connection, for whatever event.
         _ = futex::wait(table.rest, futex::Flags::empty(), rest, Some(&pause));
         if has_ended(connection) {
+            // By itself it would look only once a second.
+            let watchdog = Pid::from_raw(table.watchdog.load(SeqCst) as i32);
+            _ = watchdog.map(|it| kill_process(it, Signal::CONT));
             return read_gate::shut(gate);
         }
         let now = now();

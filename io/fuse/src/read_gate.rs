@@ -252,19 +252,30 @@ fn answer(group: BorrowedFd, name: RawFd, outcome: Result<(), Errno>) {
     };
 }
 
+/// What `/proc` shows of the mount's group. Nothing here allocates or locks.
+pub(crate) struct Marks(OwnedFd);
+
+impl Marks {
+    pub fn of(group: BorrowedFd) -> Result<Marks, Errno> {
+        let (flags, number) = (OFlags::RDONLY, rustix::path::DecInt::from_fd(group));
+        let all = rustix::fs::open(c"/proc/self/fdinfo", flags, Mode::empty())?;
+        rustix::fs::openat(all, number.as_c_str(), flags, Mode::empty()).map(Marks)
+    }
+
+    /// They are until the file system has gone.
+    pub fn are_on_a_file_system(&self) -> bool {
+        let mut text = [0; 512];
+        let len = rustix::io::pread(&self.0, &mut text, 0).unwrap_or(0);
+        text[..len].windows(5).any(|it| it == b"sdev:")
+    }
+}
+
 /// The connection has ended, but files may stay open. The gate lasts only as long as its group, so this leaves
 /// a process behind that fails every read until the file system has gone. It neither allocates nor locks.
 pub(crate) fn fail_all_reads(groups: [BorrowedFd; 3], most_waiting: &AtomicU64) {
     _ = side_process::fork(c"fuse-gate", groups, |groups| {
-        let Ok(marks) = rustix::fs::open(c"/proc/self/fdinfo/0", OFlags::RDONLY, Mode::empty())
-        else {
-            return;
-        };
-        let is_mounted = || {
-            let mut text = [0; 512];
-            let len = rustix::io::pread(&marks, &mut text, 0).unwrap_or(0);
-            text[..len].windows(5).any(|it| it == b"sdev:")
-        };
+        let Ok(marks) = Marks::of(groups[0]) else { return };
+        let is_mounted = || marks.are_on_a_file_system();
         if is_mounted() {
             _ = side_process::let_go_of_all_mounts();
         }

@@ -7,6 +7,7 @@ use std::ffi::CStr;
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+use std::path::Path;
 use std::time::Duration;
 
 use rustix::fs::{Mode, OFlags};
@@ -17,6 +18,8 @@ use crate::sys;
 
 /// How soon a side process that has been killed is replaced.
 const RESTART_AFTER: Duration = Duration::from_millis(100);
+/// The control group that the side processes of all mounts share.
+const SHELTER: &str = "batonfs";
 
 /// Runs `work` in a new process and session, with all signals blocked and no other descriptors.
 pub fn fork<const N: usize>(
@@ -68,12 +71,28 @@ pub fn keep_running<const N: usize>(
                 _ = rustix::process::set_parent_process_death_signal(Some(signal));
                 work(parent, kept)
             });
-            child.is_ok_and(|child| wait_for(child).is_none_or(|it| it.exited()))
+            child
+                .inspect(|it| shelter(*it))
+                .is_ok_and(|child| wait_for(child).is_none_or(|it| it.exited()))
         };
         while !run() {
             std::thread::sleep(RESTART_AFTER);
         }
     })
+}
+
+/// Moves a side process into a control group of its own kind, so that it is neither killed nor frozen with ours.
+/// Where that cannot be made, it stays with us.
+pub fn shelter(child: Pid) {
+    // The top group is the machine's, which nobody kills, or a container's, which has all that we could make.
+    if sys::own_control_groups().lines().any(|it| it == "0::/") {
+        return;
+    }
+    let tops = ["/sys/fs/cgroup", "/sys/fs/cgroup/unified"].map(Path::new);
+    if let Some(top) = tops.iter().find(|it| it.join("cgroup.procs").exists()) {
+        _ = std::fs::create_dir(top.join(SHELTER));
+        _ = std::fs::write(top.join(SHELTER).join("cgroup.procs"), child.as_raw_pid().to_string());
+    }
 }
 
 /// For a process that waits for the file system to go, which its mount namespace would keep alive. It leaves no path to anything.

@@ -293,16 +293,14 @@ pub fn fanotify_group() -> io::Result<OwnedFd> {
     }
 }
 
-/// Has Linux reclaim the pages at these addresses of another process.
-pub fn page_out(process: &OwnedFd, addresses: std::ops::Range<u64>) {
-    /// One call takes less than 2 GiB.
-    const STEP: u64 = 1 << 30;
-    for start in addresses.clone().step_by(STEP as usize) {
-        let (vector, process) = ([start, STEP.min(addresses.end - start)], process.as_raw_fd());
-        // SAFETY: the kernel only reads the vector, whose address is not of this process.
-        unsafe {
-            libc::syscall(libc::SYS_process_madvise, process, &vector, 1, libc::MADV_PAGEOUT, 0)
-        };
+/// How many of the file's pages the kernel has.
+pub fn cached_pages(file: &OwnedFd) -> Result<u64, Errno> {
+    const CACHESTAT: libc::c_long = 451;
+    let (all, mut counts) = ([0u64; 2], [0u64; 5]);
+    // SAFETY: the arrays are laid out as `struct cachestat_range` and `struct cachestat`.
+    match unsafe { libc::syscall(CACHESTAT, file.as_raw_fd(), &all, &mut counts, 0) } {
+        0 => Ok(counts[0]),
+        _ => Err(last_errno()),
     }
 }
 

@@ -8,27 +8,32 @@
 //! An abort leaves the cached pages and sizes. So the watchdog shuts the [read gate](crate::ReadGate) for
 //! good, and has the pages dropped for the sake of mappings. A recent kernel takes no notice after the abort,
 //! so that comes once every drop has begun. Their tasks would keep the connection open if the watchdog
-//! were killed meanwhile, so where that is likely it aborts first.
+//! were killed meanwhile, so where that is likely it aborts first. If the abort has come too soon
+//! for some file, as with `umount -f`, it [kills the mappers](crate::stale_pages).
 
 use std::ffi::{CStr, CString};
 use std::io;
+use std::iter::Peekable;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::Ordering::SeqCst;
 
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
-use rustix::process::{Signal, getppid};
+use rustix::process::{Signal, getpid, getppid};
 use rustix::time::Timespec;
 
 use crate::deputy::Table;
 use crate::drops::Drops;
 use crate::handshake::BUFFER;
 use crate::kernel::has_ended;
-use crate::read_gate::{self, Groups};
+use crate::read_gate::{self, Groups, Marks};
 use crate::side_process::{self, peek};
-use crate::{Kernel, Notice, sys};
+use crate::wire::REAL_ROOT;
+use crate::{Kernel, Notice, stale_pages, sys};
 
 const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
+const SWEEP_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
 
 /// Fails if we have no way to abort the connection.
 pub(crate) fn start(
@@ -49,28 +54,44 @@ pub(crate) fn start(
     let descriptors = [switch, connection, group, second, files_group];
     side_process::keep_running(who, descriptors, move |mount, descriptors| {
         let [switch, connection, group, second, files_group] = descriptors;
+        table.watchdog.store(getpid().as_raw_pid() as u32, SeqCst);
         while getppid() == Some(mount)
             && !has_ended(connection)
             && !is_ending(&status)
             && !side_process::is_continued_by(mount)
         {}
+        table.watchdog.store(0, SeqCst);
         read_gate::shut([group, second]);
         let mut files = table.files().peekable();
-        let mut advance = |drops: &mut Drops| {
+        let mut advance = |drops: &mut Drops, files: &mut Peekable<_>| {
             refuse_a_request(connection, &mut request);
             drops.look();
             while files.next_if(|file| drops.begin(connection, *file, 0)).is_some() {}
             drops.are_running()
         };
-        while !aborts_first && advance(&mut drops) {}
+        while !aborts_first && !has_ended(connection) && advance(&mut drops, &mut files) {}
         if !aborts_first {
             table.dues.send_due(connection, u64::MAX);
         }
+        let is_too_soon = files.peek().is_some() || has_ended(connection);
         _ = rustix::io::write(switch, b"1");
         read_gate::fail_all_reads([group, second, files_group], most_waiting);
         table.dues.send_due(connection, u64::MAX);
-        while advance(&mut drops) || !drops.have_ended() {}
+        let notice = Kernel::notice_of_attributes(REAL_ROOT.0);
+        if is_too_soon && rustix::io::write(connection, &notice).is_err() {
+            end_mappers((major, minor), group);
+        }
+        while advance(&mut drops, &mut files) || !drops.have_ended() {}
     })
+}
+
+fn end_mappers(device: (u32, u32), group: BorrowedFd) {
+    let Ok(marks) = Marks::of(group) else { return };
+    let is_ours = || marks.are_on_a_file_system();
+    // A sweep can miss a descriptor that moves to a process which it has passed.
+    while is_ours() && !(0..2).all(|_| stale_pages::sweep(device, is_ours)) {
+        _ = poll(&mut [], Some(&SWEEP_EVERY));
+    }
 }
 
 /// Finds the deaths of which no signal tells. A process that crashes waits for all of its threads to stop, and

@@ -362,18 +362,3 @@ def copy_that_comes_late_to_the_gate_is_believed(c):
         return "a copy after a pause failed"
     if os.waitpid(child(lambda: (libc.ptrace(TRACE_ME, 0, None, None), copy(), copy()) == (0, -1, PAGE) or os._exit(2)), 0)[1]:
         return "a copy that could have seen the old size was let through"
-
-
-@case("--servers", "1", bug="W90")
-def lone_mapping_shows_replaced_bytes_after_a_forced_unmount(c):
-    """One page has been touched, one is only cached, and one is mapped afterwards."""
-    put(c.b + "/f", OLD * 300)
-    assert os.read(reader := os.open(c.a + "/f", os.O_RDONLY), 300 * PAGE) == OLD * 300
-    libc.mmap.restype = ctypes.c_void_p
-    mapped = lambda first, count: libc.mmap(None, ctypes.c_size_t(count * PAGE), mmap.PROT_READ, mmap.MAP_SHARED, reader, ctypes.c_long(first * PAGE))
-    assert ctypes.string_at(start := mapped(0, 200), 1) == b"o"
-    run("umount", "-fi", c.a)
-    os.write(writer := os.open(c.b + "/f", os.O_WRONLY), NEW * 300), os.fsync(writer)
-    shown = [libc.write(os.memfd_create("copy"), ctypes.c_void_p(at), 1) for at in (start, start + 150 * PAGE, mapped(299, 1))]
-    if shown != [-1] * 3:
-        return f"copies from mappings of replaced bytes gave {shown}"

@@ -1,7 +1,7 @@
 """What the kernel answers by itself while its mount is frozen or dead."""
 import contextlib, ctypes, fcntl, glob, mmap, os, select, signal, struct, subprocess, time
 from concurrent.futures import ThreadPoolExecutor
-from harness import background, case, child, error_of, get, libc, put, run
+from harness import background, case, child, error_of, get, libc, put
 from helpers.constants import MNT_FORCE, PAGE, SHORT_LEASE
 from helpers.containers import Container
 from helpers.processes import is_stopped, wait_until
@@ -171,11 +171,6 @@ def killed_mount_misses_an_append_behind_a_task_that_sleeps(c):
                 signal.pidfd_send_signal(task, signal.SIGCONT)
 
     return killed_mount_misses_an_append_behind_a_long_drop(c, pause_the_tasks)
-
-
-@case(bug="W90", fails="sometimes")
-def mount_that_is_unmounted_by_force_shows_replaced_bytes(c):
-    return reads_on_a_dead_mount(c, lambda: run("umount", "-fi", c.a))
 
 
 @case("--servers", "1", *SHORT_LEASE, bug="W90")

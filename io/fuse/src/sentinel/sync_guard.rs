@@ -45,6 +45,7 @@ pub(super) fn start(device: &File, backing: OwnedFd) -> io::Result<()> {
         }
         while is_mounted() && fail_next_request(device, backing, &mut buffer).is_ok() {}
     })?;
+    side_process::shelter(sync_guard);
     std::thread::Builder::new().spawn(move || side_process::wait_for(sync_guard)).map(drop)
 }
 

@@ -1,13 +1,9 @@
 //! The mappings that any process has of a mount's files.
 
-use std::fs::File;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
-use baton_fuse::{NodeId, node_at, page_out, page_size};
-use rustix::fs::{Advice, AtFlags, CWD, StatxFlags, fadvise, statx};
-use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
+use baton_fuse::NodeId;
 
 use super::processes::{all, can_write, numbers, read_about};
 
@@ -60,33 +56,4 @@ pub fn inos(process: u32, device: (u32, u32)) -> impl Iterator<Item = u64> {
 pub fn any_may_store(device: (u32, u32), node: NodeId) -> bool {
     let mut mappings = all().flat_map(|it| mappings_of(it, device));
     mappings.any(|(it, link)| it.ino == node.ino().0 && can_write(&link, device, node))
-}
-
-/// For a mount whose connection has been aborted: drops the pages that processes can still reach. Linux keeps
-/// those that are dirty, locked or mapped twice.
-pub fn drop_pages(device: (u32, u32)) {
-    all().filter(|it| *it != std::process::id()).for_each(|it| _ = drop_pages_of(it, device));
-}
-
-fn drop_pages_of(process: u32, device: (u32, u32)) -> Option<()> {
-    let handle = pidfd_open(Pid::from_raw(process as i32)?, PidfdFlags::empty()).ok()?;
-    for (Mapping { addresses, .. }, link) in mappings_of(process, device) {
-        let memory = File::open(format!("/proc/{process}/mem")).ok()?;
-        let stat = statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE);
-        let pages = stat.map_or(0, |it| it.stx_size as usize).div_ceil(page_size());
-        // Only a page that the process has touched can be paged out.
-        for address in addresses.clone().step_by(page_size()).take(pages) {
-            _ = memory.read_at(&mut [0], address);
-        }
-        page_out(&handle, addresses);
-    }
-    for number in numbers(format!("/proc/{process}/fd")) {
-        let link = PathBuf::from(format!("/proc/{process}/fd/{number}"));
-        if matches!(node_at(&link, device), Ok(Some(_)))
-            && let Ok(file) = pidfd_getfd(&handle, number as i32, PidfdGetfdFlags::empty())
-        {
-            _ = fadvise(file, 0, None, Advice::DontNeed);
-        }
-    }
-    Some(())
 }

@@ -35,18 +35,40 @@ impl KernelCache {
     }
 }
 
+impl FileSystem {
+    /// After an abort, as by `umount -f`, the kernel may refuse notices and still answer from its caches. So we give
+    /// nothing back for a read lease, as if we had died. Timeouts run out meanwhile, and the watchdog ends the pages.
+    pub async fn outwait_an_abort(&self) {
+        if self.caches.kernel.is_aborted() && self.caches.ledger().has_live_nodes() {
+            let wait = || {
+                tracing::warn!(
+                    "the connection was aborted, so programs that map files here may be killed"
+                );
+                tokio::time::sleep(self.leases.read)
+            };
+            self.abort_is_outwaited.get_or_init(wait).await;
+        }
+    }
+}
+
 impl UpperCache for KernelCache {
     fn forget(&self, stale: Vec<Stale>) -> BoxFuture<'static, ()> {
         self.begin(|it| {
             it.names.hear_of_revocations(&stale);
             let mut recall = it.caches.ledger().revoke(stale, now());
             let mappings = it.files.revoke_mappings(&mut recall);
-            async move { _ = futures::join!(it.caches.recall(recall), mappings) }
+            async move {
+                futures::join!(it.caches.recall(recall), mappings);
+                it.outwait_an_abort().await
+            }
         })
     }
 
     fn take_pages_back(&self, id: Id) -> BoxFuture<'static, ()> {
-        self.begin(|it| it.files.take_pages_back(id))
+        self.begin(|it| {
+            let taken = it.files.take_pages_back(id);
+            taken.then(async move |()| it.outwait_an_abort().await)
+        })
     }
 
     fn last_path(&self, id: Id) -> Option<Vec<Name>> {
