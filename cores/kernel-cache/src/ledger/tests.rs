@@ -173,7 +173,8 @@ fn our_own_change_first_takes_back_the_names_that_it_changes() {
 #[test]
 fn nothing_is_left_once_promises_run_out_and_the_kernel_forgets() {
     let mut ledger = ledger(Naming::Long);
-    let node = look_up(&mut ledger, "a", file(9)).node;
+    let node = look_up(&mut ledger, "a", directory(9)).node;
+    attr_timeout(&mut ledger, node, &Inode::default(), NOW);
     assert!(ledger.revoke_all().attrs.contains(&node));
     drop_names(&mut ledger);
 

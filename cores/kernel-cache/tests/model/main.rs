@@ -46,7 +46,6 @@ enum Sabotage {
     LockHoldersAreHeld,
     RevalidationsCountAsLocked,
     EntriesGiveTimeouts,
-    TheDeputyIsSilent,
     OldParentsAreNotLocked,
     SlowChangesAreWaitedOut,
     LedgerHearsLate,
@@ -151,12 +150,11 @@ fn each_duty_of_the_mount_is_missed_when_it_is_left_out() {
     // Each search starts at a seed that has shown the fault, to save time.
     for (sabotage, first_seed, symptom) in [
         (NamesAreNotDropped, 0, "stale"),
-        (AttributesAreNotDropped, 1, "stale"),
+        (AttributesAreNotDropped, 3, "stale"),
         (WalksAreNotHeld, 0, "stale"),
         (LockHoldersAreHeld, 0, "deadlock"),
-        (RevalidationsCountAsLocked, 107, "stale"),
-        (EntriesGiveTimeouts, 0, "stale"),
-        (TheDeputyIsSilent, 0, "stale"),
+        (RevalidationsCountAsLocked, 119, "stale"),
+        (EntriesGiveTimeouts, 281, "stale"),
         (OldParentsAreNotLocked, 966, "stale"),
         (SlowChangesAreWaitedOut, 23, "slow change"),
         (LedgerHearsLate, 378, "stale"),

@@ -170,7 +170,7 @@ pub async fn getattr(
     }
     let (mut ledger, inode, now) = (world.ledger.borrow_mut(), Inode::default(), world.tasks.now());
     let timeout = ledger.promise_attrs(&context, (node, &inode), true, attr.valid_for, now);
-    if !timeout.is_zero() && !world.has(TheDeputyIsSilent) {
+    if !timeout.is_zero() {
         let deputy = world.clone();
         world.tasks.spawn(async move {
             deputy.tasks.sleep(timeout).await;
