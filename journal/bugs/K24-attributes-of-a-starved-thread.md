@@ -1,6 +1,6 @@
 # K24. A starved thread extends the attributes' TTL
 
-This stays open. Only a TTL of zero ends it.
+It is fixed in release 0.3.0, as [the entry on timeouts](../attribute-timeouts.md) tells. Its cases are in `caches/late_threads.py`. What follows was written while it was open.
 
 ## How it shows
 A `stat` has had its answer, and then no processor. Its mount is frozen or cut off, and another mount changes the file once the lease has run out. The thread runs at last, and the next `stat` shows the old attributes (`starved_stat_keeps_old_attributes_on_a_frozen_mount`).

@@ -65,3 +65,24 @@ Linux keeps a page that is dirty, locked or mapped twice, and one that only a la
 - **`SIGKILL` for every process that has such a page,** which destroys what those have not saved on other file systems.
 
 A mount's process that is killed leaves no such page. So to end a mount that is in use, stop or kill its process, and do not use `umount -f`.
+
+## Killing the mappers
+Release 0.3.0 takes the second of those ways, and deletes the paging out.
+
+- **The watchdog kills every process that maps a file of the mount,** if the connection was aborted before all drops had begun and the kernel refuses notices (`stale_pages.rs`). It sends `SIGKILL`, since `SIGBUS` can be caught. It drops the pages of files that are only open, and sweeps until `cachestat` counts none, so their users live. The watchdog does it and not the mount, since a mount that is unmounted by force is often frozen. The deputy wakes it.
+- **A mount that has been aborted gives nothing back for a read lease.** It used to acknowledge a revocation whose notice had been refused, and so raced its own clean-up.
+- **The side processes move into the control group `/batonfs`.** So the watchdog outlives a container that is killed by its group, and the deputy acts beside one that is paused.
+
+The price is that `umount -f` kills mappers that might never have looked again. A crash kills nobody.
+
+The cases are in `caches/dead_pages.py`. Those of a forced unmount, of one of a frozen mount, of a killed container and of a paused one all failed on release 0.2.1.
+
+**What stays.** In each of these nothing of ours outlives the mount, and closing a descriptor drops no page.
+
+- The mount's pid namespace ends, and a process outside has been handed one of its descriptors. No process can be started in an outer namespace. Those inside end with it, and those outside can open nothing. `descriptor_that_has_left_a_killed_container_maps_old_bytes` is expected to fail.
+- A container shares the machine's pids but has a namespace of control groups to itself, or the machine has only control groups of version 1.
+- Somebody kills the watchdog itself along with its mount.
+
+We thought of keeping a pid namespace alive by a thread that waits for a request which only the watchdog answers. It works only where the mount is the first process, and such a thread would block every freeze and suspend. We did not build it.
+
+**What is left to W22:** a paused machine, a deputy that is starved, traced or frozen in one of the containers above, and a mapping behind about 500 dirty or locked pages of a frozen mount. The deputy kills nobody, since a frozen mount may wake.

@@ -155,12 +155,12 @@ fn each_duty_of_the_mount_is_missed_when_it_is_left_out() {
         (LockHoldersAreHeld, 0, "deadlock"),
         (RevalidationsCountAsLocked, 119, "stale"),
         (EntriesGiveTimeouts, 281, "stale"),
-        (OldParentsAreNotLocked, 966, "stale"),
-        (SlowChangesAreWaitedOut, 23, "slow change"),
-        (LedgerHearsLate, 378, "stale"),
-        (LeaseIsNotChecked, 378, "stale"),
+        (OldParentsAreNotLocked, 1006, "stale"),
+        (SlowChangesAreWaitedOut, 31, "slow change"),
+        (LedgerHearsLate, 80, "stale"),
+        (LeaseIsNotChecked, 576, "stale"),
         (OwnChangesKeepNames, 3, "stale"),
-        (ReplacedNamesAreCarried, 32, "stale"),
+        (ReplacedNamesAreCarried, 2, "stale"),
         (AnotherThreadVouchesForARemoval, WITH_UNLINKS, "stale"),
     ] {
         let fault =

@@ -1,0 +1,42 @@
+# Which attributes get a timeout
+
+Two bugs came from the kernel's timeouts. With [K24](bugs/K24-attributes-of-a-starved-thread.md), a thread that runs late starts its timeout after the lease. With [W483](bugs/W483-own-change-sets-ctime-back.md), a `stat` meets attributes that are marked valid and not yet stored.
+
+## What Linux does
+`fuse_change_attributes_common` works in this order, under a lock that a cached `stat` does not take. Before 6.13 the first two steps are the other way round.
+
+1. It clears the mark by which a notice had made the attributes invalid.
+2. It sets the new timeout.
+3. It stores the fields.
+
+So the old fields are valid between 2 and 3 if the new answer has a timeout, and between 1 and 2 if the last one is still running. Meanwhile another `stat` may have shown the new ones, since it shows its own answer even where the kernel ignores that.
+
+## The rules
+- **A file's attributes get no timeout.**
+- **No entry gives one,** since its thread may make the inode after every notice.
+- **A directory gets one in answer to `GETATTR`.** That request pins its inode, so a notice voids the answer however late its thread is. The deputy sends one when the timeout should end, by the table that it had for ACLs.
+- **The kernel ignores a directory's change while the last timeout may run.** A notice precedes each such answer. That closes the gap between 1 and 2.
+- **The next timeout waits until the kernel has the change.** At the fourth request, the mount looks at what its kernel believes. That closes the gap between 2 and 3.
+
+The proposal that we began with had only the first three rules. But in six runs on release 0.2.1, it was the directory's case of W483 that failed, twice, and the file's never.
+
+Since no entry has a timeout, a revocation no longer waits for an inode that a late thread has yet to make, and the mount no longer lists directories to renew attributes. Both mechanisms are deleted.
+
+## Cost
+`baton bench night --clients 16 --tasks-per-second 2 --seconds 12 --warm-up 4 --software-files 600`, through two mounts, with debug builds on a busy machine:
+
+A task made 504 FUSE requests on release 0.2.1, and 732 with these rules.
+
+## What we did not build
+- **Timeouts for files, by the rules for directories.** A file's answers cannot be ignored for a lease, since reads end at the size in them. So before each change, a thread of ours would have to make the kernel take in the old attributes with no timeout. That is a call into the kernel on the path of every revocation. It costs the file its name's timeout, and any other notice undoes it with no sign.
+- **Reads that do not ask,** without `FUSE_AUTO_INVAL_DATA`. That would spare each cached `read` its request. But `read` would then be as wrong as a mapping on a paused machine (W22).
+
+## What is left
+- If the deputy cannot run either, a late thread can still start a directory's timeout after the lease. That is the pause of W22.
+- An answer with a new mode or owner must get through, and Linux takes in every answer to a `setattr`. So on 6.13 and later, a directory's `chmod`, `chown` or `utimes` keeps the gap between 1 and 2, which is one atomic increment long. We know that from reading, and have never seen it. To close it, such a change would have to wait out the timeout.
+
+## Wrong guesses
+- The old case of K24 changed the mode first. The mount then has its own thread ask, which voids the late answer, so it mostly passed. It also starved its thread by an idle priority, which still gets a share. The new cases use real-time priorities.
+- An earlier fix was undone because a case of W90 then failed. It did so again here. A recall used to wait, by accident, for an inode whose notice had been refused after an abort. Without timeouts it returned at once, before the pages had gone. [The mount now waits on purpose](bugs/W90-pages-of-a-dead-mount.md#killing-the-mappers).
+- Watchers written in C did not sharpen W483: none of 12 runs failed on release 0.2.1.
+- The model lets threads be a whole lease late, and finds the bug if entries give timeouts. It did not find it with a silent deputy in some minutes, since other threads' answers void the late one. It does not model the three steps.
