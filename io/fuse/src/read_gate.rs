@@ -12,8 +12,8 @@
 //! An ignore mark overrides every other mark of its group. So a third group has the **gates of single files**,
 //! which are marks on their inodes, and which let the mount's gate open again while those files are in doubt.
 //!
-//! One thread, the **keeper**, takes the reads from the kernel's queue. The kernel opens each one's file for
-//! it, which is a request, so the keeper has descriptors of its own as [`apart`](crate::apart) explains.
+//! One thread, the **gatekeeper**, takes the reads from the kernel's queue. The kernel opens each one's file for
+//! it, which is a request, so the gatekeeper has descriptors of its own as [`apart`](crate::apart) explains.
 
 use std::collections::HashMap;
 use std::io;
@@ -32,11 +32,11 @@ use crate::kernel::Generation;
 use crate::probers::Probers;
 use crate::{NodeId, restart, side_process, sys};
 
-/// How often the keeper looks for reads that have been answered, and the side process whether the file system has gone.
+/// How often the gatekeeper looks for reads that have been answered, and the side process whether the file system has gone.
 const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
-/// How often a keeper with no waiting reads looks whether it is still needed.
+/// How often a gatekeeper with no waiting reads looks whether it is still needed.
 const IDLE_LOOK_EVERY: Timespec = Timespec { tv_sec: 5, tv_nsec: 0 };
-/// The keeper has no more descriptors than this, besides those of the reads that it keeps waiting.
+/// The gatekeeper has no more descriptors than this, besides those of the reads that it keeps waiting.
 const OWN_DESCRIPTORS: u64 = 8;
 
 /// The last of the groups is that of the files' gates. The others are the leaves.
@@ -50,7 +50,7 @@ pub struct HeldRead {
     pub thread: u32,
     /// It may come to the others as well, before or afterwards.
     group: usize,
-    /// The number of a descriptor of the keeper, by which the kernel knows the call.
+    /// The number of a descriptor of the gatekeeper, by which the kernel knows the call.
     name: RawFd,
 }
 
@@ -73,7 +73,7 @@ pub struct ReadGate {
     answered: OnceLock<Sender<RawFd>>,
 }
 
-/// What the keeper can do while it has the file of a read.
+/// What the gatekeeper can do while it has the file of a read.
 pub struct Gates<'a> {
     groups: &'a [OwnedFd; 3],
     file: &'a OwnedFd,
@@ -137,7 +137,7 @@ impl ReadGate {
     }
 }
 
-/// The keeper's work. Returns once the gate has been dropped.
+/// The gatekeeper's work. Returns once the gate has been dropped.
 fn keep(
     Groups { descriptors: groups, most_waiting }: &Groups,
     (generation, probers): (Generation, &Probers),
@@ -281,7 +281,7 @@ pub(crate) fn fail_all_reads(groups: [BorrowedFd; 3], most_waiting: &AtomicU64) 
         }
         while is_mounted() {
             shut(leaves(&groups));
-            // Those that the keeper had taken.
+            // Those that the gatekeeper had taken.
             for name in 0..most_waiting.load(SeqCst) + OWN_DESCRIPTORS {
                 groups.iter().for_each(|group| answer(*group, name as RawFd, Err(Errno::IO)));
             }

@@ -193,7 +193,6 @@ def end_that_a_seek_for_a_hole_has_shown_goes_back(c):
 
 
 def end_that_is_read_goes_back(c, write_flags):
-    """Whole pages, since a write through the page cache leaves those there, and no fetch follows."""
     put(c.a + "/f", b"x" * PAGE)
     writer, reader = os.open(c.a + "/f", write_flags), os.open(c.a + "/f", os.O_RDONLY)
     os.fsync(writer)
