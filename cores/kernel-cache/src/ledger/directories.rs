@@ -59,8 +59,7 @@ impl Ledger {
         let may_lack_mode = self.may_lack_mode(node, inode);
         let Some(dir) = self.directory(node) else { return false };
         let is_news = dir.has_changed || dir.told != Version::of(inode);
-        let is_plain = std::env::var("BATON_TIMEOUTS").is_ok_and(|it| it == "plain");
-        if !is_news || may_lack_mode || is_plain || inode.kind != baton_protocol::Kind::Directory {
+        if !is_news || may_lack_mode {
             return false;
         }
         // No timeout starts after that notice.
@@ -70,7 +69,6 @@ impl Ledger {
 
     /// Counts a request for a directory's attributes.
     pub fn asked_for_attrs(&mut self, node: NodeId, now: Tick) -> Option<Chore> {
-        self.id(node).filter(|it| it.is_directory())?;
         let dir = self.directory(node).filter(|it| it.has_changed && now >= it.may_run_until)?;
         dir.requests = dir.requests.saturating_add(1);
         (dir.requests == REQUESTS_FOR_A_LOOK).then_some(Chore::Look(node, dir.told))
