@@ -25,7 +25,15 @@ Since no entry has a timeout, a revocation no longer waits for an inode that a l
 ## Cost
 `baton bench night --clients 16 --tasks-per-second 2 --seconds 12 --warm-up 4 --software-files 600`, through two mounts, with debug builds on a busy machine:
 
-A task made 504 FUSE requests on release 0.2.1, and 732 with these rules.
+| Rules | FUSE requests a task | Sound |
+|---|---|---|
+| Release 0.2.1 | 504, 494, 512 | No |
+| These | 732, 736, 725 | Yes, but for what is left below |
+| Only the first three | 724, 711 | No: a directory keeps both gaps |
+| These, and a timeout for files that have never changed | 646, 666 | No: a file's first change keeps the gap between 1 and 2 |
+| No timeouts at all | 3,747, 3,719 | Yes |
+
+So timeouts for unchanged files would win back about 75 of the 230 requests, and the last two rules cost about 13. The other rules are in the commit "Try three other rules for the timeouts of attributes".
 
 ## What we did not build
 - **Timeouts for files, by the rules for directories.** A file's answers cannot be ignored for a lease, since reads end at the size in them. So before each change, a thread of ours would have to make the kernel take in the old attributes with no timeout. That is a call into the kernel on the path of every revocation. It costs the file its name's timeout, and any other notice undoes it with no sign.
