@@ -1,7 +1,7 @@
 # Prometheus alerts for batonfs. Name this file under `rule_files`.
 #
-# Scrape the servers and gateways as the job `baton`, at the address of their --metrics. Scrape mounts
-# as any other job, since render nodes come and go.
+# Scrape the servers, gateways and keepers as the job `baton`, at the address of their --metrics. Scrape
+# mounts as any other job, since render nodes come and go.
 groups:
   - name: batonfs
     rules:
@@ -13,13 +13,13 @@ groups:
           summary: "{{ $labels.instance }} does not answer. Others do its work until it is started again."
 
       - alert: BatonCallsFail
-        expr: count by (kind) (baton_problems{kind=~"damaged|newer|store_full|store_refuses|store_unavailable"} > 0)
+        expr: count by (kind) (baton_problems{kind=~"damaged|log_waits|newer|store_full|store_refuses|store_unavailable"} > 0)
         labels: {severity: critical}
         annotations:
           summary: "Calls fail or wait because of {{ $labels.kind }}. `baton status` says what to do."
 
       - alert: BatonProblem
-        expr: count by (kind) (baton_problems{kind!~"damaged|newer|store_full|store_refuses|store_unavailable"} > 0)
+        expr: count by (kind) (baton_problems{kind!~"damaged|log_waits|newer|store_full|store_refuses|store_unavailable"} > 0)
         labels: {severity: warning}
         annotations:
           summary: "There is a warning of {{ $labels.kind }}. `baton status` says what to do."
@@ -99,3 +99,30 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "At {{ $labels.instance }} a client misbehaves, the store is slow, or the limits are too low."
+
+      - alert: BatonShardWithoutKeepers
+        expr: max by (shard) (baton_shard_keepers) == 0 and on () count(baton_keeper_uptime_seconds) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Shard {{ $labels.shard }} commits through the store, which is slower. It needs keepers on three machines."
+
+      - alert: BatonKeeperSlow
+        expr: histogram_quantile(0.99, rate(baton_keeper_sync_seconds_bucket[5m])) > 0.02
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of {{ $labels.instance }}'s syncs is {{ $value | humanizeDuration }}, and changes wait for them."
+
+      - alert: BatonKeeperFilling
+        expr: baton_keeper_undrained_bytes / baton_keeper_room_bytes > 0.5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The ring of {{ $labels.instance }} is {{ $value | humanizePercentage }} full of records that the store may lack."
+
+      - alert: BatonKeeperDiskDamaged
+        expr: baton_keeper_ring_was_damaged == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found its ring damaged, and began anew. Check its disk, and restart it."

@@ -16,16 +16,17 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::admin::{Reply, Request};
+use crate::admin::{Reply, Request, Status};
 use crate::greeting::{self, About, Hello, Purpose, Welcome};
 use crate::latency::Latencies;
 use crate::security::{Credential, keeper_dns_name};
-use crate::{Build, Connection, Error, Receiver, Sender, names};
+use crate::{Build, Connection, Dialer, Error, Receiver, Sender, names};
 
 /// The longest record, and what is sent with it.
 pub const KEEPER_MESSAGE_MAX: usize = 2 * MESSAGE_MAX;
 /// Less than an operator waits for the server that asks on its behalf.
 const REPORT: Duration = Duration::from_secs(1);
+const SERVERS_ASKED: usize = 2;
 
 /// A keeper as the roster has it. It is stored.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,6 +110,41 @@ pub struct LogReport {
     pub shard: ShardId,
     pub server: String,
     pub replication: Replication,
+}
+
+/// Both lists are empty at a level without keepers.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Overview {
+    pub keepers: Vec<KeeperReport>,
+    /// In order of shard. One that no answering server runs is missing.
+    pub logs: Vec<LogReport>,
+}
+
+impl Dialer {
+    /// The keepers, as the first of a few servers sees them, and the logs of all that are up.
+    pub async fn keepers(&self, status: &Status) -> Overview {
+        let up = status.servers.iter().filter(|it| it.up && it.level.has_keepers());
+        let mut up = Vec::from_iter(up);
+        up.sort_by_key(|it| std::cmp::Reverse(it.revision));
+        let keepers = async {
+            for server in up.iter().take(SERVERS_ASKED) {
+                if let Ok(Reply::Keepers(reports)) =
+                    self.ask_at(&server.address, &Request::Keepers).await
+                {
+                    return reports;
+                }
+            }
+            Vec::new()
+        };
+        let logs = join_all(up.iter().map(|it| self.ask_at(&it.address, &Request::Logs)));
+        let (keepers, replies) = tokio::join!(keepers, logs);
+        let mut logs = Vec::from_iter(replies.into_iter().flat_map(|reply| match reply {
+            Ok(Reply::Logs(logs)) => logs,
+            _ => Vec::new(),
+        }));
+        logs.sort_by_key(|it| it.shard);
+        Overview { keepers, logs }
+    }
 }
 
 /// `credential` is from [`crate::security::Authority::for_own_use`]. The keeper can make this wait, so give it a deadline.

@@ -57,6 +57,12 @@ pub enum Kind {
     NoProgress,
     /// The subject is a mount that refuses all changes, because its machine has lost an exclusive lock.
     LostLocks,
+    /// The subject is a keeper that does not answer, or whose disk hangs.
+    KeeperDown,
+    /// The subject is a shard that cannot start until more keepers answer or vouch.
+    LogWaits,
+    /// The subject is a shard that carries on through the store, without most of its keepers.
+    LogUnvouched,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -69,7 +75,7 @@ pub enum Severity {
 }
 
 impl Kind {
-    pub const ALL: [Kind; 14] = [
+    pub const ALL: [Kind; 17] = [
         Kind::Damaged,
         Kind::StoreFull,
         Kind::StoreRefuses,
@@ -84,6 +90,9 @@ impl Kind {
         Kind::SnapshotsFailing,
         Kind::NoProgress,
         Kind::LostLocks,
+        Kind::KeeperDown,
+        Kind::LogWaits,
+        Kind::LogUnvouched,
     ];
 
     /// The first version of the wire that has it.
@@ -112,6 +121,9 @@ impl Kind {
             Kind::SnapshotsFailing => "snapshots_failing",
             Kind::NoProgress => "no_progress",
             Kind::LostLocks => "lost_locks",
+            Kind::KeeperDown => "keeper_down",
+            Kind::LogWaits => "log_waits",
+            Kind::LogUnvouched => "log_unvouched",
         }
     }
 
@@ -123,7 +135,7 @@ impl Kind {
             Kind::UncachedNames | Kind::SnapshotsFailing => Severity::Warning,
             Kind::CredentialExpires | Kind::LostLocks => Severity::Warning,
             // The servers that say so are the well ones, which nothing should restart.
-            Kind::NoProgress => Severity::Warning,
+            Kind::NoProgress | Kind::KeeperDown | Kind::LogUnvouched => Severity::Warning,
             _ => Severity::Error,
         }
     }
@@ -160,6 +172,14 @@ impl Kind {
             Kind::LostLocks => {
                 "Have that program close the file, or end it. On a render node, mount with `kill_lock_holders`"
             }
+            Kind::KeeperDown => {
+                "Start it, with an empty directory if its disk is lost, or use `baton keepers replace`"
+            }
+            Kind::LogWaits => {
+                "Its calls are waiting. Start the keepers, with their own disks. If those are lost, see \
+                 `baton keepers found --help`"
+            }
+            Kind::LogUnvouched => "Start the keepers. Until then, a takeover would wait for them",
             Kind::Newer => {
                 "Leave the object as it is, and give every server the release that wrote it"
             }

@@ -14,7 +14,7 @@ fn imports_run_one_way() {
         // What shards need.
         "node", "news", "peers", "reach", "history", "room", "host",
         // Upkeep and membership.
-        "patrol", "sweep", "settlement", "balance", "gossip", "failover",
+        "patrol", "keeper_watch", "sweep", "settlement", "balance", "gossip", "failover",
         "parts", "acceptor", "gateway", "keeper", "pinned",
     ];
     Sources::read(env!("CARGO_MANIFEST_DIR")).assert_layers(&lowest_first);

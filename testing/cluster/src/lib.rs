@@ -62,6 +62,10 @@ impl Builder {
         self.option("--gateways", &gateways.to_string())
     }
 
+    pub fn keepers(self, keepers: usize) -> Builder {
+        self.option("--keepers", &keepers.to_string())
+    }
+
     pub fn leases(self, read: Duration, write: Duration) -> Builder {
         let shown = |lease: Duration| format!("{}ms", lease.as_millis());
         self.option("--read-lease", &shown(read)).option("--write-lease", &shown(write))

@@ -31,8 +31,7 @@ fn commands() -> Vec<String> {
 #[test]
 fn every_command_has_an_example_and_every_report_has_json() {
     // They run until they are stopped, or do one thing and say that it is done.
-    let report_nothing =
-        "up down format server gateway mount run web completions unpin drain balancer credential";
+    let report_nothing = "up down format server gateway keeper keepers mount run web completions unpin drain balancer credential";
     assert!(commands().len() >= 20);
     for name in commands() {
         let help = stdout(&mut command(&[&name, "--help"]));
@@ -78,7 +77,7 @@ fn the_package_holds_a_binary_that_runs_and_units_that_it_understands() {
     assert!(root.join("usr/share/batonfs/alerts.yml").is_file());
 
     let units: Vec<_> = fs::read_dir(root.join("lib/systemd/system")).unwrap().collect();
-    assert_eq!(units.len(), 4);
+    assert_eq!(units.len(), 5);
     for unit in units {
         let unit = fs::read_to_string(unit.unwrap().path()).unwrap();
         let setting = |name| unit.lines().find_map(|line| line.strip_prefix(name)).unwrap();
@@ -86,17 +85,22 @@ fn the_package_holds_a_binary_that_runs_and_units_that_it_understands() {
         let mut start = Command::new("sh");
         start.args(["-c", &format!("{}{}", root.display(), setting("ExecStart="))]);
         // The port that it names may be in use on this machine.
-        let settings = settings.replace(":7421", ":0").replace(":7431", ":0");
+        let settings =
+            settings.replace(":7421", ":0").replace(":7431", ":0").replace(":7441", ":0");
         start
             .envs(settings.lines().filter_map(|line| line.split_once('=')))
             .env("BATON_LOG", "warn");
-        // It gets past its options, and as far as a cluster that is not there.
+        // It gets past its options, and as far as a cluster or a credential that is not there.
         start
             .env("STORE", scratch.path())
             .env("SERVERS", "127.0.0.1:1")
             .env_remove("BATON_CREDENTIAL");
         let why = refusal(start);
-        assert!(why.contains("not formatted") || why.contains("no server answers"), "{why}");
+        let expected = match unit.contains("baton keeper") {
+            true => ["keeper.pem as a credential"].as_slice(),
+            false => &["not formatted", "no server answers"],
+        };
+        assert!(expected.iter().any(|it| why.contains(it)), "{why}");
     }
 }
 

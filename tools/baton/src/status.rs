@@ -1,7 +1,8 @@
 use std::collections::BTreeMap;
 
 use baton_net::admin::{ClusterProblem, MoveReport, ServerStatus, Space, Status};
-use baton_net::problems::Severity;
+use baton_net::keepers::Overview;
+use baton_net::problems::{Kind, Severity};
 use baton_net::{Cluster, Dialer};
 use bytesize::ByteSize;
 
@@ -13,7 +14,7 @@ use crate::target::Target;
 const MOVES_SHOWN: usize = 5;
 const LOSSES_SHOWN: usize = 20;
 
-/// Show the servers and gateways, their load, any problems, and the latest moves
+/// Show the servers, gateways and keepers, their load, any problems, and the latest moves
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  baton status --cluster 10.0.0.1:7420 --json")]
 pub struct Args {
@@ -27,6 +28,8 @@ pub struct Args {
 struct Report<'a> {
     #[serde(flatten)]
     status: &'a Status,
+    #[serde(flatten)]
+    keepers: &'a Overview,
     losses: &'a [losses::File],
 }
 
@@ -34,11 +37,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let dialer = args.target.connect().await?;
     let mut status = dialer.status().await?;
     let moves = if args.output.json { String::new() } else { moves(&dialer, &status).await };
-    let cluster = dialer.cluster();
+    let (keepers, cluster) = (dialer.keepers(&status).await, dialer.cluster());
     let has_losses = losses::are_among(&status.problems);
     let losses = if has_losses { losses::recorded(&dialer).await } else { Vec::new() };
     losses::put_paths_in(&mut status.problems, &losses);
-    args.output.print(&Report { status: &status, losses: &losses }, || {
+    args.output.print(&Report { status: &status, keepers: &keepers, losses: &losses }, || {
         let heading = [
             "SERVER",
             "ADDRESS",
@@ -51,8 +54,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         ];
         let servers = table(heading, status.servers.iter().map(|s| row(&cluster, &status, s)));
         format!(
-            "{servers}\n{}{}{}{}{}{}{}{}{moves}",
+            "{servers}\n{}{}{}{}{}{}{}{}{}{moves}",
             gateways(&status),
+            crate::keepers::describe_with_logs(&keepers),
             volumes(&status),
             problems(&status),
             describe_losses(&losses),
@@ -90,7 +94,7 @@ fn state(cluster: &Cluster, status: &Status, server: &ServerStatus) -> String {
         words.push(format!("{} stands in", foster.name));
     }
     let stalled_ms = server.shards.iter().map(|shard| shard.stalled_ms).fold(0.0, f64::max);
-    if stalled_ms > 1000.0 {
+    if stalled_ms > 1000.0 && server.problems.iter().all(|it| it.kind != Kind::LogWaits) {
         words.push(format!("waiting {:.0} s for the store", stalled_ms / 1000.0));
     } else if server.shards.iter().any(|shard| !shard.serving) {
         words.push("taking over".into());

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use baton_net::admin::{ServerStatus, Status};
 use baton_net::keepers::Keeper;
+use baton_net::problems::Kind;
 use baton_net::security::Role;
 use baton_net::{Dialer, Gateway};
 use baton_protocol::permission::Identities;
@@ -25,6 +26,8 @@ use crate::target::connect;
 const PATIENCE: Duration = Duration::from_secs(90);
 /// How long calls may hang on a dead mount before its watchdog counts as dead too.
 const WATCHDOG_PATIENCE: Duration = Duration::from_secs(2);
+/// All keepers have been started, so a shard that waits for them for this long waits for a person.
+const KEEPER_PATIENCE: Duration = Duration::from_secs(10);
 const CREDENTIAL_LIFETIME: Duration = Duration::from_hours(24 * 3650);
 /// The fewest that a file system can have.
 const KEEPERS: usize = 3;
@@ -300,12 +303,23 @@ async fn prepare_store(local: &mut Local, args: &Args, is_new: bool) -> anyhow::
 pub async fn start_servers(local: &Local) -> anyhow::Result<()> {
     let mut servers = local.servers();
     servers.iter_mut().filter(|server| !server.is_running()).try_for_each(Process::start)?;
-    let deadline = Instant::now() + PATIENCE;
+    let (deadline, mut waits_since) = (Instant::now() + PATIENCE, None);
     loop {
         servers.iter_mut().try_for_each(Process::check)?;
         let late = match connect(&local.settings.servers, local.credential(ADMIN).as_deref()).await
         {
-            Ok(dialer) => unready(&dialer, &dialer.status().await?, &servers),
+            Ok(dialer) => {
+                let status = dialer.status().await?;
+                match status.problems.iter().find(|it| it.problem.kind == Kind::LogWaits) {
+                    Some(it) => ensure!(
+                        waits_since.get_or_insert_with(Instant::now).elapsed() < KEEPER_PATIENCE,
+                        "{}",
+                        it.problem
+                    ),
+                    None => waits_since = None,
+                }
+                unready(&dialer, &status, &servers)
+            }
             Err(error) if error.is_final() => return Err(error.into()),
             Err(_) => servers.iter().collect(),
         };

@@ -54,6 +54,9 @@ impl Reading {
         let status = &self.status;
         let mut gauges = numbers(status);
         gauges.remove("term");
+        let replication = self.replication.clone().unwrap_or_default();
+        gauges.insert("keepers".into(), replication.members.len() as u64);
+        gauges.insert("undrained_bytes".into(), replication.undrained_bytes);
         let mut busiest = self.loads.to_vec();
         busiest.sort_by(|a, b| b.1.total_cmp(&a.1));
         let hot = |&(dir, requests_per_s)| HotDirectory { dir, requests_per_s };

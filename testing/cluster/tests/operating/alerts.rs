@@ -49,11 +49,11 @@ fn every_metric_that_a_document_or_a_rule_names_exists() {
     assert!(!documented.is_empty() && in_rules.contains("baton_problems"));
     assert_eq!(metrics_in("baton_a_{b,c}_{d,e}{label}").last().unwrap(), "baton_a_c_e");
 
-    let cluster = watched(Cluster::builder().servers(1).mounts(1).gateways(1).tls());
+    let cluster = watched(Cluster::builder().servers(1).mounts(1).gateways(1).keepers(3).tls());
     cluster.baton(&["volume", "create", "/moana", "--quota=1GiB", "--files=9", "--keep=daily=1"]);
     eventually("every one of them is served", || {
-        let scrapes =
-            ["server-0", "gateway-0", "mount-0"].map(|it| get(&cluster, it, "/metrics").1);
+        let scrapes = ["server-0", "gateway-0", "keeper-0", "mount-0"]
+            .map(|it| get(&cluster, it, "/metrics").1);
         let samples = scrapes.iter().flat_map(|it| it.lines()).filter(|it| !it.starts_with('#'));
         let served: BTreeSet<_> = samples.flat_map(metrics_in).collect();
         let is_histogram = |name: &String| served.contains(&format!("{name}_bucket"));

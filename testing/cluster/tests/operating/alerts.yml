@@ -29,6 +29,14 @@ tests:
       - {series: 'baton_server_move_pause_seconds_bucket{le="+Inf"}', values: 0+1x30 31x30}
       - {series: 'baton_gateway_denied_total{instance="a"}', values: 5x30 6+1x30}
       - {series: 'baton_gateway_throttled_total{instance="b"}', values: 5x30 6+1x30}
+      - {series: 'baton_shard_keepers{shard="0"}', values: 3x30 0x30}
+      - {series: 'baton_keeper_uptime_seconds', values: 0+60x61}
+      - {series: 'baton_keeper_sync_seconds_bucket{le="0.01"}', values: 0+9x30 270x30}
+      - {series: 'baton_keeper_sync_seconds_bucket{le="0.1"}', values: 0+9x30 279+9x30}
+      - {series: 'baton_keeper_sync_seconds_bucket{le="+Inf"}', values: 0+9x30 279+9x30}
+      - {series: 'baton_keeper_undrained_bytes', values: 49x30 51x30}
+      - {series: 'baton_keeper_room_bytes', values: 100x30 100x30}
+      - {series: 'baton_keeper_ring_was_damaged', values: 0x30 1x30}
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS[30m])', eval_time: 29m, exp_samples: []}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -48,3 +56,7 @@ tests:
           - {labels: '{alertname="BatonStoreSlow"}', value: 1}
           - {labels: '{alertname="BatonLongMovePause"}', value: 1}
           - {labels: '{alertname="BatonGatewayTurnsCallsAway"}', value: 2}
+          - {labels: '{alertname="BatonShardWithoutKeepers"}', value: 1}
+          - {labels: '{alertname="BatonKeeperSlow"}', value: 1}
+          - {labels: '{alertname="BatonKeeperFilling"}', value: 1}
+          - {labels: '{alertname="BatonKeeperDiskDamaged"}', value: 1}

@@ -5,7 +5,8 @@ mod watching;
 use anyhow::{Context, ensure};
 use baton_server::{KeeperAt, KeeperOrders};
 use serde_json::json;
-pub use watching::describe;
+use watching::describe;
+pub use watching::describe_with_logs;
 
 use crate::credential::StoreArg;
 use crate::input;

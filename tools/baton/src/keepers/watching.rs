@@ -1,8 +1,9 @@
 //! What operators see of keepers: a table, and a keeper's own metrics and health.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use baton_net::keepers::{KeeperReport, KeeperStatus};
+use baton_net::keepers::{KeeperReport, KeeperStatus, LogReport, Overview};
 use baton_net::problems::Problem;
 use baton_server::KeeperProcess;
 use bytesize::ByteSize;
@@ -31,6 +32,33 @@ pub fn describe(reports: &[KeeperReport]) -> String {
         ["KEEPER", "ADDRESS", "MACHINE", "RECORDS", "SYNC", "UNDRAINED", "RELEASE", "STATE"],
         rows,
     )
+}
+
+/// Empty for a file system without keepers.
+pub fn describe_with_logs(Overview { keepers, logs }: &Overview) -> String {
+    if keepers.is_empty() {
+        return String::new();
+    }
+    let mut shards = BTreeMap::<_, Vec<_>>::new();
+    for LogReport { shard, replication, .. } in logs {
+        let way = match &replication.waits {
+            Some(wait) => format!("waiting, since {wait}"),
+            None if replication.members.is_empty() => "committing through the store".into(),
+            None => {
+                let members = BTreeSet::from_iter(replication.members.iter().map(|it| &*it.0));
+                format!("committing through {}", Vec::from_iter(members).join(", "))
+            }
+        };
+        shards.entry(way).or_default().push(shard.to_string());
+    }
+    let lines = shards.iter().map(|(way, shards)| {
+        format!(
+            "{} {}: {way}.\n",
+            if shards.len() == 1 { "Shard" } else { "Shards" },
+            shards.join(", ")
+        )
+    });
+    format!("{}\n{}\n", describe(keepers), String::from_iter(lines))
 }
 
 impl Watched for Arc<KeeperProcess> {

@@ -1,6 +1,7 @@
 //! Watches a cluster second by second, for `baton top` and `baton web`.
 
 mod busiest;
+mod keepers;
 mod lost_files;
 mod traffic;
 
@@ -16,6 +17,7 @@ use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval};
 
 use self::busiest::{Busiest, Busy};
+use self::keepers::Keeper;
 use self::lost_files::LostFiles;
 use self::traffic::{Bandwidth, Gateway, Traffic};
 use crate::clients::{self, Client};
@@ -41,6 +43,7 @@ pub struct Snapshot {
     pub clients: usize,
     pub servers: Vec<Server>,
     pub gateways: Vec<Gateway>,
+    pub keepers: Vec<Keeper>,
     /// By the name of the store.
     pub space: BTreeMap<String, Space>,
     pub volumes: Vec<Volume>,
@@ -189,6 +192,7 @@ impl Monitor {
         (snapshot.hot, snapshot.moves) = self.directories(&status).await;
         anyhow::ensure!(status.servers.iter().any(|server| server.up), "no server answers");
 
+        snapshot.keepers = keepers::rows(&self.dialer.keepers(&status).await);
         snapshot.balancer = !status.orders.balancer_off;
         snapshot.moves_completed = status.moves_completed;
         if with_clients {

@@ -161,6 +161,21 @@ function drawGateways({ gateways }) {
   ]);
 }
 
+function drawKeepers({ keepers }) {
+  const sync = (ms) => (ms === null ? "–" : `${ms.toFixed(2)} ms`);
+  byId("keepers-card").hidden = keepers.length === 0;
+  table("keepers", keepers, "None.", [
+    ["Name", "", (keeper) => keeper.name],
+    ["State", "", ({ up, state }) => html("span", { class: state === "up" ? "good" : up ? "warn" : "bad" }, state)],
+    ["Address", "faint", (keeper) => keeper.address],
+    ["Machine", "faint", (keeper) => keeper.machine],
+    ["Shards", "number", (keeper) => count(keeper.shards)],
+    ["Sync p50", "number", (keeper) => sync(keeper.sync_p50_ms)],
+    ["Sync p99", "number", (keeper) => sync(keeper.sync_p99_ms)],
+    ["Undrained", "number", ({ undrained_bytes }) => (undrained_bytes === null ? "–" : bytes(undrained_bytes))],
+  ]);
+}
+
 function drawTables({ servers, hot, moves }, colourOf) {
   const named = (name) => swatch(colourOf(name), name);
   const ifUp = (cell) => (server) => (server.state === "down" ? "–" : cell(server));
@@ -283,6 +298,7 @@ function draw(snapshot) {
   drawCapacity(snapshot);
   drawTables(snapshot, colourOf);
   drawGateways(snapshot);
+  drawKeepers(snapshot);
   drawClients(snapshot);
   drawVolumes(snapshot);
 }

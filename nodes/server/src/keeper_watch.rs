@@ -1,0 +1,80 @@
+//! Turns what is wrong with the keepers into problems, which operators see.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_keeper::log::Wait;
+use baton_net::keepers::{self, KeeperReport, LogReport};
+use baton_net::problems::Kind;
+use tokio::time::sleep;
+
+use crate::host::Hosting;
+use crate::node::{FIRST_SHARD, Node};
+
+/// A takeover that goes well waits for the keepers for less than this.
+const LOG_GAP: Duration = Duration::from_millis(500);
+const SURVEY_GAP: Duration = Duration::from_secs(2);
+
+pub fn start(hosting: &Arc<Hosting>) {
+    tokio::spawn(watch_logs(hosting.clone()));
+    tokio::spawn(watch_keepers(hosting.clone()));
+}
+
+/// Those of this server's shards that are on keepers.
+pub fn logs(hosting: &Hosting) -> Vec<LogReport> {
+    let readings = hosting.all().into_iter().map(|hosted| hosted.reading());
+    let server = &hosting.node.me.name;
+    Vec::from_iter(readings.filter_map(|it| {
+        Some(LogReport { shard: it.shard, server: server.clone(), replication: it.replication? })
+    }))
+}
+
+pub async fn survey(node: &Node) -> Vec<KeeperReport> {
+    let (keepers, cluster) = (node.roster.borrow().keepers.clone(), node.dialer.cluster());
+    keepers::survey(&keepers, &cluster.identity, &node.admission.own).await
+}
+
+async fn watch_logs(hosting: Arc<Hosting>) {
+    let (problems, mut waited) = (&hosting.node.problems, BTreeMap::new());
+    loop {
+        sleep(if hosting.node.level().has_keepers() { LOG_GAP } else { 4 * SURVEY_GAP }).await;
+        let mut waiting = BTreeMap::new();
+        for LogReport { shard, replication, .. } in logs(&hosting) {
+            let subject = format!("shard {shard}");
+            if replication.is_unvouched {
+                let away = Vec::from_iter(replication.away.iter().map(|it| &*it.0)).join(", ");
+                let detail = format!(
+                    "most keepers are away ({away}), so only the store has its latest changes"
+                );
+                problems.raise_for(2 * LOG_GAP, Kind::LogUnvouched, &subject, detail);
+            }
+            // The store has problems of its own.
+            if let Some(wait) = replication.waits.filter(|it| *it != Wait::Store) {
+                if waited.get(&shard) == Some(&wait) {
+                    problems.raise_for(2 * LOG_GAP, Kind::LogWaits, &subject, &wait);
+                }
+                waiting.insert(shard, wait);
+            }
+        }
+        waited = waiting;
+    }
+}
+
+/// One server does it for all. A log notices a keeper's absence only if it uses that keeper.
+async fn watch_keepers(hosting: Arc<Hosting>) {
+    let node = &hosting.node;
+    loop {
+        sleep(if node.level().has_keepers() { SURVEY_GAP } else { 4 * SURVEY_GAP }).await;
+        if hosting.get(FIRST_SHARD).is_none() {
+            continue;
+        }
+        for report in survey(node).await {
+            let name = &report.keeper.name;
+            match report.fault() {
+                Some(why) => node.problems.raise_for(2 * SURVEY_GAP, Kind::KeeperDown, name, why),
+                None => node.problems.clear(Kind::KeeperDown, name),
+            }
+        }
+    }
+}
