@@ -1,0 +1,84 @@
+"""Giving a file system keepers, and changing them, under load."""
+import shutil
+from harness import case
+from helpers.commands import command, must
+from helpers.keepers import KEEPERS, SERVERS, WITH_KEEPERS, Load, commits_through, heal, kill, lose_disk, status
+from helpers.lab import start, wait_for
+
+
+def start_keeper(c, name, port, machine=None):
+    """As the guide does. Returns what `baton keepers add` takes."""
+    credential, address = f"{c.dir}/{name}.pem", f"127.0.0.1:{port}"
+    must(c, "credential", "issue", c.dir, name, "--role", "keeper", "--output", credential)
+    start(c, name, "keeper", "--credential", credential, "--name", name, "--listen", address, "--dir", f"{c.dir}/keepers/{name}", "--machine", machine or name)
+    assert wait_for(lambda: c.times_logged(name, "keeping"), 30), "a keeper did not start"
+    return f"{name}={address}"
+
+
+@case(bug="R1")
+def gaining_keepers(c):
+    load = Load(c)
+    must(c, "up", c.dir, *WITH_KEEPERS)
+    if not commits_through(c) or status(c)["level"] != 17:
+        return f"the logs have not gone over to the keepers: {status(c)['logs']}"
+    if wrong := load.symptom("with the first keepers"):
+        return wrong
+    kill(c, *SERVERS), heal(c)
+    return load.symptom("after the first takeovers from keepers") or load.end()
+
+
+@case(bug="R1")
+def first_keepers_that_will_not_do(c):
+    """The level stays as it was."""
+    a, b, twin, d = (start_keeper(c, name, 7440 + it, name[0]) for it, name in enumerate(["a", "b", "b2", "d"]))
+    kill(c, "server-2")
+    for keepers, why in [((a, b), "on 3 machines"), ((a, b, twin), "on 3 machines"), ((a, b, "d=127.0.0.1:7449"), "d does not answer"),
+                         ((a, b, "d=127.0.0.1:7440"), "another server or keeper"), ((a, a, b, d), "twice"), ((a, b, d), "server-2 does not answer")]:
+        code, words = command(c, "keepers", "add", c.dir, *keepers)
+        if code == 0 or why not in words or status(c)["level"] != 16:
+            return f"adding {keepers} says: {words}"
+    must(c, "up", c.dir), must(c, "keepers", "add", c.dir, a, b, d)
+    if not commits_through(c, "abd"):
+        return f"keepers that were started by hand are not used: {status(c)['logs']}"
+
+
+@case(*WITH_KEEPERS, bug="R1")
+def replacing_keepers(c):
+    """First a dead one, then a living one. The last takeover has only the two new ones."""
+    load = Load(c)
+    kill(c, "keeper-0"), lose_disk(c, "keeper-0")
+    if c.baton("keepers", "remove", c.dir, "keeper-0") == 0:
+        return "one of three keepers can be removed"
+    must(c, "keepers", "replace", c.dir, "keeper-0", start_keeper(c, "a", 7440))
+    must(c, "keepers", "replace", c.dir, "keeper-1", start_keeper(c, "b", 7441)), kill(c, "keeper-1")
+    if not commits_through(c, ["a", "b", "keeper-2"]):
+        return f"the new keepers are not used: {status(c)['logs']}"
+    kill(c, "keeper-2", "server-0")
+    if wrong := load.symptom("with only new keepers"):
+        return wrong
+    must(c, "up", c.dir)
+    if (names := [it["keeper"]["name"] for it in status(c)["keepers"]]) != ["a", "b", "keeper-2"]:
+        return f"after `up` the keepers are {names}"
+    return load.end()
+
+
+@case("--keepers", "4", bug="R1")
+def spare_keeper(c):
+    load = Load(c)
+    assert wait_for(lambda: (logs := status(c)["logs"]) and logs[0]["replication"]["members"], 30)
+    kill(c, member := status(c)["logs"][0]["replication"]["members"][0])
+    if not commits_through(c, {*KEEPERS, "keeper-3"} - {member}):
+        return f"the spare does not replace a dead member: {status(c)['logs']}"
+    must(c, "keepers", "remove", c.dir, member), kill(c, "server-0")
+    return load.symptom("after the dead keeper was removed") or load.end()
+
+
+@case(bug="R1")
+def store_from_before_the_keepers(c):
+    store = c.dir + "/store"
+    must(c, "down", c.dir), shutil.copytree(store, store + ".old"), must(c, "up", c.dir, *WITH_KEEPERS)
+    assert commits_through(c)
+    must(c, "down", c.dir), shutil.rmtree(store), shutil.copytree(store + ".old", store)
+    code, words = command(c, "up", c.dir)
+    if code == 0 or "older copy" not in words or c.is_running("server-0"):
+        return f"on a store from before its keepers, `up` says: {words}"

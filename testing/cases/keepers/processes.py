@@ -1,0 +1,48 @@
+"""Keepers and servers that are killed or frozen under load. No answer is taken back."""
+import signal
+from harness import case
+from helpers.commands import must
+from helpers.keepers import KEEPERS, SERVERS, WITH_KEEPERS, Load, commits_through, heal, kill, problems
+from helpers.lab import PATIENCE, wait_for
+
+
+@case(*WITH_KEEPERS, bug="R1")
+def keepers_that_are_killed_and_frozen(c):
+    load = Load(c)
+    assert commits_through(c)
+    kill(c, "keeper-0")
+    if wrong := load.symptom("with a dead keeper"):
+        return wrong
+    c.signal("keeper-1", signal.SIGSTOP)
+    if wrong := load.symptom("with a dead keeper and a frozen one"):
+        return wrong
+    if not wait_for(lambda: sorted(problems(c, "keeper_down")) == KEEPERS[:2] and len(problems(c, "log_unvouched")) == 3, PATIENCE):
+        return f"two keepers are away, and status has only {problems(c)}"
+    c.signal("keeper-1", signal.SIGCONT), heal(c)
+    if not wait_for(lambda: not problems(c), PATIENCE):
+        return f"all keepers are back, and status has {problems(c)}"
+    return load.symptom("with all keepers back") or load.end()
+
+
+@case(*WITH_KEEPERS, bug="R1")
+def server_that_dies_with_a_keeper(c):
+    return servers_die_with_keepers(c, Load(c))
+
+
+def servers_die_with_keepers(c, load):
+    for server, keeper in zip(SERVERS[:2], KEEPERS):
+        heal(c), kill(c, server, keeper)
+        if wrong := load.symptom(f"without {server} and {keeper}"):
+            return wrong
+    return load.end()
+
+
+@case(*WITH_KEEPERS, bug="R1")
+def all_servers_and_keepers_are_killed(c):
+    load = Load(c)
+    return all_die(c, load) or all_die(c, load) or load.end()
+
+
+def all_die(c, load):
+    heal(c), kill(c, *SERVERS, *KEEPERS), must(c, "up", c.dir)
+    return load.symptom("after everything was killed")
