@@ -82,13 +82,14 @@ impl KeeperOrders {
         let names = BTreeSet::from_iter(named.iter().map(|it| &it.name));
         ensure!(names.len() == named.len(), "a keeper is named twice");
         let is_first = self.awaits_first_keepers().await?;
+        // Their disks may be of the original, or of an earlier adoption of the same copy.
+        let may_wipe = is_first && !superblock.earlier.is_empty();
         let (reports, mut added) = (self.survey_at(named).await, Vec::new());
         for report in &reports {
             let KeeperStatus { machine, contents, .. } = status_of(report)?;
-            let is_ours = |id| id == identity.id || is_first && superblock.earlier.contains(&id);
             let name = &report.keeper.name;
             ensure!(
-                contents.file_system.is_none_or(is_ours),
+                may_wipe || contents.file_system.is_none_or(|id| id == identity.id),
                 "the disk of {name} belongs to another file system; give it an empty directory"
             );
             added.push(Keeper { machine: machine.clone(), ..report.keeper.clone() });
@@ -105,7 +106,7 @@ impl KeeperOrders {
         if is_first {
             self.refuse_an_older_store(&reports)?;
             for report in &reports {
-                self.found_one(report).await?;
+                self.found_one(&report.keeper, status_of(report)?.contents.file_system).await?;
             }
             let cluster = Cluster::of(identity.clone(), superblock.leases);
             let dialer = Dialer::knowing(cluster, &[], Some(self.credential.clone()));
@@ -151,22 +152,20 @@ impl KeeperOrders {
             reports.len()
         );
         for report in answering {
-            self.found_one(report).await?;
+            self.found_one(&report.keeper, None).await?;
         }
         Ok(reports)
     }
 
-    async fn found_one(&self, report: &KeeperReport) -> anyhow::Result<()> {
-        let FileSystem { superblock, identity, .. } = &self.file_system;
-        let KeeperStatus { contents, .. } = status_of(report)?;
-        let replaces = contents.file_system.filter(|id| superblock.earlier.contains(id));
+    /// It forgets the file system that ours `replaces`.
+    async fn found_one(&self, keeper: &Keeper, replaces: Option<u64>) -> anyhow::Result<()> {
+        let identity = &self.file_system.identity;
         let order = async {
-            let (sender, mut replies) =
-                keepers::call(&report.keeper, identity, &self.credential).await?;
+            let (sender, mut replies) = keepers::call(keeper, identity, &self.credential).await?;
             sender.send(&ToKeeper::Found { file_system: identity.id, replaces });
             replies.recv().await
         };
-        let name = &report.keeper.name;
+        let name = &keeper.name;
         let reply = timeout(FOUNDING, order).await.unwrap_or(Err(baton_net::Error::Silent));
         match reply.with_context(|| format!("cannot found {name}"))? {
             FromKeeper::Status(it) if it.file_system == Some(identity.id) => Ok(()),

@@ -1,6 +1,6 @@
 """Giving a file system keepers, and changing them, under load."""
-import shutil
-from harness import case
+import os, shutil
+from harness import case, get, put
 from helpers.commands import command, must
 from helpers.keepers import KEEPERS, SERVERS, WITH_KEEPERS, Load, commits_through, heal, kill, lose_disk, status
 from helpers.lab import start, wait_for
@@ -82,3 +82,17 @@ def store_from_before_the_keepers(c):
     code, words = command(c, "up", c.dir)
     if code == 0 or "older copy" not in words or c.is_running("server-0"):
         return f"on a store from before its keepers, `up` says: {words}"
+
+
+@case(*WITH_KEEPERS, bug="R1")
+def backup_that_is_restored_twice_beside_running_keepers(c):
+    store = c.dir + "/store"
+    put(c.a + "/saved", b"old"), must(c, "down", c.dir), shutil.copytree(store, store + ".backup"), heal(c)
+    for _ in range(2):
+        put(c.a + "/newer", b"new"), kill(c, *SERVERS, "mount-0", "mount-1")
+        shutil.rmtree(store), shutil.copytree(store + ".backup", store), must(c, "adopt", store, "--discard-newer", "--in-place")
+        code, words = command(c, "up", c.dir)
+        if code or not commits_through(c):
+            return f"after `adopt`, `up` says: {words}"
+        if os.listdir(c.b) != ["saved"] or get(c.b + "/saved") != b"old" or c.baton("fsck"):
+            return f"the restored file system has {os.listdir(c.b)}"

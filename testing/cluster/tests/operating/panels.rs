@@ -71,3 +71,13 @@ fn a_warning_names_its_file_by_path_and_hides_no_dead_server() {
     );
     eventually("so does the status", || cluster.baton(&["status"]).contains(named));
 }
+
+#[test]
+fn the_web_page_shows_keepers_and_which_is_down() {
+    let disk = Disk::new(256);
+    let cluster = on(&disk).servers(1).mounts(0).keepers(3).start();
+    cluster.kill("keeper-1");
+    let (_web, url) = Running::until_it_speaks(cluster.command(&["web", "--listen=127.0.0.1:0"]));
+    let expected = [("verdict", "keeper down"), ("keepers", "keeper-2"), ("keepers", "DOWN")];
+    eventually_shows(&cluster, &url, &expected);
+}

@@ -55,9 +55,13 @@ impl Local {
         }
         let (orders, mut started) = (KeeperOrders::open(&self.store()).await?, Vec::new());
         for (mut keeper, at) in self.keepers().into_iter().zip(self.keeper_addresses()) {
+            // It is no good if the store has been moved or adopted. Its first line names the store.
+            let file = self.keeper_credential(&keeper.name);
+            let identity = format!("{}\n", orders.file_system.identity);
+            if fs::read_to_string(&file).is_ok_and(|pem| !pem.contains(&identity)) {
+                keeper.ended(Instant::now()).await;
+            }
             if !keeper.is_running() {
-                // The last one is no good if the store has been moved or adopted.
-                let file = self.keeper_credential(&keeper.name);
                 let _ = fs::remove_file(&file);
                 fs::create_dir_all(file.with_file_name(""))?;
                 issue_to_keeper(&orders.file_system, &keeper.name, &file).await?;
