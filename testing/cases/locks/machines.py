@@ -66,10 +66,10 @@ def holder_of_a_frozen_mounts_lock_stores_through_a_mount_at_another_path(c):
 @case("--servers", "1", "--mounts", "3", "--write-lease", "12s", bug="L48")
 def call_that_waits_on_another_mount_outlasts_its_lock(c):
     """The holder's truncate waits for a writer that froze after the lock's mount, and so has the later lease."""
-    job, loser = beside(c) + "/job", holder_of_a_lock(c)
+    loser = holder_of_a_lock(c, f"fd = os.open({beside(c) + '/job'!r}, os.O_WRONLY)")
     c.signal("mount-0", signal.SIGSTOP), time.sleep(2)
     freeze_a_writer(c)
-    call = background(loser.tries, f"os.truncate({job!r}, 0)")
+    call = background(loser.tries, "os.ftruncate(fd, 0)")
     fcntl.flock(os.open(c.b + "/queue", os.O_RDWR), fcntl.LOCK_EX)
     c.signal("mount-2", signal.SIGCONT), call.join()
     if not get(c.b + "/job"):
@@ -77,18 +77,17 @@ def call_that_waits_on_another_mount_outlasts_its_lock(c):
 
 
 def waits_through(c, end_the_lock):
-    """The holder's truncate waits for a frozen writer, which wakes once the lock has passed on or the call has ended."""
-    job, loser = beside(c) + "/job", holder_of_a_lock(c)
+    """The holder's truncate waits for a frozen writer, which wakes once the lock has passed on. The call's own mount is frozen too."""
+    loser = holder_of_a_lock(c, f"fd = os.open({beside(c) + '/job'!r}, os.O_WRONLY)")
     freeze_a_writer(c)
-    call = background(loser.tries, f"os.truncate({job!r}, 0)")
-    time.sleep(0.5), c.signal("mount-beside", signal.SIGSTOP)
+    call = background(loser.tries, "os.ftruncate(fd, 0)")
+    # Linux first asks for an attribute, which waits for a read lease.
+    time.sleep(3.5), c.signal("mount-beside", signal.SIGSTOP)
     assert wait_until(lambda: is_stopped(c.pid("mount-beside")))
     end_the_lock()
     fcntl.flock(os.open(c.b + "/queue", os.O_RDWR), fcntl.LOCK_EX)
-    before = []
-    background(lambda: before.append(get(c.b + "/job"))).join(0.5)
     c.signal("mount-2", signal.SIGCONT), time.sleep(1), c.signal("mount-beside", signal.SIGCONT), call.join()
-    if before != [b""] and not get(c.b + "/job"):
+    if not get(c.b + "/job"):
         return "a truncate waited on another mount of its machine, and was made after its caller's lock had passed on"
 
 
