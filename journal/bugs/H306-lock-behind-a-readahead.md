@@ -11,10 +11,11 @@ Before a conflict is reported, the holder's mount fails the readahead of each de
 
 A description has one handle. So if its address comes with another, its locks are released first. That is done only if the caller is seen in `flock` or `F_OFD_SETLK`, since a process's locks do span handles.
 
-A fetch of a single page cannot be told from one that a program waits for. It is given an eighth of a read lease, and if it takes longer the lock stands until it is answered.
+The request for a single page does not say whether it is readahead, and at first such a fetch kept the lock. But for any other fetch its thread stays in the kernel's function that reads one page.
+So it is given up once that thread has ended or is seen elsewhere. A thread that is in there keeps the description, and so the lock, as it would on a local disk.
 
 ## Cost
 A reader that has such a lock, and has closed a copy of its descriptor, loses its readahead under way whenever somebody is refused the lock or another mount changes the file.
 
 ## Tests
-The two cases of `locks/closing.py`, which hold the readahead up in the store.
+The cases of `locks/closing.py`, which hold the readahead up in the store.

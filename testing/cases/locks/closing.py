@@ -1,6 +1,6 @@
 """Locks whose file is closed while Linux reads ahead."""
 import fcntl, glob, os, struct
-from harness import case, error_of, put
+from harness import background, case, error_of, put
 from helpers.locks import LONG_LEASES
 from stores.slow import hold_up
 
@@ -15,18 +15,41 @@ def textures_that_cannot_be_read(c, count):
     return [os.open(f"{c.b}/{name}", os.O_WRONLY) for name in range(count)]
 
 
-def read_ahead_and_close(fd):
-    os.posix_fadvise(fd, 0, SIZE, os.POSIX_FADV_WILLNEED), os.close(fd)
+def read_ahead_and_close(fd, size=SIZE):
+    os.posix_fadvise(fd, 0, size, os.POSIX_FADV_WILLNEED), os.close(fd)
+
+
+def flock_outlives_its_close(c, size):
+    theirs = textures_that_cannot_be_read(c, 2)[0]
+    for name, next_one in enumerate([theirs, os.open(c.a + "/1", os.O_RDONLY)]):
+        fcntl.flock(ours := os.open(f"{c.a}/{name}", os.O_RDONLY), fcntl.LOCK_SH)
+        read_ahead_and_close(ours, size)
+        if error_of(fcntl.flock, next_one, fcntl.LOCK_EX | fcntl.LOCK_NB):
+            return "flock was refused after the holder's last close had returned"
 
 
 @case(*LONG_LEASES, bug="H306")
 def flock_outlives_the_close_of_a_reader(c):
-    theirs = textures_that_cannot_be_read(c, 2)[0]
-    for name, next_one in enumerate([theirs, os.open(c.a + "/1", os.O_RDONLY)]):
-        fcntl.flock(ours := os.open(f"{c.a}/{name}", os.O_RDONLY), fcntl.LOCK_SH)
-        read_ahead_and_close(ours)
-        if error_of(fcntl.flock, next_one, fcntl.LOCK_EX | fcntl.LOCK_NB):
-            return "flock was refused after the holder's last close had returned"
+    return flock_outlives_its_close(c, SIZE)
+
+
+@case(*LONG_LEASES, bug="H306")
+def flock_outlives_the_close_of_a_reader_of_one_page(c):
+    return flock_outlives_its_close(c, 4096)
+
+
+@case(*LONG_LEASES, bug="H306")
+def read_of_one_page_fails_because_its_lock_is_wanted(c):
+    """It is no readahead, although a copy of its descriptor has been closed."""
+    theirs, errors = textures_that_cannot_be_read(c, 1)[0], []
+    fcntl.flock(ours := os.open(c.a + "/0", os.O_RDONLY), fcntl.LOCK_SH)
+    os.posix_fadvise(ours, 0, 0, os.POSIX_FADV_RANDOM), os.close(os.dup(ours))
+    reading = background(lambda: errors.append(error_of(os.pread, ours, 1, 0)))
+    for _ in range(3):
+        reading.join(0.3)
+        assert error_of(fcntl.flock, theirs, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    if errors:
+        return f"a read that was waiting for the store gave {errors} when another mount asked for its lock"
 
 
 @case(*LONG_LEASES, bug="H306")

@@ -1,9 +1,12 @@
 //! The fetches that can keep a file open after its last `close`: Linux sends no release until they are answered.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
+
+const LOOK_EVERY: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub struct Lingering {
@@ -36,9 +39,13 @@ impl Lingering {
 }
 
 impl Unanswered {
-    pub async fn until_given_up(&mut self) {
+    /// Only readahead can be given up. Any other fetch has a thread waiting, which keeps the file open anyway.
+    pub async fn until_given_up<F: Future<Output = bool>>(&mut self, is_readahead: impl Fn() -> F) {
         if self.0.changed().await.is_err() {
             std::future::pending().await
+        }
+        while !is_readahead().await {
+            tokio::time::sleep(LOOK_EVERY).await;
         }
     }
 }
