@@ -1,6 +1,7 @@
 //! Real programs: every commit that was acknowledged is there, and a program fails only for a cause.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::ops::RangeInclusive;
 
 use super::{Case, Verdict};
 use crate::history::{Call, Op, Program, Reply, Stamp, Time};
@@ -51,20 +52,16 @@ fn is_contended(case: &Case, op: &Op, ops: &[&Op]) -> bool {
     ops.iter().any(|other| other.stamp == op.stamp) && ops.iter().any(holds)
 }
 
-/// A SQLite process that has lost its locks stops the newer programs of its mount, until its next call fails and it is
-/// ended. This is the earliest that one can have lost them, if it still lives `at` that time.
-fn locks_lost_from(case: &Case, client: u32, at: Time) -> Option<Time> {
+/// A SQLite process has exclusive locks only during its calls. If it loses one, that stops all programs of its mount
+/// until the call fails. This is when the first such call began that was under way at some time `during` that.
+fn locks_lost_from(case: &Case, client: u32, during: RangeInclusive<Time>) -> Option<Time> {
     let is_sqlites = |it: &&Op| {
         use Call::{Commit, KilledCommit, Start, Verify};
         matches!(it.call, Start(of) | Commit(of) | KilledCommit(of) | Verify(of) if !matches!(of, Program::Counter(_)))
     };
-    let ended = case.history.ops.iter().filter(|it| it.client() == client && it.end < at);
-    let mut last = HashMap::<u8, Time>::new();
-    for call in ended.filter(is_sqlites) {
-        let begin = last.entry(call.actor).or_default();
-        *begin = call.begin.max(*begin);
-    }
-    last.into_values().min()
+    let calls = case.history.ops.iter().filter(|it| it.client() == client).filter(is_sqlites);
+    let met = calls.filter(|it| it.begin <= *during.end() && *during.start() <= it.end);
+    met.map(|it| it.begin).min()
 }
 
 /// SQLite calls a database malformed when a read of it fails, so even that complaint can have a cause.
@@ -109,7 +106,7 @@ fn check_complaints<'h>(
         };
         // Another process's lost lock only refuses changes, so it explains no damage.
         let is_damage = ["malformed", "half there"].iter().any(|it| words.contains(it));
-        let stopped = locks_lost_from(case, client, started).filter(|_| !is_damage);
+        let stopped = locks_lost_from(case, client, started..=op.end).filter(|_| !is_damage);
         let since = since.min(stopped.unwrap_or(since));
         // A counter runs between its commits too.
         let running = if counts { started } else { op.begin };

@@ -292,7 +292,7 @@ impl Processes {
                 let process = self.current.as_mut().expect("it was started");
                 let reply =
                     done(process.begin_commit(program, stamp).and_then(|()| process.answer()));
-                // As an operator would, we end it: a lock that it has lost would stop all newer programs.
+                // As an operator would, we end it: an exclusive lock that it has lost would stop all programs.
                 if reply != Reply::Done {
                     self.current = None;
                 }
