@@ -64,4 +64,7 @@ so it ends only with a pass that finds no new process. It can miss a descriptor 
 ## Wrong guesses
 - We expected the mount to shrink by some 650 lines. What the search for kin took, the tie between mounts, the report and the killing have more than taken again: the files of `locks` and `caller/processes.rs` went from 2,149 lines to about 2,300.
 - The register kept an owner's strongest lock until its last unlock. That did no harm while all locks were alike, but would have made every idle SQLite database an exclusive holder.
+- Naming a holder first took a search of all descriptors. With ten such mounts on four crowded cores, 10 of 10 cases saw no name or no kill within 10 s. The lock's taker is now asked first.
+  A search is left for a lock whose taker has gone, as after a shell's `flock 9`, and for a dead mount's `flock` while something else keeps that mount's device in use.
+- Three cases of waiting calls first passed on release 0.2.1, because their calls were waiting in a lookup, ahead of any guard.
 - Most tests of an expiry gave their mount a claim by an exclusive lock. Under this rule they would have passed whatever became of old calls, so their locks are shared.

@@ -15,7 +15,7 @@ use super::spans::Spans;
 use crate::caller::mappers;
 use crate::caller::processes::{self, Descriptors};
 
-/// A search that still finds new processes after so many passes has no result.
+/// A search that still finds new processes after so many passes is given up.
 const PASSES_MAX: usize = 64;
 
 pub struct Roll {
@@ -26,12 +26,19 @@ pub struct Roll {
     by_ino: FxHashMap<u64, Vec<usize>>,
     /// The processes that took those which are not their own.
     takers: FxHashSet<u32>,
-    /// Each lock's holders at the last search. Only a holder can hand one on, so a lock that had none has none.
-    found: Mutex<Option<Vec<Vec<u32>>>>,
+    /// For each lock, the processes that are worth a look before a search of all: at first its taker. It is empty once
+    /// a search has shown that there is no holder, since only a holder can hand a lock on.
+    likely: Mutex<Vec<Vec<u32>>>,
 }
 
 /// The locks that processes hold, as far as they have been looked at.
 pub type Looks = FxHashMap<u32, FxHashSet<usize>>;
+
+struct Search {
+    /// Each lock's holders.
+    found: Vec<Vec<u32>>,
+    is_complete: bool,
+}
 
 impl Roll {
     pub fn new(device: Device, all: impl IntoIterator<Item = Entry>) -> Arc<Roll> {
@@ -43,7 +50,8 @@ impl Roll {
             .enumerate()
             .for_each(|(at, it)| by_ino.entry(it.ino()).or_default().push(at));
         let takers = entries.iter().filter(|it| !it.is_private).map(|it| it.process).collect();
-        Arc::new(Roll { device, entries, by_ino, takers, found: Mutex::default() })
+        let likely = Mutex::new(entries.iter().map(|it| vec![it.process]).collect());
+        Arc::new(Roll { device, entries, by_ino, takers, likely })
     }
 
     pub fn entries(&self) -> &[Entry] {
@@ -87,40 +95,41 @@ impl Roll {
 
     /// Those of the lock in this place, though perhaps not all of them. `None` if it is sure to have none.
     pub fn holders(&self, at: usize, looks: &mut Looks) -> Option<Vec<u32>> {
-        let found = &mut *self.found.lock();
-        if let Some(found) = found {
-            let mut holders = found[at].clone();
-            holders.retain(|it| {
-                looks.entry(*it).or_insert_with(|| self.held_by(*it, *it)).contains(&at)
-            });
-            if !holders.is_empty() || found[at].is_empty() {
-                return Some(holders).filter(|it| !it.is_empty());
+        let likely = &mut *self.likely.lock();
+        let mut holders = likely[at].clone();
+        holders
+            .retain(|it| looks.entry(*it).or_insert_with(|| self.held_by(*it, *it)).contains(&at));
+        if holders.is_empty() && !likely[at].is_empty() {
+            let Search { found, is_complete } = self.search();
+            holders = found[at].clone();
+            for (likely, found) in likely.iter_mut().zip(found) {
+                if is_complete || !found.is_empty() {
+                    *likely = found;
+                }
             }
         }
-        *found = self.search();
-        found
-            .as_ref()
-            .map_or(Some(Vec::new()), |it| Some(it[at].clone()).filter(|it| !it.is_empty()))
+        Some(holders).filter(|_| !likely[at].is_empty())
     }
 
-    /// A holder may fork and end while we look. So the search ends only with a pass that finds no new process.
-    fn search(&self) -> Option<Vec<Vec<u32>>> {
+    /// A holder may fork and end while we look. So the search is complete only with a pass that finds no new process.
+    /// On a crowded machine it takes seconds.
+    fn search(&self) -> Search {
         // We may have inherited a descriptor from whoever started us, and count on no lock.
         let mut seen = processes::with_descendants(vec![std::process::id()]);
-        let mut holders = vec![Vec::new(); self.entries.len()];
-        for _ in 0..PASSES_MAX {
+        let mut found = vec![Vec::new(); self.entries.len()];
+        let is_complete = (0..PASSES_MAX).any(|_| {
             let mut new = match self.takers.is_empty() {
                 true => Vec::from_iter(self.entries.iter().map(|it| it.process)),
                 false => processes::all().collect(),
             };
             new.retain(|it| seen.insert(*it));
-            if new.is_empty() {
-                return Some(holders);
+            for process in &new {
+                self.held_by(*process, *process)
+                    .into_iter()
+                    .for_each(|at| found[at].push(*process));
             }
-            for process in new {
-                self.held_by(process, process).into_iter().for_each(|at| holders[at].push(process));
-            }
-        }
-        None
+            new.is_empty()
+        });
+        Search { found, is_complete }
     }
 }
