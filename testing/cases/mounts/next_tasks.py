@@ -1,8 +1,8 @@
 """What the tasks after a mount's crash can do with the files of those that it has interrupted."""
-import fcntl, os, subprocess
-from harness import BATON, case, error_of, get, put, run, sql
+import fcntl, os, subprocess, time
+from harness import BATON, background, case, error_of, get, put, run, sql
 from helpers.commands import beside
-from helpers.locks import kill_and_mount_again
+from helpers.locks import Worker, kill_and_mount_again
 
 SHORT_LEASE = ("--servers", "1", "--read-lease", "4s", "--write-lease", "12s")
 
@@ -51,3 +51,27 @@ def log_is_continued_only_by_those_that_open_it_to_append(c):
     assert get(c.b + "/log") == b"begun\n" + b"line\n" * 4
     if any(errors):
         return f"tasks only add lines to the end of a damaged log, and by {', then '.join(ways)} their syncs give {errors}"
+
+
+def seconds_of_a_new_task(c, script, retry="true"):
+    """With the usual leases. A frame and a log have each lost a write. The retry of their task begins first."""
+    os.mkdir(c.a + "/shot"), put(c.a + "/log", b"begun\n")
+    Worker(c).does(f"[os.write(os.open({c.a!r} + it, os.O_WRONLY | os.O_CREAT | os.O_APPEND), b'lost') for it in ('/log', '/shot/1')]")
+    kill_and_mount_again(c)
+    task = lambda script: run(BATON, "run", c.a, "--", "sh", "-ec", f"cd {c.a}; {script}")
+    background(task, retry), time.sleep(0.5)
+    began = time.time()
+    assert task(script) == 0
+    return time.time() - began
+
+
+@case("--servers", "1", bug="P1306", fails="always")
+def retry_of_one_frame_holds_up_the_new_tasks_of_its_shot(c):
+    if (seconds := seconds_of_a_new_task(c, "echo pixels >shot/2", retry="echo pixels >shot/1")) > 10:
+        return f"a new task took {seconds:.0f} s to write a new frame, beside the retry of one that a crash had interrupted"
+
+
+@case("--servers", "1", bug="P1306", fails="always")
+def new_task_waits_a_write_lease_to_append_to_its_nodes_log(c):
+    if (seconds := seconds_of_a_new_task(c, "echo begun >>log")) > 10:
+        return f"after a crash, a new task took {seconds:.0f} s to add a line to a log"
