@@ -57,6 +57,7 @@ defences! {
     CatchingUpTakesAFreshLook,
     OnlyStoredRecordsAreSalvaged,
     RepairsNeedTheSameKeepers,
+    RepairsCompareTheLastRecord,
     NothingOvertakesTheDrain,
     SnapshotsFlushWriters,
     SnapshotsAwaitTransactions,

@@ -35,8 +35,13 @@ impl Drain {
         let (shard, limits) = (cx.setup.shard, cx.setup.limits);
         let mut unwritten_runs = BTreeSet::new();
         let is_too_long = index.tail.iter().map(weight).sum::<usize>() > limits.tail_bytes;
-        while is_too_long && !index.tail.is_empty() {
-            let (start, count) = (index.tail_start(), how_many_fit(&index.tail, limits.run_bytes));
+        // A repair compares the last record with the keepers'.
+        let left = usize::from(index.tail.last().is_some_and(|it| weight(it) <= limits.tail_bytes));
+        while is_too_long && index.tail.len() > left {
+            let (start, count) = (
+                index.tail_start(),
+                how_many_fit(&index.tail[..index.tail.len() - left], limits.run_bytes),
+            );
             let (swap, nonce) = (index.stamp.swaps, cx.setup.nonce);
             let run = Run { positions: start..start + count as u64, swap, nonce };
             let body = run.seal(shard, cx.setup.level, index.tail.drain(..count).collect());

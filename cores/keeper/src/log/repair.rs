@@ -20,7 +20,7 @@ use crate::message::{FromKeeper, KeeperName, Reply, ToKeeper};
 use crate::notes::{Comparison, Look, Seen};
 use crate::stamp::Stamp;
 
-const FORKED: &str = "the store and the keepers know of different courses of this log";
+const FORKED: &str = "the store and the keepers may know of different courses of this log";
 const CHANGED: &str = "the index has changed during the repair";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -71,8 +71,10 @@ impl Repair {
         match &self.phase {
             Phase::Comparing { read, salvage, .. } => {
                 let keepers = &read.index.keepers;
-                match salvage.as_ref().filter(|it| matches!(it.outcome(keepers), Outcome::Whole)) {
-                    Some(it) => Finding::Ready { records: it.found.len() as u64 },
+                match salvage.as_ref().filter(|it| it.is_checked) {
+                    Some(it) => {
+                        Finding::Ready { records: it.beyond(read.index.stamp.end).len() as u64 }
+                    }
                     None => doubt(keepers),
                 }
             }
@@ -90,7 +92,7 @@ impl Repair {
             self.cx.setup.term = stamp.writer.term + 1;
             let (index, version) = (Index { stamp, ..read.index.clone() }, read.version.clone());
             let inherited =
-                Inherited { index, version, undrained: std::mem::take(&mut salvage.found) };
+                Inherited { index, version, undrained: salvage.beyond(stamp.end).to_vec() };
             // No keepers are listed, so its swap opens no segment.
             self.phase = Phase::Swapping(Box::new(Owner::new(now, inherited, &self.cx)));
         }
@@ -164,7 +166,7 @@ impl Repair {
         let (Phase::Comparing { read, look, salvage }, cx) = (&mut self.phase, &mut self.cx) else {
             return Ok(None);
         };
-        let Index { stamp, keepers, .. } = &read.index;
+        let Index { stamp, keepers, tail, .. } = &read.index;
         if cx.notes.are_most_foreign(keepers) {
             return Err(FOREIGN.into());
         }
@@ -189,10 +191,20 @@ impl Repair {
             }
             Comparison::WentBack => {
                 salvage.take_if(|it| it.stamp != latest);
-                let salvage = salvage.get_or_insert_with(|| Salvage::new(latest, stamp.end));
+                // A former owner's swap can land after the store has gone back, with records that a successor had
+                // replaced. Stamps do not show that, but if the last record is right, so are all before it.
+                let is_sure =
+                    latest.writer == stamp.writer || is_off(Defence::RepairsCompareTheLastRecord);
+                let overlap = if is_sure { None } else { Some(tail.last().ok_or(FORKED)?) };
+                let salvage = salvage
+                    .get_or_insert_with(|| Salvage::new(latest, stamp.end - u64::from(!is_sure)));
+                if overlap.zip(salvage.found.first()).is_some_and(|(ours, theirs)| ours != theirs) {
+                    return Err(FORKED.into());
+                }
+                salvage.is_checked = false;
                 match salvage.outcome(keepers) {
                     Outcome::Fetching => return Ok(Some(salvage.poll(now, keepers, cx))),
-                    Outcome::Whole => {}
+                    Outcome::Whole => salvage.is_checked = true,
                     Outcome::Gap(position) => {
                         return Err(format!("no keeper has its record {position} any more"));
                     }

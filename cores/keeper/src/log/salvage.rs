@@ -17,6 +17,8 @@ pub(super) struct Salvage {
     pub stamp: Stamp,
     start: u64,
     pub found: Vec<Bytes>,
+    /// The repair has seen it whole, and found that it leads on from the index.
+    pub is_checked: bool,
     answers: BTreeMap<KeeperName, Answered>,
     ask_at: Tick,
 }
@@ -36,11 +38,22 @@ pub(super) enum Outcome {
 
 impl Salvage {
     pub fn new(stamp: Stamp, start: u64) -> Salvage {
-        Salvage { stamp, start, found: Vec::new(), answers: BTreeMap::new(), ask_at: Tick(0) }
+        Salvage {
+            stamp,
+            start,
+            found: Vec::new(),
+            is_checked: false,
+            answers: BTreeMap::new(),
+            ask_at: Tick(0),
+        }
     }
 
     fn end(&self) -> u64 {
         self.start + self.found.len() as u64
+    }
+
+    pub fn beyond(&self, position: u64) -> &[Bytes] {
+        self.found.get((position - self.start) as usize..).unwrap_or_default()
     }
 
     pub fn poll(&mut self, now: Tick, keepers: &[KeeperName], cx: &mut Context) -> Tick {

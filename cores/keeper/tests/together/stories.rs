@@ -585,3 +585,26 @@ fn a_member_that_has_dropped_records_does_not_close_an_older_index() {
         assert!(has_stopped_for(&world, next, "gone back"));
     });
 }
+
+#[test]
+fn a_repair_does_not_build_on_a_former_owners_late_swap() {
+    needs(Defence::RepairsCompareTheLastRecord, || {
+        let (mut world, old) = serving(3);
+        let backup = world.store.clone();
+        world.cut.extend((0..3).map(|keeper| (old, keeper)));
+        world.append(old, 40);
+        world.frozen.insert(Node::Server(old));
+        take_over(&mut world);
+        let last = take_over(&mut world);
+        write(&mut world, last);
+        world.servers.retain(|server, _| *server == old);
+        world.store = backup;
+        world.frozen.clear();
+        world.run(40);
+        assert_eq!(world.index().stamp.end, 2, "the former owner has drained its record");
+        world.servers.clear();
+        let finding = world.repair();
+        take_over(&mut world);
+        assert!(matches!(finding, Finding::Impossible(why) if why.contains("different courses")));
+    });
+}
