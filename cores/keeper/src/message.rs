@@ -85,6 +85,8 @@ pub enum Call {
     Seal { writer: Writer, from: u64 },
     /// The same, but the reply may begin with drained records, of any writer.
     Salvage { writer: Writer, from: u64 },
+    /// A record that has gone through the store, to be kept for a repair. It has no answer.
+    Drained { writer: Writer, position: u64, record: Bytes },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -53,6 +53,7 @@ impl Contents {
     pub fn apply(&mut self, entry: Entry) {
         match entry {
             Entry::Snapshot { .. } => {}
+            Entry::Drained { shard, position, record } => self.history.add(shard, position, record),
             Entry::FileSystem { id, is_founded } => {
                 if self.file_system != Some(id) {
                     *self = Contents::default();

@@ -1,13 +1,13 @@
 //! The records that a keeper has seen drained, for as long as it has room. Only a repair needs them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use baton_protocol::ShardId;
 use bytes::Bytes;
 
 use crate::index::weight;
 
-/// Oldest first. A log has gaps here wherever it went through the store or to other members.
+/// In the order of their arrival. A log has gaps here wherever it went to other members, or a message was lost.
 #[derive(Default)]
 pub(super) struct History {
     records: VecDeque<Drained>,
@@ -35,8 +35,7 @@ impl History {
     /// The shard's records from this position on, up to the first gap.
     pub fn unbroken_from(&self, shard: ShardId, from: u64) -> Vec<&Bytes> {
         let later = self.records.iter().filter(|it| it.shard == shard && it.position >= from);
-        let unbroken =
-            later.zip(from..u64::MAX).take_while(|(it, position)| it.position == *position);
-        unbroken.map(|(it, _)| &it.record).collect()
+        let later = BTreeMap::from_iter(later.map(|it| (it.position, &it.record)));
+        (from..u64::MAX).map_while(|position| later.get(&position).copied()).collect()
     }
 }

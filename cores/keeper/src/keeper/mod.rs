@@ -125,6 +125,15 @@ impl Keeper {
                 self.found(file_system, replaces);
                 (FromKeeper::Status(self.status()), true)
             }
+            ToKeeper::Call { caller, call: Call::Drained { writer, position, record } } => {
+                if let Subject::Log(shard) = caller.subject
+                    && self.contents.file_system == Some(caller.file_system)
+                    && self.contents.log(shard).is_some_and(|it| it.stamp.writer == writer)
+                {
+                    self.change(Entry::Drained { shard, position, record });
+                }
+                return;
+            }
             ToKeeper::Call { caller, call } => {
                 let reply = self.answer(&caller, call).unwrap_or_else(|refusal| {
                     self.refusals += 1;
@@ -170,7 +179,7 @@ impl Keeper {
 
     fn change(&mut self, entry: Entry) {
         self.unwritten_bytes = self.unwritten_bytes.saturating_add(match &entry {
-            Entry::Record { record, .. } => weight(record),
+            Entry::Record { record, .. } | Entry::Drained { record, .. } => weight(record),
             _ => NOTE_BYTES,
         });
         match self.unwritten_bytes <= self.ring.room() {
@@ -233,10 +242,7 @@ impl Keeper {
             (Call::Salvage { writer, from }, &Subject::Log(shard)) => {
                 Ok(self.seal(shard, writer, from, true))
             }
-            (
-                Call::Append { .. } | Call::Seal { .. } | Call::Salvage { .. },
-                Subject::Object(_),
-            ) => Err(Refusal::OutOfTurn),
+            (_, Subject::Object(_)) | (Call::Drained { .. }, _) => Err(Refusal::OutOfTurn),
         }
     }
 
@@ -302,6 +308,8 @@ impl Keeper {
         *sealed = writer.term.max(*sealed);
         let stamp = self.contents.stamp(&Subject::Log(shard));
         let kept = self.contents.log(shard).filter(|_| stamp.writer == writer);
+        // The history of a keeper that has missed this writer may be of a deposed one.
+        let salvages = salvages && kept.is_some();
         let mut rest =
             if salvages { self.contents.history.unbroken_from(shard, from) } else { Vec::new() };
         if let Some(kept) = kept.filter(|it| (stamp.end..it.end()).contains(&from)) {

@@ -50,6 +50,12 @@ pub enum Entry {
         position: u64,
         record: Bytes,
     },
+    /// The store has had it. No snapshot repeats it.
+    Drained {
+        shard: ShardId,
+        position: u64,
+        record: Bytes,
+    },
 }
 
 /// What a keeper found on its disk when it started.

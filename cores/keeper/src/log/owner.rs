@@ -17,7 +17,7 @@ use super::members::{LeftOut, choose_members};
 use super::segment::Segment;
 use super::takeover::Inherited;
 use crate::index::{Index, KEEPERS_MAX, Run, weight};
-use crate::message::{KeeperName, Life};
+use crate::message::{Call, KeeperName, Life};
 use crate::notes::Seen;
 use crate::stamp::{Stamp, Writer};
 
@@ -155,6 +155,7 @@ impl Owner {
         let Answer::Won(version) = answer else { return Err(SwapLost) };
         let Drain { index, changes_segment, trimmed, look, .. } = drain;
         let stamp = index.stamp;
+        self.send_for_repairs(now, stamp.end, cx);
         let drained = self.undrained.drain(..(stamp.end - self.index.stamp.end) as usize);
         self.undrained_bytes -= drained.map(|(record, _)| weight(&record)).sum::<usize>();
         self.trimmed.extend(trimmed.into_iter().map(|run| (stamp.swaps, run)));
@@ -171,6 +172,20 @@ impl Owner {
         cx.notes.poll(now);
         self.send_records(now, cx);
         Ok(())
+    }
+
+    /// Keepers get the records below `end` that no segment has had, just before the note that shares their sync.
+    fn send_for_repairs(&self, now: Tick, end: u64, cx: &mut Context) {
+        let (writer, start) = (self.writer, self.index.stamp.end);
+        let unsent = self.segment.as_ref().map_or(start, |it| it.sent)..end;
+        for name in &self.index.keepers {
+            if self.noted.is_some() && cx.notes.prompt(now, name).is_some() {
+                for position in unsent.clone() {
+                    let record = self.undrained[(position - start) as usize].0.clone();
+                    cx.notes.send(name, Call::Drained { writer, position, record });
+                }
+            }
+        }
     }
 
     /// Works out what is noted and committed.

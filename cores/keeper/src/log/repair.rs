@@ -102,8 +102,8 @@ impl Repair {
         match (self.cx.notes.heard(now, from, message), &mut self.phase) {
             (
                 Some((_, Reply::Records(records))),
-                Phase::Comparing { salvage: Some(salvage), .. },
-            ) => salvage.heard(from, records),
+                Phase::Comparing { read, salvage: Some(salvage), .. },
+            ) => salvage.heard(from, records, &read.index.keepers),
             (Some((_, Reply::Contradicted { .. })), _) => self.give_up(FORKED),
             _ => {}
         }
@@ -198,11 +198,13 @@ impl Repair {
                 let overlap = if is_sure { None } else { Some(tail.last().ok_or(FORKED)?) };
                 let salvage = salvage
                     .get_or_insert_with(|| Salvage::new(latest, stamp.end - u64::from(!is_sure)));
-                if overlap.zip(salvage.found.first()).is_some_and(|(ours, theirs)| ours != theirs) {
+                let is_settled = salvage.outcome != Outcome::Fetching;
+                if is_settled && overlap.is_some() && overlap != salvage.found.first() {
                     return Err(FORKED.into());
                 }
                 salvage.is_checked = false;
-                match salvage.outcome(keepers) {
+                match salvage.outcome {
+                    Outcome::Conflict => return Err(FORKED.into()),
                     Outcome::Fetching => return Ok(Some(salvage.poll(now, keepers, cx))),
                     Outcome::Whole => salvage.is_checked = true,
                     Outcome::Gap(position) => {

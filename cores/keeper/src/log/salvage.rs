@@ -19,21 +19,20 @@ pub(super) struct Salvage {
     pub found: Vec<Bytes>,
     /// The repair has seen it whole, and found that it leads on from the index.
     pub is_checked: bool,
-    answers: BTreeMap<KeeperName, Answered>,
+    /// The replies to the last call. Once all are there, they are compared.
+    replies: BTreeMap<KeeperName, Records>,
+    pub outcome: Outcome,
     ask_at: Tick,
 }
 
-struct Answered {
-    /// It has no record at this position, and none from `end` on.
-    lacks: Option<u64>,
-    end: u64,
-}
-
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Outcome {
     Fetching,
     Whole,
     /// No keeper has the record at this position.
     Gap(u64),
+    /// Two keepers have different records at one position.
+    Conflict,
 }
 
 impl Salvage {
@@ -43,7 +42,8 @@ impl Salvage {
             start,
             found: Vec::new(),
             is_checked: false,
-            answers: BTreeMap::new(),
+            replies: BTreeMap::new(),
+            outcome: Outcome::Fetching,
             ask_at: Tick(0),
         }
     }
@@ -66,28 +66,27 @@ impl Salvage {
         self.ask_at
     }
 
-    pub fn heard(&mut self, from: &KeeperName, reply: Records) {
-        if reply.writer != self.stamp.writer {
+    pub fn heard(&mut self, from: &KeeperName, reply: Records, keepers: &[KeeperName]) {
+        if (reply.writer, reply.from, self.outcome)
+            != (self.stamp.writer, self.end(), Outcome::Fetching)
+        {
             return;
         }
-        let lacks = reply.records.is_empty().then_some(reply.from);
-        self.answers.insert(from.clone(), Answered { lacks, end: reply.end });
-        if reply.from == self.end() && lacks.is_none() {
-            self.found.extend(reply.records);
-            self.ask_at = Tick(0);
+        self.replies.insert(from.clone(), reply);
+        if !keepers.iter().all(|name| self.replies.contains_key(name)) {
+            return;
         }
-    }
-
-    pub fn outcome(&self, keepers: &[KeeperName]) -> Outcome {
-        let all = |test: &dyn Fn(&Answered) -> bool| {
-            keepers.iter().all(|it| self.answers.get(it).is_some_and(test))
+        let replies = std::mem::take(&mut self.replies);
+        let pages = replies.values().map(|it| &it.records[..]);
+        let longest = pages.clone().max_by_key(|it| it.len()).unwrap_or_default();
+        self.found.extend_from_slice(longest);
+        self.ask_at = Tick(0);
+        let last = replies.values().map(|it| it.end).fold(self.stamp.end, u64::max);
+        self.outcome = match longest {
+            _ if pages.clone().any(|page| !longest.starts_with(page)) => Outcome::Conflict,
+            _ if last <= self.end() => Outcome::Whole,
+            [] => Outcome::Gap(self.end()),
+            _ => Outcome::Fetching,
         };
-        if self.stamp.end <= self.end() && all(&|it| it.end <= self.end()) {
-            Outcome::Whole
-        } else if all(&|it| it.lacks == Some(self.end())) {
-            Outcome::Gap(self.end())
-        } else {
-            Outcome::Fetching
-        }
     }
 }

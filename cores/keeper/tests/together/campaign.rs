@@ -126,12 +126,11 @@ fn run(seed: u64) {
     world.chaos = world.rng.choice([0, 0, 1, 5]).unwrap();
     let (pause, strikes_at) = (world.rng.u32(5..40), world.rng.u32(100..600));
     let backs_up_at = strikes_at - world.rng.u32(1..100);
-    let (mut backup, mut has_lost_a_checkpoint) = (back_up(&world), false);
+    let mut backup = back_up(&world);
     for moment in 0..800 {
         if moment == backs_up_at {
             backup = back_up(&world);
         } else if moment == strikes_at {
-            has_lost_a_checkpoint = world.store.checkpoint != backup.store.checkpoint;
             strike(&mut world, disaster, &backup);
         } else if world.rng.u32(..pause) == 0 {
             disturb(&mut world);
@@ -161,9 +160,10 @@ fn run(seed: u64) {
     let last = world.start_server();
     world.run(300);
     let server = &world.servers[&last];
-    // The trimming for a checkpoint may go on in a store that has lost it.
-    let may_wait =
-        goes_back && (!is_repaired || has_lost_a_checkpoint) || disaster == Disaster::TwoLostDisks;
+    // A swap or a trimming that was under way may have gone on in the older store. No repair mends that.
+    let lacks_a_run = matches!(&server.stopped, Some(Event::Damaged { key, why })
+        if key.starts_with("run/") || why.contains("trimmed"));
+    let may_wait = goes_back && (!is_repaired || lacks_a_run) || disaster == Disaster::TwoLostDisks;
     assert!(server.is_serving || may_wait, "{:?} {:?}", server.stopped, server.log.status());
     if server.is_serving && !goes_back {
         let index = world.index();

@@ -464,7 +464,10 @@ fn a_repair_restores_what_the_store_has_lost_and_what_was_answered_since() {
         let (mut world, first) = serving(3);
         assert_eq!(world.repair(), Finding::Sound);
         let backup = world.store.clone();
-        write(&mut world, first);
+        world.frozen.insert(Node::Keeper(0));
+        (0..2).for_each(|_| write(&mut world, first));
+        world.frozen.clear();
+        world.run(50);
         world.servers.clear();
         let second = take_over(&mut world);
         write(&mut world, second);
@@ -500,6 +503,7 @@ fn a_repair_takes_no_record_that_a_successor_has_replaced() {
     needs(Defence::OnlyStoredRecordsAreSalvaged, || {
         let (mut world, first) = serving(3);
         let backup = world.store.clone();
+        let disks = Vec::from_iter(world.keepers.iter().map(|it| it.image.clone()));
         world.cut.extend([(first, 1), (first, 2), (first + 1, 0)]);
         world.append(first, 40);
         world.run(3);
@@ -509,9 +513,10 @@ fn a_repair_takes_no_record_that_a_successor_has_replaced() {
         world.run(100);
         world.servers.clear();
         world.store = backup;
+        (1..3).for_each(|it| world.swap_disk(it, disks[it].clone()));
         let finding = world.repair();
         take_over(&mut world);
-        assert!(matches!(finding, Finding::Impossible(_)), "the fence went through the store");
+        assert!(matches!(finding, Finding::Impossible(_)), "no keeper has the fence any more");
     });
 }
 

@@ -37,7 +37,7 @@ pub struct Store {
     pub objects: BTreeMap<String, (Bytes, Version)>,
     /// These two stand for the claim.
     term: u64,
-    pub checkpoint: u64,
+    checkpoint: u64,
 }
 
 enum Packet {
