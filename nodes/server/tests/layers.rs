@@ -10,7 +10,7 @@ fn imports_run_one_way() {
         // The file system's own objects, and whether this store is the right one.
         "roster", "quarantine", "credentials", "superblock", "ownership", "formatting",
         "guard", "keeper_links", "revocations", "high_water", "namesakes", "adoption", "upgrade",
-        "keeper_orders",
+        "keeper_orders", "keeper_repair",
         // What shards need.
         "node", "news", "peers", "reach", "history", "room", "host",
         // Upkeep and membership.

@@ -3,7 +3,7 @@
 mod watching;
 
 use anyhow::{Context, ensure};
-use baton_server::{KeeperAt, KeeperOrders};
+use baton_server::{KeeperAt, KeeperOrders, Repaired, repair_logs};
 use serde_json::json;
 use watching::describe;
 pub use watching::describe_with_logs;
@@ -60,6 +60,16 @@ enum Verb {
         #[arg(value_name = "NAME=HOST:PORT", value_parser = keeper_at)]
         new: KeeperAt,
     },
+    /// After the store has gone back a little, give its logs the records that the keepers still have
+    #[command(
+        after_help = "Put the newest store back instead, if there is one. This restores only the \
+        logs: blocks and directories that the store has lost too give EIO, and `baton fsck` names them.\n\n\
+        Example:\n  baton keepers repair rados://batonfs"
+    )]
+    Repair {
+        #[command(flatten)]
+        store: StoreArg,
+    },
     /// Have the keepers that answer vouch for the store, when too few can by themselves
     #[command(after_help = "It gives no record up; only `baton adopt --discard-newer` does.\n\n\
         Example:\n  baton keepers found rados://batonfs --store-is-current")]
@@ -107,6 +117,16 @@ pub async fn run(Args { verb }: Args) -> anyhow::Result<()> {
                 orders.remove(&old).await?;
             }
             say!("Replaced. No log needs the earlier {old}, so it may be stopped.");
+        }
+        Verb::Repair { store } => {
+            let repaired = repair_logs(&store.url()).await?;
+            for Repaired { shard, records } in &repaired {
+                say!("Shard {shard} has {records} more records.");
+            }
+            match repaired.is_empty() {
+                true => say!("No log has gone back."),
+                false => say!("Repaired. Once the shards serve, run `baton fsck`."),
+            }
         }
         Verb::Found { store, store_is_current } => {
             ensure!(
