@@ -32,6 +32,8 @@ pub(super) struct Owner {
     /// As last stored. Until the first swap is won, it is the predecessor's.
     pub index: Index,
     version: Option<Version>,
+    /// When the index's tail next goes into a run, however short it is. A predecessor's does so at once.
+    spill_at: Tick,
     /// The records from the index's end on, and when each was appended.
     undrained: VecDeque<(Bytes, Tick)>,
     pub undrained_bytes: usize,
@@ -63,6 +65,7 @@ impl Owner {
             },
             index,
             version,
+            spill_at: now,
             undrained_bytes: undrained.iter().map(weight).sum(),
             undrained: undrained.into_iter().map(|record| (record, now)).collect(),
             segment: None,
@@ -279,7 +282,11 @@ impl Owner {
         };
         index.tail.extend(self.undrained.iter().map(|(record, _)| record.clone()));
         (index.keepers, index.members) = (keepers.unwrap_or(index.keepers), members);
-        Some(Drain::begin(index, changes_segment, self.trim_below, cx, out))
+        let is_tail_old = self.spill_at <= now;
+        if is_tail_old {
+            self.spill_at = now + limits.tail_time;
+        }
+        Some(Drain::begin(index, changes_segment, self.trim_below, is_tail_old, cx, out))
     }
 
     /// The set of keepers that is one step nearer to the listed ones, if it may be stored.

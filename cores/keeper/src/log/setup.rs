@@ -37,6 +37,9 @@ pub struct Limits {
     pub undrained_bytes: usize,
     /// The most that the records in the index weigh.
     pub tail_bytes: usize,
+    /// They go into a run after this long, before pages have their edits. If a backup is copied over the store,
+    /// that run then shows that the index is older than the pages.
+    pub tail_time: Duration,
     /// The same of a run, unless it has only one.
     pub run_bytes: usize,
 }
@@ -50,6 +53,7 @@ impl Limits {
             undrained_time: lease,
             undrained_bytes: 8 << 20,
             tail_bytes: 16 << 10,
+            tail_time: Duration::from_secs(4),
             run_bytes: 1 << 20,
         }
     }

@@ -243,6 +243,17 @@ fn a_missing_index_or_run_is_never_consent() {
 }
 
 #[test]
+fn a_quiet_log_makes_runs_too() {
+    let (mut world, server) = serving(3);
+    write(&mut world, server);
+    world.run(LIMITS.tail_time.as_millis() as u64);
+    assert_eq!(world.index().runs, []);
+    write(&mut world, server);
+    world.run(50);
+    assert_eq!(world.index().runs[0].positions, 0..2);
+}
+
+#[test]
 fn a_checkpoint_lets_the_runs_go() {
     let (mut world, server) = serving(3);
     (0..50).for_each(|_| write(&mut world, server));

@@ -29,6 +29,7 @@ pub const LIMITS: Limits = Limits {
     undrained_time: Duration::from_millis(400),
     undrained_bytes: 24 << 10,
     tail_bytes: 600,
+    tail_time: Duration::from_millis(300),
     run_bytes: 2000,
 };
 
