@@ -36,8 +36,12 @@ pub async fn repair_logs(url: &str) -> anyhow::Result<Vec<Repaired>> {
     let examine = async |shard| {
         let mut links = KeeperLinks::new(identity.clone(), credential.clone());
         links.set_keepers(&roster.keepers);
+        let (nonce, limits) = (fastrand::u64(..), Limits::of_read_lease(leases.read));
+        let setup =
+            Setup { file_system: identity.id, shard, term: 0, nonce, level, first: None, limits };
+        let (listed, mut out) = (roster.listed_keepers().into_iter().map(|it| it.name), Vec::new());
         let mut log =
-            Log::begin(identity.id, shard, level, Limits::of_read_lease(leases.read), links);
+            Log { shard, core: Repair::begin(setup, listed.collect(), &mut out), links, out };
         let finding = log.settle(store).await.with_context(|| {
             format!("the log of shard {shard} cannot be repaired, so none has been")
         })?;
@@ -66,18 +70,6 @@ struct Log {
 }
 
 impl Log {
-    fn begin(
-        file_system: u64,
-        shard: ShardId,
-        level: Level,
-        limits: Limits,
-        links: KeeperLinks,
-    ) -> Log {
-        let (nonce, mut out) = (fastrand::u64(..), Vec::new());
-        let setup = Setup { file_system, shard, term: 0, nonce, level, first: None, limits };
-        Log { shard, core: Repair::begin(setup, &mut out), links, out }
-    }
-
     /// Drives the repair until it waits for nothing.
     async fn settle(&mut self, store: &dyn Store) -> anyhow::Result<Finding> {
         let mut deadline = clock::tick() + PATIENCE;

@@ -42,6 +42,7 @@ pub enum Finding {
 pub struct Repair {
     cx: Context,
     phase: Phase,
+    listed: Vec<KeeperName>,
 }
 
 enum Phase {
@@ -52,10 +53,11 @@ enum Phase {
 }
 
 impl Repair {
-    /// Of the setup, the term and `first` are not used.
-    pub fn begin(setup: Setup, out: &mut Vec<Output>) -> Repair {
+    /// Of the setup, the term and `first` are not used. Keepers that are listed and that the index does not
+    /// name are asked too, since the next owner would believe them.
+    pub fn begin(setup: Setup, listed: Vec<KeeperName>, out: &mut Vec<Output>) -> Repair {
         let mut cx = Context::new(setup);
-        Repair { phase: Repair::read(&mut cx, out), cx }
+        Repair { phase: Repair::read(&mut cx, out), cx, listed }
     }
 
     fn read(cx: &mut Context, out: &mut Vec<Output>) -> Phase {
@@ -93,7 +95,7 @@ impl Repair {
             let (index, version) = (Index { stamp, ..read.index.clone() }, read.version.clone());
             let inherited =
                 Inherited { index, version, undrained: salvage.beyond(stamp.end).to_vec() };
-            // No keepers are listed, so its swap opens no segment.
+            // The context lists no keepers, so its swap opens no segment.
             self.phase = Phase::Swapping(Box::new(Owner::new(now, inherited, &self.cx)));
         }
     }
@@ -116,7 +118,7 @@ impl Repair {
                 match Index::open(self.cx.setup.shard, &body) {
                     Ok(index) if index.keepers.is_empty() => self.give_up("it names no keepers"),
                     Ok(index) => {
-                        self.cx.talk_to(&index.keepers);
+                        self.cx.talk_to(&[&index.keepers[..], &self.listed].concat());
                         let read = Box::new(Inherited {
                             index,
                             version: Some(version),

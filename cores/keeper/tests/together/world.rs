@@ -150,7 +150,8 @@ impl World {
     /// An operator's repair, with direct lines to the store and the keepers.
     pub fn repair(&mut self) -> Finding {
         let mut out = Vec::new();
-        let mut repair = Repair::begin(self.setup(), &mut out);
+        let listed = self.listed.iter().copied().map(name).collect();
+        let mut repair = Repair::begin(self.setup(), listed, &mut out);
         for _ in 0..100 {
             repair.poll(self.now, &mut out);
             for (to, message) in repair.take_messages() {
