@@ -55,6 +55,7 @@ defences! {
     RestartedKeepersDoNotVouch,
     EmptyDisksDoNotVouch,
     CatchingUpTakesAFreshLook,
+    OnlyLaterLogsNeedNoCatchingUp,
     OnlyStoredRecordsAreSalvaged,
     RepairsNeedTheSameKeepers,
     RepairsCompareTheLastRecord,

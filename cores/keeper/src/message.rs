@@ -42,6 +42,8 @@ pub enum Subject {
     Log(ShardId),
     /// The object with this key.
     Object(String),
+    /// How many logs there are. A keeper that has caught up on this has missed nothing of any later log.
+    Logs,
 }
 
 /// Every reply repeats it, so that a server knows which of its shards or vouchers the reply is for.

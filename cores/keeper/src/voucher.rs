@@ -48,7 +48,16 @@ pub struct Voucher {
 impl Voucher {
     /// `nonce` is drawn at random.
     pub fn new(file_system: u64, key: &str, nonce: u64, keepers: Vec<KeeperName>) -> Voucher {
-        let caller = Caller { file_system, subject: Subject::Object(key.into()), nonce };
+        Voucher::of(Caller { file_system, subject: Subject::Object(key.into()), nonce }, keepers)
+    }
+
+    /// Its count is the number of shards. A log has no owner to catch keepers up before it exists, so without
+    /// this a new one would need all keepers, once most had ever restarted.
+    pub fn of_logs(file_system: u64, nonce: u64, keepers: Vec<KeeperName>) -> Voucher {
+        Voucher::of(Caller { file_system, subject: Subject::Logs, nonce }, keepers)
+    }
+
+    fn of(caller: Caller, keepers: Vec<KeeperName>) -> Voucher {
         let notes = Notes::new(caller, REPEAT, REPEAT);
         let (seen, highest, looks) = Default::default();
         let mut voucher = Voucher { notes, keepers: Vec::new(), seen, highest, looks };
@@ -69,6 +78,11 @@ impl Voucher {
         self.notes.note_again();
         self.looks = self.notes.begin_look();
         self.looks
+    }
+
+    /// Whether a keeper has restarted, and can catch up only by another look.
+    pub fn wants_a_look(&self) -> bool {
+        self.notes.wants_a_look()
     }
 
     pub fn looked(&mut self, look: Look, count: u64) {

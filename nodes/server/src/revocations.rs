@@ -27,6 +27,8 @@ const WENT_BACK: &str = "it is an older copy, which lacks revocations that the k
 struct Vouching {
     links: KeeperLinks,
     voucher: Voucher,
+    /// Nothing waits for its verdict. It keeps the keepers ready to vouch for the logs of future shards.
+    logs: Voucher,
     keepers: Vec<KeeperName>,
     is_vouched: bool,
 }
@@ -35,12 +37,16 @@ impl Vouching {
     fn new(identity: &Identity, credential: Credential) -> Vouching {
         let voucher = Voucher::new(identity.id, credentials::KEY, fastrand::u64(..), Vec::new());
         let links = KeeperLinks::new(identity.clone(), credential);
-        Vouching { links, voucher, keepers: Vec::new(), is_vouched: false }
+        let logs = Voucher::of_logs(identity.id, fastrand::u64(..), Vec::new());
+        Vouching { links, voucher, logs, keepers: Vec::new(), is_vouched: false }
     }
 
     /// Returns the serials that the store has as revoked, and what the keepers say of that.
     async fn look(&mut self, store: &dyn Store) -> anyhow::Result<(Vec<u64>, Verdict)> {
-        self.follow(&Roster::read(store).await?);
+        let look = self.logs.begin_look();
+        let roster = Roster::read(store).await?;
+        self.logs.looked(look, roster.shards().count() as u64);
+        self.follow(&roster);
         let look = self.voucher.begin_look();
         let revoked = revoked_in(&credentials::read(store).await?);
         self.voucher.looked(look, revoked.len() as u64);
@@ -62,15 +68,23 @@ impl Vouching {
             _ => return,
         }
         self.voucher.set_keepers(self.keepers.clone());
+        self.logs.set_keepers(self.keepers.clone());
+    }
+
+    /// Returns when to call it again.
+    fn poll(&mut self, now: Tick, until: Tick) -> Tick {
+        let mut due = until;
+        for voucher in [&mut self.voucher, &mut self.logs] {
+            due = voucher.poll(now).map_or(due, |its| its.min(due));
+            voucher.take_messages().into_iter().for_each(|(to, it)| self.links.send(&to, it));
+        }
+        due
     }
 
     async fn await_verdict(&mut self, until: Tick) -> Verdict {
         loop {
             let now = clock::tick();
-            let due = self.voucher.poll(now).map_or(until, |due| due.min(until));
-            for (to, message) in self.voucher.take_messages() {
-                self.links.send(&to, message);
-            }
+            let due = self.poll(now, until);
             match self.voucher.verdict() {
                 Verdict::Waiting(_) if now < until => self.hear_until(due).await,
                 verdict => return verdict,
@@ -82,20 +96,26 @@ impl Vouching {
     async fn hear_until(&mut self, until: Tick) {
         let news = poll_fn(|cx| self.links.poll_news(cx));
         match tokio::time::timeout(until - clock::tick(), news).await {
-            Ok(News::Heard(from, message)) => self.voucher.heard(clock::tick(), &from, message),
-            Ok(News::Unlinked(keeper)) => self.voucher.link_broke(&keeper),
+            Ok(News::Heard(from, message)) => {
+                self.logs.heard(clock::tick(), &from, message.clone());
+                self.voucher.heard(clock::tick(), &from, message);
+            }
+            Ok(News::Unlinked(keeper)) => {
+                self.logs.link_broke(&keeper);
+                self.voucher.link_broke(&keeper);
+            }
             Err(_) => {}
         }
     }
 
     /// Keepers that are slower than most, or have restarted, catch up meanwhile.
-    async fn rest_until(&mut self, until: Tick) {
+    async fn rest_until(&mut self, mut until: Tick) {
         while clock::tick() < until {
-            let due = self.voucher.poll(clock::tick()).map_or(until, |due| due.min(until));
-            for (to, message) in self.voucher.take_messages() {
-                self.links.send(&to, message);
-            }
+            let due = self.poll(clock::tick(), until);
             self.hear_until(due).await;
+            if self.voucher.wants_a_look() || self.logs.wants_a_look() {
+                until = until.min(clock::tick() + REVIEW / 100);
+            }
         }
     }
 }

@@ -101,7 +101,7 @@ impl Contents {
                 Subject::Log(shard) => {
                     Some(Entry::Record { shard, position, record: record.clone() })
                 }
-                Subject::Object(_) => None,
+                Subject::Object(_) | Subject::Logs => None,
             });
             [Entry::Note { subject: subject.clone(), stamp: kept.stamp }].into_iter().chain(records)
         }))

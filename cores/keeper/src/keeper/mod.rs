@@ -10,7 +10,7 @@ mod contents;
 mod history;
 pub mod ring;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use baton_protocol::ShardId;
 use baton_protocol::sabotage::{Defence, is_off};
@@ -55,7 +55,8 @@ pub struct Keeper {
     contents: Contents,
     /// These three last for one life.
     was_founded_in_this_life: bool,
-    caught_up: BTreeSet<Subject>,
+    /// With the count of swaps that it had then.
+    caught_up: BTreeMap<Subject, u64>,
     sealed_terms: BTreeMap<ShardId, u64>,
     /// What the next batch must have. Beyond the ring's room only the weight is kept, and it will be a snapshot.
     unwritten: Vec<Entry>,
@@ -81,7 +82,7 @@ impl Keeper {
             ring,
             contents,
             was_founded_in_this_life: false,
-            caught_up: BTreeSet::new(),
+            caught_up: BTreeMap::new(),
             sealed_terms: BTreeMap::new(),
             unwritten: Vec::new(),
             unwritten_bytes: 0,
@@ -204,7 +205,14 @@ impl Keeper {
 
     fn standing(&self, subject: &Subject) -> Standing {
         let contents = &self.contents;
-        if self.was_founded_in_this_life || self.caught_up.contains(subject) {
+        let is_newer_than_this_life = matches!(subject, Subject::Log(shard)
+        if self.caught_up.get(&Subject::Logs).is_some_and(|logs| {
+            *logs <= u64::from(shard.0) || is_off(Defence::OnlyLaterLogsNeedNoCatchingUp)
+        }));
+        if self.was_founded_in_this_life
+            || is_newer_than_this_life
+            || self.caught_up.contains_key(subject)
+        {
             Standing::Current
         } else if contents.is_founded || contents.subjects.contains_key(subject) {
             Standing::Restarted
@@ -242,7 +250,9 @@ impl Keeper {
             (Call::Salvage { writer, from }, &Subject::Log(shard)) => {
                 Ok(self.seal(shard, writer, from, true))
             }
-            (_, Subject::Object(_)) | (Call::Drained { .. }, _) => Err(Refusal::OutOfTurn),
+            (_, Subject::Object(_) | Subject::Logs) | (Call::Drained { .. }, _) => {
+                Err(Refusal::OutOfTurn)
+            }
         }
     }
 
@@ -270,7 +280,7 @@ impl Keeper {
             }
         }
         if catches_up == Some(self.life) {
-            self.caught_up.insert(subject.clone());
+            self.caught_up.entry(subject.clone()).or_insert(self.contents.stamp(subject).swaps);
         }
         Ok(Reply::Noted { standing: self.standing(subject), stamp: self.contents.stamp(subject) })
     }

@@ -10,7 +10,7 @@ fn voucher(world: &mut World) -> Voucher {
 }
 
 /// The verdict on a store that has this count whenever it is read.
-fn judge(world: &mut World, voucher: &mut Voucher, count: u64) -> Verdict {
+pub fn judge(world: &mut World, voucher: &mut Voucher, count: u64) -> Verdict {
     for round in 0..9 {
         if round % 3 == 0 {
             let look = voucher.begin_look();

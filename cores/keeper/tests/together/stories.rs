@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use baton_keeper::log::{Finding, Wait};
+use baton_keeper::voucher::{Verdict, Voucher};
 use baton_keeper::{Doubt, Index, ToKeeper};
 use baton_log::{Event, Log};
 use baton_protocol::Level;
 use baton_protocol::sabotage::{Defence, without};
 
+use crate::objects::judge;
 use crate::world::{FILE_SYSTEM, LIMITS, Node, SHARD, TAKEN_BACK, World, name};
 
 /// In this world a message takes a millisecond, and so do a sync and each way to the store.
@@ -622,5 +624,31 @@ fn a_repair_does_not_build_on_a_former_owners_late_swap() {
         let finding = world.repair();
         take_over(&mut world);
         assert!(matches!(finding, Finding::Impossible(why) if why.contains("different courses")));
+    });
+}
+
+fn count_logs(world: &mut World, count: u64) {
+    let mut voucher = Voucher::of_logs(FILE_SYSTEM, 1, (0..3).map(name).collect());
+    assert_eq!(judge(world, &mut voucher, count), Verdict::Vouched);
+}
+
+#[test]
+fn a_new_log_needs_only_most_keepers_however_often_they_have_restarted() {
+    let mut world = World::new(1, 3);
+    (0..3).for_each(|it| restart(&mut world, it));
+    count_logs(&mut world, 0);
+    world.kill_keeper(0);
+    let server = take_over(&mut world);
+    write(&mut world, server);
+}
+
+#[test]
+fn the_count_of_logs_vouches_for_none_that_existed() {
+    needs(Defence::OnlyLaterLogsNeedNoCatchingUp, || {
+        let mut world = go_back_with_keeper_0(|world, disk| world.swap_disk(0, disk));
+        count_logs(&mut world, 1);
+        world.frozen.insert(Node::Keeper(1));
+        let next = take_over(&mut world);
+        assert!(matches!(waits(&world, next), Some(Wait::Vouching(_))));
     });
 }
