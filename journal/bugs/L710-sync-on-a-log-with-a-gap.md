@@ -19,6 +19,10 @@ An idle shard writes eight more small objects in each read lease. Where the note
 Two short windows. On RADOS a spare note that the copy still has can confirm the changes of the two or three round trips before the failed swap is understood.
 And a copy that is made between a note and the append that it carries, and is put back before the next heartbeat, has the same note. Neither is served afterwards.
 
+## With keepers
+An owner answers until its next drain shows the older index, about 100 ms later, and then stops. Those answers are on the keepers' disks, and so are the records that the store has lost, while the rings have room.
+`baton keepers repair` puts both back. Blocks that the store has lost stay lost, and give `EIO`. [The keepers' entry](../keepers.md#repairing-a-store-that-has-gone-back) says why no server does that by itself. The case is `store_goes_back_under_a_server_with_keepers`.
+
 ## Tests
 The story `an_owner_confirms_nothing_on_a_store_that_has_gone_back`, and the case `idle_store_goes_back_under_its_server`.
 Two stories in `notes.rs` show the windows that are left, and are expected to fail. No fix of them has been tried.
