@@ -57,7 +57,7 @@ so it ends only with a pass that finds no new process. It can miss a descriptor 
 - One idle holder of a lost exclusive lock keeps its machine from writing. `baton status` names it, and a render node kills it.
 - `baton evict` frees the locks of a silent client up to a write lease late. A mount that has ever had a neighbour keeps exclusive locks as long when it is evicted or stopped.
 - The loss of an exclusive lock ends the open files and the locks of the machine's other mounts.
-- W43 grows: a process that only has a dead mount's locked file open keeps the whole machine stopped, and is killed on a render node.
+- W43 grows: a process that only has a dead mount's locked file open, in the same way as its holder, keeps the whole machine stopped, and is killed on a render node.
 - A lost shared lock no longer stops its holder's children, unless they have its descriptor.
 - Each mount looks at `/run/baton` a few times a second, and before each fetch of a page that can be stored into. We measured none of this.
 

@@ -26,4 +26,5 @@ The case `opener_is_taken_for_the_holder_of_a_dead_mounts_lock`. `opener_is_take
 After the mount's death, the holder of a process's lock was still stopped, also if a thread had taken it or it had a description's lock too, and so was its child. A cycle of open, lock and close took no longer than before, and a starved locker held nobody up.
 
 ## Under the rule for lost locks
-It stays, and costs more. If the lock was exclusive, such a process [keeps its whole machine stopped](../lost-locks.md#costs) until it closes the file. `baton status` names it, and a render node kills it.
+A reader is no longer taken for the holder of a lock that was taken through a writable descriptor, nor the other way round, since a description never changes that (`reader_is_taken_for_the_holder_of_a_writers_flock`).
+The rest stays, and costs more. If the lock was exclusive, such a process [keeps its whole machine stopped](../lost-locks.md#costs) until it closes the file. `baton status` names it, and a render node kills it.

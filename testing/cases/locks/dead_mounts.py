@@ -109,11 +109,10 @@ def lock_is_granted_though_the_next_mount_could_not_hear_of_it(c):
         return f"with room in /run again, a lock gave {error}"
 
 
-@case("--servers", "1", bug="W43", fails="always")
-def opener_is_taken_for_the_holder_of_a_dead_mounts_flock(c):
+def opener_beside_a_dead_mounts_flock(c, flags):
     put(c.a + "/queue", b"")
     opener, holder = Worker(c), Worker(c)
-    opener.does("old = os.open(path, os.O_RDONLY)")
+    opener.does(f"old = os.open(path, {flags})")
     holder.does("old = os.open(path, os.O_RDWR); fcntl.flock(old, fcntl.LOCK_EX)")
     kill_and_mount_again(c)
     holder.does("error_of(os.close, old)")
@@ -121,12 +120,22 @@ def opener_is_taken_for_the_holder_of_a_dead_mounts_flock(c):
         return f"a process that had never had a lock got {error} on the next mount, though the holder had closed their file"
 
 
+@case("--servers", "1", bug="W43", fails="always")
+def opener_is_taken_for_the_holder_of_a_dead_mounts_flock(c):
+    return opener_beside_a_dead_mounts_flock(c, os.O_RDWR)
+
+
+@case("--servers", "1", bug="W43")
+def reader_is_taken_for_the_holder_of_a_writers_flock(c):
+    return opener_beside_a_dead_mounts_flock(c, os.O_RDONLY)
+
+
 @case("--servers", "1", bug="W43")
 def opener_is_taken_for_the_holder_of_a_dead_mounts_lock(c):
     """The lock of an open file description goes on stopping those who may share it."""
     put(c.a + "/queue", b""), put(c.a + "/queue.shared", b"")
     opener, holder, sharer = Worker(c), Worker(c), Worker(c)
-    opener.does("old = os.open(path, os.O_RDONLY)")
+    opener.does("old = os.open(path, os.O_RDWR)")
     # The mount sees only the call of a process that is asleep, so this one has to wait for its lock.
     fcntl.lockf(theirs := os.open(c.b + "/queue", os.O_RDWR), fcntl.LOCK_EX)
     holder.does("old = os.open(path, os.O_RDWR)")

@@ -88,9 +88,11 @@ impl Descriptors {
         self.by_ino.keys().copied()
     }
 
-    /// Whether one is of this node of that device. `None` if we may not look.
-    pub fn has(&self, device: (u32, u32), node: NodeId) -> Option<bool> {
-        for link in self.links_to(node) {
+    /// Whether one is of this node of that device, and writable or not if that is given. `None` if we may not look.
+    pub fn has(&self, device: (u32, u32), node: NodeId, writable: Option<bool>) -> Option<bool> {
+        let may_fit =
+            |link: &PathBuf| writable.zip(is_writable(link)).is_none_or(|it| it.0 == it.1);
+        for link in self.links_to(node).filter(may_fit) {
             match baton_fuse::node_at(&link, device) {
                 Ok(found) if found == Some(node) => return Some(true),
                 Ok(_) | Err(Errno::NOENT) => {}
@@ -160,10 +162,13 @@ pub fn any_writes(device: (u32, u32), node: NodeId) -> bool {
     tables.any(|it| it.links_to(node).any(|link| can_write(&link, device, node)))
 }
 
-/// A link's own mode tells how its file was opened.
 pub(super) fn can_write(link: &Path, device: (u32, u32), node: NodeId) -> bool {
-    fs::symlink_metadata(link).is_ok_and(|it| !it.permissions().readonly())
-        && baton_fuse::node_at(link, device) == Ok(Some(node))
+    is_writable(link) == Some(true) && baton_fuse::node_at(link, device) == Ok(Some(node))
+}
+
+/// A link's own mode tells how its file was opened.
+fn is_writable(link: &Path) -> Option<bool> {
+    Some(!fs::symlink_metadata(link).ok()?.permissions().readonly())
 }
 
 /// The processes or the threads that this directory lists.

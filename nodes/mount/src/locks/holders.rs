@@ -16,6 +16,17 @@ use super::register::{Device, Entry, Place, Register, Slot, Standing};
 use super::roll::Roll;
 use super::spans::Spans;
 
+/// A lock, and the descriptor through which it was taken.
+#[derive(Clone, Copy)]
+pub(super) struct Taken {
+    pub id: Id,
+    pub node: NodeId,
+    pub handle: HandleId,
+    pub is_writable: bool,
+    pub lock: Lock,
+    pub is_private: bool,
+}
+
 /// What one owner holds of one file, or believes that it does.
 struct Granted {
     entry: Entry,
@@ -129,8 +140,7 @@ impl Holders {
     /// file, and other mounts could not be told of it.
     pub(super) fn locked(
         &self,
-        (id, node, handle): (Id, NodeId, HandleId),
-        (lock, is_private): (Lock, bool),
+        Taken { id, node, handle, is_writable, lock, is_private }: Taken,
         generation: Generation,
     ) -> io::Result<()> {
         let state = &mut *self.state.lock();
@@ -146,6 +156,7 @@ impl Holders {
             id: Some(id),
             kind: lock.kind,
             is_private,
+            is_writable: Some(is_writable),
             owner: lock.owner,
             process: lock.pid,
             generation,
@@ -255,9 +266,12 @@ mod tests {
             Holders::new(Place::new(folder.path(), (0, 0), "/shows".as_ref(), 1, Machine(1)));
         let (id, kind, mode) = (Id::ROOT.file(Ino(2)), LockKind::Range, LockMode::Exclusive);
         let lock = |owner, first, last| Lock { kind, mode, owner, pid: 1, first, last };
-        let file = (id, NodeId(2), HandleId(1));
+        let (node, handle) = (NodeId(2), HandleId(1));
         for owner in [1, 2] {
-            holders.locked(file, (lock(owner, 0, 9), true), Generation(0)).unwrap();
+            let lock_of_ten = lock(owner, 0, 9);
+            let taken =
+                Taken { id, node, handle, is_writable: true, lock: lock_of_ten, is_private: true };
+            holders.locked(taken, Generation(0)).unwrap();
             holders.unlocked(id, lock(owner, 0, 4));
         }
         holders.unlocked(id, lock(1, 5, u64::MAX));

@@ -189,6 +189,8 @@ pub struct Entry {
     pub kind: LockKind,
     /// It is known to belong to a process, and not to an open file description.
     pub is_private: bool,
+    /// Whether the descriptor through which it was last taken is, if that is known.
+    pub is_writable: Option<bool>,
     pub bytes: Outline,
     /// Linux scrambles it with a key of each mount's own, so no other mount has the same.
     pub owner: u64,
@@ -222,6 +224,8 @@ impl Entry {
             self.bytes.is_exclusive,
             self.bytes.is_whole,
             self.is_acknowledged,
+            self.is_writable.is_some(),
+            self.is_writable == Some(true),
         ];
         let mut bytes = encode([
             self.node.0,
@@ -243,13 +247,14 @@ impl Entry {
 
     fn decode(slot: &[u8; SLOT]) -> Option<Entry> {
         let [node, flags, first, last, owner, sample, process, _, generation] = decode(slot);
-        let [is_flock, is_private, is_exclusive, is_whole, is_acknowledged] =
+        let [is_flock, is_private, is_exclusive, is_whole, is_acknowledged, has_mode, is_writable] =
             std::array::from_fn(|bit| flags >> bit & 1 == 1);
         (node != 0).then(|| Entry {
             node: NodeId(node),
             id: slot[ID + 1..].get(..slot[ID].into()).and_then(Id::from_bytes),
             kind: if is_flock { LockKind::Flock } else { LockKind::Range },
             is_private,
+            is_writable: has_mode.then_some(is_writable),
             owner,
             bytes: Outline { first, last, is_exclusive, is_whole, sample },
             process: process as u32,

@@ -2,7 +2,7 @@
 //!
 //! A process's own lock is held by the process that took it, while that has the file open. Linux does not show
 //! which descriptors lead to one open file description. So the lock of a description counts as held by every
-//! process that has the file open by the node on which it was taken.
+//! process that has the file open by the node on which it was taken, and likewise for writing or not.
 
 use std::sync::Arc;
 
@@ -84,8 +84,9 @@ impl Roll {
         };
         let places = |ino| self.by_ino.get(&ino).into_iter().flatten().copied();
         let open = descriptors.inos().flat_map(places).filter(|at| {
-            let Entry { is_private, node, .. } = self.entries[*at];
-            (!is_private || is_taker(at)) && descriptors.has(self.device, node) != Some(false)
+            let Entry { is_private, node, is_writable, .. } = self.entries[*at];
+            (!is_private || is_taker(at))
+                && descriptors.has(self.device, node, is_writable) != Some(false)
         });
         // A mapping keeps a description too. To look for one can wait for a page, so only takers are asked.
         let mapped = self.takers.contains(&process).then(|| mappers::inos(process, self.device));
