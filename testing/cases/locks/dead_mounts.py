@@ -26,8 +26,11 @@ def lock_of_the_last_mount(c, lock, replace, has_notes=True):
     getattr(fcntl, lock)(theirs := os.open(c.b + "/queue", os.O_RDWR), fcntl.LOCK_EX)
     put(c.b + "/job", b"B"), os.close(theirs)
     overwrites = f"put({c.a + '/job'!r}, b'A')"
-    if loser.tries(overwrites) != "EIO" or get(c.b + "/job") != b"B":
-        return "a process had lost its lock with its mount, and through the next mount overwrote what the next holder had synced"
+    # A lookup gets ENOMEM if the next mount expires during it, as that does when its predecessor ends.
+    if (error := loser.tries(overwrites)) == "ENOMEM":
+        error = loser.tries(overwrites)
+    if error != "EIO" or get(c.b + "/job") != b"B":
+        return f"a process had lost its lock with its mount, and through the next it got {error} and left {get(c.b + '/job')} of the next holder's file"
     if not has_notes:
         # Nothing then tells its descriptor from that of a holder.
         reader.does("error_of(os.close, old)")
