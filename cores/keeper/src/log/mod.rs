@@ -128,13 +128,10 @@ impl Replicated {
         }
     }
 
-    /// Whether no more is committed until the store has answered this operation.
-    pub fn holds_up_commits(&self, now: Tick, tag: Tag) -> bool {
+    /// Whether commits end, at once or when the drain is too far behind, unless the store answers this operation.
+    pub fn holds_up_commits(&self, tag: Tag) -> bool {
         match &self.phase {
-            Phase::Owner(owner) if self.is_fenced() => {
-                owner.is_draining_by(tag)
-                    && (owner.open_segment().is_none() || self.window(now) == 0)
-            }
+            Phase::Owner(owner) if self.is_fenced() => owner.is_draining_by(tag),
             _ => true,
         }
     }

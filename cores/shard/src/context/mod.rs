@@ -169,7 +169,7 @@ impl Context {
         }
         let is_recovering = self.log.term == 0;
         self.io.refusal_of(|purpose| match purpose {
-            Purpose::Log(what) if self.log.holds_up_changes(self.now.tick, what) => true,
+            Purpose::Log(what) if self.log.holds_up_changes(what) => true,
             Purpose::Log(_) => is_recovering,
             _ => false,
         })
@@ -178,7 +178,7 @@ impl Context {
     /// Whether the store has said no to the last try of an append or a drain, however briefly.
     pub fn is_append_refused(&self) -> bool {
         self.io.has_just_refused(
-            |purpose| matches!(purpose, Purpose::Log(it) if matches!(it, LogIo::Replicated(_)) || self.log.holds_up_changes(self.now.tick, it)),
+            |purpose| matches!(purpose, Purpose::Log(it) if self.log.holds_up_changes(it)),
         )
     }
 

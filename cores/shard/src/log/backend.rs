@@ -93,7 +93,8 @@ impl Backend {
     pub fn append(
         &mut self,
         now: Tick,
-        (position, counted): (u64, u64),
+        position: u64,
+        counted: u64,
         body: Bytes,
         config: &Config,
         io: &mut Io,
@@ -177,10 +178,10 @@ impl Backend {
         if let Backend::Objects(log, _) = self { log.unnoted_for(now) } else { Duration::ZERO }
     }
 
-    pub fn holds_up_changes(&self, now: Tick, what: LogIo) -> bool {
+    pub fn holds_up_changes(&self, what: LogIo) -> bool {
         match what {
             LogIo::Replicated(tag) => {
-                self.replicated().is_some_and(|log| log.holds_up_commits(now, tag))
+                self.replicated().is_some_and(|log| log.holds_up_commits(tag))
             }
             _ => matches!(what, LogIo::Append(_) | LogIo::ReadEnd(_) | LogIo::WriteEnd(_)),
         }

@@ -108,8 +108,8 @@ impl ReplicatedLog {
         self.core.spacing()
     }
 
-    pub fn holds_up_commits(&self, now: Tick, tag: Tag) -> bool {
-        self.core.holds_up_commits(now, tag)
+    pub fn holds_up_commits(&self, tag: Tag) -> bool {
+        self.core.holds_up_commits(tag)
     }
 
     pub fn status(&self) -> Status {
