@@ -9,7 +9,7 @@ use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::witness::LogMark;
 use baton_protocol::{Error, Id, Op, Outcome, Region, Seq, SessionId, ShardId, Tick, Token};
 
-use super::replies::Keeper;
+use super::replies::Safety;
 use super::window::{Admission, FlowWindow};
 use crate::context::Context;
 use crate::interface::{ClientStatus, LinkId};
@@ -59,7 +59,7 @@ pub struct ClientSession {
     /// When its present link last brought a renewal that had long had no answer.
     pub(super) unanswered: Option<ServiceTime>,
     /// Replies that wait for the log, each with the last edit that it depends on.
-    pub(super) parked: Vec<((Keeper, Lsn), Reply)>,
+    pub(super) parked: Vec<((Safety, Lsn), Reply)>,
     /// See [`Sessions::inquire`](super::Sessions::inquire).
     pub(super) inquiry: Option<LogMark>,
     /// The directory that it has last listed, and how many names it has looked up there since.
