@@ -103,5 +103,12 @@ fn is_read_whole_before_and_after_its_upgrade(level: Level) {
     assert_shows(&root, &expected);
     cluster.baton(&["volume", "create", "/moana"]);
     fs::write(root.join("moana/frame"), "pixels").unwrap();
+    cluster.baton(&["up", cluster.dir().to_str().unwrap(), "--keepers", "3"]);
+    eventually("every log has an index", || {
+        fs::read_dir(cluster.dir().join("store/index")).is_ok_and(|it| it.count() == 4)
+    });
+    cluster.down();
+    cluster.up();
+    assert_eq!(fs::read(root.join("moana/frame")).unwrap(), b"pixels");
     assert_eq!(cluster.json(&["fsck", "--deep"])["sound"], true);
 }

@@ -310,20 +310,35 @@ impl Inventory {
         self.shards.values().any(|it| it.claimed_term < it.served_term)
     }
 
-    /// A record and its shard's claim, if that is older and no longer leads to it. A backup has then
+    /// A record and its shard's claim, if that is older and no longer leads to it, or a run and its index, if that
+    /// is older. A backup has then
     /// been copied over a store, whose other objects may not fit it either.
     pub fn left_from_a_later_time(&self) -> Option<(String, String)> {
+        let is_after_its_index = |key: &String| {
+            let (shard, run) = Run::of_key(key)?;
+            // A run is written for the next swap.
+            let next_swap = self.shards.get(&shard)?.index.as_ref()?.0.stamp.swaps + 1;
+            (run.swap > next_swap).then(|| (key.clone(), Index::key(shard)))
+        };
+        if let Some(found) = self.present.iter().find_map(is_after_its_index) {
+            return Some(found);
+        }
         let is_later = |it: &ShardObjects| it.claimed_term < it.served_term && it.gap().is_some();
         let (shard, objects) = self.shards.iter().find(|(_, it)| is_later(it))?;
         Some((record_key(*shard, *objects.records.last_key_value()?.0), Claim::key(*shard)))
     }
 
     /// A checkpoint and the gap in its shard's log that it lies beyond. The log has then been
-    /// trimmed under a later claim, unless the store lost the record just as that checkpoint was written.
+    /// trimmed under a later claim, unless the store lost the record, or had not been
+    /// drained to, just as that checkpoint was written.
     pub fn checkpoint_beyond_a_gap(&self) -> Option<(String, String)> {
         self.present.iter().find_map(|key| {
             let (shard, position) = Checkpoint::place(key)?;
-            let gap = self.shards.get(&shard)?.gap().filter(|gap| *gap < position)?;
+            let objects = self.shards.get(&shard)?;
+            if objects.index.is_some() && objects.replicated_from().is_some() {
+                return (objects.end()? < position).then(|| (key.clone(), Index::key(shard)));
+            }
+            let gap = objects.gap().filter(|gap| *gap < position)?;
             Some((key.clone(), record_key(shard, gap)))
         })
     }

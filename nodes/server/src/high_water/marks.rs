@@ -1,6 +1,8 @@
 //! The marks of a running server, and its watch over the logs whose hosts have fallen silent or changed.
 
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use baton_net::clock;
@@ -21,6 +23,7 @@ const SILENCE: Duration = Duration::from_millis(300);
 pub struct HighWater {
     logs: Mutex<BTreeMap<ShardId, Log>>,
     writer: Option<Writer>,
+    note_of_keepers: Option<PathBuf>,
 }
 
 #[derive(Default)]
@@ -59,11 +62,11 @@ impl HighWater {
             log.raise(mark);
             log.earlier.extend(mark.fence.map(|_| mark));
         }
-        HighWater { logs: Mutex::new(logs), writer: None }
+        HighWater { logs: Mutex::new(logs), writer: None, note_of_keepers: None }
     }
 
-    pub(super) fn noting_with(self, writer: Writer) -> HighWater {
-        HighWater { writer: Some(writer), ..self }
+    pub(super) fn noting_with(self, writer: Writer, note_of_keepers: PathBuf) -> HighWater {
+        HighWater { writer: Some(writer), note_of_keepers: Some(note_of_keepers), ..self }
     }
 
     /// What a start of the shard must reach.
@@ -96,7 +99,7 @@ impl HighWater {
         }
     }
 
-    /// Ends once keepers vouch for the store. The marks then stand still, and tell only against a copy from before that.
+    /// Ends once keepers vouch for the store. That is noted, and tells against any copy from before it.
     pub async fn watch(
         &self,
         store: &dyn Store,
@@ -106,6 +109,15 @@ impl HighWater {
         while !has_keepers() {
             self.review(store, read_lease).await;
             tokio::time::sleep(LOOK_GAP).await;
+        }
+        let Some(path) = self.note_of_keepers.clone() else { return };
+        let note = move || {
+            std::fs::create_dir_all(path.with_file_name(""))?;
+            File::create(&path)?.sync_all()?;
+            File::open(path.with_file_name(""))?.sync_all()
+        };
+        if let Ok(Err(why)) = tokio::task::spawn_blocking(note).await {
+            tracing::warn!("cannot note in --state-dir that the file system has keepers: {why}");
         }
     }
 

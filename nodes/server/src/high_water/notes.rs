@@ -139,6 +139,12 @@ impl Folder {
             .map(|(place, how)| self.dir.join(format!("{id:016x}-{place}-{server}.{how}")))
     }
 
+    /// A file which says that a server on this machine has seen the file system at our URL have keepers.
+    pub fn note_of_keepers(&self) -> PathBuf {
+        let [id, _, url, _] = &self.ours;
+        self.dir.join(format!("{id}-{url}.keepers"))
+    }
+
     /// An ancestor's tombstone names its last successor, so that a second restore of one backup marks the first as replaced too.
     pub fn mark_replaced(&self, ancestor: u64) -> io::Result<()> {
         let [our_id, ..] = &self.ours;

@@ -80,6 +80,15 @@ impl Evidence {
     /// the server runs. A log that we may not read is left to its shard too.
     pub async fn refuse_an_older_store(&self, file_system: &FileSystem) -> anyhow::Result<()> {
         self.refuse_an_earlier_generation(file_system.identity.id)?;
+        // Such a copy names no keepers, so none would be asked.
+        let of_keepers = self.folder.note_of_keepers();
+        ensure!(
+            !of_keepers.exists(),
+            "{} is an older copy, from before the file system had keepers, as {} shows. Check this \
+             machine's CEPH_CONF, AWS_ENDPOINT or disks or, to give up all that is newer, run `baton adopt`",
+            self.url,
+            of_keepers.display()
+        );
         let (store, mut lacks) = (&*file_system.store, Vec::new());
         for note in self.notes.iter().filter(|it| it.has_our_name) {
             let own = Vec::from_iter(note.marks.iter().copied().filter(|it| it.1.fence.is_some()));
@@ -145,7 +154,7 @@ impl Evidence {
         if let Err(why) = self.earlier_ids.iter().try_for_each(|id| folder.mark_replaced(*id)) {
             tracing::warn!("cannot note in --state-dir which stores this one has replaced: {why}");
         }
-        self.high_water().noting_with(writer)
+        self.high_water().noting_with(writer, folder.note_of_keepers())
     }
 }
 
