@@ -53,7 +53,7 @@ pub struct Heartbeat {
     pub(crate) is_new: bool,
     /// Those that it hears and that hear it, and itself.
     pub(crate) camp: BTreeSet<ShardId>,
-    /// For how long it has tried in vain to write its store heartbeat.
+    /// For how long it has tried in vain to write its store heartbeat, or to have the keepers vouch.
     pub(crate) store_outage: Duration,
     pub(crate) runs: BTreeMap<ShardId, Run>,
     /// Shards whose hosts it asks to resign.
@@ -106,6 +106,8 @@ pub enum Input {
         shard: ShardId,
         run: Run,
     },
+    /// Whether too few keepers vouch to this server for it to start a shard.
+    LacksKeepers(bool),
     /// This server is about to stop. It resigns its shards, and takes no more.
     Leave,
     /// A shard has stopped by itself. Not needed after an [`Effect::Stop`].

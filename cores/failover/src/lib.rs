@@ -9,6 +9,7 @@
 //! | Paused, or cut off from the majority | 0.8 s without a heartbeat | The same |
 //! | Cut off from the store | It says so, while their own writes succeed | The same |
 //! | The same, and heard only by others that are too | Its store heartbeat stands still | The same |
+//! | Unable to start it for want of keepers | It says so, in the same way | The same, among those that keepers vouch to |
 //! | Gone with most of the cluster | Its store heartbeat in the store stands still | The largest camp left |
 //! | Nothing, but it stands in for a server that is back | That server asks it to resign, once all of the store answers it | That server |
 //! | The store stalls for all | Their own writes stall too | Nobody |
@@ -79,6 +80,8 @@ pub struct FailoverMonitor {
     peers: Peers,
     store_heartbeats: StoreHeartbeats,
     fit_since: Option<Tick>,
+    /// A shard that it started meanwhile would only wait.
+    lacks_keepers_since: Option<Tick>,
     trial: Trial,
     shards: BTreeMap<ShardId, Ward>,
     runs: BTreeMap<ShardId, Run>,
@@ -123,6 +126,7 @@ impl FailoverMonitor {
             peers: Peers::new(config.me),
             store_heartbeats: StoreHeartbeats::default(),
             fit_since: None,
+            lacks_keepers_since: None,
             trial: Trial::default(),
             shards: BTreeMap::new(),
             runs: BTreeMap::new(),
@@ -238,6 +242,9 @@ impl FailoverMonitor {
                 self.learn(shard, Host { term: run.term, server: self.config.me }, out);
                 self.note(shard, &run);
             }
+            Input::LacksKeepers(lacks) => {
+                self.lacks_keepers_since = lacks.then(|| self.lacks_keepers_since.unwrap_or(now));
+            }
             Input::Leave => (self.is_leaving, self.next_round) = (true, now),
             Input::Stopped { shard, damaged } => {
                 self.next_round = now;
@@ -330,7 +337,10 @@ impl FailoverMonitor {
             misses: self.peers.missed(self.now),
             is_new: self.is_new(),
             camp: self.camp(),
-            store_outage: self.store_heartbeats.outage(self.now),
+            store_outage: self
+                .store_heartbeats
+                .outage(self.now)
+                .max(self.lacks_keepers_since.map_or(Duration::ZERO, |it| self.now - it)),
             runs: self.runs.clone(),
             wants: self.wants.clone(),
             stands_in_for: self.stands_in_for(),
@@ -381,7 +391,9 @@ impl FailoverMonitor {
     fn decide(&mut self, out: &mut Vec<Effect>) {
         let now = self.now;
         self.store_heartbeats.watch(now, &self.peers.strangers(now), out);
-        let fit = self.prevails() && self.store_heartbeats.outage(now) < OUTAGE;
+        let fit = self.prevails()
+            && self.lacks_keepers_since.is_none()
+            && self.store_heartbeats.outage(now) < OUTAGE;
         self.fit_since = fit.then(|| self.fit_since.unwrap_or(now));
         let me = self.config.me;
         if self.shards.get(&me).is_none_or(|ward| ward.host.server == me) {
@@ -538,6 +550,7 @@ impl FailoverMonitor {
             && host.store_outage >= if is_as_good_as_any { SUCCESSOR_OUTAGE } else { OUTAGE / 2 }
             && (run.stalled_for >= OUTAGE / 4 || !run.serving)
             && self.store_heartbeats.has_worked_for(self.now, outage)
+            && self.lacks_keepers_since.is_none()
     }
 
     /// The idlest server takes one fostered shard at a time from a host with two more than itself.

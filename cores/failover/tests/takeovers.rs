@@ -32,6 +32,9 @@ struct Farm {
     /// This server's claims and store heartbeats are within its reach, but not all of the store.
     lacks_a_daemon: Option<u16>,
     claims_are_damaged: bool,
+    /// The keepers vouch to none of these servers, so on them the terms that are `unvouched` do not serve.
+    lack_keepers: BTreeSet<u16>,
+    unvouched: BTreeSet<(ShardId, u64)>,
     takeovers: u32,
     resignations: u32,
 }
@@ -92,10 +95,13 @@ impl Farm {
             return;
         };
         let stalled_for = server.stalled.map_or(Duration::ZERO, |since| now - since);
+        let lacks_keepers = self.lack_keepers.contains(&id);
+        server.inbox.push(Input::LacksKeepers(lacks_keepers));
         for (&shard, &term) in &server.runs {
             let run = Run {
                 term,
-                serving: stalled_for < Leases::default().read,
+                serving: stalled_for < Leases::default().read
+                    && !(lacks_keepers && self.unvouched.contains(&(shard, term))),
                 stalled_for,
                 is_refused: false,
                 is_cut_off: false,
@@ -585,4 +591,30 @@ fn a_server_that_hardly_runs_loses_its_shard() {
     baton_known_bugs::expect_failure("K61", "it has kept its shard", || {
         assert!(farm.hosts()[0] != 0, "it has kept its shard");
     });
+}
+
+#[test]
+fn while_keepers_are_away_no_shard_leaves_a_living_host() {
+    let mut farm = Farm::of(3);
+    farm.kill(1);
+    farm.run(3.0);
+    let hosts = farm.hosts();
+    farm.lack_keepers.extend(0..3);
+    farm.start(1);
+    farm.run(30.0);
+    assert_eq!((farm.hosts(), farm.resignations), (hosts, 0));
+    farm.lack_keepers.clear();
+    farm.run(5.0);
+    assert_eq!(farm.hosts(), [0, 1, 2]);
+}
+
+#[test]
+fn a_shard_that_waits_for_keepers_goes_to_a_server_that_reaches_them_and_stays() {
+    let mut farm = Farm::of(3);
+    farm.lack_keepers.insert(1);
+    farm.run(10.0);
+    assert_eq!(farm.takeovers, 0, "an owner carries on through the store");
+    farm.unvouched.insert((ShardId(1), farm.claims[&ShardId(1)].term));
+    farm.run(30.0);
+    assert!(!farm.hosts().contains(&1) && farm.takeovers == 1, "{:?}", farm.hosts());
 }

@@ -1,6 +1,7 @@
 //! What every component of a server knows: who it is, its store, and its view of the cluster.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use baton_net::problems::Problems;
 use baton_net::security::Admission;
@@ -30,6 +31,8 @@ pub struct Node {
     /// For the watchdogs. It shares no pooled connection with a shard's thread, which may be stuck.
     pub spare_store: Arc<dyn Store>,
     pub high_water: crate::high_water::HighWater,
+    /// Too few keepers have answered it lately for a shard to start here.
+    pub lacks_keepers: Arc<AtomicBool>,
     pub main: tokio::runtime::Handle,
     pub admission: Arc<Admission>,
     /// Also holds this server's view of the cluster.

@@ -5,6 +5,7 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::bail;
@@ -125,15 +126,18 @@ fn revoked_in(authority: &Authority) -> Vec<u64> {
 }
 
 /// Runs for as long as the process does. If the cluster `has_keepers` already, no caller may have been admitted yet.
+/// Returns a flag that says whether too few keepers answer this process.
 pub(crate) fn watch(
     store: Arc<Guarded>,
     identity: &Identity,
     has_keepers: bool,
     admission: Arc<Admission>,
     problems: Arc<Problems>,
-) {
+) -> Arc<AtomicBool> {
     let mut vouching = Vouching::new(identity, admission.own.clone());
     admission.hold_credentials_back(has_keepers);
+    let flag = Arc::new(AtomicBool::new(has_keepers));
+    let lacks_keepers = flag.clone();
     tokio::spawn(async move {
         while !has_keepers && !store.level().has_keepers() {
             tokio::time::sleep(REVIEW).await;
@@ -143,19 +147,26 @@ pub(crate) fn watch(
             if let Ok((revoked, verdict)) = vouching.look(&*store).await {
                 admission.revoke(revoked, clock::wall());
                 match verdict {
-                    Verdict::Vouched => admission.hold_credentials_back(false),
+                    Verdict::Vouched => {
+                        admission.hold_credentials_back(false);
+                        lacks_keepers.store(false, Relaxed);
+                    }
                     Verdict::WentBack => {
                         admission.hold_credentials_back(true);
+                        lacks_keepers.store(false, Relaxed);
                         problems.raise_for(2 * REVIEW, Kind::Damaged, credentials::KEY, WENT_BACK);
                     }
                     Verdict::LookAgain => next = clock::tick() + REVIEW / 100,
                     // The shards say why the keepers do not vouch.
-                    Verdict::Waiting(_) | Verdict::OtherFileSystem => {}
+                    Verdict::Waiting(_) | Verdict::OtherFileSystem => {
+                        lacks_keepers.store(true, Relaxed)
+                    }
                 }
             }
             vouching.rest_until(next).await;
         }
     });
+    flag
 }
 
 /// Revokes the credentials with this name or serial. Returns how many, and why the keepers have not noted
