@@ -1,0 +1,46 @@
+"""A shard must stay with, or go to, a server that can serve it, whatever has become of the keepers."""
+import time
+from harness import case
+from helpers.commands import must
+from helpers.keepers import KEEPERS, WITH_KEEPERS, Load, arguments_of, kill
+from helpers.lab import start
+from helpers.links import dropping
+from keepers.members import start_keeper
+
+GROUP = 4242
+# By then a server that has come back has taken its shard home, if it is going to.
+HOMECOMING = 10
+
+
+@case(*WITH_KEEPERS, bug="H1401")
+def server_comes_back_while_most_keepers_are_away(c):
+    load, arguments = Load(c), arguments_of(c, "server-1")
+    kill(c, "server-1")
+    assert load.advances()
+    kill(c, *KEEPERS[:2])
+    assert load.advances()
+    start(c, "server-1", *arguments), time.sleep(HOMECOMING)
+    return load.symptom("once a server has come back")
+
+
+@case(*WITH_KEEPERS, bug="H1402")
+def one_server_cannot_reach_the_keepers(c):
+    load, arguments = Load(c), arguments_of(c, "server-1")
+    ports = [(its := arguments_of(c, name))[its.index("--listen") + 1].rsplit(":", 1)[1] for name in KEEPERS]
+    with dropping(f"meta skgid {GROUP} tcp dport {{{','.join(ports)}}}", hook="output"):
+        kill(c, "server-1")
+        start(c, "server-1", *arguments, before=("setpriv", "--regid", str(GROUP), "--clear-groups")), time.sleep(HOMECOMING)
+        return load.symptom("with two servers and all keepers well")
+
+
+@case(*WITH_KEEPERS, "--tls", bug="H1405", fails="sometimes")
+def server_restarts_after_all_keepers_are_replaced(c):
+    """The new keepers must also come to vouch for the revocations, or the server admits nobody."""
+    must(c, "credential", "issue", c.dir, "stolen", "--role", "read-write", "--output", c.dir + "/stolen.pem")
+    must(c, "credential", "revoke", c.dir, "stolen")
+    load, arguments = Load(c), arguments_of(c, "server-1")
+    for old, new in zip(KEEPERS, [start_keeper(c, name, 7440 + it) for it, name in enumerate("abc")]):
+        must(c, "keepers", "replace", c.dir, old, new)
+    kill(c, *KEEPERS), time.sleep(HOMECOMING)
+    kill(c, "a", "server-1"), start(c, "server-1", *arguments), time.sleep(HOMECOMING)
+    return load.symptom("after a server's restart")
