@@ -127,6 +127,10 @@ impl File {
             self.may_have_lock() || !is_spared && (may_gain || self.grant().is_some());
         self.has_old_locks |= self.may_have_lock();
         self.has_old_exclusive_lock |= self.locks.any_is_exclusive();
+        // The stores into its pages will be refused, perhaps only after the hold has been released.
+        if self.loan.has_pages() {
+            self.lose_marked(session, &[]);
+        }
         self.writers.clear();
         self.loan.lapse = None;
         (self.locks, self.last_lock) = (Locks::default(), None);
