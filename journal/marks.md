@@ -39,6 +39,11 @@ Calls that name the file fail on every mount of the machine.
 ### A shard with no room
 Records used to be gathered into one for each subtree, which names no machine. Doing that for each machine would stop a node for files that are whole. So the bound is on marks: a full shard refuses them, and the mount writes through.
 
+### The dead mount's holds
+An independent night with a scheduler found that a new task waited 18 s to append to a log, for the hold of its node's killed mount.
+Each mount locks a byte of its mount namespace's file. So the next can prove that no earlier one in its place runs, and has the shards evict those. An eviction is safe even if that proof were wrong, as for a cloned machine with the same boot id, and a linked session is never evicted so.
+A mount in a new container, or with another credential, cannot do that, and the holds last their write lease.
+
 ### Tasks
 `baton run` reads a stamp from the mount before the task, and again after a flush. We took an extended attribute, and not the mount's socket, since that is out of reach of ordinary users and of other network namespaces.
 Stores of an old mapping that come to light later do not change the stamp. Otherwise one hung task would fail every new one.

@@ -97,7 +97,7 @@ pub struct MarkReport {
     pub id: Id,
     pub session: SessionId,
     pub mark: Mark,
-    /// Its hold has ended, so the file lacks those bytes. Otherwise they may yet be committed.
+    /// Its hold has ended, so the file lacks those bytes. Otherwise they may yet be committed, or the mark is blank.
     pub is_lost: bool,
 }
 

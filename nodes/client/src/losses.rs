@@ -239,7 +239,8 @@ impl Client {
             }
         };
         let review = async {
-            let marked = self.marks_of_other_mounts().await?.into_iter().map(|it| it.id);
+            let marks = self.marks_of_other_mounts().await?;
+            let marked = marks.iter().filter(|it| !it.mark.is_blank()).map(|it| it.id);
             self.review_all(self.published_with(id, parent, marked.collect()).await?).await
         };
         let (kept, ()) = try_join(flush, review).await?;

@@ -104,6 +104,8 @@ impl Client {
         if !driver.has_inherited.load(Acquire) {
             let mut marks = self.marks_of_other_mounts().await?;
             driver.with(|core| marks.retain(|it| core.succeeds(&it.mark)));
+            self.evict_dead_predecessors(&marks).await;
+            marks.retain(|it| !it.mark.is_blank());
             self.review_all(marks.iter().map(|it| it.id).collect()).await?;
             // No flush covers the stores into pages that are still lent.
             let has_lent = marks.iter().any(|it| it.mark.has_pages && !it.is_lost);
@@ -112,7 +114,22 @@ impl Client {
         Ok(())
     }
 
-    /// The same for all of the machine's mounts, but it waits for none that is silent.
+    /// Then nobody need wait a write lease for their files. If this fails, their holds expire as usual.
+    async fn evict_dead_predecessors(&self, marks: &[MarkReport]) {
+        let driver = self.driver();
+        let is_dead = |it: &&MarkReport| {
+            !driver.options.shares_its_place && it.mark.origin.place == driver.options.place
+        };
+        let held = marks.iter().filter(|it| !it.is_lost).filter(is_dead);
+        let ops = Vec::from_iter(
+            held.map(|it| Op::EvictPredecessor { id: it.id, origin: it.mark.origin }),
+        );
+        stream::iter(ops)
+            .for_each_concurrent(REVIEWS_AT_ONCE, async |op| _ = driver.ask(op).await)
+            .await;
+    }
+
+    /// Takes over the losses of all of the machine's mounts, but waits for none that is silent.
     pub async fn learn_of_recorded_losses(&self) -> Result<()> {
         let marks = self.marks_of_other_mounts().await?;
         self.review_all(marks.iter().filter(|it| it.is_lost).map(|it| it.id).collect()).await

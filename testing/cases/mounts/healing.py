@@ -144,3 +144,14 @@ def many_lost_tiles_are_not_mended_one_by_one(c):
     if error := error_of(os.fsync, paint()):
         assert not error_of(os.fsync, written(c.a + "/image", FRAME, 0)), "writing all of it does not mend it either"
         return f"twenty lost tiles have been written again, and fsync gives {error}"
+
+
+@case("--write-lease", "600s", bug="H1003")
+def new_task_waits_out_the_write_lease_of_its_nodes_dead_mount(c):
+    """One log has a line in the buffer. The other has none, but the mount still has the right to buffer."""
+    put(c.a + "/log", b"begun\n"), put(c.a + "/synced", b"begun\n")
+    os.fsync(written(c.a + "/synced", b"line\n", os.O_APPEND)), written(c.a + "/log", b"line\n", os.O_APPEND)
+    crash(c)
+    if status := run(BATON, "run", c.a, "--", "sh", "-ec", f"echo done >>{c.a}/log; echo done >>{c.a}/synced"):
+        return f"a task that appends to them ends with {status}"
+    assert get(c.a + "/synced") == b"begun\nline\ndone\n"

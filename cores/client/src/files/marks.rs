@@ -151,7 +151,7 @@ impl File {
         if mark.is_blank() {
             self.marking.logged = None;
             self.shown.ends_unless(false);
-            if answer.is_err() {
+            if !answer.is_ok_and(|it| it.outcome == Outcome::Marked) {
                 session.losses.mark_maybe_lost(self.id);
             }
             return;

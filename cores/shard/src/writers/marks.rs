@@ -11,7 +11,9 @@ use std::sync::Arc;
 
 use baton_protocol::message::Rights;
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{ByteRanges, Error, Id, Machine, Mark, MarkReport, Outcome, SessionId};
+use baton_protocol::{
+    ByteRanges, Error, Id, Machine, Mark, MarkReport, Origin, Outcome, SessionId,
+};
 
 use super::losses::{self, RECORDS_MAX};
 use crate::context::Context;
@@ -114,6 +116,19 @@ pub fn amending(
     }))
 }
 
+/// See [`Op::EvictPredecessor`](baton_protocol::Op::EvictPredecessor). As in any eviction, its locks stay for their lease.
+pub fn evicting(
+    cx: &Context,
+    sessions: &Sessions,
+    (id, origin): (Id, Origin),
+    rights: &Rights,
+) -> Option<Edit> {
+    let (session, hold) = cx.state.own.buffering(id)?;
+    let is_there = hold.mark.as_ref()?.origin == origin && hold.credential == rights.credential;
+    (is_there && !hold.is_evicted && !sessions.is_linked(session))
+        .then(|| Edit::Evict(session, cx.wall()))
+}
+
 /// Whether a mount of the machine may be buffering writes to the file.
 pub fn is_marked_by(cx: &Context, id: Id, machine: Machine) -> bool {
     let mark = cx.state.own.buffering(id).and_then(|(_, hold)| hold.unstored());
@@ -148,7 +163,9 @@ pub fn list(
     let holds = own.holds.starting_at(Role::Buffers, first.0).take_while(|(key, _)| is_below(key));
     // Of one file, only the asker's own mark is left by now. It may cover writes that have been dropped.
     let holds = holds.filter(|((_, session), _)| root.is_directory() == (*session != asker));
-    let marked = holds.filter_map(|(key, hold)| report(key, hold.unstored(), false));
+    let marked = holds.filter_map(|(key, hold)| {
+        report(key, hold.mark.as_deref().filter(|it| root.is_directory() || !it.is_blank()), false)
+    });
     let records = own.losses.range((Bound::Included(first), Bound::Unbounded));
     let records = records.take_while(|(key, _)| is_below(key));
     let lost = records.filter_map(|(key, loss)| report(*key, loss.mark.as_deref(), true));

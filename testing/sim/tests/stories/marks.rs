@@ -154,6 +154,28 @@ fn a_hold_that_is_released_with_its_writes_lost_is_recorded_at_once() {
     });
 }
 
+#[test]
+fn a_mount_that_knows_its_predecessor_to_be_dead_spares_everybody_the_wait() {
+    for is_dead in [true, false] {
+        tell_with(mounts(), async move |stage| {
+            let first = mount(&stage);
+            let file = first.open(stage.file, Access::Write);
+            file.write(4..8).await.unwrap();
+            if is_dead {
+                stage.cluster.kill_client(&first);
+                sleep(READ_LEASE).await;
+            }
+            let next = stage.cluster.client_with(0, |options| {
+                (options.machine, options.shares_its_place) = (Some(Machine(7)), false);
+            });
+            assert!(timed(next.client.inherit_losses()).await < 2 * READ_LEASE);
+            assert!(stage.publish().await < 2 * READ_LEASE);
+            // One that is still linked is not evicted on anybody's word.
+            assert_eq!(sync(&stage, &next).await.is_err(), is_dead);
+        });
+    }
+}
+
 struct CleanPages;
 
 impl UpperCache for CleanPages {
