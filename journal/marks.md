@@ -71,6 +71,15 @@ These are counted from the code, and not timed.
 | Each buffered write | A `pwrite` to `/run` if it widened its range | Nothing |
 | Below level 16 | Buffered | Written through |
 
+## What an independent test of a node found
+| Id | Cause | Outcome |
+|---|---|---|
+| W1301 | `fallocate` and long appends borrow a file only to keep others out, and that marked its pages | Fixed. Only a fetch marks them. A file that was written only with `O_SYNC` has no mark, and is still listed as doubtful, which fails no call |
+| W1302 | Any page that is fetched beside a writable descriptor could be mapped and stored into | Open. Only `/proc` could tell, and that is a guess. Taking idle pages back would be sound, but each drop risks L14 |
+| H1303 | SQLite writes its lost journal again without truncating it, and the mark of a stream has no end | Open. It is the rest of W1005, and a step back from exact ranges |
+| L1304 | `tar` opens no file that `stat` calls empty | Open. A `stat` that failed would stop `rm` too. A read at the end of an incomplete file is fixed |
+| H1305 | One write at a log's end by `lseek` made it no log, and `F_SETFL` was not noticed | Fixed. That write's own sync still fails, since it cannot be told from the start of a new attempt |
+
 ## What is left
 - A file that was mapped for writing when its mount died counts as incomplete, even if it had been synced. Linux tells of no store.
 - A mapping through a writable descriptor can still load an incomplete file in two cases, since a fetch does not say whether it is for a store. One is that the mount has begun to mend the file, as SQLite does with its `-shm`. The other is that the mount has itself lost stores into it. We first refused that too, and a hung task's late store then killed a healthy program's new mapping with `SIGBUS`.

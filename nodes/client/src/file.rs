@@ -191,6 +191,11 @@ impl File {
         self.client.driver().with(|core| core.report_own_loss(self.handle)).and(durable)
     }
 
+    /// Whether it has been written through, and only by [`File::append`].
+    pub fn has_only_appended(&self) -> bool {
+        self.client.driver().with(|core| core.has_only_appended(self.handle))
+    }
+
     pub fn has_written(&self) -> bool {
         self.client.driver().with(|core| core.has_written(self.handle))
     }

@@ -51,6 +51,16 @@ impl Client {
         self.borrow_pages(id, Borrower::Fetch).await
     }
 
+    /// The same while the caller of [`File::cover_pages`] is waiting for this fetch.
+    pub async fn prepare_to_map_beside_a_write(&self, id: Id) -> Result<()> {
+        self.borrow_pages(id, Borrower::FetchBesideWrite).await
+    }
+
+    /// Returns once a client that wants the file's pages back has had its turn.
+    pub async fn await_next_loan(&self, id: Id) -> Result<()> {
+        self.borrow_pages(id, Borrower::Turn).await
+    }
+
     /// See [`Core::lent_until`](baton_client_core::Core::lent_until).
     pub fn lent_until(&self, id: Id) -> Option<baton_protocol::Tick> {
         self.driver().with(|core| core.lent_until(id))

@@ -137,7 +137,7 @@ def copy_by_mapping(source, target):
 
 def copiers(source, target):
     """Those that succeed. Python's own copy uses `sendfile`."""
-    commands = ("cat $0 >$1", "cp $0 $1", "cp --sparse=always $0 $1", "tail -c 1 $0", "cat <>$0")
+    commands = ("cat $0 >$1", "cp $0 $1", "cp --sparse=always $0 $1", "tail -c 1 $0", "dd if=$0 bs=1M skip=1", "cat <>$0")
     working = [it for it in commands if run("sh", "-c", it, source, target) == 0]
     return working + [it.__name__ for it in (shutil.copyfile, copy_by_mapping) if os.waitpid(child(it, source, target), 0)[1] == 0]
 

@@ -41,7 +41,7 @@ def append(path, how):
     return error_of(os.write, fd, b"line\n") or error_of(os.fsync, fd) or error_of(os.close, fd)
 
 
-@case(*SHORT_LEASE, bug="H1305", fails="always")
+@case(*SHORT_LEASE, bug="H1305")
 def log_is_continued_only_by_those_that_open_it_to_append(c):
     put(log := c.a + "/log", b"begun\n")
     lose_a_write(c, "/log", os.O_APPEND)
@@ -49,7 +49,8 @@ def log_is_continued_only_by_those_that_open_it_to_append(c):
     ways = ["F_SETFL", "SEEK_END", "O_APPEND"]
     errors = [append(log, how) for how in ways]
     assert get(c.b + "/log") == b"begun\n" + b"line\n" * 4
-    if any(errors):
+    # A write at a chosen offset may be the start of an attempt to make the file anew, so its sync answers for the loss.
+    if errors != [None, "EIO", None]:
         return f"tasks only add lines to the end of a damaged log, and by {', then '.join(ways)} their syncs give {errors}"
 
 

@@ -21,7 +21,7 @@ def open_through_a_crash(c, uses):
     return [name for name in uses if error_of(get, f"{c.a}/{name}")]
 
 
-@case(*SHORT_LEASE, bug="W1301", fails="always")
+@case(*SHORT_LEASE, bug="W1301")
 def file_that_was_allocated_and_synced_is_called_lost(c):
     grow = "fd = os.open(path, os.O_WRONLY); {}; os.fsync(fd)".format
     refused = open_through_a_crash(c, {"truncated": grow("os.ftruncate(fd, 1 << 20)"), "allocated": grow("os.posix_fallocate(fd, 0, 1 << 20)")})

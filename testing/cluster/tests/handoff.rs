@@ -109,7 +109,8 @@ fn a_writer_frozen_past_its_lease_is_told_of_its_loss_and_its_bytes_never_appear
     assert_eq!(Errno::from_io_error(&frozen.sync_all().unwrap_err()), Some(Errno::IO));
     assert_eq!(Errno::from_io_error(&frozen.write_at(b"late", 0).unwrap_err()), Some(Errno::IO));
     drop((frozen, other));
-    assert_eq!([&here, &there].map(|path| fs::read_to_string(path).unwrap()), ["second"; 2]);
+    assert_eq!(fs::read_to_string(&there).unwrap(), "second");
+    assert_eq!(Errno::from_io_error(&fs::read(&here).unwrap_err()), Some(Errno::IO));
 
     fs::write(&here, "the mount carries on").unwrap();
     assert_eq!(fs::read_to_string(&there).unwrap(), "the mount carries on");

@@ -29,6 +29,10 @@ impl Core {
         }
     }
 
+    pub fn has_only_appended(&self, handle: Handle) -> bool {
+        self.files.has_only_appended(handle)
+    }
+
     pub fn has_written(&self, handle: Handle) -> bool {
         self.files.has_written(handle)
     }

@@ -128,7 +128,7 @@ impl File {
         self.has_old_locks |= self.may_have_lock();
         self.has_old_exclusive_lock |= self.locks.any_is_exclusive();
         // The stores into its pages will be refused, perhaps only after the hold has been released.
-        if self.loan.has_pages() {
+        if self.marking.has_pages() {
             self.lose_marked(session, &[]);
         }
         self.writers.clear();

@@ -36,6 +36,17 @@ pub enum Borrower {
     /// A write of pages that the upper cache has already. A take-back may be waiting for it, so it
     /// joins even a loan that is ending. That lasts until the write has returned its pages too.
     Write,
+    /// A fetch for which such a write may be waiting, and which therefore joins in the same way.
+    FetchBesideWrite,
+    /// It waits as a fetch does, and takes no page.
+    Turn,
+}
+
+impl Borrower {
+    /// Only a fetch gives the upper cache a page that can be stored into, so only that needs a mark.
+    fn fetches(self) -> bool {
+        matches!(self, Borrower::Fetch | Borrower::FetchBesideWrite)
+    }
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -180,6 +191,10 @@ impl File {
         if self.loan.borrowers.is_empty() {
             return;
         }
+        let fetches = self.loan.borrowers.iter().any(|(_, who)| who.fetches());
+        if fetches && has_right && self.loan.has_pages() {
+            self.mark_pages(session);
+        }
         if self.is_grant_in_doubt(session) {
             self.renew_if_due(session);
         } else if !self.loan.has_pages()
@@ -189,7 +204,7 @@ impl File {
         {
             if self.loan.has_given_way {
                 self.reconcile_next();
-            } else if self.mark_pages(session) {
+            } else if !fetches || self.mark_pages(session) {
                 self.loan.stage = Stage::Out { since: session.turn.now };
                 if self.is_wanted_back() {
                     session.turn.wake_by(session.turn.now + least);
@@ -201,11 +216,13 @@ impl File {
         let stage = self.loan.stage;
         // Without a writer of this generation, no write-back would be accepted.
         let needs_no_right = self.writers.is_empty();
+        let may_fetch = self.may_lend_pages(session);
         let may_go = |(_, who): &mut (Ticket, Borrower)| match stage {
             _ if needs_no_right => true,
+            _ if who.fetches() && !may_fetch => false,
             Stage::None => false,
             Stage::Out { .. } => true,
-            Stage::Returning => *who == Borrower::Write,
+            Stage::Returning => matches!(who, Borrower::Write | Borrower::FetchBesideWrite),
         };
         for (ticket, _) in self.loan.borrowers.extract_if(.., may_go) {
             session.turn.done(ticket, Ok(Answer::at(0)));

@@ -107,9 +107,13 @@ impl File {
         }
     }
 
+    pub fn may_lend_pages(&self, session: &Session) -> bool {
+        self.marking.has_pages() || !session.has_marks() || is_off(Defence::StoresAreMarked)
+    }
+
     /// Returns whether pages may be lent. Otherwise it asks for that.
     pub fn mark_pages(&mut self, session: &mut Session) -> bool {
-        if self.marking.has_pages() || !session.has_marks() || is_off(Defence::StoresAreMarked) {
+        if self.may_lend_pages(session) {
             return true;
         }
         if self.change.is_none() {

@@ -14,6 +14,8 @@ pub(super) struct Opening {
     access: Access,
     generation: Generation,
     has_written: bool,
+    /// Some write through it was no append.
+    has_placed: bool,
     /// Its file has lost a write while it was open.
     has_lost: bool,
     fails_reads: bool,
@@ -54,6 +56,7 @@ impl Files {
             access,
             generation,
             has_written: false,
+            has_placed: false,
             has_lost: false,
             fails_reads: false,
             fail_next_write: None,
@@ -117,6 +120,7 @@ impl Files {
                 _ if write.end() > FILE_SIZE_MAX => Err(Refusal::TooLarge.into()),
                 Access::Write => {
                     opening.has_written = true;
+                    opening.has_placed |= !matches!(write, Write::Append(_));
                     opening.fail_next_write.take().map_or(Ok(id), Err)
                 }
             });
@@ -146,6 +150,10 @@ impl Files {
 
     pub fn has_written(&self, handle: Handle) -> bool {
         self.handles.get(&handle).is_some_and(|it| it.has_written)
+    }
+
+    pub fn has_only_appended(&self, handle: Handle) -> bool {
+        self.handles.get(&handle).is_some_and(|it| it.has_written && !it.has_placed)
     }
 
     pub fn has_lost(&self, handle: Handle) -> bool {

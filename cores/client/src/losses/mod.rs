@@ -37,7 +37,7 @@ struct Loss {
     is_unmarked: bool,
     /// This client has begun to mend it, or has itself lost stores, which only a mapping will make again.
     may_be_mapped: bool,
-    /// It has since been changed otherwise than by appends, so it is no log.
+    /// It has since been changed ahead of its lost bytes, so it is no log.
     is_rewritten: bool,
 }
 
@@ -101,7 +101,7 @@ impl Losses {
     pub fn repair(&mut self, id: Id, made: Range<u64>) {
         if let Some(loss) = self.files.get_mut(&id) {
             loss.may_be_mapped |= !made.is_empty() && loss.bytes.overlaps(&made);
-            loss.is_rewritten = true;
+            loss.is_rewritten |= loss.bytes.first().is_some_and(|it| made.start < it.start);
             self.remove(id, made);
         }
     }

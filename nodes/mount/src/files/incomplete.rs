@@ -42,7 +42,8 @@ impl OpenFile {
 
     /// For a sync that a `write` or a `close` implies.
     pub(super) async fn sync_its_writes(&self) -> baton_client::Result<()> {
-        let appends = self.is_writable() && self.flags & libc::O_APPEND != 0;
+        let appends =
+            self.is_writable() && self.flags & libc::O_APPEND != 0 || self.file.has_only_appended();
         if appends { self.file.sync_own_writes().await } else { self.file.sync().await }
     }
 }

@@ -73,7 +73,9 @@ impl Files {
                 tokio::select! {
                     biased;
                     lent = self.client.prepare_to_map(open.file.id()) => lent?,
-                    () = self.revocations.until_paused(node) => {}
+                    () = self.revocations.until_paused(node) => {
+                        self.client.prepare_to_map_beside_a_write(open.file.id()).await?;
+                    }
                 }
                 open.file.check_room_for_stores()?;
             }
