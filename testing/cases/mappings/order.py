@@ -67,6 +67,16 @@ def work(c, names, cells, is_alone, may_lose, until):
                 failed[name, at].add(value) if error else changes[name, at].append([value, mount, how])
         return error
 
+    def read(mount, name, at):
+        """A machine that has lost a write refuses the file. The fourth mount never writes."""
+        try:
+            with open(mount + name, "rb", buffering=0) as file:
+                return os.pread(file.fileno(), 1, at)
+        except OSError:
+            if not may_lose or mount not in mounts:
+                raise
+            return read(f"{c.dir}/mnt/3/shot/", name, at)
+
     def lengthen(path):
         fd = os.open(path, os.O_WRONLY)
         try:
@@ -114,12 +124,11 @@ def work(c, names, cells, is_alone, may_lose, until):
         for view in views.values():
             view.close()
         for name in names:
-            fd = retry(os.open, random.choice(mounts) + name, os.O_RDONLY)
+            reader = random.choice(mounts)
             for at in cells:
-                if (found := retry(os.pread, fd, 1, at)) not in allowed((name, at)):
+                if (found := retry(read, reader, name, at)) not in allowed((name, at)):
                     return f"after all had synced, {name} has {found} at {at}, after {changes[name, at][-4:]}"
                 changes[name, at] = [[found, None, "found"]]
-            os.close(fd)
 
 
 def pause(c, name, seconds):
@@ -164,7 +173,7 @@ def changes_keep_their_order_through_pauses_moves_and_takeovers(c):
     return under(c, short_faults, files=3)
 
 
-@case(*LEASES, "2s", bug="L1")
+@case("--mounts", "4", *LEASES[2:], "2s", bug="L1")
 def changes_keep_their_order_through_expiries(c):
     return under(c, lambda c: pause(c, f"mount-{random.randrange(3)}", random.uniform(1.5, 3.5)) if random.random() < 0.6 else short_faults(c), may_lose=True)
 

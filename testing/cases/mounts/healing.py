@@ -1,6 +1,7 @@
 """After a loss, a node goes on working with no operator, and refuses only what is really incomplete."""
 import os
 import signal
+import time
 
 from harness import BATON, case, error_of, get, put, run
 from helpers.commands import must
@@ -27,6 +28,7 @@ def lose_an_append(c, name, fault):
     """Its write-back can come before the fault, and then there is nothing to show."""
     for _ in range(10):
         before = get(c.b + name)
+        time.sleep(3)  # For a read lease a reader may count as having the file open, and then the append is not buffered.
         fd = written(c.a + name, FRAME, os.O_APPEND)
         fault(c)
         error_of(os.close, fd)
