@@ -66,13 +66,13 @@ def seconds_of_a_new_task(c, script, retry="true"):
     return time.time() - began
 
 
-@case("--servers", "1", bug="P1306", fails="always")
+@case("--servers", "1", bug="P1306")
 def retry_of_one_frame_holds_up_the_new_tasks_of_its_shot(c):
     if (seconds := seconds_of_a_new_task(c, "echo pixels >shot/2", retry="echo pixels >shot/1")) > 10:
         return f"a new task took {seconds:.0f} s to write a new frame, beside the retry of one that a crash had interrupted"
 
 
-@case("--servers", "1", bug="P1306", fails="always")
+@case("--servers", "1", bug="P1306")
 def new_task_waits_a_write_lease_to_append_to_its_nodes_log(c):
     if (seconds := seconds_of_a_new_task(c, "echo begun >>log")) > 10:
         return f"after a crash, a new task took {seconds:.0f} s to add a line to a log"
