@@ -79,7 +79,7 @@ def statfs_of_an_idle_mount_after_a_revocation(c):
 @case("--servers", "1", "--mounts", "1", "--tls", bug="W105")
 def losses_after_a_revocation(c):
     assert c.baton("credential", "issue", c.dir, "farm", "--role", "read-write", "--output", pem := c.dir + "/farm.pem") == 0
-    node = mount(c, "node", servers(c)[0], "--credential", pem)
+    node = mount(c, "node", servers(c)[0], "--credential", pem, "--machine", "node")
     fd, written = os.open(node + "/render.log", os.O_WRONLY | os.O_CREAT), 0
     assert c.baton("credential", "revoke", c.dir, "farm") == 0
     with contextlib.suppress(OSError):
