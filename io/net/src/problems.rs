@@ -59,7 +59,7 @@ pub enum Kind {
     LostLocks,
     /// The subject is a keeper that does not answer, or whose disk hangs.
     KeeperDown,
-    /// The subject is a shard that cannot start until more keepers answer or vouch.
+    /// The subject is a shard that cannot start until more keepers answer or vouch, or the revocations.
     LogWaits,
     /// The subject is a shard that carries on through the store, without most of its keepers.
     LogUnvouched,

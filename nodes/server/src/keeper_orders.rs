@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use baton_keeper::index::{KEEPERS_MAX, MEMBERS};
-use baton_keeper::{FromKeeper, Index, ToKeeper};
+use baton_keeper::{FromKeeper, Index, KeeperName, ToKeeper};
 use baton_net::keepers::{self, Keeper, KeeperReport, KeeperStatus};
 use baton_net::security::Credential;
 use baton_net::{AdminClient, Cluster, Dialer, clock};
@@ -13,6 +13,7 @@ use baton_protocol::{Level, ShardId};
 use baton_store::{StoreOp, StoreReply};
 use tokio::time::{sleep, timeout};
 
+use crate::revocations::hand_over;
 use crate::{FileSystem, Roster, Superblock, credentials, objects, upgrade};
 
 const FOUNDING: Duration = Duration::from_secs(10);
@@ -102,6 +103,7 @@ impl KeeperOrders {
             check(roster)
         };
         let mut planned = self.roster().await?;
+        let earlier = names_in(&planned);
         list(&mut planned)?;
         if is_first {
             self.refuse_an_older_store(&reports)?;
@@ -112,7 +114,13 @@ impl KeeperOrders {
             let dialer = Dialer::knowing(cluster, &[], Some(self.credential.clone()));
             upgrade::run_with_keepers(&**store, &dialer, Level::L17, &planned.keepers).await?;
         }
-        Roster::update(&**store, list).await.map(drop)
+        let is_larger = names_in(&Roster::update(&**store, list).await?).len() > earlier.len();
+        if is_larger && !is_first {
+            // Keepers that cannot vouch must not keep an operator from adding one. Running servers go on trying.
+            let deadline = clock::tick() + FOUNDING;
+            hand_over(&self.file_system, &self.credential, earlier, deadline).await?;
+        }
+        Ok(())
     }
 
     /// Returns once no log needs the keeper, which may then be stopped. It need not be running.
@@ -123,7 +131,7 @@ impl KeeperOrders {
             keeper.with_context(|| unknown(name))?.is_leaving = true;
             check(roster).context("first add another keeper")
         };
-        Roster::update(store, leave).await?;
+        let earlier = names_in(&Roster::update(store, leave).await?);
         let deadline = clock::tick() + LEAVING;
         while let Some(shard) = self.a_log_that_needs(name).await? {
             ensure!(
@@ -132,6 +140,12 @@ impl KeeperOrders {
                  says what the shard waits for. Then give this command again"
             );
             sleep(GLANCE).await;
+        }
+        if let Some(why) = hand_over(&self.file_system, &self.credential, earlier, deadline).await?
+        {
+            bail!(
+                "the other keepers cannot do without {name} yet: {why}. Leave it running, mend that, and give this command again"
+            );
         }
         let forget = |roster: &mut Roster| {
             roster.keepers.retain(|it| it.name != name || !it.is_leaving);
@@ -202,6 +216,10 @@ fn status_of(
 ) -> anyhow::Result<&KeeperStatus> {
     let (Keeper { name, address, .. }, why) = (keeper, failure.as_deref().unwrap_or_default());
     status.as_ref().with_context(|| format!("{name} does not answer at {address} ({why})"))
+}
+
+fn names_in(roster: &Roster) -> Vec<KeeperName> {
+    roster.keepers.iter().map(|it| it.name.as_str().into()).collect()
 }
 
 fn unknown(name: &str) -> String {

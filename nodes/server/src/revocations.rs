@@ -22,6 +22,7 @@ use crate::{FileSystem, Guarded, Roster, credentials};
 
 /// How often a process looks, and for how long each look waits for the keepers.
 const REVIEW: Duration = Duration::from_secs(2);
+const REVOCATIONS: &str = "the revocations";
 const WENT_BACK: &str = "it is an older copy, which lacks revocations that the keepers know of. Put the \
     newest back or, to issue all credentials anew, run `baton adopt`";
 
@@ -56,20 +57,48 @@ impl Vouching {
         Ok((revoked, verdict))
     }
 
-    /// The keepers that vouch change by one at a time, and only once they have vouched.
+    /// The keepers that vouch change by one at a time, and only once they have vouched. A keeper leaves the roster
+    /// only after [`hand_over`], so a process that has missed those steps may begin anew, like one that starts.
     fn follow(&mut self, roster: &Roster) {
         self.links.set_keepers(&roster.keepers);
         let listed = Vec::from_iter(roster.listed_keepers().into_iter().map(|it| it.name));
         let added = listed.iter().find(|it| !self.keepers.contains(it));
         let removed = self.keepers.iter().position(|it| !listed.contains(it));
+        let is_gone = |name: &KeeperName| roster.keepers.iter().all(|it| it.name != *name.0);
         match (added, removed) {
-            _ if self.keepers.is_empty() => self.keepers = listed,
+            _ if self.keepers.is_empty() || self.keepers.iter().any(is_gone) => {
+                self.keepers = listed
+            }
             (Some(added), _) if self.is_vouched => self.keepers.push(added.clone()),
             (None, Some(removed)) if self.is_vouched => _ = self.keepers.remove(removed),
             _ => return,
         }
-        self.voucher.set_keepers(self.keepers.clone());
-        self.logs.set_keepers(self.keepers.clone());
+        self.set_keepers(self.keepers.clone());
+    }
+
+    fn set_keepers(&mut self, keepers: Vec<KeeperName>) {
+        self.voucher.set_keepers(keepers.clone());
+        self.logs.set_keepers(keepers.clone());
+        self.keepers = keepers;
+    }
+
+    /// Why the keepers do not vouch both for the revocations and for future logs, unless they do.
+    async fn objection(&mut self, store: &dyn Store) -> anyhow::Result<Option<String>> {
+        self.look(store).await?;
+        let until = clock::tick() + REVIEW;
+        while matches!(self.logs.verdict(), Verdict::Waiting(_)) && clock::tick() < until {
+            self.rest_until(clock::tick() + REVIEW / 100).await;
+        }
+        let verdicts = [self.voucher.verdict(), self.logs.verdict()];
+        let objection = verdicts.into_iter().find_map(|verdict| match verdict {
+            Verdict::Vouched => None,
+            Verdict::Waiting(doubt) => Some(doubt.to_string()),
+            Verdict::LookAgain => Some("the store keeps changing".into()),
+            Verdict::WentBack => Some("the store is an older copy".into()),
+            Verdict::OtherFileSystem => Some("they keep another file system".into()),
+        });
+        self.is_vouched = objection.is_none();
+        Ok(objection)
     }
 
     /// Returns when to call it again.
@@ -146,6 +175,15 @@ pub(crate) fn watch(
             let mut next = clock::tick() + REVIEW;
             if let Ok((revoked, verdict)) = vouching.look(&*store).await {
                 admission.revoke(revoked, clock::wall());
+                match &verdict {
+                    Verdict::Waiting(doubt)
+                        if admission.wants_credentials() && admission.holds_back(u64::MAX) =>
+                    {
+                        let detail = format!("no issued credential is admitted, since {doubt}");
+                        problems.raise(Kind::LogWaits, REVOCATIONS, detail);
+                    }
+                    _ => problems.clear(Kind::LogWaits, REVOCATIONS),
+                }
                 match verdict {
                     Verdict::Vouched => {
                         admission.hold_credentials_back(false);
@@ -167,6 +205,30 @@ pub(crate) fn watch(
         }
     });
     flag
+}
+
+/// Has the `earlier` keepers catch the listed ones up, until a process that starts would be vouched for by
+/// those alone. Returns why that has not happened in time, if it has not.
+pub(crate) async fn hand_over(
+    FileSystem { store, identity, .. }: &FileSystem,
+    credential: &Credential,
+    earlier: Vec<KeeperName>,
+    deadline: Tick,
+) -> anyhow::Result<Option<String>> {
+    let mut stepping = Vouching::new(identity, credential.clone());
+    stepping.set_keepers(earlier);
+    loop {
+        let mut objection = stepping.objection(&**store).await?;
+        stepping.rest_until(clock::tick() + REVIEW / 100).await;
+        if objection.is_none() {
+            // This takes a step, and catches a new keeper up.
+            stepping.objection(&**store).await?;
+            objection = Vouching::new(identity, credential.clone()).objection(&**store).await?;
+        }
+        if objection.is_none() || clock::tick() >= deadline {
+            return Ok(objection);
+        }
+    }
 }
 
 /// Revokes the credentials with this name or serial. Returns how many, and why the keepers have not noted

@@ -2,7 +2,7 @@
 import os, shutil
 from harness import case, get, put
 from helpers.commands import command, must
-from helpers.keepers import KEEPERS, SERVERS, WITH_KEEPERS, Load, commits_through, heal, kill, lose_disk, status
+from helpers.keepers import KEEPERS, SERVERS, WITH_KEEPERS, Load, arguments_of, commits_through, heal, kill, lose_disk, status
 from helpers.lab import start, wait_for
 
 
@@ -96,3 +96,19 @@ def backup_that_is_restored_twice_beside_running_keepers(c):
             return f"after `adopt`, `up` says: {words}"
         if os.listdir(c.b) != ["saved"] or get(c.b + "/saved") != b"old" or c.baton("fsck"):
             return f"the restored file system has {os.listdir(c.b)}"
+
+
+@case(*WITH_KEEPERS, "--tls", bug="H1405")
+def all_keepers_are_replaced_at_once(c):
+    """That can be faster than servers follow the list, so the commands must hand the note of the revocations on."""
+    must(c, "credential", "issue", c.dir, "stolen", "--role", "admin", "--output", c.dir + "/stolen.pem")
+    must(c, "credential", "revoke", c.dir, "stolen")
+    load, new = Load(c), [start_keeper(c, name, 7440 + it) for it, name in enumerate("abc")]
+    kill(c, "keeper-0")
+    for old, its in zip(KEEPERS, new):
+        must(c, "keepers", "replace", c.dir, old, its)
+    arguments = [arguments_of(c, name) for name in SERVERS]
+    kill(c, *KEEPERS[1:], "a", *SERVERS)
+    for name, its in zip(SERVERS, arguments):
+        start(c, name, *its)
+    return load.symptom("with two of three new keepers, and restarted servers") or load.end()
