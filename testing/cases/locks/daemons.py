@@ -89,3 +89,14 @@ os.waitpid(child(descend, 70), 0)""")
         return "a process had lost its lock, and its descendant of the 71st generation overwrote what the next holder had synced"
 
 
+
+
+@case(*LEASE, bug="L666")
+def next_holder_that_had_the_file_open_frees_the_last_ones_daemon(c):
+    waiter = Worker(c)
+    waiter.does("old = os.open(path, os.O_RDONLY | os.O_CREAT)")
+    loser = lose_a_lock(c)
+    waiter.does("fcntl.flock(os.open(path, os.O_RDONLY), fcntl.LOCK_EX)")
+    loser.has_a_daemon_try(overwrites(c.a))
+    if get(c.b + "/job") != b"B":
+        return "a process that had waited for a lost lock took it, and the last holder's daemon went on"
