@@ -33,7 +33,7 @@ def one_server_cannot_reach_the_keepers(c):
         return load.symptom("with two servers and all keepers well")
 
 
-@case(*WITH_KEEPERS, "--tls", bug="H1405", fails="sometimes")
+@case(*WITH_KEEPERS, "--tls", bug="H1405")
 def server_restarts_after_all_keepers_are_replaced(c):
     """The new keepers must also come to vouch for the revocations, or the server admits nobody."""
     must(c, "credential", "issue", c.dir, "stolen", "--role", "read-write", "--output", c.dir + "/stolen.pem")
