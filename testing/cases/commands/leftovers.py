@@ -27,7 +27,7 @@ def child_of_a_failed_task_goes_on_under_its_lost_lock(c):
 def mapping_from_before_an_upgrade_loses_stores_without_a_record(c):
     must(c, "down", c.dir), shutil.rmtree(c.dir), os.mkdir(c.dir)
     assert run("tar", "-xzf", os.path.dirname(__file__) + "/../../formats/stores/15.tar.gz", "-C", c.dir) == 0
-    must(c, "up", c.dir, "--trust-store")
+    must(c, "up", c.dir, "--mounts", "2", "--trust-store")
     put(c.a + "/cache", b"0" * 100)
     simulation = Worker(c)
     simulation.does(f"page = mmap.mmap(os.open({c.a + '/cache'!r}, os.O_RDWR), 0); page[0] = ord('1'); page.flush()")
