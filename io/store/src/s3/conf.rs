@@ -129,6 +129,8 @@ impl Conf {
                 continue;
             }
             let new = setting(line).map_err(|why| wrong(&why))?;
+            // As in a shell, a later line sets a name anew. But a second key belongs to somebody else.
+            conf.0.retain(|it| it.name != new.name || it.name.topic() == Some(Topic::Keys));
             let is_against =
                 |it: &Setting| it.name.meaning() == new.name.meaning() && it.value != new.value;
             if conf.0.iter().any(is_against) {
@@ -242,6 +244,7 @@ mod tests {
             "AWS_ENDPOINT=http://a AWS_REGION=b",
             "# old\rAWS_ENDPOINT=http://a",
             "AWS_ENDPOINT=http://a\nAWS_ENDPOINT_URL_S3=http://b",
+            "AWS_ACCESS_KEY_ID=a\nAWS_SECRET_ACCESS_KEY=s\nAWS_ACCESS_KEY_ID=b",
             "AWS_ACCESS_KEY_ID=other",
             "AWS_BUCKET=other",
             "AWS_ROLE_ARN=role\nAWS_WEB_IDENTITY_TOKEN_FILE=/token",
