@@ -33,5 +33,12 @@ That wait would have met far more calls than those of the first second, for two 
 - A stand-in for a shard that cannot start called every fate unknown. It has accepted nothing, and now says so.
 - A client took a change for void only if it had gone by one link, so a redirect was enough for a doubt. A first copy that is redirected no longer counts.
 
+A shard also accepted changes for the second in which it takes a refusal for a passing one. The full suite showed that with H113's case: the store had refused `end/0` from the start, and a change that came 170 ms later hung.
+From the first refused try on, a new change waits unaccepted, and so can still fail.
+
+The wait also brought K46 back, in two runs of four. A shard with a damaged log is tried again every ten seconds, and each try ends its links. So a `mkdir` had soon gone by two links, and waited for an operator, though no shard had ever accepted it.
+That wait has no bound, so a stand-in now says that it has no log, and the call gives `EIO` as it did in 0.2.1. If the dying server had stored that very change, it shows after the repair. That rest of U16 stays open.
+Having a shard that fails to start tell each link that it has made nothing would be exact for most calls, but not for one that is on its way. We did not build it.
+
 A lock still fails at once, and is taken back if it turns out to have been granted. A client that the servers turn away, as for an expired credential, can never learn the outcome, and still gets an error.
 The case is `change_that_fails_as_the_log_is_refused_is_made_later`. The judge of the bound counts a refusal as an outage for such changes, and for no other calls.

@@ -300,6 +300,9 @@ pub enum Fate {
     Void,
     /// The change may be in a record that the store has not taken yet.
     Unknown,
+    /// Like `Void`, from the stand-in of a shard that cannot start. Nobody can say what has become of a copy
+    /// on another link until an operator has repaired the log, which may be never. From wire 19.
+    VoidWithoutLog,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

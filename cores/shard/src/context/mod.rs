@@ -65,7 +65,7 @@ pub struct Context {
     store_is_full: bool,
     /// When the measurement of the room began, if a newer one is worth waiting for.
     room_measured: Option<Tick>,
-    has_no_log: bool,
+    pub has_no_log: bool,
     /// This shard's share of the room that is left in the store, in bytes.
     share_of_room: usize,
     /// Changes wait at so many dirty bytes. A store can fill in a moment, and what was dirty by then
@@ -179,6 +179,13 @@ impl Context {
     pub fn is_append_refused(&self) -> bool {
         self.io.has_just_refused(
             |purpose| matches!(purpose, Purpose::Log(it) if self.log.holds_up_changes(it)),
+        )
+    }
+
+    /// Whether the store has said no to the last try of something that the next change would wait for.
+    pub fn is_next_change_refused(&self) -> bool {
+        self.io.has_just_refused(
+            |purpose| matches!(purpose, Purpose::Log(it) if self.log.holds_up_changes(self.now.tick, it)),
         )
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use baton_net::Connection;
 use baton_net::greeting::Peer;
-use baton_protocol::message::{Fact, Reply, ToClient, ToShard};
+use baton_protocol::message::{Fact, Fate, Reply, ToClient, ToShard};
 use baton_protocol::{Holdings, Op, Seq, SessionId, Tick};
 use baton_shard::{LinkId, Shard};
 use parking_lot::Mutex;
@@ -152,6 +152,11 @@ impl Link {
     pub fn queue(&mut self, mut message: ToClient, now: Tick) -> Option<Duration> {
         if let (ToClient::Reply(reply), ..19) = (&mut message, self.peer.wire) {
             reply.facts.retain(|it| !matches!(it, Fact::Incomplete { .. }));
+        }
+        if let (ToClient::StoreRefuses { fate: fate @ Fate::VoidWithoutLog, .. }, ..19) =
+            (&mut message, self.peer.wire)
+        {
+            *fate = Fate::Void;
         }
         let answered = match message {
             ToClient::Reply(Reply { seq, .. })

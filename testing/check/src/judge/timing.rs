@@ -138,7 +138,7 @@ impl fmt::Display for Wait {
 /// that, or that went to two servers. Nobody can tell its outcome until the store takes the log again.
 fn may_be_undecided(case: &Case, op: &Op, refusal: &Fault) -> bool {
     let mut faults = case.trouble.during(op.begin, op.begin);
-    refusal.refusal().is_some()
+    matches!(refusal.effect, Effect::StoreFull | Effect::StoreRefuses)
         && !op.call.only_reads()
         && !matches!(op.call, Call::Sync(_) | Call::SyncAll)
         && (op.begin <= refusal.begin + case.trouble.allowance

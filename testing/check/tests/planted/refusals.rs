@@ -97,7 +97,12 @@ fn a_store_that_says_no_holds_up_no_call_even_if_a_server_is_lost_meanwhile() {
         };
         takes(Sync(CELLS), 4000).is_lawful();
         takes(Sync(CELLS), 4200).breaks(Promise::Bounded);
-        takes(Discard(FRAME), 20_000).breaks(Promise::NoHang);
+        // Only a change that a server may have accepted before it met the refusal waits for its end.
+        takes(Discard(FRAME), 20_000).is_lawful();
+        takes(Discard(FRAME), 25_000).breaks(Promise::NoHang);
+        let mut later = Story::new().under(effect, 0, 20_000);
+        later.long(ANN, 4200, 20_000, Discard(FRAME), Done);
+        later.breaks(Promise::NoHang);
         takes(Sync(CELLS), 20_000).under(Effect::Takeover, 50, 5000).breaks(Promise::Bounded);
     }
 }
