@@ -63,4 +63,5 @@ test-long: test ## Also the large tests, the fuzzers, the campaigns, the whole s
 	scripts/model || status=1; \
 	BATON_BINARY=$(abspath $(BATON)) scripts/test-kernels || status=1; \
 	scripts/check-promises $$(mktemp -d)/check || status=1; \
+	scripts/check-healing --rados || status=1; \
 	exit $$status
