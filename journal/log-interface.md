@@ -62,4 +62,18 @@ The roster is not vouched for. Each index names the keepers that vouch for it, s
 ## What the simulator has shown
 `--keepers` adds kills, freezes, cuts, stalled disks and power cuts of everything to the other modes, and one bad disk or two lost ones in a run. A sixth of the runs end by giving up all that is undrained, and audit the store alone.
 
-RESULTS
+| Seeds | Failed | Why |
+|---|--:|---|
+| 0 to 199 | 2 | The quota above, and an audit that met a file which only a whole run empties |
+| 200 to 1,199 | 0 | |
+| 2,000 to 2,499, after the later changes | 1 | Seed 2360 ran out of steps after all was healed. Some 3,000 messages to a deaf shard had been held, and the simulator wakes each held message whenever it holds another. That would explain it, but we have not shown it |
+
+Of 285 stories that were run once with three keepers, 34 failed. One cause was the stopped move above, and one the late belief in a refusal. Going by their messages, the others expect a change to wait for the store or to fail with it, or hold a write of `log/`. They must be rewritten when keepers become the default.
+
+## Which server gets a shard
+At first the failover monitor knew nothing of keepers. An independent test of faults showed two hangs: a server that came back while keepers were away took its shard from a living host (H1401), and a host that could not reach them was never replaced (H1402).
+Treating such a server as one without the store would have stopped its store heartbeats, by which a cut-off camp judges it dead. So it goes on writing those, asks for no shard, and tells the others of an outage. They take a shard from it only if that is not serving and they have keepers themselves.
+The signal is the verdict on the revocations, which is up to 4 s old.
+
+## Not tuned
+A checkpoint is still due after 1,000 to 4,000 records, although records come much faster and cost no object each. We have not measured what that costs.
