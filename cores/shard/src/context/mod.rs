@@ -185,7 +185,7 @@ impl Context {
     /// Whether the store has said no to the last try of something that the next change would wait for.
     pub fn is_next_change_refused(&self) -> bool {
         self.io.has_just_refused(
-            |purpose| matches!(purpose, Purpose::Log(it) if self.log.holds_up_changes(self.now.tick, it)),
+            |purpose| matches!(purpose, Purpose::Log(it) if self.log.holds_up_changes(it)),
         )
     }
 
