@@ -128,6 +128,13 @@ impl Replicated {
         }
     }
 
+    /// For a clean stop. Once a later record is drained, the store has the whole log, and no member's disk is needed.
+    pub fn end_segments(&mut self) {
+        if let Phase::Owner(owner) = &mut self.phase {
+            owner.is_leaving = true;
+        }
+    }
+
     /// Whether commits end, at once or when the drain is too far behind, unless the store answers this operation.
     pub fn holds_up_commits(&self, tag: Tag) -> bool {
         match &self.phase {

@@ -39,6 +39,8 @@ pub(super) struct Owner {
     pub undrained_bytes: usize,
     pub segment: Option<Segment>,
     left_out: LeftOut,
+    /// The term is about to end, and opens no more segments.
+    pub is_leaving: bool,
     drain: Option<Drain>,
     /// The last swap that answers may rest on. There is none until the keepers have vouched for the first.
     pub noted: Option<Stamp>,
@@ -70,6 +72,7 @@ impl Owner {
             undrained: undrained.into_iter().map(|record| (record, now)).collect(),
             segment: None,
             left_out: LeftOut::default(),
+            is_leaving: false,
             drain: None,
             noted: None,
             is_unvouched: false,
@@ -222,6 +225,9 @@ impl Owner {
     pub fn poll(&mut self, now: Tick, cx: &mut Context, out: &mut Vec<Output>) -> Option<Tick> {
         let limits = cx.setup.limits;
         self.left_out.forgive(now, limits);
+        if let Some(segment) = &mut self.segment {
+            segment.has_ended |= self.is_leaving;
+        }
         if let Some(segment) = self.open_segment() {
             let is_late = segment.waiting_since().is_some_and(|it| now - it >= limits.late);
             let late = segment.laggards().filter(|_| is_late);
@@ -250,6 +256,7 @@ impl Owner {
         let keepers = self.next_keepers(cx);
         let changes_segment = self.open_segment().is_none();
         let members = match changes_segment {
+            true if self.is_leaving => None,
             true => choose_members(
                 now,
                 keepers.as_ref().unwrap_or(&self.index.keepers),

@@ -172,6 +172,22 @@ fn two_lost_disks_lose_nothing() {
 }
 
 #[test]
+fn after_a_clean_stop_no_keepers_disk_is_needed() {
+    let (mut world, server) = serving(3);
+    write(&mut world, server);
+    world.servers.get_mut(&server).unwrap().log.end_segments();
+    write(&mut world, server);
+    world.run(10);
+    world.servers.clear();
+    for keeper in 0..3 {
+        world.empty_disk(keeper);
+        world.found(keeper);
+    }
+    let next = take_over(&mut world);
+    write(&mut world, next);
+}
+
+#[test]
 fn founding_keepers_gives_no_record_up() {
     let (mut world, server) = serving(3);
     write(&mut world, server);

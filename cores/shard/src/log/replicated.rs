@@ -69,6 +69,10 @@ impl ReplicatedLog {
         self.call(io, |core, out| core.trim(below, out));
     }
 
+    pub fn end_segments(&mut self) {
+        self.core.end_segments();
+    }
+
     pub fn need_drained(&mut self, below: u64) {
         self.core.need_drained(below);
     }
