@@ -328,9 +328,10 @@ impl Notes {
     }
 
     /// The latest stamp that these keepers have told of, once all have answered and at most one lacks its disk.
-    pub fn latest_of_all(&self, keepers: &[KeeperName]) -> Option<Stamp> {
+    pub fn latest_of_all(&self, keepers: &[KeeperName], is_new: bool) -> Option<Stamp> {
         let known = self.each(keepers).filter_map(|it| it.known.as_ref());
-        let with_disks = known.clone().filter(|it| it.standing >= Standing::Restarted).count();
+        let least = if is_new { Standing::Joined } else { Standing::Restarted };
+        let with_disks = known.clone().filter(|it| it.standing >= least).count();
         let are_enough = known.count() == keepers.len()
             && with_disks + 1 >= keepers.len()
             && is_most(with_disks, keepers);

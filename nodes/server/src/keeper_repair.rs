@@ -5,12 +5,12 @@
 use std::future::poll_fn;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, anyhow, bail};
 use baton_keeper::log::{Finding, Limits, Repair, Setup};
 use baton_log::{Answer, Output};
 use baton_net::{AdminClient, clock};
 use baton_protocol::{Level, ShardId};
-use baton_shard::Claim;
+use baton_shard::{Claim, needs_no_later_pages};
 use baton_store::{Condition, Store, StoreError, StoreOp, StoreReply};
 use futures::future::try_join_all;
 
@@ -42,13 +42,20 @@ pub async fn repair_logs(url: &str) -> anyhow::Result<Vec<Repaired>> {
         let (listed, mut out) = (roster.listed_keepers().into_iter().map(|it| it.name), Vec::new());
         let mut log =
             Log { shard, core: Repair::begin(setup, listed.collect(), &mut out), links, out };
-        let finding = log.settle(store).await.with_context(|| {
-            format!("the log of shard {shard} cannot be repaired, so none has been")
-        })?;
+        let refusal = || format!("the log of shard {shard} cannot be repaired, so none has been");
+        let finding = log.settle(store).await.with_context(refusal)?;
+        if !log.core.records().iter().all(|(at, it)| needs_no_later_pages(shard, *at, it)) {
+            let why =
+                anyhow!("a directory has moved or a snapshot has changed since the store's time");
+            return Err(why.context(refusal()));
+        }
         anyhow::Ok((log, finding))
     };
     let mut repaired = Vec::new();
-    for (mut log, finding) in try_join_all(roster.shards().map(examine)).await? {
+    // Keepers that know of the next shard show that the store is older than that one.
+    let shards =
+        (0..=roster.shards().count() as u16).filter(|it| *it < ShardId::LIMIT).map(ShardId);
+    for (mut log, finding) in try_join_all(shards.map(examine)).await? {
         let (shard, Finding::Ready { records }) = (log.shard, finding) else { continue };
         log.core.go_ahead(clock::tick());
         let unfinished =

@@ -9,8 +9,9 @@
 use baton_log::{Answer, Output, Tag};
 use baton_protocol::Tick;
 use baton_protocol::sabotage::{Defence, is_off};
+use bytes::Bytes;
 
-use super::context::{Context, FOREIGN, MISSING};
+use super::context::{Context, FOREIGN};
 use super::owner::Owner;
 use super::salvage::{Outcome, Salvage};
 use super::setup::{Setup, Wait};
@@ -86,6 +87,15 @@ impl Repair {
         }
     }
 
+    /// The records that it would put back, with their positions, once the finding is [`Finding::Ready`].
+    pub fn records(&self) -> Vec<(u64, Bytes)> {
+        let Phase::Comparing { read, salvage: Some(salvage), .. } = &self.phase else {
+            return Vec::new();
+        };
+        let end = read.index.stamp.end;
+        (end..u64::MAX).zip(salvage.beyond(end).iter().cloned()).collect()
+    }
+
     /// Does nothing unless the finding is [`Finding::Ready`].
     pub fn go_ahead(&mut self, now: Tick) {
         let is_ready = matches!(self.finding(), Finding::Ready { .. });
@@ -129,7 +139,12 @@ impl Repair {
                     Err(why) => self.give_up(why),
                 }
             }
-            (Phase::Reading { .. }, _) => self.give_up(MISSING),
+            (&mut Phase::Reading { look, .. }, _) => {
+                self.cx.talk_to(&self.listed);
+                let index = Index { keepers: self.listed.clone(), ..Index::default() };
+                let read = Box::new(Inherited { index, version: None, undrained: Vec::new() });
+                self.phase = Phase::Comparing { read, look, salvage: None };
+            }
             (Phase::Swapping(owner), answer) => {
                 if owner.stored(now, answered, answer, &mut self.cx).is_err() {
                     self.give_up(CHANGED);
@@ -172,7 +187,7 @@ impl Repair {
         if cx.notes.are_most_foreign(keepers) {
             return Err(FOREIGN.into());
         }
-        let Some(latest) = cx.notes.latest_of_all(keepers) else {
+        let Some(latest) = cx.notes.latest_of_all(keepers, read.version.is_none()) else {
             *salvage = None;
             return Ok(None);
         };
@@ -180,6 +195,9 @@ impl Repair {
         match agrees_with(*stamp) {
             Comparison::Agrees => self.phase = Phase::Over(Finding::Sound),
             Comparison::LookAgain => self.phase = Repair::read(cx, out),
+            Comparison::WentBack if read.version.is_none() => {
+                return Err("the store is older than this whole log".into());
+            }
             Comparison::WentBack
                 if !latest.follows(*stamp) || agrees_with(latest) != Comparison::Agrees =>
             {

@@ -50,6 +50,10 @@ impl Stored for Record {
 }
 
 impl Record {
+    pub fn is_a_part(&self) -> bool {
+        self.part.is_some()
+    }
+
     pub(super) fn is_fence(&self) -> bool {
         self.edits.iter().any(|edit| matches!(edit, Edit::Fence))
     }
