@@ -67,4 +67,6 @@ so it ends only with a pass that finds no new process. It can miss a descriptor 
 - Naming a holder first took a search of all descriptors. With ten such mounts on four crowded cores, 10 of 10 cases saw no name or no kill within 10 s. The lock's taker is now asked first.
   A search is left for a lock whose taker has gone, as after a shell's `flock 9`, and for a dead mount's `flock` while something else keeps that mount's device in use.
 - Three cases of waiting calls first passed on release 0.2.1, because their calls were waiting in a lookup, ahead of any guard.
+- A mount that was stopping followed its neighbours no more. If one lost a lock just then, as it does when it expires with this one, the last writes waited for ever (H1308). An independent test found that, and
+  that a lock which was taken anew counted only on its own mount and the one that had lost it (H1307). `locks/next_mounts.py` has their cases.
 - Most tests of an expiry gave their mount a claim by an exclusive lock. Under this rule they would have passed whatever became of old calls, so their locks are shared.

@@ -114,14 +114,17 @@ impl Holders {
         (register.standing(), register.is_followed())
     }
 
-    /// Returns once the mount may give up its locks, whoever may still count on them.
-    pub async fn end(&self, client: &Client) {
+    /// Returns once the mount may give up its locks, whoever may still count on them, and says whether it had
+    /// to wait. No other is granted.
+    pub async fn end(&self, client: &Client) -> bool {
         self.announce(client);
         self.state.lock().register.end();
-        if let (Standing { has_exclusive: true, sure_until, .. }, true) = self.standing() {
-            tracing::info!("waiting until no other mount of this machine counts on our locks");
-            tokio::time::sleep(sure_until.max(now()) - now()).await;
-        }
+        let (Standing { has_exclusive: true, sure_until, .. }, true) = self.standing() else {
+            return false;
+        };
+        tracing::info!("waiting until no other mount of this machine counts on our locks");
+        tokio::time::sleep(sure_until.max(now()) - now()).await;
+        true
     }
 
     /// The client has begun `generation`.
@@ -144,6 +147,9 @@ impl Holders {
         generation: Generation,
     ) -> io::Result<()> {
         let state = &mut *self.state.lock();
+        if state.register.has_ended() {
+            return Err(io::Error::other("the mount is ending"));
+        }
         let is_lost = generation != state.generation;
         state.copy_of_lost.take_if(|_| is_lost);
         let files = if is_lost { &mut state.lost } else { &mut state.held };

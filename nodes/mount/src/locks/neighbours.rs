@@ -103,6 +103,17 @@ impl Neighbours {
         troubled
     }
 
+    /// The locks that are sure to stand on the other mounts of our machine.
+    pub fn standing(&self) -> Vec<Arc<Roll>> {
+        let all = self.known.lock().all.clone();
+        let has_notes = |it: &&Arc<Neighbour>| matches!(it.notes, Notes::Register(_));
+        let ours = all.iter().filter(|it| it.reach == Reach::Everybody).filter(has_notes);
+        ours.flat_map(|it| it.locks())
+            .filter(|it| now() < it.sure_until)
+            .map(|it| it.current)
+            .collect()
+    }
+
     /// `expire` answers for all losses that have been seen. Changes go on after the next look.
     pub fn pay_for_losses(&self, expire: impl FnOnce()) {
         let known = &mut *self.known.lock();

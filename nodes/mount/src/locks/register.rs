@@ -323,14 +323,22 @@ pub struct Register {
     free: Vec<Slot>,
     /// An empty file in memory, locked as `file` is, for mounts that have another `/run`.
     token: Option<File>,
+    has_ended: bool,
 }
 
 impl Register {
     pub fn new(place: Place) -> Register {
         let _ = fs::remove_file(place.path(place.device, "locks"));
         let standing = Standing::EMPTY;
-        let mut register =
-            Register { place, file: None, standing, slots: 0, free: Vec::new(), token: None };
+        let mut register = Register {
+            place,
+            file: None,
+            standing,
+            slots: 0,
+            free: Vec::new(),
+            token: None,
+            has_ended: false,
+        };
         // Without these, the next mount can only refuse too much.
         let _ = register.place.label.map(|it| register.leave_label(it));
         register
@@ -393,7 +401,12 @@ impl Register {
         let _ = self.note_change();
     }
 
+    pub fn has_ended(&self) -> bool {
+        self.has_ended
+    }
+
     pub fn end(&mut self) {
+        self.has_ended = true;
         let _ = self.file.as_ref().filter(|_| self.is_empty()).map(clear);
         self.file.iter().chain(&self.token).for_each(|it| _ = it.unlock());
     }
