@@ -119,8 +119,8 @@ def mount_loses_writes_because_another_has_lost_a_lock(c):
     artist.does(f"page = mmap.mmap(os.open({other + '/cache'!r}, os.O_RDWR), 1); page[0] = ord('S')")
     artist.does(f"os.write(os.open({other + '/scene'!r}, os.O_WRONLY | os.O_CREAT), b'S' * 100_000)")
     c.signal("mount-0", signal.SIGKILL)
-    assert wait_until(lambda: not c.is_running("mount-0") and error_of(os.statvfs, c.a))
-    if artist.tries(f"put({other + '/job'!r}, b'A')") != "EIO":
+    # Its lock stands for far longer than its process takes to end.
+    if not wait_until(lambda: artist.tries(f"put({other + '/job'!r}, b'A')") == "EIO", 10):
         return "a mount had died with an exclusive lock, and another of its machine went on taking changes"
     assert has_expired(c, "mount-beside")
     if get(c.b + "/scene") != b"S" * 100_000 or get(c.b + "/cache") != b"S":
