@@ -182,13 +182,6 @@ impl Context {
         )
     }
 
-    /// Whether the store has said no to the last try of something that the next change would wait for.
-    pub fn is_next_change_refused(&self) -> bool {
-        self.io.has_just_refused(
-            |purpose| matches!(purpose, Purpose::Log(it) if self.log.holds_up_changes(it)),
-        )
-    }
-
     /// How many pages the store has room to hold twice, as it must while they are written back.
     pub fn pages_to_copy(&self) -> usize {
         (self.share_of_room / self.config.limits.page_bytes).max(1)
