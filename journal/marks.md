@@ -79,6 +79,8 @@ These are counted from the code, and not timed.
 | H1303 | SQLite writes its lost journal again without truncating it, and the mark of a stream has no end | Open. It is the rest of W1005, and a step back from exact ranges |
 | L1304 | `tar` opens no file that `stat` calls empty | Open. A `stat` that failed would stop `rm` too. A read at the end of an incomplete file is fixed |
 | H1305 | One write at a log's end by `lseek` made it no log, and `F_SETFL` was not noticed | Fixed. That write's own sync still fails, since it cannot be told from the start of a new attempt |
+| P1306 | The next mount waited out its dead predecessor's holds | Fixed, [as above](#the-dead-mounts-holds) |
+| L1309 | Pages that were lent below level 16 stayed unmarked after the upgrade | Fixed. A loan without a mark asks again once in a write lease |
 
 ## What is left
 - A file that was mapped for writing when its mount died counts as incomplete, even if it had been synced. Linux tells of no store.

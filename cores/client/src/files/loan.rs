@@ -72,6 +72,8 @@ pub(super) struct Loan {
     pub has_given_way: bool,
     /// The mark for the borrowers has just been answered, so they get their pages even if a recall has come.
     pub is_promised: bool,
+    /// A fetch has been given pages, which have not come back.
+    has_fetched: bool,
     pub lapse: Option<Lapse>,
 }
 
@@ -125,6 +127,7 @@ impl Files {
             file.loan.users -= 1;
             if file.loan.is_returning() && file.loan.users == 0 {
                 (file.loan.stage, file.loan.lapse) = (Stage::None, None);
+                file.loan.has_fetched = false;
                 for waiter in std::mem::take(&mut file.loan.after_return) {
                     file.flush_and_wait(session, waiter);
                 }
@@ -188,6 +191,9 @@ impl File {
                 }
             }
         }
+        if self.loan.has_fetched && has_right && !self.loan.is_returning() {
+            self.mark_lent_pages(session);
+        }
         if self.loan.borrowers.is_empty() {
             return;
         }
@@ -224,7 +230,8 @@ impl File {
             Stage::Out { .. } => true,
             Stage::Returning => matches!(who, Borrower::Write | Borrower::FetchBesideWrite),
         };
-        for (ticket, _) in self.loan.borrowers.extract_if(.., may_go) {
+        for (ticket, who) in self.loan.borrowers.extract_if(.., may_go) {
+            self.loan.has_fetched |= who.fetches() && stage != Stage::None;
             session.turn.done(ticket, Ok(Answer::at(0)));
         }
         let may_ask = self.change.is_none() && !self.is_abandoned;

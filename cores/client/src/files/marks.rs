@@ -9,7 +9,7 @@
 use std::ops::Range;
 
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{ByteRanges, Id, Mark, Op, Outcome};
+use baton_protocol::{ByteRanges, Id, Mark, Op, Outcome, Tick};
 
 use super::file::{Change, File};
 use super::{Answered, Files, Write};
@@ -29,6 +29,8 @@ pub(super) struct Marking {
     /// The last hold has ended with pages lent, so its record covers whatever was stored into them.
     has_recorded_pages: bool,
     exact_marks: u8,
+    /// A mark for pages has been refused, so until then only a new fetch asks for one.
+    pages_refused_until: Tick,
 }
 
 impl Marking {
@@ -122,6 +124,13 @@ impl File {
         false
     }
 
+    /// For pages that may have been lent while the cluster's level had no marks.
+    pub fn mark_lent_pages(&mut self, session: &mut Session) {
+        if self.marking.pages_refused_until <= session.turn.now {
+            self.mark_pages(session);
+        }
+    }
+
     fn widen_mark(&mut self, session: &mut Session, bytes: Option<Range<u64>>, pages: bool) {
         let Some(origin) = session.config.origin else { return };
         let (since, version) = (session.turn.now.0, session.requests.last().0 + 1);
@@ -168,7 +177,10 @@ impl File {
             Ok(_) | Err(Error::Refused(baton_protocol::Error::Invalid)) => {
                 session.unmarked_until = session.turn.now + session.config.leases.write;
             }
-            Err(why) if for_pages => self.refuse_borrowers(session, why),
+            Err(why) if for_pages => {
+                self.marking.pages_refused_until = session.turn.now + session.config.leases.read;
+                self.refuse_borrowers(session, why);
+            }
             Err(_) => {}
         }
         // A rival's recall has usually come meanwhile, and neither would ever get a page.

@@ -205,6 +205,24 @@ fn a_file_whose_pages_were_lent_may_lack_stores_unless_they_were_given_back() {
 }
 
 #[test]
+fn pages_that_were_lent_below_level_16_are_marked_after_the_upgrade() {
+    let (upgraded_at, level_lasts) = (Duration::from_millis(1), Duration::from_secs(20));
+    tell_with(Settings { upgraded_at, level_lasts, ..mounts() }, async move |stage| {
+        sleep(2 * level_lasts).await;
+        let mapper = stage.cluster.client_with(0, |options| {
+            options.machine = Some(Machine(7));
+            options.upper_cache = Some(Arc::new(CleanPages));
+        });
+        let _file = mapper.client.open(stage.file, Access::Write);
+        mapper.client.prepare_to_map(stage.file).await.unwrap();
+        assert_eq!(stage.cluster.settings.level_at(1), baton_protocol::Level::L15);
+        sleep(level_lasts + WRITE_LEASE).await;
+        stage.cluster.kill_client(&mapper);
+        assert_eq!(mount(&stage).client.sync_file(stage.file).await, Err(Error::Lost));
+    });
+}
+
+#[test]
 fn below_level_16_a_mount_has_nothing_to_lose() {
     let (upgraded_at, level_lasts) = (Duration::from_millis(1), Duration::from_secs(100));
     tell_with(Settings { upgraded_at, level_lasts, ..mounts() }, async move |stage| {
