@@ -163,6 +163,10 @@ fn a_mount_that_knows_its_predecessor_to_be_dead_spares_everybody_the_wait() {
             file.write(4..8).await.unwrap();
             if is_dead {
                 stage.cluster.kill_client(&first);
+                // As its kernel does, since the machine lives on.
+                stage.cluster.break_client_links(&first, |_| true);
+                // The judges expect no loss within half a write lease, but for an eviction.
+                stage.cluster.history.borrow_mut().evicted.insert(first.number);
                 sleep(READ_LEASE).await;
             }
             let next = stage.cluster.client_with(0, |options| {
