@@ -7,14 +7,14 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
-use baton_mount::{FLUSHED_LOSS_STAMP, LOSS_STAMP};
+use baton_mount::{FLUSHED_LOSS_STAMP, LOSS_STAMP, with_descendants};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
-use rustix::process::{Pid, Signal};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, WaitOptions};
 use signal_hook::consts::{SIGALRM, SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2};
 use signal_hook::iterator::SignalsInfo;
 use signal_hook::iterator::exfiltrator::WithRawSiginfo;
@@ -33,7 +33,7 @@ const ENDING: [i32; 4] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM];
 #[derive(clap::Args)]
 #[command(
     after_help = "It exits with the command's status, or with 75 if any of those writes may be lost, or the \
-mount is not working. Then run the task again. Losses from before the task began do not count. \
+mount is not working. Then what is left of the task is killed: run it again. Losses from before the task began do not count. \
 125 means that DIR cannot be used, 126 that COMMAND cannot be run, and 127 that it was not found. \
 Signals are passed on to the command, and 128 + N means that signal N has ended it.
 
@@ -82,9 +82,12 @@ fn supervise(Args { dir, command }: Args) -> Result<u8, Failure> {
     })?;
     let broken = |error: io::Error| Failure { status: UNUSABLE, why: error.to_string() };
     let mut signals = Signals::new([SIGCHLD]).map_err(broken)?;
-    let mut child = start(&command)?;
-    let status = pass_signals_on(&mut child, &mut signals).map_err(broken)?;
+    let family = Family::found().map_err(broken)?;
+    let status = pass_signals_on(&start(&command)?, &mut signals).map_err(broken)?;
+    check_all(watched, signals).map(|()| status).inspect_err(|_| family.kill())
+}
 
+fn check_all(watched: Vec<Watched>, mut signals: Signals) -> Result<(), Failure> {
     // No handler runs in a thread that is waiting for a mount.
     let signals_end = signals.handle();
     let checker = std::thread::spawn(move || {
@@ -96,7 +99,47 @@ fn supervise(Args { dir, command }: Args) -> Result<u8, Failure> {
         let why = "stopped before the task's writes were known to be stored".into();
         return Err(Failure { status: 128 + signal.si_signo as u8, why });
     }
-    checker.join().expect("it does not panic").map(|()| status)
+    checker.join().expect("it does not panic")
+}
+
+/// The task's processes, orphans included. One that outlived a failed task would race its retry.
+struct Family {
+    /// What the program that became us by `exec` had started.
+    strangers: Vec<u32>,
+}
+
+impl Family {
+    /// Each pass kills those that were started during the last.
+    const PASSES_MAX: usize = 64;
+
+    fn found() -> io::Result<Family> {
+        rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
+        let look = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        let has_children = rustix::process::waitid(WaitId::All, look).is_ok();
+        Ok(Family { strangers: if has_children { descendants() } else { Vec::new() } })
+    }
+
+    fn kill(self) {
+        let mut done = with_descendants(self.strangers);
+        for _ in 0..Self::PASSES_MAX {
+            let new = Vec::from_iter(descendants().into_iter().filter(|it| done.insert(*it)));
+            if new.is_empty() {
+                break;
+            }
+            for process in new.into_iter().filter_map(|it| Pid::from_raw(it as i32)) {
+                _ = rustix::process::kill_process(process, Signal::KILL);
+            }
+        }
+    }
+}
+
+fn descendants() -> Vec<u32> {
+    let us = std::process::id();
+    // The numbers in another namespace's /proc would name other processes.
+    if !std::fs::read_link("/proc/self").is_ok_and(|it| it == Path::new(&us.to_string())) {
+        return Vec::new();
+    }
+    with_descendants(vec![us]).into_iter().filter(|it| *it != us).collect()
 }
 
 fn watch_all(dir: &Path) -> io::Result<Vec<Watched>> {
@@ -169,14 +212,18 @@ fn start(command: &[OsString]) -> Result<Child, Failure> {
 }
 
 /// Returns the child's status as a shell would have it.
-fn pass_signals_on(child: &mut Child, signals: &mut Signals) -> io::Result<u8> {
+fn pass_signals_on(child: &Child, signals: &mut Signals) -> io::Result<u8> {
     // Only now, so that the child goes on ignoring those that we were ignoring, as under `nohup`.
     for signal in ENDING.into_iter().chain([SIGUSR1, SIGUSR2, SIGALRM]) {
         signals.add_signal(signal)?;
     }
     loop {
-        if let Some(status) = child.try_wait()? {
-            return Ok(status.code().or(status.signal().map(|it| 128 + it)).unwrap_or(1) as u8);
+        // The task's orphans are ours to reap too.
+        while let Some((process, status)) = rustix::process::wait(WaitOptions::NOHANG)? {
+            if process == Pid::from_child(child) {
+                let killed = status.terminating_signal().map(|it| 128 + it);
+                return Ok(status.exit_status().or(killed).unwrap_or(1) as u8);
+            }
         }
         for signal in signals.wait().filter(|it| it.si_signo != SIGCHLD) {
             // A terminal sends these to the child too.
