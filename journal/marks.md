@@ -77,10 +77,11 @@ These are counted from the code, and not timed.
 | W1301 | `fallocate` and long appends borrow a file only to keep others out, and that marked its pages | Fixed. Only a fetch marks them. A file that was written only with `O_SYNC` has no mark, and is still listed as doubtful, which fails no call |
 | W1302 | Any page that is fetched beside a writable descriptor could be mapped and stored into | Open. Only `/proc` could tell, and that is a guess. Taking idle pages back would be sound, but each drop risks L14 |
 | H1303 | SQLite writes its lost journal again without truncating it, and the mark of a stream has no end | Open. It is the rest of W1005, and a step back from exact ranges |
-| L1304 | `tar` opens no file that `stat` calls empty | Open. A `stat` that failed would stop `rm` too. A read at the end of an incomplete file is fixed |
+| L1304 | `tar` opens no file that `stat` calls empty | Open. A `stat` that failed would stop a retry's `cp` and `mv` onto it (tried, with strace). A read at the end of an incomplete file is fixed |
 | H1305 | One write at a log's end by `lseek` made it no log, and `F_SETFL` was not noticed | Fixed. That write's own sync still fails, since it cannot be told from the start of a new attempt |
 | P1306 | The next mount waited out its dead predecessor's holds | Fixed, [as above](#the-dead-mounts-holds) |
 | L1309 | Pages that were lent below level 16 stayed unmarked after the upgrade | Fixed. A loan without a mark asks again once in a write lease |
+| P1310 | A failed task's orphan went on under its lost lock | Fixed. `baton run` adopts orphans, and kills them when it fails. It still waits for the command first |
 
 ## What is left
 - A file that was mapped for writing when its mount died counts as incomplete, even if it had been synced. Linux tells of no store.

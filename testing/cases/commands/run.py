@@ -2,7 +2,7 @@
 import os, shutil, signal, subprocess
 from harness import BATON, MNT_DETACH, case, get, libc, run
 from helpers.commands import beside
-from helpers.processes import wait_until
+from helpers.processes import state_of, wait_until
 from helpers.users import ARTIST
 
 SHORT_LEASE = ("--servers", "1", "--write-lease", "6s")
@@ -88,3 +88,31 @@ def run_gives_the_commands_status_and_passes_signals_on(c):
     task = begin(c.a, "echo; exec sleep 999")
     task.kill()
     assert task.stdout.read() == b"", "its output ends when the command has died too"
+
+
+@case(*SHORT_LEASE, bug="P1310")
+def run_kills_only_what_a_failed_task_has_left(c):
+    def state(name):
+        try:
+            return state_of(int(get(f"{c.dir}/{name}")))
+        except (FileNotFoundError, ProcessLookupError):
+            return None
+
+    def lives(name):
+        return state(name) not in (None, "Z")
+
+    def leave(name):
+        return f"(setsid sleep 60 >/dev/null 2>&1 </dev/null & echo $! >{c.dir}/{name})"
+
+    assert status(c.a, leave("kept")) == 0
+    stranger = f'sleep 60 >/dev/null 2>&1 </dev/null & echo $! >{c.dir}/stranger; exec "$@"'
+    task = begin(c.a, f"(true & echo $! >{c.dir}/ended); {leave('orphan')}; echo; read go", "sh", "-c", stranger, "sh")
+    assert wait_until(lambda: not state("ended"), 10), "an orphan that has ended is not reaped"
+    c.signal("mount-0", signal.SIGKILL), restart(c)
+    assert end(task) == 75
+    wait_until(lambda: not lives("orphan"), 10)
+    living = [it for it in ("kept", "stranger", "orphan") if lives(it)]
+    for name in living:
+        os.kill(int(get(f"{c.dir}/{name}")), signal.SIGKILL)
+    if living != ["kept", "stranger"]:
+        return f"of a done task's orphan, a stranger and a failed task's orphan, {living} live"
