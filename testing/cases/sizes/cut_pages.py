@@ -1,5 +1,5 @@
 """Calls that wait for a page whose fetch is failed, to make way for a truncate. They use only bytes that the file always has."""
-import mmap, os, random, select, time
+import mmap, os, random, select, signal, time
 from harness import case, child, error_of, put
 
 KEPT = 10_000
@@ -44,5 +44,28 @@ def write_from_a_mapping_fails_beside_a_truncate(c):
     def prepare(fd):
         last, copy = memoryview(mmap.mmap(fd, KEPT, prot=mmap.PROT_READ))[-100:], os.memfd_create("copy")
         return lambda: (failed := error_of(os.pwrite, copy, last, 0)) and f"a write from a mapping of bytes that the file always had gave {failed}"
+
+    return beside_truncates(c, prepare)
+
+
+@case("--servers", "1", bug="H1504", busy=True, fails="sometimes")
+def mapper_that_is_continued_beside_a_truncate_gets_sigbus(c):
+    """The signal must come while the mount traces the mapper, and only few of those faults raise a `SIGBUS` to withhold."""
+    def prepare(fd):
+        pages, mappers = mmap.mmap(fd, KEPT, prot=mmap.PROT_READ), []
+
+        def look():
+            while pages[-1]:
+                time.sleep(random.random() * 0.004)
+
+        def step():
+            if not mappers:
+                mappers.append(child(look))
+            for _ in range(20):
+                os.kill(mappers[0], signal.SIGCONT), time.sleep(0.0001)
+            os.pread(fd, KEPT, 0)
+            if status := os.waitpid(mappers[0], os.WNOHANG)[1]:
+                return f"a mapper of a byte that the file always had has ended with status {status}"
+        return step
 
     return beside_truncates(c, prepare)
