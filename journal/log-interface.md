@@ -46,6 +46,8 @@ The index must begin exactly there. Otherwise a store that had lost the last obj
 The index and the claim go back, and later heads stay, so a file can have two names. A log of objects leaves records that show this to `adopt`. A replicated log leaves a run of a later swap, or a checkpoint beyond the index.
 A quiet one left neither, since its index held a minute of records. Its tail is therefore moved into a run after 4 s, well before any page is written.
 
+`adopt --accept-incomplete` at first kept an index that named a lost run, and wrote none where that was lost, so the shard could never start again (H1408). It cuts the index at the first lost run, or writes an empty one.
+
 ## Revocations
 Keepers note how many credentials have been revoked.
 

@@ -21,11 +21,11 @@ def adopted_without(c, pattern):
         return f"after `adopt --accept-incomplete`, a store without {os.path.relpath(lost, store)} is still not served"
 
 
-@case(*ONE, bug="H1408", fails="always")
+@case(*ONE, bug="H1408")
 def store_that_has_lost_a_run(c):
     return adopted_without(c, "run/0/*")
 
 
-@case(*ONE, bug="H1408", fails="always")
+@case(*ONE, bug="H1408")
 def store_that_has_lost_an_index(c):
     return adopted_without(c, "index/0")

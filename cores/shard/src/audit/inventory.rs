@@ -250,10 +250,7 @@ impl Inventory {
             let corrupt = objects.replay().filter(|at| objects.corrupt.contains(at));
             lost.extend(corrupt.map(|at| record_key(shard, at)));
             match objects.runs(shard, have_served.contains(&shard)) {
-                Ok(runs) => lost.extend(
-                    runs.into_iter()
-                        .filter(|it| !self.present.contains(it) || self.corrupt_runs.contains(it)),
-                ),
+                Ok(runs) => lost.extend(runs.into_iter().filter(|it| !self.has_whole_run(it))),
                 Err(key) => _ = lost.insert(key),
             }
             if objects.replicated_from().is_some() {
@@ -361,13 +358,47 @@ impl Inventory {
         self.shards.iter().filter_map(pad).collect()
     }
 
-    /// The indexes as the next generation begins with them. They give up whatever only keepers have.
+    /// The indexes as the next generation begins with them. They give up whatever only keepers have, and all
+    /// from the first run that is lost. In the place of one that is itself lost, or of another time, comes an empty one.
     pub fn adopted_indexes(&self, generation: u64) -> Vec<(String, Bytes)> {
         let adopted = |(&shard, objects): (&ShardId, &ShardObjects)| {
-            let (index, level) = objects.index.clone()?;
+            let is_lost = |run: &Run| !self.has_whole_run(&run.key(shard));
+            let (mut index, level) =
+                objects.index.clone().unwrap_or((Index::default(), Level::L17));
+            match objects.replicated_from() {
+                Some(from) if objects.index.is_none() || objects.runs(shard, true).is_err() => {
+                    cut(&mut index, 0, from)
+                }
+                Some(from) => {
+                    if let Some(lost) =
+                        index.runs.iter().position(|it| from < it.positions.end && is_lost(it))
+                    {
+                        let start = index.runs[lost].positions.start;
+                        cut(&mut index, if start < from { 0 } else { lost }, start.max(from));
+                    }
+                }
+                None if !objects.has_index => return None,
+                // The last object is lost, and the next fence will take its place.
+                None => {
+                    let padded = self.padding().into_iter().find(|it| it.shard == shard);
+                    match padded.map(|it| it.positions.end).or(objects.replay().last()) {
+                        Some(end) => cut(&mut index, 0, end + PIPELINE),
+                        None if objects.index.is_none() => return None,
+                        None => {}
+                    }
+                }
+            }
+            // The sweep then takes the runs that were given up.
+            let runs = self.present.iter().filter_map(|key| Run::of_key(key));
+            let swaps = runs.filter(|(of, _)| *of == shard).map(|(_, run)| run.swap);
+            index.stamp.swaps = swaps.fold(index.stamp.swaps, u64::max);
             Some((Index::key(shard), index.adopted(generation << 32).seal(shard, level)))
         };
         self.shards.iter().filter_map(adopted).collect()
+    }
+
+    fn has_whole_run(&self, key: &str) -> bool {
+        self.present.contains(key) && !self.corrupt_runs.contains(key)
     }
 
     /// Of each log, only the first missing record is given.
@@ -388,6 +419,13 @@ impl Inventory {
         }
         missing
     }
+}
+
+/// Leaves the index with so many of its runs, and ending at `end`.
+fn cut(index: &mut Index, runs: usize, end: u64) {
+    index.runs.truncate(runs);
+    index.tail.clear();
+    index.stamp.end = end;
 }
 
 fn level_of(key: &str, object: &[u8]) -> Level {
