@@ -25,7 +25,10 @@ def first_of(c, name, *words, since=0):
     """Waits until the server has logged one of these, and returns it, or None if it ends first."""
     deadline = time.time() + 120
     while time.time() < deadline:
-        has_ended = os.waitid(os.P_PID, c.pid(name), os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        try:
+            has_ended = os.waitid(os.P_PID, c.pid(name), os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        except ChildProcessError:  # Python reaps one that has ended by the time that its Popen is dropped.
+            has_ended = True
         log = get(f"{c.dir}/log/{name}.log")[since:]
         if (found := [it for it in words if it in log]) or has_ended:
             return min(found, key=log.index, default=None)
