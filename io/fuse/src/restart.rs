@@ -44,8 +44,11 @@ pub fn try_page_again(
     on_the_way_out(thread, let_go, || {
         if has_met_a_bus_error(thread) {
             // It stops again as it takes that signal, which comes before any other, and is let go without it.
-            trace(thread, PTRACE_CONT, 0, 0);
-            until_stopped(thread);
+            // A `SIGCONT` can make it stop once more before that.
+            while trace(thread, PTRACE_CONT, 0, 0) == 0
+                && until_stopped(thread).is_some()
+                && has_met_a_bus_error(thread)
+            {}
         } else if is_to_be_repeated(trace(thread, PTRACE_PEEKUSER, RESULT, 0) as i32) {
             trace(thread, PTRACE_POKEUSER, RESULT, AGAIN);
         }
