@@ -23,6 +23,8 @@ class Death:
     # The files that may lack a write, and those that the audit shows to lack one.
     maybe_incomplete: set[str]
     incomplete: set[str]
+    # Those whose pages were read through a descriptor that could have mapped them for writing (W1302).
+    only_read: set[str]
 
 
 def file_of(r: dict) -> str:
@@ -82,14 +84,16 @@ class Inheritance:
         writes.pop(None, None)
         # A recorder has one file open on a mount, so it has closed a mapping by the time that it uses a newer descriptor.
         reopened = {r["who"]: r["since"] for r in life if r["since"] != r["t0"] and r["t1"] < at - CLOSING}
-        maybe, surely = {file_of(r) for r in life if is_mapped_for_writing(r) and r["since"] >= reopened.get(r["who"], -INF)}, set()
+        still_open = [r for r in life if r["since"] >= reopened.get(r["who"], -INF)]
+        maybe, surely = {file_of(r) for r in still_open if is_mapped_for_writing(r)}, set()
+        only_read = {file_of(r) for r in still_open if r.get("how") in ("sendfile-rw", "splice-rw")}
         for file, its in writes.items():
             last = max(its, key=lambda r: r["t1"])
             if not any(covers(r, last) for r in done) and not all(self.has_survived(r) for r in its):
                 maybe.add(str(file))
             if any("err" not in r and r["t1"] < at and self.has_survived(r) is False for r in its):
                 surely.add(str(file))
-        return Death(mount, at, min([r["t1"] for r in visits if r["t0"] > at], default=INF), maybe, surely)
+        return Death(mount, at, min([r["t1"] for r in visits if r["t0"] > at], default=INF), maybe, surely, only_read)
 
     def standing(self, r: dict) -> Iterator[Death]:
         return (it for it in self.deaths if it.mount == r["m"] and it.at < r["t1"] and r["t0"] < it.visited)
@@ -97,14 +101,19 @@ class Inheritance:
     def may_be_incomplete(self, r: dict) -> bool:
         return any(it.maybe_incomplete if r.get("how") == "syncfs" else file_of(r) in it.maybe_incomplete for it in self.standing(r))
 
+    def shows_w1302(self, r: dict) -> bool:
+        return self.is_refusal(r) and any(it.only_read if r.get("how") == "syncfs" else file_of(r) in it.only_read for it in self.standing(r))
+
     def excuses(self, r: dict) -> bool:
-        """Whether the operation had to fail, if its file lacks a write."""
+        return self.is_refusal(r) and self.may_be_incomplete(r)
+
+    def is_refusal(self, r: dict) -> bool:
+        """Whether the operation has failed as it must if its file lacks a write."""
         how = r.get("how")
         reads = r["op"] in ("get", "compare", "overtaken", "intact") and how not in SIZES + WRITING_CALLS or r["op"] == "section" and "locked" in r and "val" not in r
         syncs = r["op"] == "sync" or r["op"] == "put" and how == "sync" or r["op"] == "section" and "written" in r and "done" not in r
         # A store faults its page in, which is a read.
-        is_refused = r.get("err") == "EIO" and (reads or syncs) or r.get("err") == "EFAULT" and (is_mapped_for_writing(r) or how == "map")
-        return is_refused and self.may_be_incomplete(r)
+        return r.get("err") == "EIO" and (reads or syncs) or r.get("err") == "EFAULT" and (is_mapped_for_writing(r) or how == "map")
 
     def vouchers(self, is_live: Callable[[dict], bool]) -> Iterator[tuple[dict, str]]:
         """The operations that had to fail, each with the file that lacks a write."""
