@@ -12,6 +12,11 @@ An entry tells what was so when it was written, and older entries use older name
 | | |
 |---|---|
 | [Identity](identity.md) | Ids are paths in the birth tree, so routing needs no I/O and a rename moves nothing |
+| [Marks](marks.md) | The shard records a lost write for its machine, and `baton run` |
+| [Lost locks](lost-locks.md) | One rule, on all mounts of a machine |
+| [Keepers](keepers.md) | Why an answer waits for three syncs of three, and the design that lost |
+| [The log's interface](log-interface.md) | Two logs behind one shard, and what must wait for the drain |
+| [The keeper's process](keeper-process.md) | Its credential, its commands, and who may found keepers |
 | [The log and pages](log-and-pages.md) | Edits say what a key now is; fences are never trimmed |
 | [Leases](leases.md) | Capabilities, holds, and how long a lease should be |
 | [Expiry](expiry.md) | Why nothing that an expired client began takes effect, wherever it was waiting |
@@ -69,6 +74,10 @@ An entry tells what was so when it was written, and older entries use older name
 | [A gate on reads](read-gate.md) | Holding the calls that ask nothing, in place of invented sizes |
 | [io_uring's position](ring-positions.md) | Which handles use the page cache, and the stall that made that look hopeless |
 | [Cached writes](cached-writes.md) | Hearing of a write before Linux copies it |
+| [Direct writes](direct-writes.md) | Why no write goes through the page cache, and what that costs |
+| [Retrying a page](page-retries.md) | A read that races with a truncate asks again |
+| [Timeouts of attributes](attribute-timeouts.md) | Four rules, and the requests that each costs |
+| [Three rules for the tools](rules-for-the-tools.md) | Silence, leases and `conf` files |
 | [Volumes](volumes.md) | Usage, quotas and the scope of a credential |
 | [`.snapshot`](snapshot-directory.md) | Showing snapshots in a mount |
 | [Security](security.md) | Mutual TLS with no extra step |
@@ -146,6 +155,8 @@ An entry tells what was so when it was written, and older entries use older name
 | [Release 0.2.0, checked](check-of-the-release.md) | Snapshots and imports under faults, and the changed tests |
 | [Release 0.2.0, measured](figures-of-the-release.md) | Crowds, and a night in a volume |
 | [Release 0.2.1, checked](check-of-the-round.md) | Every run, and what it found |
+| [The known losses, ended by rules](ending-the-known-losses.md) | What was checked on the way to 0.3.0, what failed, and what is left |
+| [The tests of 0.3.0, reviewed](review-of-tests-for-0.3.0.md) | Which changed tests are as strict, and which are not |
 | [The runs of the checks](runs-of-the-checks.md) | What each found |
 | [The test runner](test-runner.md) | One scheduler for every test, and what each group costs |
 | [A shorter manual](shorter-manual.md) | Where 20,000 words went |
