@@ -10,9 +10,9 @@ The verdicts are **as strict**, **looser by decision**, where the product's rule
 | Test or judge | Why | State |
 |---|---|---|
 | L666's case | It was deleted without a word, and was the bug's only case. Its scenario still exists under the new rule for lost locks | Put back unchanged. It passes |
-| The simulator's `check/progress.rs` | Any sync of a mount that shares its machine may take two write leases more, even if no neighbour has written or met a fault. It should need a neighbour's unsynced write. Seeds without shared machines keep the old bound | Open |
-| The simulator's `check/losses.rs` | `Lost` from a rename is excused by a neighbour's unsynced write to any file, though only the renamed file or tree should count | Open |
-| `baton-check`'s `may_be_undecided` | The decision that an undecided change waits (U16) allows the first half. But any other fault at the call's start, however far from it, excuses the whole refusal. It has no planted history, and its author did not run it | Open |
+| The simulator's `check/progress.rs` | Any sync of a mount that shares its machine may take two write leases more, even if no neighbour has written or met a fault. It should need a neighbour's unsynced write. Seeds without shared machines keep the old bound | Mended, with planted histories. It needs such a write, to the file that is synced |
+| The simulator's `check/losses.rs` | `Lost` from a rename is excused by a neighbour's unsynced write to any file, though only the renamed file or tree should count | Mended, with planted histories. The file or its birthplace must have been, at some time, at or below the name that is renamed |
+| `baton-check`'s `may_be_undecided` | The decision that an undecided change waits (U16) allows the first half. But any other fault at the call's start, however far from it, excuses the whole refusal. It has no planted history, and its author did not run it | Mended, with planted histories. The fault must strike servers, the store, or the caller's own links or process. No real history has been judged by it yet |
 | `scripts/test-kernels` | Under 6.1, the pattern `mapping` also skips tests that map only for reading. The short suite of mounts has moved to 6.12, so `make test` tries 6.1 only by its cases and the tests of FUSE | Open |
 
 ## Looser by decision
@@ -50,10 +50,35 @@ An earlier review had set five demands for `testing/black_box/inheritance.py`. I
 
 | It must | Verdict |
 |---|---|
-| Excuse no file that an `O_SYNC` write, a locked section, a publishing rename or `syncfs` has covered | Met, but for a file that was mapped for writing. That is excused for the mount's whole life, even once it is closed, which is **too loose** |
+| Excuse no file that an `O_SYNC` write, a locked section, a publishing rename or `syncfs` has covered | Met, but for a file that was mapped for writing. That was excused for the mount's whole life, even once it was closed. It is mended, [as below](#later-changes) |
 | Count only writes of data since the last acknowledgement | Met |
 | Excuse only the `fsync` of a section | Looser by decision: also its read, since an incomplete file cannot be read. Its lock, write and unlock are not excused |
 | Condemn an error for a file that the audit finds whole | Met for growing files and logs. The audit cannot tell for other files, and mapped ones skip this |
 | Have a planted history for each | Met |
 
-Its new rule against vouching covers `syncfs` and reads, but not `fsync`, `link` or `rename`, which only the cases try. An operator acknowledges some seconds after each restart, so it does not show that a node heals by itself.
+Its new rule against vouching covers `syncfs`, `fsync` and reads, but not `link` or `rename`, which only the cases try. An operator acknowledges some seconds after each restart, so it does not show that a node heals by itself.
+
+## Later changes
+
+A second review read the commits from "Record a loss at once, though the hold must keep its locks" to "List what 0.3.0 fixes and changes, and the bugs that are open". It ran none of their cases, and not the black box.
+Its reviewer also mended the three judges above, so nobody else has checked those repairs. Each only narrows an excuse.
+
+| Change | Verdict | Remark |
+|---|---|---|
+| The keepers' campaign lets a repaired log fail to serve | **Too loose**, and open | After a rollback it excuses any missing run or trimmed index, even if the repair itself caused that. It should demand that the older store lacked the run, or that its deletion was under way. Seeds 669 and 29203 were not traced, so a repair can report success and leave a shard that cannot start, for a reason that is only presumed. The judge of lost answers is unchanged |
+| H1305's case | Looser by decision | It had demanded three good syncs, and now demands `EIO` after `lseek`. So it passes by pinning the half of the bug that is open, and no test of that half is expected to fail. The README says so |
+| The black box counts time without enough keepers as an outage | Looser by decision | It is the U of the manual's bound, and one keeper of three excuses nothing. But the manual also says that running shards go on through the store, and this judge would not see one that stalls. A restarted keeper counts as behind until the next fault begins or ends, which can be later than meant. It has no planted history |
+| The black box counts W1302 | Looser by decision | It needs `EIO` or `EFAULT`, before the operator's visit, for a file that the dead mount had read through a writable descriptor that was still open. It has no planted history, and one such file covers every failed `syncfs` of that mount |
+| "Judge inherited losses in the black box" | Stricter | A mapped file is excused only until its recorder has used a newer descriptor for two seconds, and `fsync` may not vouch. Each has a planted history. A copy of a mapping that an append overtakes may show the old padding, but only from the old size, within one page and during that append |
+| The planted history of "End two waits that the fix of U16 had made endless" | Looser by decision | An early change may wait for the store, while a later one and one that outlasts the refusal are caught. "Early" is a read lease and two seconds, which is more than the manual gives. Its rule for the reserve is stricter, and now has a history too |
+| L1's case of expiries reads through a fourth mount | Looser by decision | Only after an error, and only where writes may be lost. The bytes are judged as before. It accepts any error, and no longer shows that a mount comes to read the file again |
+| `handoff` expects `EIO` on the losing mount | Looser by decision | Nobody reads an incomplete file. The other mount must still show the right bytes |
+| A dead mount's neighbour has ten seconds to refuse changes | **Too loose**, and open | The case had asked before the process had ended, so a wait is right. But its write lease is six seconds, so it accepts a refusal that begins only after the lock has gone. It should wait for the process's last thread, or for less than half a lease |
+| The story of a dead predecessor breaks its links, and records an eviction | As strict | The kernel does the first, and the next mount the second. Its bounds are unchanged |
+| W105's node has a `--machine` of its own | As strict | It only lets the other mount read the file's length. Both demands remain |
+| "Let a case see that a server has ended at once" | As strict | A child that has been reaped has ended, and the log is still judged |
+| The cases of U28 and L1309, L644's further copier, the wait in `healing.py`, the new cases, and each `fails` that is gone | As strict, or stricter | |
+
+The product code of "End two waits that the fix of U16 had made endless" shows no fault on reading.
+A change that waits unaccepted is woken by the log's next answer, or is dropped once the refusal is believed. Repeats of accepted changes are answered before that wait, and wire 18 is sent `Void`.
+Only a stand-in sends `VoidWithoutLog`, and the client takes the change for void only if it went by one link. Otherwise the caller gets `EIO` for a change that may show later, which is the open rest of U16, and has no test.

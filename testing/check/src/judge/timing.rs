@@ -142,7 +142,20 @@ fn may_be_undecided(case: &Case, op: &Op, refusal: &Fault) -> bool {
         && !op.call.only_reads()
         && !matches!(op.call, Call::Sync(_) | Call::SyncAll)
         && (op.begin <= refusal.begin + case.trouble.allowance
-            || faults.any(|it| it.refusal().is_none()))
+            || faults.any(|it| may_send_elsewhere(case, op.client(), it)))
+}
+
+/// Whether the fault can make the client send a call a second time: it strikes servers, or the client's links to them.
+fn may_send_elsewhere(case: &Case, client: u32, fault: &Fault) -> bool {
+    use Effect::*;
+    match fault.effect {
+        Takeover | Outage | Stall | Lossy => true,
+        Hindered(seat) | Silent(seat) | Stopped(seat) | CutOff(seat) => {
+            seat == case.history.clients[&client].seat
+        }
+        Harmless | Detour | RelicLost | StoreFull | ReserveOnly | StoreRefuses => false,
+        Evicted(_) | Revoked(_) | Killed(_) => false,
+    }
 }
 
 pub(super) fn meets_a_silent_rival(

@@ -99,12 +99,33 @@ fn a_store_that_says_no_holds_up_no_call_even_if_a_server_is_lost_meanwhile() {
         takes(Sync(CELLS), 4200).breaks(Promise::Bounded);
         // Only a change that a server may have accepted before it met the refusal waits for its end.
         takes(Discard(FRAME), 20_000).is_lawful();
-        takes(Discard(FRAME), 25_000).breaks(Promise::NoHang);
+        takes(Discard(FRAME), 25_000).breaks(Promise::Prompt);
+        takes(Discard(FRAME), 27_000).breaks(Promise::NoHang);
         let mut later = Story::new().under(effect, 0, 20_000);
         later.long(ANN, 4200, 20_000, Discard(FRAME), Done);
         later.breaks(Promise::NoHang);
         takes(Sync(CELLS), 20_000).under(Effect::Takeover, 50, 5000).breaks(Promise::Bounded);
     }
+}
+
+#[test]
+fn a_later_change_waits_for_the_store_only_if_it_may_have_gone_to_a_second_server() {
+    use Effect::*;
+    let waits = |refusal| {
+        let mut story = Story::new().under(refusal, 0, 60_000);
+        story.long(ANN, 10_000, 60_000, Discard(FRAME), Done);
+        story
+    };
+    for refusal in [StoreFull, StoreRefuses] {
+        for other in [Takeover, Outage, Hindered(ANN), CutOff(ANN), Stopped(ANN)] {
+            waits(refusal).under(other, 9000, 11_000).is_lawful();
+            waits(refusal).under(other, 1000, 2000).breaks(Promise::NoHang);
+        }
+        for other in [Detour, Hindered(BOB), CutOff(BOB), Stopped(BOB), Evicted(BOB), Killed(BOB)] {
+            waits(refusal).under(other, 9000, 11_000).breaks(Promise::NoHang);
+        }
+    }
+    waits(ReserveOnly).under(Takeover, 9000, 11_000).breaks(Promise::NoHang);
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use baton_client::Error;
 use baton_protocol::{Error as Refusal, Id, LockMode, Name};
 
+use super::neighbours::unsynced_writes;
 use super::{Verdict, violation};
 use crate::history::{Ask, Call, History, Told, Victim};
 
@@ -59,32 +60,9 @@ pub(super) fn check(history: &History) -> Verdict {
     Ok(())
 }
 
-/// Whether the call answers for a write that another mount of its machine may have lost: one that no sync of
-/// that mount has covered. A write that failed may have left its mark behind.
+/// Whether the call answers for a write that another mount of its machine may have lost.
 fn may_be_inherited(history: &History, call: &Call) -> bool {
-    let covers = |sync: &Call, write: &Call| {
-        let is_of_it = |file| matches!(sync.ask, Ask::Sync { file: it, .. } if it == file);
-        sync.client == write.client
-            && (matches!(sync.ask, Ask::SyncAll) || write.ask.file().is_some_and(is_of_it))
-            && (write.succeeded() && sync.succeeded())
-            && (write.end < sync.start && sync.end < call.start)
-    };
-    let is_answered_for = |write: &Call| match call.ask {
-        Ask::Sync { file, .. } | Ask::Read { file, .. } | Ask::Link { file, .. } => {
-            write.ask.file() == Some(file)
-        }
-        Ask::SyncAll | Ask::Rename { .. } => true,
-        _ => false,
-    };
-    history.calls.iter().any(|write| {
-        matches!(write.ask, Ask::Write { .. } | Ask::Append { .. })
-            && write.start < call.end
-            && write.client != call.client
-            && history.are_together(write.client, call.client)
-            && is_answered_for(write)
-            && history.may_have_expired(write.client, call.end)
-            && !history.calls.iter().any(|sync| covers(sync, write))
-    })
+    unsynced_writes(history, call).any(|write| history.may_have_expired(write.client, call.end))
 }
 
 /// Whether the call is a read that must go on while the store takes no writes. It need not if a shard

@@ -18,6 +18,7 @@ mod file;
 pub mod locks;
 pub mod losses;
 pub mod names;
+mod neighbours;
 mod numbers;
 pub mod progress;
 mod vouchers;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use baton_protocol::{Leases, stretch_for_drift};
 
+use super::neighbours::unsynced_writes;
 use super::{Verdict, violation};
 use crate::history::{Ask, Call, History, NEVER, Victim};
 
@@ -13,11 +14,9 @@ use crate::history::{Ask, Call, History, NEVER, Victim};
 /// out, a takeover, and the longest backoff.
 const AFTERMATH: Duration = Duration::from_secs(9);
 
-/// A sync waits for no other writer, unless that is a mount of its own machine.
+/// A sync waits for no other writer, unless that is a mount of its own machine with a write that it answers for.
 fn may_await_a_writer(history: &History, call: &Call) -> bool {
-    let mut mounts = history.machines.keys();
-    !call.ask.is_sync()
-        || mounts.any(|it| *it != call.client && history.are_together(*it, call.client))
+    !call.ask.is_sync() || unsynced_writes(history, call).next().is_some()
 }
 
 fn bound(leases: Leases, may_await_a_writer: bool) -> Duration {
@@ -28,8 +27,10 @@ fn bound(leases: Leases, may_await_a_writer: bool) -> Duration {
 pub(super) fn check(history: &History) -> Verdict {
     let calls = || history.calls.iter().chain(&history.unknown_outcomes);
     let slow = |call: &&Call| {
-        let bound = bound(history.leases, may_await_a_writer(history, call));
-        is_bounded(call) && call.end - call.start > bound && longest_calm(history, call) > bound
+        is_bounded(call)
+            && call.end - call.start > bound(history.leases, false)
+            && longest_calm(history, call)
+                > bound(history.leases, may_await_a_writer(history, call))
     };
     if let Some(call) = calls().find(slow) {
         return violation("a call took too long, with no fault to blame", [call]);

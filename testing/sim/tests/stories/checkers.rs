@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use baton_client::{Error, RenameMode};
-use baton_protocol::{Entry, Id, Ino, Kind, Lock, LockKind, LockMode, Timestamp};
+use baton_protocol::{Entry, Id, Ino, Kind, Lock, LockKind, LockMode, Machine, Timestamp};
 use baton_sim::check;
 use baton_sim::history::{Ask, Attr, Call, Cell, History, NEVER, Told, Trouble, Victim};
 use baton_sim::nodes::name;
@@ -134,6 +134,37 @@ fn a_loss_or_a_wait_that_no_fault_explains_is_caught() {
     is_caught(&slow, "too long");
     slow.troubles.push(Trouble { victim: Victim::Service, during: secs(3)..secs(58) });
     check::all(&slow).unwrap();
+}
+
+/// Clients 1 and 2 are mounts of one machine.
+fn with_neighbours(history: History) -> History {
+    History { machines: [(1, Machine(7)), (2, Machine(7))].into(), ..history }
+}
+
+#[test]
+fn a_sync_may_wait_for_a_neighbour_only_if_that_has_an_unsynced_write() {
+    let slow_sync_after = |calls: Vec<_>| {
+        let mut history = with_neighbours(history(calls.into_iter().chain([sync(2, Told::Done)])));
+        history.calls.last_mut().unwrap().end += history.leases.write;
+        history
+    };
+    check::all(&slow_sync_after(vec![write(1, 1)])).unwrap();
+    for calls in [vec![], vec![write(3, 1)], vec![write(1, 1), sync(1, Told::Done)]] {
+        is_caught(&slow_sync_after(calls), "took too long");
+    }
+}
+
+#[test]
+fn a_rename_may_fail_for_a_neighbours_loss_only_if_it_would_move_that_file() {
+    let fails = |from| {
+        let (from, to) = ((Id::ROOT, name(from)), (Id::ROOT, name("published")));
+        let rename = Ask::Rename { from, to, mode: RenameMode::Replace };
+        let other = create(Id::ROOT, "other", Id::ROOT.file(Ino(3)));
+        let calls = [write(1, 1), other, (2, rename, Told::Failed(Error::Lost))];
+        History { evicted: [1].into(), ..with_neighbours(history(calls)) }
+    };
+    check::all(&fails("file")).unwrap();
+    is_caught(&fails("other"), "lost its write lease");
 }
 
 #[test]
