@@ -62,6 +62,8 @@ Its new rule against vouching covers `syncfs`, `fsync` and reads, but not `link`
 
 A second review read the commits from "Record a loss at once, though the hold must keep its locks" to "List what 0.3.0 fixes and changes, and the bugs that are open". It ran none of their cases, and not the black box.
 Its reviewer also mended the three judges above, so nobody else has checked those repairs. Each only narrows an excuse.
+With them, the simulator's stories of random seeds pass. So do 300 new seeds from 31000, both plain and with `--keepers`, and 280 with `--snapshots`.
+The batch of seeds 31160 to 31179 with `--snapshots` was cut off twice on a busy machine, after 60 s and 95 s, and has no verdict. Another batch of twenty needed 164 s, and passed.
 
 | Change | Verdict | Remark |
 |---|---|---|
