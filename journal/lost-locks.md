@@ -62,7 +62,7 @@ so it ends only with a pass that finds no new process. It can miss a descriptor 
 - Each mount looks at `/run/baton` a few times a second, and before each fetch of a page that can be stored into. We measured none of this.
 
 ## Wrong guesses
-- We expected the mount to shrink by some 650 lines. What the search for kin took, the tie between mounts, the report and the killing have more than taken again: the files of `locks` and `caller/processes.rs` went from 2,149 lines to about 2,300.
+- We expected the mount to shrink by some 650 lines. What the search for kin took, the tie between mounts, the report and the killing have more than taken again: the files of `locks` and `caller/processes.rs` went from 2,149 lines to 2,394.
 - The register kept an owner's strongest lock until its last unlock. That did no harm while all locks were alike, but would have made every idle SQLite database an exclusive holder.
 - Naming a holder first took a search of all descriptors. With ten such mounts on four crowded cores, 10 of 10 cases saw no name or no kill within 10 s. The lock's taker is now asked first.
   A search is left for a lock whose taker has gone, as after a shell's `flock 9`, and for a dead mount's `flock` while something else keeps that mount's device in use.
