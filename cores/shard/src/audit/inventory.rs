@@ -326,8 +326,7 @@ impl Inventory {
     }
 
     /// A checkpoint and the gap in its shard's log that it lies beyond. The log has then been
-    /// trimmed under a later claim, unless the store lost the record, or had not been
-    /// drained to, just as that checkpoint was written.
+    /// trimmed under a later claim, unless the store lost the record just as that checkpoint was written.
     pub fn checkpoint_beyond_a_gap(&self) -> Option<(String, String)> {
         self.present.iter().find_map(|key| {
             let (shard, position) = Checkpoint::place(key)?;

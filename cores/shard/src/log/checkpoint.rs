@@ -186,7 +186,9 @@ impl Checkpoints {
             let parts = encoded.len().div_ceil(part_bytes) as u16;
             let checkpoint = Checkpoint { position: end, term: self.claim.term, parts };
             let mut writing = Writing { checkpoint, encoded, part_bytes, sent: 0, stored: 0 };
-            writing.send_parts(config.id, io);
+            if self.objects_end.is_none() {
+                writing.send_parts(config.id, io);
+            }
             quarantine.end();
             self.phase = Phase::Writing(writing);
         }
@@ -224,7 +226,10 @@ impl Checkpoints {
 
     /// A checkpoint may stand in for the records below `coverable`.
     pub fn advance(&mut self, coverable: u64, config: &Config, io: &mut Io) {
-        if let Phase::Writing(writing) = &mut self.phase {
+        // One that had overtaken the keepers' drain would look to `baton adopt` as if the index were a backup's.
+        if let Phase::Writing(writing) = &mut self.phase
+            && (self.objects_end.is_none() || writing.checkpoint.position <= coverable)
+        {
             writing.send_parts(config.id, io);
         }
         if let Phase::Written(checkpoint @ Checkpoint { position: end, .. }) = self.phase
