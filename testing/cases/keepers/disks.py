@@ -79,10 +79,12 @@ def three_lost_disks(c):
     assert load.advances()
     time.sleep(2)
     kill(c, *SERVERS, *KEEPERS, "mount-0", "mount-1"), shutil.rmtree(c.dir + "/keepers")
+    # An index names each keeper once, and again as a member. A late member closes its segment, and the store then has all.
+    open_logs = {f"shard {n}" for n in range(3) if get(f"{store}/index/{n}+").count(b"keeper-0") > 1}
     assert c.baton("up", c.dir) != 0
     must(c, "keepers", "found", c.dir, "--store-is-current")
-    if not wait_for(lambda: ["lost their disks" in it for it in problems(c, "log_waits").values()] == [True] * 3, PATIENCE):
-        return f"nobody knows where the logs end, and status has {problems(c)} and {status(c)['logs']}"
+    if not wait_for(lambda: {log: "lost their disks" in why for log, why in problems(c, "log_waits").items()} == dict.fromkeys(open_logs, True), PATIENCE):
+        return f"nobody knows where the logs of {open_logs} end, and status has {problems(c)} and {status(c)['logs']}"
     c.baton("down", c.dir), must(c, "adopt", store, "--discard-newer", "--in-place"), heal(c)
     if get(c.b + "/drained") != b"old" or c.baton("fsck"):
         return "the adopted file system is not whole"

@@ -252,7 +252,7 @@ def starved_mount_is_slow_to_serve_the_reads_that_waited(c):
 
 @case("--store", "{small}/store", small="1G", bug="H31")
 def outage_costs_each_waiting_read_many_requests(c):
-    """On a starved mount, each takes its time. The gate takes two, and the bytes one."""
+    """On a starved mount, each takes its time. Each of the gate's three groups can take two, and the attributes and the bytes one each."""
     servers, requests, sent = lambda how: [c.signal(f"server-{n}", how) for n in range(3)], lambda: int(os.getxattr(c.a, "fuse.requests")), []
     for n in range(200):
         put(f"{c.b}/{n}", b"o" * 5000)
@@ -264,7 +264,7 @@ def outage_costs_each_waiting_read_many_requests(c):
         thread.join()
     if sent != [b"o" * 5000] * len(readers):
         return "some calls failed, or gave other bytes"
-    if (each := (requests() - before) / len(readers)) > 6:
+    if (each := (requests() - before) / len(readers)) > 8.5:
         return f"each call of sendfile that had waited through an outage took {each:.1f} requests"
 
 

@@ -228,13 +228,15 @@ fn an_ordinary_user_pays_no_request_for_the_roots_acl_and_is_still_bound_by_it()
         let count = farm.bash("getfattr --absolute-names --only-values -n fuse.requests $HERE/..");
         count.trim().parse().unwrap()
     };
-    let before = requests();
-    // Nothing but the root is walked through, and it has no name that could time out.
-    farm.bash(&format!(
-        "cd $HERE/..; {as_user} bash -c 'for _ in $(seq {WALKS}); do test -d .; done'"
-    ));
-    let made = requests() - before;
-    assert!((1..WALKS / 2).contains(&made), "{WALKS} walks made {made} requests");
+    // The root has just gained a name, so its attributes get no timeout for about a read lease.
+    eventually("fewer than half of the walks make a request", || {
+        let before = requests();
+        // Nothing but the root is walked through, and it has no name that could time out.
+        farm.bash(&format!(
+            "cd $HERE/..; {as_user} bash -c 'for _ in $(seq {WALKS}); do test -d .; done'"
+        ));
+        (1..WALKS / 2).contains(&(requests() - before))
+    });
 
     farm.bash("setfacl -m user:60001:--- $THERE/..");
     farm.bash(&format!("! {as_user} test -d $HERE"));
