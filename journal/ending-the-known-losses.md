@@ -48,7 +48,6 @@ W15's hangs, as above. Those of L16, L19 and W1211 delete an `anchor/ID` that le
 
 **The first full suite** ran beside eight builds, at a load of up to 270, and failed 18 of 2,673 tests. Four were emulated kernels that starved. Five came from U16's wait, three from a `conf` file that refused a repeated name, and the rest from tests that the new rules had outdated.
 
-@RESULTS@
 ## Tests and judges that changed
 [A review](review-of-tests-for-0.3.0.md) has each, with a verdict. The promises D20, D24, D25, D27, D63 and N93 are restated for the new rules on locks, appenders and old kernels.
 
