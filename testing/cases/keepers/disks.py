@@ -78,9 +78,18 @@ def three_lost_disks(c):
     heal(c), put(c.a + "/drained", b"old")
     assert load.advances()
     time.sleep(2)
-    kill(c, *SERVERS, *KEEPERS, "mount-0", "mount-1"), shutil.rmtree(c.dir + "/keepers")
     # An index names each keeper once, and again as a member. A late member closes its segment, and the store then has all.
-    open_logs = {f"shard {n}" for n in range(3) if get(f"{store}/index/{n}+").count(b"keeper-0") > 1}
+    logs_with_members = lambda: {f"shard {n}" for n in range(3) if get(f"{store}/index/{n}+").count(b"keeper-0") > 1}
+
+    def freeze_with_members():
+        [c.signal(it, signal.SIGSTOP) for it in SERVERS], time.sleep(0.3)
+        if logs_with_members():
+            return True
+        [c.signal(it, signal.SIGCONT) for it in SERVERS], time.sleep(2)
+
+    assert wait_for(freeze_with_members, PATIENCE)
+    kill(c, *SERVERS, *KEEPERS, "mount-0", "mount-1"), shutil.rmtree(c.dir + "/keepers")
+    assert (open_logs := logs_with_members())
     assert c.baton("up", c.dir) != 0
     must(c, "keepers", "found", c.dir, "--store-is-current")
     if not wait_for(lambda: {log: "lost their disks" in why for log, why in problems(c, "log_waits").items()} == dict.fromkeys(open_logs, True), PATIENCE):
