@@ -112,6 +112,9 @@ class Inheritance:
         how = r.get("how")
         reads = r["op"] in ("get", "compare", "overtaken", "intact") and how not in SIZES + WRITING_CALLS or r["op"] == "section" and "locked" in r and "val" not in r
         syncs = r["op"] == "sync" or r["op"] == "put" and how == "sync" or r["op"] == "section" and "written" in r and "done" not in r
+        reads |= r["op"] == "draft" and how == "read"
+        # A link and a syncfs vouch too.
+        syncs |= how == "syncfs" or r["op"] == "story" and how == "link"
         # A store faults its page in, which is a read.
         return r.get("err") == "EIO" and (reads or syncs) or r.get("err") == "EFAULT" and (is_mapped_for_writing(r) or how == "map")
 
@@ -148,6 +151,8 @@ def planted(r: Callable[..., dict], kill: Callable[[float], dict]) -> list[tuple
         (None, [put(990, "store"), r("sync", 991, key="grow.9", val=990, how="msync"), kill(1000), refused]),
         ("failure", [*lost, dict(refused, m=2)]), ("failure", [*lost, dict(refused, how="fsync", key="other")]), ("failure", [*lost, dict(refused, err="ENOSPC")]),
         ("failure", [*lost, dict(read, how="stat", err="EIO")]), ("failure", [*lost, dict(put(1010), err="EIO")]), ("failure", [*lost, dict(r("visit", 1005), ok=True), refused]),
+        (None, [*lost, r("story", 1010, key="grow.9", how="link", rule="D4 names", err="EIO")]), (None, [*lost, r("draft", 1010, key="grow.9", how="read", err="EIO")]),
+        ("failure", [*lost, r("story", 1010, key="other", how="link", rule="D4 names", err="EIO")]), ("failure", [*lost, r("draft", 1010, key="grow.9", how="write", err="EIO")]),
         # The audit finds the file whole.
         ("failure", [*lost, refused, audit(999)]),
         ("failure", [r("append", 999, key="log.9", id="z"), kill(1000), refused, r("log", 2000, who="audit", key="log.9", ids=["z"], junk=0)]),
