@@ -48,8 +48,46 @@ W15's hangs, as above. Those of L16, L19 and W1211 delete an `anchor/ID` that le
 
 **The first full suite** ran beside eight builds, at a load of up to 270, and failed 18 of 2,673 tests. Four were emulated kernels that starved. Five came from U16's wait, three from a `conf` file that refused a repeated name, and the rest from tests that the new rules had outdated.
 
+**The second** ran on a quiet machine in 15 minutes, and failed 4 of 2,754. All four were tests: a planted history of ours, and three that are described below.
+Tracing one of those found a fault in the product. A checkpoint could reach the store ahead of the keepers' drain, and after a crash at that moment `adopt` refused the store. It now waits for the drain. That has no test of its own; the case `three_lost_disks` met it once.
+
+| After the last change of the product, on new seeds | Result |
+|---|---|
+| The reports' black box, unchanged, seed 23011 | Kept: 123,806 operations, 11 faults |
+| The same with our judge of inherited losses, seeds 23012 and 23013 (TLS, gateways) | Kept: 274,591 operations, 31 faults |
+| `check-black-box --keepers 3`, seed 23015 | Kept: 164,873 operations, 10 faults. W9 was counted twice |
+| `check-black-box`, seed 23014 | **Failed,** by 93 errors that D25 demands: links, reads and `syncfs` after a loss, in two loads that the new judge did not know. It knows them now, with planted histories |
+| `check-healing --rados`, seed 3 | 842 frames through 22 faults. All 63 failed attempts exited with 75, and a new task was done at most 2.6 s after a node's return |
+
+The simulator passed 880 new seeds just before that change: 300 plain, 300 with keepers and 280 with snapshots. Twenty more with snapshots ran out of time and have no verdict. `scripts/check-promises` and the full campaign were not run.
+
+## What the fixes cost
+`RUNS=1 SYSTEMS="rados moosefs juicefs" scripts/compare`, three times for each build in turn, on an otherwise idle machine with 32 cores. Every run had seed 1. batonfs gave no wrong answer, and the peers 34 to 42 each.
+
+| | p99, ms | p50, ms | FUSE requests a task |
+|---|---|---|---|
+| 0.2.1 (`856aff51`) | 274, 248, 291 | 150, 157, 168 | 478 |
+| MooseFS beside it | 404, 222, 211 | 174, 157, 159 | |
+| JuiceFS beside it | 261, 231, 272 | 179, 174, 201 | |
+| **0.3.0 (`715698b9`)** | 322, 342, 322 | 209, 222, 214 | 669 |
+| The same with three keepers on that machine | 320, 334, 317 | 121, 120, 109 | 689 |
+| MooseFS beside it | 209, 215, 320 | 163, 160, 166 | |
+| JuiceFS beside it | 692, 214, 261 | 199, 172, 203 | |
+
+So the fixes made the median task 37% slower, and the p99 17%. We have not split that between the marks' commits and the requests for attributes. Keepers nearly halve the median, and leave the p99 as it is.
+
 ## Tests and judges that changed
 [A review](review-of-tests-for-0.3.0.md) has each, with a verdict. The promises D20, D24, D25, D27, D63 and N93 are restated for the new rules on locks, appenders and old kernels.
+
+Three more changed after that review. Another model read them, and each then passed 20 times running.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `outage_costs_each_waiting_read_many_requests` | It allows 8.5 requests, not 6 | Looser by decision: the gate's second leaf and a file's attributes |
+| The test of the root's ACL | It waits for the root to get a timeout | Looser by decision. It does not bound that wait by a few leases |
+| `three_lost_disks` | Only shards with an open segment must wait | Too loose at first, since none might be open. It now makes sure of one |
+
+Nobody has reviewed the black box's last change, for links and `syncfs` in its other loads.
 
 ## Not done
 - Most new cases ran five times or so, and not twenty. Those of locks and of a store that goes back ran twenty times. H1213 has no case, and W483's cases do not reliably fail on 0.2.1.
