@@ -99,10 +99,7 @@ impl Launch {
             false => None,
         };
         let library = Library {
-            host: match &store {
-                Some(store) => RealHost::new(dialer.clone(), store.clone()),
-                None => RealHost::keyless(dialer.clone()),
-            },
+            dialer: dialer.clone(),
             store,
             cache_bytes: self.common.client_cache_mib << 20,
             dials_early: self.common.dial_early,
@@ -186,6 +183,9 @@ impl Launch {
     ) -> Result<Record> {
         let processes = self.processes(clients.len() as u32);
         let mut workers = Workers::start(processes, clients, &self.directory).await?;
+        let conducts = self.common.share.is_none_or(|share| share.index == 0);
+        let terms = async || if conducts { self.operator.terms().await.ok() } else { None };
+        let terms_before = terms().await;
         let start = match self.common.start_at {
             Some(seconds) => UNIX_EPOCH + Duration::from_secs(seconds.into()),
             None => SystemTime::now() + HEAD_START,
@@ -194,7 +194,6 @@ impl Launch {
         workers.go(start).await?;
 
         let run = Run::new(self.settings, start);
-        let conducts = self.common.share.is_none_or(|share| share.index == 0);
         let mut meter = Meter::new(conducts.then_some(&self.operator), driver.store());
         let is_keyless =
             self.operator.dialer().is_ok_and(|it| !it.cluster().clients_open_the_store());
@@ -219,6 +218,9 @@ impl Launch {
             both = async { tokio::join!(meter.during(&run, players), conductor) } => both,
             () = progress::follow(&run, || workers.progress() + run.progress()) => unreachable!(),
         };
+        if let Some((before, after)) = terms_before.zip(terms().await) {
+            run.record().count(Phase::Measured, Count::AllTakeovers, after - before);
+        }
         self.operator.revive().await?;
         let mut record = std::mem::take(&mut *run.record());
         shares?.into_iter().for_each(|share| record.merge(share.record));
@@ -244,12 +246,13 @@ impl Launch {
         self.outcome(assignment.clients.clone(), record).save(&assignment.result)
     }
 
-    /// Every library client may link to every server and gateway, and a process has only so many open files.
+    /// Every library client may link to every server and gateway, and keeps a few connections for news.
+    /// A process has only so many open files.
     fn processes(&self, clients: u32) -> u32 {
         let files = baton_net::raise_open_file_limit().min(20_000) as u32;
         let gateways = self.operator.dialer().map_or(0, |dialer| dialer.cluster().gateways.len());
         let each =
-            (files * 4 / 5 / ((self.operator.servers() + gateways) as u32 + 2)).clamp(1, 1000);
+            (files * 4 / 5 / ((self.operator.servers() + gateways) as u32 + 6)).clamp(1, 1000);
         let needed = if self.common.mounts.is_empty() { clients.div_ceil(each) } else { 1 };
         self.common.processes.unwrap_or(needed).min(clients).max(1)
     }

@@ -67,6 +67,13 @@ impl Operator {
         }
     }
 
+    /// Every takeover raises a shard's term by one.
+    pub async fn terms(&self) -> Result<u64> {
+        let dialer = self.dialer()?;
+        dialer.refresh().await;
+        Ok(dialer.cluster().hosts.values().map(|host| host.term).sum())
+    }
+
     fn server(&self, place: usize) -> Result<Server> {
         Ok(self.dialer()?.cluster().servers[place % self.servers()].clone())
     }

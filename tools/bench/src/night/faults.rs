@@ -124,7 +124,7 @@ impl Faults {
     ) -> Result<()> {
         let ((number, fault, wave), lasts) = (strike, self.period * 2 / 3);
         run.sleep_until(wave + self.period / 30).await;
-        let before = terms(operator).await?;
+        let before = operator.terms().await?;
         match (fault, self.victim(operator, strike).await?) {
             (Fault::KillServer | Fault::KillGateway, Some(pid)) => operator.kill(run, pid)?,
             (Fault::KillStore, Some(pid)) => {
@@ -134,7 +134,7 @@ impl Faults {
             (_, None) => {}
         }
         run.sleep_until(wave + lasts).await;
-        let takeovers = terms(operator).await? - before;
+        let takeovers = operator.terms().await? - before;
         run.record().count(Phase::Measured, Count::Takeovers { strike: number }, takeovers);
         if fault == Fault::KillStore {
             let (conf, daemon) = self.daemon(number)?;
@@ -147,13 +147,6 @@ impl Faults {
 
 fn pid_file(conf: &Path, daemon: u32) -> PathBuf {
     conf.with_file_name(format!("run/osd.{daemon}.pid"))
-}
-
-/// Every takeover raises a shard's term by one.
-async fn terms(operator: &Operator) -> Result<u64> {
-    let dialer = operator.dialer()?;
-    dialer.refresh().await;
-    Ok(dialer.cluster().hosts.values().map(|host| host.term).sum())
 }
 
 impl Workload for Faults {

@@ -63,6 +63,8 @@ pub enum Count {
     RequestsAt {
         second: u64,
     },
+    /// From the start of the warm-up to the end of the audit. A shard that goes home counts too.
+    AllTakeovers,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
