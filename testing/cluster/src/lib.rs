@@ -115,6 +115,9 @@ impl Builder {
                 None => self = self.option("--mount-options", &list),
             }
         }
+        if !self.options.iter().any(|it| it.starts_with("--keepers=")) {
+            self = self.option("--keepers", "0");
+        }
         let cluster = self.prepare();
         let sizes = [format!("--servers={}", self.servers), format!("--mounts={}", self.mounts)];
         let options = sizes.iter().chain(&self.options).map(String::as_str);

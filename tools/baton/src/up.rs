@@ -48,10 +48,7 @@ pub struct Args {
     /// How many gateways. With any, mounts never open the store [default: 0, or as many as before]
     #[arg(long, value_parser = clap::value_parser!(u16).range(..=256))]
     gateways: Option<u16>,
-    // With keepers a change waits for three local syncs and not for the store, and they catch a store that has gone
-    // back. There are none by default, because level 17 cannot be undone and they have yet to be tried on separate
-    // machines. Start three to try them. See journal/keeper-process.md.
-    /// How many keepers: none, or from 3 on. A file system that has had some always needs them [default: 0, or as many as before]
+    /// How many keepers: none, or from 3 on. A file system that has had some always needs them [default: 3 for a new file system, or as many as before]
     #[arg(long, value_parser = clap::value_parser!(u16).range(..=16))]
     keepers: Option<u16>,
     /// How many mounts [default: 2, or as many as before]
@@ -215,12 +212,6 @@ async fn prepare_store(local: &mut Local, args: &Args, is_new: bool) -> anyhow::
         if is_new { baton_store::create(&url).await } else { baton_store::open(&url).await }?;
     if is_new && Superblock::find(&*store).await?.is_none() {
         baton_server::format(&url, leases.or(Leases::default())).await?;
-        // Before any server has joined, so that the logs have keepers from their first record on.
-        if !local.settings.keepers.is_empty() {
-            local.save()?;
-            local.start_keepers().await??;
-            local.list_keepers().await?;
-        }
     }
     let file_system = FileSystem::open(&url).await?;
     let is_vouched_for = file_system.superblock.level.has_keepers()
@@ -243,6 +234,7 @@ async fn prepare_store(local: &mut Local, args: &Args, is_new: bool) -> anyhow::
     // Another directory may have taken the store over, with the names of our servers.
     let ours = Vec::from_iter(local.servers().into_iter().zip(&local.settings.servers));
     let Roster { servers: mut earlier, keepers, .. } = Roster::read(&*store).await?;
+    let is_unserved = is_new && earlier.is_empty() && keepers.is_empty();
     // Only `baton forget` takes a server off a roster.
     let knows_us = earlier.iter().any(|it| ours.iter().any(|(our, _)| our.name == it.name));
     ensure!(
@@ -287,6 +279,14 @@ async fn prepare_store(local: &mut Local, args: &Args, is_new: bool) -> anyhow::
             .await?;
         }
     }
+    // A file system that has been served keeps its level, since nothing undoes a rise.
+    if is_unserved && args.keepers != Some(0) {
+        // Before any server has joined, so that the logs have keepers from their first record on.
+        local.want_keepers(KEEPERS)?;
+        local.save()?;
+        local.start_keepers().await??;
+        local.list_keepers().await?;
+    }
     // All at once and in order, so that server-0 has shard 0 and owns everything at first.
     let enrol = |roster: &mut Roster| {
         for (gateway, address) in local.gateways().into_iter().zip(&local.settings.gateways) {
@@ -296,7 +296,7 @@ async fn prepare_store(local: &mut Local, args: &Args, is_new: bool) -> anyhow::
         servers.try_for_each(|(server, address)| roster.enrol(&server.name, address))
     };
     Roster::update(&*store, enrol).await?;
-    Ok(superblock.level)
+    Ok(Superblock::find(&*store).await?.context("the superblock is missing")?.level)
 }
 
 /// Returns once each server runs its own shard.

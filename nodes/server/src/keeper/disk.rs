@@ -1,7 +1,7 @@
 //! A keeper's directory, and the one file in it.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -16,8 +16,8 @@ use baton_net::clock;
 const RING: &str = "ring";
 const DRAFT: &str = "ring.new";
 const MIB: u64 = 1 << 20;
-/// A quarter of a ring is room for records, and a smaller one would refuse the longest.
-const RING_BYTES_MIN: u64 = 32 * MIB;
+/// A quarter of a ring is room for records. One that finds no room is committed through the store.
+const RING_BYTES_MIN: u64 = 16 * MIB;
 /// A keeper that has just been killed keeps its lock until the kernel has finished with it.
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -32,7 +32,7 @@ impl Disk {
     pub fn open(dir: &Path, new_bytes: u64) -> anyhow::Result<(Disk, Keeper)> {
         ensure!(
             (RING_BYTES_MIN..=RING_BYTES_MAX as u64).contains(&new_bytes),
-            "choose a --size from 32 MiB to 1 GiB"
+            "choose a --size from 16 MiB to 1 GiB"
         );
         let (lock, path) = (lock(dir)?, dir.join(RING));
         let shown = path.display();
@@ -53,8 +53,8 @@ impl Disk {
                 .ancestors()
                 .take(2)
                 .try_for_each(|it| File::open(it)?.sync_all())?;
-            let mut image = Vec::new();
-            (&ring).take(RING_BYTES_MAX as u64 + 1).read_to_end(&mut image)?;
+            let mut image = vec![0; ring.metadata()?.len().min(RING_BYTES_MAX as u64 + 1) as usize];
+            ring.read_exact_at(&mut image, 0)?;
             io::Result::Ok((ring, image))
         };
         let (ring, image) = read().with_context(|| format!("cannot read {shown}"))?;

@@ -12,6 +12,8 @@ use crate::credential::issue_to_keeper;
 use crate::output::progress;
 
 const PATIENCE: Duration = Duration::from_secs(30);
+/// All rings are on one disk here, and are written whole at the first start.
+const RING: &str = "16MiB";
 const GLANCE: Duration = Duration::from_millis(25);
 
 impl Local {
@@ -27,6 +29,7 @@ impl Local {
                 ["--listen", &address],
                 ["--dir", &dir],
                 ["--machine", &name],
+                ["--size", RING],
             ];
             let arguments = ["keeper"].iter().chain(arguments.as_flattened());
             Process::new(
