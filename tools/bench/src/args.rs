@@ -116,6 +116,9 @@ pub struct Common {
     /// Draw wait over time, with moves and faults marked
     #[arg(long, global = true, value_name = "FILE.svg")]
     pub plot: Option<PathBuf>,
+    /// Save what each task of a night waited for, in milliseconds
+    #[arg(long, global = true, value_name = "FILE.csv")]
+    pub tasks: Option<PathBuf>,
 
     /// Make system calls on these mounts of one file system, instead of using the library
     #[arg(long, global = true, value_name = "PATH,...", value_delimiter = ',', help_heading = TARGET)]

@@ -351,6 +351,7 @@ impl Outcome {
             workload.report(&self.record, &mut report);
         });
         report.plot = Some(plot::draw(self.scenario.name(), &self.settings, &self.record));
+        report.tasks = self.record.tasks;
         report
     }
 }

@@ -70,6 +70,10 @@ pub async fn run(args: Args, cluster: Option<Cluster>) -> Result<()> {
     if let Some((path, plot)) = common.plot.as_ref().zip(report.plot.as_ref()) {
         std::fs::write(path, plot).with_context(|| format!("cannot write {}", path.display()))?;
     }
+    if let Some(path) = &common.tasks {
+        let written = std::fs::write(path, record::tasks_as_csv(&report.tasks));
+        written.with_context(|| format!("cannot write {}", path.display()))?;
+    }
     ensure!(
         report.counts(),
         "this run does not count: an answer was wrong or never came; the servers' logs may say why"

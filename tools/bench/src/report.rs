@@ -2,19 +2,21 @@
 
 use serde_json::{Map, Value};
 
-use crate::record::{Count, Phase, Record, Timing};
+use crate::record::{Count, Phase, Record, TaskTrace, Timing};
 
 pub struct Report {
     figures: Map<String, Value>,
     wrong_answers: Vec<String>,
     /// An SVG image.
     pub plot: Option<String>,
+    pub(crate) tasks: Vec<TaskTrace>,
 }
 
 impl Report {
     pub(crate) fn new(scenario: &str, clients: u32, record: &Record) -> Report {
         let wrong_answers = record.examples.clone();
-        let mut report = Report { figures: Map::new(), wrong_answers, plot: None };
+        let mut report =
+            Report { figures: Map::new(), wrong_answers, plot: None, tasks: Vec::new() };
         report.add("scenario", scenario);
         report.add("clients", clients);
         report.add("wrong_answers", record.wrong_answers);

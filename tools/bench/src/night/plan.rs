@@ -18,6 +18,7 @@ const JOB_TASKS_MAX: u32 = 2000;
 #[derive(Clone, Copy, Debug)]
 pub struct Task {
     pub number: u32,
+    pub client: u32,
     pub due: Duration,
     pub shot: u32,
 }
@@ -68,7 +69,7 @@ impl Plan {
             steady_shots,
         };
         for ((number, (due, shot)), &client) in (0..).zip(arrivals).zip(renderers.iter().cycle()) {
-            plan.tasks.push(Task { number, due, shot });
+            plan.tasks.push(Task { number, client, due, shot });
             plan.by_client[client as usize].push(number);
             plan.by_shot[shot as usize].push(number);
         }

@@ -313,6 +313,9 @@ impl Workload for Rate {
             let (archive, files) = (&self.flags.archive, self.flags.archive.files);
             report.add("files_in_all", ops + record.total(Count::Found));
             report.add("files_with_data", filled.then(|| archive.with_data(files)));
+            for (name, share) in [("half", 0.5), ("90_percent", 0.9), ("all", 1.0)] {
+                report.number(&format!("{name}_of_streams_done_s"), finish.ms(share) / 1e3);
+            }
             report.number("store_writes_per_s", record.measured(Count::StoreWrites) / seconds);
         }
         report.number(

@@ -2,6 +2,7 @@
 
 mod histogram;
 mod ledger;
+mod tasks;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub use histogram::Histogram;
 pub use ledger::{Ledger, Subject};
+pub use tasks::{Call, TaskTrace, tasks_as_csv};
 
 const EXAMPLES_MAX: usize = 10;
 
@@ -82,6 +84,9 @@ pub enum Timing {
     LogLine,
     Rename,
     Fsync,
+    /// Of these, only the calls that no cache answered.
+    Lookup,
+    Read,
     Publish,
     /// A client that has nothing to do with the trouble.
     Bystander,
@@ -107,6 +112,8 @@ pub struct Record {
     pub timeline: BTreeMap<Duration, Histogram>,
     pub marks: Vec<(Duration, Mark)>,
     pub ledger: Ledger,
+    /// Those that healthy clients finished.
+    pub tasks: Vec<TaskTrace>,
     pub wrong_answers: u64,
     pub examples: Vec<String>,
 }
@@ -138,6 +145,7 @@ impl Record {
             self.timeline.entry(slice).or_default().merge(&histogram);
         }
         self.marks.extend(other.marks);
+        self.tasks.extend(other.tasks);
         self.ledger.merge(other.ledger);
         self.wrong_answers += other.wrong_answers;
         self.examples.extend(other.examples);
