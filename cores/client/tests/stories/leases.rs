@@ -235,3 +235,28 @@ fn a_file_whose_hold_was_refused_is_not_covered_by_a_shard_that_only_a_hint_name
     let asked = story.requests();
     assert!(asked.iter().any(|(to, it)| *to == B && matches!(it.op, Op::Acquire { .. })));
 }
+
+#[test]
+fn times_that_were_withheld_are_asked_for_again_once_the_kernel_keeps_needing_them() {
+    let mut story = Story::with(|config| config.has_upper_cache = true);
+    let inode = baton_protocol::Inode { nlink: 2, ..Default::default() };
+    let told = |times_granted| {
+        let (id, inode) = (shot(), inode.clone());
+        vec![Fact::Inode { id, inode, layout: None, granted: true, times_granted }]
+    };
+    let uses = |story: &mut Story| {
+        (0..100).take_while(|_| story.act(|core| core.cached_attr(shot())).is_some()).count()
+    };
+    story.learn(told(false));
+    assert_eq!(uses(&mut story), 100, "it has only just asked");
+    story.wait(100);
+    assert_eq!(uses(&mut story), 0);
+
+    story.learn(told(false));
+    story.wait(100);
+    assert_eq!(uses(&mut story), 16, "a few paths are not worth a request");
+
+    story.learn(told(true));
+    story.wait(100);
+    assert_eq!(uses(&mut story), 100);
+}

@@ -418,6 +418,44 @@ fn a_directorys_sync_waits_for_whoever_may_show_its_old_times() {
     }
 }
 
+/// Each file is made by a session of its own.
+fn fill(stage: &mut Stage, dir: Id, names: std::ops::Range<u32>) {
+    names.for_each(|number| _ = stage.make(A, dir, &number.to_string(), Kind::File));
+}
+
+fn gets_times(stage: &mut Stage, reader: Client, dir: Id) -> bool {
+    let reply = stage.call(reader, A, Op::GetAttr { id: dir, whole: false });
+    reply.facts.iter().any(|it| matches!(it, Fact::Inode { times_granted: true, .. }))
+}
+
+#[test]
+fn the_times_of_a_directory_that_was_filled_are_granted_as_soon_as_it_pauses() {
+    let mut stage = Stage::new();
+    let dir = stage.make(A, Id::ROOT, "software", Kind::Directory).id;
+    fill(&mut stage, dir, 0..10);
+    assert!(!gets_times(&mut stage, READER, dir));
+    stage.pass(LEASES.read / 4);
+    assert!(gets_times(&mut stage, READER, dir));
+
+    let made = stage.ask(WRITER, A, create(dir, "late", Kind::File, false));
+    assert!(!gets_times(&mut stage, Client(3), dir), "a change is waiting for them");
+    let (number, cap) = stage.take(READER, A, revocation).expect("they are revoked");
+    assert_eq!((cap, stage.reply(WRITER, A, &made).is_some()), (Cap::Times(dir), false));
+    stage.send(READER, A, ToShard::Revoked { number });
+    assert!(stage.await_reply(WRITER, A, &made).1 < LEASES.read / 2);
+}
+
+#[test]
+fn a_crowd_that_walks_through_a_directory_of_frames_is_not_granted_its_times_between_frames() {
+    let mut stage = Stage::new();
+    let dir = stage.make(A, Id::ROOT, "frames", Kind::Directory).id;
+    for frame in 0..12 {
+        fill(&mut stage, dir, frame..frame + 1);
+        stage.pass(LEASES.read / 8);
+    }
+    assert!((100..600).all(|reader| !gets_times(&mut stage, Client(reader), dir)));
+}
+
 /// Takes the shard over, and lets the successor serve for so long.
 fn fail_over(stage: &mut Stage, from: usize, time: Duration) -> usize {
     stage.paused.push(from);
