@@ -13,6 +13,7 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
 use baton_client::RealHost;
+use baton_mount::{Mount, RequestCount, RequestCounts};
 use baton_net::admin::{BlockTraffic, ServerStatus, ShardReport, Space};
 use baton_net::latency::{Latencies, Recorder};
 use baton_net::problems::{DATA_STORE, Kind, METADATA_STORE, Problem, Severity};
@@ -368,14 +369,27 @@ fn measure_shards(status: &ServerStatus, metrics: &mut Metrics) {
     }
 }
 
-/// A mount's client, the waits of the kernel's requests, and its problems.
-impl Watched for (baton_client::Client, Arc<Recorder>, Arc<RealHost>) {
+pub struct WatchedMount {
+    client: baton_client::Client,
+    waits: Arc<Recorder>,
+    requests: Arc<RequestCounts>,
+    host: Arc<RealHost>,
+}
+
+impl WatchedMount {
+    pub fn new(mount: &Mount, host: Arc<RealHost>) -> WatchedMount {
+        let (client, waits, requests) = (mount.client().clone(), mount.waits(), mount.requests());
+        WatchedMount { client, waits, requests, host }
+    }
+}
+
+impl Watched for WatchedMount {
     fn measure(&self, metrics: &mut Metrics) {
-        if let Some(at) = self.2.dialer().credential_expires() {
+        if let Some(at) = self.host.dialer().credential_expires() {
             let left = (at.0 - baton_net::clock::wall().0) as f64 / 1e9;
             metrics.gauge("mount_credential_left_seconds", "Until its credential expires", left);
         }
-        let stats = self.0.stats();
+        let stats = self.client.stats();
         let counters = [
             ("requests", "Requests to servers", stats.requests),
             ("resends", "Requests sent again for want of an answer", stats.resends),
@@ -391,19 +405,32 @@ impl Watched for (baton_client::Client, Arc<Recorder>, Arc<RealHost>) {
         for (name, help, count) in counters {
             metrics.counter(&format!("mount_{name}"), help, count as f64);
         }
-        metrics.waits("mount_wait_seconds", "Calls that no cache could answer", self.1.read());
+        metrics.waits("mount_wait_seconds", "Calls that no cache could answer", self.waits.read());
+        let mut by_operation = |name, help, figure: fn(&RequestCount) -> f64| {
+            let samples =
+                self.requests.by_operation().map(|it| (it.operation.clone(), figure(&it)));
+            metrics.add(
+                name,
+                help,
+                Samples::Labelled(MetricType::Counter, "operation", samples.collect()),
+            );
+        };
+        by_operation("mount_fuse_requests", "Requests of the kernel", |it| it.requests as f64);
+        by_operation("mount_fuse_seconds", "From reading them to their answers", |it| {
+            it.time.as_secs_f64()
+        });
     }
 
     fn problems(&self) -> Vec<Problem> {
-        self.2.problems().list()
+        self.host.problems().list()
     }
 
     fn health(&self) -> BoxFuture<'_, Result<(), String>> {
         Box::pin(async {
-            let root = tokio::time::timeout(PATIENCE, self.0.locate(Id::ROOT)).await;
+            let root = tokio::time::timeout(PATIENCE, self.client.locate(Id::ROOT)).await;
             root.map_err(|_| "the root's server does not answer")?
                 .map_err(|why| why.to_string())?;
-            let store = tokio::time::timeout(PATIENCE, self.0.statfs()).await;
+            let store = tokio::time::timeout(PATIENCE, self.client.statfs()).await;
             store.map_err(|_| "the store does not answer")?.map(drop).map_err(|why| why.to_string())
         })
     }

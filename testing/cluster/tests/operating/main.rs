@@ -216,6 +216,12 @@ fn servers_and_mounts_have_metrics_and_say_when_they_are_unwell() {
         of_the_exporter("baton_shard_changes_total{shard=\"0\"}") >= 1.0
     });
     assert!(metric(&cluster, "mount-0", "baton_mount_wait_seconds_count") >= 1.0);
+    let of_fuse = |figure: &str, operation: &str| {
+        let name = format!("baton_mount_fuse_{figure}_total{{operation=\"{operation}\"}}");
+        metric(&cluster, "mount-0", &name)
+    };
+    assert!(of_fuse("requests", "mkdir") >= 1.0 && of_fuse("seconds", "mkdir") > 0.0);
+    assert_eq!([of_fuse("requests", "symlink"), of_fuse("seconds", "symlink")], [0.0; 2]);
     let (_, scrape) = get(&cluster, "server-0", "/metrics");
     assert!(scrape.contains("# TYPE baton_server_requests_total counter\n"), "{scrape}");
     let health = |process| get(&cluster, process, "/health");
