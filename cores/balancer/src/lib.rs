@@ -10,6 +10,7 @@
 //! - A move must leave both of its servers better off than the busier one was.
 //! - A whole plan is made at once and carried out a few moves at a time. The next waits until the
 //!   load has been measured afresh.
+//! - No plan is made in a launch wave.
 //! - What has moved is left alone for a while.
 //!
 //! The one thing that it does ahead of the load is to deal out the cold siblings of what has moved.
@@ -18,6 +19,7 @@ mod families;
 mod heat;
 mod interface;
 mod picture;
+mod waves;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -29,6 +31,7 @@ pub use interface::*;
 use crate::families::Families;
 use crate::heat::Heat;
 use crate::picture::{Picture, owner};
+use crate::waves::Waves;
 
 /// Requests a second that make a server busy. So does a shard that uses most of a processor. One that is
 /// woken for each request uses half of one long before any has to wait.
@@ -59,6 +62,7 @@ const FRESH: Duration = Duration::from_millis(2500);
 pub struct Balancer {
     reports: BTreeMap<ShardId, (Tick, Report)>,
     heat: Heat,
+    waves: Waves,
     decided: Option<Tick>,
     /// Since when each server has been in need of relief.
     strained: BTreeMap<ShardId, Tick>,
@@ -97,8 +101,10 @@ impl Balancer {
     /// The moves to ask for now.
     pub fn decide(&mut self, now: Tick, rules: &Rules) -> Vec<Move> {
         let elapsed = now - self.decided.replace(now).unwrap_or(now);
-        let latest = fresh(&self.reports, now).flat_map(|report| report.loads.iter().copied());
-        self.heat.update(elapsed, latest);
+        let latest = || fresh(&self.reports, now).flat_map(|report| report.loads.iter().copied());
+        self.heat.update(elapsed, latest());
+        let follows_moves = now < self.measuring_until + CORRECTION;
+        let is_wave = self.waves.observe(now, latest().map(|(_, rate)| rate).sum(), follows_moves);
         self.resting.retain(|_, until| now < *until);
 
         let mut owners = self.owners();
@@ -128,7 +134,7 @@ impl Balancer {
         let shifts_load = self.in_flight.iter().any(|(_, wish)| wish.reason != Reason::Ahead);
         if shifts_load || !self.planned.is_empty() {
             self.measuring_until = now + SUSTAINED;
-        } else if !rules.off && now >= self.measuring_until {
+        } else if !rules.off && !is_wave && now >= self.measuring_until {
             self.plan(now, &mut picture);
         }
 

@@ -192,6 +192,18 @@ fn a_wave_that_follows_a_plan_is_not_taken_for_a_flaw_in_it() {
 }
 
 #[test]
+fn a_wave_that_stays_on_one_server_moves_nothing_unless_it_lasts() {
+    for seed in 0..10 {
+        let mut farm = Farm::of(24, seed);
+        farm.heat(shot(0), 2000.0);
+        farm.run(20);
+        (1..3).for_each(|number| farm.heat(shot(number), 40_000.0));
+        assert_eq!(farm.run(11), [], "seed {seed}");
+        assert_ne!(farm.run(10), [], "seed {seed}");
+    }
+}
+
+#[test]
 fn a_server_that_joins_gets_its_share() {
     let mut farm = Farm::of(23, 1);
     (0..96).for_each(|number| farm.heat(shot(number), 4000.0));
