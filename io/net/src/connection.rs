@@ -107,6 +107,10 @@ impl Connection {
         Ok(self.transport.as_mut().ok_or(Error::Closed)?.socket().adopt()?)
     }
 
+    pub(crate) fn bear_with_overload(&mut self, is_overloaded: bool) {
+        self.transport.iter_mut().for_each(|it| it.socket().bear_with_overload(is_overloaded));
+    }
+
     /// Returns once the socket has taken the message.
     pub async fn send<T: Serialize>(&mut self, message: &T) -> Result<(), Error> {
         self.queue(message);

@@ -69,7 +69,8 @@ pub struct Peer {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
-    /// Answered by [`Welcome::Cluster`]. So is each `()` that follows, unless the server has hung up.
+    /// Answered by [`Welcome::Cluster`] or [`Welcome::Overloaded`]. So is each `()` that follows, unless the
+    /// server has hung up.
     Survey,
     /// The server hangs up once its roster has a later revision than this.
     Watch(u64),
@@ -124,6 +125,11 @@ pub enum Welcome {
     Revoked,
     Echo(Vec<u8>),
     Expired,
+    /// From wire 19, the answer to a survey while these servers say that they are overloaded.
+    Overloaded {
+        cluster: Cluster,
+        servers: Vec<ShardId>,
+    },
 }
 
 /// What a server finds on a new connection.

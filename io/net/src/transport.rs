@@ -16,6 +16,8 @@ use tokio::time::{Instant, sleep};
 /// A dialled connection breaks when its bytes go unacknowledged for this long, so that a client
 /// that is cut off from one server turns to a relay instead of waiting out TCP's quarter hour.
 const DIALLER_PATIENCE: Duration = Duration::from_secs(2);
+/// An overloaded machine drops packets, and a new connection would cost it many more.
+const OVERLOAD_PATIENCE: Duration = Duration::from_secs(8);
 /// A server is in no such hurry: a silent client costs it a socket and nothing else.
 const LISTENER_PATIENCE: Duration = Duration::from_secs(60);
 const READ_AHEAD: usize = 64 << 10;
@@ -56,6 +58,14 @@ impl Socket {
         stream.set_nodelay(true)?;
         sockopt::set_tcp_user_timeout(&stream, patience.as_millis() as u32)?;
         Ok(Socket { stream: Some(stream), ended: None, ahead: None })
+    }
+
+    /// Of one that was dialled.
+    pub(crate) fn bear_with_overload(&self, is_overloaded: bool) {
+        let patience = if is_overloaded { OVERLOAD_PATIENCE } else { DIALLER_PATIENCE };
+        if let Some(stream) = &self.stream {
+            _ = sockopt::set_tcp_user_timeout(stream, patience.as_millis() as u32);
+        }
     }
 
     /// From now on the calling thread's runtime watches it.

@@ -28,6 +28,8 @@ struct Farm {
     swallows_a_dial: Arc<Mutex<bool>>,
     /// The connections that were made for surveys, and the surveys.
     surveys: Arc<Mutex<(u32, u32)>>,
+    /// Surveys are told that the first server is overloaded.
+    is_overloaded: Arc<Mutex<bool>>,
     /// A client has said goodbye.
     goodbye: Arc<SetOnce<()>>,
 }
@@ -48,6 +50,7 @@ impl Farm {
             freeze: Arc::default(),
             swallows_a_dial: Arc::default(),
             surveys: Arc::default(),
+            is_overloaded: Arc::default(),
             goodbye: Arc::default(),
         };
         farm.host_on(0, 1);
@@ -88,7 +91,11 @@ impl Farm {
         if hello.purpose == Purpose::Survey {
             self.surveys.lock().0 += 1;
             loop {
-                let news = Welcome::Cluster(self.told.lock().clone());
+                let cluster = self.told.lock().clone();
+                let news = match *self.is_overloaded.lock() {
+                    true => Welcome::Overloaded { cluster, servers: vec![ShardId(0)] },
+                    false => Welcome::Cluster(cluster),
+                };
                 self.surveys.lock().1 += 1;
                 connection.send(&news).await?;
                 connection.recv::<()>().await?;
@@ -141,6 +148,29 @@ async fn a_link_to_a_silent_host_breaks_once_its_shard_is_taken_over() {
     link.0.send(&ToShard::Renew { nonce: 0 });
     assert!(link.1.recv().await.is_err());
     assert_eq!(term_behind(&mut dial(&dialer).await).await, 2);
+}
+
+#[tokio::test]
+async fn a_link_to_an_overloaded_host_breaks_once_its_shard_is_taken_over() {
+    let farm = Farm::start().await;
+    *farm.is_overloaded.lock() = true;
+    let dialer = farm.dialer().await;
+    let mut link = dial(&dialer).await;
+    while !dialer.is_host_overloaded(ShardId(0)) {
+        dialer.refresh().await;
+    }
+    farm.host_on(1, 2);
+    link.0.send(&ToShard::Renew { nonce: 0 });
+    assert!(link.1.recv().await.is_err());
+}
+
+#[tokio::test]
+async fn a_lossy_way_to_an_overloaded_host_is_given_up_too() {
+    let farm = Farm::start().await;
+    *farm.is_overloaded.lock() = true;
+    let lossy = lossy_way(farm.addresses[0].clone(), (u64::MAX, 1400)).await;
+    farm.told.lock().servers[0].address = lossy;
+    until_a_link_carries_much(&farm.dialer().await).await;
 }
 
 #[tokio::test]

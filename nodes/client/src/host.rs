@@ -67,6 +67,11 @@ pub trait Host: Send + Sync + 'static {
         None
     }
 
+    /// Whether the shard's server says that it is, so that a link to it is not given up for being slow.
+    fn is_overloaded(&self, _: ShardId) -> bool {
+        false
+    }
+
     /// One attempt to read or to discard a file's block.
     fn store(&self, op: StoreOp) -> BoxFuture<'static, StoreResult>;
 

@@ -168,6 +168,10 @@ impl Host for RealHost {
         self.dialer.denial()
     }
 
+    fn is_overloaded(&self, shard: ShardId) -> bool {
+        self.dialer.is_host_overloaded(shard)
+    }
+
     fn store(&self, op: StoreOp) -> BoxFuture<'static, StoreResult> {
         self.routes.clone().execute(op, false).boxed()
     }

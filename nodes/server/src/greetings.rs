@@ -190,8 +190,11 @@ impl Greeting {
         self.table.lock().silent.remove(&self.number);
     }
 
-    pub fn has_got_in(&self) {
-        self.table.lock().count_entry(self.source, clock::tick());
+    /// Returns how many others are being greeted.
+    pub fn has_got_in(&self) -> usize {
+        let mut table = self.table.lock();
+        table.count_entry(self.source, clock::tick());
+        table.all.len().saturating_sub(1)
     }
 }
 

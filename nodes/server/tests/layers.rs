@@ -6,7 +6,7 @@ use baton_layers::Sources;
 fn imports_run_one_way() {
     #[rustfmt::skip]
     let lowest_first = [
-        "process", "memory", "greetings", "clocks", "store", "objects",
+        "process", "memory", "greetings", "overload", "clocks", "store", "objects",
         // The file system's own objects, and whether this store is the right one.
         "roster", "quarantine", "credentials", "superblock", "ownership", "formatting",
         "guard", "keeper_links", "revocations", "high_water", "namesakes", "adoption", "upgrade",

@@ -155,6 +155,17 @@ fn a_stall_costs_no_cache_but_a_link_that_stays_mute_is_replaced_before_holds_ca
     }
 }
 
+#[test]
+fn a_link_that_has_given_no_lease_keeps_its_place_at_an_overloaded_server() {
+    for is_overloaded in [false, true] {
+        let mut story = Story::new();
+        story.is_overloaded = is_overloaded;
+        story.look_up(A);
+        story.wait(8000);
+        assert_eq!(story.dials == 1, is_overloaded);
+    }
+}
+
 /// Two names with one hash. XXH3 is easy to solve for 9 to 16 bytes if the first word is a certain one.
 fn twins() -> [Name; 2] {
     const FLIP: [u64; 2] = [0x6782737BEA4239B9, 0xAF56BC3B0996523A];

@@ -65,6 +65,8 @@ pub struct Story {
     pub discards: Vec<BlockId>,
     pub catch_ups: usize,
     pub polls: usize,
+    pub dials: usize,
+    pub is_overloaded: bool,
     pub forgets: Vec<(u64, Vec<Stale>)>,
 }
 
@@ -97,6 +99,8 @@ impl Story {
             discards: Vec::new(),
             catch_ups: 0,
             polls: 0,
+            dials: 0,
+            is_overloaded: false,
             forgets: Vec::new(),
         };
         story.wait(1);
@@ -108,6 +112,7 @@ impl Story {
         for effect in self.core.effects() {
             match effect {
                 Effect::Dial(link) => {
+                    self.dials += 1;
                     self.links.insert(link.shard, link);
                     self.hear(link.shard, ToClient::Greeting(Default::default()));
                 }
@@ -150,6 +155,8 @@ impl Story {
         while let Some(wake) = self.core.wake().filter(|wake| *wake <= end) {
             self.now = self.now.max(wake);
             self.polls += 1;
+            let is_overloaded = self.is_overloaded;
+            self.act(|core| core.bear_with(|_| is_overloaded));
             self.act(Core::poll);
         }
         self.now = end;

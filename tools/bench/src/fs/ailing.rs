@@ -132,6 +132,10 @@ impl Host for AilingHost {
         self.real.read_afresh(op)
     }
 
+    fn is_overloaded(&self, shard: ShardId) -> bool {
+        self.real.is_overloaded(shard)
+    }
+
     fn is_crowded(&self) -> bool {
         self.real.is_crowded()
     }
