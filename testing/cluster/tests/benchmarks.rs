@@ -60,6 +60,13 @@ fn each_shards_part_of_a_night_can_be_played_alone() {
     }
 }
 
+#[test]
+fn a_crowd_makes_a_shots_calls_by_the_wire_alone() {
+    let line = "crowd --clients 20 --tasks-per-second 20 --seconds 1";
+    let report = bench(&servers_only(), line, &["links_made", "task_wait_p99_ms"]);
+    assert!(report["tasks"] == 20 && report["files_audited"] == 20, "{report}");
+}
+
 fn entries(dir: &Path) -> Vec<PathBuf> {
     fs::read_dir(dir).into_iter().flatten().map(|entry| entry.unwrap().path()).collect()
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::fs::mounts::FreezableMount;
 use crate::run::Settings;
-use crate::{extents, fanout, night, rate, single, syncing};
+use crate::{crowd, extents, fanout, night, rate, single, syncing};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
@@ -74,6 +74,11 @@ pub enum Scenario {
     /// Kill a server while its clients append and sync, and start it again afterwards
     #[command(after_help = "Example:\n  baton bench failover --cluster run --clients 2000")]
     Failover(syncing::FailoverFlags),
+    /// One shot's metadata calls on one server, from clients so light that one machine can fill it
+    #[command(
+        after_help = "Example:\n  baton bench crowd --cluster run --clients 4300 --tasks-per-second 3500"
+    )]
+    Crowd(crowd::Flags),
 }
 
 impl Scenario {
@@ -86,6 +91,7 @@ impl Scenario {
             Scenario::FlushMove(_) => "flush-move",
             Scenario::Storm(_) => "storm",
             Scenario::Failover(_) => "failover",
+            Scenario::Crowd(_) => "crowd",
         }
     }
 }

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Cluster;
 use crate::args::{Common, Scenario};
+use crate::crowd::Crowd;
 use crate::fanout::Fanout;
 use crate::fs::library::Library;
 use crate::fs::mounts::Mounts;
@@ -43,6 +44,9 @@ macro_rules! with_workload {
                 with_workload!($workload = Faults::new(flags, $settings), $body)
             }
             Scenario::Rate(flags) => with_workload!($workload = Rate::new(flags, $settings), $body),
+            Scenario::Crowd(flags) => {
+                with_workload!($workload = Crowd::new(flags, $settings), $body)
+            }
             Scenario::Fanout(flags) => {
                 with_workload!($workload = Fanout::new(flags, $settings), $body)
             }

@@ -12,6 +12,7 @@ mod print;
 
 mod args;
 mod content;
+mod crowd;
 mod extents;
 mod fanout;
 pub mod fs;

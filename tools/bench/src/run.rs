@@ -160,8 +160,12 @@ impl Run {
         client: &F,
         process: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Option<T> {
+        self.see_through(crate::fs::start(client, process)).await
+    }
+
+    /// The same for work that needs no process.
+    pub async fn see_through<T>(&self, process: impl Future<Output = Result<T>>) -> Option<T> {
         let deadline = self.deadline().max(self.now() + self.settings.patience);
-        let process = crate::fs::start(client, process);
         match tokio::time::timeout_at(self.instant(deadline).into(), process).await {
             Ok(Ok(result)) => return Some(result),
             Ok(Err(error)) => self.record().wrong(format!("at {:.3?}: {error:#}", self.now())),

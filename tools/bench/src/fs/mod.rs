@@ -62,6 +62,11 @@ pub trait Driver: Send + Sync + 'static {
         None
     }
 
+    /// For a workload that goes below the library.
+    fn library(&self) -> Option<&library::Library> {
+        None
+    }
+
     /// Whether that client would really have the ailment.
     fn can_ail(&self, number: u32, ailment: Ailment) -> bool;
 }

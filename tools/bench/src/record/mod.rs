@@ -67,6 +67,8 @@ pub enum Count {
     },
     /// From the start of the warm-up to the end of the audit. A shard that goes home counts too.
     AllTakeovers,
+    /// To a shard, with those that replace a broken one.
+    Links,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
